@@ -64,6 +64,72 @@ void check_enough_remain(const cluster::Roster& roster, const study::ServerSpec&
   }
 }
 
+// Or the study would be handed to hosts that are dead.
+void check_some_answer(const cluster::Roster& roster, const std::set<std::string>& silent,
+                       const std::vector<cluster::NodeSpec>& leaving) {
+  for (const cluster::Role role : {cluster::Role::kCoordinator, cluster::Role::kEtcd}) {
+    bool one_leaves = false, one_stays = false;
+    for (const cluster::NodeSpec& spec : cluster::active(roster, role)) {
+      if (silent.contains(spec.host_config.host)) continue;
+      (std::ranges::count(leaving, spec.name, &cluster::NodeSpec::name) ? one_leaves : one_stays) = true;
+    }
+    if (!one_leaves || one_stays) continue;
+    throw UserError(fmt::format(
+        "that would leave the study no {} node on a host that answers.\n  Nothing was drained. "
+        "Bring back {}, or add another with `quorra server`.",
+        cluster::name_of(role), fmt::join(silent, ", ")));
+  }
+}
+
+// Throws if, for as long as `patience`, too few of the other ranks are up to take over the shards.
+void await_live_ranks(const study::StudyDirectory& directory,
+                      const std::vector<cluster::NodeSpec>& leaving, std::chrono::seconds patience,
+                      std::string_view consequence) try {
+  api::ApiClient api(api::api_access(directory), 0ms);
+  for (const auto deadline = std::chrono::steady_clock::now() + patience;;
+       std::this_thread::sleep_for(kPoll)) {
+    const nlohmann::json status = api.get("/v1/status");
+    std::vector<std::string> down;
+    size_t up = 0;
+    bool any_to_move = false;
+    for (const nlohmann::json& node : status.at("nodes")) {
+      if (node.at("role") != cluster::name_of(cluster::Role::kRank)) continue;
+      const std::string name = node.at("name"), state = node.at("state");
+      if (std::ranges::count(leaving, name, &cluster::NodeSpec::name)) {
+        any_to_move |= node.at("primaries") != 0 || node.at("backups") != 0;
+      } else if (state == "down") {
+        down.push_back(name);
+      } else if (state != "draining" && state != "retired") {
+        ++up;
+      }
+    }
+    const uint32_t replicas = status.at("replicas");
+    if (!any_to_move || down.empty() || up >= replicas) return;
+    if (std::chrono::steady_clock::now() < deadline) continue;
+    throw UserError(
+        fmt::format("that would leave the study {} ranks that are up, and it needs {}.\n  {} Bring "
+                    "back {}, or add a rank with `quorra server`, and give this command again.",
+                    up, replicas, consequence, fmt::join(down, ", ")));
+  }
+} catch (const api::ApiError& error) {
+  if (!error.temporary()) throw;  // otherwise the drain's own requests say what is wrong
+}
+
+// The roster is about to choose coordinators and etcd members afresh. Returns the hosts that answer.
+std::set<std::string> pass_over_silent_hosts(const study::StudyDirectory& directory,
+                                             cluster::Roster& roster,
+                                             const std::vector<cluster::NodeSpec>& leaving) {
+  const bool only_ranks = std::ranges::all_of(
+      leaving, [](const cluster::NodeSpec& spec) { return spec.role == cluster::Role::kRank; });
+  if (only_ranks) return {};
+  const RollCall roll = call_the_roll(directory, roster);
+  for (const std::string& host : roll.silent) {
+    if (roster.absence(host) == cluster::Absence::kNone)
+      cluster::set_absent(roster, host, cluster::Absence::kSilent);
+  }
+  return roll.up;
+}
+
 void set_state(cluster::Roster& roster, const std::string& name, cluster::NodeSpec::State state) {
   cluster::NodeSpec spec = roster.spec(name).value();
   spec.state = state;
@@ -105,6 +171,7 @@ void drain_ranks(const study::StudyDirectory& directory, cluster::Roster& roster
       } catch (const api::ApiError& error) {
         if (!error.temporary() || std::chrono::steady_clock::now() > deadline) throw;
       }
+      pass_over_silent_hosts(directory, roster, leaving);
       stand_in_for_the_dead(directory, roster, leaving);
     }
   };
@@ -116,6 +183,7 @@ void drain_ranks(const study::StudyDirectory& directory, cluster::Roster& roster
   std::fflush(stdout);
   while (remaining.shards > 0 || remaining.votes || remaining.handoffs) {
     std::this_thread::sleep_for(kPoll);
+    await_live_ranks(directory, ranks, kTimeout, "The drain cannot finish.");
     remaining = ask();
   }
   // A takeover asks for their votes until a later entry records that they were given up.
@@ -124,8 +192,8 @@ void drain_ranks(const study::StudyDirectory& directory, cluster::Roster& roster
 
 // `nodes` may include some that are still wanted.
 void await_handover(const study::StudyDirectory& directory, cluster::Roster& roster,
-                    const std::vector<cluster::NodeSpec>& nodes, bool was_serving) {
-  if (const auto alive = await_departure(directory, roster, nodes, kTimeout); !alive.empty()) {
+                    const std::vector<cluster::NodeSpec>& nodes, const std::set<std::string>& hosts_up, bool was_serving) {
+  if (const auto alive = await_departure(directory, roster, nodes, hosts_up, kTimeout); !alive.empty()) {
     throw UserError(fmt::format(
         "{} should have stopped, and has not.\n  The study may still depend on it, so leave its "
         "machine on. Check that the hosts can reach each other, and give this command again.",
@@ -162,7 +230,7 @@ int drain(const std::string& path, const std::vector<std::string>& names) {
   const study::StudyDirectory directory = open_original(path);
   study::check_owner(path);
   cluster::Roster roster(directory);
-  cluster::gossip_once(directory, roster);
+  const std::set<std::string> silent = call_the_roll(directory, roster).silent;
   const std::vector<cluster::NodeSpec> named = named_nodes(roster, names);
   std::vector<cluster::NodeSpec> leaving = named;
   std::erase_if(leaving, [](const cluster::NodeSpec& spec) {
@@ -170,17 +238,20 @@ int drain(const std::string& path, const std::vector<std::string>& names) {
   });
   const study::ServerSpec server = study::read_study(directory).server;
   check_enough_remain(roster, server, leaving);
+  check_some_answer(roster, silent, leaving);
+  await_live_ranks(directory, leaving, kShortTimeout, "Nothing was drained.");
 
   drain_ranks(directory, roster, leaving);
   const bool was_serving = !await_service(directory, roster, 0s);
   // With fewer hosts, nodes that were not named may stop being wanted too.
   std::vector<cluster::NodeSpec> watched = roster.wanted_nodes(server);
   watched.insert(watched.end(), named.begin(), named.end());
+  const std::set<std::string> hosts_up = pass_over_silent_hosts(directory, roster, leaving);
   for (const cluster::NodeSpec& spec : leaving)
     set_state(roster, spec.name, cluster::NodeSpec::State::kRetired);
   cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
   cluster::stop_nodes(roster, leaving);
-  await_handover(directory, roster, watched, was_serving);
+  await_handover(directory, roster, watched, hosts_up, was_serving);
 
   for (const cluster::NodeSpec& spec : leaving) {
     if (spec.role != cluster::Role::kSupervisor) fmt::print("Retired {}\n", spec.name);

@@ -44,6 +44,7 @@ class CoordinatorNode : public Coordinator {
                   .published = published_};
     if (leader_) {
       leader_->describe(health);
+      if (config_.amend_health) config_.amend_health(health);
     } else if (!election_.in_touch()) {
       health.waiting_for = "etcd to answer. Most of its members must be running, and reachable";
     } else if (!other_leader()) {

@@ -18,6 +18,8 @@
 
 namespace quorra::coordinator {
 
+struct Health;
+
 struct CoordinatorConfig {
   protocol::NodeCard card;
   study::Layout layout;
@@ -29,6 +31,7 @@ struct CoordinatorConfig {
   Duration step_timeout = 1h;  // an attempt that sends nothing for this long is fenced
   size_t descriptor_limit = SIZE_MAX;
   uint32_t earlier_timelines = 0;  // how many times the study has been restored
+  std::function<void(Health&)> amend_health;  // if set, a leader's is passed through it
 };
 
 struct RankHealth {
@@ -63,6 +66,9 @@ struct Health {
   Epoch epoch = 0;
   uint32_t committed = 0;
   bool fully_replicated = false;
+  // These two are left to amend_health.
+  bool settled = false;  // it is as near to fully replicated as it will get by itself
+  std::string weakness;  // why it is not that, though every copy has been made; or empty
   std::vector<RankHealth> ranks;
   std::vector<LateShards> late_shards;
   std::map<RunId, uint32_t> slabs_sent;  // of each live attempt

@@ -14,7 +14,6 @@ from support.preload import HOLD
 from support.studies import synthetic_study
 
 
-@pytest.mark.xfail(reason="fully replicated does not look at etcd")
 def test_a_fully_replicated_study_can_lose_one_of_three_hosts_that_are_up(site):
     site.revise(server={"ranks": 8})
     n01, n02, n03, _ = machines = site.add("n01", "n02", "n03", "n04")
@@ -27,7 +26,6 @@ def test_a_fully_replicated_study_can_lose_one_of_three_hosts_that_are_up(site):
     assert n01.counts(1, timeout=50), n01.status()["waiting_for"]
 
 
-@pytest.mark.xfail(reason="etcd's members are put on dead hosts")
 def test_two_batch_jobs_that_join_and_end_in_turn_do_not_stop_the_study(site):
     n01, *lenders = site.add("n01", "n02", "n03")
     n01.must("up", site.file, "--host", "n01")
@@ -43,7 +41,6 @@ def test_two_batch_jobs_that_join_and_end_in_turn_do_not_stop_the_study(site):
     assert n01.counts(2, timeout=50), n01.status()["waiting_for"]
 
 
-@pytest.mark.xfail(reason="etcd's members are put on dead hosts")
 def test_a_drain_does_not_hand_etcd_to_a_dead_host(site):
     n01, n02, n03 = site.three_sharing(ranks=6)
     n02.off()
@@ -70,7 +67,6 @@ def test_dead_hosts_can_be_drained_while_the_study_waits_for_etcd(site):
     assert n01.counts(2)
 
 
-@pytest.mark.xfail(reason="a drain counts dead ranks")
 def test_a_drain_that_leaves_too_few_live_ranks_does_not_wait_in_silence(site):
     n01, _, n03 = site.three_sharing()
     n03.off()
@@ -80,7 +76,6 @@ def test_a_drain_that_leaves_too_few_live_ranks_does_not_wait_in_silence(site):
     assert done.returncode != TIMED_OUT or "rank-2" in done.stdout + done.stderr, done.stdout
 
 
-@pytest.mark.xfail(reason="drain returns while etcd still serves")
 def test_a_drain_waits_for_etcd_itself_to_stop(make_faulty_cluster, faults):
     first, second = (make_faulty_cluster(synthetic_study(8)) for _ in range(2))
     net, invitation = private_network(), first.home / "invitation"
@@ -120,3 +115,19 @@ def test_down_waits_for_a_host_that_has_just_joined(make_faulty_cluster, faults)
 
     wait_until(lambda: not any(host.processes() for host in hosts), "every host to stop", 30)
     assert down.returncode == 0, complaint
+
+
+def test_one_replica_on_three_hosts_is_not_called_fully_replicated(site):
+    site.revise(server={"replicas": 1})
+    n01, _, _ = site.three_sharing()
+    status = wait_until(lambda: (now := n01.status())["settled"] and now, "it to settle")
+    assert not status["fully_replicated"] and "server.replicas" in status["weakness"]
+
+
+def test_a_host_that_joins_brings_no_member_to_a_dead_one(site):
+    n01, *others = site.add("n01", "n02", "n03")
+    n01.must("up", site.file, "--host", "n01")
+    for machine in others:
+        machine.must("server", "--host", machine.name, "--ranks", 0)
+        machine.off()
+    assert n01.counts(0), n01.status()["waiting_for"]

@@ -8,10 +8,9 @@ import pytest
 
 from audit.rig.site import READ
 from support.cluster import wait_until
-from support.studies import solver
+from support.studies import play, solver
 
 
-@pytest.mark.xfail(reason="a study grown from one rank keeps one copy")
 def test_a_study_that_grows_from_one_rank_has_two_copies(site):
     site.revise(server={"ranks": 1})
     (n01,) = site.add("n01")
@@ -28,7 +27,6 @@ def test_a_study_that_grows_from_one_rank_has_two_copies(site):
     assert n01.manifest() == [0, 1, 2]
 
 
-@pytest.mark.xfail(reason="resuming on more hosts gives them no ranks")
 def test_a_study_resumed_on_three_hosts_outlives_the_first(site):
     site.revise(server={"ranks": 3})
     n01, n02, n03 = machines = site.add("n01", "n02", "n03")
@@ -44,7 +42,6 @@ def test_a_study_resumed_on_three_hosts_outlives_the_first(site):
     assert n02.counts(2), f"it was fully replicated, with its ranks on {hosts}"
 
 
-@pytest.mark.xfail(reason="up takes the other hosts' nodes away")
 @pytest.mark.parametrize("data", ["shared", "local"])
 def test_after_a_stop_up_on_one_host_lets_the_others_boot(site, data):
     n01, n02, n03 = site.three_sharing(*(site.data if data == "local" else ()))
@@ -59,7 +56,6 @@ def test_after_a_stop_up_on_one_host_lets_the_others_boot(site, data):
     assert n02.counts(2, timeout=50), f"it cannot lose n01: {where}"
 
 
-@pytest.mark.xfail(reason="ranks are moved away from their data")
 def test_a_rank_is_not_moved_to_a_host_that_cannot_see_its_data(site):
     site.revise(server={"ranks": 4})
     n01, _, _ = machines = site.add("n01", "n02", "n03")
@@ -71,7 +67,6 @@ def test_a_rank_is_not_moved_to_a_host_that_cannot_see_its_data(site):
     assert not started_empty, f"ranks were started empty on {started_empty}: {done.stderr[-300:]}"
 
 
-@pytest.mark.xfail(reason="a refused start changes the study")
 @pytest.mark.parametrize("refused", ["more ranks", "too few hosts"])
 def test_a_start_that_is_refused_changes_nothing(site, refused):
     machines = site.add("n01", "n02", "n03", "n04")
@@ -133,3 +128,83 @@ def test_up_on_a_host_that_missed_the_stop_lets_the_others_boot(site):
         time.sleep(2)
         said = [machine.quorra("boot", "--host", machine.name).stdout for machine in (n02, n03)]
     assert n01.counts(2, timeout=20), said
+
+
+def hosts_of_nodes(machine):
+    return {node["name"]: node["host"] for node in machine.status()["nodes"]}
+
+
+@pytest.mark.parametrize("data", ["in the study", "shared", "local", "in use"])
+def test_hosts_that_are_listed_get_their_share(site, data):
+    site.revise(server={"ranks": 3})
+    n01, n02, _ = machines = site.add("n01", "n02", "n03")
+    where = {"shared": ("--data-dir", site.home / "data"), "local": site.data}.get(data, ())
+    n01.must("up", site.file, *site.over(n01), *where)
+    assert n01.counts(0, 1)
+    if data != "in use":
+        n01.must("down")
+    n01.must("up", site.file, *site.over(*machines), *where)
+
+    for role in "rank", "coordinator", "etcd":
+        wait_until(
+            lambda role=role: sorted(n["host"] for n in n01.nodes(role)) == ["n01", "n02", "n03"],
+            f"one {role} on each host",
+        )
+    moved = {rank["name"] for rank in n01.nodes("rank")} == {"rank-0", "rank-1", "rank-2"}
+    assert moved == (data in ("in the study", "shared"))
+    assert n01.is_replicated()
+    n01.off()
+    assert n02.counts(2) and n02.manifest() == [0, 1, 2]
+
+
+def test_the_replicas_follow_the_ranks_of_a_study_that_is_up(make_cluster):
+    cluster = make_cluster({"server": {"ranks": 1}}).up()
+    play(cluster, [0])
+    for ranks, replicas in (3, 2), (1, 1):
+        cluster.revise({"server": {"ranks": ranks}})
+        cluster.up()
+        wait_until(lambda ranks=ranks: len(cluster.nodes("rank")) == ranks, f"{ranks} ranks")
+        status = cluster.wait_until_healthy()
+        assert (status["replicas"], status["committed"]) == (replicas, 1)
+        assert any(node.get("backups") for node in status["nodes"]) == (replicas > 1)
+
+
+def test_a_host_that_boots_late_gets_its_nodes_back(site):
+    n01, n02, n03 = site.three_sharing()
+    before = hosts_of_nodes(n01)
+    n01.must("down")
+    n01.must("up", site.file)
+    assert n01.counts(2)
+    for machine in n02, n03:
+        machine.must("boot", "--host", machine.name)
+    wait_until(lambda: hosts_of_nodes(n01) == before, "the nodes to be given back")
+    wait_until(lambda: len(n01.processes()) == 4 == len(n03.processes()), "them to move")
+    wait_until(lambda: len(n01.nodes("rank")) == 3 and n01.is_replicated(), "every copy")
+    assert n01.counts(3) and n02.manifest() == [0, 1, 2, 3]
+
+
+def test_a_reader_leaves_the_nodes_where_they_were(site):
+    n01, _, _ = site.three_sharing()
+    before = hosts_of_nodes(n01)
+    n01.must("down")
+    for reader in n01, *site.add("login"):
+        reader.must("runs")
+        assert hosts_of_nodes(n01) == before
+
+
+def test_a_misspelt_host_can_be_corrected(site):
+    site.revise(server={"ranks": 3})
+    n01, _, _ = machines = site.add("n01", "n02", "n03")
+    misspelt = [word.replace("n03", "n30") for word in site.over(*machines)]
+    assert not n01.accepts("up", site.file, *misspelt, *site.data, "--timeout", 2)
+    n01.must("up", site.file, *site.over(*machines), *site.data)
+    assert sorted(rank["host"] for rank in n01.nodes("rank")) == ["n01", "n02", "n03"]
+
+
+def test_a_new_study_that_is_refused_may_be_made_smaller(site):
+    machines = site.add("n01", "n02")
+    machines[0].limit_memory(1_500_000)
+    site.revise(cells=40_000_000)
+    assert "cannot fit" in machines[0].quorra("up", site.file, *site.over(*machines)).stderr
+    site.revise(cells=1000)
+    machines[0].must("up", site.file, *site.over(*machines))

@@ -136,6 +136,7 @@ void check_status(const json& status) {
   text(status, "name");
   text(status, "waiting_for");
   flag(status, "fully_replicated");
+  if (status.contains("weakness")) text(status, "weakness");
   std::ranges::for_each(list(status, "nodes"), check_node);
   std::ranges::for_each(list(status, "late_shards"), check_late_shards);
   std::ranges::for_each(list(status, "slow_runs"), check_slow_run);

@@ -137,7 +137,7 @@ http::Response metrics(RouteContext& context, const protocol::LedgerState* ledge
   Exposition out;
   out.single("serving", "1 if a leader is answering.", ledger != nullptr);
   out.single("fully_replicated",
-             "1 if the copies and the voters are complete, and spread over the hosts.",
+             "1 if copies, voters, etcd and coordinators are complete and spread over the hosts.",
              health.fully_replicated);
   if (ledger) {
     const Json runs = context.count_runs(*ledger);
@@ -183,7 +183,10 @@ Json status_without_ledger(const StudyInfo& study_info, const coordinator::Healt
           {"committed", nullptr},
           {"runs", nullptr},
           {"settings", nullptr},
+          {"replicas", study_info.study.server.replicas},
           {"fully_replicated", false},
+          {"settled", false},
+          {"weakness", ""},
           {"late_shards", late_shards_json(health)},
           {"commit_capacity", health.commit_capacity},
           {"slow_runs", slow_runs_json(health, study_info.layout.sends())},
@@ -202,7 +205,9 @@ void get_status(RouteContext& context, const CallPtr& call) {
                      {"committed", ledger->at(ledger->epoch()).runs},
                      {"runs", context.count_runs(*ledger)},
                      {"settings", settings_json(ledger->settings())},
-                     {"fully_replicated", health.fully_replicated}});
+                     {"fully_replicated", health.fully_replicated},
+                     {"settled", health.settled},
+                     {"weakness", health.weakness}});
     }
     call->reply(status);
   });

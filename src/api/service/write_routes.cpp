@@ -252,13 +252,20 @@ void post_drain(RouteContext& context, const CallPtr& call) {
     if (!ledger.members().contains(drain.rank)) {
       throw http::Error(404, fmt::format("no rank is called '{}'. See the status.", drain.rank));
     }
+    // Ranks that are down cannot take its shards. A drain that has begun waits for them.
+    std::set<RankName> down;
+    if (!ledger.members().at(drain.rank).draining && ledger.loads().contains(drain.rank)) {
+      for (const coordinator::RankHealth& health : context.health().ranks) {
+        if (health.state == coordinator::RankHealth::State::kDown) down.insert(health.card.name);
+      }
+    }
     const auto staying = std::ranges::count_if(ledger.members(), [&](const auto& member) {
-      return member.first != drain.rank && !member.second.draining;
+      return member.first != drain.rank && !member.second.draining && !down.contains(member.first);
     });
     const uint32_t replicas = context.study_info.study.server.replicas;
     if (drain.draining && staying < replicas) {
       throw http::Error(400, fmt::format("without {}, {} ranks would have to hold {} replicas. "
-                                         "Add a rank first.",
+                                         "Add a rank first, or bring back one that is down.",
                                          drain.rank, staying, replicas));
     }
     context.submit(call, {drain}, confirm);

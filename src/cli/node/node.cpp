@@ -42,6 +42,10 @@ Node::Node(const study::StudyDirectory& directory, const std::string& name)
       stop_requested_(cluster::catch_stop_signals()) {
   if (const std::string& folder = spec_.host_config.data_dir; !folder.empty())
     study::Trust(directory_.path()).make_data_folder(folder);
+  if (spec_.role == cluster::Role::kCoordinator) {  // a host's own copy of the file may trail
+    texts_seen_ = roster_.study_texts();
+    study_.server.replicas = cluster::last_started(roster_).server.replicas;
+  }
   take_data_dir();
   // If it cannot be created, a role that needs the directory says so.
   if (spec_.role != cluster::Role::kLauncher) make_folder(data_dir_);
@@ -107,6 +111,11 @@ std::map<std::string, cluster::NodeStatus> Node::etcd_members() const {
   return etcd_members_;
 }
 
+cluster::HostPlan Node::host_plan() const {
+  const std::lock_guard lock(mutex_);
+  return host_plan_;
+}
+
 void Node::run(OsLoop& loop, Task before_stop) {
   try {
     exchange_with_roster();  // so that no node is seen at work before its address is known
@@ -136,6 +145,10 @@ void Node::keep_house(const std::stop_token& stop) {
     const Time now = Time::clock::now();
     try {
       exchange_with_roster();
+      if (is_outdated()) {
+        ::kill(::getpid(), SIGTERM);
+        return;
+      }
       if (now < next_check || stop_requested_) continue;
       next_check = now + kCheckPeriod;
       if (abandoned()) {
@@ -168,11 +181,12 @@ void Node::await_round(const std::stop_token& stop) {
 
 void Node::exchange_with_roster() {
   const std::lock_guard roster_lock(roster_mutex_);
-  if (spec_.role == cluster::Role::kCoordinator || spec_.role == cluster::Role::kEtcd)
+  if (spec_.role == cluster::Role::kCoordinator || spec_.role == cluster::Role::kEtcd || spec_.home)
     roster_.refresh();
   std::unique_lock lock(mutex_);
   if (std::exchange(changes_seen_, roster_.map().changes()) != roster_.map().changes()) {
     disturbed_ = Time::clock::now();
+    if (spec_.role == cluster::Role::kCoordinator) host_plan_ = {roster_, study_.server};
     etcd_members_.clear();
     for (const cluster::NodeSpec& spec : roster_.wanted_nodes(study_.server)) {
       if (spec.role == cluster::Role::kEtcd)
@@ -184,6 +198,26 @@ void Node::exchange_with_roster() {
   if (node_status && *node_status != roster_.node_status(spec_.name)) {
     roster_.set(spec_.name, *node_status);
   }
+}
+
+// The node is to be started afresh: its own host wants it back, or the study's replicas have changed.
+bool Node::is_outdated() {
+  const std::lock_guard roster_lock(roster_mutex_);
+  if (spec_.home && spec_of(roster_, spec_.name).host_config.host != spec_.host_config.host) {
+    spdlog::info("it was borrowed, and goes back to {}", spec_.home->host_config.host);
+    return true;
+  }
+  if (spec_.role != cluster::Role::kCoordinator ||
+      std::exchange(changes_examined_, changes_seen_) == changes_seen_) {
+    return false;
+  }
+  const std::optional<cluster::StudyTexts> texts = roster_.study_texts();
+  if (std::exchange(texts_seen_, texts) == texts ||
+      cluster::last_started(roster_).server.replicas == study_.server.replicas) {
+    return false;
+  }
+  spdlog::info("server.replicas has changed, so it restarts");
+  return true;
 }
 
 // The study's directory has been replaced, the node has been given to another host, or the `quorra

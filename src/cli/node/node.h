@@ -5,7 +5,7 @@
 #include <mutex>
 #include <thread>
 
-#include "cluster/roster/roster.h"
+#include "cluster/roster/weakness.h"
 #include "platform/os/files.h"
 #include "platform/os/os_network.h"
 
@@ -45,6 +45,7 @@ class Node {
   // These may be called from any thread, and do not block.
   void announce(const protocol::NodeCard& card);
   std::map<std::string, cluster::NodeStatus> etcd_members() const;
+  cluster::HostPlan host_plan() const;  // for a coordinator
 
   // Runs the loop until it is stopped, or the process is asked to stop. In that case it
   // calls `before_stop`, if there is one, and runs for a moment longer.
@@ -57,6 +58,7 @@ class Node {
   void exchange_with_roster();
   void take_data_dir();
   bool abandoned();
+  bool is_outdated();
 
   study::StudyDirectory directory_;
   study::Study study_;
@@ -67,11 +69,14 @@ class Node {
   cluster::NodeStatus last_status_;
   const std::atomic<bool>& stop_requested_;
   uint64_t changes_seen_ = 0;
+  uint64_t changes_examined_ = 0;  // by is_outdated()
+  std::optional<cluster::StudyTexts> texts_seen_;
 
   mutable std::mutex mutex_;
   std::optional<cluster::NodeStatus> node_status_;
   std::map<std::string, cluster::NodeStatus> etcd_members_;
-  Time disturbed_;  // when either of those last changed
+  cluster::HostPlan host_plan_;
+  Time disturbed_;  // when one of those last changed
   std::condition_variable_any disturbance_;
 
   std::jthread housekeeper_;

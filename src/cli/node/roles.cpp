@@ -6,6 +6,7 @@
 
 #include "api/client/access.h"
 #include "api/service/service.h"
+#include "cli/node/host_watch.h"
 #include "cli/node/node.h"
 #include "cluster/etcd/member_manager.h"
 #include "cluster/roster/assignment.h"
@@ -116,6 +117,7 @@ void be_coordinator(Node& node) {
         node.directory(), study, fmt::format("{}:{}", node.listen_host(), port), card.host);
   });
   card.url = service->url();
+  HostWatch hosts(loop, *network, node);
   const auto coordinator = coordinator::start_coordinator(
       loop, *network, *store, high_water_mark,
       {.card = card,
@@ -126,7 +128,8 @@ void be_coordinator(Node& node) {
        .silence_timeout = study.runs.silence_timeout,
        .step_timeout = study.runs.step_timeout,
        .descriptor_limit = descriptor_limit(),
-       .earlier_timelines = static_cast<uint32_t>(node.directory().earlier_timelines().size())});
+       .earlier_timelines = static_cast<uint32_t>(node.directory().earlier_timelines().size()),
+       .amend_health = [&](coordinator::Health& health) { hosts.amend(health); }});
   const auto served = std::move(service);  // so that it is destroyed before the coordinator
   served->serve(loop, *coordinator, [&node](uint32_t runs) {
     cluster::Roster(node.directory()).note_extension(node.spec().name, runs);

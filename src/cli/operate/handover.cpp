@@ -22,19 +22,19 @@ constexpr Duration kTimeToAnswer = 2s;
 
 // A coordinator answers WhoLeads, and a member manager tells its status to whoever calls.
 std::vector<std::string> answering(const study::StudyDirectory& directory,
-                                   const std::map<Address, std::string>& names) {
+                                   const std::map<Address, cluster::NodeSpec>& nodes, const std::set<std::string>& hosts_up) {
   std::vector<std::string> alive;
-  if (names.empty()) return alive;
+  if (nodes.empty()) return alive;
   OsLoop loop;
   OsNetwork network(loop, directory.credentials());
   std::map<Address, std::unique_ptr<Link>> calls;
-  for (const auto& [address, name] : names) {
+  for (const auto& [address, spec] : nodes) {
     const auto hang_up = [&, called = address] {
       calls.erase(Address(called));
       if (calls.empty()) loop.stop();
     };
     Link& link = *(calls[address] = network.connect(address));
-    link.start({[&alive, hang_up, who = name](ByteView, Buffer) {
+    link.start({[&alive, hang_up, who = spec.name](ByteView, Buffer) {
                   alive.push_back(who);
                   Task{hang_up}();
                 },
@@ -43,6 +43,10 @@ std::vector<std::string> answering(const study::StudyDirectory& directory,
   }
   loop.after(kTimeToAnswer, [&] { loop.stop(); });
   loop.run();
+  for (const auto& [address, unanswered] : calls) {
+    const cluster::NodeSpec& spec = nodes.at(address);
+    if (hosts_up.contains(spec.host_config.host)) alive.push_back(spec.name);
+  }
   return alive;
 }
 
@@ -128,22 +132,34 @@ void stand_in_for_the_dead(const study::StudyDirectory& directory, cluster::Rost
   cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
 }
 
+RollCall call_the_roll(const study::StudyDirectory& directory, cluster::Roster& roster) {
+  RollCall roll;
+  for (int call = 0; call == 0 || (call == 1 && !roll.silent.empty()); ++call) {
+    roll.up.merge(cluster::gossip_once(directory, roster).answering);
+    roll.silent.clear();
+    for (const cluster::NodeSpec& spec : cluster::active(roster, cluster::Role::kSupervisor)) {
+      if (!roll.up.contains(spec.host_config.host)) roll.silent.insert(spec.host_config.host);
+    }
+  }
+  return roll.up.empty() ? RollCall() : roll;
+}
+
 std::vector<std::string> await_departure(const study::StudyDirectory& directory,
                                          cluster::Roster& roster,
                                          const std::vector<cluster::NodeSpec>& nodes,
-                                         std::chrono::seconds timeout) {
+                                         const std::set<std::string>& hosts_up, std::chrono::seconds timeout) {
   const study::ServerSpec server = study::read_study(directory).server;
   for (const auto deadline = Clock::now() + timeout;; std::this_thread::sleep_for(kPoll)) {
-    std::map<Address, std::string> leaving;
+    std::map<Address, cluster::NodeSpec> leaving;
     for (const cluster::NodeSpec& spec : nodes) {
       if (spec.role != cluster::Role::kCoordinator && spec.role != cluster::Role::kEtcd) continue;
-      leaving[roster.node_status(spec.name).address] = spec.name;
+      leaving[roster.node_status(spec.name).address] = spec;
     }
     leaving.erase("");
     // By address, which a node that retired long ago may have passed on.
     for (const cluster::NodeSpec& spec : roster.wanted_nodes(server))
       leaving.erase(roster.node_status(spec.name).address);
-    const std::vector<std::string> alive = answering(directory, leaving);
+    const std::vector<std::string> alive = answering(directory, leaving, hosts_up);
     if (alive.empty() || Clock::now() > deadline) return alive;
     cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
     roster.refresh();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -17,12 +18,21 @@ namespace quorra::cli {
 void stand_in_for_the_dead(const study::StudyDirectory& directory, cluster::Roster& roster,
                            const std::vector<cluster::NodeSpec>& leaving);
 
+// Whose supervisors answer one of two calls, and whose do not. Neither has a host if none answers,
+// since the study is then stopped, or it is this machine that is cut off.
+struct RollCall {
+  std::set<std::string> up;
+  std::set<std::string> silent;
+};
+RollCall call_the_roll(const study::StudyDirectory& directory, cluster::Roster& roster);
+
 // Waits until none of the coordinators and etcd members among `nodes` answers, except those that
-// the roster still wants. Returns the names of any that still do.
+// the roster still wants. Returns the names of any that still do. On `hosts_up`, one that says
+// nothing is only slow to stop, so it must hang up.
 std::vector<std::string> await_departure(const study::StudyDirectory& directory,
                                          cluster::Roster& roster,
                                          const std::vector<cluster::NodeSpec>& nodes,
-                                         std::chrono::seconds timeout);
+                                         const std::set<std::string>& hosts_up, std::chrono::seconds timeout);
 
 // Waits until a coordinator that the roster wants leads, and has proved it to etcd and the ranks.
 // Returns what the study is still waiting for; or nothing, if it serves.

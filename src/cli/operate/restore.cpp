@@ -156,7 +156,7 @@ void restore(const study::StudyDirectory& backup, const RestoreOptions& options)
   for (const cluster::NodeSpec& spec : specs) {
     roster.set(spec);
     // It then counts as a host that has stopped, whose nodes the next start may take over.
-    if (spec.role == cluster::Role::kSupervisor) FileLock::try_take(roster.lock_file(spec.name));
+    if (spec.role == cluster::Role::kSupervisor) roster.share_with(spec.host_config.host);
   }
   backup.begin_timeline(next);
 }

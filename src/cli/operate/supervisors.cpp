@@ -20,8 +20,10 @@ constexpr auto kQuietStart = 5s;           // a start that takes longer says wha
 constexpr auto kGraceForStragglers = 10s;  // after which a study that can serve counts as ready
 constexpr auto kTimeoutWithFailure = 10s;
 
-std::vector<std::string> remote_command(const std::string& pattern, const std::string& host) {
-  std::istringstream stream(pattern);
+}  // namespace
+
+std::vector<std::string> remote_command(const std::string& remote_shell, const std::string& host) {
+  std::istringstream stream(remote_shell);
   std::vector<std::string> words(std::istream_iterator<std::string>(stream), {});
   for (std::string& word : words) {
     constexpr std::string_view kSlot = "{host}";
@@ -29,8 +31,6 @@ std::vector<std::string> remote_command(const std::string& pattern, const std::s
   }
   return words;
 }
-
-}  // namespace
 
 Supervisors::Supervisors(const study::StudyDirectory& directory, cluster::Roster& roster,
                          std::vector<cluster::HostConfig> host_configs, std::string remote_shell,
@@ -89,9 +89,10 @@ bool Supervisors::is_mine(const json& node) const {
                             &cluster::HostConfig::host);
 }
 
-bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout) {
+bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout, std::function<void()> if_slow) {
   const std::atomic<bool>& stop_requested = cluster::catch_stop_signals();
   StatusReader reader(directory_);
+  const uint32_t replicas = cluster::last_started(roster_).server.replicas;
   const auto began = Clock::now();
   auto last_progress = began, last_not_serving = began;
   // A node that fails and restarts goes round the same few reasons, which is no progress.
@@ -110,8 +111,19 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout) 
       failures += fmt::format("\n  {}: {}", node["name"].get<std::string>(),
                               node["problem"].get<std::string>());
     }
-    if (status["serving"] != true) last_not_serving = now;
-    if (status["serving"] == true && all_up && status["fully_replicated"] == true) return true;
+    // A coordinator that has other replicas is about to restart.
+    const bool serving = status["serving"] == true && status["replicas"] == replicas;
+    if (!serving) last_not_serving = now;
+    if (serving && all_up && status["settled"] == true) {
+      if (const std::string weakness = status["weakness"]; !weakness.empty())
+        fmt::print(stderr, "warning: a host's loss could stop the study: {}.\n", weakness);
+      return true;
+    }
+    if (!serving && now - began > kQuietStart && if_slow) {
+      std::exchange(if_slow, nullptr)();
+      last_progress = Clock::now();
+      continue;
+    }
 
     const std::string wanted = status["waiting_for"];
     const std::string reason = (wanted.empty() ? "every node and copy" : wanted) + failures;
@@ -123,7 +135,7 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout) 
     if (now - began > kQuietStart && reasons_said.insert(reason).second) {
       fmt::print(stderr, "Waiting for {}\n", reason);
     }
-    if (timeout && status["serving"] != true &&
+    if (timeout && !serving &&
         now - last_progress > (failures.empty() ? *timeout : kTimeoutWithFailure)) {
       throw UserError(fmt::format("the study cannot serve. It needs {}\n  The logs are in {}.",
                                   reason, (directory_.path() / study::Entry::kLogs).string()));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <functional>
 #include <nlohmann/json_fwd.hpp>
 #include <optional>
 
@@ -8,6 +9,9 @@
 #include "cluster/supervisor/processes.h"
 
 namespace quorra::cli {
+
+// The words of `remote_shell`, with the host's name in place.
+std::vector<std::string> remote_command(const std::string& remote_shell, const std::string& host);
 
 // Starts the hosts' supervisors for a command, and restarts them while it waits. They outlive it.
 // Everything here throws UserError.
@@ -27,7 +31,8 @@ class Supervisors {
   void wait_until_listening();
   // Returns once the study is serving with these hosts' nodes, saying meanwhile what it waits for;
   // false if a stop signal came first. Gives up when nothing new has happened for `timeout`.
-  bool wait_until_ready(std::optional<std::chrono::seconds> timeout);
+  // Calls `if_slow` once, if the study does not serve within some seconds.
+  bool wait_until_ready(std::optional<std::chrono::seconds> timeout, std::function<void()> if_slow = {});
 
  private:
   bool is_mine(const nlohmann::json& node) const;

@@ -73,7 +73,10 @@ json StatusReader::ask_coordinators() {
                  {"leader", nullptr},
                  {"epoch", nullptr},
                  {"committed", nullptr},
+                 {"replicas", study_.server.replicas},
                  {"fully_replicated", false},
+                 {"settled", false},
+                 {"weakness", ""},
                  {"runs", nullptr},
                  {"settings", nullptr},
                  {"nodes", json::array()},
@@ -171,7 +174,10 @@ std::string readable_status(const json& status, const std::string& page) {
     text += fmt::format(
         "  runs    {}\n  epoch   {}, {}\n  page    {}\n", readable_counts(status),
         shown(status["epoch"]),
-        status["fully_replicated"] == true ? "fully replicated" : "copies are being made", page);
+        status["fully_replicated"] == true ? "fully replicated"
+        : status["weakness"] == ""         ? "copies are being made"
+                                           : "but a host's loss could stop it: " + shown(status["weakness"]),
+        page);
   }
   for (const json& late : status["late_shards"]) {
     text += fmt::format("  late    shards {}, for {:.0f} s, because of {}\n",

@@ -1,9 +1,11 @@
 #include "cli/start/one_host.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <thread>
 
+#include "cli/operate/handover.h"
 #include "cli/operate/invitation.h"
 #include "cli/operate/original.h"
 #include "cli/operate/stopping.h"
@@ -11,10 +13,27 @@
 #include "cli/start/host_start.h"
 #include "cli/start/opening.h"
 #include "cluster/roster/assignment.h"
+#include "cluster/roster/gossip.h"
+#include "platform/os/process.h"
 #include "study/config/study_file.h"
 
 namespace quorra::cli {
 namespace {
+
+// A new host may bring the third member that etcd was waiting for, and the second must not then be
+// given to a dead one. Hosts that have a member already are left to those that hear a majority.
+void pass_over_dead_spares(cluster::Roster& roster, const study::ServerSpec& server,
+                           const std::string& own_host) {
+  std::set<std::string> silent = call_the_roll(roster.directory(), roster).silent;
+  silent.erase(own_host);
+  for (const cluster::NodeSpec& spec : roster.wanted_nodes(server)) {
+    if (spec.role == cluster::Role::kEtcd) silent.erase(spec.host_config.host);
+  }
+  for (const std::string& host : silent) {
+    if (roster.absence(host) == cluster::Absence::kNone)
+      cluster::set_absent(roster, host, cluster::Absence::kSilent);
+  }
+}
 
 void join(const study::StudyDirectory& directory, cluster::Roster& roster,
           const study::Study& study, const Request& request, const HostStart& start) {
@@ -29,6 +48,7 @@ void join(const study::StudyDirectory& directory, cluster::Roster& roster,
   });
   check_room(directory, roster, study, host_config, to_add[cluster::Role::kRank] + arriving);
 
+  if (to_add[cluster::Role::kEtcd] > 0) pass_over_dead_spares(roster, study.server, host_config.host);
   cluster::configure_host(roster, host_config);
   for (const std::string& name : request.to_replace) {
     cluster::replace_rank(roster, name, host_config);
@@ -44,8 +64,49 @@ void join(const study::StudyDirectory& directory, cluster::Roster& roster,
     roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kUp});
 }
 
+// Whether the ranks of the other hosts could hold the study, but not vote without this one's.
+bool must_hand_over_ranks(const cluster::Roster& roster, const RollCall& roll,
+                          const std::string& host) {
+  std::set<std::string> other_hosts;
+  size_t others = 0;
+  for (const cluster::NodeSpec& rank : cluster::active(roster, cluster::Role::kRank)) {
+    const std::string& its_host = rank.host_config.host;
+    if (its_host == host || !roll.up.contains(its_host) ||
+        roster.absence(its_host) != cluster::Absence::kNone) {
+      continue;
+    }
+    other_hosts.insert(its_host);
+    ++others;
+  }
+  const uint32_t replicas = cluster::last_started(roster).server.replicas;
+  return !cluster::active(roster, cluster::Role::kRank, host).empty() && others >= replicas &&
+         (other_hosts.size() == 1 || replicas == 1);
+}
+
+// A batch job's host will not be back, so the study must not be left waiting for it. The host says
+// so before it counts the others, so that of two that leave together, one knows of the other.
+void take_leave(cluster::Roster& roster, Supervisors& supervisors, const std::string& host) {
+  const study::StudyDirectory& directory = roster.directory();
+  const RollCall roll = call_the_roll(directory, roster);
+  if (roll.up.size() == roll.up.count(host)) return;
+  const bool serving = !await_service(directory, roster, 0s);
+  cluster::set_absent(roster, host, cluster::Absence::kLeft);
+  cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
+  roster.refresh();
+  if (!serving || !must_hand_over_ranks(roster, roll, host)) return;
+
+  fmt::print(stderr, "Draining {}, since the study could not otherwise go on without it\n", host);
+  ChildProcess drain({.command = {own_program(), "drain", host, "--dir", directory.path()},
+                      .environment = own_environment(),
+                      .output = STDERR_FILENO});
+  for (; drain.running(); roster.refresh()) {
+    supervisors.restart();  // a batch system signals every process of the job
+    std::this_thread::sleep_for(200ms);
+  }
+}
+
 void stay(const study::StudyDirectory& directory, cluster::Roster& roster,
-          const cluster::HostConfig& host_config) try {
+          const cluster::HostConfig& host_config, Request::Command command) try {
   const std::atomic<bool>& stop_requested = cluster::catch_stop_signals();
   {
     Supervisors supervisors(directory, roster, {host_config}, {});
@@ -55,6 +116,8 @@ void stay(const study::StudyDirectory& directory, cluster::Roster& roster,
       supervisors.restart();
       std::this_thread::sleep_for(200ms);
     }
+    if (command == Request::Command::kServer && roster.wants(host_config.host))
+      take_leave(roster, supervisors, host_config.host);
   }
   stop_here(directory, host_config.host);
 } catch (const UserError&) {
@@ -87,7 +150,7 @@ bool start_host(const std::string& path, const std::string& invitation, const Re
   setup.reset();
 
   if (wait == Wait::kUntilStopped) {
-    stay(directory, roster, start.host_config);
+    stay(directory, roster, start.host_config, request.command);
     new_host.dismiss();
     return true;
   }

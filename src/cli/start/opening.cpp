@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "cli/start/scout.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/host_config.h"
 #include "platform/os/descriptor_limit.h"
@@ -10,6 +11,7 @@
 #include "study/config/design_keys.h"
 #include "study/config/revision.h"
 #include "study/config/study_file.h"
+#include "study/directory/high_water_mark.h"
 #include "study/directory/trust.h"
 #include "study/mesh/mesh.h"
 #include "study/mesh/study_fingerprint.h"
@@ -19,14 +21,6 @@ namespace quorra::cli {
 namespace {
 
 namespace fs = std::filesystem;
-
-// The roster's copy comes first, because it may have news from other hosts.
-study::Study last_started(const study::StudyDirectory& directory, const cluster::Roster& roster) {
-  const std::optional<cluster::StudyTexts> texts = roster.study_texts();
-  if (!texts) return study::read_study(directory);
-  return study::parse_study(texts->study, directory.study_file(), directory.identity().home,
-                            texts->table);
-}
 
 // A study that has begun must start without its mesh's file, which this host may not have.
 std::optional<study::MeshFingerprint> take_mesh(const study::StudyDirectory& directory,
@@ -83,16 +77,17 @@ size_t hosts_to_use(const study::Study& study, const HostOptions& host_options) 
   return shared ? std::max(kFewestThatSurviveALoss, study.server.ranks) : SIZE_MAX;
 }
 
-std::vector<cluster::HostConfig> server_host_configs(const cluster::Roster& roster,
-                                                     const study::Study& study,
-                                                     const HostOptions& host_options,
-                                                     cluster::HostConfig host_config) {
-  if (host_options.hosts.empty()) return {cluster::complete_host_config(roster, host_config)};
+std::vector<cluster::HostConfig> listed_hosts(const cluster::Roster& roster,
+                                              const study::Study& study,
+                                              const HostOptions& host_options) {
+  cluster::HostConfig host_config = asked_host_config(study, host_options);
   std::vector<cluster::HostConfig> host_configs;
   for (const std::string& host : host_options.hosts) {
     if (host_configs.size() == hosts_to_use(study, host_options)) break;
     host_config.host = host;
-    host_configs.push_back(cluster::complete_host_config(roster, host_config));
+    const cluster::HostConfig complete = cluster::complete_host_config(roster, host_config);
+    if (!std::ranges::count(host_configs, complete.host, &cluster::HostConfig::host))
+      host_configs.push_back(complete);
   }
   return host_configs;
 }
@@ -103,11 +98,88 @@ study::Machine machine_of_ranks(const study::StudyDirectory& directory,
                                                           : fs::path(host_config.data_dir));
 }
 
+// Before the directory is made, which would fix the very sizes that a refusal asks to lower.
+void check_room_to_begin(const fs::path& path, const study::Study& study,
+                         const study::Layout& layout, const HostOptions& host_options) {
+  const std::string& data_dir = host_options.host_config.data_dir;
+  const study::Machine machine = study::this_machine(data_dir.empty() ? path : fs::path(data_dir));
+  const study::Needs needs = study::needs_of(study, layout);
+  const std::vector<std::string>& hosts = host_options.hosts;
+  study::Share share{host_options.ranks.value_or(study.server.ranks), study.server.ranks};
+  if (!hosts.empty()) {
+    const auto used =
+        static_cast<uint32_t>(std::min(hosts.size(), hosts_to_use(study, host_options)));
+    const auto here = std::find_if(hosts.begin(), hosts.begin() + used, cluster::is_this_machine);
+    const auto turn = static_cast<uint32_t>(here - hosts.begin());
+    share.here = turn == used ? 0 : (share.here + used - 1 - turn) / used;
+  }
+  study::check_memory(study, needs, machine, share);
+  if (hosts.empty()) study::check_disk(study, needs, machine, share);
+  if (!hosts.empty() && data_dir.empty()) share.here = share.all;
+  study::check_room_for_kept_values(study, layout, 0, machine, share);
+  study::check_descriptor_limit(descriptor_limit());
+}
+
+// Another host's directory might know better than this one's.
+bool is_yet_to_begin(const cluster::Roster& roster) {
+  return study::FileHighWaterMark(roster.directory(), "").read() == 0 &&
+         std::ranges::all_of(roster.specs(), [&](const cluster::NodeSpec& spec) {
+           return cluster::uses_this_directory(roster, spec.host_config.host);
+         });
+}
+
+// Ranks are added or drained to match `server` only with `recount`.
+void deal(cluster::Roster& roster, const study::ServerSpec& server, bool recount,
+          const HostOptions& host_options, const std::vector<cluster::HostConfig>& host_configs,
+          const HostStart& start) {
+  const bool listed = !host_options.hosts.empty();
+  const bool on_new_host =
+      cluster::active(roster, cluster::Role::kSupervisor, start.host_config.host).empty();
+  const bool has_no_data = is_yet_to_begin(roster);
+  Scout scout(roster, listed ? host_configs : std::vector<cluster::HostConfig>(),
+              host_options.remote_shell);
+  const cluster::FindsData finds_data = [&](const std::string& host,
+                                            const cluster::NodeSpec& rank) {
+    return has_no_data || scout.finds_data(host, rank);
+  };
+
+  for (const cluster::HostConfig& host_config : host_configs) {
+    cluster::configure_host(roster, host_config);
+    cluster::give_back_nodes(roster, host_config.host);
+  }
+  // A host that the study has already is only resuming, and the others may be about to boot.
+  if (!host_options.ranks && (listed || on_new_host))
+    cluster::adopt_abandoned_nodes(roster, host_configs, start.decision.running, finds_data);
+  cluster::configure_host(roster, start.host_config);
+  set_count(roster, cluster::Role::kCoordinator,
+            std::max<size_t>(server.coordinators, host_configs.size()), host_configs);
+  if (server.etcd.empty()) {
+    set_count(roster, cluster::Role::kEtcd,
+              std::max<size_t>(server.etcd_members, host_configs.size()), host_configs);
+  }
+  if (recount) set_count(roster, cluster::Role::kRank, server.ranks, host_configs);
+  if (!listed) return;
+  cluster::spread_nodes(roster, host_configs, start.decision.running, finds_data,
+                        [&](const std::string& host) { return scout.can_start(host); });
+}
+
+void borrow_to_read(cluster::Roster& roster, const HostStart& start) {
+  const cluster::HostConfig& here = start.host_config;
+  const bool on_new_host = cluster::active(roster, cluster::Role::kSupervisor, here.host).empty();
+  cluster::configure_host(roster, here);
+  if (on_new_host) {
+    cluster::NodeSpec supervisor = roster.spec(cluster::supervisor_name(here.host)).value();
+    supervisor.home = cluster::NodeSpec::Home();
+    roster.set(supervisor);
+  }
+  if (!start.decision.was_up) cluster::borrow_nodes(roster, here, start.decision.running);
+}
+
 }  // namespace
 
 void check_same_study(const study::StudyDirectory& directory, const cluster::Roster& roster,
                       const study::Study& study, bool servers_run) {
-  const study::Study before = last_started(directory, roster);
+  const study::Study before = cluster::last_started(roster);
   study::check_revision(before, study, directory.path());
   const auto& old_rows = before.design.given.rows;
   const auto& new_rows = study.design.given.rows;
@@ -137,14 +209,7 @@ study::StudyDirectory open_or_create(const fs::path& path, const study::Study& s
   }
   const study::Layout layout = study.fresh_layout();
   study::check_run_count(layout, study.runs.count);
-  if (host_options.hosts.empty()) {
-    const std::string& data_dir = host_options.host_config.data_dir;
-    const study::Machine machine =
-        study::this_machine(data_dir.empty() ? path : fs::path(data_dir));
-    const study::Share share{host_options.ranks.value_or(study.server.ranks), study.server.ranks};
-    study::check_memory(study, study::needs_of(study, layout), machine, share);
-    study::check_disk(study, study::needs_of(study, layout), machine, share);
-  }
+  check_room_to_begin(path, study, layout, host_options);
   fmt::print(stderr, "{}", study::Trust(path).warning_about_folders_above(path));
   return study::StudyDirectory::create(path, study);
 }
@@ -157,30 +222,24 @@ cluster::HostConfig asked_host_config(const study::Study& study, const HostOptio
 }
 
 std::vector<cluster::HostConfig> assign_nodes(study::StudyDirectory& directory,
-                                              cluster::Roster& roster, const study::Study& study,
+                                              cluster::Roster& stored, const study::Study& study,
                                               const HostOptions& host_options,
-                                              const cluster::HostConfig& here,
-                                              const std::set<std::string>& running) {
+                                              Request::Command command, const HostStart& start) {
+  const cluster::HostConfig& here = start.host_config;
+  cluster::Roster roster(directory, cluster::Roster::Changes::kInMemory);
   std::vector<cluster::HostConfig> host_configs =
-      server_host_configs(roster, study, host_options, asked_host_config(study, host_options));
+      host_options.hosts.empty() ? std::vector{here} : listed_hosts(roster, study, host_options);
   const bool founding = !roster.study_texts();
-  const study::Study before = last_started(directory, roster);
+  const study::Study before = cluster::last_started(roster);
 
-  for (const cluster::HostConfig& host_config : host_configs)
-    cluster::configure_host(roster, host_config);
-  if (!host_options.ranks) cluster::adopt_abandoned_nodes(roster, host_configs, running);
-  cluster::configure_host(roster, here);
-  set_count(roster, cluster::Role::kCoordinator,
-            std::max<size_t>(study.server.coordinators, host_configs.size()), host_configs);
-  if (study.server.etcd.empty()) {
-    set_count(roster, cluster::Role::kEtcd,
-              std::max<size_t>(study.server.etcd_members, host_configs.size()), host_configs);
-  }
-  if (founding) {
-    set_count(roster, cluster::Role::kRank, host_options.ranks.value_or(study.server.ranks),
-              host_configs);
-  } else if (study.server.ranks != before.server.ranks) {
-    set_count(roster, cluster::Role::kRank, study.server.ranks, host_configs);
+  if (!start.decision.was_up) cluster::give_back_nodes(roster);
+  if (command == Request::Command::kRead && !founding) {
+    borrow_to_read(roster, start);
+  } else {
+    const bool recount = founding || study.server.ranks != before.server.ranks;
+    study::ServerSpec server = study.server;
+    if (founding) server.ranks = host_options.ranks.value_or(server.ranks);
+    deal(roster, server, recount, host_options, host_configs, start);
   }
   check_room(directory, roster, study, here, 0);
   // Hosts that are started together, and have no data folders, all write to the study's directory.
@@ -191,6 +250,8 @@ std::vector<cluster::HostConfig> assign_nodes(study::StudyDirectory& directory,
   study::check_room_for_kept_values(study, directory.layout(), founding ? 0 : before.runs.count,
                                     machine_of_ranks(directory, here),
                                     {on_this_disk, study.server.ranks});
+
+  // Nothing has been changed so far, and nothing is refused from here on.
   directory.revise(study);
   study::MeshFingerprints meshes = roster.study_texts().value_or(cluster::StudyTexts()).meshes;
   meshes.resize(study.places.size());
@@ -198,6 +259,7 @@ std::vector<cluster::HostConfig> assign_nodes(study::StudyDirectory& directory,
     meshes[place] = take_mesh(directory, study.places[place], meshes[place]);
   }
   roster.set(cluster::StudyTexts{study.text, study.table_text, meshes, study.source_times});
+  stored.store(roster);
   directory.store_mesh_fingerprints(meshes);
 
   std::erase_if(host_configs, [&](const cluster::HostConfig& host_config) {

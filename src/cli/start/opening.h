@@ -2,11 +2,10 @@
 #pragma once
 
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
-#include "cluster/roster/roster.h"
+#include "cli/start/host_start.h"
 
 namespace quorra::cli {
 
@@ -35,13 +34,12 @@ cluster::HostConfig asked_host_config(const study::Study& study, const HostOptio
 
 // Gives the roster the nodes that the study file asks for. Only counts that the file has changed
 // are applied, so that what `quorra server` and `quorra drain` did stands. Returns the hosts whose
-// supervisors should now be started, this machine's first. Hosts that are `running` keep their
-// nodes.
+// supervisors should now be started, this machine's first. A refusal changes nothing, and a reader
+// only borrows what it needs.
 std::vector<cluster::HostConfig> assign_nodes(study::StudyDirectory& directory,
-                                              cluster::Roster& roster, const study::Study& study,
+                                              cluster::Roster& stored, const study::Study& study,
                                               const HostOptions& host_options,
-                                              const cluster::HostConfig& here,
-                                              const std::set<std::string>& running);
+                                              Request::Command command, const HostStart& start);
 
 // Refuses if the host, which is this machine, cannot hold its ranks and `more`. Warns if it has too
 // few descriptors for them.

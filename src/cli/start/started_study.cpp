@@ -1,12 +1,13 @@
 #include "cli/start/started_study.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <thread>
 
 #include "api/client/access.h"
 #include "cli/operate/original.h"
 #include "cli/operate/stopping.h"
+#include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
 #include "launcher/ending.h"
 #include "study/config/study_file.h"
@@ -53,6 +54,13 @@ void await_reader(const study::StudyDirectory& directory) {
   }
 }
 
+void give_back(const study::StudyDirectory& directory) try {
+  cluster::Roster roster(directory);
+  cluster::give_back_nodes(roster);
+} catch (const UserError&) {
+  // The next start does it.
+}
+
 }  // namespace
 
 bool reader_should_give_way(const cluster::Roster& roster) {
@@ -86,9 +94,10 @@ void StartedStudy::start(const fs::path& path, const HostOptions& host_options,
   directory_ = open_or_create(path, study_, host_options);
   reading_ = command == Request::Command::kRead;
   if (!reading_) await_reader(*directory_);
-  const auto [host_config, decision] = prepare_start(
+  const HostStart start = prepare_start(
       *directory_, study_, {command, asked_host_config(study_, host_options), host_options.group});
-  host_config_ = host_config;
+  const Decision& decision = start.decision;
+  host_config_ = start.host_config;
   cluster::Roster& roster = roster_.emplace(*directory_);
   // Again, now that the other hosts have been heard.
   if (command != Request::Command::kRead)
@@ -101,7 +110,8 @@ void StartedStudy::start(const fs::path& path, const HostOptions& host_options,
 
   if (decision.was_up) new_host_.emplace(*directory_, roster, host_config_.host);
   std::vector<cluster::HostConfig> host_configs =
-      assign_nodes(*directory_, roster, study_, host_options, host_config_, decision.running);
+      assign_nodes(*directory_, roster, study_, host_options, command, start);
+  may_borrow_ = !decision.was_up && host_options.hosts.empty() && !awaits_others_;
   if (!decision.was_up) {
     using Kind = cluster::ServerMode::Kind;
     roster.set(cluster::ServerMode{stays_up ? Kind::kUp : Kind::kRun, host_config_.host, reading_});
@@ -132,6 +142,7 @@ StartedStudy::~StartedStudy() {
     if (run_lock_ && !reading_) stop_launching(*directory_, *roster_);
     if (stop_at_end_ && !(run_lock_ && was_told_to_stay_up(*directory_))) {
       bring_down(*directory_, reading_ ? Jobs::kLeftAlone : Jobs::kEnded);
+      if (reading_) give_back(*directory_);
     } else if (run_lock_) {
       roster_->set_runner(host_config_.host, std::nullopt);
     }
@@ -141,7 +152,7 @@ StartedStudy::~StartedStudy() {
 }
 
 bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {
-  if (!supervisors_->wait_until_ready(awaits_others_ ? std::nullopt : std::optional(timeout))) {
+  if (!supervisors_->wait_until_ready(awaits_others_ ? std::nullopt : std::optional(timeout), [this] { borrow_from_absent_hosts(); })) {
     return false;
   }
   if (new_host_) new_host_->dismiss();
@@ -152,6 +163,22 @@ bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {
 void StartedStudy::leave_up() {
   stop_at_end_ = false;
   if (new_host_) new_host_->dismiss();
+}
+
+// They have had some seconds to boot, and take their nodes back whenever they do.
+void StartedStudy::borrow_from_absent_hosts() try {
+  if (!may_borrow_ || cluster::active(*roster_, cluster::Role::kSupervisor).size() < 2) return;
+  const FileLock setup = lock_for_setup(directory_->path());
+  cluster::Roster draft(*directory_, cluster::Roster::Changes::kInMemory);
+  const std::set<std::string> answering = cluster::gossip_once(*directory_, draft).answering;
+  const std::set<std::string> lenders = cluster::borrow_nodes(draft, host_config_, answering);
+  if (lenders.empty()) return;
+  check_room(*directory_, draft, study_, host_config_, 0);
+  roster_->store(draft);
+  fmt::print(stderr, "Running the nodes of {} here, until `quorra boot` is given there\n",
+             fmt::join(lenders, ", "));
+} catch (const UserError& error) {
+  fmt::print(stderr, "warning: this host cannot stand in for the others: {}\n", error.what());
 }
 
 // Only what the file has changed, so that what was set by command stands.
@@ -173,7 +200,12 @@ void StartedStudy::apply_changes() {
   for (const cluster::NodeSpec& spec : roster_->specs()) {
     if (spec.role != cluster::Role::kRank || spec.state != cluster::NodeSpec::State::kLeaving)
       continue;
-    api.post("/v1/drain", {{"rank", spec.name}});
+    try {
+      api.post("/v1/drain", {{"rank", spec.name}});
+    } catch (const api::ApiError& error) {
+      if (error.status != 400 && error.status != 404) throw;
+      fmt::print(stderr, "warning: {} stays until the next start: {}\n", spec.name, error.what());
+    }
   }
 }
 

@@ -36,6 +36,7 @@ class StartedStudy {
   void start(const std::filesystem::path& path, const HostOptions& host_options,
              Request::Command command);
   void take_run_lock();
+  void borrow_from_absent_hosts();
   void apply_changes();
 
   study::Study study_;
@@ -47,6 +48,7 @@ class StartedStudy {
   std::optional<NewHostGuard> new_host_;  // only if the study was up already
   std::optional<Supervisors> supervisors_;
   bool stop_at_end_ = false;
+  bool may_borrow_ = false;
   bool reading_ = false;
 };
 

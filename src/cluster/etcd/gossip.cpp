@@ -1,5 +1,7 @@
 #include "cluster/etcd/gossip.h"
 
+#include <algorithm>
+
 namespace quorra::cluster {
 namespace {
 
@@ -10,7 +12,7 @@ constexpr size_t kMostQueued = 64 << 10;
 
 }  // namespace
 
-ManagerGossip::ManagerGossip(Loop& loop, Network& network) : loop_(loop), network_(network) {
+ManagerGossip::ManagerGossip(Loop& loop, Network& network) : loop_(loop), others_(loop, network, kSilence) {
   network.listen(lifetime_.guard([this](std::unique_ptr<Link> link) {
     const auto place = audience_.insert(audience_.end(), std::move(link));
     (*place)->start({[](ByteView, Buffer) {}, [this, place](auto&) { audience_.erase(place); }});
@@ -21,18 +23,10 @@ ManagerGossip::ManagerGossip(Loop& loop, Network& network) : loop_(loop), networ
 std::vector<ManagerStatus> ManagerGossip::exchange(const EtcdPeers& peers,
                                                    const ManagerStatus& self) {
   tell(self);
-  std::erase_if(sources_, [&](const auto& source) { return !peers.contains(source.first); });
-  std::vector<ManagerStatus> heard;
-  for (const auto& [name, address] : peers) {
-    if (name == self.name) {
-      heard.push_back(self);
-      continue;
-    }
-    Source& source = sources_[name];
-    keep_dialed(source, address);
-    if (source.link && source.status && source.status->name == name)
-      heard.push_back(*source.status);
-  }
+  EtcdPeers others = peers;
+  const bool listed = others.erase(self.name) > 0;
+  std::vector<ManagerStatus> heard = others_.hear(others);
+  if (listed) heard.insert(std::ranges::lower_bound(heard, self.name, {}, &ManagerStatus::name), self);
   return heard;
 }
 
@@ -46,9 +40,21 @@ void ManagerGossip::tell(const ManagerStatus& self) {
   }
 }
 
-void ManagerGossip::keep_dialed(Source& source, const std::string& address) {
+std::vector<ManagerStatus> ManagerListener::hear(const EtcdPeers& peers) {
+  std::erase_if(sources_, [&](const auto& source) { return !peers.contains(source.first); });
+  std::vector<ManagerStatus> heard;
+  for (const auto& [name, address] : peers) {
+    Source& source = sources_[name];
+    keep_dialed(source, address);
+    if (source.link && source.status && source.status->name == name)
+      heard.push_back(*source.status);
+  }
+  return heard;
+}
+
+void ManagerListener::keep_dialed(Source& source, const std::string& address) {
   if (address != source.address) source = {address};
-  if (source.link && loop_.now() > source.link->last_heard() + kSilence) source.link.reset();
+  if (source.link && loop_.now() > source.link->last_heard() + silence_) source.link.reset();
   if (source.link || address.empty() || loop_.now() < source.dialed + kRedial) return;
   source = {address, network_.connect(address), loop_.now()};
   const auto on_frame = [&source](ByteView head, Buffer) {

@@ -9,6 +9,32 @@
 
 namespace quorra::cluster {
 
+// Hears the statuses of member managers, and tells them nothing.
+class ManagerListener {
+ public:
+  // A manager speaks every second, and is forgotten after `silence`.
+  ManagerListener(Loop& loop, Network& network, Duration silence)
+      : loop_(loop), network_(network), silence_(silence) {}
+
+  // Call often. Returns the fresh statuses of those in the list, by name.
+  std::vector<ManagerStatus> hear(const EtcdPeers& peers);
+
+ private:
+  struct Source {
+    std::string address;
+    std::unique_ptr<Link> link;
+    Time dialed;
+    std::optional<ManagerStatus> status;
+  };
+
+  void keep_dialed(Source& source, const std::string& address);
+
+  Loop& loop_;
+  Network& network_;
+  const Duration silence_;
+  std::map<std::string, Source> sources_;
+};
+
 // Keeps each member manager up to date with the others' statuses. Each dials all the others, and
 // sends its own status to all who dial it.
 class ManagerGossip {
@@ -19,19 +45,10 @@ class ManagerGossip {
   std::vector<ManagerStatus> exchange(const EtcdPeers& peers, const ManagerStatus& self);
 
  private:
-  struct Source {
-    std::string address;
-    std::unique_ptr<Link> link;
-    Time dialed;
-    std::optional<ManagerStatus> status;
-  };
-
   void tell(const ManagerStatus& self);
-  void keep_dialed(Source& source, const std::string& address);
 
   Loop& loop_;
-  Network& network_;
-  std::map<std::string, Source> sources_;
+  ManagerListener others_;
   std::list<std::unique_ptr<Link>> audience_;
   Bytes told_;
   Time told_at_;

@@ -38,8 +38,8 @@ class MemberManager::Impl {
   Impl(OsLoop& loop, Network& network, ManagerOptions options)
       : loop_(loop),
         options_(std::move(options)),
-        member_(loop, options_),
         gossip_(loop, network),
+        member_(loop, options_),
         status_{options_.name, loop.random(), member_.peer_url()} {
     status_.peer_gate = member_.peer_gate();
     loop_.after({}, lifetime_.guard([this] { tick({}); }));
@@ -207,8 +207,8 @@ class MemberManager::Impl {
 
   OsLoop& loop_;
   const ManagerOptions options_;
-  MemberProcess member_;
   ManagerGossip gossip_;
+  MemberProcess member_;  // ended first: a caller on whom gossip_ hangs up takes etcd to have gone
   std::optional<EtcdClient> client_;
   EtcdPeers peers_;
   ManagerStatus status_;

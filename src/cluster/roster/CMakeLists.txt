@@ -1,1 +1,1 @@
-quorra_module(quorra_study_directory quorra_protocol_ledger nlohmann_json::nlohmann_json spdlog::spdlog)
+quorra_module(quorra_study_config quorra_study_directory quorra_protocol_ledger nlohmann_json::nlohmann_json spdlog::spdlog)

@@ -49,6 +49,63 @@ void add_spec(Roster& roster, const std::string& name, Role role, const HostConf
   roster.set(spec);
 }
 
+// Of those that use this directory, since only they leave their nodes' data within reach.
+std::set<std::string> stopped_hosts(const Roster& roster, const std::set<std::string>& answering) {
+  std::set<std::string> hosts;
+  for (const NodeSpec& spec : roster.specs()) {
+    const std::string& host = spec.host_config.host;
+    if (spec.role == Role::kSupervisor && !answering.contains(host) &&
+        uses_this_directory(roster, host) && !roster.is_running(spec.name)) {
+      hosts.insert(host);
+    }
+  }
+  return hosts;
+}
+
+// Less their supervisors.
+std::vector<NodeSpec> nodes_on(const Roster& roster, const std::set<std::string>& hosts) {
+  std::vector<NodeSpec> specs = roster.specs();
+  std::erase_if(specs, [&](const NodeSpec& spec) {
+    return !hosts.contains(spec.host_config.host) || spec.role == Role::kSupervisor ||
+           spec.state == NodeSpec::State::kRetired;
+  });
+  return specs;
+}
+
+// For a node whose host has stopped. Only a rank needs its data.
+bool can_move(const Roster& roster, const NodeSpec& spec, const std::string& host,
+              const FindsData& finds_data) {
+  if (roster.is_running(spec.name)) return false;
+  if (spec.role != Role::kRank || spec.host_config.data_dir.empty()) return true;
+  return finds_data ? finds_data(host, spec) : is_there(roster.data_dir(spec));
+}
+
+struct Move {
+  NodeSpec spec;
+  HostConfig taker;
+};
+
+// A move that is `allowed`, and narrows a gap between two of the hosts. The emptiest host takes
+// first, from the fullest, and the node that is last in the queue.
+std::optional<Move> evening_move(
+    const Roster& roster, Role role, std::vector<HostConfig> host_configs,
+    const std::function<bool(const NodeSpec&, const std::string& host)>& allowed) {
+  std::map<std::string, std::vector<NodeSpec>> nodes;
+  for (const NodeSpec& spec : active(roster, role)) nodes[spec.host_config.host].push_back(spec);
+  const auto load = [&](const HostConfig& host_config) { return nodes[host_config.host].size(); };
+  std::ranges::stable_sort(host_configs, {}, load);
+  for (const HostConfig& taker : host_configs) {
+    for (auto giver = host_configs.rbegin(); load(*giver) > load(taker) + 1; ++giver) {
+      const std::vector<NodeSpec>& specs = nodes[giver->host];
+      const auto found = std::find_if(specs.rbegin(), specs.rend(), [&](const NodeSpec& spec) {
+        return allowed(spec, taker.host);
+      });
+      if (found != specs.rend()) return Move{*found, taker};
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
 std::vector<NodeSpec> active(const Roster& roster, Role role, const std::string& host) {
@@ -61,7 +118,8 @@ std::vector<NodeSpec> active(const Roster& roster, Role role, const std::string&
 }
 
 bool uses_this_directory(const Roster& roster, const std::string& host) {
-  return is_there(roster.lock_file(supervisor_name(host)));
+  // Either will do, so that the loss of one changes nothing.
+  return roster.is_shared_with(host) || is_there(roster.lock_file(supervisor_name(host)));
 }
 
 void configure_host(Roster& roster, const HostConfig& host_config) {
@@ -69,7 +127,8 @@ void configure_host(Roster& roster, const HostConfig& host_config) {
   if (active(roster, Role::kSupervisor, host_config.host).empty()) {
     add_spec(roster, name, Role::kSupervisor, host_config);
   }
-  if (!uses_this_directory(roster, host_config.host)) FileLock::try_take(roster.lock_file(name));
+  roster.share_with(host_config.host);
+  roster.set(host_config.host, Absence::kNone);
   for (NodeSpec spec : roster.specs()) {
     if (spec.host_config.host != host_config.host || spec.state == NodeSpec::State::kRetired)
       continue;
@@ -92,32 +151,106 @@ std::string add_node(Roster& roster, Role role, const HostConfig& host_config, b
 void replace_rank(Roster& roster, const std::string& name, const HostConfig& host_config) {
   NodeSpec spec = roster.spec(name).value();
   spec.host_config.data_dir = host_config.data_dir;
+  spec.home.reset();
   move_to(roster, spec, host_config);
 }
 
 void adopt_abandoned_nodes(Roster& roster, const std::vector<HostConfig>& host_configs,
-                           const std::set<std::string>& answering) {
+                           const std::set<std::string>& answering, const FindsData& finds_data) {
+  std::set<std::string> left = stopped_hosts(roster, answering);
+  for (const HostConfig& host_config : host_configs) left.erase(host_config.host);
+  std::set<std::string> emptied = left;
+  for (NodeSpec spec : nodes_on(roster, left)) {
+    std::vector<HostConfig> takers = host_configs;
+    std::erase_if(takers, [&](const HostConfig& taker) {
+      return !can_move(roster, spec, taker.host, finds_data);
+    });
+    if (takers.empty()) {
+      emptied.erase(spec.host_config.host);
+    } else {
+      spec.home.reset();
+      move_to(roster, spec, least_busy(roster, spec.role, takers));
+    }
+  }
   for (NodeSpec supervisor : active(roster, Role::kSupervisor)) {
-    const std::string& host = supervisor.host_config.host;
-    if (std::ranges::count(host_configs, host, &HostConfig::host) || answering.contains(host))
-      continue;
-    if (!uses_this_directory(roster, host)) continue;
-    if (roster.is_running(supervisor.name)) continue;
-    bool emptied = true;
-    for (const NodeSpec& spec : roster.specs()) {
-      if (spec.host_config.host != host || spec.state == NodeSpec::State::kRetired) continue;
-      if (spec.role == Role::kSupervisor) continue;
-      const bool out_of_reach = spec.role == Role::kRank && !spec.host_config.data_dir.empty() &&
-                                !is_there(roster.data_dir(spec));
-      if (out_of_reach || roster.is_running(spec.name)) {
-        emptied = false;
+    if (!emptied.contains(supervisor.host_config.host)) continue;
+    supervisor.state = NodeSpec::State::kRetired;
+    roster.set(supervisor);
+  }
+}
+
+void spread_nodes(Roster& roster, const std::vector<HostConfig>& host_configs,
+                  const std::set<std::string>& answering, const FindsData& finds_data,
+                  const std::function<bool(const std::string& host)>& can_start) {
+  const std::set<std::string> stopped = stopped_hosts(roster, answering);
+  const auto may_move = [&](const NodeSpec& spec, const std::string& host) {
+    return stopped.contains(spec.host_config.host) && can_move(roster, spec, host, finds_data);
+  };
+  for (const Role role : {Role::kRank, Role::kCoordinator, Role::kEtcd}) {
+    while (const auto move = evening_move(roster, role, host_configs, may_move))
+      move_to(roster, move->spec, move->taker);
+
+    std::set<std::string> lacking;
+    if (active(roster, role).empty()) continue;  // the study uses another's etcd
+    for (const HostConfig& host_config : host_configs) {
+      if (!active(roster, role, host_config.host).empty()) continue;
+      if (role == Role::kRank) {
+        lacking.insert(host_config.host);
       } else {
-        move_to(roster, spec, least_busy(roster, spec.role, host_configs));
+        add_node(roster, role, host_config, false);
       }
     }
-    if (emptied) {
-      supervisor.state = NodeSpec::State::kRetired;
-      roster.set(supervisor);
+    const auto may_replace = [&](const NodeSpec&, const std::string& host) {
+      return lacking.contains(host) && can_start(host);
+    };
+    while (auto move = evening_move(roster, role, host_configs, may_replace)) {
+      add_node(roster, role, move->taker, false);
+      move->spec.state = NodeSpec::State::kLeaving;
+      roster.set(move->spec);
+    }
+  }
+}
+
+std::set<std::string> borrow_nodes(Roster& roster, const HostConfig& here,
+                                   const std::set<std::string>& answering) {
+  std::set<std::string> stopped = stopped_hosts(roster, answering), lenders;
+  stopped.erase(here.host);
+  for (NodeSpec spec : nodes_on(roster, stopped)) {
+    if (!can_move(roster, spec, here.host, {})) continue;
+    lenders.insert(spec.host_config.host);
+    if (!spec.home) spec.home = {spec.host_config, spec.port};
+    move_to(roster, spec, here);
+  }
+  return lenders;
+}
+
+void give_back_nodes(Roster& roster, const std::string& host) {
+  std::vector<NodeSpec> borrowed = roster.specs();
+  std::erase_if(borrowed, [&](const NodeSpec& spec) {
+    return !spec.home || spec.state == NodeSpec::State::kRetired ||
+           (!host.empty() && spec.home->host_config.host != host);
+  });
+  std::ranges::stable_sort(borrowed, {}, &NodeSpec::role);  // so that supervisors come last
+  for (NodeSpec& spec : borrowed) {
+    const NodeSpec::Home home = std::exchange(spec.home, std::nullopt).value();
+    if (spec.role == Role::kSupervisor) {
+      if (nodes_on(roster, {spec.host_config.host}).empty()) spec.state = NodeSpec::State::kRetired;
+    } else if (!active(roster, Role::kSupervisor, home.host_config.host).empty()) {
+      spec.host_config.host = home.host_config.host;
+      spec.host_config.listen = home.host_config.listen;
+      spec.host_config.base_port = home.host_config.base_port;
+      spec.port = home.port;
+    }
+    roster.set(spec);
+  }
+}
+
+void set_absent(Roster& roster, const std::string& host, Absence absence) {
+  roster.set(host, absence);
+  for (const Role role : {Role::kCoordinator, Role::kEtcd}) {
+    for (NodeSpec spec : active(roster, role, host)) {
+      spec.queue = roster.specs().back().queue + 1;
+      roster.set(spec);
     }
   }
 }

@@ -1,6 +1,7 @@
 // Changes to a roster's node specs. Everything here throws UserError.
 #pragma once
 
+#include <functional>
 #include <set>
 #include <string>
 #include <vector>
@@ -23,10 +24,33 @@ void configure_host(Roster& roster, const HostConfig& host_config);
 std::string add_node(Roster& roster, Role role, const HostConfig& host_config, bool joining);
 // Moves a rank whose machine is gone to `host_config`, with its name and its vote but not its data.
 void replace_rank(Roster& roster, const std::string& name, const HostConfig& host_config);
-// Deals out over `host_configs` the nodes of other hosts that have stopped and are not `answering`,
-// if their data can be seen from here. This is how a study moves to a new allocation.
+
+// Whether that host would find the data of this rank, which has a data folder. Where this is
+// optional, the hosts are taken to be this machine.
+using FindsData = std::function<bool(const std::string& host, const NodeSpec& rank)>;
+
+// Deals out over `host_configs` the nodes of other hosts that have stopped and are not `answering`.
+// This is how a study moves to a new allocation.
 void adopt_abandoned_nodes(Roster& roster, const std::vector<HostConfig>& host_configs,
-                           const std::set<std::string>& answering);
+                           const std::set<std::string>& answering,
+                           const FindsData& finds_data = {});
+// Evens out each role over `host_configs`, by moving nodes that have stopped. Where that leaves a
+// host without a role, and it `can_start`, it gets new nodes, and as many ranks elsewhere leave.
+void spread_nodes(Roster& roster, const std::vector<HostConfig>& host_configs,
+                  const std::set<std::string>& answering, const FindsData& finds_data,
+                  const std::function<bool(const std::string& host)>& can_start);
+
+// Like adopt_abandoned_nodes(), for this machine, but the nodes remember where they belong. Returns
+// the hosts that they were taken from.
+std::set<std::string> borrow_nodes(Roster& roster, const HostConfig& here,
+                                   const std::set<std::string>& answering);
+// Returns the borrowed nodes of that host; or of all, and retires supervisors that only borrowed.
+// A borrowed node that is running stops by itself.
+void give_back_nodes(Roster& roster, const std::string& host = {});
+
+// Hands the host's coordinators and etcd members to any spares, which keep them if it returns.
+void set_absent(Roster& roster, const std::string& host, Absence absence);
+
 // The one with the fewest nodes of this role.
 const HostConfig& least_busy(const Roster& roster, Role role,
                              const std::vector<HostConfig>& host_configs);

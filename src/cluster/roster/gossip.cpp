@@ -1,5 +1,6 @@
 #include "cluster/roster/gossip.h"
 
+#include <algorithm>
 #include <cstring>
 #include <ranges>
 
@@ -104,7 +105,8 @@ bool RosterGossip::hear(Exchange& exchange, bool calling, const Offer& theirs) {
   if (theirs.digests != digests_) {
     for (const auto& [key, item] : roster_.map().items()) {
       const size_t bucket = bucket_of(key);
-      if (digests_[bucket] != theirs.digests[bucket] && key.ends_with(ending_)) {
+      const auto matches = [&name = key](std::string_view ending) { return name.ends_with(ending); };
+      if (digests_[bucket] != theirs.digests[bucket] && std::ranges::any_of(endings_, matches)) {
         ours.items.push_back(item);
       }
     }
@@ -118,8 +120,9 @@ Replies gossip_once(const study::StudyDirectory& directory, Roster& roster, Tell
   OsLoop loop;
   OsNetwork network(loop, directory.credentials());
   RosterGossip gossip(loop, network, roster);
-  constexpr std::string_view kEndings[] = {"/", Roster::kSpecSuffix, Roster::kModeKey};
-  gossip.tell_only(kEndings[static_cast<size_t>(tell)]);
+  const std::vector<std::string_view> endings[] = {
+      {}, {Roster::kSpecSuffix, Roster::kAbsenceSuffix}, {Roster::kModeKey}};
+  gossip.tell_only(endings[static_cast<size_t>(tell)]);
   gossip.call({}, SIZE_MAX);
   const Ticker watch(loop, 5ms, [&] {
     if (!gossip.busy()) loop.stop();

@@ -17,8 +17,8 @@ class RosterGossip {
  public:
   RosterGossip(Loop& loop, Network& network, Roster& roster);
 
-  // From now on, passes on only the items whose keys end in this. It still takes in all of theirs.
-  void tell_only(std::string_view ending) { ending_ = ending; }
+  // From now on, passes on only the items with these endings. It still takes in all of theirs.
+  void tell_only(std::vector<std::string_view> endings) { endings_ = std::move(endings); }
   // Also answers those who call.
   void listen();
   // Calls up to `most` of the other hosts, which take turns.
@@ -55,7 +55,7 @@ class RosterGossip {
   std::map<std::string, Time> last_answered_;
   std::map<std::string, Time> unanswered_;
   std::set<std::string> silent_;
-  std::string_view ending_;
+  std::vector<std::string_view> endings_ = {""};
   uint64_t turn_;
   uint64_t changes_followed_ = UINT64_MAX;  // by the next two
   std::vector<uint64_t> digests_;           // by bucket
@@ -69,7 +69,7 @@ struct Replies {
 };
 
 // What a command passes on. Never more than it has changed itself, because a stopped host's roster
-// may hold an old order to stop.
+// may hold an old order to stop. The hosts' absences go with the node specs.
 enum class Tell : uint8_t { kNothing, kNodeSpecs, kMode };
 
 // For commands: one exchange with every host. Blocks for up to a few seconds.

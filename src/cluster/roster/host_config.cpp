@@ -46,16 +46,6 @@ std::string reachable_name() {
   return found;
 }
 
-bool is_this_machine(const std::string& host) {
-  try {
-    OsLoop loop;
-    const OsNetwork probe(loop, Credentials{.secret = std::string(32, ' ')}, host + ":0");
-    return true;
-  } catch (const UserError&) {
-    return false;
-  }
-}
-
 std::string usual_host(const Roster& roster) {
   std::string fallback = kLoopback;
   for (const NodeSpec& spec : active(roster, Role::kSupervisor)) {
@@ -70,6 +60,16 @@ std::string usual_host(const Roster& roster) {
 
 bool is_loopback(const std::string& host) {
   return host.starts_with("127.") || host == "localhost" || host == "[::1]";
+}
+
+bool is_this_machine(const std::string& host) {
+  try {
+    OsLoop loop;
+    const OsNetwork probe(loop, Credentials{.secret = std::string(32, ' ')}, host + ":0");
+    return true;
+  } catch (const UserError&) {
+    return false;
+  }
 }
 
 HostConfig complete_host_config(const Roster& roster, HostConfig host_config) {

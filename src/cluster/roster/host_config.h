@@ -7,6 +7,7 @@
 namespace quorra::cluster {
 
 bool is_loopback(const std::string& host);
+bool is_this_machine(const std::string& host);
 
 // Fills in what the user left empty, from what this machine used last time. A new study listens on
 // loopback. The host "auto" is a name or address of this machine that others can reach. Throws

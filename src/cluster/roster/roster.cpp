@@ -5,6 +5,7 @@
 
 #include "cluster/roster/node_lock.h"
 #include "platform/os/files.h"
+#include "study/config/study_file.h"
 
 namespace quorra::protocol {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, run_count, concurrency, max_attempts)
@@ -23,7 +24,11 @@ NLOHMANN_JSON_SERIALIZE_ENUM(NodeSpec::State, {{NodeSpec::State::kActive, "activ
 NLOHMANN_JSON_SERIALIZE_ENUM(ServerMode::Kind, {{ServerMode::Kind::kDown, "down"},
                                                 {ServerMode::Kind::kUp, "up"},
                                                 {ServerMode::Kind::kRun, "run"}})
+NLOHMANN_JSON_SERIALIZE_ENUM(Absence, {{Absence::kNone, "none"},
+                                       {Absence::kSilent, "silent"},
+                                       {Absence::kLeft, "left"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostConfig, host, listen, base_port, data_dir)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeSpec::Home, host_config, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, url, dir, pid, problem)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServerMode, kind, host, reading)
 
@@ -31,19 +36,21 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServerMode, kind, host, reading)
 void to_json(nlohmann::json& json, const NodeSpec& spec) {
   json = {{"name", spec.name}, {"role", spec.role},   {"site", spec.host_config},
           {"port", spec.port}, {"queue", spec.queue}, {"state", spec.state}};
+  if (spec.home) json["home"] = *spec.home;
 }
 
 void from_json(const nlohmann::json& json, NodeSpec& spec) {
   spec = {json.at("name"), json.at("role"),  json.at("site"),
           json.at("port"), json.at("queue"), json.at("state")};
+  if (json.contains("home")) spec.home = json.at("home").get<NodeSpec::Home>();
 }
 
 namespace {
 
 constexpr char kExtensionSuffix[] = ".extension";
 constexpr char kNodeStatusSuffix[] = ".presence";
-// With fewer hosts than this, no number of etcd members could survive the loss of any one host.
-constexpr size_t kHostsForQuorum = 3;
+// The map passes over names that begin with a dot.
+constexpr char kSharingPrefix[] = ".used-by-";
 
 std::string runner_key(const std::string& host) { return "run-" + host + kNodeStatusSuffix; }
 
@@ -54,11 +61,15 @@ std::string to_text(const nlohmann::json& value) {
 // Appends `least` of the role's node specs to `chosen`, or more if there are hosts enough for a
 // quorum, taking from each host in turn.
 void choose(Role role, size_t least, const std::vector<NodeSpec>& specs,
-            std::vector<NodeSpec>& chosen) {
+            const std::set<std::string>& absent, std::vector<NodeSpec>& chosen) {
+  const auto is_present = [&](const NodeSpec& spec) {
+    return spec.role == role && !absent.contains(spec.host_config.host);
+  };
+  const bool any_present = std::ranges::any_of(specs, is_present);
   std::map<std::string, size_t> nodes_by_host;
   std::multimap<size_t, const NodeSpec*> by_turn;
   for (const NodeSpec& spec : specs) {
-    if (spec.role == role) by_turn.emplace(nodes_by_host[spec.host_config.host]++, &spec);
+    if (any_present ? is_present(spec) : spec.role == role) by_turn.emplace(nodes_by_host[spec.host_config.host]++, &spec);
   }
   size_t wanted = std::max(least, nodes_by_host.size() >= kHostsForQuorum ? kHostsForQuorum : 0);
   for (auto next = by_turn.begin(); next != by_turn.end() && wanted > 0; ++next, --wanted) {
@@ -75,15 +86,23 @@ const char* name_of(Role role) {
 
 std::string supervisor_name(const std::string& host) { return "supervisor-" + host; }
 
+study::Study last_started(const Roster& roster) {
+  const study::StudyDirectory& directory = roster.directory();
+  const std::optional<StudyTexts> texts = roster.study_texts();
+  if (!texts) return study::read_study(directory);
+  return study::parse_study(texts->study, directory.study_file(), directory.identity().home,
+                            texts->table);
+}
+
 Roster::Roster(const study::StudyDirectory& directory, Changes changes)
-    : directory_(directory), map_(directory.path() / study::Entry::kRoster, [=] {
+    : directory_(directory), changes_(changes), map_(directory.path() / study::Entry::kRoster, [=] {
         return changes == Changes::kStored && !directory.is_replaced();
       }) {}
 
 void Roster::forget_processes(const study::StudyDirectory& directory) {
   const std::filesystem::path folder = directory.path() / study::Entry::kRoster;
   for (const auto& [key, text] : read_folder(folder)) {
-    if (key.ends_with(kNodeStatusSuffix) || key == kModeKey) std::filesystem::remove(folder / key);
+    if (key.ends_with(kNodeStatusSuffix) || key.ends_with(kAbsenceSuffix) || key == kModeKey) std::filesystem::remove(folder / key);
   }
 }
 
@@ -122,6 +141,14 @@ NodeStatus Roster::node_status(const std::string& name) const {
 
 void Roster::set(const std::string& name, const NodeStatus& node_status) {
   map_.post(name + kNodeStatusSuffix, to_text(node_status));
+}
+
+Absence Roster::absence(const std::string& host) const {
+  return read<Absence>(host + kAbsenceSuffix).value_or(Absence::kNone);
+}
+
+void Roster::set(const std::string& host, Absence absence) {
+  if (absence != this->absence(host)) map_.post(host + kAbsenceSuffix, to_text(absence));
 }
 
 ServerMode Roster::mode() const { return read<ServerMode>(kModeKey).value_or(ServerMode{}); }
@@ -170,7 +197,7 @@ void Roster::note_extension(const std::string& coordinator, uint32_t runs) {
   if (runs > extended_to()) map_.post(coordinator + kExtensionSuffix, to_text(runs));
 }
 
-std::vector<NodeSpec> Roster::wanted_nodes(const study::ServerSpec& server) const {
+std::vector<NodeSpec> Roster::wanted_nodes(const study::ServerSpec& server, const std::string& also_absent) const {
   std::vector<NodeSpec> serving = specs();
   std::erase_if(serving,
                 [](const NodeSpec& spec) { return spec.state == NodeSpec::State::kRetired; });
@@ -178,9 +205,36 @@ std::vector<NodeSpec> Roster::wanted_nodes(const study::ServerSpec& server) cons
   std::ranges::copy_if(serving, std::back_inserter(chosen), [](const NodeSpec& spec) {
     return spec.role != Role::kCoordinator && spec.role != Role::kEtcd;
   });
-  choose(Role::kCoordinator, server.coordinators, serving, chosen);
-  if (server.etcd.empty()) choose(Role::kEtcd, server.etcd_members, serving, chosen);
+  std::set<std::string> absent = {also_absent};
+  for (const NodeSpec& spec : serving) {
+    if (spec.role == Role::kSupervisor && absence(spec.host_config.host) != Absence::kNone)
+      absent.insert(spec.host_config.host);
+  }
+  choose(Role::kCoordinator, server.coordinators, serving, absent, chosen);
+  if (server.etcd.empty()) choose(Role::kEtcd, server.etcd_members, serving, absent, chosen);
   return chosen;
+}
+
+bool Roster::is_shared_with(const std::string& host) const {
+  return sharing_.contains(host) ||
+         is_there(directory_.path() / study::Entry::kRoster / (kSharingPrefix + host));
+}
+
+void Roster::share_with(const std::string& host) {
+  if (changes_ == Changes::kStored && !is_shared_with(host) && !directory_.is_replaced())
+    replace_file(directory_.path() / study::Entry::kRoster / (kSharingPrefix + host), host + "\n");
+  sharing_.insert(host);
+}
+
+void Roster::store(const Roster& draft) {
+  for (const std::string& host : draft.sharing_) share_with(host);
+  // Hosts first: the next start can finish the work only if each node's host is known.
+  std::vector<MapItem> items = draft.map_.list();
+  std::ranges::stable_partition(
+      items, [](const MapItem& item) { return item.key.starts_with(supervisor_name("")); });
+  // The study's texts last, since a start applies only what differs from them.
+  std::ranges::stable_partition(items, [](const MapItem& item) { return item.key != "study"; });
+  map_.merge(items);
 }
 
 bool Roster::wants(const std::string& host) const {

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,21 @@ struct NodeSpec {
   uint16_t port = 0;   // the first of its fixed ports, or 0
   uint32_t queue = 0;  // the lowest are the first to be chosen, and the last to be drained
   State state = State::kActive;
+
+  // Where a node belongs, while another host has borrowed it. A supervisor that was added only to
+  // borrow has a home with no host.
+  struct Home {
+    HostConfig host_config;
+    uint16_t port = 0;
+  };
+  std::optional<Home> home;
+};
+
+// Why a host is given no coordinator or etcd member to run.
+enum class Absence : uint8_t {
+  kNone,
+  kSilent,  // others got no answer; its supervisor denies this as soon as it hears of it
+  kLeft,    // it said so itself, which holds until a command starts it again
 };
 
 // What a node's process last said of itself.
@@ -80,8 +96,9 @@ class Roster {
   // open still remembers it.
   static void forget_processes(const study::StudyDirectory& directory);
 
-  // The keys of the node specs end in the first, and the mode has the second.
+  // How the keys of the node specs and of the absences end, and the mode's key.
   static constexpr char kSpecSuffix[] = ".duty";
+  static constexpr char kAbsenceSuffix[] = ".absence";
   static constexpr char kModeKey[] = "tenure";
 
   const study::StudyDirectory& directory() const { return directory_; }
@@ -94,6 +111,8 @@ class Roster {
   void set(const NodeSpec& spec);
   NodeStatus node_status(const std::string& name) const;
   void set(const std::string& name, const NodeStatus& node_status);
+  Absence absence(const std::string& host) const;
+  void set(const std::string& host, Absence absence);
   ServerMode mode() const;
   void set(const ServerMode& mode);
   // The `quorra run`, or the reader, that last took kRunLock on this host, until it is known to
@@ -113,8 +132,17 @@ class Roster {
   void note_extension(const std::string& coordinator, uint32_t runs);
 
   // The nodes that should be running. Every host has a spec for a coordinator and for an etcd
-  // member, but only a few are chosen, on as many hosts as possible; the rest are spares.
-  std::vector<NodeSpec> wanted_nodes(const study::ServerSpec& server) const;
+  // member, but only a few are chosen, on as many hosts as possible; the rest are spares. So are
+  // those of absent hosts, and of `also_absent`, unless there are no others.
+  std::vector<NodeSpec> wanted_nodes(const study::ServerSpec& server,
+                                     const std::string& also_absent = {}) const;
+
+  // Whether the host is on record as using this very directory. That is no item, since it is true
+  // of one directory and not of the others.
+  bool is_shared_with(const std::string& host) const;
+  void share_with(const std::string& host);
+  // Stores the changes that were made to a roster in memory.
+  void store(const Roster& draft);
 
   // Whether the host should be running at all, which it should not once the directory has been
   // replaced. Not for `quorra run` itself to ask.
@@ -136,12 +164,20 @@ class Roster {
   std::optional<T> read(const std::string& key) const;
 
   study::StudyDirectory directory_;
+  Changes changes_;
   ReplicatedMap map_;
+  std::set<std::string> sharing_;  // the hosts given to share_with()
   // By key, each with its text, so that a change to one item does not have them all parsed again.
   mutable std::map<std::string, std::pair<std::string, std::optional<NodeSpec>>> parsed_specs_;
 };
 
+// With fewer hosts than this, no number of etcd members could survive the loss of any one host.
+constexpr size_t kHostsForQuorum = 3;
+
 constexpr char kLauncherName[] = "launcher";
 std::string supervisor_name(const std::string& host);
+
+// The roster's copy comes first, because it may have news from other hosts.
+study::Study last_started(const Roster& roster);
 
 }  // namespace quorra::cluster

@@ -18,6 +18,7 @@ constexpr Duration kTick = 100ms;
 constexpr Duration kCalmPass = 500ms;
 constexpr Duration kCalmAfter = 10s;
 constexpr Duration kHostSilence = 30s;
+constexpr Duration kSuspectAfter = 500ms;
 constexpr size_t kSecondsToAskRound = 8;
 constexpr uintmax_t kLongestLog = 64 << 20;
 
@@ -72,7 +73,10 @@ void Supervisor::tick() {
   if (roster_.runner(host_) && roster_.run_has_ended(host_))
     log_failure([this] { roster_.set_runner(host_, std::nullopt); });
   for (const std::string& name : to_stop_) {
-    if (const auto pid = local_pid(roster_, name)) ::kill(*pid, SIGTERM);
+    if (const auto pid = local_pid(roster_, name)) {
+      ::kill(*pid, SIGTERM);
+      ::kill(*pid, SIGCONT);
+    }
   }
   for (const NodeSpec& spec : to_run_) log_failure([&] { restarter_.keep(spec); });
 }
@@ -84,13 +88,13 @@ void Supervisor::follow_roster() {
     directory_.store_texts({texts->study, texts->table, texts->times});
     study_ = study::read_study(directory_);
   }
+  give_back_nodes(roster_, host_);
+  if (roster_.absence(host_) == Absence::kSilent) roster_.set(host_, Absence::kNone);
   const std::vector<NodeSpec> wanted_nodes = roster_.wanted_nodes(study_.server);
-  supervisors_ = active(roster_, Role::kSupervisor);
-  replaceable_.clear();
-  for (const Role role : {Role::kCoordinator, Role::kEtcd}) {
-    const auto chosen = [role](const NodeSpec& spec) { return spec.role == role; };
-    if (std::ssize(active(roster_, role)) > std::ranges::count_if(wanted_nodes, chosen))
-      std::ranges::copy_if(wanted_nodes, std::back_inserter(replaceable_), chosen);
+  present_.clear();
+  for (const NodeSpec& spec : active(roster_, Role::kSupervisor)) {
+    const std::string& host = spec.host_config.host;
+    if (roster_.absence(host) == Absence::kNone) present_.insert(host);
   }
   to_run_.clear();
   to_stop_.clear();
@@ -125,51 +129,51 @@ void Supervisor::list_coordinators(const std::vector<NodeSpec>& wanted_nodes) {
   }
 }
 
-// Sends the coordinators and etcd members of a host that has long been silent to the back of the
-// queue, so that spares take over before a second host fails. Only a host that hears a majority
-// may do so, or one that was cut off would demote all the others.
+// Marks a host that has long been silent as absent, so that spares take over before a second host
+// fails, and so that it is never chosen as a spare itself. Only a host that hears a majority may do
+// so, or one that was cut off would demote all the others.
 //
 // A host's turn to be called comes seldom if there are many, but each second somebody calls it.
 // Whoever gets no answer calls again, and asks round to learn whether it is itself cut off.
 void Supervisor::demote_silent_hosts() {
   if (changes_followed_ != roster_.map().changes()) return;  // or we might post an old spec
   const Time now = loop_.now();
-  std::vector<NodeSpec> suspects;
-  std::set<std::string> suspect_hosts;
-  for (const NodeSpec& spec : replaceable_) {
-    const std::string& host = spec.host_config.host;
-    if (host == host_ || !gossip_.unanswered().contains(host)) continue;
-    suspects.push_back(spec);
-    suspect_hosts.insert(host);
+  std::set<std::string> suspects;
+  for (const auto& [host, since] : gossip_.unanswered()) {
+    if (host != host_ && present_.contains(host) && now - since >= kSuspectAfter &&
+        can_do_without(host)) {
+      suspects.insert(host);
+    }
   }
-  if (suspects.empty()) return watched_since_.clear();
-  for (const std::string& host : suspect_hosts) gossip_.call_host(host);
-  gossip_.call(host_, supervisors_.size() / kSecondsToAskRound);
+  std::erase_if(watched_since_, [&](const auto& each) { return !suspects.contains(each.first); });
+  if (suspects.empty()) return;
+  for (const std::string& host : suspects) gossip_.call_host(host);
+  gossip_.call(host_, present_.size() / kSecondsToAskRound);
 
   const auto heard = [&](const std::string& host) {
     const auto answer = gossip_.last_answered().find(host);
     return host == host_ ||
            (answer != gossip_.last_answered().end() && now - answer->second < kHostSilence / 2);
   };
-  const size_t hearing =
-      std::ranges::count_if(supervisors_, [&](auto& h) { return heard(h.host_config.host); });
-  if (2 * hearing <= supervisors_.size()) return watched_since_.clear();
+  if (2 * std::ranges::count_if(present_, heard) <= std::ssize(present_))
+    return watched_since_.clear();
 
-  for (const NodeSpec& spec : suspects) {
-    Time& since = watched_since_.try_emplace(spec.name, now).first->second;
-    if (now - gossip_.unanswered().at(spec.host_config.host) < kHostSilence / 2) since = now;
-    if (now - since < kHostSilence / 2) continue;
-    since = now;
-    const auto is_spare_behind = [&](const NodeSpec& other) {
-      return other.queue > spec.queue && heard(other.host_config.host);
-    };
-    if (std::ranges::none_of(active(roster_, spec.role), is_spare_behind)) continue;
-    spdlog::warn("{} has gone silent; {} gives way to any spare", spec.host_config.host, spec.name);
-    for (NodeSpec silent : active(roster_, spec.role, spec.host_config.host)) {  // its spares too
-      silent.queue = roster_.specs().back().queue + 1;
-      roster_.set(silent);
-    }
+  for (const std::string& host : suspects) {
+    Time& since = watched_since_.try_emplace(host, now).first->second;
+    if (now - gossip_.unanswered().at(host) < kHostSilence / 2) since = now;
+    if (now - since < kHostSilence / 2 || !can_do_without(host)) continue;
+    spdlog::warn("{} has gone silent, and gives way to any spares", host);
+    set_absent(roster_, host, Absence::kSilent);
   }
+}
+
+// A smaller etcd would survive no more than one that has a dead member, and takes seconds to found.
+bool Supervisor::can_do_without(const std::string& host) const {
+  const auto members = [this](const std::string& absent) {
+    return std::ranges::count(roster_.wanted_nodes(study_.server, absent), Role::kEtcd,
+                              &NodeSpec::role);
+  };
+  return members(host) >= members({});
 }
 
 // Nodes append to their logs, so one can be emptied under its writer.

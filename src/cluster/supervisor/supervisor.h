@@ -29,6 +29,7 @@ class Supervisor {
   void follow_roster();
   void list_coordinators(const std::vector<NodeSpec>& wanted_nodes);
   void demote_silent_hosts();
+  bool can_do_without(const std::string& host) const;
   void trim_logs();
 
   Loop& loop_;
@@ -40,11 +41,10 @@ class Supervisor {
   Restarter restarter_;
   RosterGossip gossip_;
   uint64_t changes_followed_ = 0;
-  std::vector<NodeSpec> supervisors_;  // the active ones
-  std::vector<NodeSpec> replaceable_;  // the coordinators and etcd members that have a spare
+  std::set<std::string> present_;  // the hosts that are neither drained nor absent
   std::vector<NodeSpec> to_run_;
   std::vector<std::string> to_stop_;
-  std::map<std::string, Time> watched_since_;  // by the name of a node on another host
+  std::map<std::string, Time> watched_since_;  // by host
   Time disturbed_;                             // by an exit, or a change of the roster
   Time last_pass_;
   bool stopping_ = false;

@@ -13,7 +13,7 @@ export class ServersPanel {
     this.#api = api;
   }
 
-  show({ nodes, serving, fully_replicated, late_shards }) {
+  show({ nodes, serving, fully_replicated, weakness, late_shards }) {
     const ranks = nodes.filter(({ role }) => role === "rank");
     const folded = new Map(ranks.map(({ name, stats }) => [name, stats.values_folded]));
     const time = performance.now();
@@ -21,7 +21,7 @@ export class ServersPanel {
     this.#samples.push({ time, folded });
 
     const copies = fully_replicated ? "every shard has all its copies" : "some shards lack a copy";
-    fill(byId("replication"), serving ? copies : "");
+    fill(byId("replication"), serving ? weakness || copies : "");
     fill(byId("late-shards"), ...late_shards.map(lateNote));
     const causes = new Set(late_shards.map(({ rank }) => rank));
     const isWell = ({ name, state }) => state === "up" && !causes.has(name);

@@ -75,6 +75,56 @@ TEST_F(RosterTest, OnlyStoppedHostsWhoseDataIsInReachLoseTheirRanks) {
   EXPECT_THAT(wanted_hosts(Role::kRank), UnorderedElementsAre("new", "answering", "own-disk"));
 }
 
+TEST_F(RosterTest, ListedHostsGetAnEvenShareOfEachRole) {
+  for (int i = 0; i < 3; ++i) add_host({"a"});
+  spread_nodes(roster_, {{"a"}, {"b"}, {"c"}}, {}, {}, [](auto&) { return true; });
+  for (const Role role : {Role::kRank, Role::kCoordinator, Role::kEtcd}) {
+    EXPECT_THAT(wanted_hosts(role), UnorderedElementsAre("a", "b", "c"));
+  }
+}
+
+TEST_F(RosterTest, ARankThatCannotMoveIsReplacedOnlyOnAHostThatCanStart) {
+  for (int i = 0; i < 4; ++i) add_host({.host = "a", .data_dir = "/nowhere"});
+  spread_nodes(roster_, {{"a"}, {"b"}, {"misspelt"}}, {}, {},
+               [](const std::string& host) { return host == "b"; });
+  EXPECT_EQ(active(roster_, Role::kRank, "a").size(), 2);
+  EXPECT_EQ(active(roster_, Role::kRank, "b").size(), 2);
+  EXPECT_THAT(wanted_hosts(Role::kRank), ElementsAre("a", "a", "a", "a", "b", "b"));
+}
+
+TEST_F(RosterTest, BorrowedNodesGoBackToTheirPortsUnlessTheirHostWasDrained) {
+  for (const char* host : {"a", "b", "c"}) add_host({.host = host, .base_port = 7000});
+  const uint16_t port = roster_.spec("etcd-b-0")->port;
+  EXPECT_THAT(borrow_nodes(roster_, {.host = "a", .base_port = 7000}, {}), ElementsAre("b", "c"));
+  EXPECT_THAT(wanted_hosts(Role::kRank), ElementsAre("a", "a", "a"));
+  NodeSpec drained = *roster_.spec(supervisor_name("c"));
+  drained.state = NodeSpec::State::kRetired;
+  roster_.set(drained);
+
+  give_back_nodes(roster_);
+  EXPECT_THAT(wanted_hosts(Role::kRank), ElementsAre("a", "b", "a"));
+  EXPECT_EQ(roster_.spec("etcd-b-0")->port, port);
+}
+
+TEST_F(RosterTest, AnAbsentHostIsChosenOnlyIfThereIsNoOther) {
+  for (const char* host : {"a", "b", "c"}) add_host({host});
+  set_absent(roster_, "a", Absence::kLeft);
+  EXPECT_THAT(wanted_hosts(Role::kEtcd), ElementsAre("b"));
+  EXPECT_THAT(wanted_hosts(Role::kCoordinator), ElementsAre("b", "c"));
+  for (const char* host : {"b", "c"}) set_absent(roster_, host, Absence::kSilent);
+  EXPECT_THAT(wanted_hosts(Role::kEtcd), UnorderedElementsAre("a", "b", "c"));
+}
+
+TEST_F(RosterTest, ADraftLeavesNoTraceUntilItIsStored) {
+  Roster draft(roster_.directory(), Roster::Changes::kInMemory);
+  configure_host(draft, {"a"});
+  EXPECT_TRUE(Roster(roster_.directory()).specs().empty());
+  EXPECT_FALSE(uses_this_directory(roster_, "a"));
+  roster_.store(draft);
+  EXPECT_EQ(Roster(roster_.directory()).specs().size(), 1);
+  EXPECT_TRUE(uses_this_directory(Roster(roster_.directory()), "a"));
+}
+
 TEST(ReplicatedMap, CopiesAgreeWhateverTheOrderOfMerging) {
   const ScratchDirectory scratch;
   ReplicatedMap first(scratch.path / "1"), second(scratch.path / "2");
