@@ -71,7 +71,8 @@ void check_some_answer(const cluster::Roster& roster, const std::set<std::string
     bool one_leaves = false, one_stays = false;
     for (const cluster::NodeSpec& spec : cluster::active(roster, role)) {
       if (silent.contains(spec.host_config.host)) continue;
-      (std::ranges::count(leaving, spec.name, &cluster::NodeSpec::name) ? one_leaves : one_stays) = true;
+      (std::ranges::count(leaving, spec.name, &cluster::NodeSpec::name) ? one_leaves : one_stays) =
+          true;
     }
     if (!one_leaves || one_stays) continue;
     throw UserError(fmt::format(
@@ -115,7 +116,8 @@ void await_live_ranks(const study::StudyDirectory& directory,
   if (!error.temporary()) throw;  // otherwise the drain's own requests say what is wrong
 }
 
-// The roster is about to choose coordinators and etcd members afresh. Returns the hosts that answer.
+// The roster is about to choose coordinators and etcd members afresh. Returns the hosts that
+// answer.
 std::set<std::string> pass_over_silent_hosts(const study::StudyDirectory& directory,
                                              cluster::Roster& roster,
                                              const std::vector<cluster::NodeSpec>& leaving) {
@@ -192,8 +194,10 @@ void drain_ranks(const study::StudyDirectory& directory, cluster::Roster& roster
 
 // `nodes` may include some that are still wanted.
 void await_handover(const study::StudyDirectory& directory, cluster::Roster& roster,
-                    const std::vector<cluster::NodeSpec>& nodes, const std::set<std::string>& hosts_up, bool was_serving) {
-  if (const auto alive = await_departure(directory, roster, nodes, hosts_up, kTimeout); !alive.empty()) {
+                    const std::vector<cluster::NodeSpec>& nodes,
+                    const std::set<std::string>& hosts_up, bool was_serving) {
+  if (const auto alive = await_departure(directory, roster, nodes, hosts_up, kTimeout);
+      !alive.empty()) {
     throw UserError(fmt::format(
         "{} should have stopped, and has not.\n  The study may still depend on it, so leave its "
         "machine on. Check that the hosts can reach each other, and give this command again.",

@@ -6,8 +6,6 @@ import subprocess
 import time
 from pathlib import Path
 
-import pytest
-
 from audit.rig.site import TIMED_OUT, only_child
 from support.cluster import private_network, wait_until
 from support.preload import HOLD
@@ -50,7 +48,6 @@ def test_a_drain_does_not_hand_etcd_to_a_dead_host(site):
     assert n03.counts(2, timeout=15), n03.status()["waiting_for"]
 
 
-@pytest.mark.xfail(reason="dead hosts cannot be drained without etcd")
 def test_dead_hosts_can_be_drained_while_the_study_waits_for_etcd(site):
     n01, n02, n03 = site.add("n01", "n02", "n03")
     n01.must("up", site.file, "--host", "n01")
@@ -120,7 +117,8 @@ def test_down_waits_for_a_host_that_has_just_joined(make_faulty_cluster, faults)
 def test_one_replica_on_three_hosts_is_not_called_fully_replicated(site):
     site.revise(server={"replicas": 1})
     n01, _, _ = site.three_sharing()
-    status = wait_until(lambda: (now := n01.status())["settled"] and now, "it to settle")
+    wait_until(lambda: n01.status()["settled"], "it to settle")
+    status = n01.status()
     assert not status["fully_replicated"] and "server.replicas" in status["weakness"]
 
 

@@ -10,6 +10,8 @@ from audit.rig.site import READ
 from support.cluster import wait_until
 from support.studies import play, solver
 
+SERVERS = ("rank", "coordinator", "etcd")
+
 
 def test_a_study_that_grows_from_one_rank_has_two_copies(site):
     site.revise(server={"ranks": 1})
@@ -145,11 +147,11 @@ def test_hosts_that_are_listed_get_their_share(site, data):
         n01.must("down")
     n01.must("up", site.file, *site.over(*machines), *where)
 
-    for role in "rank", "coordinator", "etcd":
-        wait_until(
-            lambda role=role: sorted(n["host"] for n in n01.nodes(role)) == ["n01", "n02", "n03"],
-            f"one {role} on each host",
-        )
+    def each_has_one() -> bool:
+        places = (sorted(node["host"] for node in n01.nodes(role)) for role in SERVERS)
+        return all(hosts == ["n01", "n02", "n03"] for hosts in places)
+
+    wait_until(each_has_one, "one server of each role on each host")
     moved = {rank["name"] for rank in n01.nodes("rank")} == {"rank-0", "rank-1", "rank-2"}
     assert moved == (data in ("in the study", "shared"))
     assert n01.is_replicated()
@@ -163,7 +165,7 @@ def test_the_replicas_follow_the_ranks_of_a_study_that_is_up(make_cluster):
     for ranks, replicas in (3, 2), (1, 1):
         cluster.revise({"server": {"ranks": ranks}})
         cluster.up()
-        wait_until(lambda ranks=ranks: len(cluster.nodes("rank")) == ranks, f"{ranks} ranks")
+        wait_until(lambda: len(cluster.nodes("rank")) == cluster.study["server"]["ranks"], "ranks")
         status = cluster.wait_until_healthy()
         assert (status["replicas"], status["committed"]) == (replicas, 1)
         assert any(node.get("backups") for node in status["nodes"]) == (replicas > 1)

@@ -181,7 +181,7 @@ void Node::await_round(const std::stop_token& stop) {
 
 void Node::exchange_with_roster() {
   const std::lock_guard roster_lock(roster_mutex_);
-  if (spec_.role == cluster::Role::kCoordinator || spec_.role == cluster::Role::kEtcd || spec_.home)
+  if (spec_.role == cluster::Role::kCoordinator || spec_.role == cluster::Role::kEtcd)
     roster_.refresh();
   std::unique_lock lock(mutex_);
   if (std::exchange(changes_seen_, roster_.map().changes()) != roster_.map().changes()) {
@@ -200,13 +200,9 @@ void Node::exchange_with_roster() {
   }
 }
 
-// The node is to be started afresh: its own host wants it back, or the study's replicas have changed.
+// A coordinator cannot change the study's replicas while it runs, so it is started afresh.
 bool Node::is_outdated() {
   const std::lock_guard roster_lock(roster_mutex_);
-  if (spec_.home && spec_of(roster_, spec_.name).host_config.host != spec_.host_config.host) {
-    spdlog::info("it was borrowed, and goes back to {}", spec_.home->host_config.host);
-    return true;
-  }
   if (spec_.role != cluster::Role::kCoordinator ||
       std::exchange(changes_examined_, changes_seen_) == changes_seen_) {
     return false;

@@ -22,7 +22,8 @@ constexpr Duration kTimeToAnswer = 2s;
 
 // A coordinator answers WhoLeads, and a member manager tells its status to whoever calls.
 std::vector<std::string> answering(const study::StudyDirectory& directory,
-                                   const std::map<Address, cluster::NodeSpec>& nodes, const std::set<std::string>& hosts_up) {
+                                   const std::map<Address, cluster::NodeSpec>& nodes,
+                                   const std::set<std::string>& hosts_up) {
   std::vector<std::string> alive;
   if (nodes.empty()) return alive;
   OsLoop loop;
@@ -78,25 +79,22 @@ std::optional<std::string> why_not_serving(const study::StudyDirectory& director
 std::vector<cluster::NodeSpec> ranks_to_replace(const study::StudyDirectory& directory,
                                                 std::vector<cluster::NodeSpec> leaving) try {
   const nlohmann::json status = api::ApiClient(api::api_access(directory), 0ms).get("/v1/status");
+  const std::string wanted = status.at("waiting_for");
+  std::set<std::string> hosts;  // with any whose ranks were replaced, and have not been enough
+  for (const cluster::NodeSpec& spec : leaving) {
+    if (spec.role == cluster::Role::kRank && wanted.find(spec.name + " (") != std::string::npos)
+      hosts.insert(spec.host_config.host);
+  }
+  if (study::read_study(directory).server.replicas == 1 || hosts.size() != 1 ||
+      wanted.find("--replace") == std::string::npos) {
+    return {};
+  }
   std::erase_if(leaving, [&](const cluster::NodeSpec& spec) {
-    return spec.role != cluster::Role::kRank ||
+    return spec.role != cluster::Role::kRank || !hosts.contains(spec.host_config.host) ||
            std::ranges::none_of(status.at("nodes"), [&](const nlohmann::json& node) {
              return node.at("name") == spec.name && node.at("state") == "down";
            });
   });
-  const std::string wanted = status.at("waiting_for");
-  const auto is_wanted = [&](const cluster::NodeSpec& rank) {
-    return wanted.find("--replace") != std::string::npos &&
-           wanted.find(rank.name + " (") != std::string::npos;
-  };
-  const auto is_beside_the_first = [&](const cluster::NodeSpec& rank) {
-    return rank.host_config.host == leaving.front().host_config.host;
-  };
-  if (study::read_study(directory).server.replicas == 1 ||
-      std::ranges::none_of(leaving, is_wanted) ||
-      !std::ranges::all_of(leaving, is_beside_the_first)) {
-    return {};
-  }
   return leaving;
 } catch (const api::ApiError& error) {
   if (!error.temporary()) throw;
@@ -134,7 +132,11 @@ void stand_in_for_the_dead(const study::StudyDirectory& directory, cluster::Rost
 
 RollCall call_the_roll(const study::StudyDirectory& directory, cluster::Roster& roster) {
   RollCall roll;
-  for (int call = 0; call == 0 || (call == 1 && !roll.silent.empty()); ++call) {
+  const auto is_news = [&](const std::string& host) {
+    return roster.absence(host) == cluster::Absence::kNone;
+  };
+  for (int call = 0; call == 0 || (call == 1 && std::ranges::any_of(roll.silent, is_news));
+       ++call) {
     roll.up.merge(cluster::gossip_once(directory, roster).answering);
     roll.silent.clear();
     for (const cluster::NodeSpec& spec : cluster::active(roster, cluster::Role::kSupervisor)) {
@@ -147,7 +149,8 @@ RollCall call_the_roll(const study::StudyDirectory& directory, cluster::Roster& 
 std::vector<std::string> await_departure(const study::StudyDirectory& directory,
                                          cluster::Roster& roster,
                                          const std::vector<cluster::NodeSpec>& nodes,
-                                         const std::set<std::string>& hosts_up, std::chrono::seconds timeout) {
+                                         const std::set<std::string>& hosts_up,
+                                         std::chrono::seconds timeout) {
   const study::ServerSpec server = study::read_study(directory).server;
   for (const auto deadline = Clock::now() + timeout;; std::this_thread::sleep_for(kPoll)) {
     std::map<Address, cluster::NodeSpec> leaving;

@@ -18,8 +18,8 @@ namespace quorra::cli {
 void stand_in_for_the_dead(const study::StudyDirectory& directory, cluster::Roster& roster,
                            const std::vector<cluster::NodeSpec>& leaving);
 
-// Whose supervisors answer one of two calls, and whose do not. Neither has a host if none answers,
-// since the study is then stopped, or it is this machine that is cut off.
+// Whose supervisors answer, and whose do not, though called again. Neither has a host if none
+// answers, since the study is then stopped, or it is this machine that is cut off.
 struct RollCall {
   std::set<std::string> up;
   std::set<std::string> silent;
@@ -32,7 +32,8 @@ RollCall call_the_roll(const study::StudyDirectory& directory, cluster::Roster& 
 std::vector<std::string> await_departure(const study::StudyDirectory& directory,
                                          cluster::Roster& roster,
                                          const std::vector<cluster::NodeSpec>& nodes,
-                                         const std::set<std::string>& hosts_up, std::chrono::seconds timeout);
+                                         const std::set<std::string>& hosts_up,
+                                         std::chrono::seconds timeout);
 
 // Waits until a coordinator that the roster wants leads, and has proved it to etcd and the ranks.
 // Returns what the study is still waiting for; or nothing, if it serves.

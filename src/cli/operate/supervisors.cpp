@@ -89,7 +89,8 @@ bool Supervisors::is_mine(const json& node) const {
                             &cluster::HostConfig::host);
 }
 
-bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout, std::function<void()> if_slow) {
+bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout,
+                                   std::function<void()> if_slow) {
   const std::atomic<bool>& stop_requested = cluster::catch_stop_signals();
   StatusReader reader(directory_);
   const uint32_t replicas = cluster::last_started(roster_).server.replicas;

@@ -32,7 +32,8 @@ class Supervisors {
   // Returns once the study is serving with these hosts' nodes, saying meanwhile what it waits for;
   // false if a stop signal came first. Gives up when nothing new has happened for `timeout`.
   // Calls `if_slow` once, if the study does not serve within some seconds.
-  bool wait_until_ready(std::optional<std::chrono::seconds> timeout, std::function<void()> if_slow = {});
+  bool wait_until_ready(std::optional<std::chrono::seconds> timeout,
+                        std::function<void()> if_slow = {});
 
  private:
   bool is_mine(const nlohmann::json& node) const;

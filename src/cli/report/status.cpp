@@ -171,13 +171,13 @@ std::string readable_status(const json& status, const std::string& page) {
   if (status["waiting_for"] != "")
     text += fmt::format("  waiting for {}\n", shown(status["waiting_for"]));
   if (serving) {
-    text += fmt::format(
-        "  runs    {}\n  epoch   {}, {}\n  page    {}\n", readable_counts(status),
-        shown(status["epoch"]),
-        status["fully_replicated"] == true ? "fully replicated"
-        : status["weakness"] == ""         ? "copies are being made"
-                                           : "but a host's loss could stop it: " + shown(status["weakness"]),
-        page);
+    text += fmt::format("  runs    {}\n  epoch   {}, {}\n  page    {}\n", readable_counts(status),
+                        shown(status["epoch"]),
+                        status["fully_replicated"] == true ? "fully replicated"
+                        : status["weakness"] == ""
+                            ? "copies are being made"
+                            : "but a host's loss could stop it: " + shown(status["weakness"]),
+                        page);
   }
   for (const json& late : status["late_shards"]) {
     text += fmt::format("  late    shards {}, for {:.0f} s, because of {}\n",

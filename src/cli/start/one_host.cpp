@@ -48,7 +48,8 @@ void join(const study::StudyDirectory& directory, cluster::Roster& roster,
   });
   check_room(directory, roster, study, host_config, to_add[cluster::Role::kRank] + arriving);
 
-  if (to_add[cluster::Role::kEtcd] > 0) pass_over_dead_spares(roster, study.server, host_config.host);
+  if (to_add[cluster::Role::kEtcd] > 0)
+    pass_over_dead_spares(roster, study.server, host_config.host);
   cluster::configure_host(roster, host_config);
   for (const std::string& name : request.to_replace) {
     cluster::replace_rank(roster, name, host_config);

@@ -169,7 +169,7 @@ void borrow_to_read(cluster::Roster& roster, const HostStart& start) {
   cluster::configure_host(roster, here);
   if (on_new_host) {
     cluster::NodeSpec supervisor = roster.spec(cluster::supervisor_name(here.host)).value();
-    supervisor.home = cluster::NodeSpec::Home();
+    supervisor.home = cluster::Home();
     roster.set(supervisor);
   }
   if (!start.decision.was_up) cluster::borrow_nodes(roster, here, start.decision.running);

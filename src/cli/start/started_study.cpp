@@ -111,7 +111,7 @@ void StartedStudy::start(const fs::path& path, const HostOptions& host_options,
   if (decision.was_up) new_host_.emplace(*directory_, roster, host_config_.host);
   std::vector<cluster::HostConfig> host_configs =
       assign_nodes(*directory_, roster, study_, host_options, command, start);
-  may_borrow_ = !decision.was_up && host_options.hosts.empty() && !awaits_others_;
+  may_borrow_ = !reading_ && !decision.was_up && host_options.hosts.empty() && !awaits_others_;
   if (!decision.was_up) {
     using Kind = cluster::ServerMode::Kind;
     roster.set(cluster::ServerMode{stays_up ? Kind::kUp : Kind::kRun, host_config_.host, reading_});
@@ -152,7 +152,8 @@ StartedStudy::~StartedStudy() {
 }
 
 bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {
-  if (!supervisors_->wait_until_ready(awaits_others_ ? std::nullopt : std::optional(timeout), [this] { borrow_from_absent_hosts(); })) {
+  if (!supervisors_->wait_until_ready(awaits_others_ ? std::nullopt : std::optional(timeout),
+                                      [this] { borrow_from_absent_hosts(); })) {
     return false;
   }
   if (new_host_) new_host_->dismiss();

@@ -12,7 +12,8 @@ constexpr size_t kMostQueued = 64 << 10;
 
 }  // namespace
 
-ManagerGossip::ManagerGossip(Loop& loop, Network& network) : loop_(loop), others_(loop, network, kSilence) {
+ManagerGossip::ManagerGossip(Loop& loop, Network& network)
+    : loop_(loop), others_(loop, network, kSilence) {
   network.listen(lifetime_.guard([this](std::unique_ptr<Link> link) {
     const auto place = audience_.insert(audience_.end(), std::move(link));
     (*place)->start({[](ByteView, Buffer) {}, [this, place](auto&) { audience_.erase(place); }});
@@ -26,7 +27,8 @@ std::vector<ManagerStatus> ManagerGossip::exchange(const EtcdPeers& peers,
   EtcdPeers others = peers;
   const bool listed = others.erase(self.name) > 0;
   std::vector<ManagerStatus> heard = others_.hear(others);
-  if (listed) heard.insert(std::ranges::lower_bound(heard, self.name, {}, &ManagerStatus::name), self);
+  if (listed)
+    heard.insert(std::ranges::lower_bound(heard, self.name, {}, &ManagerStatus::name), self);
   return heard;
 }
 

@@ -232,7 +232,7 @@ void give_back_nodes(Roster& roster, const std::string& host) {
   });
   std::ranges::stable_sort(borrowed, {}, &NodeSpec::role);  // so that supervisors come last
   for (NodeSpec& spec : borrowed) {
-    const NodeSpec::Home home = std::exchange(spec.home, std::nullopt).value();
+    const Home home = std::exchange(spec.home, std::nullopt).value();
     if (spec.role == Role::kSupervisor) {
       if (nodes_on(roster, {spec.host_config.host}).empty()) spec.state = NodeSpec::State::kRetired;
     } else if (!active(roster, Role::kSupervisor, home.host_config.host).empty()) {

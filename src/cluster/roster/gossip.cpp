@@ -105,7 +105,9 @@ bool RosterGossip::hear(Exchange& exchange, bool calling, const Offer& theirs) {
   if (theirs.digests != digests_) {
     for (const auto& [key, item] : roster_.map().items()) {
       const size_t bucket = bucket_of(key);
-      const auto matches = [&name = key](std::string_view ending) { return name.ends_with(ending); };
+      const auto matches = [&name = key](std::string_view ending) {
+        return name.ends_with(ending);
+      };
       if (digests_[bucket] != theirs.digests[bucket] && std::ranges::any_of(endings_, matches)) {
         ours.items.push_back(item);
       }

@@ -28,7 +28,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Absence, {{Absence::kNone, "none"},
                                        {Absence::kSilent, "silent"},
                                        {Absence::kLeft, "left"}})
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostConfig, host, listen, base_port, data_dir)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeSpec::Home, host_config, port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Home, host_config, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, url, dir, pid, problem)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServerMode, kind, host, reading)
 
@@ -42,7 +42,7 @@ void to_json(nlohmann::json& json, const NodeSpec& spec) {
 void from_json(const nlohmann::json& json, NodeSpec& spec) {
   spec = {json.at("name"), json.at("role"),  json.at("site"),
           json.at("port"), json.at("queue"), json.at("state")};
-  if (json.contains("home")) spec.home = json.at("home").get<NodeSpec::Home>();
+  if (json.contains("home")) spec.home = json.at("home").get<Home>();
 }
 
 namespace {
@@ -69,7 +69,8 @@ void choose(Role role, size_t least, const std::vector<NodeSpec>& specs,
   std::map<std::string, size_t> nodes_by_host;
   std::multimap<size_t, const NodeSpec*> by_turn;
   for (const NodeSpec& spec : specs) {
-    if (any_present ? is_present(spec) : spec.role == role) by_turn.emplace(nodes_by_host[spec.host_config.host]++, &spec);
+    if (any_present ? is_present(spec) : spec.role == role)
+      by_turn.emplace(nodes_by_host[spec.host_config.host]++, &spec);
   }
   size_t wanted = std::max(least, nodes_by_host.size() >= kHostsForQuorum ? kHostsForQuorum : 0);
   for (auto next = by_turn.begin(); next != by_turn.end() && wanted > 0; ++next, --wanted) {
@@ -102,7 +103,8 @@ Roster::Roster(const study::StudyDirectory& directory, Changes changes)
 void Roster::forget_processes(const study::StudyDirectory& directory) {
   const std::filesystem::path folder = directory.path() / study::Entry::kRoster;
   for (const auto& [key, text] : read_folder(folder)) {
-    if (key.ends_with(kNodeStatusSuffix) || key.ends_with(kAbsenceSuffix) || key == kModeKey) std::filesystem::remove(folder / key);
+    if (key.ends_with(kNodeStatusSuffix) || key.ends_with(kAbsenceSuffix) || key == kModeKey)
+      std::filesystem::remove(folder / key);
   }
 }
 
@@ -197,7 +199,8 @@ void Roster::note_extension(const std::string& coordinator, uint32_t runs) {
   if (runs > extended_to()) map_.post(coordinator + kExtensionSuffix, to_text(runs));
 }
 
-std::vector<NodeSpec> Roster::wanted_nodes(const study::ServerSpec& server, const std::string& also_absent) const {
+std::vector<NodeSpec> Roster::wanted_nodes(const study::ServerSpec& server,
+                                           const std::string& also_absent) const {
   std::vector<NodeSpec> serving = specs();
   std::erase_if(serving,
                 [](const NodeSpec& spec) { return spec.state == NodeSpec::State::kRetired; });

@@ -27,6 +27,13 @@ struct HostConfig {
   std::string data_dir;    // holds the nodes' directories; empty: the study's nodes/
 };
 
+// Where a node belongs that another host has borrowed. A supervisor that was added only to borrow
+// has a home with no host.
+struct Home {
+  HostConfig host_config;
+  uint16_t port = 0;
+};
+
 // What a node is meant to be. Written by commands.
 struct NodeSpec {
   enum class State : uint8_t { kActive, kLeaving, kRetired };
@@ -37,14 +44,7 @@ struct NodeSpec {
   uint16_t port = 0;   // the first of its fixed ports, or 0
   uint32_t queue = 0;  // the lowest are the first to be chosen, and the last to be drained
   State state = State::kActive;
-
-  // Where a node belongs, while another host has borrowed it. A supervisor that was added only to
-  // borrow has a home with no host.
-  struct Home {
-    HostConfig host_config;
-    uint16_t port = 0;
-  };
-  std::optional<Home> home;
+  std::optional<Home> home;  // only while it is borrowed
 };
 
 // Why a host is given no coordinator or etcd member to run.

@@ -71,19 +71,22 @@ Weakness find_weakness(const HostPlan& plan, const WorkingServers& working, uint
             true};
   }
   if (!vital_to_coordinators && vital_host(working.coordinators, 1)) {
-    return {"the working coordinators are all on one host. Start the others' hosts, or wait for "
-            "spares to take over",
-            true};
+    return {
+        "the working coordinators are all on one host. Start the others' hosts, or wait for "
+        "spares to take over",
+        true};
   }
   if (vital_to_etcd) {
-    return {fmt::format("etcd has no majority without {}. Add members on other hosts, with `quorra "
-                        "server --etcd 1`, or make server.etcd_members odd",
-                        *vital_to_etcd)};
+    return {
+        fmt::format("etcd has no majority without {}. Add members on other hosts, with `quorra "
+                    "server --etcd 1`, or make server.etcd_members odd",
+                    *vital_to_etcd)};
   }
   if (vital_to_coordinators) {
-    return {fmt::format("only {} has a coordinator. Add one on another host, with `quorra server "
-                        "--coordinators 1`",
-                        *vital_to_coordinators)};
+    return {
+        fmt::format("only {} has a coordinator. Add one on another host, with `quorra server "
+                    "--coordinators 1`",
+                    *vital_to_coordinators)};
   }
   return {weakness_of_ranks(working.ranks, replicas)};
 }

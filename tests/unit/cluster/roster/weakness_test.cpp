@@ -13,7 +13,9 @@ class WeaknessTest : public ::testing::Test {
     plan_.coordinators = {"a", "b", "c"};
     plan_.members = {{"etcd-0", "a"}, {"etcd-1", "b"}, {"etcd-2", "c"}};
   }
-  Weakness weakness(uint32_t replicas = 2) const { return find_weakness(plan_, working_, replicas); }
+  Weakness weakness(uint32_t replicas = 2) const {
+    return find_weakness(plan_, working_, replicas);
+  }
 
   HostPlan plan_;
   WorkingServers working_{{"a", "b", "c"}, {"a", "b", "c"}, {"a", "b", "c"}};
