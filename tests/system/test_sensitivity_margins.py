@@ -7,20 +7,10 @@ import pytest
 from scipy import stats
 
 import quorra
-from support.cluster import ROOT
 from support.given_values import SERVER, csv, drawn, saved, send_runs
 
 
-@pytest.mark.parametrize(
-    "correlation",
-    [
-        0,
-        pytest.param(
-            0.4, marks=pytest.mark.xfail(reason="margins leave out correlated inputs", strict=True)
-        ),
-    ],
-    ids=["control_independent", "correlated"],
-)
+@pytest.mark.parametrize("correlation", [0, 0.4], ids=["control_independent", "correlated"])
 def test_shares_hold_or_warn_if_inputs_are_correlated(make_cluster, correlation):
     runs = 200
     a, other = np.random.default_rng(1).normal(size=(2, runs))
@@ -51,16 +41,21 @@ def test_shares_hold_or_warn_if_inputs_are_correlated(make_cluster, correlation)
         assert np.all((least - slack <= index) & (index <= most + slack)), (index, share, margin)
 
 
-@pytest.mark.parametrize(
-    "shape",
-    [
-        0,
-        pytest.param(
-            0.3, marks=pytest.mark.xfail(reason="margins leave out heavy tails", strict=True)
-        ),
-    ],
-    ids=["control_gumbel", "heavy_tail"],
-)
+def test_an_input_that_follows_a_column_that_is_not_listed_gets_a_warning(make_cluster):
+    runs = 100
+    rain, noise, gate = np.random.default_rng(1).normal(size=(3, runs))
+    fields = {"depth": {"sensitivity": ["gate", "wind"]}}
+    changes = {"cells": 16, "steps": 1, "fields": fields, "server": SERVER}
+    cluster = make_cluster({"design": {"table": "cases.csv"}, "runs": {"count": runs}} | changes)
+    (cluster.home / "cases.csv").write_text(csv({"wind": rain + noise, "gate": gate, "rain": rain}))
+    send_runs(cluster.up(), np.outer(rain, np.ones(16)))
+
+    warning = quorra.open(cluster.dir).attrs["sensitivity_warning"]
+
+    assert warning.startswith("wind depends on rain") and "gate" not in warning
+
+
+@pytest.mark.parametrize("shape", [0, 0.3], ids=["control_gumbel", "heavy_tail"])
 def test_margins_hold_for_floods_with_a_heavy_tail(make_cluster, shape):
     # Each field is a trial of its own: one inflow, and one roughness that matters just as much.
     trials, runs, law = range(40), 200, stats.genextreme(-shape or 1e-3)
@@ -83,6 +78,5 @@ def test_margins_hold_for_floods_with_a_heavy_tail(make_cluster, shape):
         share, margin = maps[f"f{i}_sensitivity"].values, maps[f"f{i}_sensitivity_margin"].values
         most = share + margin + float(maps[f"f{i}_unexplained"])
         held.append(np.all((share - margin <= 0.5) & (0.5 <= most)))
-    promised = "heavy" not in (ROOT / "docs/guide/sensitivity.md").read_text()
-    if promised and "sensitivity_warning" not in maps.attrs:
-        assert np.mean(held) >= 0.8, f"the margins held in {np.mean(held):.0%} of the trials"
+    assert "sensitivity_warning" not in maps.attrs
+    assert np.mean(held) >= 0.8, f"the margins held in {np.mean(held):.0%} of the trials"

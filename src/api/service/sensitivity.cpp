@@ -11,7 +11,8 @@ constexpr double kHarmlessUncounted = 0.01;  // of the counted runs
 
 Sensitivity sensitivity_at(const StudyInfo& study_info, uint32_t field, const Snapshot& snapshot) {
   const std::vector<study::Input>& inputs = study_info.layout.fields[field].inputs;
-  auto [regression, dependent, unfairly_sampled] = study_info.regress(field, snapshot.manifest);
+  auto [regression, dependent, confounded, unfairly_sampled] =
+      study_info.regress(field, snapshot.manifest);
 
   std::vector<std::string> warnings;
   if (regression.inverse.empty()) {
@@ -30,6 +31,11 @@ Sensitivity sensitivity_at(const StudyInfo& study_info, uint32_t field, const Sn
         "{} and {} depend on each other in these runs, so their shares cannot be told apart, and "
         "no margin holds.",
         inputs[one].name, inputs[other].name));
+  }
+  for (const auto& [input, column] : confounded) {
+    warnings.push_back(fmt::format(
+        "{0} depends on {1} in design.table, so its share may be due to {1}, and no margin holds.",
+        inputs[input].name, study_info.study.design.given.names[column]));
   }
   for (const size_t input : unfairly_sampled) {
     warnings.push_back(fmt::format(

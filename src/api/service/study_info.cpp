@@ -179,7 +179,8 @@ estimator::Regressed StudyInfo::regress(uint32_t field, std::span<const RunId> m
   if (!regressing_.contains(field)) {
     std::vector<std::vector<estimator::Quantile>> tables;
     for (const study::Input& input : layout.fields[field].inputs) tables.push_back(input.table);
-    const estimator::Regressor empty(tables);
+    const estimator::Regressor empty(
+        tables, study::unlisted_columns(study.design, layout.fields[field].inputs));
     regressing_.insert({field, {layout.spec_of(layout.fields[field]).inputs, empty, empty}});
   }
   auto& [inputs, no_runs, longest] = regressing_.at(field);

@@ -139,29 +139,32 @@ class TileShares {
         explained_[lane] += slope[lane] * centred_[a][lane];
         squares_[a / kDegree][lane] += slope[lane] * slope[lane];
       }
+      slopes_[a] = slope;
     }
   }
 
   // Turns to one series of the tile that was solved. It must vary.
   void choose(size_t lane, const SeriesMoments& series) {
     const double runs = fit_.runs;
-    const double noise =
-        std::max(runs * series.scaled_variance() - explained_[lane], 0.0) / (runs - 1 - all_terms_);
-    double whole = noise;
+    lane_ = lane;
+    sum_of_squares_ = runs * series.scaled_variance();
+    noise_ = std::max(sum_of_squares_ - explained_[lane], 0.0) / (runs - 1 - all_terms_);
+    double whole = noise_;
     for (size_t i = 0; i < inputs_; ++i) {
       // Noise alone gives each slope a square, which is taken off.
-      whole += shares_[i] = std::max(squares_[i][lane] - noise * noise_gain_[i], 0.0);
+      whole += shares_[i] = std::max(squares_[i][lane] - noise_ * noise_gain_[i], 0.0);
     }
     for (size_t i = 0; i < inputs_; ++i) shares_[i] /= whole;
-    unexplained_ = noise / whole;
+    unexplained_ = noise_ / whole;
     kurtosis_ = std::max(series.plain_kurtosis(), 3.0);
+    unseen_in_inputs_ = 0;
+    for (size_t i = 0; i < inputs_; ++i) unseen_in_inputs_ += unseen_[i] = unseen_in_tails(i);
   }
 
   Figures share(size_t input) const {
-    const double gain = noise_gain_[input], share = shares_[input];
+    const double share = shares_[input];
     const double margin =
-        kLeastMargin + kMarginFactor * std::sqrt(kurtosis_ * unexplained_ * (share + gain) * gain /
-                                                 std::max(terms_[input], 1.0));
+        kLeastMargin + for_noise(input) + for_tails(input) + for_dependence(input);
     return {share, std::max(share - margin, 0.0), std::min(share + margin, 1.0), margin};
   }
 
@@ -176,19 +179,96 @@ class TileShares {
   }
 
  private:
-  static constexpr double kLeastMargin = 0.01, kMarginFactor = 2.3;
+  using OfTerms = std::array<Lanes<double>, kMostInputs * kDegree>;
+
+  // These were fitted together (journal/bugs/margins-leave-out-heavy-tails.md).
+  static constexpr double kLeastMargin = 0.01, kNoiseFactor = 2.3;
+  static constexpr double kTailFactor = 0.15, kHarmlessEnd = 5.5;
+  static constexpr double kKurtosisFactor = 4, kHarmlessKurtosis = 4, kRunsToSeeATail = 120;
+
+  double share_of_others(size_t input) const {
+    return std::max(1 - shares_[input] - unexplained_, 0.0);
+  }
+
+  // The total index is at most what the other inputs leave, so their noise counts too.
+  double for_noise(size_t input) const {
+    const double gain = noise_gain_[input], others = share_of_others(input);
+    const double at_stake = std::max(shares_[input] + gain, 2 * others * (1 - others));
+    return kNoiseFactor *
+           std::sqrt(kurtosis_ * unexplained_ * at_stake * gain / std::max(terms_[input], 1.0));
+  }
+
+  // The variance that may lie beyond the runs, as a share of what they show. The runs' kurtosis
+  // cannot tell, being lowest when they have missed the most. But the response to a long tail
+  // already climbs steeply at the end of the input's range.
+  double unseen_in_tails(size_t input) const {
+    if (!(shares_[input] > 0)) return 0;
+    double furthest = 0;  // from the mean, squared
+    for (const size_t end : {2 * input, 2 * input + 1}) {
+      const double response = times(&fit_.ends[end * kDegree], slopes_, input);
+      furthest = std::max(furthest, response * response);
+    }
+    const double excess = std::max(furthest / squares_[input][lane_] - kHarmlessEnd, 0.0);
+    return kTailFactor * shares_[input] * excess * excess / std::sqrt(fit_.runs);
+  }
+
+  // Unseen variance lowers an input's share if it is another's, and raises it if it is its own.
+  double for_tails(size_t input) const {
+    const double runs = fit_.runs, excess = std::max(kurtosis_ - kHarmlessKurtosis, 0.0);
+    const double anyones =
+        unexplained_ * (kKurtosisFactor * std::sqrt(excess / runs) + kRunsToSeeATail / runs);
+    const double own = unseen_[input] + anyones;
+    const double anothers = unseen_in_inputs_ - unseen_[input] + anyones;
+    return std::max(shares_[input] * anothers / (1 + anothers),
+                    share_of_others(input) * own / (1 + own));
+  }
+
+  // A table's columns may be correlated, by too little for a warning. An input then explains more
+  // alone than beyond the others, or less, and may explain some of what an unlisted column does.
+  double for_dependence(size_t input) const {
+    const double share = shares_[input], correlation = fit_.confounding[input];
+    const double unlisted =
+        correlation * (2 * std::sqrt(share * unexplained_) + correlation * unexplained_);
+    if (fit_.alone.empty()) return unlisted;
+    const double terms = terms_[input], alone = quadratic(fit_.alone, centred_, input);
+    const double noise_alone = (sum_of_squares_ - alone) / (fit_.runs - 1 - terms);
+    const double beyond = quadratic(fit_.beyond_others, slopes_, input);
+    const auto distance = [&](double explained, double noise) {
+      return std::abs(std::max(explained - terms * noise, 0.0) / sum_of_squares_ - share);
+    };
+    // The rows may show less correlation than the law from which they were drawn.
+    const double chance = 2 * std::sqrt(share * share_of_others(input) / fit_.runs);
+    return unlisted + chance + std::max(distance(alone, noise_alone), distance(beyond, noise_));
+  }
+
+  // A row of kDegree weights, times the series' figures for one input's terms.
+  double times(const double* weights, const OfTerms& figures, size_t input) const {
+    double sum = 0;
+    for (size_t k = 0; k < kDegree; ++k) sum += weights[k] * figures[input * kDegree + k][lane_];
+    return sum;
+  }
+
+  double quadratic(const std::vector<double>& matrices, const OfTerms& figures,
+                   size_t input) const {
+    double sum = 0;
+    for (size_t a = input * kDegree; a < (input + 1) * kDegree; ++a) {
+      sum += figures[a][lane_] * times(&matrices[a * kDegree], figures, input);
+    }
+    return sum;
+  }
 
   const Regression& fit_;
   size_t inputs_;
   std::array<double, kMostInputs> noise_gain_{}, terms_{};
   double all_terms_ = 0;
   // Of the tile.
-  std::array<Lanes<double>, kMostInputs * kDegree> centred_;
+  OfTerms centred_, slopes_;
   std::array<Lanes<double>, kMostInputs> squares_;
   Lanes<double> explained_;
   // Of the series.
-  std::array<double, kMostInputs> shares_{};
-  double unexplained_ = 0, kurtosis_ = 0;
+  size_t lane_ = 0;
+  std::array<double, kMostInputs> shares_{}, unseen_{};
+  double sum_of_squares_ = 0, noise_ = 0, unexplained_ = 0, kurtosis_ = 0, unseen_in_inputs_ = 0;
 };
 
 }  // namespace quorra::estimator::moments

@@ -29,7 +29,15 @@ struct Regression {
   std::vector<double> orthonormal;
   // Of those terms' matrix of sums of products. Empty while there are too few runs.
   std::vector<double> inverse;
-  QUORRA_FIELDS(runs, means, orthonormal, inverse)
+  // For each input, two rows: those terms at its lowest quantile, and at its highest.
+  std::vector<double> ends;
+  // For each input, its strongest correlation with a column of the table that is no input.
+  std::vector<double> confounding;
+  // For each input, a matrix that gives the sum of squares that it explains: alone, from its terms'
+  // sums of products; and beyond all the others, from their slopes. Both are empty if the inputs
+  // are known to be independent, as they are unless two come from a table.
+  std::vector<double> alone, beyond_others;
+  QUORRA_FIELDS(runs, means, orthonormal, inverse, ends, confounding, alone, beyond_others)
 
   bool fits(size_t inputs) const;
 };

@@ -10,7 +10,8 @@ namespace quorra::estimator {
 // With the assumptions that the counted runs contradict.
 struct Regressed {
   Regression regression;
-  std::vector<std::pair<size_t, size_t>> dependent;  // pairs of inputs
+  std::vector<std::pair<size_t, size_t>> dependent;   // pairs of inputs
+  std::vector<std::pair<size_t, size_t>> confounded;  // an input, and a column that is none
   std::vector<size_t> unfairly_sampled;
 };
 
@@ -29,8 +30,9 @@ struct TermSums {
 class Regressor {
  public:
   // For each input, the quantiles of all rows of its table; none if it is drawn from a
-  // distribution.
-  explicit Regressor(std::span<const std::vector<Quantile>> tables);
+  // distribution. `columns` has the same for each column of the table; none if it is an input.
+  explicit Regressor(std::span<const std::vector<Quantile>> tables,
+                     std::span<const std::vector<Quantile>> columns = {});
 
   uint32_t runs() const { return counted_.runs; }
   void add(std::span<const Quantile> quantiles) { counted_.add(quantiles); }
@@ -39,6 +41,7 @@ class Regressor {
  private:
   TermSums counted_;
   std::vector<TermSums> tables_;
+  Regressed fixed_;  // the members that do not depend on the runs
 };
 
 }  // namespace quorra::estimator

@@ -43,6 +43,19 @@ std::vector<Input> inputs_of(const Design& design) {
   return inputs;
 }
 
+std::vector<std::vector<Quantile>> unlisted_columns(const Design& design,
+                                                    std::span<const Input> inputs) {
+  std::vector<std::vector<Quantile>> columns(design.given.names.size());
+  if (std::ranges::all_of(inputs, [](const Input& input) { return input.table.empty(); })) {
+    return columns;
+  }
+  for (size_t column = 0; column < columns.size(); ++column) {
+    if (std::ranges::count(inputs, design.given.names[column], &Input::name) > 0) continue;
+    columns[column] = ranks_in(design.given, column);
+  }
+  return columns;
+}
+
 estimator::QuantileOfRun quantiles_of(const Input& input, uint64_t seed, uint32_t planned_runs) {
   if (!input.table.empty()) {
     return [table = input.table](uint32_t run) {

@@ -21,6 +21,11 @@ struct Input {
 // In the order of draw_parameters().
 std::vector<Input> inputs_of(const Design& design);
 
+// For each column of design.table, its rows' quantiles. It has none if it is one of the `inputs`,
+// or if none of those is a column, since drawn inputs cannot depend on it.
+std::vector<std::vector<estimator::Quantile>> unlisted_columns(const Design& design,
+                                                               std::span<const Input> inputs);
+
 // Any thread may call the result. It draws the runs' quantiles when they are first asked for.
 estimator::QuantileOfRun quantiles_of(const Input& input, uint64_t seed, uint32_t planned_runs);
 

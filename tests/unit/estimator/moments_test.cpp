@@ -1,5 +1,6 @@
 #include <hwy/targets.h>
 
+#include <boost/math/distributions/normal.hpp>
 #include <numbers>
 
 #include "estimator/moments/regressor.h"
@@ -214,6 +215,150 @@ TEST(Sensitivity, NoticesDependentInputsAndUnfairSamplesButNotChance) {
         100 + seed,
         with_inputs({random_input(seed), random_input(seed + 1), random_input(seed + 2)}));
     EXPECT_TRUE(fair.dependent.empty() && fair.unfairly_sampled.empty()) << seed;
+  }
+}
+
+double normal_at(double share) { return quantile(boost::math::normal(), share); }
+
+// Generalised extreme values, with a mean of 0 and a variance of 1.
+double flood_at(double share, double shape) {
+  const double mean = std::tgamma(1 - shape), variance = std::tgamma(1 - 2 * shape) - mean * mean;
+  return (std::pow(-std::log(share), -shape) - mean) / std::sqrt(variance);
+}
+
+double lognormal_at(double share) {
+  constexpr double kE = std::numbers::e;
+  return (std::exp(normal_at(share)) - std::sqrt(kE)) / std::sqrt(kE * (kE - 1));
+}
+
+// Three inputs' shares of their distributions, in one run.
+using Draw = std::array<double, 3>;
+
+struct Model {
+  const char* name;
+  std::function<double(const Draw&)> value;
+  std::vector<std::pair<double, double>> indices;  // first-order and total, of the listed inputs
+};
+
+struct Coverage {
+  double held = 0;  // for the worst input, as a share of the trials that had no warning
+  double warned = 0;
+  double widest_margin = 0;  // on average
+};
+
+// With a `correlation` between the first two inputs, all three are the columns of a table.
+Coverage coverage_of(const Model& model, uint32_t runs, std::optional<double> correlation = {}) {
+  constexpr int kTrials = 200;
+  const size_t inputs = model.indices.size();
+  std::mt19937_64 random(runs);
+  const auto even = [&] { return (double(random() >> 12) + 0.5) * 0x1p-52; };
+  std::vector<int> held(inputs);
+  int unwarned = 0;
+  double margins = 0;
+  for (int trial = 0; trial < kTrials; ++trial) {
+    Runs<float> all;
+    std::vector<std::vector<Quantile>> columns(std::tuple_size_v<Draw>);
+    for (uint32_t run = 0; run < runs; ++run) {
+      Draw draw = {even(), even(), even()};
+      if (const double c = correlation.value_or(0); c != 0) {
+        draw[1] = cdf(boost::math::normal(),
+                      c * normal_at(draw[0]) + std::sqrt(1 - c * c) * normal_at(draw[1]));
+      }
+      all.push_back({float(model.value(draw))});
+      for (size_t i = 0; i < draw.size(); ++i) columns[i].push_back(Quantile(draw[i] * 0x1p16));
+    }
+    std::vector<QuantileOfRun> listed;
+    std::vector<std::vector<Quantile>> tables(inputs), unlisted(columns.size());
+    for (size_t i = 0; i < columns.size(); ++i) {
+      if (i < inputs) listed.emplace_back([&columns, i](uint32_t run) { return columns[i][run]; });
+      if (correlation) (i < inputs ? tables : unlisted)[i] = columns[i];
+    }
+    Regressor regressor(tables, unlisted);
+    for (uint32_t run = 0; run < runs; ++run) {
+      const std::array row = {columns[0][run], columns[1][run], columns[2][run]};
+      regressor.add(std::span(row).first(inputs));
+    }
+    const Regressed regressed = regressor.regress();
+    if (!regressed.dependent.empty() || !regressed.confounded.empty()) continue;
+
+    const EstimatorSpec spec = with_inputs(listed);
+    FoldedSlab<float> slab(spec, {.cells = 1});
+    slab.fold_all(all, runs);
+    MapQuestion question = everything(runs, spec);
+    question.regression = regressed.regression;
+    const Bytes answer = slab.answer(question);
+    std::vector<Reading<float>> found(answer.size() / sizeof(Reading<float>));
+    std::memcpy(found.data(), answer.data(), answer.size());
+    float widest = 0;
+    for (size_t i = 0; i < inputs; ++i) {
+      const auto [least, most] = std::minmax(model.indices[i].first, model.indices[i].second);
+      const float share = found[i][0], margin = found[i][3];
+      held[i] += share - margin <= least && most <= share + found[inputs][0] + margin;
+      widest = std::max(widest, margin);
+    }
+    ++unwarned, margins += widest;
+  }
+  if (unwarned == 0) return {.held = 1, .warned = 1};
+  return {1.0 * std::ranges::min(held) / unwarned, 1 - 1.0 * unwarned / kTrials,
+          margins / unwarned};
+}
+
+const Model kNormalSum = {"normal",
+                          [](const Draw& x) { return normal_at(x[0]) + normal_at(x[1]); },
+                          {{0.5, 0.5}, {0.5, 0.5}}};
+
+TEST(Sensitivity, MarginsHoldNineTimesInTenForLongTailsAndInputsThatActTogether) {
+  const auto beside_normal = [](const char* name, const std::function<double(double)>& law) {
+    return Model{name, [law](const Draw& x) { return normal_at(x[0]) + law(x[1]); },
+                 kNormalSum.indices};
+  };
+  const std::vector<Model> models = {
+      kNormalSum,
+      beside_normal("shape 0.1", [](double x) { return flood_at(x, 0.1); }),
+      beside_normal("shape 0.3", [](double x) { return flood_at(x, 0.3); }),
+      beside_normal("shape 0.4", [](double x) { return flood_at(x, 0.4); }),
+      beside_normal("lognormal", lognormal_at),
+      beside_normal("lower tail", [](double x) { return -lognormal_at(1 - x); }),
+      beside_normal("rare step", [](double x) { return x > 0.98 ? 1 / 0.14 : 0; }),
+      {"unlisted tail",
+       [](const Draw& x) { return normal_at(x[0]) + flood_at(x[1], 0.3); },
+       {{0.5, 0.5}}},
+      {"product",
+       [](const Draw& x) { return normal_at(x[0]) + normal_at(x[1]) * normal_at(x[2]); },
+       {{0.5, 0.5}, {0, 0.5}, {0, 0.5}}},
+      {"tail in a product",
+       [](const Draw& x) { return normal_at(x[0]) + flood_at(x[1], 0.3) * (x[2] < 0.5 ? -1 : 1); },
+       {{0.5, 0.5}, {0, 0.5}, {0, 0.5}}}};
+  for (const Model& model : models) {
+    for (const uint32_t runs : {200, 1000}) {
+      const Coverage found = coverage_of(model, runs);
+      EXPECT_GE(found.held, 0.9) << model.name << " with " << runs << " runs";
+      EXPECT_EQ(found.warned, 0);
+    }
+    const Coverage found = coverage_of(model, 200, 0);
+    EXPECT_GE(found.held, 0.9) << model.name << " from a table";
+  }
+  EXPECT_LT(coverage_of(kNormalSum, 200).widest_margin, 0.04);
+}
+
+TEST(Sensitivity, MarginsHoldForWhateverCorrelationGetsNoWarning) {
+  for (const auto& [runs, c] : {std::pair(200U, 0.2), {200, -0.3}, {1000, 0.13}}) {
+    const std::pair indices((1 + c) / 2, (1 - c) / 2);
+    const std::vector<Model> models = {
+        {"both listed", kNormalSum.value, {indices, indices}},
+        {"one listed", kNormalSum.value, {indices}},
+        {"unused", [](const Draw& x) { return normal_at(x[1]); }, {{c * c, 0}}}};
+    for (const Model& model : models) {
+      const Coverage found = coverage_of(model, runs, c);
+      EXPECT_GE(found.held, 0.9) << model.name << ", correlated by " << c;
+    }
+  }
+}
+
+TEST(Sensitivity, WarnsOfAPlainCorrelationEvenWithAColumnThatIsNotListed) {
+  for (const Model& model : {kNormalSum, Model{"one listed", kNormalSum.value, {{0.5, 0.5}}}}) {
+    EXPECT_GT(coverage_of(model, 200, 0.5).warned, 0.95) << model.name;
+    EXPECT_EQ(coverage_of(model, 200, 0).warned, 0) << model.name;
   }
 }
 
