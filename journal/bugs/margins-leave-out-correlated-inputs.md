@@ -7,7 +7,7 @@ and a total one of 0.30. An unused input that followed an unlisted column got 0.
 
 **Fix.** The ranks' own correlation is tested too, and each input from a table is tested against the unlisted columns. What passes is added to the margin.
 For listed columns that is how far the share is from what the input explains alone, and from what it explains beyond the others. That was not enough: it held in 50 to 90% of the trials,
-because the rows that pass are those that show less than their law's correlation. With an allowance for that chance, it held in at least 96%.
+because the rows that pass are those that show less than their law's correlation. With an allowance for that chance, it held in at least 94%.
 
 **Cost.** Inputs from a table have wider margins even if they are independent, which Quorra cannot know. A question to the ranks has a few more numbers for each input.
 

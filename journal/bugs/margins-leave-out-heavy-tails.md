@@ -13,15 +13,15 @@ These are for 200 independent draws, with half of the variance due to a normal i
 
 | The other half | Held before | Holds now | Widest margin, at 200 runs | At 1,000 |
 |---|---|---|---|---|
-| Normal | 100% | 100% | 4 | 2 |
-| `shape = 0.1` | 80% | 100% | 21 | 11 |
-| `shape = 0.3` | 48% | 100% | 39 | 27 |
-| `shape = 0.4` | 27% | 96% | 48 | 35 |
-| Lognormal, `sigma = 1` | 57% | 100% | 41 | 28 |
-| A step in the last 2% of the range | 87% | 98% | 60 | 42 |
+| Normal | 100% | 100% | 3 | 2 |
+| `shape = 0.1` | 80% | 100% | 22 | 12 |
+| `shape = 0.3` | 48% | 100% | 42 | 30 |
+| `shape = 0.4` | 27% | 98% | 52 | 39 |
+| Lognormal, `sigma = 1` | 57% | 100% | 44 | 31 |
+| A step in the last 2% of the range | 87% | 98% | 63 | 46 |
 | `shape = 0.3`, not listed | 86% | 100% | 41 | 24 |
-| The product of two normal inputs | 72% | 100% | 35 | 14 |
-| `shape = 0.3`, with a sign that a third input picks | 43% | 98% | 48 | 26 |
+| The product of two normal inputs | 72% | 100% | 36 | 14 |
+| `shape = 0.3`, with a sign that a third input picks | 43% | 98% | 50 | 26 |
 
 **Cost.** Margins are several times wider for skewed responses, and wider than they need be for mild tails and for bounded steps, which six polynomials cannot tell from long tails.
 
