@@ -75,3 +75,12 @@ def test_confidence_intervals_hold_the_true_percentile(tmp_path, design):
 
     missed = [ends for ends in intervals if not ends[0] <= truth <= ends[1]]
     assert len(missed) < 4, f"{len(missed)} of 8 miss {truth:.3f}: {np.round(missed, 3).tolist()}"
+
+
+def test_a_study_of_one_run_cannot_be_extended_by_another_design(make_cluster):
+    changes = {"parameters": uniform_parameters(1), "runs": {"count": 1}, "server": SERVER}
+    cluster = make_cluster(changes).up()
+    cluster.down()
+    cluster.revise({"design": {"sampling": "monte-carlo"}, "runs": {"count": 100}})
+
+    assert "design.sampling" in cluster.quorra("up", cluster.study_file, check=False).stderr

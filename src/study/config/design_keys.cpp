@@ -141,6 +141,12 @@ void check_parameters_unchanged(const Study& before, const Study& after, uint32_
         "use a new directory.",
         run, old_table.describe(run), new_table.describe(run)));
   }
+  // A hypercube of one run is a Monte Carlo draw, but the runs of an extension would differ.
+  if (!after.design.parameters.empty() && before.design.sampling != after.design.sampling) {
+    throw UserError(
+        "the study file changes design.sampling, which is fixed when a study begins, so nothing "
+        "was started.\n  Undo the change, or use a new directory.");
+  }
 }
 
 }  // namespace quorra::study
