@@ -6,6 +6,8 @@ import subprocess
 import time
 from pathlib import Path
 
+import pytest
+
 from audit.rig.site import TIMED_OUT, only_child
 from support.cluster import private_network, wait_until
 from support.preload import HOLD
@@ -129,3 +131,26 @@ def test_a_host_that_joins_brings_no_member_to_a_dead_one(site):
         machine.must("server", "--host", machine.name, "--ranks", 0)
         machine.off()
     assert n01.counts(0), n01.status()["waiting_for"]
+
+
+@pytest.mark.parametrize("how", ["in turn", "together", "with every process"])
+def test_batch_jobs_that_lend_ranks_at_the_same_time_may_end(site, how):
+    n01, *lenders = site.add("n01", "n02", "n03")
+    n01.must("up", site.file, "--host", "n01")
+    jobs = [
+        lender.start("quorra", "server", "--dir", site.dir, "--host", lender.name, "--foreground")
+        for lender in lenders
+    ]
+    wait_until(lambda: len(n01.nodes("rank")) == 4, "their ranks")
+    assert n01.is_replicated() and n01.counts(0)
+
+    for lender, job in zip(lenders, jobs):
+        if how == "with every process":  # as a batch system signals a job
+            lender.call("kill", *lender.processes().values())
+        os.kill(only_child(job), signal.SIGTERM)
+        if how != "together":
+            job.wait()
+    for lender, job in zip(lenders, jobs):
+        job.wait()
+        lender.off()
+    assert n01.counts(1, timeout=50), n01.status()["waiting_for"]

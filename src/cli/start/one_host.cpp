@@ -20,6 +20,8 @@
 namespace quorra::cli {
 namespace {
 
+constexpr auto kLeavingTogether = 500ms;
+
 // A new host may bring the third member that etcd was waiting for, and the second must not then be
 // given to a dead one. Hosts that have a member already are left to those that hear a majority.
 void pass_over_dead_spares(cluster::Roster& roster, const study::ServerSpec& server,
@@ -43,6 +45,14 @@ void join(const study::StudyDirectory& directory, cluster::Roster& roster,
     fmt::print("Starting the nodes that {} had. To add more, repeat this once it is serving.\n",
                host_config.host);
   }
+  // A job that was killed while it drained its host: those ranks will go on leaving.
+  if (request.command == Request::Command::kServer &&
+      roster.absence(host_config.host) == cluster::Absence::kLeft) {
+    to_add[cluster::Role::kRank] += std::ranges::count_if(roster.specs(), [&](const auto& spec) {
+      return spec.host_config.host == host_config.host &&
+             spec.state == cluster::NodeSpec::State::kLeaving;
+    });
+  }
   const size_t arriving = std::ranges::count_if(request.to_replace, [&](const std::string& name) {
     return roster.spec(name).value().host_config.host != host_config.host;
   });
@@ -65,38 +75,27 @@ void join(const study::StudyDirectory& directory, cluster::Roster& roster,
     roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kUp});
 }
 
-// Whether the ranks of the other hosts could hold the study, but not vote without this one's.
-bool must_hand_over_ranks(const cluster::Roster& roster, const RollCall& roll,
-                          const std::string& host) {
-  std::set<std::string> other_hosts;
-  size_t others = 0;
-  for (const cluster::NodeSpec& rank : cluster::active(roster, cluster::Role::kRank)) {
-    const std::string& its_host = rank.host_config.host;
-    if (its_host == host || !roll.up.contains(its_host) ||
-        roster.absence(its_host) != cluster::Absence::kNone) {
-      continue;
-    }
-    other_hosts.insert(its_host);
-    ++others;
-  }
-  const uint32_t replicas = cluster::last_started(roster).server.replicas;
-  return !cluster::active(roster, cluster::Role::kRank, host).empty() && others >= replicas &&
-         (other_hosts.size() == 1 || replicas == 1);
-}
-
 // A batch job's host will not be back, so the study must not be left waiting for it. The host says
-// so before it counts the others, so that of two that leave together, one knows of the other.
+// so before it counts the others, so that hosts that all leave together do not drain into each
+// other.
 void take_leave(cluster::Roster& roster, Supervisors& supervisors, const std::string& host) {
   const study::StudyDirectory& directory = roster.directory();
-  const RollCall roll = call_the_roll(directory, roster);
-  if (roll.up.size() == roll.up.count(host)) return;
-  const bool serving = !await_service(directory, roster, 0s);
   cluster::set_absent(roster, host, cluster::Absence::kLeft);
   cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
+  std::this_thread::sleep_for(kLeavingTogether);
+  const std::set<std::string> up = call_the_roll(directory, roster).up;
   roster.refresh();
-  if (!serving || !must_hand_over_ranks(roster, roll, host)) return;
+  const auto stays = [&](const cluster::NodeSpec& rank) {
+    const std::string& its_host = rank.host_config.host;
+    return up.contains(its_host) && roster.absence(its_host) == cluster::Absence::kNone;
+  };
+  if (cluster::active(roster, cluster::Role::kRank, host).empty() ||
+      std::ranges::count_if(cluster::active(roster, cluster::Role::kRank), stays) <
+          cluster::last_started(roster).server.replicas) {
+    return;
+  }
 
-  fmt::print(stderr, "Draining {}, since the study could not otherwise go on without it\n", host);
+  fmt::print(stderr, "Draining {}, so that the study can go on without it\n", host);
   ChildProcess drain({.command = {own_program(), "drain", host, "--dir", directory.path()},
                       .environment = own_environment(),
                       .output = STDERR_FILENO});
