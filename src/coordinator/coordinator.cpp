@@ -7,13 +7,18 @@
 namespace quorra::coordinator {
 namespace {
 
+constexpr Duration kMakesWayOnceIn = 10min;
+
 class CoordinatorNode : public Coordinator {
  public:
   CoordinatorNode(Loop& loop, Network& network, MetaStore& store, HighWaterMark& high_water_mark,
                   CoordinatorConfig config)
       : loop_(loop),
         store_(store),
-        high_water_mark_(high_water_mark),
+        witness_(loop, high_water_mark,
+                 [this] {
+                   if (leader_) leader_->request_step();
+                 }),
         config_(std::move(config)),
         inbound_(network, {std::bind_front(&CoordinatorNode::hear, this),
                            [this](protocol::ChannelId channel_id) {
@@ -36,12 +41,16 @@ class CoordinatorNode : public Coordinator {
     return leader_ ? leader_->published_head(index) : std::nullopt;
   }
 
-  void step_down() override { election_.resign(1h); }
+  void step_down() override {
+    election_.resign(1h);
+    note_what_is_published();
+    witness_.raise_before_stopping();
+  }
 
   Health health() const override {
     Health health{.leader = election_.leader(),
                   .coordinators = election_.coordinators(),
-                  .published = published_};
+                  .published = witness_.published()};
     if (leader_) {
       leader_->describe(health);
       if (config_.amend_health) config_.amend_health(health);
@@ -49,9 +58,10 @@ class CoordinatorNode : public Coordinator {
       health.waiting_for = "etcd to answer. Most of its members must be running, and reachable";
     } else if (!other_leader()) {
       health.leader.reset();
-      health.waiting_for = unread_mark_.empty()
-                               ? "a coordinator to be elected"
-                               : "a coordinator that can read the high-water mark: " + unread_mark_;
+      health.waiting_for =
+          witness_.problem().empty()
+              ? "a coordinator to be elected"
+              : "a coordinator that can keep the high-water mark: " + witness_.problem();
     }
     return health;
   }
@@ -74,25 +84,16 @@ class CoordinatorNode : public Coordinator {
   void follow_election() {
     if (leadership_ == election_.leadership()) return;
     leadership_ = election_.leadership();
+    note_what_is_published();
     leader_.reset();
     inbound_.dismiss_all();  // they call again, and say everything afresh
     if (!leadership_) return;
     spdlog::info("elected");
-    std::optional<uint64_t> high_water_mark;
-    try {
-      high_water_mark = high_water_mark_.read();
-      unread_mark_.clear();
-    } catch (const UserError& error) {
-      // Without the mark a rollback would go unseen. Another coordinator may be able to read it.
-      unread_mark_ = error.what();
-      spdlog::error("resigning: {}", unread_mark_);
-      return election_.resign(1s);
-    }
-    founding_recorded_ = founding_recorded_ || high_water_mark > 0;
-    if (published_ > 0) high_water_mark = std::max(high_water_mark.value_or(0), published_);
-    leader_.emplace(loop_, inbound_, store_, election_, config_, high_water_mark,
-                    std::move(*preview_).take(),
-                    std::bind_front(&CoordinatorNode::may_publish, this));
+    // Without the mark a rollback would go unseen. Another coordinator may be able to read it.
+    std::optional<Witness::Reading> witnessed = witness_.read();
+    if (!witnessed) return election_.resign(1s);
+    leader_.emplace(loop_, inbound_, store_, election_, config_, witness_, std::move(*witnessed),
+                    rivals_, std::move(*preview_).take());
     preview_.emplace(store_, config_.layout.shards());
   }
 
@@ -100,42 +101,39 @@ class CoordinatorNode : public Coordinator {
     if (!leader_) preview_->catch_up(election_.published());
   }
 
-  bool may_publish(uint64_t index) {
-    if (founding_recorded_) return true;
-    published_ = std::max(published_, index);  // no later leader can undo it now
-    raise_high_water_mark();
-    return false;
+  void note_what_is_published() {
+    witness_.note(std::max(election_.published(), leader_ ? leader_->published_index() : 0));
   }
 
-  void raise_high_water_mark() {
-    published_ =
-        std::max({published_, election_.published(), leader_ ? leader_->published_index() : 0});
-    if (published_ == raised_to_ || std::exchange(raising_, true)) return;
-    raised_to_ = published_;
-    loop_.offload(
-        Lane::kBackground, [this, index = published_] { high_water_mark_.raise(index); },
-        [this] {
-          raising_ = false;
-          if (!std::exchange(founding_recorded_, true) && leader_) leader_->request_step();
-        });
+  void keep_high_water_mark() {
+    note_what_is_published();
+    witness_.every_second();
+    // Another host may have a disk of its own. If not, the leader must stay, to show the maps.
+    const auto is_elsewhere = [this](const protocol::NodeCard& card) {
+      return card.host != config_.card.host;
+    };
+    if (!leader_ || witness_.problem().empty() || loop_.now() < may_make_way_at_ ||
+        std::ranges::none_of(election_.coordinators(), is_elsewhere)) {
+      return;
+    }
+    spdlog::warn("no longer leading: the high-water mark cannot be raised here");
+    may_make_way_at_ = loop_.now() + kMakesWayOnceIn;
+    election_.resign(study::kAbstention);
   }
 
   Loop& loop_;
   MetaStore& store_;
-  HighWaterMark& high_water_mark_;
+  Witness witness_;
+  Rivals rivals_;
   const CoordinatorConfig config_;
   protocol::InboundChannels inbound_;
   Election election_;
   std::optional<std::string> leadership_;
   std::optional<Leader> leader_;
   std::optional<LedgerPreview> preview_{std::in_place, store_, config_.layout.shards()};
-  uint64_t published_ = 0;
-  uint64_t raised_to_ = 0;
-  std::string unread_mark_;  // why it could not be read at the last election
-  bool raising_ = false;
-  bool founding_recorded_ = false;  // the high-water mark is above 0
+  Time may_make_way_at_;
   Deferred follow_election_{loop_, [this] { follow_election(); }};
-  Ticker high_water_mark_ticker_{loop_, 1s, [this] { raise_high_water_mark(); }};
+  Ticker high_water_mark_ticker_{loop_, 1s, [this] { keep_high_water_mark(); }};
   Ticker preview_ticker_{loop_, 5s, [this] { read_ahead(); }};
 };
 

@@ -103,7 +103,7 @@ class Coordinator {
   // or if another coordinator leads.
   virtual std::optional<protocol::Head> published_head(uint64_t index) const = 0;
   // Before a planned stop: lets another lead without waiting for the lease to lapse, if the loop
-  // runs for a moment longer.
+  // runs for a moment longer. Blocks until the high-water mark has all that was acknowledged.
   virtual void step_down() = 0;
   virtual Health health() const = 0;
 };

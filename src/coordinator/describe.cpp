@@ -5,11 +5,16 @@
 namespace quorra::coordinator {
 
 std::string describe_ranks(const protocol::LedgerState& ledger, std::span<const RankName> ranks) {
+  std::vector<protocol::NodeCard> cards;
+  for (const RankName& rank : ranks) cards.push_back(ledger.members().at(rank).card);
+  return describe_ranks(cards);
+}
+
+std::string describe_ranks(std::span<const protocol::NodeCard> ranks) {
   std::vector<std::string> phrases;
   constexpr size_t kMostNamed = 12;  // of hundreds, perhaps
-  for (const RankName& rank : ranks.first(std::min(ranks.size(), kMostNamed))) {
-    const protocol::NodeCard& card = ledger.members().at(rank).card;
-    phrases.push_back(fmt::format("{} ({}:{})", rank, card.host, card.dir));
+  for (const protocol::NodeCard& card : ranks.first(std::min(ranks.size(), kMostNamed))) {
+    phrases.push_back(fmt::format("{} ({}:{})", card.name, card.host, card.dir));
   }
   if (ranks.size() > kMostNamed) {
     phrases.push_back(fmt::format("and {} other ranks", ranks.size() - kMostNamed));

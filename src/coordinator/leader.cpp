@@ -20,17 +20,19 @@ Duration step_delay(const study::Layout& layout) { return 1ms + layout.shards() 
 }  // namespace
 
 Leader::Leader(Loop& loop, protocol::InboundChannels& inbound, MetaStore& store, Election& election,
-               const CoordinatorConfig& config, std::optional<uint64_t> high_water_mark,
-               protocol::Ledger preview, std::function<bool(uint64_t index)> may_publish)
+               const CoordinatorConfig& config, Witness& witness, Witness::Reading witnessed,
+               Rivals& rivals, protocol::Ledger preview)
     : election_(election),
+      witness_(witness),
+      rivals_(rivals),
       context_{loop,
                inbound,
                config,
                [this] { request_step(); },
-               std::move(may_publish),
+               std::bind_front(&Leader::may_publish, this),
                std::move(preview)},
       etcd_(loop, store, *election.leadership(), [this](const std::string& why) { resign(why); }),
-      takeover_(context_, sessions_, etcd_, high_water_mark),
+      takeover_(context_, sessions_, etcd_, rivals, std::move(witnessed)),
       last_tick_(loop.now()),
       last_in_company_(loop.now()),
       step_(
@@ -41,6 +43,13 @@ void Leader::request_step() {
   step_.request(epochs_.ranks_are_waiting()
                     ? Duration{}
                     : rest_between_passes(context_.appended().running().size()));
+}
+
+bool Leader::may_publish(uint64_t index) {
+  if (witness_.has_seen_the_founding()) return true;
+  witness_.note(index);
+  witness_.raise();
+  return false;
 }
 
 void Leader::resign(const std::string& why, Duration pause) {
@@ -62,7 +71,7 @@ void Leader::receive(protocol::ChannelId channel_id, wire::Message& message) {
           [&](const wire::Hello& hello) { sessions_.receive(channel_id, hello); },
           [&](wire::Report& report) {
             if (!report.heartbeat) context_.changed();
-            sessions_.receive(channel_id, report);
+            rivals_.note(sessions_.receive(channel_id, report), context_.ledger);
           },
           [&](const wire::Entries& entries) {
             takeover_.receive(channel_id, entries);
@@ -96,7 +105,7 @@ void Leader::tick() {
   step();
   if (resigned_) return;
   if (was_paused || !context_.serving() || !election_.in_touch() || epochs_.blocked() ||
-      !sequencer_.missing_voters().empty()) {
+      !sequencer_.missing_voters().empty() || !witness_.problem().empty()) {
     attempts_.exclude_outage(elapsed);
   } else if (epochs_.proposal_is_stuck() || (epochs_.held_up() && !waiting_for().empty())) {
     attempts_.exclude_hold_up(elapsed);
@@ -129,6 +138,8 @@ void Leader::step_after_takeover() {
   for (const auto& [name, rank] : sessions_.views()) {
     if (rank.report.promised > context_.term) return resign(name + " follows a later leader");
   }
+  if (const auto rivals = rivals_.of(context_); !rivals.empty())
+    return resign(rivals.begin()->first + " has seen entries published that this ledger lacks");
   register_newcomers();
   if (founded()) {
     sessions_.send_entries();
@@ -141,12 +152,18 @@ void Leader::step_after_takeover() {
     placement_.step(!attempts_.sealed().empty());
     voters_.step();
     record_silent_ranks();
-    if (context_.serving()) epochs_.propose_if_ready();
-  } else if (!std::exchange(founding_, true)) {
-    const size_t ranks = std::ranges::count_if(
-        sessions_.views(), [](const auto& view) { return view.second.registered; });
-    if (ranks < context_.config.layout.home_ranks) return resign("a founding rank has gone away");
-    spdlog::info("founding the study on {} ranks", ranks);
+    if (context_.serving() && witness_.problem().empty()) epochs_.propose_if_ready();
+  } else if (!founding_) {
+    std::set<RankName> ranks;
+    for (const auto& [name, rank] : sessions_.views()) {
+      if (rank.registered) ranks.insert(name);
+    }
+    if (ranks.size() < context_.config.layout.home_ranks)
+      return resign("a founding rank has gone away");
+    // Before the entry exists, since a leader on another host may be the one to publish it.
+    if (!witness_.add_founders(ranks)) return;
+    founding_ = true;
+    spdlog::info("founding the study on {} ranks", ranks.size());
     sequencer_.submit(context_.config.settings);
     placement_.found();
   }
@@ -225,6 +242,10 @@ void Leader::yield_if_isolated() {
 
 std::string Leader::waiting_for() const {
   if (!takeover_.complete()) return takeover_.waiting_for();
+  if (!witness_.problem().empty()) {
+    return "the high-water mark to be written, before more runs are acknowledged: " +
+           witness_.problem();
+  }
   if (!founded()) return "the study to be founded";
   const protocol::LedgerState& ledger = context_.appended();
   const auto absent_holders = [&](const std::vector<ShardId>& shards) {

@@ -19,8 +19,8 @@ class Leader {
  public:
   // The leader does nothing more once it has called election.resign().
   Leader(Loop& loop, protocol::InboundChannels& inbound, MetaStore& store, Election& election,
-         const CoordinatorConfig& config, std::optional<uint64_t> high_water_mark,
-         protocol::Ledger preview, std::function<bool(uint64_t index)> may_publish);
+         const CoordinatorConfig& config, Witness& witness, Witness::Reading witnessed,
+         Rivals& rivals, protocol::Ledger preview);
 
   void receive(protocol::ChannelId channel_id, wire::Message& message);
   void forget(protocol::ChannelId channel_id);
@@ -34,6 +34,7 @@ class Leader {
 
  private:
   bool founded() const { return !context_.appended().loads().empty(); }
+  bool may_publish(uint64_t index);
   void resign(const std::string& why, Duration pause = {});
   void tick();
   void step();
@@ -47,6 +48,8 @@ class Leader {
   RankHealth health_of(const RankName& name, const RankView& rank) const;
 
   Election& election_;
+  Witness& witness_;
+  Rivals& rivals_;
   LeaderContext context_;
   EtcdLedger etcd_;
   RankSessions sessions_{context_};

@@ -27,6 +27,15 @@ void LedgerReplica::receive(const protocol::Excerpt& excerpt) {
   if (!context_.ledger.extends(excerpt.after)) {
     throw CorruptData("the leader's entries do not fit this rank's ledger");
   }
+  protocol::Ledger leaders(context_.config.layout.shards());
+  if (leaders.merge(excerpt) && leaders.supersedes(context_.ledger.history())) {
+    context_.fail("its ledger is from when the study had one host. It will fetch the present one");
+    const auto forget = [&disk = context_.volume.disk] {
+      disk.remove(LedgerFile::kName);
+      disk.sync_names();
+    };
+    return context_.run(Lane::kCommitDisk, forget, nullptr);
+  }
   // Were it only to hang up and call again, the leader would wait for it for ever.
   context_.fail(
       "it has seen entries published that the leader lacks, so the study has been restored or "

@@ -386,6 +386,7 @@ class RankNode : public Rank {
     if (!std::exchange(heartbeat_due_, false) && report.heartbeat) return;
     last_report_ = std::move(news);
     report.sequence = replica_.follows(directive.term) ? directive.sequence : 0;
+    report.history = context_.ledger.history();
     report.stats = stats();
     leader_.send(report);
   }
@@ -440,7 +441,7 @@ class RankNode : public Rank {
   ProposalId refused_ = 0;
   std::vector<Epoch> inherited_pins_;
   Time inherited_until_;
-  Bytes last_report_;  // without its sequence and its statistics
+  Bytes last_report_;  // without its sequence, its history and its statistics
   bool heartbeat_due_ = false;
   uint64_t ticks_ = 0;
   Deferred reconcile_{context_.loop, [this] { reconcile(); }, kReconcileDelay};

@@ -740,6 +740,40 @@ def test_either_of_two_hosts_can_be_drained_when_it_is_dead(
     assert check_live(left) == [0, 1]
 
 
+@pytest.mark.parametrize("old_host", ["counts nothing", "counts a run"])
+def test_a_host_from_before_the_study_grew_gives_way_or_stops_the_study(
+    make_cluster: MakeCluster, tmp_path: Path, old_host: str
+) -> None:
+    first = stopped_with(make_cluster(), [0], "--host", "127.0.0.2")
+    for name in ("nodes", "witness"):
+        shutil.copytree(first.dir / name, tmp_path / "snapshot" / name)
+    second = joined(make_cluster, first.up(), "127.0.0.3")
+    first.wait_until_healthy()
+    play(first, [1, 2])
+    first.down()
+    for name in ("nodes", "witness"):
+        shutil.rmtree(first.dir / name)
+        shutil.copytree(tmp_path / "snapshot" / name, first.dir / name)
+    first.quorra("server")
+    if old_host == "counts a run":
+        play(first, [3])
+    second.quorra("server", "--no-wait")
+
+    if old_host == "counts a run":
+        wait_until(lambda: "two histories" in first.status()["waiting_for"], "the study to stop")
+        status = first.status()
+        assert not status["serving"]
+        assert all(f"{host.dir}/nodes/rank" in status["waiting_for"] for host in (first, second))
+        first.down()
+        for folder in (*first.dir.glob("nodes/*"), first.dir / "witness", second.dir / "witness"):
+            shutil.rmtree(folder, ignore_errors=True)
+        first.quorra("server", "--no-wait")
+        second.quorra("server", "--no-wait")
+    first.wait_for_committed(3)
+    first.wait_until_healthy()
+    assert check_live(first) == [0, 1, 2]
+
+
 def test_a_host_left_behind_never_exports_old_maps_as_new(make_cluster: MakeCluster) -> None:
     """Its own directory looks like that of a stopped study."""
     study = make_cluster().up("--host", "127.0.0.2")

@@ -37,7 +37,6 @@ def test_an_unreadable_mark_does_not_hide_a_rollback(make_faulty_cluster, faults
         assert check_live(cluster) == [0, 1, 2, 3, 4]
 
 
-@pytest.mark.xfail(reason="a host from before the study grew takes it back")
 def test_a_host_from_before_the_study_grew_does_not_take_it_back(tmp_path):
     assert_promises_hold(tmp_path, "2", "", "back_to_when_it_was_alone")
 
@@ -59,7 +58,6 @@ int rename(const char* from, const char* to) {
 """
 
 
-@pytest.mark.xfail(reason="a study can be founded twice")
 def test_a_study_is_not_founded_twice(tmp_path: Path) -> None:
     """The first host has no rank. It fails between the founding and its high-water mark."""
     network = private_network()
@@ -109,7 +107,6 @@ def test_a_study_is_not_founded_twice(tmp_path: Path) -> None:
             host.kill_everything()
 
 
-@pytest.mark.xfail(reason="an unwritten mark hides a rollback")
 def test_a_mark_that_cannot_be_written_hides_no_loss(tmp_path: Path, mount: Mount) -> None:
     """The study's directory fills up. Later only the --data-dir goes back to a snapshot."""
     data, snapshot = tmp_path / "data", tmp_path / "snapshot"

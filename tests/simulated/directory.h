@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "platform/base/errors.h"
 #include "platform/env/high_water_mark.h"
 #include "protocol/wire/leader_link.h"
 
@@ -23,11 +24,19 @@ struct SimulatedContacts final : Contacts {
 struct SimulatedHighWaterMark final : HighWaterMark {
   std::optional<uint64_t> read() override { return index; }
   void raise(uint64_t published) override {
+    if (failing) throw UserError("cannot write witness/");
     index = std::max(index.value_or(0), std::min(published, ceiling));
+  }
+  std::set<std::string> founders() override { return founding_ranks; }
+  void add_founders(const std::set<std::string>& ranks) override {
+    if (failing) throw UserError("cannot write witness/");
+    founding_ranks.insert(ranks.begin(), ranks.end());
   }
 
   std::optional<uint64_t> index = 0;
   uint64_t ceiling = UINT64_MAX;  // it falls behind from here on
+  bool failing = false;
+  std::set<std::string> founding_ranks;
 };
 
 }  // namespace quorra::simulated

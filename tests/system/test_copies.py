@@ -437,7 +437,9 @@ def test_no_viewer_or_standby_follows_a_study_that_has_been_rolled_back(make_clu
     # Of the last commit. A standby hears of an entry only from the next, so never of the very last.
     shown = int(Viewer(cluster).json("/v1/snapshot")["epoch_bookmark"][:16], 16)
     high_water_mark = cluster.dir / "witness" / standby["name"]
-    wait_until(lambda: int(high_water_mark.read_text()) >= shown, "the standby to hear of it")
+    wait_until(
+        lambda: int(high_water_mark.read_text().split()[0]) >= shown, "the standby to hear of it"
+    )
 
     with Browser(tmp_path) as page:
         page.open(page_link(cluster))

@@ -34,13 +34,16 @@ std::vector<cluster::NodeSpec> running_here(const cluster::Roster& roster,
 
 // A backup then has a file for every coordinator. If it is later written over the study, no newer
 // mark is left beside it, for which the restored study would wait for ever.
-void level_high_water_marks(const study::StudyDirectory& directory, const cluster::Roster& roster) {
+void level_high_water_marks(const study::StudyDirectory& directory,
+                            const cluster::Roster& roster) try {
   for (const cluster::NodeSpec& spec : cluster::active(roster, cluster::Role::kCoordinator)) {
     study::FileHighWaterMark mark(directory, spec.name);
     if (!roster.is_running(spec.name) &&
         cluster::uses_this_directory(roster, spec.host_config.host))
       mark.raise(mark.read().value_or(0));
   }
+} catch (const UserError&) {
+  // The highest mark stands, and a full disk must not keep the study from stopping.
 }
 
 // A host that is in neither set has stopped.

@@ -4,6 +4,8 @@
 #include <string>
 
 #include "coordinator/log/etcd_ledger.h"
+#include "coordinator/log/rivals.h"
+#include "coordinator/log/witness.h"
 #include "coordinator/rank_sessions.h"
 
 namespace quorra::coordinator {
@@ -14,8 +16,8 @@ namespace quorra::coordinator {
 // docs/internals/protocol.md gives the argument.
 class Takeover {
  public:
-  Takeover(LeaderContext& context, RankSessions& sessions, EtcdLedger& etcd,
-           std::optional<uint64_t> high_water_mark);
+  Takeover(LeaderContext& context, RankSessions& sessions, EtcdLedger& etcd, const Rivals& rivals,
+           Witness::Reading witnessed);
 
   void step();
   void receive(protocol::ChannelId channel_id, const wire::Entries& entries);
@@ -36,17 +38,24 @@ class Takeover {
   void start_confirmation_round();
   bool is_newer(const protocol::Head& a, const protocol::Head& b) const;
   bool has_promised(const RankView& rank, Promises promises = Promises::kAll) const;
-  // Returns whether no rank has a newer ledger.
+  // Returns whether no rank has a ledger that may yet be adopted.
   bool fetch_newest();
+  bool contradicts(const RankView& rank) const;
+  // Every voter of the leader's ledger has been emptied.
+  bool is_abandoned() const;
   // Each of these returns what is missing, or nothing if all is well.
   std::string what_is_missing(Promises promises) const;
   std::string missing_for_founding() const;
+  std::string missing_choice() const;
   std::string missing_from(const protocol::VoterSet& voter_set, Promises promises) const;
 
   LeaderContext& context_;
   RankSessions& sessions_;
   EtcdLedger& etcd_;
+  const Rivals& rivals_;
   const std::optional<uint64_t> high_water_mark_;
+  const std::set<RankName> founders_;
+  std::vector<protocol::Head> contradicting_;  // ledgers that were fetched, and not adopted
   Stage stage_ = Stage::kLoading;
   protocol::ChannelId fetching_from_ = 0;
   uint64_t confirmation_round_ = 0;

@@ -241,6 +241,11 @@ void replace_file(const fs::path& path, const std::function<std::string(int)>& c
   replace(path, contents, 0644, true);
 }
 
+bool overwrite_file(const fs::path& path, std::string_view contents) {
+  const Descriptor file(open_file(path.c_str(), O_WRONLY | O_NOFOLLOW));
+  return file && write_all(file.get(), contents) && ::fdatasync(file.get()) == 0;
+}
+
 void replace_hint(const fs::path& path, std::string_view contents) {
   replace(
       path, [=](int) { return contents; }, 0644, false);

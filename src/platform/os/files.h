@@ -62,6 +62,10 @@ void replace_file(const std::filesystem::path& path,
 // The same, but without waiting for the disk: a power cut may leave the file empty.
 void replace_hint(const std::filesystem::path& path, std::string_view contents);
 
+// Writes over a file that is there, and no longer than `contents`, and syncs it. That needs no room
+// on most file systems, but a reader may see a mixture. False if it fails.
+bool overwrite_file(const std::filesystem::path& path, std::string_view contents);
+
 // Returns once all that any program has written on this folder's file system is on its disk.
 void sync_file_system(const std::filesystem::path& folder);
 

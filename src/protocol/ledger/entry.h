@@ -189,6 +189,15 @@ struct Head {
   QUORRA_FIELDS(index, term, hash)
 };
 
+// What there is to weigh, if two ledgers disagree on what was published.
+struct History {
+  Head published;
+  Head last_commit;  // published or not
+  uint32_t runs = 0;
+  bool spans_hosts = false;  // its voters do
+  QUORRA_FIELDS(published, last_commit, runs, spans_hosts)
+};
+
 // Consecutive entries, and the ledger that they extend.
 struct Excerpt {
   Head after;

@@ -37,6 +37,11 @@ class Ledger {
   // study's first takes effect at once.
   std::span<const VoterSet> voter_sets() const;
 
+  History history() const;
+  // Whether, if the two disagree, the other is that of a host which went back to when it was alone,
+  // and has counted no run since. It can then be dropped.
+  bool supersedes(const History& other) const;
+
   static Head next_head(const Head& previous, const Entry& entry);
   // Also publishes as far as the entry says was published.
   void append(Entry entry);

@@ -345,12 +345,13 @@ struct Report {
   bool disk_exhausted = false;           // it takes no records, or not a copy that it was told to
   std::vector<RankName> unreachable;
   std::string problem;  // if set, the rank has stopped working, and says why
+  protocol::History history;
   RankStats stats;
-  bool heartbeat = false;  // it was not asked for, and only its sequence and its stats are new
+  bool heartbeat = false;  // it was not asked for, and only its sequence, history and stats are new
   QUORRA_FIELDS(promised, confirmation_round, sequence, head, persisted, promised_while_empty,
                 caught_up, holdings, whole, handoffs, handoffs_shut, folded, prepared, refused,
                 record_budget, record_bytes_per_run, most_senders, overflow_spent, disk_exhausted,
-                unreachable, problem, stats, heartbeat)
+                unreachable, problem, history, stats, heartbeat)
 };
 
 // The rank computes on the test payload, syncs it to its disk, and sends the message back without

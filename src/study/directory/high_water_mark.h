@@ -19,6 +19,8 @@ class FileHighWaterMark : public HighWaterMark {
 
   std::optional<uint64_t> read() override;
   void raise(uint64_t index) override;
+  std::set<std::string> founders() override;
+  void add_founders(const std::set<std::string>& ranks) override;
 
  private:
   StudyDirectory directory_;

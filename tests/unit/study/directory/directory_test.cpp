@@ -113,6 +113,37 @@ TEST_F(Directory, HighWaterMarkNeverAllowsASecondFounding) {
   EXPECT_EQ(high_water_mark.read(), std::nullopt);
 }
 
+TEST_F(Directory, ADamagedHighWaterMarkNeitherRaisesNorHidesTheOthers) {
+  FileHighWaterMark first(created_, "a"), second(created_, "b");
+  first.raise(10);
+  second.raise(9);
+  const std::string sound = read_file(path_ / "witness" / "a").value();
+  for (size_t at = 0; at < sound.size(); ++at) {
+    std::string damaged = sound;
+    damaged[at] ^= 8;
+    replace_file(path_ / "witness" / "a", damaged);
+    EXPECT_EQ(second.read(), 9);
+  }
+  first.raise(10);
+  EXPECT_EQ(second.read(), 10);
+}
+
+TEST_F(Directory, AHighWaterMarkThatCannotBeRaisedSaysSo) {
+  fs::remove_all(path_ / "witness");
+  replace_file(path_ / "witness", "not a folder");
+  EXPECT_THROW(FileHighWaterMark(created_, "a").raise(10), UserError);
+}
+
+TEST_F(Directory, FoundersAddUpAndADamagedListForbidsAFounding) {
+  FileHighWaterMark first(created_, "a"), second(created_, "b");
+  first.add_founders({"rank-0", "rank-1"});
+  second.add_founders({"rank-2"});
+  EXPECT_EQ(first.founders(), (std::set<std::string>{"rank-0", "rank-1", "rank-2"}));
+  EXPECT_EQ(first.read(), 0);
+  replace_file(path_ / "witness" / "founders-b", "rank-2\n");
+  EXPECT_EQ(first.read(), 1);
+}
+
 TEST(Claim, NamesItsAttemptOnlyInItsOwnStudyAndRun) {
   const Credentials ours{.secret = "ours"}, earlier{.secret = "earlier"};
   const uint32_t claim = claim_for(ours, 7, 3);

@@ -1,0 +1,23 @@
+#include "coordinator/log/rivals.h"
+
+namespace quorra::coordinator {
+
+void Rivals::note(const RankView& rank, const protocol::Ledger& ledger) {
+  if (ledger.extends(rank.report.history.published)) {
+    rivals_.erase(rank.name());
+  } else {
+    rivals_[rank.name()] = {rank.hello.card, rank.report.history};
+  }
+}
+
+std::map<RankName, Rivals::Rival> Rivals::of(const LeaderContext& context) const {
+  std::map<RankName, Rival> found = rivals_;
+  std::erase_if(found, [&](const auto& rival) {
+    const protocol::History& history = rival.second.history;
+    return context.ledger.extends(history.published) || context.ledger.supersedes(history) ||
+           history.published.term / kTermsPerTimeline < context.config.earlier_timelines;
+  });
+  return found;
+}
+
+}  // namespace quorra::coordinator

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+
+#include "coordinator/rank_sessions.h"
+
+namespace quorra::coordinator {
+
+// A restored study's terms begin above all of the timeline that it left, so that a rank which was
+// not restored can never seem to have the newest ledger.
+constexpr Term kTermsPerTimeline = Term{1} << 52;
+
+// The ranks that have seen entries published which a leader's ledger lacks. No leader serves while
+// it has one. A coordinator remembers them from term to term, until they report something else, or
+// else each takeover could be over before they had called again.
+class Rivals {
+ public:
+  struct Rival {
+    protocol::NodeCard card;
+    protocol::History history;
+  };
+
+  // After each of the rank's reports.
+  void note(const RankView& rank, const protocol::Ledger& ledger);
+  // Leaves out those that the ledger supersedes, and those that have only missed a restore.
+  std::map<RankName, Rival> of(const LeaderContext& context) const;
+
+ private:
+  std::map<RankName, Rival> rivals_;
+};
+
+}  // namespace quorra::coordinator

@@ -1,0 +1,74 @@
+#include "coordinator/log/witness.h"
+
+#include <spdlog/spdlog.h>
+
+#include <memory>
+
+#include "platform/base/errors.h"
+
+namespace quorra::coordinator {
+namespace {
+
+constexpr uint32_t kSecondsUntilHung = 20;
+
+// Empty if it succeeds.
+std::string failure_of(const Task& task) try {
+  task();
+  return {};
+} catch (const UserError& error) {
+  return error.what();
+}
+
+}  // namespace
+
+std::optional<Witness::Reading> Witness::read() {
+  Reading reading;
+  set_problem(failure_of([&] {
+    reading.index = mark_.read();
+    if (reading.index == 0) reading.founders = mark_.founders();
+  }));
+  if (!problem_.empty()) return std::nullopt;
+  has_seen_the_founding_ = has_seen_the_founding_ || reading.index > 0;
+  if (published_ > 0) reading.index = std::max(reading.index.value_or(0), published_);
+  return reading;
+}
+
+bool Witness::add_founders(const std::set<std::string>& ranks) {
+  set_problem(failure_of([&] { mark_.add_founders(ranks); }));
+  return problem_.empty();
+}
+
+void Witness::raise() {
+  if (published_ == raised_to_ || seconds_raising_) return;
+  seconds_raising_ = 0;
+  const auto failure = std::make_shared<std::string>();
+  loop_.offload(
+      Lane::kBackground,
+      [&mark = mark_, failure, index = published_] {
+        *failure = failure_of([&] { mark.raise(index); });
+      },
+      [this, failure, index = published_] {
+        seconds_raising_.reset();
+        set_problem(*failure);
+        if (!failure->empty()) return;
+        raised_to_ = index;
+        if (!std::exchange(has_seen_the_founding_, true)) founded_();
+      });
+}
+
+void Witness::every_second() {
+  if (seconds_raising_ && ++*seconds_raising_ >= kSecondsUntilHung)
+    set_problem("a write in the study's witness/ folder does not return");
+  raise();
+}
+
+void Witness::raise_before_stopping() {
+  if (published_ > raised_to_) set_problem(failure_of([&] { mark_.raise(published_); }));
+}
+
+void Witness::set_problem(std::string problem) {
+  if (!problem.empty() && problem_.empty()) spdlog::error("the high-water mark: {}", problem);
+  problem_ = std::move(problem);
+}
+
+}  // namespace quorra::coordinator
