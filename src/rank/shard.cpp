@@ -52,8 +52,20 @@ void Shard::reconcile() {
   if (live_.label() && !label) live_.unload();  // a new leader replaced its epoch
   // Only now, so that a state which is no longer wanted is dropped even while it is being folded.
   if (live_.busy()) return;
-  if (!label || label->epoch < stored_) return load(context_.is_primary(id_) || order->urgent);
+  if (label && must_fold_again(label->epoch)) live_.unload();
+  if (!loaded_epoch() || label->epoch < stored_)
+    return load(context_.is_primary(id_) || order->urgent);
   if (live_.label() == loaded(context_.ledger.published())) live_.published(*label);
+}
+
+// A damaged record had kept values, so memory cannot make it good. But a handoff can, once memory
+// has gone back to where the files end.
+bool Shard::must_fold_again(Epoch in_memory) const {
+  const auto is_at_hand = [this](const wire::FetchHandoff& order) {
+    return order.id.shard == id_ && !order.keepers.empty();
+  };
+  return stored_ < in_memory && logging_ == 0 &&
+         std::ranges::any_of(context_.directive.handoffs, is_at_hand) && !unarchived(in_memory);
 }
 
 void Shard::load(bool urgent) {

@@ -77,6 +77,7 @@ class Shard {
   std::optional<Label> loaded(const protocol::LedgerState& ledger) const;
   void undo_failed_fold();
   void reread_if_wanted_again();
+  bool must_fold_again(Epoch in_memory) const;
   void load(bool urgent);
   void log(ProposalId proposal, std::vector<Buffer> record);
   uint64_t log_file_limit() const;

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "sim/autopsy.h"
-#include "sim/known_issue.h"
 #include "sim/simulated_study.h"
 
 namespace quorra::simulated {
@@ -76,8 +75,7 @@ void damage_a_record_that_only_a_handoff_backs_up(bool keep_values) {
 }
 
 TEST(KeptValues, ADamagedRecordIsMadeAgainFromItsHandoff) {
-  known_issue("a damaged record stops a shard with kept values",
-              [] { damage_a_record_that_only_a_handoff_backs_up(true); });
+  damage_a_record_that_only_a_handoff_backs_up(true);
 }
 
 TEST(KeptValues, WithoutThemADamagedRecordIsMadeGoodFromMemory) {
