@@ -12,7 +12,7 @@ coordinator remembers the rank, so that no takeover ends without it. A history o
 way to one that spans hosts, and its ranks fetch the ledger afresh. Otherwise the study stops, and names both, with
 their runs. Nothing can keep such a host from serving while it is cut off, since its disk knows of no other.
 
-**Cost.** 53 more bytes in each report. A rank with another published history used to be shut out, and can now stop the
+**Cost.** About 50 more bytes in each report. A rank with another published history used to be shut out, and can now stop the
 study.
 
 **Test.** `Hosts.OneFromBeforeTheStudyGrewGivesUpItsHistory`,

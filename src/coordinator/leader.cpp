@@ -140,6 +140,7 @@ void Leader::step_after_takeover() {
   }
   if (const auto rivals = rivals_.of(context_); !rivals.empty())
     return resign(rivals.begin()->first + " has seen entries published that this ledger lacks");
+  sequencer_.lengthen_to(rivals_.longest_superseded_by(context_.ledger));
   register_newcomers();
   if (founded()) {
     sessions_.send_entries();

@@ -6,7 +6,7 @@ void Rivals::note(const RankView& rank, const protocol::Ledger& ledger) {
   if (ledger.extends(rank.report.history.published)) {
     rivals_.erase(rank.name());
   } else {
-    rivals_[rank.name()] = {rank.hello.card, rank.report.history};
+    rivals_[rank.name()] = {rank.hello.card, rank.report.history, rank.report.head.index};
   }
 }
 
@@ -18,6 +18,15 @@ std::map<RankName, Rivals::Rival> Rivals::of(const LeaderContext& context) const
            history.published.term / kTermsPerTimeline < context.config.earlier_timelines;
   });
   return found;
+}
+
+uint64_t Rivals::longest_superseded_by(const protocol::Ledger& ledger) const {
+  uint64_t longest = 0;
+  for (const auto& [name, rival] : rivals_) {
+    if (!ledger.extends(rival.history.published) && ledger.supersedes(rival.history))
+      longest = std::max(longest, rival.length);
+  }
+  return longest;
 }
 
 }  // namespace quorra::coordinator

@@ -18,12 +18,16 @@ class Rivals {
   struct Rival {
     protocol::NodeCard card;
     protocol::History history;
+    uint64_t length = 0;  // of its ledger
   };
 
   // After each of the rank's reports.
   void note(const RankView& rank, const protocol::Ledger& ledger);
   // Leaves out those that the ledger supersedes, and those that have only missed a restore.
   std::map<RankName, Rival> of(const LeaderContext& context) const;
+  // The length of the longest ledger that this one supersedes, or 0. Some high-water mark may have
+  // followed that, so the leader makes its own as long.
+  uint64_t longest_superseded_by(const protocol::Ledger& ledger) const;
 
  private:
   std::map<RankName, Rival> rivals_;

@@ -21,6 +21,8 @@ class Sequencer {
   Ticket submit(protocol::Operation operation);
   // Call these two only after the takeover.
   void append_if_due();
+  // With empty entries, if need be.
+  void lengthen_to(uint64_t length) { least_length_ = std::max(least_length_, length); }
   void publish_if_persisted();
 
   bool is_appended(Ticket ticket) const { return ticket <= appended_; }
@@ -44,6 +46,7 @@ class Sequencer {
   Ticket published_ = 0;
   Ticket last_reshaping_ = 0;
   std::map<uint64_t, Ticket> last_ticket_of_entry_;
+  uint64_t least_length_ = 0;
   bool appending_ = false;
   Time last_append_;
   Deferred wake_{context_.loop, [this] { context_.changed(); }};
