@@ -9,6 +9,9 @@ nobody's to stop. `--host` was not checked.
 **Fix.** `down` also tries the port of each node of such a host, and goes on until all are closed. A node stops once the
 roster gives it to another host. `--host` must name a host of the study, which must be found stopped afterwards.
 
+A node whose heartbeat has stopped counts as running while its port accepts connections. If its lock is free too, and its
+machine cannot be reached, nothing tells it from one that is switched off. It then stops when it wakes.
+
 **Cost.** If some other program has taken a stopped node's port on a host with its own directory, and says nothing,
 `down` exits with 1 after 30 s.
 

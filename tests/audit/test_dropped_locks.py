@@ -199,6 +199,17 @@ def test_down_waits_for_another_machine_whose_locks_are_local(site):
     assert within(10, lambda: not first.processes())
 
 
+def test_down_fails_while_another_machine_is_frozen_though_its_locks_are_free(site):
+    first, second = sharing_with_local_locks(site)
+    first.must("up", site.file, "--host", first.name)
+    first.shell(f"kill -STOP {' '.join(first.processes().values())}")
+
+    assert not second.accepts("down", "--host", first.name)
+
+    first.off()
+    second.must("down")
+
+
 def test_down_finds_a_stopped_node_that_no_file_names(make_cluster):
     cluster = make_cluster().up()
     [rank] = cluster.processes("rank-0")

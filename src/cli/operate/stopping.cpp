@@ -6,10 +6,12 @@
 
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
+#include "cluster/roster/host_config.h"
 #include "cluster/roster/node_lock.h"
 #include "cluster/supervisor/processes.h"
 #include "launcher/node.h"
 #include "platform/os/files.h"
+#include "platform/os/socket.h"
 #include "study/config/study_file.h"
 #include "study/directory/high_water_mark.h"
 #include "study/directory/origin.h"
@@ -20,6 +22,7 @@ namespace {
 using Clock = std::chrono::steady_clock;
 
 constexpr auto kPoll = 100ms;
+constexpr auto kTimeToAccept = 1s;
 constexpr auto kWaitForOtherHosts = 30s;
 
 std::vector<cluster::NodeSpec> running_here(const cluster::Roster& roster,
@@ -46,6 +49,24 @@ void level_high_water_marks(const study::StudyDirectory& directory,
   // The highest mark stands, and a full disk must not keep the study from stopping.
 }
 
+// Those of these nodes' hosts that accept a connection for one, as a frozen process's kernel does.
+std::set<std::string> hosts_that_accept(const cluster::Roster& roster,
+                                        const std::vector<cluster::NodeSpec>& specs) {
+  OsLoop loop;
+  std::set<std::string> hosts;
+  std::vector<std::shared_ptr<void>> calls;
+  for (const cluster::NodeSpec& spec : specs) {
+    const Address address = roster.node_status(spec.name).address;
+    if (address.empty()) continue;
+    calls.push_back(Socket::dial(loop, address, [&](std::unique_ptr<Socket> socket, auto&) {
+      if (socket) hosts.insert(spec.host_config.host);
+    }));
+  }
+  loop.after(kTimeToAccept, [&] { loop.stop(); });
+  if (!calls.empty()) loop.run();
+  return hosts;
+}
+
 // A host that is in neither set has stopped.
 struct Survey {
   std::set<std::string> running;
@@ -55,8 +76,13 @@ struct Survey {
 Survey survey(const study::StudyDirectory& directory, cluster::Roster& roster, cluster::Tell tell) {
   const cluster::Replies replies = cluster::gossip_once(directory, roster, tell);
   const cluster::LockWatch locks(roster.lock_files());
-  locks.forget_the_silent();
-  Survey found;
+  std::vector<cluster::NodeSpec> unheard = roster.specs();
+  std::erase_if(unheard, [&](const cluster::NodeSpec& spec) {
+    return !locks.is_silent(roster.lock_file(spec.name)) ||
+           cluster::is_loopback(spec.host_config.host);  // the call would not reach its machine
+  });
+  Survey found{.running = hosts_that_accept(roster, unheard)};
+  if (found.running.empty()) locks.forget_the_silent();
   for (const cluster::NodeSpec& spec : roster.specs()) {
     if (locks.is_held_by_a_node(roster.lock_file(spec.name)))
       found.running.insert(spec.host_config.host);

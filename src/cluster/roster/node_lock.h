@@ -75,6 +75,8 @@ class LockWatch {
   bool is_held(const std::filesystem::path& file) const;
   // The same, but not if it is merely locked, by something that is no NodeLock.
   bool is_held_by_a_node(const std::filesystem::path& file) const;
+  // Whether its holder has neither let go nor shown a sign of life. It is dead, or frozen.
+  bool is_silent(const std::filesystem::path& file) const { return silent_.contains(file); }
   // Spares later watches the wait.
   void forget_the_silent() const;
 
