@@ -1,12 +1,23 @@
 #include "client/async_transport.h"
 
+#include <fcntl.h>
+
 #include "client/failure.h"
 #include "client/outbox.h"
 #include "client/transport/attempt_link.h"
+#include "platform/os/descriptor.h"
 #include "platform/os/os_network.h"
 #include "study/directory/contacts.h"
 
 namespace quorra::client {
+namespace {
+
+constexpr Duration kDescriptorCheckPeriod = 5s;
+constexpr uint32_t kChecksWithoutDescriptors = 6;
+
+Descriptor spare_descriptor() { return Descriptor(::open("/", O_PATH | O_CLOEXEC)); }
+
+}  // namespace
 
 struct AsyncTransport::Links {
   Links(OsLoop& loop, const study::StudyDirectory& directory)
@@ -31,6 +42,9 @@ struct AsyncTransport::Links {
   std::optional<AttemptLink> attempt;
   std::optional<Ticker> trouble_ticker;
   std::optional<Sender> sender;
+  std::optional<Ticker> descriptor_ticker;
+  uint32_t checks_without_descriptors = 0;
+  std::optional<Descriptor> for_last_words;
   std::optional<LeaderRequest<wire::Outcome>> abandon_request;
   uint32_t sends = 0;
   Outbox outbox{loop, std::bind_front(&Links::take, this)};
@@ -95,7 +109,21 @@ void AsyncTransport::start_sending(const wire::Routes& routes, Sender::Options o
   post([this, routes, options] {
     links_->sender.emplace(links_->loop, links_->network.value(), links_->contacts, links_->layout,
                            routes, options);
+    if (!links_->attempt) links_->for_last_words = spare_descriptor();
+    links_->descriptor_ticker.emplace(links_->loop, kDescriptorCheckPeriod,
+                                      [this, token = options.token] { check_descriptors(token); });
   });
+}
+
+// Only the first rank is awake in finish(), so the others can end it only through the leader.
+void AsyncTransport::check_descriptors(Token token) {
+  const bool starved = links_->sender && links_->sender->lacks_a_link() && !spare_descriptor();
+  links_->checks_without_descriptors = starved ? links_->checks_without_descriptors + 1 : 0;
+  if (links_->checks_without_descriptors != kChecksWithoutDescriptors) return;
+  links_->for_last_words.reset();
+  abandon_now({.token = token,
+               .reason = "its solver has no file descriptors left for its links to the servers. "
+                         "Raise `ulimit -n`, or close some files"});
 }
 
 void AsyncTransport::add(SlabValues slab, bool urgent) {
@@ -109,14 +137,15 @@ void AsyncTransport::follow(Directions directions) {
 }
 
 void AsyncTransport::abandon(const wire::Abandon& abandon) {
-  post([this, abandon] {
-    links_->sender.reset();
-    if (links_->attempt)
-      return links_->attempt->abandon(abandon.reason, abandon.counts, abandon.bad_input);
-    links_->abandon_request.emplace(links_->loop, links_->network.value(), links_->contacts,
-                                    abandon,
-                                    [this](const wire::Outcome& outcome) { conclude(outcome); });
-  });
+  post([this, abandon] { abandon_now(abandon); });
+}
+
+void AsyncTransport::abandon_now(const wire::Abandon& abandon) {
+  links_->sender.reset();
+  if (links_->attempt)
+    return links_->attempt->abandon(abandon.reason, abandon.counts, abandon.bad_input);
+  links_->abandon_request.emplace(links_->loop, links_->network.value(), links_->contacts, abandon,
+                                  [this](const wire::Outcome& outcome) { conclude(outcome); });
 }
 
 bool AsyncTransport::wait(Duration timeout, const std::function<bool(const News&)>& wanted) {

@@ -52,6 +52,8 @@ class AsyncTransport {
 
   void post(Task task) { io_thread_->loop().after({}, std::move(task)); }
   void update_news(const std::function<void(News&)>& change);
+  void check_descriptors(Token token);
+  void abandon_now(const wire::Abandon& abandon);
   void conclude(const wire::Outcome& outcome);
 
   const std::shared_ptr<IoThread> io_thread_;

@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "client/failure.h"
+#include "platform/os/descriptor_limit.h"
 #include "platform/os/signals_blocked.h"
 
 namespace quorra::client {
@@ -111,6 +112,7 @@ void IoThread::disown() {
 }
 
 void IoThread::serve() {
+  may_wait_for_descriptors = false;
   pthread_setname_np(pthread_self(), "quorra-send");
   while (std::optional<Failure> failure = failure_of([this] { loop_.run(); })) {
     if (!faulted_) fault_ = std::move(failure->reason);

@@ -260,7 +260,6 @@ def test_a_study_on_several_hosts_is_refused_if_its_disk_is_too_small(make_clust
     assert "disk" in done.stderr, "it was started, without even a warning:\n" + done.stdout
 
 
-@pytest.mark.xfail(reason="an export crashes if its close fails")
 def test_an_export_that_fails_at_its_close_does_not_crash(make_faulty_cluster, faults):
     cluster = make_faulty_cluster(synthetic_study(8)).up()
     play(cluster, [0])

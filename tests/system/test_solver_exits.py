@@ -6,7 +6,6 @@ import subprocess
 import sys
 import textwrap
 
-import pytest
 
 from support.cluster import BUILD, ROOT, MakeCluster
 from support.given_values import ONE_RANK
@@ -46,7 +45,6 @@ def python(source: str) -> list[str]:
     return [sys.executable, "-c", "import signal; signal.alarm(100)\n" + textwrap.dedent(source)]
 
 
-@pytest.mark.xfail(reason="abandon in a signal handler crashes Python")
 def test_a_python_signal_handler_may_abandon_the_run(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(ONE_RANK).up()
     rank = cluster.nodes("rank")[0]["pid"]
@@ -77,7 +75,6 @@ def test_a_python_signal_handler_may_abandon_the_run(make_cluster: MakeCluster) 
 TWO_RANKS = ["mpirun", "-n", "2", "--oversubscribe", "--bind-to", "none"]
 
 
-@pytest.mark.xfail(reason="a raising signal handler deadlocks the ranks")
 def test_a_python_handler_of_any_signal_may_raise(make_cluster: MakeCluster) -> None:
     cluster = make_cluster({"cells": 2_000_000, "steps": 2, "estimator": "compact", **ONE_RANK})
     cluster.up()
@@ -102,7 +99,6 @@ def test_a_python_handler_of_any_signal_may_raise(make_cluster: MakeCluster) -> 
     assert ending_of(cluster, 1, [*command, "SIGXCPU"], 40) is not None, "the ranks are deadlocked"
 
 
-@pytest.mark.xfail(reason="finish spins after MPI.Finalize")
 def test_finish_returns_on_every_rank_after_mpi_finalize(
     make_cluster: MakeCluster,
 ) -> None:
@@ -122,7 +118,6 @@ def test_finish_returns_on_every_rank_after_mpi_finalize(
     assert ending_of(cluster, 1, [*command, "finalize"], 25) is not None, "rank 1 spins in finish"
 
 
-@pytest.mark.xfail(reason="finish waits in silence for descriptors")
 def test_finish_does_not_wait_in_silence_for_descriptors(
     make_cluster: MakeCluster,
 ) -> None:

@@ -6,12 +6,19 @@ import signal
 import threading
 from typing import Any, Callable, Iterator
 
-_SIGNALS = [signal.SIGINT, signal.SIGTERM, signal.SIGALRM, signal.SIGUSR1, signal.SIGUSR2]
+# signal.getsignal makes an enum of each answer, which would cost every send 0.1 ms.
+_handler_of = getattr(signal, "_signal", signal).getsignal
+_SIGNALS = sorted(map(int, signal.valid_signals()))
 
 
 class Relay:
     def __init__(self) -> None:
         self._raised: BaseException | None = None
+        self.in_call = False
+
+    def interrupt(self, error: BaseException) -> None:
+        """Ends the wait of the call that is under way, which then raises this."""
+        self._raised = self._raised or error
 
     def interrupted(self, _context: object) -> bool:
         return self._raised is not None
@@ -25,7 +32,7 @@ class Relay:
                 callback(*arguments)
                 return 0
             except BaseException as error:
-                self._raised = self._raised or error
+                self.interrupt(error)
                 return 1
 
         return caught
@@ -38,14 +45,18 @@ class Relay:
         """
         handlers: dict[int, Any] = {}
         if threading.current_thread() is threading.main_thread():
-            handlers = {n: h for n in _SIGNALS if callable(h := signal.getsignal(n))}
+            handlers = {n: h for n in _SIGNALS if callable(h := _handler_of(n))}
+        wrapped = {number: self.catching(handler) for number, handler in handlers.items()}
         try:
-            for number, handler in handlers.items():
-                signal.signal(number, self.catching(handler))
+            for number, handler in wrapped.items():
+                signal.signal(number, handler)
+            self.in_call = True
             yield
         finally:
+            self.in_call = False
             for number, handler in handlers.items():
-                signal.signal(number, handler)
+                if _handler_of(number) is wrapped[number]:  # unless it has replaced itself
+                    signal.signal(number, handler)
         raised, self._raised = self._raised, None
         if raised:
             raise raised

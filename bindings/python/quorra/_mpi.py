@@ -8,6 +8,7 @@ from mpi4py import MPI
 
 from quorra import _native
 from quorra._callbacks import Relay
+from quorra.errors import QuorraError
 
 # What MPI may still write to, after a reduction was given up.
 _unfinished: list[Any] = []
@@ -46,7 +47,12 @@ class MpiGroup:
 
     def _minimum(self, _context: None, address: int, count: int, timeout_s: float) -> None:
         if MPI.Is_finalized():
-            return  # Only a withdrawal comes this late, and nobody is left to hear it.
+            if timeout_s >= 0:
+                return  # It is a withdrawal, and nobody is left to hear it.
+            raise QuorraError(
+                "MPI has been finalized, so this attempt cannot go on, and does not count.\n"
+                "  Call the run's finish() before MPI is finalized."
+            )
         values = np.frombuffer(_memory(address, 8 * count), np.int64)
         reduced = values.copy()
         request = self._comm.Iallreduce(MPI.IN_PLACE, reduced, MPI.MIN)

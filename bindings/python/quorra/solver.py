@@ -54,6 +54,7 @@ class Run:
     ) -> None:
         self._library = library = _native.library()
         self._relay = relay = Relay()
+        self._deferred_reason: str | None = None
         options.interrupted = _native.Interrupted(relay.interrupted)
         callbacks = None
         if comm is not None:
@@ -137,7 +138,15 @@ class Run:
         return self.epoch
 
     def abandon(self, reason: str) -> None:
-        """Gives the attempt up, from any one rank. Does nothing if it is over."""
+        """Gives the attempt up, from any one rank. Does nothing if it is over.
+
+        A signal handler may call it. A call that was under way then raises.
+        """
+        if not self._detach.alive:
+            return
+        if self._relay.in_call:  # which is using the handle
+            self._deferred_reason = reason
+            return self._relay.interrupt(QuorraError(f"the solver gave its run up: {reason}"))
         with self._relay.call():
             self._library.quorra_abandon(self._handle, reason.encode(errors="replace"))
             self._detach()
@@ -194,8 +203,15 @@ class Run:
         return self._handle
 
     def _call(self, function: Callable[..., int], *arguments: object) -> None:
-        with self._relay.call():
-            status = function(*arguments)
+        try:
+            with self._relay.call():
+                if not self._detach.alive:  # by a signal handler, just now
+                    self._live_handle()
+                status = function(*arguments)
+        finally:
+            reason, self._deferred_reason = self._deferred_reason, None
+            if reason is not None:
+                self.abandon(reason)
         if status != 0:
             message = self._library.quorra_error().decode(errors="replace")
             raise _native.ERRORS.get(status, QuorraError)(message)

@@ -1,20 +1,33 @@
 #include "api/export/netcdf_writer.h"
 
+#include <hdf5.h>
+
 #include <cstring>
 
 namespace quorra::api {
 
 constexpr size_t kCoordinatesAtOnce = 1 << 20;
 
+// NetCDF crashes if HDF5 fails to close its file, as when NFS reports a spent quota only then. So
+// we hold a reference of our own, and close the file ourselves once NetCDF has let go of it.
 NetcdfWriter::NetcdfWriter(const std::filesystem::path& path) {
   check(nc_create(path.c_str(), NC_NETCDF4 | NC_CLOBBER, &id_));
+  std::vector<hid_t> files(std::max<ssize_t>(0, H5Fget_obj_count(H5F_OBJ_ALL, H5F_OBJ_FILE)));
+  H5Fget_obj_ids(H5F_OBJ_ALL, H5F_OBJ_FILE, files.size(), files.data());
+  QUORRA_CHECK(!files.empty());
+  hdf5_file_ = std::ranges::max(files);  // the newest
+  H5Iinc_ref(hdf5_file_);
 }
 
 NetcdfWriter::~NetcdfWriter() {
   if (id_ >= 0) nc_close(id_);
+  if (hdf5_file_ >= 0) H5Fclose(hdf5_file_);
 }
 
-void NetcdfWriter::close() { check(nc_close(std::exchange(id_, -1))); }
+void NetcdfWriter::close() {
+  check(nc_close(std::exchange(id_, -1)));
+  if (H5Fclose(std::exchange(hdf5_file_, -1)) < 0) check(NC_EHDFERR);
+}
 
 void NetcdfWriter::check(int status) {
   if (status == NC_NOERR) return;

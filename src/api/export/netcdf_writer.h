@@ -43,6 +43,7 @@ class NetcdfWriter : public MapFile {
                 const std::vector<RunId>& ids, const study::ParameterTable& table);
 
   int id_ = -1;
+  int64_t hdf5_file_ = -1;
 };
 
 }  // namespace quorra::api

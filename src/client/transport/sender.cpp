@@ -99,6 +99,11 @@ void Sender::hand_off(const wire::HandOff& order) {
   }
 }
 
+bool Sender::lacks_a_link() const {
+  const auto is_down = [](const auto& stream) { return !stream.second.healthy(); };
+  return std::ranges::any_of(streams_, is_down) || std::ranges::any_of(handoffs_, is_down);
+}
+
 RankStream::Handlers Sender::primary_handlers() {
   RankStream::Handlers handlers;
   handlers.make_opening = [this] {

@@ -31,6 +31,9 @@ class Sender {
   Sender(Loop& loop, Network& network, Contacts& contacts, const study::Layout& layout,
          const wire::Routes& routes, Options options);
 
+  // Whether some rank that it should be sending to is not answering.
+  bool lacks_a_link() const;
+
   // Every sender of a run is given the slabs in the same order. Those of one call share writes.
   void add(std::vector<SlabValues> slabs);
   // They may have been long on their way, so routes that are older than its own are ignored.

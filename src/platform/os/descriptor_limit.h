@@ -16,13 +16,16 @@ void raise_descriptor_limit();
 // Whether the error says that the process, or the machine, has no descriptor free just now.
 inline bool lacks_descriptors(int error) { return error == EMFILE || error == ENFILE; }
 
+// False on a thread that must keep its heartbeats going, and can try again later.
+inline thread_local bool may_wait_for_descriptors = true;
+
 // Calls `open`, which returns false and sets errno if it fails. A lack of descriptors says nothing
 // about the file, and usually passes, so it is waited out for half a minute.
 template <class Open>
 bool open_patiently(Open open) {
   using namespace std::chrono_literals;
   for (auto waited = 0ms; !open(); waited += 10ms) {
-    if (!lacks_descriptors(errno) || waited >= 30s) return false;
+    if (!lacks_descriptors(errno) || !may_wait_for_descriptors || waited >= 30s) return false;
     std::this_thread::sleep_for(10ms);
   }
   return true;
