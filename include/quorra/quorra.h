@@ -148,7 +148,8 @@ QUORRA_API void quorra_abandon(quorra_run* run, const char* reason);
 QUORRA_API void quorra_detach(quorra_run* run);
 
 /* QUORRA_BAD_INPUT if other users could change the study's directory, so that nothing in it should
- * be believed. For programs that read it themselves: quorra_attach makes the same check. */
+ * be believed. For programs that read it themselves: quorra_attach makes the same check.
+ * If the file `secret` is lost or damaged, it is written again from its spare. */
 QUORRA_API quorra_status quorra_check_directory(const char* dir);
 
 /* Sets `*is_copy` to 1 if the study's directory looks like a copy or a snapshot, and otherwise to

@@ -29,6 +29,19 @@ int stop_host(const study::StudyDirectory& directory, const std::string& name) {
   return 0;
 }
 
+// Other studies may have folders beside these, so a backup must not take the whole --data-dir.
+void list_data_folders(const study::StudyDirectory& directory) {
+  std::map<std::string, std::set<std::string>> hosts_by_folder;
+  for (const cluster::NodeSpec& spec : cluster::Roster(directory).specs()) {
+    if (spec.role == cluster::Role::kRank && spec.state != cluster::NodeSpec::State::kRetired &&
+        !spec.host_config.data_dir.empty()) {
+      hosts_by_folder[spec.host_config.data_dir].insert(spec.host_config.host);
+    }
+  }
+  for (const auto& [folder, hosts] : hosts_by_folder)
+    fmt::print("Its results are in {}, on {}.\n", folder, fmt::join(hosts, ", "));
+}
+
 int down(const std::string& path, const std::string& host) {
   const study::StudyDirectory directory = open_original(path);
   study::check_owner(path);
@@ -43,6 +56,7 @@ int down(const std::string& path, const std::string& host) {
     return Command::kIncomplete;
   }
   fmt::print("{} is stopped.\n", directory.identity().name);
+  list_data_folders(directory);
   return 0;
 }
 

@@ -46,17 +46,31 @@ void rename_host(cluster::Roster roster, const std::string& name) {
   cluster::adopt_abandoned_nodes(roster, {renamed}, {});
 }
 
+void invite_the_others(const study::StudyDirectory& restored) {
+  const std::filesystem::path invitation = restored.path() / study::Entry::kInvitation;
+  write_invitation(restored, invitation);
+  fmt::print(
+      "Copy {} privately to each other host, put that host's backup in place, and give there:\n"
+      "  quorra restore --invitation invitation --dir DIRECTORY --host NAME\n",
+      invitation.string());
+}
+
 int restore_study(const std::string& path, const RestoreOptions& options, const std::string& name) {
   std::optional<FileLock> setup = lock_for_setup(study::StudyDirectory(path).path());
   const study::StudyDirectory backup(path);  // as any command that had the lock has left it
   const std::optional<cluster::HostConfig> here =
       options.gathered ? std::nullopt : host_to_start(cluster::Roster(backup), name);
-  restore(backup, options);
+  if (has_unfinished_restore(backup)) {
+    fmt::print("Finishing a restore that was cut short.\n");
+  } else {
+    restore(backup, options);
+  }
   const study::StudyDirectory restored(path);
   fmt::print("{} is restored in {}. No earlier job, process or link is let in.\n",
              restored.identity().name, restored.path().string());
   if (!here) {
     fmt::print("`quorra run` or `quorra up` resumes it.\n");
+    finish_restore(restored);
     return 0;
   }
   rename_host(cluster::Roster(restored), here->host);
@@ -64,13 +78,8 @@ int restore_study(const std::string& path, const RestoreOptions& options, const 
   start_host(path, options.invitation, {Request::Command::kServer, {here->host}},
              Wait::kUntilListening);
   fmt::print("{} is started.\n", here->host);
-  if (!options.invitation.empty()) return 0;
-  const std::filesystem::path invitation = restored.path() / study::Entry::kInvitation;
-  write_invitation(restored, invitation);
-  fmt::print(
-      "Copy {} privately to each other host, put that host's backup in place, and give there:\n"
-      "  quorra restore --invitation invitation --dir DIRECTORY --host NAME\n",
-      invitation.string());
+  if (options.invitation.empty()) invite_the_others(restored);
+  finish_restore(restored);
   return 0;
 }
 
@@ -89,7 +98,8 @@ Command::Action define(CLI::App& app) {
   CLI::Option* const gathered = app.add_flag(
       "--gathered", options->gathered, "Use the ranks' folders that you have copied into nodes/");
   for (CLI::Option* option : separately) gathered->excludes(option);
-  app.add_flag("--force", options->force, "Go on though the study may be running elsewhere");
+  app.add_flag("--force", options->force,
+               "Go on though the study may be running elsewhere, or its ranks' data is newer");
   return [=] { return restore_study(*path, *options, *host); };
 }
 

@@ -2,6 +2,8 @@
 
 #include "client/centres.h"
 #include "client/run_writer.h"
+#include "platform/os/files.h"
+#include "study/directory/spare.h"
 #include "study/directory/trust.h"
 #include "study/time_units.h"
 
@@ -112,6 +114,11 @@ quorra_status quorra_check_directory(const char* dir) {
   return answer_about_directory([&] {
     if (!dir || !quorra::study::check_study_directory(dir)) {
       throw quorra::UserError("there is no such directory.");
+    }
+    // The caller reads `secret` for itself.
+    if (quorra::is_there(quorra::study::spare_of(dir, quorra::study::Entry::kIdentity)) &&
+        quorra::study::examine_origin(dir) != quorra::study::Origin::kMaybeCopy) {
+      quorra::study::StudyDirectory(dir).mend();
     }
   });
 }

@@ -14,6 +14,7 @@
 #include "platform/os/process.h"
 #include "study/directory/claim.h"
 #include "study/directory/entries.h"
+#include "study/directory/spare.h"
 
 namespace quorra::launcher {
 namespace {
@@ -59,8 +60,10 @@ void copy_file_filled(const fs::path& from, const fs::path& to, const study::Pla
 // either.
 bool belongs_to_a_study(const fs::path& path) {
   const auto holds_study = [](const fs::path& folder) {
-    return fs::is_directory(folder) && fs::exists(folder / study::Entry::kIdentity) &&
-           fs::exists(folder / study::Entry::kSecret);
+    const auto has = [&](study::Entry entry) {
+      return fs::exists(folder / entry) || fs::exists(study::spare_of(folder, entry));
+    };
+    return fs::is_directory(folder) && has(study::Entry::kIdentity) && has(study::Entry::kSecret);
   };
   const auto names_it = [&](const study::EntryFacts& facts) {
     const bool input = facts.entry == study::Entry::kStudyFile ||

@@ -14,7 +14,6 @@ from support.preload import preload
 from support.studies import check_live, play, synthetic_study
 
 
-@pytest.mark.xfail(reason="the identity file has no second copy")
 def test_one_lost_identity_file_does_not_lose_the_study(site):
     machines = site.three_sharing(*site.data)
     machines[0].must("down")
@@ -30,7 +29,6 @@ def test_one_lost_identity_file_does_not_lose_the_study(site):
     assert machines[0].manifest() == [0, 1]
 
 
-@pytest.mark.xfail(reason="a damaged roster spreads to every host")
 def test_one_hosts_damaged_roster_does_not_change_the_study(site):
     uniform = {"distribution": "uniform", "min": 1, "max": 2}
     site.revise(parameters={"inflow": uniform})
@@ -79,7 +77,6 @@ def test_a_failed_read_of_the_roster_retires_no_rank(make_faulty_cluster, faults
     assert [rank["state"] for rank in cluster.nodes("rank")] == ["up"] * 3
 
 
-@pytest.mark.xfail(reason="a damaged small file is not named")
 @pytest.mark.parametrize("file", ["roster/rank-0.duty", "roster/study", "witness", "locks"])
 def test_a_damaged_small_file_is_survived_or_named(site, file):
     site.three_sharing()[0].must("down")
@@ -98,6 +95,63 @@ def test_a_damaged_small_file_is_survived_or_named(site, file):
         assert n04.manifest() == [0, 1]
     else:
         assert f"D/{file}" in done.stderr, done.stderr[-500:]
+
+
+DAMAGE = {
+    "deleted": lambda contents: None,
+    "emptied": lambda contents: b"",
+    "halved": lambda contents: contents[: len(contents) // 2],
+    "flipped": lambda contents: contents[:-20] + bytes([contents[-20] ^ 1]) + contents[-19:],
+}
+
+
+def small_files(folder: Path) -> list[Path]:
+    names = "secret identity restored-from definition fingerprint".split()
+    return [*(folder / name for name in names), *folder.glob("roster/[!.]*")]
+
+
+def damage_each(files: list[Path], how: str) -> None:
+    for file in files:
+        damaged = DAMAGE[how](file.read_bytes().rjust(20))
+        file.unlink() if damaged is None else file.write_bytes(damaged)
+
+
+@pytest.mark.ordinary
+@pytest.mark.parametrize("how", DAMAGE)
+def test_every_small_file_is_rebuilt_from_its_spare_and_the_spare_from_it(make_cluster, how):
+    cluster = make_cluster(synthetic_study(8, changes={"mesh": {"shape": [50, 20]}}))
+    play(cluster.up("--data-dir", cluster.home / "data"), [0])
+    cluster.down()
+    cluster.quorra("restore")
+    play(cluster.up(), [1])
+    cluster.down()
+    secret = cluster.secret
+
+    damage_each([*small_files(cluster.dir / "spare"), *cluster.home.glob("data/*/*.timeline")], how)
+    play(cluster.up(), [2])
+    cluster.down()
+    damage_each([*small_files(cluster.dir), *cluster.home.glob("data/*/rank-*/stamp")], how)
+    warnings = cluster.quorra("export").stderr
+    for name in "secret", "identity", "definition", "fingerprint", "roster/rank-0.duty":
+        assert f"{cluster.dir / name} was lost or damaged" in warnings
+    play(cluster.up(), [3])
+
+    pids = sorted(cluster.processes())
+    damage_each(small_files(cluster.dir), how)
+    time.sleep(2)
+    assert check_live(cluster) == [0, 1, 2, 3]
+    assert (cluster.secret, sorted(cluster.processes())) == (secret, pids)
+
+
+def test_a_damaged_invitation_is_refused(make_cluster):
+    first, second = make_cluster().up("--host", "127.0.0.1"), make_cluster()
+    invitation = first.home / "invitation"
+    first.quorra("invite", invitation)
+    invitation.write_bytes(invitation.read_bytes().replace(b'"active"', b'"activd"', 1))
+    joining = second.quorra(
+        "server", "--invitation", invitation, "--host", "127.0.0.2", check=False
+    )
+    assert "is not a whole invitation" in joining.stderr
 
 
 BAD_BLOCK = r"""

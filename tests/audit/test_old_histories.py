@@ -133,7 +133,6 @@ def test_a_mark_that_cannot_be_written_hides_no_loss(tmp_path: Path, mount: Moun
             assert served_manifest(study) == acknowledged
 
 
-@pytest.mark.xfail(reason="a host that missed a restore ruins it")
 def test_a_host_that_missed_the_restore_can_be_put_right(site):
     n01, n02, n03 = machines = site.three_sharing(*site.data)
     up = ("up", site.file, *site.over(*machines), "--timeout", 10)
@@ -157,7 +156,6 @@ def test_a_host_that_missed_the_restore_can_be_put_right(site):
     assert n01.manifest() == [0, 1]
 
 
-@pytest.mark.xfail(reason="restore does not help after a rollback")
 def test_restore_makes_a_study_start_after_its_data_was_rolled_back(site):
     (n01,) = site.add("n01")
     n01.must("up", site.file, *site.data)

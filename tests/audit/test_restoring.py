@@ -1,32 +1,58 @@
 """A restore touches only what is its own."""
 
-import pytest
+import re
+import subprocess
 
-from support.cluster import ROOT
+from support.cluster import ROOT, private_network, wait_until
+from support.preload import HOLD
+from support.studies import check_live, play, synthetic_study
 
 
-@pytest.mark.xfail(reason="the guide's restore sets back other studies")
+def steps_under(heading: str) -> str:
+    guide = (ROOT / "docs/guide/backups.md").read_text()
+    return guide.split(f"## {heading}\n")[1].split("```sh\n")[1].split("```")[0]
+
+
 def test_restoring_by_the_guide_spares_other_studies_on_the_same_disk(site):
-    if "mv /local/data /local/data.old" not in (ROOT / "docs/guide/backups.md").read_text():
-        return
     (n01,) = site.add("n01")
     data, other = site.local / "data", site.home / "other"
     n01.must("up", site.file, *site.data)
     assert n01.counts(0)
-    n01.must("down")
-    n01.shell(f"mkdir backup; cp -a D {data} backup")
-    if not n01.accepts("up", site.file, "--data-dir", data, dir=other):
-        return  # two studies may be refused one --data-dir
-    assert n01.counts(0, 1, dir=other)
-    n01.must("down", dir=other)
+    n01.must("up", site.file, *site.data, dir=other)
+    [folder] = re.findall(r"results are in (\S+), on", n01.quorra("down").stdout)
 
-    n01.shell(f"mv D D.old && cp -a backup/D D; mv {data} {data}.old && cp -a backup/data {data}")
-    n01.must("restore")
+    def follow(heading: str) -> None:
+        steps = steps_under(heading).replace("/local/data", str(data))
+        steps = steps.replace("quorra-ID", folder.split("/")[-1])
+        n01.shell(steps.replace("quorra run", "quorra up"))  # the study has no command
+
+    follow("Making a backup")
+    assert n01.counts(0, 1, dir=other)
+    n01.must("up", site.file)
+    assert n01.counts(1)
+    follow("Restoring")
+    assert n01.manifest() == [0]
+    n01.must("down", dir=other)
     n01.must("up", site.file, "--timeout", 10, dir=other)
     assert n01.manifest(other) == [0, 1]
 
 
-@pytest.mark.xfail(reason="a restored copy takes a renamed original's data")
+def test_an_archive_is_viewed_on_a_machine_that_is_none_of_its_hosts(site):
+    site.revise(server={"host": "n01"})
+    n01, n02 = site.add("n01", "n02")
+    n01.must("up", site.file)
+    assert n01.counts(0, 1)
+    n01.must("down")
+    n01.shell("mkdir archive && tar -C D -c . | tar -C archive -x && rm -r D")
+    n01.off()
+
+    site.dir = site.home / "archive"
+    n02.must("restore")
+    viewer = n02.start("quorra", "view", "--dir", site.dir, stdout=subprocess.PIPE, text=True)
+    assert "/view/" in viewer.stdout.readline()
+    assert n02.manifest() == [0, 1]
+
+
 def test_a_copy_does_not_take_the_data_of_an_original_that_was_renamed(site):
     (n01,) = site.add("n01")
     n01.must("up", site.file, *site.data)
@@ -46,7 +72,6 @@ def test_a_copy_does_not_take_the_data_of_an_original_that_was_renamed(site):
     assert n01.manifest() == [0, 1, 2]
 
 
-@pytest.mark.xfail(reason="restore deletes its invitation")
 def test_restore_keeps_the_invitation_that_it_is_given(site):
     n01, n02, _ = site.three_apart()
     n01.must("down")
@@ -56,3 +81,26 @@ def test_restore_keeps_the_invitation_that_it_is_given(site):
     invitation = site.dir / "invitation"
     n02.shell(f"cp -a {n01.disk}/D/invitation {invitation}")
     n02.must("restore", "--host", "n02", "--invitation", invitation)
+
+
+def test_a_restore_that_is_killed_at_its_last_step_can_be_repeated(make_faulty_cluster, faults):
+    first, second = (make_faulty_cluster(synthetic_study(8)) for _ in range(2))
+    net = private_network()
+    first.up("--host", net + "1", "--ranks", 1, "--no-wait")
+    first.quorra("invite", first.home / "invitation")
+    second.quorra("server", "--invitation", first.home / "invitation", "--host", net + "2")
+    play(first, [0])
+    first.down()
+    wait_until(lambda: not second.processes(), "the other host to stop")
+
+    invitation = first.dir / "invitation"
+    with faults.during("rename", HOLD, "quorra_restore", str(invitation)):
+        with subprocess.Popen(first.command("restore"), env=first.environment) as restore:
+            wait_until(lambda: [*first.dir.glob(".invitation.*")], "the last step")
+            restore.kill()
+    secret = first.secret
+    first.quorra("restore")
+    second.quorra("restore", "--invitation", invitation)
+    first.wait_until_healthy()
+    assert (check_live(first), first.secret) == ([0], secret)
+    assert "is running" in first.quorra("restore", check=False).stderr

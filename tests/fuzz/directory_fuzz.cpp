@@ -1,6 +1,7 @@
 // One file of a study's directory is replaced. What reads it refuses it, or carries on. An
 // invitation holds a roster's items, as gossip does.
 #include "study/directory/directory.h"
+#include "study/directory/spare.h"
 
 #include "cli/operate/invitation.h"
 #include "cluster/roster/assignment.h"
@@ -57,6 +58,14 @@ Bytes resealed_identity(ByteView contents) {
   return joined({unsealed, encode(checksum(unsealed.subspan(heading)))});
 }
 
+Bytes resealed(const fs::path& file, ByteView contents) {
+  if (file == "identity") return resealed_identity(contents);
+  if (file != "invitation" && file.parent_path() != "roster") return joined({contents});
+  const size_t seal = std::min(contents.size(), study::sealed("", "").size());
+  const ByteView text = contents.first(contents.size() - seal);
+  return joined({bytes_of(study::sealed(file.filename().string(), text_of(text)))});
+}
+
 void read_everything(const fs::path& path) {
   const study::StudyDirectory directory(path);
   study::FileContacts(path).urls();
@@ -78,7 +87,8 @@ void fuzz(ByteView input) try {
   const std::string file = kFiles[decoder.next<uint8_t>() % std::size(kFiles)];
   const ByteView contents = decoder.rest();
   fs::path path = make_directory();
-  write_file(path / file, file == "identity" ? resealed_identity(contents) : joined({contents}));
+  fs::remove(path / study::Entry::kSpare / file);  // or that would be read instead
+  write_file(path / file, resealed(file, contents));
   if (file == "invitation") {
     const std::vector<cluster::MapItem> items = cli::accept_invitation(path / file, path / "copy");
     path /= "copy";

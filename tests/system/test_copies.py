@@ -225,23 +225,6 @@ def test_a_running_study_is_not_harmed_through_a_mount_that_hides_its_locks(make
     assert (check_live(live), sorted(live.processes()), live.secret) == ([0, 1], pids, secret)
 
 
-def test_an_archive_is_viewed_on_a_machine_that_is_none_of_its_hosts(make_cluster):
-    host, elsewhere = private_network() + "1", "192.0.2.1"
-    study = synthetic_study(RUNS, changes={"server": {"host": host}})
-    live, archive = make_cluster(study), make_cluster(study)
-    copy(stopped_after(live, [0, 1]).dir, archive.dir, "tar")
-    shutil.rmtree(live.dir)
-    for file in [archive.dir / "study.toml", *archive.dir.glob("roster/*.*")]:
-        file.write_text(file.read_text().replace(host, elsewhere))
-    for file in [*archive.dir.glob(f"roster/*{host}*"), *archive.dir.glob(f"locks/*{host}")]:
-        file.rename(file.with_name(file.name.replace(host, elsewhere)))
-    (archive.dir / "roster" / "study").unlink()
-
-    archive.quorra("restore")
-    with viewing(archive):
-        assert check_live(archive) == [0, 1]
-
-
 def test_a_copy_never_uses_the_data_dir_of_its_original(make_cluster):
     live, backup = make_cluster(synthetic_study(RUNS)), make_cluster(synthetic_study(RUNS))
     stopped_after(live, [0], "--data-dir", live.home / "data")
@@ -485,6 +468,7 @@ def test_a_rank_that_missed_the_restore_cannot_bring_the_old_timeline_back(make_
 
     with cluster.held_down("rank-3") as directory:
         put_back(cluster.dir.with_suffix(".old") / "nodes" / "rank-3", directory)
+        (directory / "stamp").unlink()  # so that only its terms give it away
     wait_until(lambda: "restored" in cluster.node("rank-3")["problem"], "the rank to say why")
     play(cluster, [5])
     cluster.down()
@@ -493,6 +477,49 @@ def test_a_rank_that_missed_the_restore_cannot_bring_the_old_timeline_back(make_
     with cluster.held_down("rank-3") as directory:
         shutil.rmtree(directory)
     cluster.wait_until_healthy()
+
+
+def test_a_rank_of_another_restore_of_the_same_backup_is_left_out(make_cluster):
+    first, second = (make_cluster(synthetic_study(RUNS)) for _ in range(2))
+    copy(stopped_after(first, [0]).dir, second.dir)
+    first.quorra("restore")
+    second.quorra("restore")
+    stopped_after(second, [1])
+
+    stray = first.dir / "nodes" / "rank-1"
+    put_back(second.dir / "nodes" / "rank-1", stray)
+    assert "restored apart" in first.quorra("up", first.study_file, check=False).stderr
+    shutil.rmtree(stray)
+    assert check_live(first.up()) == [0]
+
+
+def test_data_that_is_newer_than_the_backup_is_taken_only_on_request(make_cluster):
+    cluster = make_cluster(synthetic_study(RUNS))
+    stopped_after(cluster, [0], "--data-dir", cluster.home / "data")
+    copy(cluster.dir, cluster.home / "backup")
+    stopped_after(cluster, [1])
+    put_back(cluster.home / "backup", cluster.dir)
+    cluster.quorra("restore")
+    cluster.quorra("restore")  # to repeat it is no request
+
+    refusal = cluster.quorra("up", cluster.study_file, check=False).stderr
+    assert "counted after the backup" in refusal and "`quorra restore --force`" in refusal
+    cluster.down()
+    cluster.quorra("restore", "--force")
+    assert check_live(cluster.up()) == [0, 1]
+
+
+def test_a_backup_from_after_a_crash_is_restored_though_its_mark_trails(make_cluster):
+    cluster = make_cluster(synthetic_study(RUNS))
+    stopped_after(cluster, [0], "--data-dir", cluster.home / "data")
+    copy(cluster.dir / "witness", cluster.home / "witness")
+    play(cluster.up(), [1])
+    cluster.kill_everything()
+    copy(cluster.dir, cluster.home / "backup")
+    copy(cluster.home / "witness", cluster.home / "backup" / "witness")
+    put_back(cluster.home / "backup", cluster.dir)
+    cluster.quorra("restore", "--force")
+    assert check_live(cluster.up()) == [0, 1]
 
 
 def test_a_cold_start_prefers_the_restored_ledger_to_one_of_the_old_timeline(make_cluster):
@@ -507,6 +534,7 @@ def test_a_cold_start_prefers_the_restored_ledger_to_one_of_the_old_timeline(mak
 
     nodes = cluster.dir / "nodes"
     put_back(cluster.dir.with_suffix(".old") / "nodes" / "rank-1", nodes / "rank-1")
+    (nodes / "rank-1" / "stamp").unlink()  # so that only its terms give it away
     shutil.rmtree(nodes / "etcd-0")
     with cluster.held_down("rank-0"):
         cluster.up("--no-wait")

@@ -314,7 +314,8 @@ def test_a_damaged_definition_is_named_and_written_again(make_cluster: MakeClust
     cluster = echo_study(make_cluster, [1, 2])
     cluster.run()
     file = cluster.dir / "definition"
-    file.write_bytes(file.read_bytes().replace(b"inflow\n1", b"inflow\n3"))
+    for copy in file, cluster.dir / "spare/definition":
+        copy.write_bytes(copy.read_bytes().replace(b"inflow\n1", b"inflow\n3"))
     assert f"{file}: it is damaged" in cluster.quorra("runs", check=False).stderr
     cluster.run()
     assert_parameters_are_what_the_solvers_got(cluster)

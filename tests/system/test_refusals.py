@@ -47,7 +47,8 @@ def test_a_directory_in_use_or_of_another_study_is_left_as_it_is(make_cluster):
 def test_a_directory_without_its_identity_is_not_taken_for_a_new_one(make_cluster):
     cluster = make_cluster().up()
     cluster.down()
-    (cluster.dir / "identity").unlink()
+    for name in "identity", "spare/identity":
+        (cluster.dir / name).unlink()
     assert "`identity` is missing" in refusal(cluster, "up", cluster.study_file)
     assert "there is no study" in refusal(cluster, "status")
 

@@ -50,14 +50,16 @@ def open(
         api = Api.of_link(study, token, Path(authority) if authority else None, patience)
     else:
         directory = Path(study).absolute()
-        if not os.access(directory / "secret", os.R_OK):
+        if not any(os.access(directory / name, os.R_OK) for name in ("secret", "spare/secret")):
             raise QuorraError(
                 f"{directory} holds no study that you may read.\n"
                 "  Give the --dir of one of yours. For an exported file, use xarray.open_dataset."
             )
         _check(library().quorra_check_directory(bytes(directory)))
+        if _is_copy(directory):
+            return current_maps(directory)
         api = Api.of_directory(directory, patience)
-        if _is_copy(directory) or not api.is_running():
+        if not api.is_running():
             return current_maps(directory)
     try:
         return xarray.open_dataset(api, engine=LiveStudy)  # type: ignore[arg-type]

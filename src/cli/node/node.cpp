@@ -8,8 +8,10 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <csignal>
 
+#include "cli/node/stamp.h"
 #include "cluster/supervisor/processes.h"
 #include "study/config/study_file.h"
+#include "study/directory/origin.h"
 #include "study/directory/trust.h"
 
 namespace quorra::cli {
@@ -46,6 +48,7 @@ Node::Node(const study::StudyDirectory& directory, const std::string& name)
     texts_seen_ = roster_.study_texts();
     study_.server.replicas = cluster::last_started(roster_).server.replicas;
   }
+  if (spec_.role == cluster::Role::kRank) check_stamp(roster_, spec_);
   take_data_dir();
   // If it cannot be created, a role that needs the directory says so.
   if (spec_.role != cluster::Role::kLauncher) make_folder(data_dir_);
@@ -53,7 +56,6 @@ Node::Node(const study::StudyDirectory& directory, const std::string& name)
   housekeeper_ = std::jthread([this](const std::stop_token& stop) { keep_house(stop); });
 }
 
-// Data outside the study's directory is named by every copy of that, so it says whose it is.
 void Node::take_data_dir() {
   if (spec_.role != cluster::Role::kRank && spec_.role != cluster::Role::kEtcd) return;
   const std::optional<std::filesystem::path> linked = directory_.place_outside(data_dir_);
@@ -61,18 +63,22 @@ void Node::take_data_dir() {
   study::Trust(directory_.path()).check_entry(data_dir_, 1);
   const std::string place = linked.value_or(data_dir_);
   std::optional<FileLock> lock = FileLock::try_take(place + ".lock");
-  const std::string owner_file = place + ".timeline";
-  const std::string owner = read_file(owner_file).value_or("");
-  const bool ours = owner == directory_.timeline();
+  const study::DataOwner us{directory_.timeline(), directory_.path()};
+  const std::optional<study::DataOwner> owner = study::owner_of(place);
+  const bool ours = owner && owner->timeline == us.timeline;
   if (!lock ||
-      !(ours || owner.empty() || std::ranges::count(directory_.earlier_timelines(), owner))) {
+      !(ours || !owner || std::ranges::count(directory_.earlier_timelines(), owner->timeline))) {
     throw UserError(fmt::format(
         "{} {} another copy of this study, so it was left alone.\n  Stop that copy, and put this "
         "one's own data there.",
         data_dir_.string(), lock ? "belongs to" : "is in use by"));
   }
   std::move(*lock).hold_until_exit();
-  if (!ours) replace_file(owner_file, directory_.timeline());
+  try {
+    if (owner != us) study::record_owner(place, us);
+  } catch (const FileError&) {
+    if (!ours) throw;  // a study that was only renamed must be able to start on a full disk
+  }
 }
 
 const std::string& Node::listen_host() const {

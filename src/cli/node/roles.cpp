@@ -8,6 +8,7 @@
 #include "api/service/service.h"
 #include "cli/node/host_watch.h"
 #include "cli/node/node.h"
+#include "cli/node/stamp.h"
 #include "cluster/etcd/member_manager.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/node_lock.h"
@@ -80,6 +81,7 @@ void be_rank(Node& node) {
          ending = failure;
          loop.stop();
        }});
+  renew_stamp(roster, node.spec());  // now that the folder has proved to be this rank's
   node.announce(node.card(*network));
   node.run(loop);
 

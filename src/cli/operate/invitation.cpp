@@ -8,6 +8,7 @@
 #include "cluster/roster/gossip.h"
 #include "platform/os/files.h"
 #include "study/directory/origin.h"
+#include "study/directory/spare.h"
 #include "study/directory/trust.h"
 
 namespace quorra::cli {
@@ -15,7 +16,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kHeading = "quorra invitation, format 2\n";
+constexpr std::string_view kHeading = "quorra invitation, format 3\n";
+constexpr std::string_view kSealName = study::name_of(study::Entry::kInvitation);
 constexpr auto kWaitForAnAnswer = 15s;
 
 // It has no high-water mark, so that no copy can ever found the study again.
@@ -29,7 +31,8 @@ struct Invitation {
 };
 
 Invitation read_invitation(const fs::path& file, const study::Trust& trust) {
-  const std::string contents = trust.check_secret(file) ? read_file(file).value_or("") : "";
+  const std::string whole = trust.check_secret(file) ? read_file(file).value_or("") : "";
+  const std::string contents = study::unsealed(kSealName, whole).value_or("");
   try {
     if (contents.starts_with(kHeading)) {
       return decode<Invitation>(bytes_of(contents).subspan(kHeading.size()));
@@ -43,9 +46,8 @@ Invitation read_invitation(const fs::path& file, const study::Trust& trust) {
 }
 
 void found_directory(const Invitation& invitation, const fs::path& path) {
-  replace_file(path / study::Entry::kSecret, invitation.secret + "\n", 0600);
-  study::record_origin(path);
-  replace_file(path / study::Entry::kIdentity, invitation.identity);
+  study::StudyDirectory::adopt(path, invitation.identity,
+                               {invitation.secret, invitation.earlier_timelines});
 }
 
 // Calls from a directory that is then removed, so that a refusal leaves `path` free for another
@@ -83,11 +85,17 @@ void write_invitation(const study::StudyDirectory& directory, const fs::path& fi
   const study::Definition definition = directory.definition();
   Invitation invitation{
       directory.secret(),
-      read_file(directory.path() / study::Entry::kIdentity).value_or(""),
+      directory.identity_text(),
       {definition.study, definition.table, directory.mesh_fingerprints(), definition.times}};
   invitation.items = roster.map().list();
   invitation.earlier_timelines = directory.earlier_timelines();
-  replace_file(file, fmt::format("{}{}", kHeading, text_of(encode(invitation))), 0600);
+  const std::string contents = fmt::format("{}{}", kHeading, text_of(encode(invitation)));
+  replace_file(file, study::sealed(kSealName, contents), 0600);
+}
+
+void withdraw_invitation(const fs::path& file) {
+  if (fs::is_regular_file(file) && read_file(file).value_or("").starts_with(kHeading))
+    fs::remove(file);
 }
 
 std::vector<cluster::MapItem> accept_invitation(const fs::path& file, const fs::path& path) {

@@ -10,6 +10,9 @@ namespace quorra::cli {
 // The file holds the study's secret, so only its owner may read it.
 void write_invitation(const study::StudyDirectory& directory, const std::filesystem::path& file);
 
+// Removes the file, if it is an invitation.
+void withdraw_invitation(const std::filesystem::path& file);
+
 // Makes `path` a directory of the study, unless it is one. A new one is refused unless some host
 // of the study answers. Returns the invitation's roster.
 std::vector<cluster::MapItem> accept_invitation(const std::filesystem::path& file,

@@ -7,6 +7,7 @@
 #include "cluster/roster/gossip.h"
 #include "cluster/roster/node_lock.h"
 #include "platform/os/files.h"
+#include "study/directory/high_water_mark.h"
 #include "study/directory/origin.h"
 
 namespace quorra::cli {
@@ -48,6 +49,21 @@ void check_stopped(const study::StudyDirectory& backup, const RestoreOptions& op
         "study back, stop it first, or add --force.",
         host, path));
   }
+}
+
+// An original that has been renamed since the backup is found through its data.
+std::optional<fs::path> find_original(const study::StudyDirectory& backup,
+                                      const cluster::Roster& roster) {
+  if (auto original = study::original_of(backup.path())) return original;
+  for (const cluster::NodeSpec& spec : roster.specs()) {
+    if (spec.role != cluster::Role::kRank ||
+        !cluster::uses_this_directory(roster, spec.host_config.host))
+      continue;
+    const fs::path data = roster.data_dir(spec);
+    const auto owner = study::owner_of(backup.place_outside(data).value_or(data));
+    if (owner && study::are_twins(owner->study_path, backup.path())) return owner->study_path;
+  }
+  return std::nullopt;
 }
 
 // A copy has the same links as its original, so the two would write in the same place.
@@ -130,6 +146,19 @@ void forget_processes(const study::StudyDirectory& backup, const cluster::Roster
   fs::remove_all(backup.path() / study::Entry::kCoordinators);
 }
 
+// A backup's directory tells how far its ranks' data should go. If the study's own directory is
+// restored in place, then the data has been set back without it, or it without the data.
+void accept_data(const study::StudyDirectory& backup, cluster::Roster& roster,
+                 const std::vector<cluster::NodeSpec>& specs, const RestoreOptions& options) {
+  const bool in_place = study::examine_origin(backup.path()) != study::Origin::kMaybeCopy;
+  if (in_place) study::FileHighWaterMark::lower(backup);
+  if (!in_place || !options.force) return;
+  for (const cluster::NodeSpec& spec : specs) {
+    if (spec.role == cluster::Role::kRank)
+      roster.set_starts(spec.name, cluster::Roster::kAnyStarts);
+  }
+}
+
 study::Lineage new_lineage(const study::StudyDirectory& directory) {
   study::Lineage lineage{study::StudyDirectory::new_secret(), directory.earlier_timelines()};
   lineage.earlier_timelines.push_back(directory.timeline());
@@ -143,22 +172,36 @@ void restore(const study::StudyDirectory& backup, const RestoreOptions& options)
   const study::Lineage next = options.invitation.empty()
                                   ? new_lineage(backup)
                                   : lineage_to_join(options.invitation, backup);
-  const std::optional<fs::path> original = study::original_of(backup.path());
-  if (original) check_links(backup, *original);
   cluster::Roster roster(backup);
+  const std::optional<fs::path> original = find_original(backup, roster);
+  if (original) check_links(backup, *original);
   const std::vector<cluster::NodeSpec> specs =
       restored_specs(roster, options, original.has_value());
   for (const cluster::NodeSpec& spec : specs) {
     if (spec.role == cluster::Role::kRank) check_data(roster, spec, options, original);
   }
 
+  accept_data(backup, roster, specs, options);
   forget_processes(backup, roster);
   for (const cluster::NodeSpec& spec : specs) {
     roster.set(spec);
     // It then counts as a host that has stopped, whose nodes the next start may take over.
     if (spec.role == cluster::Role::kSupervisor) roster.share_with(spec.host_config.host);
   }
+  const fs::path stale = backup.path() / study::Entry::kInvitation;
+  if (!is_same_file(stale, options.invitation)) withdraw_invitation(stale);
+  replace_file(backup.path() / study::Entry::kRestoring, study::timeline_of(next.secret));
   backup.begin_timeline(next);
+}
+
+bool has_unfinished_restore(const study::StudyDirectory& directory) {
+  return read_file(directory.path() / study::Entry::kRestoring) == directory.timeline() &&
+         study::examine_origin(directory.path()) != study::Origin::kMaybeCopy;
+}
+
+void finish_restore(const study::StudyDirectory& directory) {
+  std::error_code ignored;
+  fs::remove(directory.path() / study::Entry::kRestoring, ignored);
 }
 
 }  // namespace quorra::cli

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "cli/operate/restore.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
 #include "cluster/roster/host_config.h"
@@ -146,6 +147,7 @@ std::set<std::string> bring_down(const study::StudyDirectory& directory, Jobs jo
   }
   stop_here(directory);
   level_high_water_marks(directory, roster);
+  finish_restore(directory);  // the next is another, and not this one repeated
   for (const auto deadline = Clock::now() + kWaitForOtherHosts;;
        std::this_thread::sleep_for(kPoll)) {
     // A reader that found its own host stopped has started it again, and would keep it running.

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "cli/operate/original.h"
 #include "cli/operate/stopping.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
@@ -100,7 +101,11 @@ HostStart prepare_start(const study::StudyDirectory& directory, const study::Stu
   if (!start.host_config.data_dir.empty())
     study::Trust(directory.path()).make_data_folder(start.host_config.data_dir);
   for (const std::string& host : start.decision.to_stop) stop_here(directory, host);
-  cluster::Roster(directory).map().merge(known.map().list());
+  mend(directory);
+  directory.renew_spares();
+  cluster::Roster stored(directory);
+  stored.map().merge(known.map().list());
+  stored.map().mend(start.decision.running.empty());
   if (!start.decision.running.contains(seen.host) || seen.origin != study::Origin::kInPlace)
     study::record_origin(directory.path());
   if (!request.group.empty())

@@ -4,10 +4,13 @@
 #include <spdlog/spdlog.h>
 
 #include <charconv>
+#include <mutex>
 #include <ranges>
+#include <set>
 #include <utility>
 
 #include "platform/os/files.h"
+#include "study/directory/spare.h"
 
 namespace quorra::cluster {
 namespace {
@@ -23,11 +26,48 @@ constexpr auto kUnreadInDoubtPerHundredItems = 100ms;
 
 uint64_t microseconds_now() { return std::chrono::system_clock::now().time_since_epoch() / 1us; }
 
+std::string contents_of(const MapItem& item) {
+  return study::sealed(item.key, fmt::format("{}\n{}", item.version, item.text));
+}
+
+// Nothing if it is damaged.
+std::optional<MapItem> item_in(const std::string& key, const std::string& contents) {
+  const std::string text = study::unsealed(key, contents).value_or("");
+  MapItem item{.key = key};
+  const char* end = text.data() + text.size();
+  const char* rest = std::from_chars(text.data(), end, item.version).ptr;
+  if (rest == text.data() || rest == end) return std::nullopt;
+  item.text.assign(rest + 1, end);
+  return item;
+}
+
+// Once in each process, which may read the folder many times.
+void name_damage(const std::filesystem::path& file) {
+  static std::mutex mutex;
+  static std::set<std::filesystem::path> named;
+  const std::lock_guard lock(mutex);
+  if (!named.insert(file).second) return;
+  fmt::print(stderr,
+             "warning: {} is damaged and has no sound spare, so it is passed over.\n  Put it back "
+             "from a backup.\n",
+             file.string());
+}
+
 }  // namespace
 
-ReplicatedMap::ReplicatedMap(std::filesystem::path folder, std::function<bool()> may_store)
-    : folder_(std::move(folder)), may_store_(std::move(may_store)) {
+ReplicatedMap::ReplicatedMap(std::filesystem::path folder, std::filesystem::path spares,
+                             std::function<bool()> may_store)
+    : folder_(std::move(folder)), spares_(std::move(spares)), may_store_(std::move(may_store)) {
   read();
+  read_spares();
+}
+
+// Of the files that are missing. One that goes later is remembered.
+void ReplicatedMap::read_spares() {
+  for (const auto& [key, contents] : try_read_folder(spares_)) {
+    if (items_.contains(key)) continue;
+    if (const std::optional<MapItem> item = item_in(key, contents)) remember(*item);
+  }
 }
 
 void ReplicatedMap::refresh() {
@@ -60,12 +100,28 @@ void ReplicatedMap::refresh(const std::string& key) {
 }
 
 void ReplicatedMap::take_in(const std::string& key, const std::string& contents) {
-  MapItem item{.key = key};
-  const char* end = contents.data() + contents.size();
-  const char* rest = std::from_chars(contents.data(), end, item.version).ptr;
-  if (rest == contents.data() || rest == end) return;
-  item.text.assign(rest + 1, end);
-  if (is_news(item)) remember(item);
+  std::optional<MapItem> item = item_in(key, contents);
+  if (!item) item = item_in(key, try_read_file(spares_ / key).value_or(""));
+  if (item && is_news(*item)) remember(*item);
+  if (!items_.contains(key)) name_damage(folder_ / key);
+}
+
+void ReplicatedMap::mend(bool renew) try {
+  if (!may_store_()) return;
+  std::map<std::string, std::string> files = read_folder(folder_),
+                                     spares = try_read_folder(spares_);
+  for (const auto& [key, known] : items_) {
+    const std::optional<MapItem> stored = item_in(key, files[key]);
+    if (!stored) {
+      write(known);
+      fmt::print(stderr, "warning: {} was lost or damaged, and has been written again.\n",
+                 (folder_ / key).string());
+    } else if (renew || !item_in(key, spares[key])) {
+      replace_hint(spares_ / key, contents_of(*stored));
+    }
+  }
+} catch (const FileError&) {
+  // A study must be able to start on a full disk.
 }
 
 std::vector<MapItem> ReplicatedMap::list() const {
@@ -109,9 +165,18 @@ void ReplicatedMap::remember(const MapItem& item) {
 }
 
 void ReplicatedMap::store(const MapItem& item) {
-  if (may_store_())
-    replace_file(folder_ / item.key, fmt::format("{}\n{}", item.version, item.text));
+  if (may_store_()) write(item);
   remember(item);
+}
+
+void ReplicatedMap::write(const MapItem& item) const {
+  const std::string contents = contents_of(item);
+  replace_file(folder_ / item.key, contents);
+  try {
+    replace_hint(spares_ / item.key, contents);
+  } catch (const FileError&) {
+    // The item is stored all the same, and the next start renews its spare.
+  }
 }
 
 }  // namespace quorra::cluster

@@ -22,12 +22,17 @@ struct MapItem {
 // item wins. So any number of processes may use one folder without a lock, and hosts that do not
 // share it can merge their maps. Keys are never removed. It only tells processes what to run and
 // where to find each other, so a stale item can never make an answer wrong. Not thread-safe.
+//
+// Each file has a checksum, and a copy in a second folder, which is read if the first is missing or
+// damaged. An item of which neither is sound is left out, so that damage never reaches another
+// host.
 class ReplicatedMap {
  public:
   // Changes are only remembered, and not written to the folder, while `may_store` says no.
   // Throws FileError unless it can read the whole folder.
-  explicit ReplicatedMap(
-      std::filesystem::path folder, std::function<bool()> may_store = [] { return true; });
+  ReplicatedMap(
+      std::filesystem::path folder, std::filesystem::path spares,
+      std::function<bool()> may_store = [] { return true; });
 
   // Reads what other processes have written. Cheap if there is nothing. If some of that cannot be
   // read, none is taken in, and the next call tries again.
@@ -45,15 +50,22 @@ class ReplicatedMap {
   void post_anew(const std::string& key, const std::string& text);
   // Takes in another host's items. Throws UserError, and CorruptData for an impossible key.
   void merge(const std::vector<MapItem>& items);
+  // Writes again each file that is missing or damaged, and names it on standard error. With
+  // `renew`, which is for when no other process uses the folder, it writes every spare afresh as
+  // well.
+  void mend(bool renew);
 
  private:
   void read();
+  void read_spares();
   void take_in(const std::string& key, const std::string& contents);
+  void write(const MapItem& item) const;
   bool is_news(const MapItem& item) const;
   void remember(const MapItem& item);
   void store(const MapItem& item);
 
   std::filesystem::path folder_;
+  std::filesystem::path spares_;
   std::function<bool()> may_store_;
   std::map<std::string, MapItem> items_;
   uint64_t changes_ = 0;

@@ -6,6 +6,7 @@
 #include "cluster/roster/node_lock.h"
 #include "platform/os/files.h"
 #include "study/config/study_file.h"
+#include "study/directory/spare.h"
 
 namespace quorra::protocol {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, run_count, concurrency, max_attempts)
@@ -48,6 +49,7 @@ void from_json(const nlohmann::json& json, NodeSpec& spec) {
 namespace {
 
 constexpr char kExtensionSuffix[] = ".extension";
+constexpr char kStartsSuffix[] = ".starts";
 constexpr char kNodeStatusSuffix[] = ".presence";
 // The map passes over names that begin with a dot.
 constexpr char kSharingPrefix[] = ".used-by-";
@@ -96,15 +98,20 @@ study::Study last_started(const Roster& roster) {
 }
 
 Roster::Roster(const study::StudyDirectory& directory, Changes changes)
-    : directory_(directory), changes_(changes), map_(directory.path() / study::Entry::kRoster, [=] {
-        return changes == Changes::kStored && !directory.is_replaced();
-      }) {}
+    : directory_(directory),
+      changes_(changes),
+      map_(directory.path() / study::Entry::kRoster,
+           study::spare_of(directory.path(), study::Entry::kRoster),
+           [=] { return changes == Changes::kStored && !directory.is_replaced(); }) {}
 
 void Roster::forget_processes(const study::StudyDirectory& directory) {
-  const std::filesystem::path folder = directory.path() / study::Entry::kRoster;
-  for (const auto& [key, text] : read_folder(folder)) {
-    if (key.ends_with(kNodeStatusSuffix) || key.ends_with(kAbsenceSuffix) || key == kModeKey)
-      std::filesystem::remove(folder / key);
+  for (const std::filesystem::path& folder :
+       {study::spare_of(directory.path(), study::Entry::kRoster),
+        directory.path() / study::Entry::kRoster}) {
+    for (const auto& [key, text] : read_folder(folder)) {
+      if (key.ends_with(kNodeStatusSuffix) || key.ends_with(kAbsenceSuffix) || key == kModeKey)
+        std::filesystem::remove(folder / key);
+    }
   }
 }
 
@@ -185,6 +192,14 @@ std::optional<protocol::Settings> Roster::applied_settings() const {
 
 void Roster::set_applied(const protocol::Settings& settings) {
   map_.post("settings", to_text(settings));
+}
+
+uint64_t Roster::starts(const std::string& rank) const {
+  return read<uint64_t>(rank + kStartsSuffix).value_or(0);
+}
+
+void Roster::set_starts(const std::string& rank, uint64_t starts) {
+  map_.post(rank + kStartsSuffix, to_text(starts));
 }
 
 uint32_t Roster::extended_to() const {

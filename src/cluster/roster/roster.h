@@ -125,6 +125,10 @@ class Roster {
   // What the study file said when its settings were last handed to the coordinator.
   std::optional<protocol::Settings> applied_settings() const;
   void set_applied(const protocol::Settings& settings);
+  // How often a rank has started, or kAnyStarts if its folder is to be taken as it is.
+  uint64_t starts(const std::string& rank) const;
+  void set_starts(const std::string& rank, uint64_t starts);
+  static constexpr uint64_t kAnyStarts = UINT64_MAX;
   // The most runs that a coordinator has been asked for, beyond the study file's count. It notes
   // that before the ledger has it, so that a stopped study can tell which rows of its table are
   // taken.

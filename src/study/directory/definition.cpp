@@ -4,7 +4,7 @@
 
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
-#include "study/directory/entries.h"
+#include "study/directory/spare.h"
 
 namespace quorra::study {
 namespace {
@@ -48,12 +48,12 @@ bool renew_copy(const fs::path& file, bool was_ours, const std::string& old_text
 }  // namespace
 
 bool has_definition(const fs::path& study_path) {
-  return record_in(read_file(study_path / Entry::kDefinition)).has_value();
+  return record_in(read_with_spare(study_path, Entry::kDefinition)).has_value();
 }
 
 Definition read_definition(const fs::path& study_path) {
   const fs::path file = study_path / Entry::kDefinition;
-  const std::optional<std::string> contents = read_file(file);
+  const std::optional<std::string> contents = read_with_spare(study_path, Entry::kDefinition);
   if (std::optional<Record> record = record_in(contents)) return std::move(record->definition);
   throw UserError(
       fmt::format("cannot read {}: {}.\n  The study's results are safe. Give `quorra up` or "
@@ -62,15 +62,19 @@ Definition read_definition(const fs::path& study_path) {
 }
 
 void store_definition(const fs::path& study_path, const Definition& definition) {
-  const std::optional<std::string> before = try_read_file(study_path / Entry::kDefinition);
-  const Record old = record_in(before).value_or(Record());
+  Record old;
+  try {
+    old = record_in(read_with_spare(study_path, Entry::kDefinition)).value_or(Record());
+  } catch (const FileError&) {
+    // It is about to be replaced, and the copies for people are then left alone.
+  }
   const std::string contents =
       contents_of({definition,
                    renew_copy(study_path / Entry::kStudyFile, old.wrote_study_file,
                               old.definition.study, definition.study),
                    renew_copy(study_path / Entry::kTable, old.wrote_table, old.definition.table,
                               definition.table)});
-  if (contents != before) replace_file(study_path / Entry::kDefinition, contents);
+  store_with_spare(study_path, Entry::kDefinition, contents);
 }
 
 }  // namespace quorra::study

@@ -24,7 +24,7 @@ struct Definition {
 // Whether the directory has one that can be read, and is sound.
 bool has_definition(const std::filesystem::path& study_path);
 
-// Throws UserError if it is missing or damaged.
+// Throws UserError if both it and its spare are missing or damaged.
 Definition read_definition(const std::filesystem::path& study_path);
 
 // Renews the copies for people too, unless the user has made or edited them. Throws UserError.

@@ -13,6 +13,7 @@
 #include "platform/os/files.h"
 #include "study/directory/high_water_mark.h"
 #include "study/directory/origin.h"
+#include "study/directory/spare.h"
 #include "study/directory/trust.h"
 
 namespace quorra::study {
@@ -24,6 +25,8 @@ namespace fs = std::filesystem;
 // take an older study's files for damaged ones.
 constexpr std::string_view kIdentityHeading = "quorra identity, format 6\n";
 constexpr size_t kShortestSecret = 32;
+constexpr Entry kSpared[] = {Entry::kSecret, Entry::kIdentity, Entry::kEarlierTimelines,
+                             Entry::kDefinition, Entry::kFingerprint};
 
 template <class T>
 T unguessable() {
@@ -32,32 +35,40 @@ T unguessable() {
   return value;
 }
 
-std::string must_read(const fs::path& file) {
-  if (auto contents = try_read_file(file)) return *contents;
+[[noreturn]] void refuse_without(const fs::path& path, Entry entry, std::string_view fault) {
   throw UserError(
-      fmt::format("cannot read {}: {}.\n  The study cannot be used without it. Restore it, or copy "
-                  "it from another host of the study.",
-                  file.string(), std::strerror(errno)));
+      fmt::format("{} is {}, and {} is missing or damaged.\n  The study cannot be used without "
+                  "it. Copy it from a backup, or from a host that has a directory of its own.",
+                  (path / entry).string(), fault, spare_of(path, entry).string()));
 }
 
-// Empty if there is no such file, which must not be confused with one that cannot be read.
-std::string read_if_there(const fs::path& file) { return is_there(file) ? must_read(file) : ""; }
+std::string must_read(const fs::path& path, Entry entry) {
+  if (auto contents = read_with_spare(path, entry)) return *contents;
+  refuse_without(path, entry, "missing");
+}
+
+void write_lineage(const fs::path& path, const Lineage& lineage) {
+  if (!lineage.earlier_timelines.empty()) {
+    store_with_spare(path, Entry::kEarlierTimelines,
+                     fmt::format("{}\n", fmt::join(lineage.earlier_timelines, "\n")));
+  }
+  store_with_spare(path, Entry::kSecret, lineage.secret + "\n");
+}
 
 void write_identity(const fs::path& path, const Identity& identity) {
   Bytes bytes = encode(identity);
   Encoder(bytes).put(checksum(bytes));
-  replace_file(path / Entry::kIdentity, fmt::format("{}{}", kIdentityHeading, text_of(bytes)));
+  store_with_spare(path, Entry::kIdentity, fmt::format("{}{}", kIdentityHeading, text_of(bytes)));
 }
 
 Identity read_identity(const fs::path& path) {
-  const fs::path file = path / Entry::kIdentity;
-  if (!check_study_directory(path) || !is_there(file)) {
+  if (!check_study_directory(path) || !StudyDirectory::holds_study(path)) {
     throw UserError(
         fmt::format("there is no study in {}.\n  Name the directory that was given to `quorra run` "
                     "or `quorra up` as --dir.",
                     path.string()));
   }
-  const std::string contents = must_read(file);
+  const std::string contents = must_read(path, Entry::kIdentity);
   if (contents.starts_with(kIdentityHeading) &&
       contents.size() > kIdentityHeading.size() + sizeof(uint64_t)) {
     const ByteView bytes = bytes_of(contents).subspan(kIdentityHeading.size());
@@ -74,20 +85,14 @@ Identity read_identity(const fs::path& path) {
         "Nothing was changed. Finish or export it with that version. Its maps.nc needs no Quorra.",
         path.string()));
   }
-  throw UserError(
-      fmt::format("{} is damaged, or from another version of Quorra.\n  The study cannot be used "
-                  "without it. Restore it, or copy it from another host of the study.",
-                  file.string()));
+  refuse_without(path, Entry::kIdentity, "damaged, or from another version of Quorra");
 }
 
 std::string read_secret(const fs::path& path) {
-  const fs::path file = path / Entry::kSecret;
-  std::string secret = must_read(file);
+  std::string secret = must_read(path, Entry::kSecret);
   secret.erase(secret.find_last_not_of(" \r\n") + 1);
-  if (secret.size() < kShortestSecret) {
-    throw UserError(
-        fmt::format("{} is too short to be the study's secret.\n  Restore it.", file.string()));
-  }
+  if (secret.size() < kShortestSecret)
+    refuse_without(path, Entry::kSecret, "too short to be the study's secret");
   return secret;
 }
 
@@ -105,6 +110,15 @@ uint64_t inode_of(const fs::path& path) {
 // By its name, a host can tell that its copy is of a mesh that has since been replaced.
 fs::path mesh_copy(const fs::path& path, ByteView encoded_fingerprint) {
   return path / Entry::kMeshes / fmt::format("{:016x}.vtu", checksum(encoded_fingerprint));
+}
+
+// As when its first file was being written.
+bool has_only_drafts(const fs::path& folder) {
+  const std::string draft = fmt::format(".{}.", name_of(Entry::kSecret));
+  return fs::is_directory(folder) &&
+         std::ranges::all_of(fs::directory_iterator(folder), [&](const fs::path& file) {
+           return file.filename().string().starts_with(draft);
+         });
 }
 
 Identity revised(Identity identity, const Study& study) {
@@ -126,11 +140,13 @@ StudyDirectory::StudyDirectory(const fs::path& path)
       secret_(read_secret(path_)),
       folder_inode_(inode_of(path_)) {}
 
-bool StudyDirectory::holds_study(const fs::path& path) { return is_there(path / Entry::kIdentity); }
+bool StudyDirectory::holds_study(const fs::path& path) {
+  return is_there(path / Entry::kIdentity) || is_there(spare_of(path, Entry::kIdentity));
+}
 
 void StudyDirectory::check_vacant(const fs::path& path) {
   // The secret is written first, so it vouches for what a creation that was cut short has left.
-  const std::string secret = read_file(path / Entry::kSecret).value_or("");
+  const std::string secret = read_with_spare(path, Entry::kSecret).value_or("");
   const size_t digits = new_secret().size();
   const bool begun =
       secret.size() == digits + 1 && secret.find_first_not_of("0123456789abcdef") == digits;
@@ -139,6 +155,7 @@ void StudyDirectory::check_vacant(const fs::path& path) {
     const bool at_stake = facts.kind == EntryKind::kResult || facts.entry == Entry::kRuns ||
                           (!begun && !may_be_the_users(facts.entry));
     if (!at_stake || !is_there(entry) || (fs::is_directory(entry) && fs::is_empty(entry))) continue;
+    if (facts.entry == Entry::kSpare && has_only_drafts(entry)) continue;
     throw UserError(
         fmt::format("{} exists already, and a new study needs that name for itself.\n  Nothing was "
                     "changed. Move it away, or use another --dir.",
@@ -147,7 +164,7 @@ void StudyDirectory::check_vacant(const fs::path& path) {
 }
 
 StudyDirectory StudyDirectory::create(const fs::path& path, const Study& study) {
-  replace_file(path / Entry::kSecret, new_secret() + "\n", 0600);
+  write_lineage(path, {new_secret()});
   record_origin(path);
   store_definition(path, {study.text, study.table_text, study.source_times});
   FileHighWaterMark::begin(path);
@@ -159,20 +176,53 @@ StudyDirectory StudyDirectory::create(const fs::path& path, const Study& study) 
   return StudyDirectory(path);
 }
 
+void StudyDirectory::adopt(const fs::path& path, const std::string& identity,
+                           const Lineage& lineage) {
+  write_lineage(path, {lineage.secret});  // first, for check_vacant()
+  write_lineage(path, lineage);
+  record_origin(path);
+  store_with_spare(path, Entry::kIdentity, identity);
+}
+
+std::string StudyDirectory::identity_text() const { return must_read(path_, Entry::kIdentity); }
+
+std::vector<fs::path> StudyDirectory::mend() const {
+  std::vector<fs::path> mended;
+  for (const Entry entry : kSpared) {
+    try {
+      if (is_owner(path_) && mend_from_spare(path_, entry)) mended.push_back(path_ / entry);
+    } catch (const FileError&) {
+      // The disk is full or read-only, and the spare will do meanwhile.
+    }
+  }
+  return mended;
+}
+
+void StudyDirectory::renew_spares() const {
+  for (const Entry entry : kSpared) {
+    try {
+      if (entry != Entry::kDefinition || has_definition(path_)) renew_spare(path_, entry);
+    } catch (const FileError&) {
+      // A study must be able to start on a full disk.
+    }
+  }
+}
+
 void StudyDirectory::store_texts(const Definition& definition) const {
   store_definition(path_, definition);
 }
 
 void StudyDirectory::store_mesh_fingerprints(const MeshFingerprints& meshes) const {
-  const fs::path file = path_ / Entry::kFingerprint;
   const bool any = std::ranges::any_of(meshes, [](const auto& mesh) { return mesh.has_value(); });
   const std::string contents(any ? text_of(encode(meshes)) : "");
-  if ((is_there(file) ? try_read_file(file) : "") != contents) replace_file(file, contents);
+  if (any || is_there(path_ / Entry::kFingerprint) ||
+      is_there(spare_of(path_, Entry::kFingerprint)))
+    store_with_spare(path_, Entry::kFingerprint, contents);
 }
 
 MeshFingerprints StudyDirectory::mesh_fingerprints() const {
   const fs::path file = path_ / Entry::kFingerprint;
-  const std::string contents = read_if_there(file);
+  const std::string contents = read_with_spare(path_, Entry::kFingerprint).value_or("");
   if (contents.empty()) return MeshFingerprints(layout().places.size());
   try {
     auto meshes = decode<MeshFingerprints>(bytes_of(contents));
@@ -188,8 +238,9 @@ MeshFingerprints StudyDirectory::mesh_fingerprints() const {
 void StudyDirectory::store_mesh(const fs::path& file, const MeshFingerprint& fingerprint) const {
   const fs::path copy = mesh_copy(path_, encode(fingerprint));
   if (file == copy) return;
-  const std::string contents = must_read(file);
-  if (try_read_file(copy) != contents) replace_file(copy, contents);
+  const std::optional<std::string> contents = read_file(file);
+  if (!contents) throw FileError("read", file, ENOENT);
+  if (try_read_file(copy) != contents) replace_file(copy, *contents);
 }
 
 MeshSpec StudyDirectory::recorded_mesh(MeshSpec mesh, uint32_t place) const {
@@ -220,23 +271,18 @@ std::string StudyDirectory::new_secret() {
 void StudyDirectory::begin_timeline(const Lineage& lineage) const {
   replace_file(path_ / Entry::kOrigin, "");
   fs::remove(path_ / Entry::kAuthority);
-  fs::remove(path_ / Entry::kInvitation);
   sync_file_system(path_);  // whatever made the copy has not waited for the disk
-  replace_file(path_ / Entry::kEarlierTimelines,
-               fmt::format("{}\n", fmt::join(lineage.earlier_timelines, "\n")));
-  const auto mode =
-      static_cast<int>(fs::status(path_ / Entry::kSecret).permissions());  // for a group
-  replace_file(path_ / Entry::kSecret, lineage.secret + "\n", mode);
+  write_lineage(path_, lineage);
   record_origin(path_);
 }
 
 std::vector<std::string> StudyDirectory::earlier_timelines() const {
-  std::istringstream lines(read_if_there(path_ / Entry::kEarlierTimelines));
+  std::istringstream lines(read_with_spare(path_, Entry::kEarlierTimelines).value_or(""));
   return {std::istream_iterator<std::string>(lines), {}};
 }
 
 bool StudyDirectory::is_gone() const try {
-  return !fs::exists(path_ / Entry::kIdentity) || read_secret(path_) != secret_;
+  return !holds_study(path_) || read_secret(path_) != secret_;
 } catch (const std::runtime_error&) {
   return false;
 }

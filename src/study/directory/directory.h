@@ -48,6 +48,18 @@ class StudyDirectory {
   // Begins a new study, with a new id and secret. The caller keeps others from doing the same.
   static StudyDirectory create(const std::filesystem::path& path, const Study& study);
 
+  // Begins a further directory of a study, from what identity_text() gave on another host.
+  static void adopt(const std::filesystem::path& path, const std::string& identity,
+                    const Lineage& lineage);
+  std::string identity_text() const;
+
+  // Reading falls back on the spares by itself: see spare.h. This also writes again each entry that
+  // is lost or damaged, and returns their paths. It leaves alone what it cannot write.
+  std::vector<std::filesystem::path> mend() const;
+  // Writes the spares afresh, so that a cleaner of old files does not take both copies. The caller
+  // keeps other commands from changing the study.
+  void renew_spares() const;
+
   // Records a newer version of the study's file. The layout stays as it is.
   void revise(const Study& study);
   // The part of that which a host with a copy of the directory needs.

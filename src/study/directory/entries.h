@@ -12,6 +12,7 @@ enum class Entry : uint8_t {
   kIdentity,
   kOrigin,
   kEarlierTimelines,
+  kRestoring,
   kAuthority,
   kInvitation,
   kGroup,
@@ -20,6 +21,7 @@ enum class Entry : uint8_t {
   kTable,
   kFingerprint,
   kMeshes,
+  kSpare,
   kCoordinators,
   kWitness,
   kRoster,
@@ -51,14 +53,16 @@ constexpr EntryFacts kEntries[] = {
     {Entry::kIdentity, "identity", EntryKind::kInput},
     {Entry::kOrigin, "origin", EntryKind::kInput},                   // see origin.h
     {Entry::kEarlierTimelines, "restored-from", EntryKind::kInput},  // one on each line
-    {Entry::kAuthority, "authority.pem", EntryKind::kInput},         // for clients of HTTPS
-    {Entry::kInvitation, "invitation", EntryKind::kInput},           // into a restored study
-    {Entry::kGroup, "group", EntryKind::kInput},                     // see trust.h
-    {Entry::kDefinition, "definition", EntryKind::kInput},           // see definition.h
-    {Entry::kStudyFile, "study.toml", EntryKind::kInput},  // copies of its texts, for people
+    {Entry::kRestoring, "restoring", EntryKind::kInput},  // the timeline of an unfinished restore
+    {Entry::kAuthority, "authority.pem", EntryKind::kInput},  // for clients of HTTPS
+    {Entry::kInvitation, "invitation", EntryKind::kInput},    // into a restored study
+    {Entry::kGroup, "group", EntryKind::kInput},              // see trust.h
+    {Entry::kDefinition, "definition", EntryKind::kInput},    // see definition.h
+    {Entry::kStudyFile, "study.toml", EntryKind::kInput},     // copies of its texts, for people
     {Entry::kTable, "design.csv", EntryKind::kInput},
     {Entry::kFingerprint, "fingerprint", EntryKind::kInput},  // of its [mesh], encoded
     {Entry::kMeshes, "meshes", EntryKind::kInput},            // called after their fingerprints
+    {Entry::kSpare, "spare", EntryKind::kWorkspace},          // see spare.h
     {Entry::kCoordinators, "coordinators", EntryKind::kWorkspace},  // see contacts.h
     {Entry::kWitness, "witness", EntryKind::kWorkspace},            // see high_water_mark.h
     {Entry::kRoster, "roster", EntryKind::kWorkspace},              // which nodes there should be
@@ -85,8 +89,10 @@ constexpr bool may_be_the_users(Entry entry) {
          entry == Entry::kMeshes || entry == Entry::kLogs || entry == Entry::kLocks;
 }
 
+constexpr const char* name_of(Entry entry) { return kEntries[static_cast<size_t>(entry)].name; }
+
 inline std::filesystem::path operator/(const std::filesystem::path& study_path, Entry entry) {
-  return study_path / kEntries[static_cast<size_t>(entry)].name;
+  return study_path / name_of(entry);
 }
 
 }  // namespace quorra::study

@@ -47,6 +47,16 @@ void FileHighWaterMark::begin(const std::filesystem::path& study_path) {
   replace_file(study_path / Entry::kWitness / kCreated, mark_of(0));
 }
 
+void FileHighWaterMark::lower(const StudyDirectory& directory) {
+  FileHighWaterMark lowest(directory, "restored");
+  if (lowest.read().value_or(0) == 0) return;
+  lowest.raise(1);
+  const std::filesystem::path folder = lowest.file_.parent_path();
+  for (const auto& [name, text] : read_folder(folder)) {
+    if (folder / name != lowest.file_) std::filesystem::remove(folder / name);
+  }
+}
+
 std::optional<uint64_t> FileHighWaterMark::read() {
   std::optional<uint64_t> highest;
   for (const auto& [name, text] : read_folder(file_.parent_path())) {

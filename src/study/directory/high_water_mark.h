@@ -17,6 +17,9 @@ class FileHighWaterMark : public HighWaterMark {
   // Records that a study was created here, so that it may be founded.
   static void begin(const std::filesystem::path& study_path);
 
+  // For a restore. Afterwards the mark says no more than that the study has been founded.
+  static void lower(const StudyDirectory& directory);
+
   std::optional<uint64_t> read() override;
   void raise(uint64_t index) override;
   std::set<std::string> founders() override;

@@ -15,7 +15,7 @@
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
-#include "study/directory/entries.h"
+#include "study/directory/spare.h"
 
 namespace quorra::study {
 namespace {
@@ -94,16 +94,32 @@ bool may_be_renumbered(const fs::path& folder, uint64_t birth_of_file) {
          birth_of(about) <= birth_of_file;
 }
 
+constexpr char kOwnerSuffix[] = ".timeline";
+
+}  // namespace
+
 // One that is closed to this user is somebody else's study. One that cannot be read may be a twin.
 bool are_twins(const fs::path& one, const fs::path& other) try {
   if (is_same_file(one, other)) return false;
-  const std::optional<std::string> secret = read_file(one / Entry::kSecret);
-  return secret && secret == read_file(other / Entry::kSecret);
+  const std::optional<std::string> secret = read_with_spare(one, Entry::kSecret);
+  return secret && secret == read_with_spare(other, Entry::kSecret);
 } catch (const FileError& error) {
   return may_pass(error.code());
 }
 
-}  // namespace
+std::optional<DataOwner> owner_of(const fs::path& data) {
+  const auto text = unsealed(kOwnerSuffix, read_file(data.string() + kOwnerSuffix).value_or(""));
+  if (!text) return std::nullopt;
+  DataOwner owner;
+  std::istringstream(*text) >> owner.timeline >> owner.study_path;
+  return owner;
+}
+
+void record_owner(const fs::path& data, const DataOwner& owner) {
+  std::ostringstream text;
+  text << owner.timeline << ' ' << owner.study_path << '\n';
+  replace_file(data.string() + kOwnerSuffix, sealed(kOwnerSuffix, text.str()));
+}
 
 void record_origin(const fs::path& study_path) {
   replace_file(study_path / Entry::kOrigin, [&](int file) {

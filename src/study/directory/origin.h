@@ -6,6 +6,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <string>
 
 namespace quorra::study {
 
@@ -27,5 +28,20 @@ void record_origin(const std::filesystem::path& study_path);
 
 // The directory that this one was copied from, if it is still there and has the same secret.
 std::optional<std::filesystem::path> original_of(const std::filesystem::path& study_path);
+
+// Data outside a study's directory is named by every copy of that, so a file beside it says whose
+// it is.
+struct DataOwner {
+  std::string timeline;
+  std::filesystem::path study_path;  // when the node last started
+  bool operator==(const DataOwner&) const = default;
+};
+
+// Nothing if that file is missing or damaged.
+std::optional<DataOwner> owner_of(const std::filesystem::path& data);
+void record_owner(const std::filesystem::path& data, const DataOwner& owner);
+
+// Whether the two are different directories, and have the same secret.
+bool are_twins(const std::filesystem::path& one, const std::filesystem::path& other);
 
 }  // namespace quorra::study

@@ -10,7 +10,7 @@
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
-#include "study/directory/entries.h"
+#include "study/directory/spare.h"
 
 namespace quorra::study {
 namespace {
@@ -121,10 +121,15 @@ bool Trust::check_secret(const fs::path& file) const {
   // In a rootless container, the group to which the study was opened has no id of its own.
   const bool shared = opened_ || std::ranges::count(groups_, status.st_gid) > 0;
   if (!(status.st_mode & (shared ? S_IRWXO : S_IRWXO | S_IRWXG))) return true;
-  throw UserError(
-      fmt::format("{0} is open to other users.\n  Whoever reads it can read and change the "
-                  "study, so it was not used.\n  Run: chmod 600 {0}",
-                  file.string()));
+  throw UserError(fmt::format(
+      "{0} is open to other users.\n  Whoever reads it can read and change the study, so it was "
+      "not used.\n  {1}Run: chmod 600 {0}",
+      file.string(),
+      status.st_mode & S_IRWXO
+          ? ""
+          : fmt::format("If the study was opened to a group, and its file `group` is lost or "
+                        "damaged, start it once with --group, and with {} set. Otherwise:\n  ",
+                        kGroupVariable)));
 }
 
 void Trust::check_entry(const fs::path& entry, int levels) const {
@@ -202,6 +207,7 @@ void take_directory(const fs::path& path) {
   for (const EntryFacts& facts : kEntries) {
     if (facts.kind != EntryKind::kResult) trust.check_entry(path / facts.entry, 1);
   }
+  trust.check_entry(spare_of(path, Entry::kRoster), 1);
 }
 
 bool check_study_directory(const fs::path& path) {
@@ -210,7 +216,9 @@ bool check_study_directory(const fs::path& path) {
   for (const EntryFacts& facts : kEntries) {
     if (facts.kind != EntryKind::kResult) trust.check_entry(path / facts.entry, 0);
   }
+  trust.check_entry(path / Entry::kSpare, 1);
   trust.check_secret(path / Entry::kSecret);
+  trust.check_secret(spare_of(path, Entry::kSecret));
   return true;
 }
 

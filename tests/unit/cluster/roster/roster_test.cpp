@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "cluster/roster/assignment.h"
+#include "platform/os/files.h"
+#include "unit/damage.h"
 #include "unit/scratch.h"
 
 namespace quorra::cluster {
@@ -125,19 +127,50 @@ TEST_F(RosterTest, ADraftLeavesNoTraceUntilItIsStored) {
   EXPECT_TRUE(uses_this_directory(Roster(roster_.directory()), "a"));
 }
 
+ReplicatedMap map_in(const std::filesystem::path& folder) {
+  return {folder / "items", folder / "spares"};
+}
+
+TEST(ReplicatedMap, NoDamageToOneFileChangesAnItem) {
+  const ScratchDirectory scratch;
+  const MapItem item{"key", 12, "max = 2"};
+  map_in(scratch.path).merge({item});
+  for (const auto& file : {scratch.path / "items/key", scratch.path / "spares/key"}) {
+    const std::string sound = *read_file(file);
+    for_each_damage(file, [&] {
+      ReplicatedMap map = map_in(scratch.path);
+      EXPECT_EQ(encode(map.list()), encode(std::vector{item}));
+      map.mend(false);
+      EXPECT_EQ(read_file(file), sound);
+    });
+  }
+}
+
+TEST(ReplicatedMap, AnItemWithNoSoundCopyIsNotPassedOnAndComesBackFromAnotherHost) {
+  const ScratchDirectory scratch;
+  const MapItem item{"key", 12, "max = 2"};
+  map_in(scratch.path).merge({item, {"other", 13, "max = 3"}});
+  for (const auto& folder : {scratch.path / "items", scratch.path / "spares"})
+    std::filesystem::rename(folder / "other", folder / "key");
+  ReplicatedMap map = map_in(scratch.path);
+  EXPECT_TRUE(map.items().empty());
+  map.merge({item});
+  EXPECT_EQ(map_in(scratch.path).items().at("key").text, item.text);
+}
+
 TEST(ReplicatedMap, CopiesAgreeWhateverTheOrderOfMerging) {
   const ScratchDirectory scratch;
-  ReplicatedMap first(scratch.path / "1"), second(scratch.path / "2");
+  ReplicatedMap first = map_in(scratch.path / "1"), second = map_in(scratch.path / "2");
   const MapItem old{"key", 1, "old"}, rival{"key", 2, "a"}, winner{"key", 2, "b"};
   first.merge({old, rival, winner});
   second.merge({winner, rival, old});
-  EXPECT_EQ(ReplicatedMap(scratch.path / "1").items().at("key").text, "b");
-  EXPECT_EQ(ReplicatedMap(scratch.path / "2").items().at("key").text, "b");
+  EXPECT_EQ(map_in(scratch.path / "1").items().at("key").text, "b");
+  EXPECT_EQ(map_in(scratch.path / "2").items().at("key").text, "b");
 }
 
 TEST(ReplicatedMap, APostWinsOverAHostWhoseClockIsAhead) {
   const ScratchDirectory scratch;
-  ReplicatedMap map(scratch.path);
+  ReplicatedMap map = map_in(scratch.path);
   const MapItem from_the_future{"key", UINT64_MAX / 2, "theirs"};
   map.merge({from_the_future});
   map.post("key", "ours");

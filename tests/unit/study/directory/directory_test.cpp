@@ -7,6 +7,8 @@
 #include "study/directory/contacts.h"
 #include "study/directory/high_water_mark.h"
 #include "study/directory/origin.h"
+#include "study/directory/spare.h"
+#include "unit/damage.h"
 #include "unit/scratch.h"
 
 namespace quorra::study {
@@ -44,7 +46,48 @@ TEST_F(Directory, RefusesASecretThatOthersCouldRead) {
   expect_refusal("chmod 600");
 }
 
-TEST_F(Directory, RefusesAnIdentityWithAnyByteChanged) {
+TEST_F(Directory, RefusesASpareSecretThatOthersCouldRead) {
+  fs::permissions(path_ / "spare/secret", fs::perms::others_read, fs::perm_options::add);
+  expect_refusal("chmod 600");
+}
+
+TEST_F(Directory, NoDamageToOneFileChangesWhatIsRead) {
+  const MeshFingerprints meshes = {MeshFingerprint()};
+  created_.store_mesh_fingerprints(meshes);
+  created_.store_texts({"name = 'dam'", "inflow\n1\n"});
+  created_.begin_timeline({StudyDirectory::new_secret(), {created_.timeline()}});
+  const StudyDirectory before(path_);
+  for (const Entry entry : {Entry::kSecret, Entry::kIdentity, Entry::kEarlierTimelines,
+                            Entry::kDefinition, Entry::kFingerprint}) {
+    for (const fs::path& file : {path_ / entry, spare_of(path_, entry)}) {
+      const std::string sound = *read_file(file);
+      for_each_damage(file, [&] {
+        EXPECT_FALSE(before.is_gone());
+        const StudyDirectory after(path_);
+        EXPECT_EQ(after.secret(), before.secret());
+        EXPECT_EQ(encode(after.identity()), encode(before.identity()));
+        EXPECT_THAT(after.earlier_timelines(), ElementsAre(created_.timeline()));
+        EXPECT_EQ(after.definition(), (Definition{"name = 'dam'", "inflow\n1\n"}));
+        EXPECT_EQ(after.mesh_fingerprints(), meshes);
+      });
+      fs::remove(file);
+      EXPECT_EQ(before.mend(), file == path_ / entry ? std::vector{file} : std::vector<fs::path>());
+      before.renew_spares();
+      EXPECT_EQ(read_file(file), sound);
+    }
+  }
+}
+
+TEST_F(Directory, ADamagedFileNamesNoOwnerOfData) {
+  const DataOwner owner{created_.timeline(), scratch_.path / "a \"new\"\nname"};
+  record_owner(scratch_.path / "rank-0", owner);
+  EXPECT_EQ(owner_of(scratch_.path / "rank-0"), owner);
+  for_each_damage(scratch_.path / "rank-0.timeline",
+                  [&] { EXPECT_EQ(owner_of(scratch_.path / "rank-0"), std::nullopt); });
+}
+
+TEST_F(Directory, RefusesAnIdentityWithAnyByteChangedIfItHasNoSpare) {
+  fs::remove(path_ / "spare/identity");
   const std::string sound = *read_file(path_ / "identity");
   for (size_t at = 0; at < sound.size(); at += 7) {
     std::string damaged = sound;
@@ -55,6 +98,7 @@ TEST_F(Directory, RefusesAnIdentityWithAnyByteChanged) {
 }
 
 TEST_F(Directory, RefusesAStudyOfTheFirstFormatAndSaysWhy) {
+  fs::remove_all(path_ / "spare");
   replace_file(path_ / "identity", "quorra study, format 1\n");
   expect_refusal("made by Quorra 0.3 or earlier");
 }
@@ -142,6 +186,15 @@ TEST_F(Directory, FoundersAddUpAndADamagedListForbidsAFounding) {
   EXPECT_EQ(first.read(), 0);
   replace_file(path_ / "witness" / "founders-b", "rank-2\n");
   EXPECT_EQ(first.read(), 1);
+}
+
+TEST_F(Directory, ALoweredHighWaterMarkStillTellsWhetherTheStudyWasFounded) {
+  FileHighWaterMark high_water_mark(created_, "a");
+  FileHighWaterMark::lower(created_);
+  EXPECT_EQ(high_water_mark.read(), 0);
+  high_water_mark.raise(10);
+  FileHighWaterMark::lower(created_);
+  EXPECT_EQ(high_water_mark.read(), 1);
 }
 
 TEST(Claim, NamesItsAttemptOnlyInItsOwnStudyAndRun) {

@@ -1,0 +1,19 @@
+# One host that missed a restore undid it, or ruined it
+
+**How it showed.** One host's `--data-dir` was not put back. Its longer ledger was adopted at the first start, and
+copied to the restored ranks.
+
+**Cause.** Nothing told a folder of the backup from one that had gone on, until a restored leader had added an entry.
+
+**Fix.** Each rank counts its starts, in the roster and then in a `stamp` in its folder. In a new timeline it refuses a
+folder that has been started more often than the backup knows, and has runs beyond the backup's high-water mark. The
+mark alone would refuse a sound backup that was made after a crash. To keep the newer data, the user gives `quorra
+restore --force` on the restored directory.
+
+**Cost.** Two more synced writes when a rank starts. Restoring only the directory, to keep newer data, takes a second
+command. A copy of a running study, whose ranks have not restarted since, is not protected in this way.
+
+**Test.** `test_a_host_that_missed_the_restore_can_be_put_right`,
+`test_data_that_is_newer_than_the_backup_is_taken_only_on_request`, and
+`test_a_backup_from_after_a_crash_is_restored_though_its_mark_trails`. Two older tests now remove the stamp, so that
+they still test the terms.

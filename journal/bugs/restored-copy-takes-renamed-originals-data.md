@@ -1,0 +1,14 @@
+# A restored copy took the data of an original that had been renamed
+
+**How it showed.** A study with `--data-dir` was backed up and then renamed. A copy of the backup was restored and
+exported. It took the original's ranks, and the original could no longer start.
+
+**Cause.** The original was looked for only at the path in the backup's `origin`.
+
+**Fix.** `NAME.timeline`, beside the data, records where the study was when the node last started, and `quorra restore`
+looks there too. An original that has not been started since it was renamed is one that was set aside, as the guide says
+to. Even then a copy [does not take runs that it lacks](host-that-missed-restore-ruins-it.md).
+
+**Cost.** A new format for that file, which now has a checksum.
+
+**Test.** `test_a_copy_does_not_take_the_data_of_an_original_that_was_renamed`.

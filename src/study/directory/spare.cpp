@@ -1,0 +1,78 @@
+#include "study/directory/spare.h"
+
+#include <fmt/format.h>
+
+#include "platform/base/bytes.h"
+#include "platform/os/files.h"
+
+namespace quorra::study {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kSealSize = 17;
+
+std::string seal_of(std::string_view name, std::string_view text) {
+  return fmt::format("{:016x}\n", checksum(bytes_of(text), checksum(bytes_of(name))));
+}
+
+std::optional<std::string> text_in(Entry entry, const std::optional<std::string>& spare) {
+  return spare ? unsealed(name_of(entry), *spare) : std::nullopt;
+}
+
+// A secret stays as open as it was: to its owner alone, or to a group.
+int mode_of(const fs::path& study_path, Entry entry) {
+  if (entry != Entry::kSecret) return 0644;
+  for (const fs::path& file : {study_path / entry, spare_of(study_path, entry)}) {
+    if (is_there(file)) return 0600 | (static_cast<int>(fs::status(file).permissions()) & 0040);
+  }
+  return 0600;
+}
+
+}  // namespace
+
+std::string sealed(std::string_view name, std::string_view text) {
+  return std::string(text) + seal_of(name, text);
+}
+
+std::optional<std::string> unsealed(std::string_view name, std::string_view contents) {
+  if (contents.size() < kSealSize) return std::nullopt;
+  const std::string_view text = contents.substr(0, contents.size() - kSealSize);
+  if (!contents.ends_with(seal_of(name, text))) return std::nullopt;
+  return std::string(text);
+}
+
+fs::path spare_of(const fs::path& study_path, Entry entry) {
+  return study_path / Entry::kSpare / entry;
+}
+
+void store_with_spare(const fs::path& study_path, Entry entry, std::string_view text) {
+  const auto store = [&](const fs::path& file, std::string_view contents) {
+    if (try_read_file(file) != contents) replace_file(file, contents, mode_of(study_path, entry));
+  };
+  store(spare_of(study_path, entry), sealed(name_of(entry), text));
+  store(study_path / entry, text);
+}
+
+std::optional<std::string> read_with_spare(const fs::path& study_path, Entry entry) {
+  const fs::path spare = spare_of(study_path, entry);
+  if (auto text = text_in(entry, try_read_file(spare))) return text;
+  if (auto text = read_file(study_path / entry)) return text;
+  return text_in(entry, read_file(spare));  // which throws if it is only unreadable
+}
+
+bool mend_from_spare(const fs::path& study_path, Entry entry) {
+  const auto text = text_in(entry, read_file(spare_of(study_path, entry)));
+  if (!text || try_read_file(study_path / entry) == text) return false;
+  replace_file(study_path / entry, *text, mode_of(study_path, entry));
+  return true;
+}
+
+void renew_spare(const fs::path& study_path, Entry entry) {
+  const fs::path spare = spare_of(study_path, entry);
+  std::optional<std::string> text = text_in(entry, read_file(spare));
+  if (!text) text = read_file(study_path / entry);
+  if (text) replace_file(spare, sealed(name_of(entry), *text), mode_of(study_path, entry));
+}
+
+}  // namespace quorra::study

@@ -1,0 +1,34 @@
+// The small files that a study cannot do without each have a second copy in `spare/`. That one has
+// a checksum, which a file for scripts to read, such as `secret`, cannot. So it is written first,
+// and believed first. Everything here throws UserError.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "study/directory/entries.h"
+
+namespace quorra::study {
+
+// `text`, and then a line with the checksum of that and of the file's name.
+std::string sealed(std::string_view name, std::string_view text);
+// Nothing if it is damaged, or was sealed under another name.
+std::optional<std::string> unsealed(std::string_view name, std::string_view contents);
+
+std::filesystem::path spare_of(const std::filesystem::path& study_path, Entry entry);
+
+// Writes whichever of the two differs.
+void store_with_spare(const std::filesystem::path& study_path, Entry entry, std::string_view text);
+
+// The spare's text if that is sound, or else the entry's own. Nothing if the entry is missing then.
+std::optional<std::string> read_with_spare(const std::filesystem::path& study_path, Entry entry);
+
+// Writes the entry again if it differs from its spare, and says whether it did.
+bool mend_from_spare(const std::filesystem::path& study_path, Entry entry);
+
+// Writes the spare afresh, from whichever of the two is believed.
+void renew_spare(const std::filesystem::path& study_path, Entry entry);
+
+}  // namespace quorra::study
