@@ -39,7 +39,7 @@ void list_data_folders(const study::StudyDirectory& directory) {
     }
   }
   for (const auto& [folder, hosts] : hosts_by_folder)
-    fmt::print("Its results are in {}, on {}.\n", folder, fmt::join(hosts, ", "));
+    fmt::print("Its results are in {:?}, on {}.\n", folder, fmt::join(hosts, ", "));
 }
 
 int down(const std::string& path, const std::string& host) {

@@ -1,5 +1,6 @@
-"""A restore touches only what is its own."""
+"""A restore touches only what is its own, and it and a join can be repeated."""
 
+import os
 import re
 import subprocess
 
@@ -19,7 +20,7 @@ def test_restoring_by_the_guide_spares_other_studies_on_the_same_disk(site):
     n01.must("up", site.file, *site.data)
     assert n01.counts(0)
     n01.must("up", site.file, *site.data, dir=other)
-    [folder] = re.findall(r"results are in (\S+), on", n01.quorra("down").stdout)
+    [folder] = re.findall(r'results are in "(.+)", on', n01.quorra("down").stdout)
 
     def follow(heading: str) -> None:
         steps = steps_under(heading).replace("/local/data", str(data))
@@ -104,3 +105,25 @@ def test_a_restore_that_is_killed_at_its_last_step_can_be_repeated(make_faulty_c
     first.wait_until_healthy()
     assert (check_live(first), first.secret) == ([0], secret)
     assert "is running" in first.quorra("restore", check=False).stderr
+
+
+def test_a_join_that_is_killed_gets_its_rank_when_it_is_repeated(make_faulty_cluster, faults):
+    net = private_network()
+    cluster = make_faulty_cluster().up("--host", net + "1")
+    join, rank = ("server", "--host", net + "2"), f"rank-{net}2-0"
+    with faults.during("rename", HOLD, "quorra_server", f"/roster/{rank}.duty"):
+        with subprocess.Popen(cluster.command(*join), env=cluster.environment) as first:
+            wait_until(lambda: [*cluster.dir.glob(f"roster/.{rank}.duty.*")], "the rank's turn")
+            first.kill()
+    cluster.quorra(*join)
+    nodes = [node for node in cluster.wait_until_healthy()["nodes"] if node["host"] == net + "2"]
+    assert [node["name"] for node in nodes if node["role"] == "rank"] == [rank]
+    assert len(nodes) == len({node["role"] for node in nodes})
+
+
+def test_a_data_dir_need_not_be_named_in_utf8(make_cluster):
+    cluster = make_cluster(synthetic_study(8))
+    data = cluster.home / os.fsdecode(b"donn\xe9es")
+    play(cluster.up("--data-dir", data), [0])
+    cluster.down()
+    assert check_live(cluster.up()) == [0] and len([*data.glob("*/rank-*/marks")]) == 2

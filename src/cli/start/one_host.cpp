@@ -37,10 +37,26 @@ void pass_over_dead_spares(cluster::Roster& roster, const study::ServerSpec& ser
   }
 }
 
+// How many nodes the host is to have, of each role that it gets more of. A join that was cut short
+// is finished, instead of another being begun.
+std::map<cluster::Role, uint32_t> counts_after(const cluster::Roster& roster,
+                                               const HostStart& start) {
+  const std::string& host = start.host_config.host;
+  std::map<cluster::Role, uint32_t> counts = roster.joining(host);
+  if (!counts.empty() && !cluster::active(roster, cluster::Role::kSupervisor, host).empty())
+    return counts;
+  counts = start.decision.to_add;
+  for (auto& [role, count] : counts) count += cluster::active(roster, role, host).size();
+  return counts;
+}
+
 void join(const study::StudyDirectory& directory, cluster::Roster& roster,
           const study::Study& study, const Request& request, const HostStart& start) {
   const cluster::HostConfig& host_config = start.host_config;
-  std::map<cluster::Role, uint32_t> to_add = start.decision.to_add;
+  const std::map<cluster::Role, uint32_t> counts = counts_after(roster, start);
+  std::map<cluster::Role, uint32_t> to_add = counts;
+  for (auto& [role, count] : to_add)
+    count -= std::min<size_t>(count, cluster::active(roster, role, host_config.host).size());
   if (to_add.empty() && !request.counts.empty()) {
     fmt::print("Starting the nodes that {} had. To add more, repeat this once it is serving.\n",
                host_config.host);
@@ -60,6 +76,7 @@ void join(const study::StudyDirectory& directory, cluster::Roster& roster,
 
   if (to_add[cluster::Role::kEtcd] > 0)
     pass_over_dead_spares(roster, study.server, host_config.host);
+  roster.set_joining(host_config.host, counts);
   cluster::configure_host(roster, host_config);
   for (const std::string& name : request.to_replace) {
     cluster::replace_rank(roster, name, host_config);
@@ -70,6 +87,7 @@ void join(const study::StudyDirectory& directory, cluster::Roster& roster,
       fmt::print("Added {}\n", cluster::add_node(roster, role, host_config, true));
     }
   }
+  roster.set_joining(host_config.host, {});
   if (request.command == Request::Command::kServer &&
       (!roster.wants(host_config.host) || roster.mode().reading))
     roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kUp});

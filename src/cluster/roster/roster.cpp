@@ -28,7 +28,25 @@ NLOHMANN_JSON_SERIALIZE_ENUM(ServerMode::Kind, {{ServerMode::Kind::kDown, "down"
 NLOHMANN_JSON_SERIALIZE_ENUM(Absence, {{Absence::kNone, "none"},
                                        {Absence::kSilent, "silent"},
                                        {Absence::kLeft, "left"}})
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(HostConfig, host, listen, base_port, data_dir)
+
+// A path need not be UTF-8, as a string in JSON must. One that is not ASCII is a list of its bytes.
+void to_json(nlohmann::json& json, const HostConfig& config) {
+  const std::vector<uint8_t> bytes(config.data_dir.begin(), config.data_dir.end());
+  const bool ascii = std::ranges::all_of(bytes, [](uint8_t byte) { return byte < 0x80; });
+  json = {{"host", config.host}, {"listen", config.listen}, {"base_port", config.base_port}};
+  json["data_dir"] = ascii ? nlohmann::json(config.data_dir) : nlohmann::json(bytes);
+}
+
+void from_json(const nlohmann::json& json, HostConfig& config) {
+  config = {json.at("host"), json.at("listen"), json.at("base_port")};
+  if (const nlohmann::json& path = json.at("data_dir"); path.is_array()) {
+    const auto bytes = path.get<std::vector<uint8_t>>();
+    config.data_dir.assign(bytes.begin(), bytes.end());
+  } else {
+    config.data_dir = path;
+  }
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Home, host_config, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, url, dir, pid, problem)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServerMode, kind, host, reading)
@@ -49,6 +67,7 @@ void from_json(const nlohmann::json& json, NodeSpec& spec) {
 namespace {
 
 constexpr char kExtensionSuffix[] = ".extension";
+constexpr char kJoiningSuffix[] = ".joining";
 constexpr char kStartsSuffix[] = ".starts";
 constexpr char kNodeStatusSuffix[] = ".presence";
 // The map passes over names that begin with a dot.
@@ -192,6 +211,15 @@ std::optional<protocol::Settings> Roster::applied_settings() const {
 
 void Roster::set_applied(const protocol::Settings& settings) {
   map_.post("settings", to_text(settings));
+}
+
+std::map<Role, uint32_t> Roster::joining(const std::string& host) const {
+  using Counts = std::map<Role, uint32_t>;
+  return read<Counts>(host + kJoiningSuffix).value_or(Counts());
+}
+
+void Roster::set_joining(const std::string& host, const std::map<Role, uint32_t>& counts) {
+  if (counts != joining(host)) map_.post(host + kJoiningSuffix, to_text(counts));
 }
 
 uint64_t Roster::starts(const std::string& rank) const {

@@ -125,6 +125,9 @@ class Roster {
   // What the study file said when its settings were last handed to the coordinator.
   std::optional<protocol::Settings> applied_settings() const;
   void set_applied(const protocol::Settings& settings);
+  // How many nodes of each role a host will have, while a command is adding them; or else empty.
+  std::map<Role, uint32_t> joining(const std::string& host) const;
+  void set_joining(const std::string& host, const std::map<Role, uint32_t>& counts);
   // How often a rank has started, or kAnyStarts if its folder is to be taken as it is.
   uint64_t starts(const std::string& rank) const;
   void set_starts(const std::string& rank, uint64_t starts);
