@@ -8,8 +8,6 @@ from errno import EIO
 from pathlib import Path
 from typing import Any
 
-import pytest
-
 from audit.lab.scenario import assert_promises_hold
 from support.cluster import Cluster, private_network, wait_until, within
 from support.given_values import served_manifest
