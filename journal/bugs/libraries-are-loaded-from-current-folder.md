@@ -12,5 +12,8 @@ last could be `/tmp`.
 drops the current folder from `sys.path`. The package looks only in its own build or installation, and then on the
 `PATH`.
 
+NetCDF also read settings from `.ncrc` in the current folder, so a stranger's pipe of that name hung every export. It is
+now told to read none, which `test_an_export_reads_no_settings_from_the_current_folder` checks.
+
 **Test.** `test_the_program_loads_no_library_from_the_current_folder`, and
 `test_no_python_module_is_loaded_from_the_current_folder` in `tests/system/test_feed.py`.

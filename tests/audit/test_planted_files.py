@@ -132,3 +132,12 @@ def test_a_strangers_file_does_not_replace_a_program_on_the_path(make_cluster, t
         stranger_runs("sh", "-c", plant, "sh", script, study.home / command[2])
     study.run(check=not planted)
     assert not (private / "mark").exists(), "the launcher ran the stranger's file"
+
+
+def test_an_export_reads_no_settings_from_the_current_folder(make_cluster, tmp_path):
+    study = make_cluster(synthetic_study(2))
+    study.run()
+    for name in ".ncrc", ".daprc", ".dodsrc":
+        stranger_runs("mkfifo", tmp_path / name)
+    for words in ["--if-stale"], [study.home / "maps.nc"]:
+        subprocess.run(study.command("export", *words), cwd=tmp_path, check=True, timeout=60)

@@ -34,7 +34,11 @@ constexpr auto kTimeout = 2min;  // longer than a failover
 
 // HDF5 locks each file that it opens, and fails if anyone who can read it has done so first. No
 // lock is needed, since a file never changes once it has its name. NetCDF offers no other switch.
-void disable_hdf5_locks() { ::setenv("HDF5_USE_FILE_LOCKING", "FALSE", 1); }
+// And NetCDF would read settings from the current folder, where a stranger may have left a pipe.
+void guard_against_strangers() {
+  ::setenv("HDF5_USE_FILE_LOCKING", "FALSE", 1);
+  ::setenv("NCRCENV_IGNORE", "1", 1);
+}
 
 // After a failed write, HDF5 prints its call stack, and then crashes while tidying up at exit.
 // Call this on each thread before its first use, which includes using NetCDF.
@@ -467,7 +471,7 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   }
 
   const fs::path arrays = as_xdmf ? fs::path(options.file).replace_extension(".h5") : options.file;
-  disable_hdf5_locks();
+  guard_against_strangers();
   calm_hdf5();
   const Draft draft(arrays);
   const auto file = format.create(draft.path(), contents);
@@ -501,7 +505,7 @@ Exported export_maps(const study::StudyDirectory& directory, const study::Study&
 
 std::string bookmark_in_maps_file(const study::StudyDirectory& directory, const study::Study& study,
                                   const RunSummary& summary) {
-  disable_hdf5_locks();
+  guard_against_strangers();
   calm_hdf5();
   return netcdf_bookmark(maps_file(directory), digest_of_sources(directory, study, summary));
 }
