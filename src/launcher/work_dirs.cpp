@@ -15,6 +15,7 @@
 #include "study/directory/claim.h"
 #include "study/directory/entries.h"
 #include "study/directory/spare.h"
+#include "study/directory/trust.h"
 
 namespace quorra::launcher {
 namespace {
@@ -26,8 +27,8 @@ constexpr std::string_view kLateMark = ".attaches-late";
 constexpr size_t kMostRemovals = 8;
 constexpr size_t kBytesPerQuotedLine = 160;
 
-// Any word of a command is tried as a path, so one that this user cannot follow is simply no path.
-// Throws fs::filesystem_error if that cannot be told.
+// Any word of a command is tried as a path, so one that this user cannot follow is simply no
+// path. Throws fs::filesystem_error if that cannot be told.
 bool present(const fs::path& path) try { return is_there(path); } catch (const FileError& error) {
   if (!may_pass(error.code())) return false;
   throw fs::filesystem_error("cannot examine", path, {error.code(), std::generic_category()});
@@ -265,6 +266,14 @@ void WorkDirs::place_inputs(const fs::path& work_dir, const study::Placeholders&
   }
 }
 
+// A word of the command may be meant as a program on the PATH, so a stranger's file must not make
+// a path of it.
+bool WorkDirs::is_beside_the_study_file(const fs::path& path) const {
+  if (path.empty() || !present(study_.home / path)) return false;
+  return path.is_absolute() ||
+         !study::Trust(study_dir_).may_be_planted(study_.home / *path.lexically_normal().begin());
+}
+
 // An argument that is the path of a file beside the study file becomes absolute, so that a script
 // can find its neighbours. So does the value in --option=path.
 std::string WorkDirs::anchored(const std::string& argument, const fs::path& work_dir) const {
@@ -273,7 +282,7 @@ std::string WorkDirs::anchored(const std::string& argument, const fs::path& work
   const bool outside = path.starts_with("../");
   if (!outside && (present(work_dir / path) || is_fed(path, study_.runs.command))) return argument;
   const fs::path target = study_.home / path;
-  if (!present(target) || !(outside || fs::is_regular_file(target))) return argument;
+  if (!is_beside_the_study_file(path) || !(outside || fs::is_regular_file(target))) return argument;
   return argument.substr(0, start) + (outside ? target : target.lexically_normal()).string();
 }
 
@@ -286,7 +295,7 @@ void WorkDirs::link_paths_named_in(const std::string& argument, const fs::path& 
     const fs::path path = fs::path(word).lexically_normal();
     const fs::path name = *path.begin();
     if (path.is_absolute() || name == "." || name == "..") continue;
-    if (present(study_.home / path) && !present(work_dir / name) && name != kLogName) {
+    if (is_beside_the_study_file(path) && !present(work_dir / name) && name != kLogName) {
       fs::create_symlink(study_.home / name, work_dir / name);
     }
   }

@@ -30,6 +30,7 @@ class WorkDirs : public Workspace {
   const study::ParameterTable& table_with(RunId run);
   study::Placeholders placeholders_for(JobId id);
   void place_inputs(const std::filesystem::path& work_dir, const study::Placeholders& values) const;
+  bool is_beside_the_study_file(const std::filesystem::path& path) const;
   std::string anchored(const std::string& argument, const std::filesystem::path& work_dir) const;
   void link_paths_named_in(const std::string& argument,
                            const std::filesystem::path& work_dir) const;

@@ -44,10 +44,7 @@ def with_its_file_inside(study):
     "directory",
     [
         "new",
-        pytest.param(
-            "not empty",
-            marks=pytest.mark.xfail(reason="inherited access lists are kept", strict=True),
-        ),
+        "not empty",
     ],
 )
 def test_opening_a_study_to_one_group_shows_no_other_its_secret(make_cluster, directory):
@@ -60,7 +57,6 @@ def test_opening_a_study_to_one_group_shows_no_other_its_secret(make_cluster, di
     assert not as_stranger("cat", study.dir / "secret", group=DEPARTMENT).stdout
 
 
-@pytest.mark.xfail(reason="inherited access lists are kept", strict=True)
 def test_a_default_access_list_lets_nobody_write_the_maps(make_cluster):
     """The owner does as Quorra's message says: `chmod go-w`."""
     study = make_cluster(synthetic_study(2))
@@ -77,9 +73,7 @@ def test_a_default_access_list_lets_nobody_write_the_maps(make_cluster):
     "mode",
     [
         0o2755,
-        pytest.param(
-            0o2750, marks=pytest.mark.xfail(reason="mode 2750 is taken for opened to the group")
-        ),
+        0o2750,
     ],
     ids=oct,
 )
@@ -123,7 +117,6 @@ echo "up: $status"
 
 
 @needs_mounts
-@pytest.mark.xfail(reason="a shared primary group is taken for private", strict=True)
 def test_a_group_that_is_anothers_primary_group_is_not_private(tmp_path):
     """The account `hydro` has the group `hydro`, which is bob's primary group too."""
     accounts = {

@@ -54,7 +54,6 @@ def data_folder_is_wiped(tmp_path):
     return folder
 
 
-@pytest.mark.xfail(reason="a stranger's folder in --data-dir is used")
 def test_a_strangers_file_in_the_data_dir_is_not_read(make_cluster, tmp_path):
     """`quorra.open` gives this command. The stranger's "ledger" is a pipe."""
     study = make_cluster(synthetic_study(2))
@@ -85,7 +84,6 @@ while not os.listdir(name):
 """
 
 
-@pytest.mark.xfail(reason="a stranger's folder in --data-dir is used")
 def test_a_strangers_folder_that_comes_and_goes_is_not_used(make_cluster, tmp_path):
     """A host is started with --data-dir like /tmp, where a stranger has the study's name."""
     study = make_cluster().up()
@@ -111,10 +109,7 @@ def test_a_strangers_folder_that_comes_and_goes_is_not_used(make_cluster, tmp_pa
     "planted",
     [
         False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(reason="a stranger's file replaces a program", strict=True),
-        ),
+        True,
     ],
 )
 def test_a_strangers_file_does_not_replace_a_program_on_the_path(make_cluster, tmp_path, planted):

@@ -54,7 +54,7 @@ class Draft {
   explicit Draft(const fs::path& file)
       : name_(fmt::format("{}.{:08x}.partial", file.string(), std::random_device()())),
         final_(file),
-        file_(open_file(name_.c_str(), O_RDWR | O_CREAT | O_EXCL, 0666)) {
+        file_(open_file(name_.c_str(), O_RDWR | O_CREAT | O_EXCL, 0644)) {
     if (!file_) throw std::runtime_error(error_text());
   }
   ~Draft() { unlink(name_.c_str()); }

@@ -11,6 +11,8 @@
 #include <algorithm>
 #include <charconv>
 #include <cstring>
+#include <map>
+#include <mutex>
 
 namespace quorra::inline platform {
 namespace {
@@ -45,8 +47,22 @@ bool is_open_to_others(const std::filesystem::path& path, const struct stat& sta
                        mode_t access) {
   if (status.st_uid != geteuid() && status.st_uid != 0) return true;
   if (status.st_mode & access) return true;
-  return (status.st_mode & access << 3) && (!is_private_group(status.st_gid, geteuid()) ||
-                                            getxattr(path.c_str(), kAccessList, nullptr, 0) > 0);
+  return (status.st_mode & access << 3) &&
+         (!is_private_group(status.st_gid, geteuid()) || has_access_list(path));
+}
+
+// A group's entry does not list those whose primary group it is.
+bool is_anothers_primary_group(gid_t group, uid_t user) {
+  static std::mutex mutex;
+  static std::map<std::pair<gid_t, uid_t>, bool> answers;  // a large directory is slow to list
+  const std::lock_guard lock(mutex);
+  const auto [answer, is_new] = answers.try_emplace({group, user}, false);
+  if (!is_new) return answer->second;
+  setpwent();
+  while (const passwd* account = getpwent())
+    answer->second |= account->pw_gid == group && account->pw_uid != user;
+  endpwent();
+  return answer->second;
 }
 
 }  // namespace
@@ -85,7 +101,8 @@ bool is_private_group(gid_t group, uid_t user) {
   for (char** member = entry->gr_mem; *member; ++member) {
     if (std::strcmp(*member, account->pw_name) != 0) return false;
   }
-  return std::strcmp(entry->gr_name, account->pw_name) == 0;
+  return std::strcmp(entry->gr_name, account->pw_name) == 0 &&
+         !is_anothers_primary_group(group, user);
 }
 
 Writers writers_of(const std::filesystem::path& path, const struct stat& status) {
@@ -121,6 +138,14 @@ bool others_can_read(int descriptor) {
     if (stat(path.c_str(), &status) == 0 && !is_open_to_others(path, status, S_IXOTH)) return false;
   }
   return true;
+}
+
+bool has_access_list(const std::filesystem::path& path) {
+  return getxattr(path.c_str(), kAccessList, nullptr, 0) > 0;
+}
+
+void drop_default_access_list(const std::filesystem::path& folder) {
+  removexattr(folder.c_str(), kDefaultList);
 }
 
 void drop_access_lists(const std::filesystem::path& folder) {

@@ -34,5 +34,8 @@ bool others_can_read(int descriptor);
 
 // Drops a folder's access control lists, so that its mode and the umask alone decide.
 void drop_access_lists(const std::filesystem::path& folder);
+// Only that which new entries would inherit.
+void drop_default_access_list(const std::filesystem::path& folder);
+bool has_access_list(const std::filesystem::path& path);
 
 }  // namespace quorra::inline platform

@@ -194,13 +194,27 @@ FileError::FileError(std::string_view action, const fs::path& path, int code)
                       action, path.string(), std::strerror(code)),
           code) {}
 
+// A mode alone is no consent: `mkdir` gives that very one in a lab's folder, under a umask of 027.
+static bool is_within_an_opened_folder(fs::path folder) {
+  for (; folder.has_relative_path(); folder = folder.parent_path()) {
+    struct stat own, note;
+    if (::stat(folder.c_str(), &own) != 0 || (own.st_mode & 07777) != kOpenToGroup) return false;
+    if (::lstat((folder / kNoteOfOpening).c_str(), &note) == 0 && S_ISREG(note.st_mode) &&
+        note.st_uid == own.st_uid &&
+        try_read_file(folder / kNoteOfOpening).value_or("").starts_with(kOpeningWords)) {
+      return true;
+    }
+  }
+  return false;
+}
+
 bool make_folder(const fs::path& folder) {
   if (look([&] { return ::access(folder.c_str(), F_OK) == 0; })) return true;
   if (may_pass(errno)) return false;
   const fs::path above = fs::absolute(folder).parent_path();
   struct stat status;
   if (!make_folder(above) || ::stat(above.c_str(), &status) != 0) return false;
-  const bool shared = (status.st_mode & 07777) == kOpenToGroup;
+  const bool shared = (status.st_mode & 07777) == kOpenToGroup && is_within_an_opened_folder(above);
   if (::mkdir(folder.c_str(), shared ? kOpenToGroup : S_IRWXU) != 0) return errno == EEXIST;
   return sync_name_of(folder);
 }

@@ -31,6 +31,9 @@ class FileError : public UserError {
 
 // The mode of a folder that has been opened to its group, which new entries inherit.
 constexpr unsigned kOpenToGroup = 02750;
+// The file in which its owner says so, and how that begins.
+constexpr char kNoteOfOpening[] = "group";
+constexpr std::string_view kOpeningWords = "This study is open to the group ";
 
 // Creates the folder and those above it, if need be. They are private, unless they lie in one that
 // has been opened to a group. False if that fails; errno says why.

@@ -17,7 +17,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::string_view kGroupHeading = "This study is open to the group ";
+static_assert(std::string_view(kEntries[static_cast<size_t>(Entry::kGroup)].name) ==
+              kNoteOfOpening);
 
 // Nothing if it is not there, or out of this user's reach, and so cannot be used either.
 std::optional<struct stat> status_of(const fs::path& path) {
@@ -36,8 +37,8 @@ std::optional<gid_t> opened_to(const fs::path& study_path) {
     return std::nullopt;
   }
   const std::string text = read_file(file).value_or("");
-  if (!text.starts_with(kGroupHeading)) return std::nullopt;
-  return find_group(text.substr(kGroupHeading.size(), text.find('\n') - kGroupHeading.size()));
+  if (!text.starts_with(kOpeningWords)) return std::nullopt;
+  return find_group(text.substr(kOpeningWords.size(), text.find('\n') - kOpeningWords.size()));
 }
 
 [[noreturn]] void refuse(const fs::path& path, const std::string& fact) {
@@ -52,6 +53,7 @@ std::optional<gid_t> opened_to(const fs::path& study_path) {
 void let_group_read(const fs::path& path, gid_t group) {
   const auto status = status_of(path);
   if (!status || S_ISLNK(status->st_mode)) return;
+  drop_access_lists(path);  // or the group's bits would let in everyone that it names
   const mode_t own = status->st_mode & S_IRWXU;
   const mode_t mode = S_ISDIR(status->st_mode) ? kOpenToGroup : own | (own & ~S_IWUSR) >> 3;
   if ((::chown(path.c_str(), -1, group) == 0 && ::chmod(path.c_str(), mode) == 0) ||
@@ -85,16 +87,20 @@ bool Trust::trusts_group(gid_t group) const {
 
 std::string Trust::who_else_can_change(const fs::path& path, bool common) const {
   const auto status = status_of(path);
-  if (!status) return "";
-  if (!trusts_user(status->st_uid)) return "belongs to another user, " + user_name(status->st_uid);
-  if (S_ISLNK(status->st_mode)) {
+  return status ? who_else_can_change(path, *status, common) : "";
+}
+
+std::string Trust::who_else_can_change(const fs::path& path, const struct stat& status,
+                                       bool common) const {
+  if (!trusts_user(status.st_uid)) return "belongs to another user, " + user_name(status.st_uid);
+  if (S_ISLNK(status.st_mode)) {
     std::error_code dangling;
     const fs::path target = fs::canonical(path, dangling);
     if (dangling && may_pass(dangling.value())) throw FileError("examine", path, dangling.value());
     return who_else_can_change(target, common);
   }
-  if (common && (status->st_mode & S_ISVTX)) return "";
-  const Writers writers = writers_of(path, *status);
+  if (common && (status.st_mode & S_ISVTX)) return "";
+  const Writers writers = writers_of(path, status);
   if (writers.everyone) return "can be written by all users";
   for (const uid_t user : writers.users) {
     if (!trusts_user(user)) return "can be written by another user, " + user_name(user);
@@ -107,9 +113,11 @@ std::string Trust::who_else_can_change(const fs::path& path, bool common) const 
 }
 
 bool Trust::check(const fs::path& path) const {
-  if (!is_there(path)) return false;
   const fs::path named = path.has_filename() ? path : path.parent_path();  // or a link is followed
-  if (const std::string fact = who_else_can_change(named, false); !fact.empty())
+  // One look decides both, or a stranger's folder that came and went could pass.
+  const std::optional<struct stat> status = status_of(named);
+  if (!is_there(path) || !status) return false;
+  if (const std::string fact = who_else_can_change(named, *status, false); !fact.empty())
     refuse(named, fact);
   return true;
 }
@@ -119,7 +127,9 @@ bool Trust::check_secret(const fs::path& file) const {
   if (!check(file)) return false;
   if (::stat(file.c_str(), &status) != 0) throw FileError("examine", file, errno);
   // In a rootless container, the group to which the study was opened has no id of its own.
-  const bool shared = opened_ || std::ranges::count(groups_, status.st_gid) > 0;
+  // With an access list, the group's bits are those of whoever it names.
+  const bool shared =
+      (opened_ || std::ranges::count(groups_, status.st_gid) > 0) && !has_access_list(file);
   if (!(status.st_mode & (shared ? S_IRWXO : S_IRWXO | S_IRWXG))) return true;
   throw UserError(fmt::format(
       "{0} is open to other users.\n  Whoever reads it can read and change the study, so it was "
@@ -149,7 +159,25 @@ void Trust::make_data_folder(const fs::path& folder) const {
   const fs::path named = folder.parent_path();
   if (!make_folder(named)) return;
   if (const std::string fact = who_else_can_change(named, true); !fact.empty()) refuse(named, fact);
-  if (make_folder(folder)) check(folder);
+  // Once it has been seen to be ours, nobody else can take its name.
+  if (!make_folder(folder) && !is_there(folder)) return;
+  if (check(folder)) return drop_default_access_list(folder);
+  const auto status = status_of(folder);  // of a link to a disk that is not mounted, perhaps
+  if (!status || !trusts_user(status->st_uid))
+    refuse(folder, "is being moved about by another user");
+}
+
+bool Trust::check_data_folder(const fs::path& folder) const {
+  const fs::path named = folder.parent_path();
+  if (const std::string fact = who_else_can_change(named, true); !fact.empty()) refuse(named, fact);
+  return check(folder);
+}
+
+bool Trust::may_be_planted(const fs::path& entry) const {
+  const auto folder = status_of(entry.parent_path() / ".");
+  const auto status = status_of(entry);
+  return folder && (folder->st_mode & S_ISVTX) && status && !trusts_user(status->st_uid) &&
+         status->st_uid != folder->st_uid;
 }
 
 std::string Trust::warning_about_folders_above(const fs::path& path) const {
@@ -183,7 +211,7 @@ void open_to_group(const fs::path& study_path, gid_t group) {
       let_group_read(entry->path(), group);
     }
   }
-  replace_file(path / Entry::kGroup, fmt::format("{}{}\n", kGroupHeading, group_name(group)));
+  replace_file(path / Entry::kGroup, fmt::format("{}{}\n", kOpeningWords, group_name(group)));
   set_umask_for(path);
 }
 
@@ -196,6 +224,7 @@ void take_directory(const fs::path& path) {
                     path.string(), error_text()));
   }
   check_owner(path);
+  drop_default_access_list(path);  // it would override the umask
   if (fs::is_empty(path)) {
     drop_access_lists(path);
     // The setgid bit stays, so that the files count against the quota of the folder's group. The

@@ -2,6 +2,7 @@
 // docs/guide/security.md has the rules. Everything here throws UserError.
 #pragma once
 
+#include <sys/stat.h>
 #include <sys/types.h>
 
 #include <filesystem>
@@ -31,6 +32,10 @@ class Trust {
   // Creates and checks a study's folder in a --data-dir. That is checked too, but may be like /tmp.
   // If it cannot be created, each node that needs it says so.
   void make_data_folder(const std::filesystem::path& folder) const;
+  // The same checks, for a command that only reads. False if the folder is not there.
+  bool check_data_folder(const std::filesystem::path& folder) const;
+  // Whether this is a stranger's entry in a folder like /tmp, where anyone may take a free name.
+  bool may_be_planted(const std::filesystem::path& entry) const;
 
   // A warning, if anyone else could put another folder in the place of `path`; or else empty.
   std::string warning_about_folders_above(const std::filesystem::path& path) const;
@@ -39,6 +44,8 @@ class Trust {
   // As in "can be written by all users". Empty if nobody can. A `common` folder may be open to all
   // if it is sticky, since nobody can then replace another's entry.
   std::string who_else_can_change(const std::filesystem::path& path, bool common) const;
+  std::string who_else_can_change(const std::filesystem::path& path, const struct stat& status,
+                                  bool common) const;
   bool trusts_user(uid_t user) const;
   bool trusts_group(gid_t group) const;
 
