@@ -90,7 +90,8 @@ def test_a_drain_waits_for_etcd_itself_to_stop(make_faulty_cluster, faults):
     assert result.returncode != 0 or not alive, f"{result.stdout} But that etcd still serves."
 
 
-def test_down_waits_for_a_host_that_has_just_joined(make_faulty_cluster, faults):
+@pytest.mark.parametrize("slow_call", ["getlk", "kill"])
+def test_down_waits_for_a_host_that_has_just_joined(make_faulty_cluster, faults, slow_call):
     study = synthetic_study(8, changes={"server": {"ranks": 3}})
     first, second, third = hosts = [make_faulty_cluster(study) for _ in range(3)]
     net, invitation = private_network(), first.home / "invitation"
@@ -108,7 +109,8 @@ def test_down_waits_for_a_host_that_has_just_joined(make_faulty_cluster, faults)
     time.sleep(0.5)
     faults.end()
     time.sleep(0.1)
-    with faults.during("getlk", HOLD, "node_supervisor", f"{third.dir}/locks/"):  # slow to stop
+    path = f"{third.dir}/locks/" if slow_call == "getlk" else "none"
+    with faults.during(slow_call, HOLD, f"--name_supervisor-{net}3", path):  # it is slow to stop
         time.sleep(8)
     complaint = down.communicate(timeout=60)[1]
 

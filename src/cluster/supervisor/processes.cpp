@@ -194,6 +194,7 @@ void Restarter::keep(const NodeSpec& spec, const std::vector<std::string>& remot
 }
 
 void Restarter::await_newborns() {
+  reap();  // so that a supervisor which no longer answers need not wait for the file system
   for (const auto& [name, child] : children_) {
     while (child.pid && !roster_.is_running(name) &&
            Clock::now() - child.started < kGraceOfServers) {
