@@ -6,7 +6,7 @@ while it stopped its nodes.
 **Cause.** It waited only for the hosts that had answered its very first call.
 
 **Fix.** It waits for every host that it has found running in any round. That alone still failed, since a host may hear the
-order from a third. So a supervisor now goes on answering while it stops its nodes.
+order from a third. So a supervisor now goes on answering while it stops its nodes, and touches no lock afterwards.
 
 **Test.** `test_down_waits_for_a_host_that_has_just_joined`. Another test of `down` failed now and then by its own
 fault. It required that another host's supervisor had exited, which that does just after it closes its port. It now
