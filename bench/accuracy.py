@@ -37,7 +37,7 @@ def trial(program: str, *arguments: object) -> list[Row]:
             if row["estimator"] in (DEFAULT, STATED):
                 figures = "".join(f"{100 * value:13.3f}" for value in errors([row]).values())
                 costs = "".join(f"{row[key]:9.2f}" for key in COSTS if key in row)
-                print(f"{row['source']:16}{row['order']:12}{figures}{costs}", flush=True)
+                print(f"{row['source']:16}{row['order']:19}{figures}{costs}", flush=True)
     if process.returncode != 0:
         sys.exit(f"{command[0]} failed, so nothing was measured.")
     return rows
@@ -93,7 +93,8 @@ def try_stated_error(
     options: argparse.Namespace, fields: dict[str, Array]
 ) -> tuple[list[Row], Row]:
     program = "quorra-stated-error-trial"
-    common = (*common_arguments(options), f"--error={options.error}")
+    failed = (f"--failed={percent}" for percent in options.failed)
+    common = (*common_arguments(options), f"--error={options.error}", *failed)
     random = np.random.default_rng(options.seed)
     rows = []
     for runs in sorted({options.runs, *(n for n in SMALLER_STUDIES if n < options.runs)}):
@@ -112,11 +113,12 @@ def try_stated_error(
             **{key: round(max(r[key] for r in chosen), 4) for key in (*COSTS, "overflowed_share")},
         }
 
+    other_orders = dict.fromkeys(row["order"] for row in rows if row["order"] not in REALISTIC)
     return rows, {
         "error": options.error,
         "cells_outside_stated_error": sum(row["outside"] for row in rows),
         **figures(options.runs, REALISTIC),
-        **{order: figures(options.runs, [order]) for order in ("starved", "sorted", "adversarial")},
+        **{order: figures(options.runs, [order]) for order in other_orders},
         "smaller": {n: figures(n, REALISTIC) for n in SMALLER_STUDIES if n < options.runs},
         "series": sum(row["cells"] for row in rows),
     }
@@ -129,6 +131,13 @@ def common_arguments(options: argparse.Namespace) -> list[str]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--error", type=float, help="try this stated error, in percentile points")
+    parser.add_argument(
+        "--failed",
+        type=float,
+        nargs="*",
+        default=[1, 10, 35],
+        help="with --error: percentages of the runs that fail, for good or until they are retried",
+    )
     parser.add_argument("--data", type=Path, default=DATA, help="see tests/data/README.md")
     parser.add_argument("--cells", type=int, default=20_000, help="of each synthetic family")
     parser.add_argument("--runs", type=int, default=4000, help="of each synthetic family")
@@ -139,7 +148,7 @@ def main() -> None:
     with np.load(options.data) as arrays:
         fields = {field: arrays[field] for field in FIELDS}
 
-    print(f"{'rank error, in %':28}   worst mean   worst cell   mean bound  worst bound")
+    print(f"{'rank error, in %':35}   worst mean   worst cell   mean bound  worst bound")
     measure = compare_estimators if options.error is None else try_stated_error
     rows, figures = measure(options, fields)
     if options.rows:

@@ -120,4 +120,24 @@ Series reorder(const Series& drawn, std::span<const uint32_t> ascending, Order o
   return values;
 }
 
+Series after_failures(const Series& finished, Failures failures, bool variant,
+                      std::mt19937_64& random) {
+  const size_t runs = finished.size(), count = failures.percent * runs / 100;
+  if (count == 0) return finished;
+  std::vector<uint32_t> lined_up(runs);
+  std::iota(lined_up.begin(), lined_up.end(), 0);
+  std::ranges::shuffle(lined_up, random);
+  if (failures.which != Failures::Which::kRandom)
+    std::ranges::stable_sort(lined_up, {}, [&](uint32_t run) { return finished[run]; });
+  size_t first = variant ? 0 : runs - count;
+  if (failures.which == Failures::Which::kMiddle) first = (runs - count) / 2;
+  std::vector<bool> fails(runs);
+  for (const uint32_t run : std::span(lined_up).subspan(first, count)) fails[run] = true;
+
+  Series counted, late;
+  for (size_t run = 0; run < runs; ++run) (fails[run] ? late : counted).push_back(finished[run]);
+  if (failures.retried) counted.insert(counted.end(), late.begin(), late.end());
+  return counted;
+}
+
 }  // namespace quorra::accuracy

@@ -39,4 +39,18 @@ constexpr std::array<std::string_view, 5> kOrderNames = {"random", "completion",
 Series reorder(const Series& drawn, std::span<const uint32_t> ascending, Order order, bool variant,
                std::mt19937_64& random);
 
+// A share of the runs fail: any of them, or those with neighbouring values.
+struct Failures {
+  enum class Which { kRandom, kTail, kMiddle };
+  static constexpr std::array<std::string_view, 3> kNames = {"random", "tail", "middle"};
+
+  double percent = 0;
+  Which which = Which::kRandom;
+  bool retried = false;  // after all the others
+};
+
+// The values that count, in that order. `variant` picks the tail.
+Series after_failures(const Series& finished, Failures failures, bool variant,
+                      std::mt19937_64& random);
+
 }  // namespace quorra::accuracy

@@ -18,6 +18,14 @@ double tie_aware_error(std::span<const float> sorted, double percentile, float e
       {0.0, (first - sorted.begin()) / runs - level, level - (end - sorted.begin()) / runs});
 }
 
+std::vector<Series> reordered(std::span<const Series> drawn, std::span<const Truth> truths,
+                              Order order, std::mt19937_64& random) {
+  std::vector<Series> sent;
+  for (size_t cell = 0; cell < drawn.size(); ++cell)
+    sent.push_back(reorder(drawn[cell], truths[cell].ascending, order, cell % 2, random));
+  return sent;
+}
+
 }  // namespace
 
 Options::Options(CLI::App& app) {
@@ -59,15 +67,16 @@ estimator::AccuracySummary Truth::judge(const Answers& answers, int steps_allowe
   return summary;
 }
 
-Table::Table(std::span<const Series> drawn, std::span<const Truth> truths, Order order,
-             std::mt19937_64& random)
-    : cells_(drawn.size()), values_(cells_ * drawn[0].size()) {
+Table::Table(std::span<const Series> sent) : cells_(sent.size()), values_(cells_ * sent[0].size()) {
   for (size_t cell = 0; cell < cells_; ++cell) {
-    const Series sent = reorder(drawn[cell], truths[cell].ascending, order, cell % 2, random);
-    for (size_t run = 0; run < sent.size(); ++run)
-      values_[run * cells_ + cell] = estimator::narrow(sent[run]);
+    for (size_t run = 0; run < sent[cell].size(); ++run)
+      values_[run * cells_ + cell] = estimator::narrow(sent[cell][run]);
   }
 }
+
+Table::Table(std::span<const Series> drawn, std::span<const Truth> truths, Order order,
+             std::mt19937_64& random)
+    : Table(reordered(drawn, truths, order, random)) {}
 
 std::vector<const std::byte*> Table::rows() const {
   std::vector<const std::byte*> rows;

@@ -35,9 +35,11 @@ struct Truth {
   std::vector<float> narrowed;  // sorted
 };
 
-// Some cells' values as a rank gets them. Neighbours have the order's opposite variants.
+// Some cells' values as a rank gets them.
 class Table {
  public:
+  explicit Table(std::span<const Series> sent);
+  // Neighbours have the order's opposite variants.
   Table(std::span<const Series> drawn, std::span<const Truth> truths, Order order,
         std::mt19937_64& random);
 
