@@ -135,10 +135,7 @@ def stated_error_figures(records: Records, violations: list[str]) -> Figures:
     outside = sum(each.get("outside", 0) for each in field["percentiles"])
     if field["broken_intervals"]:
         violations.append(f"{field['broken_intervals']} intervals miss their exact quantile")
-    # The error is stated only for the planned number of runs.
-    applies = (
-        records.final["study"]["stated_error"] and len(records.manifest) == records.workload.runs
-    )
+    applies = records.final["study"]["stated_error"]
     return {
         "cells_outside_stated_error": outside if applies else None,
         "series": field["series"],

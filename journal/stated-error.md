@@ -8,6 +8,8 @@ No fixed size can promise an error in every order: half way through a study, lat
 median. So either the error or the memory must give way. We chose the memory. [accuracy.md](../docs/reference/accuracy.md#why-it-holds) has the
 argument, and the comparison with Greenwald-Khanna, t-digest and KLL, which a first prototype made.
 
+The sections up to [the last](#at-every-count-in-any-order) describe a design with *corridors*, which assumed that all planned runs would count, in shuffled order.
+
 Unless said otherwise, figures are for `error = 2` and 4,000 runs in biased order, on 256 series of each of 17 kinds of data.
 
 ## Overflow: a marker at a time, and early
@@ -126,3 +128,24 @@ On eight machines, acknowledgments had taken up to 14 s from run 42 to run 85, b
 `bracketed`'s. [The whole server](../docs/evidence/melissa.md#results) is nearer, since it pays as much for everything else.
 
 The errors hardly moved. Before and after, the worst family's mean error is 0.35 points, its series end at 258 bytes, and its log takes 0.875 and 0.869 bytes a value.
+
+## At every count, in any order
+
+Corridors broke the error whenever runs failed or were retried: [with 1% failed](bugs/failed-runs-break-stated-error.md) by a little, and
+[with a tail retried](bugs/retried-runs-break-stated-error.md) fivefold.
+
+**Corridors that follow the manifest were the wrong cure.** They mend a retry, but not a run that fails for good. Nobody knows which of the runs
+to come will count, so early in a study the answer may still be almost anywhere, shuffled or not. And the memory peaks early. So we gave up the
+shuffle, and gave each gap the limit of the smallest run count at which it could hold the answer. That deleted the window, the hypergeometric
+tails, the risk of 10⁻¹², and the counts at which the error was due. An extension needs no refusal, since every one keeps the error.
+
+**Full gaps were then the trouble.** When many values came into one gap, each became a marker that was born full, and could be dropped only as the
+limit grew. With p90 alone and 10,000 runs, retrying the top tenth took a series from 270 bytes to 1,674. Counting now stops at 27/32 of the limit.
+The first values that escape become markers with the rest as room, and a series keeps a *reserve* of those, between which the later ones are dropped. No retry then took
+that series past 757 bytes. With 1/8 of the limit as room, the median alone at `error = 0.5` outgrew its reserve by far, and with 1/4 ordinary series took a fifth more.
+
+**Fewer slots were slower.** With 48, many gaps stayed full and a fold took 30 ns a value, against 5.2 with corridors. We fitted the constants again with the
+log's size in the score, as a measure of the escapes. That gave 60 slots, and 15 ns against 5.8 on a busier machine.
+
+**The plan's overflow** is a round's escapes, which is a hard bound, and a little more than the reserve. We tried 25 settings, with 1 to 19 percentiles,
+errors from 0.5 to 25 and 120 to 100,000 runs. In each, 40 bands of 1% to 80% of the values came last. None passed its plan.

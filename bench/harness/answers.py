@@ -115,7 +115,7 @@ def check_answers(api: Viewer, workload: Workload, acknowledged: Collection[int]
             for p in parts
         ]
     )
-    if (stated := estimator["stated_error"]) and len(manifest) in stated["run_counts"]:
+    if stated := estimator["stated_error"]:
         if np.any(100 * errors.max(axis=1) > np.array(stated["points"]) + 1e-9):
             raise WrongAnswer(f"the worst errors, {100 * errors.max(axis=1)}, pass the stated ones")
     return {

@@ -34,9 +34,6 @@ def _study_file(workload: Workload) -> dict[str, Any]:
     if workload.staging_mb:
         server["staging_memory"] = f"{workload.staging_mb} MB"
     runs: dict[str, Any] = {"count": workload.runs, "concurrency": workload.concurrency}
-    if workload.error:
-        # Values are drawn at random, so this is as under Quorra's own launcher.
-        runs |= {"order": "shuffled", "window": -(-11 * workload.concurrency // 10)}
     accuracy: dict[str, Any] = (
         {"error": workload.error} if workload.error else {"estimator": workload.estimator}
     )

@@ -85,6 +85,7 @@ json plan_of(const study::Study& study, const Options& options) {
           {"rank_state_bytes", needs.state / ranks},
           {"rank_moments_bytes", needs.moments_state / ranks},
           {"moments_log_bytes_per_run", needs.moments_log},
+          {"rank_overflow_bytes", needs.overflow / ranks},
           {"rank_least_memory_bytes", needs.memory / ranks},
           {"rank_full_staging_bytes", needs.staging / ranks},
           {"rank_staging_bytes", staging},
@@ -169,6 +170,12 @@ void print_plan(const study::Study& study, const Options& options, const json& p
   fmt::print("\nA typical cell's rank error, from a trial on normal data\n{}\n",
              aligned(errors, "  "));
   fmt::print("{}", paragraph(plan["stated_error"]));
+  if (plan["rank_overflow_bytes"] > 0) {
+    fmt::print("{}", paragraph(fmt::format("The memory above includes {} of overflow for each "
+                                           "rank, which keeps that error if runs "
+                                           "with like values are slow, or fail and are retried.",
+                                           size("rank_overflow_bytes"))));
+  }
   print_sampling_error(study, plan);
   if (plan["rank_moments_bytes"] > 0) {
     fmt::print("{}", paragraph(fmt::format(

@@ -73,7 +73,9 @@ class SlabEstimator final : public Estimator {
   }
 
   size_t state_bytes(const Slab& slab, uint32_t runs) const override {
-    return runs == 0 ? 0 : sketch_bytes(slab) + kept_.in(slab).size() * runs * sizeof(Real);
+    if (runs == 0) return 0;
+    return size_t{tiles_in(slab)} * kTileCells * sketch_->bytes_per_series_after(runs) +
+           kept_.in(slab).size() * runs * sizeof(Real);
   }
 
   size_t overflow_bytes(const Slab& slab, const SlabState& state) const override {

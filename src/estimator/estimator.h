@@ -40,12 +40,9 @@ constexpr const char* name_of(EstimatorKind kind) {
 // What every series is to keep to. stated/promise.h works out what follows from it.
 struct StatedError {
   std::vector<double> errors;        // in percentile points, one for each percentile
-  std::vector<uint32_t> run_counts;  // ascending: the first, and then the declared extensions
-  // The most runs that are ever launched, in shuffled order, but not yet in the manifest. If it is
-  // 0, the error holds in any order.
-  uint32_t window = 0;
+  std::vector<uint32_t> run_counts;  // ascending: those that are planned. It holds at any other.
   uint32_t slots = 0;  // markers for each series before it overflows; 0: as many as it should need
-  QUORRA_FIELDS(errors, run_counts, window, slots)
+  QUORRA_FIELDS(errors, run_counts, slots)
 };
 
 using QuantileOfRun = std::function<Quantile(uint32_t run_id)>;
@@ -225,7 +222,7 @@ class Estimator {
   virtual uint32_t next_round(uint32_t step, uint32_t runs) const = 0;
   // About what save() gives if no cell is constant.
   virtual size_t state_bytes(const Slab& slab, uint32_t runs) const = 0;
-  // What a state with a stated error holds beyond that. The other kinds have a fixed limit.
+  // What a state with a stated error holds beyond its plan. The other kinds have a fixed limit.
   virtual size_t overflow_bytes(const Slab& slab, const SlabState& state) const = 0;
 
   // Appends to `codes` what replay() needs to do the same without the values. It settles the state

@@ -71,6 +71,8 @@ class Sketch {
   virtual uint32_t max_runs() const = 0;
   // Of a typical series that is not constant.
   virtual size_t bytes_per_series() const = 0;
+  // The same, which may be more after more runs than were planned.
+  virtual size_t bytes_per_series_after(uint32_t /*runs*/) const { return bytes_per_series(); }
   // Until the first round, codes hold whole values, and nothing is classified ahead. If all slabs
   // have that round at once, they settle on the way, so that no moment holds every value twice.
   virtual bool settles_in_warm_up() const = 0;

@@ -43,14 +43,9 @@ struct StatisticPlan {
   StatisticPlan(const Statistic& statistic, uint32_t run_count, bool was_rounded = false)
       : kind(statistic.kind), runs(run_count), rounded(kNarrowed<Real> && was_rounded) {
     switch (kind) {
-      case Statistic::Kind::kPercentile: {
+      case Statistic::Kind::kPercentile:
         target = target_rank(statistic.argument, run_count);
-        const double position = statistic.argument * run_count / 100;
-        const auto nearest = to_key(static_cast<Real>(position));
-        position_down = to_value<Real>(nearest - (to_value<Real>(nearest) > position));
-        position_up = to_value<Real>(nearest + (to_value<Real>(nearest) < position));
         break;
-      }
       case Statistic::Kind::kMinimum:
         target = 1;
         break;
@@ -67,10 +62,11 @@ struct StatisticPlan {
   }
 
   // The bound for an `estimate` with at least `fewest` values up to it, and at most `most` below
-  // it. It is in ranks among the values as the field holds them, after any rounding.
+  // it. It is in places from the target, among the values as the field holds them, after any
+  // rounding.
   Real bound(KeyOf<Real> estimate, Real fewest, Real most) const {
     const bool shared = rounded && estimate != 0 && fewest > most + 1;
-    const Real ranks = std::max(position_up - fewest, most - position_down);
+    const Real ranks = std::max(target - fewest, most + 1 - target);
     return std::max(shared ? kAtResolution<Real> : 0, ranks * (kRoundUp<Real> / runs));
   }
 
@@ -78,8 +74,6 @@ struct StatisticPlan {
   Real runs;
   bool rounded;
   Real target = 0;  // the rank of the exact answer, except for exceedance
-  // For a percentile: percentile / 100 * runs, rounded both ways.
-  Real position_down = 0, position_up = 0;
   // For exceedance. A value that was narrowed onto the threshold may have been on either side.
   KeyOf<Real> threshold = 0;
   KeyOf<Real> surely_not_above = 0;

@@ -142,8 +142,7 @@ std::string Launcher::wait_reason() const {
     return "no allocation has room for a run. Submit a job that runs `quorra launch`";
   }
   if (config_.window != 0 && book_.settings().concurrency > config_.window) {
-    return fmt::format("only {} runs go at once, which is the window of the stated error",
-                       config_.window);
+    return fmt::format("only {} runs go at once, which is the study's window", config_.window);
   }
   if (!others_claims_.empty()) {
     const RunId run = others_claims_.begin()->first.run;

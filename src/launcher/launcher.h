@@ -27,8 +27,8 @@ struct LauncherConfig {
   study::RunsSpec runs;  // count, concurrency and max_attempts are taken from the ledger instead
   uint64_t seed = 0;
   double expected_capacity = 0;  // see Pacer
-  uint32_t window = 0;  // the most outstanding runs that a stated error allows; 0: any number
-  std::string notify;   // the solvers' study::kNotifyVariable
+  uint32_t window = 0;           // the most outstanding runs; 0: any number
+  std::string notify;            // the solvers' study::kNotifyVariable
   // Every attempt with this owner is ours, or was left to us by the launcher that we replace.
   std::string owner{kFirstOwner};
   Post predecessor;

@@ -82,7 +82,7 @@ class Shift {
         .runs = study.runs,
         .seed = study.design.seed,
         .expected_capacity = expected_commit_capacity(directory_.layout(), study.server.threads),
-        .window = directory_.layout().estimator.stated.window,
+        .window = study.runs.window,
         .notify = doorbell_.target(),
         .owner = peers_.owner(),
         .predecessor = peers_.own()};

@@ -1,26 +1,8 @@
 #include "launcher/retry.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 
 namespace quorra::launcher {
-namespace {
-
-// A run that has failed gives up its place in the window, which has a tenth to spare.
-void warn_if_too_late_for_the_window(api::ApiClient& api, size_t retried) {
-  const nlohmann::json stated = api.get("/v1/study").at("stated_error");
-  if (stated.is_null() || stated.at("window").is_null()) return;
-  if (retried <= stated.at("window").get<size_t>() / 10) return;
-  fmt::print(stderr,
-             "warning: {} runs will be counted later than the stated error assumes.\n"
-             "  If many of them have extreme values, some cells may end outside it. The final "
-             "report checks every cell.\n"
-             "  If they stay failed (`quorra cancel`), it gives the error among the other runs.\n",
-             retried);
-}
-
-}  // namespace
 
 size_t retry_failed_runs(api::ApiClient& api, const std::vector<RunId>& only) {
   size_t count = 0;
@@ -38,7 +20,6 @@ size_t retry_failed_runs(api::ApiClient& api, const std::vector<RunId>& only) {
     }
     first = page.at("next");
   }
-  if (count > 0) warn_if_too_late_for_the_window(api, count);
   return count;
 }
 

@@ -8,8 +8,7 @@
 namespace quorra::launcher {
 
 // Resets the failures of the runs that have failed, so that they are tried again: all of them, or
-// those among `only` unless that is empty. Returns how many, and warns if that puts a stated error
-// at risk. Throws ApiError.
+// those among `only` unless that is empty. Returns how many. Throws ApiError.
 size_t retry_failed_runs(api::ApiClient& api, const std::vector<RunId>& only = {});
 
 }  // namespace quorra::launcher

@@ -10,37 +10,26 @@ std::string error_statement(const estimator::EstimatorSpec& spec) {
   if (spec.kind != estimator::EstimatorKind::kStated) return "";
   const estimator::StatedError& stated = spec.stated;
   const uint32_t runs = stated.run_counts.front();
-  std::string text =
-      fmt::format("Once {} runs are counted, ", fmt::join(stated.run_counts, " or "));
-  estimator::EstimatorSpec fewest_markers = spec;  // a field need not have the study's thresholds
-  fewest_markers.thresholds.clear();
-  if (estimator::keeps_every_value(fewest_markers)) {
-    return text +
-           "every percentile of every cell and step is exact, but for rounding to its field's "
-           "precision. A study this small keeps its values, since that takes less memory.";
-  }
   std::vector<std::string> errors;
   std::vector<uint32_t> places;
   for (size_t i = 0; i < spec.percentiles.size(); ++i) {
     errors.push_back(fmt::format("{:.3g} at p{:g}", stated.errors[i], spec.percentiles[i]));
     places.push_back(estimator::allowed_ranks(stated.errors[i], runs));
   }
-  text += fmt::format(
-      "the estimate in every cell and step is within this many percentile points of the exact "
-      "percentile of those runs: {}. Among {} sorted values, each rounded to its field's "
-      "precision, "
-      "that is at most {} places away. ",
+  std::string text = fmt::format(
+      "The estimate in every cell and step is within this many percentile points of the exact "
+      "percentile of the runs that are counted: {}. Among {} sorted values, each rounded to its "
+      "field's precision, that is at most {} places away. This holds at every epoch, for any "
+      "values "
+      "in any order, whichever runs fail, are retried or are added.",
       fmt::join(errors, ", "), runs, fmt::join(places, ", "));
-  if (stated.window == 0) return text + "This holds for any values, finishing in any order.";
-  text += fmt::format(
-      "This assumes that runs are launched in a shuffled order, with at most {} launched and not "
-      "yet counted, as Quorra's launcher ensures unless failed runs are retried later",
-      stated.window);
-  if (stated.run_counts.size() > 1) text += ", and that added runs are drawn like the first";
+  estimator::EstimatorSpec fewest_markers = spec;  // a field need not have the study's thresholds
+  fewest_markers.thresholds.clear();
+  if (!estimator::keeps_every_value(fewest_markers)) return text;
   return text + fmt::format(
-                    ". It then holds for any values and run times, except with a probability of "
-                    "{:g} for each cell and step. Every cell is checked at the end.",
-                    estimator::kRiskPerSeries);
+                    " Up to {} runs every percentile of every cell and step is exact, but for that "
+                    "rounding. A study this small keeps its values, since that takes less memory.",
+                    stated.run_counts.back());
 }
 
 std::string stopping_statement(const Study& study) {

@@ -7,7 +7,7 @@
 
 namespace quorra::study {
 
-// The promise and its assumptions, as a paragraph on one line. Empty unless an error is stated.
+// The promise, as a paragraph on one line. Empty unless an error is stated.
 std::string error_statement(const estimator::EstimatorSpec& spec);
 
 // The percentage of a field's sampled series that must be within its tolerance.

@@ -73,9 +73,8 @@ struct RunsSpec {
   std::chrono::nanoseconds silence_timeout = kDefaultSilenceTimeout;
   std::chrono::nanoseconds step_timeout = std::chrono::hours(1);
   uint64_t client_memory = uint64_t{1} << 30;  // the most that one solver process keeps
-  // As written, or unset. What they came to when the study began is in its Layout.
-  std::optional<RunOrder> order;
-  uint32_t window = 0;
+  std::optional<RunOrder> order;               // has no effect, but older study files have it
+  uint32_t window = 0;  // the most runs that are launched and not yet counted; 0: any
   std::vector<uint64_t> extensions;
   std::vector<uint32_t> stop_at;  // ascending, and none above `count`
 

@@ -42,7 +42,7 @@ std::vector<Case> make_cases() {
           {.kind = kind,
            .planned_runs = 200,
            .gauges = {1},
-           .stated = {{1, 2, 4, 2, 1}, {200}, 0, 16},
+           .stated = {{1, 2, 4, 2, 1}, {200}, 16},
            .moments = moments,
            .inputs = {[](uint32_t run) { return estimator::Quantile(run); }}},
           precision)};

@@ -15,7 +15,6 @@ struct Request {
   uint64_t series;
   uint64_t percentile_count;
   uint64_t statistic_count;
-  uint64_t window;
   uint64_t run_count_count;
   uint64_t threshold_count;
   const double* percentiles;
@@ -39,8 +38,7 @@ estimator::EstimatorSpec spec_of(const Request& request) {
       .planned_runs = request.planned_runs,
       .seed = request.seed,
       .stated = {.errors = {request.errors, request.errors + request.percentile_count},
-                 .run_counts = {request.run_counts, request.run_counts + request.run_count_count},
-                 .window = static_cast<uint32_t>(request.window)},
+                 .run_counts = {request.run_counts, request.run_counts + request.run_count_count}},
       .thresholds = {request.thresholds, request.thresholds + request.threshold_count}};
 }
 

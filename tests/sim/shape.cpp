@@ -16,8 +16,7 @@ study::Layout Shape::layout() const {
   if (fields_swapped) std::ranges::reverse(layout.fields);
   layout.cut(shard_cells, ranks);
   // So few slots that even a short study has rounds, full gaps and overflow.
-  layout.estimator.stated = {
-      .errors = {5, 10, 5}, .run_counts = {runs}, .window = window, .slots = 3};
+  layout.estimator.stated = {.errors = {5, 10, 5}, .run_counts = {runs}, .slots = 3};
   if (estimator == estimator::EstimatorKind::kStated) layout.estimator.thresholds = {kThreshold};
   for (study::Field& field : layout.fields) field.thresholds = layout.estimator.thresholds;
   return layout;

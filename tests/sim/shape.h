@@ -29,7 +29,6 @@ struct Shape {
   uint32_t second_steps = 0;
   bool fields_swapped = false;  // so that a shard's first slabs are the ones that may be empty
   estimator::EstimatorKind estimator = estimator::EstimatorKind::kBracketed;
-  uint32_t window = 0;       // of a stated error
   bool dry = false;          // most cells are 0 in most runs, and some in all
   bool rising = false;       // each run's values are above the last one's, so that series overflow
   bool moments = false;      // and the first field's sensitivity to one input

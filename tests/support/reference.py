@@ -27,7 +27,7 @@ class _Request(ctypes.Structure):
             (name, ctypes.c_uint64)
             for name in ("seed", "rounded", "series", "percentiles", "statistics")
         ),
-        *((name, ctypes.c_uint64) for name in ("window", "run_counts", "thresholds")),
+        *((name, ctypes.c_uint64) for name in ("run_counts", "thresholds")),
         ("arrays", ctypes.c_void_p * 10),
     ]
 
@@ -61,7 +61,7 @@ def reference_readings(
     whether any value of the whole field was not a float; by default, whether any of these is not.
     `stated_error` is as /v1/study gives it, and goes with the estimator "stated".
     """
-    stated = stated_error or {"points": [0] * len(percentiles), "run_counts": [], "window": None}
+    stated = stated_error or {"points": [0] * len(percentiles), "run_counts": []}
     table = np.asarray(values)
     if rounded is None:
         rounded = precision == "float32" and bool(np.any(table != table.astype(np.float32)))
@@ -93,7 +93,6 @@ def reference_readings(
             len(readings[part]),
             len(percentiles),
             len(statistics),
-            stated["window"] or 0,
             len(stated["run_counts"]),
             len(thresholds),
             tuple(array.ctypes.data for array in arrays),

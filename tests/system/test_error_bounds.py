@@ -30,7 +30,7 @@ def misses(maps, values) -> dict:
 
 @pytest.mark.parametrize(
     "failed",
-    [0, pytest.param(40, marks=pytest.mark.xfail(reason="failed runs break the stated error"))],
+    [0, 40],
     ids=["control_none_fail", "a_tenth_fail"],
 )
 def test_the_stated_error_holds_although_runs_fail(make_cluster, failed):
@@ -49,7 +49,7 @@ def test_the_stated_error_holds_although_runs_fail(make_cluster, failed):
 
 @pytest.mark.parametrize(
     "crashing",
-    [0, pytest.param(0.35, marks=pytest.mark.xfail(reason="retried runs break the stated error"))],
+    [0, 0.35],
     ids=["control_none_crash", "largest_crash"],
 )
 def test_the_stated_error_holds_after_retry_failed(make_cluster, crashing):
@@ -74,7 +74,6 @@ def test_the_stated_error_holds_after_retry_failed(make_cluster, crashing):
         assert misses(maps, values) == {}
 
 
-@pytest.mark.xfail(reason="retried runs break the stated error")
 def test_the_stated_error_holds_after_failed_runs_are_retried(tmp_path: Path) -> None:
     """The largest quarter of the floods diverge. The user mends the solver, and retries them."""
     runs, ensemble = 1500, Ensemble("spillway", cells=512, steps=4)
@@ -110,9 +109,7 @@ def test_the_stated_error_holds_after_failed_runs_are_retried(tmp_path: Path) ->
     "declared",
     [
         [250],
-        pytest.param(
-            [], marks=pytest.mark.xfail(reason="an undeclared extension breaks the stated error")
-        ),
+        [],
     ],
     ids=["control_declared", "undeclared"],
 )
@@ -159,7 +156,6 @@ def test_a_study_with_no_error_key_states_one_or_warns(make_cluster):
     assert told, f"the worst real errors, in points, are {misses(maps, values)}"
 
 
-@pytest.mark.xfail(reason="an estimate is one place outside its bound")
 @pytest.mark.parametrize("changes", [{}, {"error": 2}], ids=["bracketed", "stated"])
 def test_the_estimate_is_within_its_bound_in_places(make_cluster, changes):
     sentence = "the estimate lies from the (*k* − *E*)-th to the (*k* + *E*)-th of the values"

@@ -51,7 +51,7 @@ def test_a_restart_waits_for_a_rank_that_is_reading_its_disk(make_cluster, tmp_p
     "every",
     [
         2000,
-        pytest.param(200, marks=pytest.mark.xfail(reason="many stops cost the leader its lease")),
+        200,
     ],
     ids=["control_two_stops", "eighteen_stops"],
 )

@@ -281,16 +281,16 @@ list(map(finish, range(len(values) - in_turn, len(values))))
 
 
 def assert_finishes_on_a_small_machine(cluster, values, in_turn: int = 0) -> None:
-    """The servers get their default budgets, on a machine with four times the planned state."""
+    """The servers get their default budgets, on a machine with four times the planned state, or
+    with the plan's least memory if that is more."""
     plan = plan_of(cluster)
-    kib = int(4 * SERVER["ranks"] * plan["rank_state_bytes"] / 1024)
+    each = max(4 * plan["rank_state_bytes"], plan["rank_least_memory_bytes"] + 1024)
+    kib = int(SERVER["ranks"] * each / 1024)
     (cluster.home / "meminfo").write_text(f"MemTotal: {kib} kB\nMemAvailable: {kib} kB\n")
     script = 'mount --bind "$0" /proc/meminfo && exec "$@"'
     small = ["unshare", "--mount", "sh", "-c", script, cluster.home / "meminfo"]
     command = small + cluster.command("up", cluster.study_file)
     up = subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, timeout=120)
-    if b"cannot fit" in up.stderr:
-        return  # a refusal before the study is fair
     assert up.returncode == 0, up.stderr
 
     np.save(cluster.home / "values.npy", values.astype("f4"))
@@ -317,9 +317,7 @@ def assert_finishes_on_a_small_machine(cluster, values, in_turn: int = 0) -> Non
     "slow",
     [
         False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(reason="slow extreme runs spend the overflow budget")
-        ),
+        True,
     ],
     ids=["control_equal_times", "floods_are_slow"],
 )
@@ -350,9 +348,7 @@ def test_a_study_finishes_although_its_largest_floods_are_slow(make_cluster, slo
     "percentiles",
     [
         [1, 5, 50, 95, 99],
-        pytest.param(
-            [95], marks=pytest.mark.xfail(reason="one percentile spends the overflow budget")
-        ),
+        [95],
     ],
     ids=["control_five", "p95"],
 )

@@ -103,7 +103,7 @@ def test_a_study_stops_at_the_first_count_that_meets_its_tolerance_whoever_dies(
 
     assert running.wait() == 0
 
-    assert "ends after 12 or 36 runs" in plan and "Once 12 or 36 or 48 runs are counted" in plan
+    assert "ends after 12 or 36 runs" in plan and "This holds at every epoch" in plan
     report = " ".join((cluster.dir / "report.txt").read_text().split())
     assert "stopped at 36 of its 48 runs" in report
     with xarray.open_dataset(cluster.dir / "maps.nc") as maps:

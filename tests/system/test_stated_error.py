@@ -51,7 +51,7 @@ def test_the_plan_the_report_and_the_maps_give_one_statement_which_every_cell_ke
     with xarray.open_dataset(cluster.dir / "maps.nc") as maps:
         statement = maps.attrs["stated_error"]
         assert "5 at p50" in statement and "2, 5, 10, 5, 2 places" in statement
-        assert "at most 9 launched" in statement
+        assert "whichever runs fail" in statement
         assert statement in words(plan) and statement in words(report)
         assert maps.attrs["stated_error_verdict"] in words(report)
         assert maps.attrs["cells_outside_stated_error"] == 0 and "warning" not in maps.attrs
@@ -87,34 +87,14 @@ def test_with_a_launcher_of_ones_own_the_error_holds_in_sorted_order(make_cluste
         xarray.testing.assert_identical(maps["depth_exceedance"], live["depth_exceedance"])
 
 
-def test_cells_outside_the_error_are_owned_up_to_first_and_in_the_exit_code(make_cluster):
-    cluster, _ = sorted_study(make_cluster, {"order": "shuffled"})
+def test_the_error_holds_in_sorted_order_even_if_the_file_says_shuffled(make_cluster):
+    cluster, values = sorted_study(make_cluster, {"order": "shuffled"})
 
-    done = export(cluster)
+    assert export(cluster).returncode == 0
 
-    assert done.returncode == 3 and "outside the stated error" in done.stderr
     with xarray.open_dataset(cluster.dir / "maps.nc") as maps:
-        assert next(iter(maps.attrs)) == "warning"
-        assert maps.attrs["cells_outside_stated_error"] > 0
-    cluster.down()
-    cluster.revise({"runs": {"command": ["true"]}})
-    command = [QUORRA, "run", cluster.study_file, "--dir", cluster.dir]
-    assert subprocess.run(command, capture_output=True, timeout=TIMEOUT_S).returncode == 3
-    assert (cluster.dir / "report.txt").read_text().startswith("WARNING")
-
-
-def test_retrying_more_runs_than_the_window_can_spare_earns_a_warning(make_cluster):
-    runs = {"count": 600, "concurrency": 20, "order": "shuffled"}
-    cluster = make_cluster({"cells": CELLS, "steps": 1, "error": 4, "runs": runs}).up()
-
-    def retry(*chosen: str) -> str:
-        command = [QUORRA, "retry", "--dir", cluster.dir, *chosen]
-        return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S).stderr
-
-    cluster.quorra("cancel", *range(5))
-
-    assert retry("0", "1") == ""
-    assert "3 runs will be counted later than the stated error assumes" in retry()
+        assert maps.attrs["cells_outside_stated_error"] == 0
+        assert_within(maps, values, [0.8, 2, 4, 2, 0.8])
 
 
 def test_a_study_that_outgrows_its_overflow_waits_and_names_the_remedy(make_cluster):

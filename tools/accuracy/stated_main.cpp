@@ -17,7 +17,6 @@ using namespace estimator;
 
 // A whole block of codes, so that the log's headers weigh as they do in a study.
 constexpr uint32_t kChunkCells = 512;
-constexpr uint32_t kWindow = kClusterSlots + kClusterSlots / 10;  // as a study file would have it
 // The hostile orders and the failures see one chunk in so many.
 constexpr uint32_t kHostileStride = 7;
 
@@ -87,7 +86,7 @@ class Trial {
  public:
   Trial(double error, uint32_t runs, std::span<const Course> courses, uint64_t seed)
       : courses_(courses), seed_(seed), spec_{.planned_runs = runs} {
-    state_error(spec_, error, kWindow);
+    state_error(spec_, error);
     estimator_ = make_estimator(spec_, Precision::kFloat32);
   }
 
@@ -124,14 +123,16 @@ class Trial {
     size_t bytes = 0;
     while (state.runs() < rows.size()) {
       const size_t first = state.runs();
-      const size_t end = std::min<size_t>(estimator_->next_round(slab.step, first + 1) - 1, rows.size());
+      const size_t end =
+          std::min<size_t>(estimator_->next_round(slab.step, first + 1) - 1, rows.size());
       Bytes codes;
       state = estimator_->fold(slab, state, RunList(rows.subspan(first, end - first), first),
                                foresight, codes);
       state = estimator_->settle(slab, state);
       const Settled& settled = state.settled();
       bytes = settled.keys.size() + settled.counts.size() + settled.escapes.size();
-      figures.merge({.log_bytes = codes.size(), .peak_bytes_per_series = double(bytes) / slab.cells});
+      figures.merge(
+          {.log_bytes = codes.size(), .peak_bytes_per_series = double(bytes) / slab.cells});
     }
     figures.merge({.values = rows.size() * slab.cells, .state_bytes = bytes});
     figures.summary.overflowed_series += overflowed(*estimator_, slab, state);

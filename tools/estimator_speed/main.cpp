@@ -22,7 +22,6 @@ struct Options {
   std::string target;
   std::string kind = "bracketed";
   double error = 0;
-  uint32_t window = 300;
   bool float64 = false;
   bool moments = false;
   uint32_t inputs = 0;
@@ -40,7 +39,7 @@ struct Options {
 estimator::EstimatorSpec spec_of(const Options& options) {
   estimator::EstimatorSpec spec{.planned_runs = options.runs};
   if (options.kind == "compact") spec.kind = estimator::EstimatorKind::kCompact;
-  if (options.error > 0) estimator::state_error(spec, options.error, options.window);
+  if (options.error > 0) estimator::state_error(spec, options.error);
   spec.moments = options.moments || options.inputs > 0;
   for (uint32_t input = 0; input < options.inputs; ++input) {
     spec.inputs.emplace_back(
@@ -220,7 +219,6 @@ int main(int argc, char** argv) {
   app.add_option("--target", options.target, "AVX3, AVX2, ...; by default the best");
   app.add_option("--kind", options.kind)->check(CLI::IsMember({"bracketed", "compact"}));
   app.add_option("--error", options.error, "a stated error, in place of --kind");
-  app.add_option("--window", options.window, "for the stated error; 0 for any order");
   app.add_flag("--float64", options.float64);
   app.add_flag("--moments", options.moments);
   app.add_option("--inputs", options.inputs, "of the sensitivity");

@@ -451,8 +451,7 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   if (!contents.error_statement.empty()) {
     accuracy =
         ApiClient(access, kTimeout).get(fmt::format("/v1/accuracy?epoch={}", contents.epoch));
-    const bool ended = contents.manifest.size() + contents.failed.size() == contents.planned_runs;
-    contents.verdict = judge_stated_error(layout.estimator, accuracy, ended);
+    contents.verdict = judge_stated_error(layout.estimator, accuracy);
   }
   ApiClient client(access, kTimeout);
   for (const study::FieldSpec& field : contents.fields) {

@@ -42,28 +42,15 @@ uint64_t count_outside(const json& accuracy) {
 
 }  // namespace
 
-Verdict judge_stated_error(const estimator::EstimatorSpec& spec, const json& accuracy, bool ended) {
+Verdict judge_stated_error(const estimator::EstimatorSpec& spec, const json& accuracy) {
   if (spec.kind != estimator::EstimatorKind::kStated) return {};
-  const uint32_t runs = accuracy.at("runs");
-  const bool declared = std::ranges::count(spec.stated.run_counts, runs) > 0;
-  Verdict verdict{.judged = declared || ended};
-  if (verdict.judged) verdict.outside = count_outside(accuracy);
-
-  const std::string other_count = fmt::format("was stated for {} runs, and these maps have {}",
-                                              fmt::join(spec.stated.run_counts, " or "), runs);
-  if (!verdict.judged) {
-    verdict.text = fmt::format("The error {}. Meanwhile each cell has its own bound.", other_count);
-  } else if (verdict.outside > 0) {
+  Verdict verdict{.text = "Every cell is within the stated error.",
+                  .outside = count_outside(accuracy)};
+  if (verdict.outside > 0) {
     verdict.text = fmt::format(
-        "{} percentiles of cells and steps are outside the stated error, {}. Each cell's own bound "
-        "still holds: see the _rank_error variables.",
-        verdict.outside,
-        declared ? "probably because the runs were not launched as it assumed, or failed runs were "
-                   "retried late"
-                 : "which " + other_count);
-  } else {
-    verdict.text = "Every cell is within the stated error";
-    verdict.text += declared ? "." : fmt::format(", although it {}.", other_count);
+        "{} percentiles of cells and steps are outside the stated error. This is a bug in Quorra: "
+        "please report it. Each cell's own bound is in the _rank_error variables.",
+        verdict.outside);
   }
 
   std::vector<std::string> each;

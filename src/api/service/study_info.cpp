@@ -157,7 +157,7 @@ Json StudyInfo::describe() const {
     const estimator::StatedError& stated = layout.estimator.stated;
     description["stated_error"] = {{"points", stated.errors},
                                    {"run_counts", stated.run_counts},
-                                   {"window", stated.window ? Json(stated.window) : Json()},
+                                   {"window", study.runs.window ? Json(study.runs.window) : Json()},
                                    {"statement", statement}};
   }
   return description;

@@ -72,7 +72,7 @@ class VectorReader {
 
   static HWY_INLINE Reals bound(const StatisticPlan<Real>& plan, Keys estimate, Reals fewest,
                                 Reals most) {
-    const Reals ranks = max(Reals(plan.position_up) - fewest, most - plan.position_down);
+    const Reals ranks = max(Reals(plan.target) - fewest, most + 1 - plan.target);
     const Reals least = plan.rounded ? kAtResolution<Real> : 0;
     return max(pick((estimate != 0) & (fewest > most + 1), least, Reals(0)),
                ranks * (kRoundUp<Real> / plan.runs));

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <cstring>
 
 #include "estimator/estimator.h"
@@ -77,7 +78,11 @@ class CodedRun {
       end += sizeof(TileMask);
       for (int left = std::popcount(mask_of(block)); left > 0; --left) {
         require(end + sizeof(Levels) <= bytes_.size());
-        end += sizeof(Levels) + escapes_in(at<Levels>(end)) * value_bytes;
+        int escapes = escapes_in(at<Levels>(end));
+        for (end += sizeof(Levels); escapes > 0; --escapes, end += value_bytes) {
+          require(end + value_bytes <= bytes_.size());
+          require(std::isfinite(value_bytes == sizeof(float) ? at<float>(end) : at<double>(end)));
+        }
       }
     }
     require(end == bytes_.size());

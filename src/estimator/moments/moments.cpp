@@ -160,6 +160,9 @@ class MomentsSupplement final : public Supplement {
     for (size_t tile = 0; fits && tile < layout.tiles; ++tile) {
       const auto slot = layout.slots(settled)[tile];
       fits = slot == Layout::kConstant || slot == slots++;
+      const auto& [low, high] = layout.ranges(settled)[tile];
+      for (size_t lane = 0; lane < kTileCells; ++lane)
+        fits &= std::isfinite(low[lane]) && std::isfinite(high[lane]) && low[lane] <= high[lane];
     }
     if (fits && settled.counts.size() == slots * layout.slot_bytes()) return;
     throw CorruptData("a slab's sums do not fit it");

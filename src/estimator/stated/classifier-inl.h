@@ -71,7 +71,7 @@ class Classifier {
   }
 
   // How many more values each gap can take before the round, with no chance of finding it full.
-  // Counts only grow, so a gap that is outside a corridor at its widest cannot enter it.
+  // Its limit can only grow meanwhile.
   HWY_NOINLINE Notes<Word> measure_room() {
     Notes<Word> notes{.measured = state_.runs(), .confirmed = state_.runs()};
     size_t gaps = 0;
@@ -82,7 +82,6 @@ class Classifier {
     notes.room = Buffer::allocate(gaps * sizeof(Code));
     std::fill_n(room_of(notes), gaps, 0);
     QUORRA_CHECK(stored_.keys.size() <= UINT32_MAX);
-    const std::vector<Bounds> widest = widest_corridors(promise_, state_);
     std::optional<BlockTally<Real, Word>> tally;
     if (state_.runs() != state_.settled.runs) tally.emplace(state_);
     std::span<const Word> words = stored_.words;
@@ -92,39 +91,29 @@ class Classifier {
       if (cell > 0 && cell % kGroupCells == 0)
         next_room += (stored_.tallest(cell - kGroupCells) - 1) * kGroupCells;
       const TileSeries tile = stored_.tile(cell);
-      measure_room(widest, tile, words, next_room + cell % kGroupCells);
+      measure_room(tile, words, next_room + cell % kGroupCells);
       words = words.subspan(tile.items());
     }
     return notes;
   }
 
-  HWY_INLINE void measure_room(std::span<const Bounds> widest, const TileSeries& tile,
-                               std::span<const Word> words, Code* room) {
-    using Ints = Pack<int32_t>;
-    using Unsigned = Pack<uint32_t>;
-    // No series has counted fewer values, and taking too few only widens the corridors.
+  HWY_INLINE void measure_room(const TileSeries& tile, std::span<const Word> words, Code* room) {
+    // No series has counted fewer values, and taking too few only lowers the limits.
     int32_t counted = INT32_MAX;
     for (size_t i = 0; i < kTileCells && tile.size(i) > 0; ++i)
       counted = std::min(counted, Counts<Word>::up_to(words[tile.start[i + 1] - 1]));
     to_lines(tile, words, words_);
     for (size_t gap = 1; gap < tile.tallest; ++gap, room += kGroupCells) {
       prefetch(words, 2 * tile.items() + (gap - 1) * kTileCells, kTileCells);
-      Line<int32_t> all_up_to, all_below;
+      Line<float> all_up_to, all_below;
       for (size_t i = 0; i < kTileCells; ++i) {
         all_up_to[i] = Counts<Word>::up_to(words_[gap - 1][i]);
         all_below[i] = Counts<Word>::below(words_[gap][i]);
       }
-      for (size_t lane = 0; lane < kTileCells; lane += kLanes<int32_t>) {
-        const Ints up_to = all_up_to.pack(lane), below = all_below.pack(lane);
-        const Ints width = below - up_to, over = Ints(counted) - below;
-        Unsigned left = kMostRoom;
-        for (const Bounds& corridor : widest) {
-          // The room is negative, and so huge, in a gap that has been let go.
-          const Unsigned own = reinterpret<uint32_t>(Ints(corridor.limit) - width);
-          const auto held = (up_to < corridor.under) & (over < corridor.over);
-          left = pick(held, min(left, own), left);
-        }
-        store_narrowed(left, room + lane);
+      for (size_t lane = 0; lane < kTileCells; lane += kLanes<float>) {
+        const Pack<float> left = room_in(promise_.claims(), all_up_to.pack(lane),
+                                         all_below.pack(lane), counted, state_.runs());
+        store_narrowed(convert<int32_t>(clamp(left, 0, kMostRoom)), room + lane);
       }
     }
   }

@@ -8,6 +8,7 @@
 #endif
 
 #include "estimator/stated/admit-inl.h"
+#include "estimator/stated/limits-inl.h"
 #include "estimator/stated/round.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -28,13 +29,7 @@ class Pass {
     Line<int32_t> start, size;
   };
 
-  explicit Pass(const RoundRules<Key>& rules) : rules_(rules) {
-    for (const Corridor& c : rules.corridors) {
-      corridors_.push_back({c.under, rules.runs - c.over, c.per_under, c.per_over, c.limit,
-                            c.room(), c.weight * tuning::kEdgeUrgency, c.weight,
-                            c.weight * tuning::kMiddleUrgency});
-    }
-  }
+  explicit Pass(const RoundRules<Key>& rules) : rules_(rules) {}
 
   HWY_NOINLINE void decide(const Batch& batch, int moves) {
     batch_ = &batch;
@@ -48,9 +43,13 @@ class Pass {
     const auto price_of = [&](Ints entry) HWY_ATTR { return reinterpret<float>(entry & ~mask); };
 
     Ints surplus = size - rules_.slots;
+    const Ints excess = surplus - rules_.reserve;
+    const Ints bearable = surplus - max(min(excess, 1), excess >> 3);
     for (Ints left = max(surplus >> 1, min(surplus, tuning::kDropsAtOnce)); (left > 0).any();) {
       const Ints cheapest = best<false>(drops_);
-      const Bools taken = (left > 0) & (price_of(cheapest) <= rules_.most_pressure);
+      const Floats most =
+          pick(surplus > bearable, Floats(tuning::kTopPressure), tuning::kMostPressure);
+      const Bools taken = (left > 0) & (price_of(cheapest) <= most);
       drop(taken, cheapest & mask);
       left = pick(taken, left - 1, 0), surplus = minus(surplus, taken);
     }
@@ -68,10 +67,10 @@ class Pass {
         const Ints cheapest = best<false>(drops_);
         const Floats price = price_of(cheapest);
         const Bools trades =
-            needs_slot & (price <= rules_.most_pressure) & (relief > price * tuning::kWorthMoving);
+            needs_slot & (price <= tuning::kMostPressure) & (relief > price * tuning::kWorthMoving);
         drop(trades, cheapest & mask);
         moving = moving &
-                 (~needs_slot | trades | (relief > tuning::kWorthMoving * rules_.most_pressure));
+                 (~needs_slot | trades | (relief > tuning::kWorthMoving * tuning::kMostPressure));
         if (!moving.any()) break;
       }
       step_into(pick(moving, gap, 1), move);
@@ -105,10 +104,6 @@ class Pass {
   static constexpr int32_t kSpared = std::bit_cast<int32_t>(kNever);
   static constexpr int kRow = kTileCells;
 
-  // A Corridor, with the products that Round::pressure() makes of it.
-  struct Terms {
-    float under, least_below, per_under, per_over, limit, room, edge, weight, middle;
-  };
   struct Unpacked {
     Line<float> up_to, below, first_rank, last_rank;
   };
@@ -146,39 +141,38 @@ class Pass {
 
     for (int i = 1; i < height_; ++i) {
       const Bools has_gap = size > i, has_next = size > i + 1;
-      const Floats up_to = pick(has_gap, markers[i - 1].up_to.pack(0), 1e9f);
-      const Floats near = markers[i].below.pack(0);
-      const Floats far = pick(has_next, markers[i + 1].below.pack(0), near);
-      const Floats narrow = near - up_to, wide = far - up_to;
-      Floats split = 0, drop = 0;
-      for (const Terms& c : corridors_) {
-        const Bools reaches = up_to < c.under, joined = reaches & (far > c.least_below);
-        if (!joined.any()) continue;
-        const Floats upper_depth = min((Floats(c.under) - up_to) * c.per_under, 1.f);
-        const auto urgency = [&](Floats below, Floats width) HWY_ATTR {
-          const Floats depth = min(upper_depth, (below - c.least_below) * c.per_over);
-          return (depth * (depth * c.middle + c.weight) + c.edge) / (Floats(c.room) - width);
-        };
-        drop =
-            pick(joined, max(drop, pick(wide > c.limit, Floats(kNever), urgency(far, wide))), drop);
-        if constexpr (kSplits) {
-          const Bools held = reaches & (near > c.least_below) & (narrow < c.limit);
-          split = pick(held, max(split, urgency(near, narrow)), split);
-        }
-      }
-      const auto entry = [&](int upper, Floats width, Floats urgency) HWY_ATTR {
-        const Floats mass =
-            max(markers[upper].first_rank.pack(0) - markers[i - 1].last_rank.pack(0), 0.f);
-        const Floats price =
-            max(width * rules_.per_run, (mass + width * tuning::kWidthShare + 1) * urgency);
+      const Floats up_to = markers[i - 1].up_to.pack(0), last = markers[i - 1].last_rank.pack(0);
+      const auto entry = [&](int upper) HWY_ATTR {
+        const Floats mass = max(markers[upper].first_rank.pack(0) - last, 0.f);
+        const Floats price = pressure(up_to, markers[upper].below.pack(0), mass, upper > i);
         return (reinterpret<int32_t>(price) & (mask ^ INT32_MAX)) | i;
       };
-      pick(has_next & (drop < kNever), entry(i + 1, wide, drop), kSpared).store(&drops[i]);
+      pick(has_next, entry(i + 1), kSpared).store(&drops[i]);
       if constexpr (kSplits) {
-        const Bools open = has_gap & (narrow > 0) & Bools::from_bits(apart(keys[i - 1], keys[i]));
-        pick(open, entry(i, narrow, split), 0).store(&splits[i]);
+        const Bools open = has_gap & (markers[i].below.pack(0) > up_to) &
+                           Bools::from_bits(apart(keys[i - 1], keys[i]));
+        pick(open, entry(i), 0).store(&splits[i]);
       }
     }
+  }
+
+  // Round::pressure().
+  HWY_INLINE Floats pressure(Floats up_to, Floats below, Floats mass, bool joined) const {
+    const Floats width = below - up_to;
+    const Floats ranks =
+        ranks_allowed(rules_.claims, up_to, Floats(rules_.runs) - below, rules_.runs);
+    Floats urgency = 0;
+    for (const auto& answer : rules_.answers) {
+      const Floats distance = max(max(up_to - answer.rank, Floats(answer.rank) - below), 0.f);
+      urgency = max(urgency, (Floats(1) - distance * answer.per_rank) * answer.urgency);
+    }
+    const Floats room = ranks * (2 * tuning::kSpareRoom) + tuning::kLeastRoom - width;
+    const Floats limit = limit_of(ranks), full = full_width(limit);
+    const Floats open = min((mass + width * tuning::kWidthShare + 1) * (urgency + 1) / room,
+                            tuning::kTopOpenPressure);
+    if (!joined) return pick(width >= full, Floats(0), open);
+    return pick(width > limit, Floats(kNever),
+                pick(width > full, width / (limit + 1) * tuning::kTopPressure, open));
   }
 
   // A bit for each series in which some key lies between these.
@@ -297,7 +291,6 @@ class Pass {
   }
 
   const RoundRules<Key>& rules_;
-  std::vector<Terms> corridors_;
   const Batch* batch_ = nullptr;
   int height_ = 0;
   Lines<Key> keys_;

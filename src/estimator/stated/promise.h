@@ -12,16 +12,12 @@
 
 namespace quorra::estimator {
 
-// The most that the chance can be, over the launcher's shuffle, that a series breaks its promise.
-constexpr double kRiskPerSeries = 1e-12;
-
 // Of the error at the median: a half at p5 and p95, a fifth at p1 and p99, and linear in between.
 // Further out, it keeps its proportion to the tail.
 double default_share(double percentile);
 
-// Makes `spec` state this error at the median, and its default share at each other percentile, for
-// its planned runs.
-void state_error(EstimatorSpec& spec, double points, uint32_t window);
+// Makes `spec` state this error at the median, and its default share at each other percentile.
+void state_error(EstimatorSpec& spec, double points);
 
 // An error in percentile points, as a number of ranks among `runs` values. 0 means exact.
 uint32_t allowed_ranks(double points, uint32_t runs);
@@ -32,7 +28,7 @@ constexpr bool is_outside(double bound, double points) {
   return bound > points / 100 * (1 + 2e-6) + 1e-7;
 }
 
-// If so, that is cheaper than markers, and the answers are exact at every declared run count.
+// If so, that is cheaper than markers, and the answers are exact up to the last planned count.
 bool keeps_every_value(const EstimatorSpec& spec);
 
 namespace stated {
@@ -40,19 +36,44 @@ namespace stated {
 // If so, a marker's counts take 64 bits instead of 32.
 inline bool has_wide_counts(const StatedError& stated) { return stated.run_counts.back() > 12'000; }
 
-// Where one percentile's answer, at one declared run count, may still come from. A gap lies outside
-// once so many values are known to be on one side of it that the answer must be on that side too.
-struct Corridor {
-  float under, over;  // how many are enough, below the gap and above it
-  float limit;        // the most values that a gap inside may hold
-  // These only guide the moves.
-  float per_under, per_over, weight;
+// What one percentile asks of a gap. Any runs may still come, and any may be the last. But a gap
+// with many values on one side can hold the answer only once there are so many runs that these are
+// that side's share of them, and the error is then more ranks too.
+struct Claim {
+  // The ranks of error for each run, for each value below the gap, and for each above. All are
+  // rounded down.
+  float per_run, per_under, per_over;
+  // So many values on one side put the answer there, however far the study is extended.
+  float under, over;
+  float level;  // the percentile over 100
 
-  float room() const { return std::max(tuning::kSpareRoom * limit, limit + 0.25f); }
-  bool holds(float values_under, float values_over) const {
-    return values_under < under && values_over < over;
+  // The fewest ranks of error that are allowed at a run count at which the gap may hold the answer.
+  float ranks(float values_under, float values_over, float runs) const {
+    if (values_under >= under || values_over >= over) return kAnyRanks;
+    return std::max(std::max(values_under * per_under, values_over * per_over), runs * per_run);
   }
+  static constexpr float kAnyRanks = 1 << 22;
 };
+
+// The fewest for any of the claims. It never falls, since all three arguments only grow.
+inline float ranks_allowed(std::span<const Claim> claims, float under, float over, float runs) {
+  float ranks = Claim::kAnyRanks;
+  for (const Claim& claim : claims) ranks = std::min(ranks, claim.ranks(under, over, runs));
+  return ranks;
+}
+
+// The most values that a gap may hold.
+inline float limit_of(float ranks) { return 2 * float(int32_t(ranks)); }
+
+// A gap with this many is full: further values escape, and only a drop can widen it.
+inline float full_width(float limit) {
+  return limit - float(int32_t(limit * tuning::kReservedShare));
+}
+
+// How many markers beyond its slots a series keeps, if dropping them would fill gaps.
+constexpr uint32_t reserve_for(uint32_t slots) {
+  return std::max(slots / 2, tuning::kLeastReserve);
+}
 
 // Immutable. It uses only arithmetic that rounds alike on every processor.
 class Promise {
@@ -61,48 +82,39 @@ class Promise {
 
   // The markers that a series has before it overflows.
   uint32_t slots() const { return slots_; }
+  // The same, or more once the study has gone beyond its planned counts.
+  uint32_t slots_after(uint32_t runs) const;
   // Series keep every value until their first round, which comes after at most this many runs.
   uint32_t longest_warm_up() const { return warm_up_; }
   bool keeps_every_value() const { return warm_up_ > run_counts_.back(); }
   uint32_t max_runs() const { return max_runs_; }
-  // Without overflow, for values of this size.
-  size_t bytes_per_series(size_t value_bytes) const;
+  // Without overflow or escapes, for values of this size.
+  size_t bytes_per_series(size_t value_bytes, uint32_t runs) const;
+  // What it takes beyond that if many like values come late: its reserve, and a round's escapes.
+  size_t overflow_per_series(size_t value_bytes, uint32_t runs) const;
 
   // The first run count above `runs` that ends with a round.
   uint32_t next_round(uint32_t step, uint32_t runs) const;
-  // The most gaps that the round after `runs` runs may split.
-  uint32_t moves(uint32_t runs) const;
-  // Beyond this pressure, a series had better take another marker now than many later.
-  float most_pressure(uint32_t runs) const;
 
-  // For the value that follows the first `runs`.
-  std::span<const Corridor> corridors(uint32_t runs) const;
-  // Those that can refuse a value until that run count, each as wide as it becomes by then.
-  std::vector<Corridor> widest_corridors(uint32_t runs, uint32_t until) const;
+  std::span<const Claim> claims() const { return claims_; }
 
   // What a reading of each listed percentile keeps to, after `runs` runs.
   struct Target {
     float rank;
     float allowed;  // ranks of error
-    float at_end;   // the same at the next declared run count
   };
   std::vector<Target> targets(uint32_t runs) const;
 
  private:
-  struct Stretch {
-    uint32_t end;  // it serves run counts below this
-    std::vector<Corridor> corridors;
-  };
-
-  std::vector<Corridor> draw_corridors(uint32_t runs, uint32_t count, double risk) const;
-  uint32_t slots_needed() const;
+  uint32_t slots_needed(uint32_t last) const;
+  uint32_t longest_round() const;
+  size_t marker_bytes(size_t value_bytes) const { return value_bytes + (wide_counts_ ? 8 : 4); }
 
   std::vector<double> percentiles_, errors_;
   std::vector<uint32_t> run_counts_;
-  uint32_t window_;
-  std::vector<Stretch> stretches_;
-  bool wide_counts_;
-  uint32_t max_runs_, slots_, warm_up_;
+  std::vector<Claim> claims_;
+  bool wide_counts_, chooses_slots_;
+  uint32_t thresholds_, max_runs_, slots_, warm_up_;
 };
 
 }  // namespace stated

@@ -109,24 +109,17 @@ class PercentileReader {
   HWY_INLINE Range certified(const Promise::Target& target) const {
     Places found = places(target.rank, std::max(target.allowed - 1, 0.f));
     auto& [first, last] = found;
-    for (const float ranks : {target.allowed, target.at_end}) {
-      int32_t crossed = 0;
-      for (size_t i = 0; i < kTileCells; ++i) crossed |= first[i] > last[i];
-      if (crossed == 0) break;
-      const Places looser = places(target.rank, ranks);
+    int32_t crossed = 0;
+    for (size_t i = 0; i < kTileCells; ++i) crossed |= first[i] > last[i];
+    if (crossed != 0) {
+      const Places looser = places(target.rank, target.allowed);
       for (size_t i = 0; i < kTileCells; ++i) {
         if (first[i] > last[i]) first[i] = looser.first[i], last[i] = looser.last[i];
       }
     }
     Range range;
-    for (size_t i = 0; i < kTileCells; ++i) {
-      if (HWY_UNLIKELY(first[i] > last[i])) {
-        const bool lower = target.rank - markers_[last[i]].up_to[i] <=
-                           markers_[first[i]].below[i] + 1 - target.rank;
-        first[i] = last[i] = lower ? last[i] : first[i];
-      }
-      range.lowest[i] = key(i, first[i]), range.highest[i] = key(i, last[i]);
-    }
+    for (size_t i = 0; i < kTileCells; ++i)
+      range.lowest[i] = key(i, std::min(first[i], last[i])), range.highest[i] = key(i, last[i]);
     return range;
   }
 

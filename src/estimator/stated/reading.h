@@ -82,15 +82,12 @@ class Reader {
   // so that rounding cannot make a bound look larger than the stated one.
   Range certified(const Promise::Target& target) const {
     int first = 0, last = 0;
-    for (const float ranks : {std::max(target.allowed - 1, 0.f), target.allowed, target.at_end}) {
+    for (const float ranks : {std::max(target.allowed - 1, 0.f), target.allowed}) {
       first = first_reaching(target.rank - ranks), last = last_within(target.rank + ranks);
       if (first <= last) break;
     }
-    if (first > last) {
-      // One gap spans them all, so take its nearer end.
-      const bool lower = target.rank - list_.up_to[last] <= list_.below[first] + 1 - target.rank;
-      first = last = lower ? last : first;
-    }
+    // Only a state that was forged has a gap that spans them all.
+    first = std::min(first, last);
     return {list_.key[first], list_.key[last]};
   }
 

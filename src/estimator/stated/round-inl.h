@@ -24,7 +24,9 @@ class SlabRound {
         pass_(rules),
         new_keys_(Stored::first_key(state.slab.cells), expected_markers()),
         new_words_(0, expected_markers()) {
-    if (tally_.stored.is_warming_up() && rules.thresholds.empty()) thin_distinct_values();
+    // A slab with no cells never has keys, so each of its rounds looks like the first.
+    if (tally_.stored.is_warming_up() && state.slab.cells > 0 && rules.thresholds.empty())
+      thin_distinct_values();
   }
 
   HWY_NOINLINE Settled hold() {
@@ -137,7 +139,7 @@ class SlabRound {
       const Batch batch = batch_of(count, [&](size_t lane) { return series_[first + lane]; });
       size_t markers = 0;
       for (size_t lane = 0; lane < count; ++lane) markers += batch.size[lane];
-      const bool moves = rules_.moves > 0 && markers > count;  // constant cells have no gaps
+      const bool moves = markers > count;  // constant cells have no gaps
       if (moves) pass_.decide(batch, rules_.moves);
       const size_t most = markers + count * rules_.moves + kStretch;
       const Cursor start{at_least(spare_keys_, most), at_least(spare_words_, most)};

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <cfloat>
+#include <cmath>
 #include <optional>
 
 #include "estimator/stated/markers.h"
@@ -11,26 +12,39 @@
 
 namespace quorra::estimator::stated {
 
-// What all series of a slab share in one round. A round at a declared run count still keeps to that
-// promise.
+// What all series of a slab share in one round.
 template <class Key>
 struct RoundRules {
   // `pinned` ascend, and outlive it.
   RoundRules(const Promise& promise, std::span<const Key> pinned, uint32_t run_count)
-      : corridors(promise.corridors(run_count - 1)),
+      : claims(promise.claims()),
         thresholds(pinned),
         runs(run_count),
-        per_run(1 / runs),
-        slots(promise.slots()),
-        moves(promise.moves(run_count)),
-        most_pressure(promise.most_pressure(run_count)),
-        thinned_to(slots + (moves > 0 ? tuning::kDropsAtOnce : 0)) {}
+        slots(promise.slots_after(run_count)),
+        reserve(reserve_for(slots)),
+        moves(std::max<int>(1, slots / tuning::kSlotsPerMove)),
+        thinned_to(slots + tuning::kDropsAtOnce) {
+    for (const Claim& claim : claims) {
+      const float spread = std::sqrt(claim.level * (1 - claim.level) * runs);
+      const float reach =
+          tuning::kReachPerError * claim.per_run * runs + tuning::kReachPerSpread * spread + 1;
+      const float central = 2 * std::sqrt(claim.level * (1 - claim.level));
+      answers.push_back(
+          {claim.level * runs, 1 / reach,
+           tuning::kUrgency * (tuning::kTailWeight + (1 - tuning::kTailWeight) * central)});
+    }
+  }
 
-  std::span<const Corridor> corridors;
+  // Gaps near a percentile's answer are kept narrower than they must be, for the typical error.
+  struct Answer {
+    float rank, per_rank, urgency;
+  };
+
+  std::span<const Claim> claims;
+  std::vector<Answer> answers;
   std::span<const Key> thresholds;
-  float runs, per_run;
-  int slots, moves;
-  float most_pressure;
+  float runs;
+  int slots, reserve, moves;
   // Prices go stale as markers go, so a large surplus takes passes of its own. A small one goes in
   // the same pass as the moves.
   int thinned_to;
@@ -55,7 +69,7 @@ class Round {
       list.word.resize(list.size());
     }
     list = thinned(rules, std::move(list));
-    return rules.moves > 0 ? Round(rules, list).pass(rules.moves) : list;
+    return Round(rules, list).pass(rules.moves);
   }
 
   // If no marker can be spared, the series overflows: memory gives way, and the error does not.
@@ -93,10 +107,15 @@ class Round {
       if (!closed) splits_[gap] = entry(pressure(gap - 1, gap), gap);
     }
     int surplus = size_ - rules_.slots;
+    // Beyond its reserve it drops what it may. It takes only a few in a pass, since the markers
+    // that cost least are side by side, and each drop spares its neighbours.
+    const int excess = surplus - rules_.reserve;
+    const int bearable = surplus - std::max(std::min(excess, 1), excess >> 3);
     for (int left = std::max(surplus / 2, std::min(surplus, tuning::kDropsAtOnce)); left > 0;
          --left, --surplus) {
       const int32_t cheapest = std::ranges::min(drops_);
-      if (price_of(cheapest) > rules_.most_pressure) break;
+      if (price_of(cheapest) > (surplus > bearable ? tuning::kTopPressure : tuning::kMostPressure))
+        break;
       drop(cheapest & place_mask_);
     }
     for (; moves > 0 && move(/*needs_slot=*/surplus >= 0); --moves) ++surplus;
@@ -108,25 +127,27 @@ class Round {
   }
   float price_of(int32_t entry) const { return std::bit_cast<float>(entry & ~place_mask_); }
 
-  // How fast a gap between two markers would fill, times how long it will stay in a corridor, over
-  // the room left in it. It is kNever if dropping the marker between them would break a promise.
+  // How fast a gap between two markers would fill, over the room left in it, and more near an
+  // answer. It is kNever if the gap would be too wide, as only dropping a marker between them can
+  // make it.
   float pressure(int lower, int upper) const {
     const float up_to = Words::up_to(list_.word[lower]), below = Words::below(list_.word[upper]);
     const float width = below - up_to;
+    const float ranks = ranks_allowed(rules_.claims, up_to, rules_.runs - below, rules_.runs);
+    const float limit = limit_of(ranks), full = full_width(limit);
+    // Splitting a full gap would leave both halves full.
+    if (upper == lower + 1 && width >= full) return 0;
+    if (width > limit) return kNever;
+    if (width > full) return width / (limit + 1) * tuning::kTopPressure;
     float urgency = 0;
-    for (const Corridor& c : rules_.corridors) {
-      if (!c.holds(up_to, rules_.runs - below)) continue;
-      if (width > c.limit && upper > lower + 1) return kNever;
-      // Splitting a full gap would leave both halves full.
-      if (width >= c.limit && upper == lower + 1) continue;
-      const float depth = std::min(std::min((c.under - up_to) * c.per_under, 1.f),
-                                   (below - (rules_.runs - c.over)) * c.per_over);
-      const float stay = c.weight * tuning::kEdgeUrgency +
-                         depth * (c.weight + c.weight * tuning::kMiddleUrgency * depth);
-      urgency = std::max(urgency, stay / (c.room() - width));
+    for (const auto& answer : rules_.answers) {
+      const float distance = std::max(std::max(up_to - answer.rank, answer.rank - below), 0.f);
+      urgency = std::max(urgency, (1 - distance * answer.per_rank) * answer.urgency);
     }
     const float mass = Words::mass(list_.word[lower], list_.word[upper]);
-    return std::max(width * rules_.per_run, (mass + tuning::kWidthShare * width + 1) * urgency);
+    const float room = ranks * (2 * tuning::kSpareRoom) + tuning::kLeastRoom - width;
+    return std::min((mass + width * tuning::kWidthShare + 1) * (urgency + 1) / room,
+                    tuning::kTopOpenPressure);
   }
 
   // Its neighbours' prices, and those of the gaps beside it, assumed that it stays.
@@ -145,9 +166,9 @@ class Round {
     if (needs_slot) {
       const int32_t cheapest = std::ranges::min(drops_);
       const float price = price_of(cheapest);
-      if (price <= rules_.most_pressure && relief > tuning::kWorthMoving * price) {
+      if (price <= tuning::kMostPressure && relief > tuning::kWorthMoving * price) {
         drop(cheapest & place_mask_);
-      } else if (relief <= tuning::kWorthMoving * rules_.most_pressure) {
+      } else if (relief <= tuning::kWorthMoving * tuning::kMostPressure) {
         return false;
       }
     }

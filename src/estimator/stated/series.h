@@ -7,12 +7,12 @@
 
 namespace quorra::estimator::stated {
 
-// Whether one more value would make a gap too wide, given its markers' counts and the values
-// counted.
-inline bool is_full(std::span<const Corridor> corridors, float up_to, float below, float counted) {
-  return std::ranges::any_of(corridors, [&](const Corridor& corridor) {
-    return below - up_to == corridor.limit && corridor.holds(up_to, counted - below);
-  });
+// How many more values a gap may take, given its markers' counts and the values counted. The first
+// of them follows `runs` runs.
+inline float room_in(std::span<const Claim> claims, float up_to, float below, float counted,
+                     uint32_t runs) {
+  const float ranks = ranks_allowed(claims, up_to, counted - below, float(runs + 1));
+  return full_width(limit_of(ranks)) - (below - up_to);
 }
 
 // Whether every value in a gap escapes until the next round: beyond the extremes, or above a copy.
@@ -78,8 +78,8 @@ class Series {
 
   bool full(size_t gap) const {
     const std::vector<uint64_t>& words = markers_.word;
-    return is_full(promise_.corridors(runs_), Words::up_to(words[gap - 1]),
-                   Words::below(words[gap]), Words::up_to(words.back()));
+    return room_in(promise_.claims(), Words::up_to(words[gap - 1]), Words::below(words[gap]),
+                   Words::up_to(words.back()), runs_) < 1;
   }
 
   const Promise& promise_;

@@ -111,7 +111,10 @@ class StatedSketch final : public Sketch<Real> {
       : promise_(spec), thresholds_(threshold_keys<Real>(spec)) {}
 
   uint32_t max_runs() const override { return promise_.max_runs(); }
-  size_t bytes_per_series() const override { return promise_.bytes_per_series(sizeof(Real)); }
+  size_t bytes_per_series() const override { return bytes_per_series_after(0); }
+  size_t bytes_per_series_after(uint32_t runs) const override {
+    return promise_.bytes_per_series(sizeof(Real), runs);
+  }
   bool settles_in_warm_up() const override { return false; }
   uint32_t next_round(uint32_t step, uint32_t runs) const override {
     return promise_.next_round(step, runs);
@@ -180,8 +183,9 @@ class StatedSketch final : public Sketch<Real> {
   }
 
   uint64_t overflowed_series(const Slab& slab, const Settled& settled) const override {
+    const uint32_t slots = promise_.slots_after(settled.runs);
     return std::ranges::count_if(Stored(slab.cells, settled).sizes,
-                                 [&](Size size) { return size > promise_.slots(); });
+                                 [&](Size size) { return size > slots; });
   }
 
   std::unique_ptr<SketchReader<Real>> reader(const SketchState& state) const override {

@@ -7,6 +7,7 @@
 #define QUORRA_STATED_TIGHT_GAPS
 #endif
 
+#include "estimator/stated/limits-inl.h"
 #include "estimator/stated/series.h"
 #include "estimator/stated/slab-inl.h"
 
@@ -52,25 +53,11 @@ struct Notes {
   uint32_t tallest;    // the most markers that a series has
   Buffer room;         // of each group, as [gap][cell]
   std::vector<TightGap> tight;
-  // The first so many of those have been counted. Those that are still in a corridor are followed.
+  // The first so many of those have been counted. Those that may yet fill are followed.
   size_t counted = 0, followed_count = 0;
   std::vector<FollowedGaps<SizeOf<Word>>> followed;
   std::vector<uint32_t> followed_blocks;
 };
-
-// A corridor's edges and limit, in the numbers that vector code compares.
-struct Bounds {
-  int32_t under, over, limit;
-};
-
-// Until the slab's next round.
-inline std::vector<Bounds> widest_corridors(const Promise& promise, const SketchState& state) {
-  std::vector<Bounds> widest;
-  for (const Corridor& corridor :
-       promise.widest_corridors(state.runs(), promise.next_round(state.slab.step, state.runs())))
-    widest.push_back({int32_t(corridor.under), int32_t(corridor.over), int32_t(corridor.limit)});
-  return widest;
-}
 
 template <class Real, class Word, class Code>
 class TightGaps {
@@ -93,7 +80,6 @@ class TightGaps {
     thread_local std::vector<const std::byte*> escapes;
     codes_ = at_least(codes, blocks_in(stored_.cells));
     escapes_ = at_least(escapes, blocks_in(stored_.cells));
-    // Most tight gaps are on their way out of a corridor.
     if (has_fresh || state_.runs() % kRunsPerSweep == 0) sweep(count_fresh());
 
     const ByteView followed = std::as_bytes(std::span(notes_.followed));
@@ -167,23 +153,32 @@ class TightGaps {
     return all;
   }
 
-  // From now on it follows the fresh gaps too, but none that has left its corridors. Counts only
-  // grow, so such a gap can never be full again.
+  // A bit for each of the gaps that has room for fewer values than this.
+  HWY_INLINE uint64_t with_room_below(uint32_t values, const Followed& gaps) const {
+    std::array<float, kAtOnce> up_to, below, counted;
+    for (size_t i = 0; i < kAtOnce; ++i)
+      up_to[i] = gaps.up_to[i], below[i] = gaps.below[i], counted[i] = gaps.counted[i];
+    uint64_t bits = 0;
+    for (size_t i = 0; i < kAtOnce; i += kLanes<float>) {
+      const auto at = [i](const auto& all) HWY_ATTR { return Pack<float>::load(&all[i]); };
+      const Pack<float> room =
+          room_in(promise_.claims(), at(up_to), at(below), at(counted), state_.runs());
+      bits |= uint64_t{(room < values).bits()} << i;
+    }
+    return bits;
+  }
+
+  // From now on it follows the fresh gaps too, but none that has room for every run until the
+  // round.
   HWY_NOINLINE void sweep(std::span<const Followed> fresh) {
-    const std::vector<Bounds> widest = widest_corridors(promise_, state_);
+    const uint32_t runs = state_.runs(),
+                   to_come = promise_.next_round(state_.slab.step, runs) - runs;
     const size_t parts = notes_.followed.size();
     notes_.followed.resize(parts + fresh.size());
     size_t kept = 0;
     const auto keep_held = [&](const Followed& gaps, size_t lanes) HWY_ATTR {
-      std::array<int32_t, kAtOnce> held{};
-      for (const Bounds& corridor : widest) {
-        for (size_t i = 0; i < kAtOnce; ++i) {
-          const int32_t up_to = gaps.up_to[i], below = gaps.below[i], counted = gaps.counted[i];
-          held[i] |= (up_to < corridor.under) & (counted - below < corridor.over) &
-                     (below - up_to <= corridor.limit);
-        }
-      }
-      for (size_t i = 0; i < lanes; kept += held[i++])
+      const uint64_t held = with_room_below(to_come, gaps);
+      for (size_t i = 0; i < lanes; kept += held >> i++ & 1)
         notes_.followed[kept / kAtOnce].copy(kept % kAtOnce, gaps, i);
     };
     for (size_t part = 0; part < parts; ++part)
@@ -197,7 +192,6 @@ class TightGaps {
 
   // The cells, ascending, whose value in the decoded run finds its gap full.
   HWY_NOINLINE std::vector<uint32_t> full_cells() const {
-    const std::span<const Corridor> corridors = promise_.corridors(state_.runs());
     const Code* const codes = flat_codes();
     std::vector<uint32_t> full;
     full.reserve(2 * kAtOnce);
@@ -208,11 +202,8 @@ class TightGaps {
       for (size_t i = 0; i < kAtOnce; ++i)
         hits |= uint64_t{codes[gaps.cell[i]] == gaps.code[i]} << i;
       hits &= (uint64_t{1} << lanes_in(part, notes_.followed_count)) - 1;
-      for (; hits != 0; hits &= hits - 1) {
-        const size_t i = std::countr_zero(hits);
-        if (is_full(corridors, gaps.up_to[i], gaps.below[i], gaps.counted[i]))
-          full.push_back(gaps.cell[i]);
-      }
+      if (hits != 0) hits &= with_room_below(1, gaps);
+      for (; hits != 0; hits &= hits - 1) full.push_back(gaps.cell[std::countr_zero(hits)]);
     }
     std::ranges::sort(full);
     return full;

@@ -6,24 +6,36 @@
 
 namespace quorra::estimator::stated::tuning {
 
-// A round comes when the run count has grown by this share, but by no more than the longest, which
-// also bounds the escapes that can wait for it.
-constexpr uint32_t kRunsPerRoundRun = 3, kLongestRound = 224;
-constexpr uint32_t kSlotsPerMove = 8;
-constexpr int kDropsAtOnce = 4;       // or half of the surplus, if that is more
-constexpr float kLastMove = 0.875f;   // as a share of the study
-constexpr float kWorthMoving = 1.1f;  // a split must relieve this much more than a drop adds
+// A series' slots, for each gap that there would be if all were full, and besides.
+constexpr double kSlotsPerFullGap = 2.14, kSpareSlots = 4;
+
+// The share of a gap's limit that counting leaves unused. When many values come into one gap, the
+// first of them become markers that are this far from full, and the rest can be dropped between
+// those. A series keeps half as many of them as it has slots, and at least so many.
+constexpr float kReservedShare = 5.f / 32;
+constexpr uint32_t kLeastReserve = 24;
+// The plan allows so many reserves, or so many times one percentile's part of the slots.
+constexpr double kPlannedReserves = 1.25, kPlannedParts = 2;
+
+// A round comes when the run count has grown by this share. But no more values wait for it than fit
+// in the slots' own bytes, even if all escape, nor more than a gap's byte of room can count.
+constexpr uint32_t kRunsPerRoundRun = 3, kLongestRoundPerSlot = 2, kLongestRound = 224;
+constexpr int kSlotsPerMove = 5;
+constexpr int kDropsAtOnce = 4;        // or half of the surplus, if that is more
+constexpr float kWorthMoving = 1.05f;  // a split must relieve this much more than a drop adds
 
 // A gap's pressure.
-constexpr float kWidthShare = 0.07f;    // of its width, added to its guessed mass
-constexpr float kEdgeUrgency = 0.3f;    // at a corridor's edge, rising by 1 to its middle,
-constexpr float kMiddleUrgency = 1.4f;  // and by this much more
-constexpr float kTailWeight = 0.72f;    // of the outermost corridors, against the median's
-constexpr float kSpareRoom = 1.04f;     // keeps it finite in a full gap
+constexpr float kWidthShare = 0.06f;                     // of its width, added to its guessed mass
+constexpr float kSpareRoom = 1.06f, kLeastRoom = 0.35f;  // keep it finite in a full gap
+// Beyond this, a series had better take another marker now than many later.
+constexpr float kMostPressure = 5;
+// Any gap that can still count values is below the first. Wider ones rise by width to the second.
+constexpr float kTopOpenPressure = 64, kTopPressure = 1024;
 
-// The most pressure that a drop may cause: at first, and rising with the share of the study that is
-// done, and with its cube.
-constexpr float kMostPressure = 0.6f, kMostRise = 2.2f, kMostLate = 3.2f;
+// At the median's answer the pressure rises by this share, and at the outermost by a part of that.
+constexpr float kUrgency = 1, kTailWeight = 0.8f;
+// The rise ends this far from the answer: in errors, and in its standard deviations.
+constexpr float kReachPerError = 0.5f, kReachPerSpread = 0.3f;
 
 // How many escapes in one gap say as much about their ranks as their values do.
 constexpr float kTrust = 7;

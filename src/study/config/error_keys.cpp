@@ -101,7 +101,7 @@ void read_accuracy_keys(TomlTable& top, estimator::EstimatorSpec& spec) {
   read_thresholds(top, spec.kind, spec.thresholds);
 }
 
-void state_assumptions(TomlTable table, Study& study) {
+void plan_run_counts(TomlTable table, Study& study) {
   const RunsSpec& runs = study.runs;
   estimator::EstimatorSpec& spec = study.estimator;
   if (spec.kind != EstimatorKind::kStated) {
@@ -118,21 +118,6 @@ void state_assumptions(TomlTable table, Study& study) {
     if (count > runs.count) counts.insert(static_cast<uint32_t>(count));
   }
   spec.stated.run_counts.assign(counts.begin(), counts.end());
-
-  // Only Quorra's own launcher is known to shuffle. And no shuffle mixes an extension with the runs
-  // before it, so only runs that Quorra draws are known to be like those.
-  const bool drawn = !study.design.parameters.empty() && study.design.given.names.empty();
-  const bool shuffled = !runs.command.empty() && (drawn || counts.size() == 1);
-  if (runs.order.value_or(shuffled ? RunOrder::kShuffled : RunOrder::kAny) == RunOrder::kAny) {
-    if (runs.window == 0) return;
-    table.refuse("window",
-                 "has no meaning when runs may come in any order.\n  Remove it, or set runs.order "
-                 "= \"shuffled\" if they are launched in a random order, extensions included.");
-  }
-  // The extra tenth is for runs that wait for their acknowledgment, or to be tried again.
-  const uint32_t window =
-      runs.window ? runs.window : runs.concurrency + (runs.concurrency + 9) / 10;
-  spec.stated.window = window < *counts.rbegin() ? window : 0;
 }
 
 }  // namespace quorra::study

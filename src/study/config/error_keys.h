@@ -8,8 +8,9 @@ namespace quorra::study {
 // Reads `estimator`, `percentiles`, `error` and `thresholds`, and so settles the estimator's kind.
 void read_accuracy_keys(TomlTable& top, estimator::EstimatorSpec& spec);
 
-// Works out what a stated error assumes of the runs. Refuses keys of [runs] that need one.
-void state_assumptions(TomlTable table, Study& study);
+// Lists the run counts that a stated error's memory is planned for. Refuses keys of [runs] that
+// need one.
+void plan_run_counts(TomlTable table, Study& study);
 // The key `thresholds`, of the study or of a field.
 void read_thresholds(TomlTable& table, estimator::EstimatorKind kind,
                      std::vector<double>& thresholds);

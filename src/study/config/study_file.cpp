@@ -154,7 +154,7 @@ Study parse_study(const std::string& text, const std::string& file,
   if (top.has("time")) study.time = read_time_table(time, study.steps);
   study.runs = read_runs(runs);
   read_design(design, parameters, table_text, study);
-  state_assumptions(runs, study);
+  plan_run_counts(runs, study);
   check_placeholders(runs, study);
   study.server = read_server(server);
   study.estimator.planned_runs = study.runs.count;

@@ -26,11 +26,8 @@ constexpr uint32_t kWarmUpRuns = 33;  // whose values are kept, and so logged, w
 constexpr double kCodeBytes = 0.5;
 constexpr double kSpareMemoryForStaging = 0.5;  // the rest is for solvers and the file cache
 constexpr double kSpareMemoryForOverflow = 0.25;
-// Shares of the state. Runs that finish in starved order overflow by less than the first. The
-// second is for ordinary overflow, and for the byte of room that each gap has (scripts/bench
-// accuracy).
-constexpr double kLeastOverflowBudget = 0.5;
-constexpr double kUsualBeyondStated = 0.25;
+// Of the state, for the byte of room that each gap has, and for the gaps that are followed.
+constexpr double kNotesShare = 0.25;
 
 // Enough, for each replica, for the usual records of a batch that fills the staging.
 constexpr double kRecordsPerStagedByte = 1.0 / 6;
@@ -66,6 +63,13 @@ std::pair<uint32_t, double> log_of(const estimator::EstimatorSpec& spec) {
   return {promise.longest_warm_up(), (std::bit_width(promise.slots() - 1) + 1) / 8.0};
 }
 
+double overflow_bytes(const Layout& layout, const Field& field, uint32_t runs) {
+  if (layout.estimator.kind != estimator::EstimatorKind::kStated) return 0;
+  const estimator::stated::Promise promise(layout.spec_of(field));
+  const size_t each = promise.overflow_per_series(estimator::value_bytes(field.precision), runs);
+  return double(each) * double(layout.places[field.place].cells) * field.steps;
+}
+
 double state_bytes(const Layout& layout, const Field& field, uint32_t runs) {
   const auto estimator = estimator::make_estimator(layout.spec_of(field), field.precision);
   const uint64_t cells = layout.places[field.place].cells;
@@ -91,7 +95,10 @@ Needs needs_of(const Study& study, const Layout& layout) {
     needs.moments_log += series * estimator::moments::kLogBytesPerValue;
   }
   needs.held = layout.home_ranks * memory_for_state(needs.state / layout.home_ranks);
-  needs.memory = needs.held + needs.run;
+  for (const Field& field : layout.fields) needs.overflow += overflow_bytes(layout, field, runs);
+  if (const double chosen = double(study.server.overflow_memory) * layout.home_ranks; chosen > 0)
+    needs.overflow = std::min(needs.overflow, chosen);
+  needs.memory = needs.held + needs.overflow + needs.run;
   needs.kept_of_run = double(layout.kept_bytes({0, layout.shards()}));
   needs.kept = needs.kept_of_run * runs;
   needs.staging = needs.run * std::min(study.runs.concurrency, runs);
@@ -126,7 +133,7 @@ unsigned threads_of_rank(const Study& study, const Machine& machine, Share share
 uint64_t staging_of_rank(const Study& study, const Needs& needs, const Machine& machine,
                          Share share) {
   if (study.server.staging_memory) return study.server.staging_memory;
-  const double spare = machine.memory - needs.held * share.fraction();
+  const double spare = machine.memory - (needs.held + needs.overflow) * share.fraction();
   const double budget =
       kSpareMemoryForStaging * spare / with_records(study, std::max(share.here, 1u));
   return static_cast<uint64_t>(std::max(budget, needs.run / share.all));
@@ -141,9 +148,9 @@ uint64_t buffered_staging_of_rank(const Study& study, const Needs& needs, uint32
 uint64_t overflow_of_rank(const Study& study, const Needs& needs, const Machine& machine,
                           Share share) {
   if (study.server.overflow_memory) return study.server.overflow_memory;
-  const double spare = machine.memory - needs.memory * share.fraction();
-  return static_cast<uint64_t>(std::max(kSpareMemoryForOverflow * spare / std::max(share.here, 1u),
-                                        kLeastOverflowBudget * needs.state / share.all));
+  const double spare = std::max(machine.memory - needs.memory * share.fraction(), 0.0);
+  return static_cast<uint64_t>(needs.overflow / share.all +
+                               kSpareMemoryForOverflow * spare / std::max(share.here, 1u));
 }
 
 RankMemory memory_of_rank(const Study& study, const Needs& needs, uint32_t ranks, uint64_t staging,
@@ -159,7 +166,8 @@ RankMemory memory_of_rank(const Study& study, const Needs& needs, uint32_t ranks
   const double shard = needs.state / needs.shards;
   const bool stated = study.estimator.kind == estimator::EstimatorKind::kStated;
   const double states = memory_for_state(primaries * shard) + kLingeringShards * shard +
-                        (stated ? kUsualBeyondStated * primaries * shard : 0);
+                        (stated ? kNotesShare * primaries * shard : 0) +
+                        needs.overflow * primaries / needs.shards;
   const double classified = records / study.server.replicas;
   const double buffers = (states + staged + classified + records) * (1 + kBufferRounding) +
                          kTransferBytes + kLeastBufferSlack;
@@ -277,7 +285,7 @@ void check_memory(const Study& study, const Needs& needs, const Machine& machine
         std::ceil(needs.memory / machine.memory)));
   }
   const double staged = std::min<double>(study.server.staging_memory, needs.staging / share.all);
-  const double spare = machine.memory - needs.held * share.fraction();
+  const double spare = machine.memory - (needs.held + needs.overflow) * share.fraction();
   if (with_records(study, staged) * share.here > spare) {
     throw UserError(fmt::format(
         "the study cannot fit: server.staging_memory is {} for each of the {} ranks on this "

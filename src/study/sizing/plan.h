@@ -9,13 +9,14 @@ namespace quorra::study {
 
 // In bytes, over all ranks.
 struct Needs {
-  double run = 0;      // one run's values
-  double state = 0;    // the estimators, at their largest
-  double held = 0;     // those, with their backlogs and what readers and rounds keep
-  double memory = 0;   // the least that works: `held`, and one run staged
-  double staging = 0;  // enough for every run in flight to be staged whole
-  double log = 0;      // one replica's records of every run
-  double kept = 0;     // one replica's kept values, which are not in `log`
+  double run = 0;       // one run's values
+  double state = 0;     // the estimators, at their largest
+  double held = 0;      // those, with their backlogs and what readers and rounds keep
+  double overflow = 0;  // what a stated error takes beyond that, if runs are late or are retried
+  double memory = 0;    // the least that works: `held`, `overflow`, and one run staged
+  double staging = 0;   // enough for every run in flight to be staged whole
+  double log = 0;       // one replica's records of every run
+  double kept = 0;      // one replica's kept values, which are not in `log`
   double kept_of_run = 0;
   uint32_t shards = 1;
   // The parts that moments and sensitivity take of `state`, and add to the log for each run.
@@ -46,7 +47,8 @@ uint64_t staging_of_rank(const Study& study, const Needs& needs, const Machine& 
                          Share share);
 // The most of that for runs that their solvers keep: what the study file says, or else what pays.
 uint64_t buffered_staging_of_rank(const Study& study, const Needs& needs, uint32_t ranks);
-// For series that outgrow their slots: what the study file says, or else a part of what is spare.
+// For series that outgrow their slots: what the study file says, or else the plan's
+// figure and a part of what is spare.
 uint64_t overflow_of_rank(const Study& study, const Needs& needs, const Machine& machine,
                           Share share);
 

@@ -115,16 +115,16 @@ class Slab:
         estimate, lower, upper, bound = shown.transpose(1, 0, 2)
         exact = exact_quantiles(sent, percentiles)
         held = sent.astype(shown.dtype)[:, None, :]  # ranks are among the values as rounded
-        wanted = np.array(percentiles)[:, None] / 100
-        below, up_to = (held < estimate).mean(axis=0), (held <= estimate).mean(axis=0)
-        error = np.maximum(below - wanted, wanted - up_to)
+        target = exact_quantiles(np.arange(1, len(sent) + 1), percentiles)[:, None]
+        below, up_to = (held < estimate).sum(axis=0), (held <= estimate).sum(axis=0)
+        error = np.maximum(below + 1 - target, target - up_to) / len(sent)
         return ~((lower <= exact) & (exact <= upper) & (error <= bound + 1e-6)).all(axis=0)
 
     def _beyond_statement(self, shown: Array, sent: Array) -> Array:
         """The estimate is within so many places of the exact one, and the interval twice that."""
         runs, stated = len(sent), self._study["stated_error"]
         wrong = np.zeros(sent.shape[1], bool)
-        if not stated or runs != self._final["run_count"] or runs not in stated["run_counts"]:
+        if not stated:
             return wrong
         ordered = np.sort(sent.astype(shown.dtype), axis=0)
         targets = exact_quantiles(np.arange(runs), self._study["percentiles"])
@@ -190,11 +190,11 @@ def stated_error(history: History) -> Iterator[str]:
 
 
 def chosen_error(history: History) -> Iterator[str]:
-    """Once a study that states its error has finished, every cell keeps that error."""
+    """If a study states its error, every cell keeps that error in every answer."""
     yield from (how for promise, how in _flaws(history) if promise == "chosen_error")
-    runs, stated = len(history.final["manifest"]), history.final["study"]["stated_error"]
-    if stated and not (runs == history.final["run_count"] and runs in stated["run_counts"]):
-        yield f"the study ended with {runs} runs, for which it states no error"
+    runs, planned = len(history.final["manifest"]), history.final["run_count"]
+    if history.final["study"]["stated_error"] and runs != planned:
+        yield f"the study ended with {runs} of its {planned} runs"
     for name, field in history.final["accuracy"].items():
         if field["broken_intervals"] or any(p.get("outside") for p in field["percentiles"]):
             yield f"Quorra itself reports that {name} misses its error: {field}"

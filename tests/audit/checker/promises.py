@@ -174,7 +174,7 @@ def budgets_are_kept(history: History) -> Iterator[str]:
 
 
 def window_is_kept(history: History) -> Iterator[str]:
-    """Quorra's launcher never has more runs started and not counted than a stated error assumes."""
+    """Quorra's launcher never has more runs started and not counted than `runs.window`."""
     window = (history.final["study"]["stated_error"] or {}).get("window")
     if not window or history["claimed"]:  # those come from the recorder's own launcher
         return

@@ -43,6 +43,8 @@ class FoldedSlab {
     while (runs() < all.size()) fold(all, batch);
   }
 
+  void load(uint32_t runs, const Bytes& saved) { state_ = estimator_->load(slab_, runs, saved); }
+
   // What a checkpoint would hold after `batches`, starting from a checkpoint of the present state.
   Bytes replay(const std::vector<CodedBatch>& batches) const {
     return saved(estimator_->replay(slab_, estimator_->load(slab_, runs(), state()), batches));

@@ -11,8 +11,8 @@ struct Choice {
   using Real = R;
   static EstimatorSpec spec() {
     EstimatorSpec spec{.kind = kKind, .planned_runs = 1500};
-    // Neither the window nor the run count is kept to, which may cost the error but no bound.
-    if (kKind == EstimatorKind::kStated) state_error(spec = {.planned_runs = 500}, 3, 50);
+    // It goes far beyond its planned count.
+    if (kKind == EstimatorKind::kStated) state_error(spec = {.planned_runs = 500}, 3);
     return spec;
   }
 };
@@ -48,6 +48,11 @@ TYPED_TEST(AnyEstimator, IntervalsAndRankBoundsHoldAtEveryEpoch) {
         ASSERT_TRUE(lower <= estimate && estimate <= upper) << kAsked[i];
         ASSERT_TRUE(previous <= estimate && estimate <= sorted.back()) << kAsked[i];
         ASSERT_LE(rank_error(sorted, kAsked[i], estimate), bound + 1e-15) << kAsked[i];
+        // In places too: so a bound of 0 is that of the exact percentile alone.
+        const int runs = slab.runs(), target = target_rank(kAsked[i], runs);
+        const int places = std::min<double>(bound, 1) * runs;
+        ASSERT_GE(estimate, sorted[std::max(target - places, 1) - 1]) << kAsked[i];
+        ASSERT_LE(estimate, sorted[std::min(target + places, runs) - 1]) << kAsked[i];
         previous = estimate;
       }
     }

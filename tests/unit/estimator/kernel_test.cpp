@@ -93,7 +93,7 @@ TEST(Kernels, GiveTheScalarBitsWithWideCounts) {
 
 TEST(Kernels, GiveTheScalarBitsForAStatedError) {
   EstimatorSpec spec{.planned_runs = 1000, .thresholds = {0, 0.7}};
-  state_error(spec, 4, 100);
+  state_error(spec, 4);
   expect_scalar_bits_from_every_target<float>(spec);
   spec.stated.run_counts.push_back(20'000);
   spec.thresholds.clear();

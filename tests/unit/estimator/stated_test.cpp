@@ -10,9 +10,9 @@ namespace {
 
 constexpr uint32_t kCells = 2 * kAwkwardShapes * kAwkwardOrders;
 
-EstimatorSpec stating(double error, uint32_t runs, uint32_t window = 0, uint32_t slots = 0) {
+EstimatorSpec stating(double error, uint32_t runs, uint32_t slots = 0) {
   EstimatorSpec spec{.planned_runs = runs};
-  state_error(spec, error, window);
+  state_error(spec, error);
   spec.stated.slots = slots;
   return spec;
 }
@@ -48,19 +48,40 @@ void expect_promise_kept(const EstimatorSpec& spec, const FoldedSlab<Real>& slab
   for (const auto& one : summary_of(slab).percentiles) EXPECT_EQ(one.outside, 0);
 }
 
-TEST(StatedError, HoldsInAnyOrderAtEachDeclaredRunCount) {
-  EstimatorSpec spec = stating(3, 700);
-  spec.stated.run_counts = {700, 1500};
-  const auto all = awkward_runs<double>(1500, kCells, 1);
-  FoldedSlab<double> slab(spec, {.cells = kCells});
-  for (const uint32_t runs : spec.stated.run_counts) {
-    slab.fold(all, runs - slab.runs());
+// Any run may be the last, if the others fail.
+TEST(StatedError, HoldsInAnyOrderAfterEveryRun) {
+  const EstimatorSpec spec = stating(3, 4000);
+  const auto all = awkward_runs<float>(420, kCells, 9);
+  FoldedSlab<float> slab(spec, {.cells = kCells});
+  while (slab.runs() < all.size() && !HasFailure()) {
+    slab.fold(all, 1);
     expect_promise_kept(spec, slab, all);
   }
 }
 
+TEST(StatedError, HoldsHoweverFarAStudyIsExtended) {
+  const auto all = awkward_runs<double>(1500, kCells, 1);
+  for (const uint32_t planned : {1, 40, 700}) {
+    const EstimatorSpec spec = stating(3, planned);
+    FoldedSlab<double> slab(spec, {.cells = kCells});
+    for (const uint32_t runs : {41, 100, 699, 700, 875, 1500}) {
+      slab.fold(all, runs - slab.runs());
+      expect_promise_kept(spec, slab, all);
+    }
+  }
+}
+
+TEST(StatedError, AnExtensionThatNeedsMoreMemorySaysSo) {
+  const Slab slab{.cells = 1024};
+  for (const double error : {0, 2}) {
+    const auto small = make_estimator(stating(error, 20), Precision::kFloat32);
+    const auto large = make_estimator(stating(error, 2000), Precision::kFloat32);
+    EXPECT_GE(small->state_bytes(slab, 2000), 0.95 * double(large->state_bytes(slab, 2000)));
+  }
+}
+
 TEST(StatedError, HoldsWithFarTooFewSlots) {
-  const EstimatorSpec spec = stating(6, 300, 0, /*slots=*/4);
+  const EstimatorSpec spec = stating(6, 300, /*slots=*/4);
   const auto all = awkward_runs<float>(300, kCells, 2);
   FoldedSlab<float> slab(spec, {.cells = kCells});
   slab.fold_all(all, 50);
@@ -83,19 +104,63 @@ Runs<float> worst_order_within(uint32_t window, uint32_t runs) {
   return all;
 }
 
-TEST(StatedError, HoldsWhicheverRunsAreSlowWithinTheWindow) {
-  const EstimatorSpec spec = stating(2, 2000, 200);
+TEST(StatedError, HoldsWhicheverRunsAreSlow) {
+  const EstimatorSpec spec = stating(2, 2000);
   const auto all = worst_order_within(200, 2000);
   FoldedSlab<float> slab(spec, {.cells = kCells});
   slab.fold_all(all, 500);
   expect_promise_kept(spec, slab, all);
 }
 
-TEST(StatedError, EachCellThatMissesItSaysSoWhenTheWindowIsIgnored) {
-  const EstimatorSpec spec = stating(2, 2000, 10);
-  const auto all = awkward_runs<float>(2000, kCells, 4);
-  FoldedSlab<float> slab(spec, {.first_cell = 160, .cells = kCells, .step = 5});
-  slab.fold_all(all, 2000);
+// The values from one rank to another come after all the others, each part in random order.
+Runs<float> with_late(uint32_t first, uint32_t end, uint32_t runs) {
+  std::mt19937_64 random(5);
+  std::lognormal_distribution<float> draw;
+  Runs<float> all(runs, std::vector<float>(kCells));
+  for (size_t cell = 0; cell < kCells; ++cell) {
+    std::vector<float> values(runs);
+    std::ranges::generate(values, [&] { return draw(random); });
+    std::ranges::sort(values);
+    const auto late = std::rotate(values.begin() + first, values.begin() + end, values.end());
+    std::shuffle(values.begin(), late, random), std::shuffle(late, values.end(), random);
+    for (size_t run = 0; run < runs; ++run) all[run][cell] = values[run];
+  }
+  return all;
+}
+
+TEST(StatedError, HoldsWithinThePlannedOverflowWhicheverRunsFailOrAreRetried) {
+  constexpr uint32_t kRuns = 4000;
+  EstimatorSpec one_tail{.percentiles = {95}, .planned_runs = kRuns};
+  state_error(one_tail, 2);
+  const std::pair<uint32_t, uint32_t> failures[] = {
+      {0, 0}, {0, 40}, {0, 2000}, {3600, kRuns}, {2600, kRuns}, {1900, 2100}, {1300, 2700}};
+  for (const EstimatorSpec& spec : {stating(2, kRuns), one_tail}) {
+    const stated::Promise promise(spec);
+    const size_t planned =
+        promise.bytes_per_series(4, kRuns) + promise.overflow_per_series(4, kRuns);
+    for (const auto& [first, end] : failures) {
+      SCOPED_TRACE(testing::Message() << "ranks " << first << " to " << end << " fail");
+      const auto all = with_late(first, end, kRuns);
+      FoldedSlab<float> slab(spec, {.cells = kCells});
+      for (const uint32_t runs : {kRuns - (end - first), kRuns}) {
+        while (slab.runs() < runs) {
+          slab.fold(all, 10);
+          ASSERT_LE(slab.state().size(), kCells * planned) << slab.runs();
+        }
+        expect_promise_kept(spec, slab, all);
+      }
+    }
+  }
+}
+
+// Only a bug can make one miss, so this reads a state by a stricter error than it was made with.
+TEST(StatedError, EachCellThatMissesItSaysSo) {
+  const Slab where{.first_cell = 160, .cells = kCells, .step = 5};
+  EstimatorSpec lax = stating(2, 2000, 20);
+  for (double& error : lax.stated.errors) error *= 4;
+  FoldedSlab<float> made(lax, where), slab(stating(2, 2000, 20), where);
+  made.fold_all(awkward_runs<float>(2000, kCells, 4), 2000);
+  slab.load(made.runs(), made.state());
   const auto readings = slab.read(percentile_statistics({50}));
   const PercentileAccuracy median = summary_of(slab).percentiles[2];
   const auto misses = [](const auto& reading) { return reading[0][3] > 0.0201; };
@@ -107,11 +172,14 @@ TEST(StatedError, EachCellThatMissesItSaysSoWhenTheWindowIsIgnored) {
 
 TEST(StatedError, AnErrorOfUnderOneRunIsNoneAndSmallStudiesKeepEveryValue) {
   EstimatorSpec tails = stating(4, 400);
-  tails.stated.errors = {0.2, 2, 4, 2, 0};
+  tails.stated.errors = {0.2, 2, 4, 2, 0.1};
   const EstimatorSpec small = stating(1, 60);
+  EstimatorSpec exact_tail = stating(4, 1000);
+  exact_tail.stated.errors[0] = 0;
   EXPECT_FALSE(keeps_every_value(tails));
+  EXPECT_FALSE(keeps_every_value(exact_tail));
   EXPECT_TRUE(keeps_every_value(small));
-  for (const EstimatorSpec& spec : {tails, small}) {
+  for (const EstimatorSpec& spec : {tails, exact_tail, small}) {
     const auto all = awkward_runs<double>(spec.planned_runs, kCells, 5);
     FoldedSlab<double> slab(spec, {.cells = kCells});
     slab.fold_all(all, 9);
@@ -146,46 +214,19 @@ TEST(StatedError, ListedThresholdsAreCountedExactly) {
   }
 }
 
-TEST(StatedError, LockgateFitsIn256BytesAndDryCellsInNextToNothing) {
-  for (const uint32_t window : {300, 330})
-    EXPECT_EQ(stated::Promise(stating(2, 4000, window)).slots(), 32);
-  FoldedSlab<float> slab(stating(2, 4000, 300), {.cells = 2048});
+TEST(StatedError, LockgateFitsIn480BytesAndDryCellsInNextToNothing) {
+  EXPECT_EQ(stated::Promise(stating(2, 4000)).slots(), 60);
+  FoldedSlab<float> slab(stating(2, 4000), {.cells = 2048});
   slab.fold_all(Runs<float>(200, std::vector<float>(2048)), 20);
   EXPECT_LT(slab.state().size(), 2048 * 11);
   EXPECT_LT(slab.code_bytes(), 2048 * 200 / 40);
 }
 
-// The chance that a corridor is too narrow, from the hypergeometric distribution written out.
-TEST(StatedError, CorridorsRiskNoMoreThanIsStated) {
-  constexpr int kRuns = 4000, kWindow = 300;
-  const EstimatorSpec spec = stating(2, kRuns, kWindow);
-  const stated::Promise promise(spec);
-  const auto log_choose = [](int n, int k) {
-    return std::lgamma(n + 1.0) - std::lgamma(k + 1.0) - std::lgamma(n - k + 1.0);
-  };
-  const auto chance_of_at_least = [&](int least, int marked, int drawn) {
-    double chance = 0;
-    if (least >= marked) return chance;  // so many values on one side are proof
-    for (int c = std::max(least, drawn + marked - kRuns); c <= std::min(marked, drawn); ++c) {
-      chance += std::exp(log_choose(marked, c) + log_choose(kRuns - marked, drawn - c) -
-                         log_choose(kRuns, drawn));
-    }
-    return chance;
-  };
-  double risk = 0;
-  for (int runs = 0; runs < kRuns; ++runs) {
-    const auto corridors = promise.corridors(runs);
-    // While a corridor stays the same, a miss at any time is a miss at the last.
-    if (corridors.data() == promise.corridors(runs + 1).data()) continue;
-    const int launched = std::min(kRuns, runs + 1 + kWindow);
-    for (size_t i = 0; i < corridors.size(); ++i) {
-      const int target = target_rank(spec.percentiles[i], kRuns);
-      risk += chance_of_at_least(corridors[i].under, target, launched);
-      risk += chance_of_at_least(corridors[i].over, kRuns + 1 - target, launched);
-    }
-  }
-  EXPECT_LE(risk, kRiskPerSeries);
-  EXPECT_GT(risk, kRiskPerSeries / 100);
+TEST(StatedError, ASlabWithNoCellsHasNothingToDoAtItsRounds) {
+  // Thinning a million values at each of these rounds would take days.
+  const auto estimator = make_estimator(stating(2, 1'000'000), Precision::kFloat32);
+  const std::vector<const std::byte*> rows(1'000'000, bytes_of("").data());
+  EXPECT_EQ(state_of(*estimator, {.cells = 0}, rows).runs(), rows.size());
 }
 
 // Runs by their numbers, of which the first `count` are folded.
@@ -214,7 +255,7 @@ TEST(StatedError, RecordsDoNotDependOnWhatWasClassifiedAheadOrUndone) {
   const auto all = awkward_runs<float>(size_t{2} * kRuns, size_t{5} * kCells, 7);
   const Slab slab{.cells = 5 * kCells, .step = 2};
   for (const uint32_t slots : {0, 9}) {
-    const auto estimator = make_estimator(stating(3, kRuns, 0, slots), Precision::kFloat32);
+    const auto estimator = make_estimator(stating(3, kRuns, slots), Precision::kFloat32);
     std::mt19937_64 random(8);
     std::vector<size_t> staged;
     SlabState state, plain;

@@ -28,7 +28,7 @@ class TwoPrimaries : public testing::TestWithParam<estimator::EstimatorKind> {
                                     {.precision = Precision::kFloat64, .steps = 3, .gauges = {7}}},
                          .estimator = {.kind = GetParam(), .planned_runs = kRuns}};
     if (GetParam() == estimator::EstimatorKind::kStated)
-      estimator::state_error(layout.estimator, 4, 20);
+      estimator::state_error(layout.estimator, 4);
     layout.cut(160, 1);
     return layout;
   }

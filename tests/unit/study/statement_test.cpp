@@ -11,7 +11,7 @@ namespace {
 TEST(Statement, CallsAStudyExactOnlyIfAFieldWithoutThresholdsIsToo) {
   for (uint32_t runs = 20; runs < 200; ++runs) {
     estimator::EstimatorSpec bare{.planned_runs = runs};
-    estimator::state_error(bare, 5, 0);
+    estimator::state_error(bare, 5);
     estimator::EstimatorSpec study = bare;
     study.thresholds = {1, 2, 3, 4};
     EXPECT_EQ(error_statement(study).find("is exact") != std::string::npos,

@@ -9,8 +9,7 @@ export function showStatedError({ stated_error: stated, percentiles }) {
   byId("stated-error").hidden = !stated;
   if (!stated) return;
   const errors = percentiles.map((one, i) => `±${figure(stated.points[i], 2)} at p${one}`);
-  const when = `at ${counted(stated.run_counts[0], "run")}`;
-  const summary = `Stated error ${when}, in percentile points: ${errors.join(", ")}`;
+  const summary = `Stated error, in percentile points: ${errors.join(", ")}`;
   fill(byId("stated-error"), html("summary", {}, summary), note(stated.statement));
 }
 

@@ -99,27 +99,13 @@ TEST(StudyFile, AnErrorIsSharedOutOrGivenForEachPercentile) {
   EXPECT_THAT([] { stated("thresholds = [1.5]"); }, IsRefusedWith("error = 2"));
 }
 
-TEST(StudyFile, AnErrorAssumesAShuffleOnlyOfQuorrasOwnLauncher) {
-  const std::string own = "count = 4000\nconcurrency = 300\n";
-  const std::string ours = own + "command = [\"solver\"]\n";
-  EXPECT_EQ(stated("error = 2", ours).window, 330);
-  EXPECT_EQ(stated("error = 2", ours + "window = 600").window, 600);
-  EXPECT_EQ(stated("error = 2", ours + "order = \"any\"").window, 0);
-  EXPECT_EQ(stated("error = 2", own).window, 0);
-  EXPECT_EQ(stated("error = 2", own + "order = \"shuffled\"").window, 330);
-  EXPECT_THAT(stated("error = 2", ours + "extensions = [8000, 4000, 6000]").run_counts,
+TEST(StudyFile, AnErrorIsPlannedForEachDeclaredCountAndAssumesNoOrder) {
+  const std::string runs = "count = 4000\nconcurrency = 300\ncommand = [\"solver\"]\n";
+  EXPECT_THAT(stated("error = 2", runs + "extensions = [8000, 4000, 6000]").run_counts,
               ElementsAre(4000, 6000, 8000));
-  EXPECT_THAT([&] { stated("error = 2", own + "window = 5"); }, IsRefusedWith("any order"));
-  EXPECT_THAT([&] { stated("", ours + "window = 5"); }, IsRefusedWith("error = 2"));
-}
-
-TEST(StudyFile, AnErrorAssumesAnExtensionToBeLikeTheRestOnlyIfQuorraDrawsIt) {
-  const std::string runs =
-      "count = 4000\nconcurrency = 300\ncommand = [\"solver\"]\nextensions = [8000]\n";
-  const std::string drawn = "[parameters.inflow]\ndistribution = \"uniform\"\nmin = 1\nmax = 2";
-  EXPECT_EQ(stated("error = 2", runs + drawn).window, 330);
-  EXPECT_EQ(stated("error = 2", runs).window, 0);
-  EXPECT_EQ(stated("error = 2", runs + "order = \"shuffled\"").window, 330);
+  for (const char* key : {"order = \"any\"", "order = \"shuffled\"", "window = 5"})
+    EXPECT_EQ(encode(stated("error = 2", runs + key)), encode(stated("error = 2", runs)));
+  EXPECT_THAT([&] { stated("", runs + "window = 5"); }, IsRefusedWith("error = 2"));
 }
 
 TEST(StudyFile, TimesAndSizesTakeUnits) {
