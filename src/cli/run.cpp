@@ -14,7 +14,6 @@
 #include "launcher/ending.h"
 #include "launcher/retry.h"
 #include "study/config/study_file.h"
-#include "study/statement.h"
 
 namespace quorra::cli {
 namespace {
@@ -91,10 +90,8 @@ bool write_results(const study::StudyDirectory& directory, const study::Study& s
   api::ApiClient api(api::api_access(directory), kTimeoutAtEnd);
   const std::filesystem::path maps = api::maps_file(directory);
   const api::Exported exported = export_with_progress(directory, study, {.file = maps});
-  const json accuracy = exported.accuracy.is_null() ? api.get("/v1/accuracy") : exported.accuracy;
   const api::Verdict& verdict = exported.verdict;
   const bool kept = verdict.outside == 0;
-  const std::string statement = study::error_statement(directory.layout().estimator);
   const json failed = api.get("/v1/runs?state=failed")["runs"];
   const json counts = api.get("/v1/attempts")["runs"];
   std::string tolerances = exported.tolerance_verdict;
@@ -110,8 +107,9 @@ bool write_results(const study::StudyDirectory& directory, const study::Study& s
                        paragraph(kept ? "" : "WARNING: " + verdict.text), directory.identity().name,
                        shown(counts["committed"]), shown(counts["total"]),
                        shown(counts["resubmitted"]), failed.size(), failures(failed, most_failures),
-                       paragraph(tolerances), paragraph(ending.core_time), paragraph(statement),
-                       paragraph(kept ? verdict.text : ""), readable_accuracy(accuracy));
+                       paragraph(tolerances), paragraph(ending.core_time),
+                       paragraph(verdict.statement), paragraph(kept ? verdict.text : ""),
+                       readable_accuracy(exported.accuracy));
   };
   replace_file(directory.path() / study::Entry::kReport, report(SIZE_MAX));
   fmt::print("\n{}\nThe maps are in {}\n", report(kMostFailuresPrinted), maps.string());

@@ -7,7 +7,14 @@
 namespace quorra::study {
 
 std::string error_statement(const estimator::EstimatorSpec& spec) {
-  if (spec.kind != estimator::EstimatorKind::kStated) return "";
+  if (spec.kind == estimator::EstimatorKind::kCompact) {
+    return "The compact estimator guarantees nothing of an estimate, but that it lies between the "
+           "least and the greatest value.";
+  }
+  if (spec.kind != estimator::EstimatorKind::kStated) {
+    return "No error was chosen in advance. The estimate in each cell and step is within its own "
+           "bound, its rank error, of the exact percentile of the runs that are counted.";
+  }
   const estimator::StatedError& stated = spec.stated;
   const uint32_t runs = stated.run_counts.front();
   std::vector<std::string> errors;

@@ -1,4 +1,4 @@
-// What a study that states its error promises, in words that its owner can sign.
+// What a study promises, in words that its owner can sign.
 #pragma once
 
 #include <string>
@@ -7,7 +7,7 @@
 
 namespace quorra::study {
 
-// The promise, as a paragraph on one line. Empty unless an error is stated.
+// What is promised of the maps' error, as a paragraph on one line.
 std::string error_statement(const estimator::EstimatorSpec& spec);
 
 // The percentage of a field's sampled series that must be within its tolerance.

@@ -128,7 +128,6 @@ def test_the_stated_error_holds_after_an_extension(make_cluster, declared):
     assert misses(saved(cluster), values) == {}
 
 
-@pytest.mark.xfail(reason="live maps hide a broken stated error")
 def test_live_maps_own_up_to_a_broken_error(make_cluster):
     values = np.random.default_rng(1).uniform(size=(400, 1, 256)).astype("f4")
     values[240:] += 1  # the largest two in five come last, as after a retry
@@ -143,7 +142,6 @@ def test_live_maps_own_up_to_a_broken_error(make_cluster):
     assert not missed or "outside the stated error" in told, f"{missed}, and it says: {told}"
 
 
-@pytest.mark.xfail(reason="by default no error is stated", strict=True)
 def test_a_study_with_no_error_key_states_one_or_warns(make_cluster):
     values = np.random.default_rng(1).lognormal(size=(200, 4, 4096)).astype("f4")
     cluster = make_cluster({"cells": 4096, "steps": 4, "runs": {"count": 200}, "server": SERVER})

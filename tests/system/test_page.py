@@ -532,6 +532,23 @@ def test_a_sensitivity_map_comes_with_its_margin_what_is_unexplained_and_its_war
     assert {"kurtosis", "inflow", "unexplained"} <= {row[0] for row in page.rows("cell-body")}
 
 
+@pytest.mark.parametrize("accuracy", [{"error": 2}, {}], ids=["stated", "default"])
+def test_the_page_gives_the_verdict_on_the_error_once_the_study_has_ended(
+    make_cluster: MakeCluster, page: Browser, accuracy: dict[str, Any]
+) -> None:
+    cluster = make_cluster({**GRID, **accuracy, "runs": {"count": 10}}).up()
+    play(cluster, range(9))
+    page.open(page_link(cluster))
+    page.wait_for_text("stated-error", "±2 at p50" if accuracy else "No error was chosen")
+    page.driver.execute_script("document.getElementById('stated-error').open = true")
+    assert "worst cells" not in page.text("stated-error")
+
+    play(cluster, [9])
+
+    page.wait_for_text("stated-error", "The worst cells are certified to within")
+    assert ("Every cell is within the stated error" in page.text("stated-error")) == bool(accuracy)
+
+
 def test_the_page_shows_sampling_errors_and_tolerances_and_saves_kept_values(
     make_cluster: MakeCluster, page: Browser
 ) -> None:

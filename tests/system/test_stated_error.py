@@ -1,5 +1,6 @@
 """A study that states its error, from its plan to its report."""
 
+import re
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
@@ -95,6 +96,28 @@ def test_the_error_holds_in_sorted_order_even_if_the_file_says_shuffled(make_clu
     with xarray.open_dataset(cluster.dir / "maps.nc") as maps:
         assert maps.attrs["cells_outside_stated_error"] == 0
         assert_within(maps, values, [0.8, 2, 4, 2, 0.8])
+
+
+@pytest.mark.parametrize("accuracy", [{"error": 4}, {}, {"estimator": "compact"}], ids=str)
+def test_live_maps_and_files_state_the_same_error(make_cluster, accuracy):
+    cluster = make_cluster({"cells": CELLS, "steps": 1, "runs": {"count": 130}, **accuracy}).up()
+    send_runs(cluster, np.random.default_rng(1).lognormal(size=(120, CELLS)))
+    with quorra.open(cluster.dir) as unfinished:
+        promise = unfinished.attrs["stated_error"]
+
+    cluster.quorra("cancel", *range(120, 130))
+
+    assert export(cluster).returncode == 0
+    names = ("stated_error", "stated_error_verdict", "cells_outside_stated_error")
+    with pytest.warns(UserWarning), quorra.open(cluster.dir) as live:
+        told: list = [live.attrs.get(name) for name in names]
+    with xarray.open_dataset(cluster.dir / "maps.nc") as maps:
+        assert told == [maps.attrs.get(name) for name in names]
+        worst = 100 * maps["depth_rank_error"].max(("step", "cell")).values
+    assert told[0].startswith(promise) and (told[2] == 0) == ("error" in accuracy)
+    certified = re.findall(r"([\d.]+) at p", (told[1] or told[0]).split("worst cells")[1])
+    assert np.all(np.array(certified, float) >= worst * (1 - 1e-5))
+    np.testing.assert_allclose(np.array(certified, float), worst, rtol=0.011)
 
 
 def test_a_study_that_outgrows_its_overflow_waits_and_names_the_remedy(make_cluster):

@@ -13,12 +13,13 @@ import { MapView } from "./map/map_view.js";
 import { counted } from "./numbers.js";
 import { showCell } from "./panels/cell.js";
 import { showConnection } from "./panels/connection.js";
-import { ConvergencePanel, showStatedError } from "./panels/convergence.js";
+import { ConvergencePanel } from "./panels/convergence.js";
 import { offerKeptValues } from "./panels/kept_values.js";
 import { showManifest } from "./panels/manifest.js";
 import { RunsPanel } from "./panels/runs.js";
 import { showSensitivity } from "./panels/sensitivity.js";
 import { ServersPanel } from "./panels/servers.js";
+import { StatedErrorPanel } from "./panels/stated_error.js";
 import { TolerancesPanel } from "./panels/tolerances.js";
 import { openSurface } from "./surfaces/surface.js";
 
@@ -54,6 +55,9 @@ class Page {
     poll(500, () => this.#convergence.update());
     const tolerances = new TolerancesPanel(this.#api);
     poll(1000, () => tolerances.update(this.study, this.monitor.served));
+    const statedError = new StatedErrorPanel(this.#api);
+    statedError.show(this.study);
+    poll(1000, () => statedError.update(this.study, this.monitor.served));
     poll(5000, () => this.#keepEpochs());
     const behind = () => this.choice.held === null && this.frame?.epoch < this.monitor.served.epoch;
     this.loader.run((signal) => this.#load(signal), behind);
@@ -97,7 +101,6 @@ class Page {
     byId("name").textContent = study.name;
     const size = counted(study.cells, study.places[0].at.slice(0, -1));
     byId("size").textContent = `${size}, ${counted(study.steps, "timestep")}`;
-    showStatedError(study);
     const unhurried = new AbortController().signal; // a large mesh may take minutes to arrive
     for (const place of study.places) {
       if (!study.fields.some((field) => field.place === place.name)) continue;

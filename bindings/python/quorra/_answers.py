@@ -101,7 +101,7 @@ def _study(study: Any) -> bool:
             fields=_list(lambda one: field(one) and _stepped(one)),
             gauges=_list(_whole(0, _MOST_CELLS)),
             estimator=_text,
-            stated_error=_optional(_object(statement=_text)),
+            error_statement=_text,
             parameters=_list(_text),
             parameter_types=_list(_one_of("whole", "real", "text")),
         )(study)
@@ -132,6 +132,7 @@ def _node(node: Any) -> bool:
 
 
 _ROUTES: dict[str, Test] = {
+    "/v1/accuracy": _object(statement=_text, verdict=_text, outside=_whole(0, 2**63 - 1)),
     "/v1/leader": _object(leading=_one_of(True, False)),
     "/v1/runs": _object(
         next=_optional(_whole(0, _MOST_RUNS)),

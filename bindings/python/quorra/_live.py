@@ -500,6 +500,17 @@ def _sensitivity_warning(snapshot: Snapshot, study: Any) -> str:
     return " ".join(dict.fromkeys(warnings))
 
 
+def _add_verdict(snapshot: Snapshot, labels: dict[str, Any]) -> None:
+    """As in a file. It reads every cell, so it waits until the study has ended."""
+    accuracy = snapshot.api.json(f"/v1/accuracy?epoch={snapshot.epoch}")
+    labels["stated_error"] = accuracy["statement"]
+    if accuracy["verdict"]:
+        labels["stated_error_verdict"] = accuracy["verdict"]
+        labels["cells_outside_stated_error"] = accuracy["outside"]
+    if accuracy["outside"]:
+        labels["warning"] = f"{accuracy['verdict']} {labels.get('warning', '')}".strip()
+
+
 class LiveStudy(BackendEntrypoint):
     open_dataset_parameters = ("filename_or_obj", "drop_variables")
 
@@ -532,8 +543,9 @@ class LiveStudy(BackendEntrypoint):
         if any(field["tolerance"] is not None for field in study["fields"]):
             judged = api.json(f"/v1/tolerances?epoch={snapshot.epoch}")
             labels["tolerance_verdict"] = judged["verdict"]
-        if study["stated_error"]:
-            labels["stated_error"] = study["stated_error"]["statement"]
+        labels["stated_error"] = study["error_statement"]
+        if len(snapshot.manifest) + len(snapshot.failed) >= snapshot.planned_runs:
+            _add_verdict(snapshot, labels)
         for place in study["places"]:
             axes |= _place_axes(snapshot, place)
             if place.get("crs"):

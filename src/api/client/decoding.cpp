@@ -175,6 +175,9 @@ void check_accuracy(const json& accuracy) {
   whole(accuracy, "runs", kMostRuns);
   whole(accuracy, "stride");
   list(accuracy, "warnings");
+  text(accuracy, "statement");
+  text(accuracy, "verdict");
+  whole(accuracy, "outside", UINT64_MAX);
   for (const json& field : object(accuracy, "fields")) {
     flag(field, "guaranteed");
     whole(field, "series", UINT64_MAX);

@@ -18,7 +18,6 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 #include "study/mesh/study_fingerprint.h"
-#include "study/statement.h"
 
 namespace quorra::api {
 namespace {
@@ -446,14 +445,9 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   snapshot.at("uncounted_runs").get_to(contents.uncounted_runs);
   snapshot.at("failed").get_to(contents.failed);
   contents.failed_parameters = parameters_of(contents.failed, study, layout.estimator.planned_runs);
-  contents.error_statement = study::error_statement(layout.estimator);
-  nlohmann::json accuracy;
-  if (!contents.error_statement.empty()) {
-    accuracy =
-        ApiClient(access, kTimeout).get(fmt::format("/v1/accuracy?epoch={}", contents.epoch));
-    contents.verdict = judge_stated_error(layout.estimator, accuracy);
-  }
   ApiClient client(access, kTimeout);
+  const nlohmann::json accuracy = client.get(fmt::format("/v1/accuracy?epoch={}", contents.epoch));
+  contents.verdict = {accuracy.at("statement"), accuracy.at("verdict"), accuracy.at("outside")};
   for (const study::FieldSpec& field : contents.fields) {
     contents.at_gauges[field.name] = fetch_gauges(client, contents, field);
     if (!field.tolerance || !contents.tolerance_verdict.empty()) continue;

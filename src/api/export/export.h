@@ -3,9 +3,9 @@
 
 #include <filesystem>
 #include <functional>
+#include <nlohmann/json.hpp>
 #include <optional>
 
-#include "api/export/verdict.h"
 #include "study/directory/directory.h"
 
 namespace quorra::api {
@@ -25,6 +25,13 @@ struct ExportOptions {
   std::function<void(double)> progress;
 };
 
+// The error of one epoch's maps, as /v1/accuracy gives it.
+struct Verdict {
+  std::string statement;
+  std::string text;      // whether they keep it; empty unless it was chosen in advance
+  uint64_t outside = 0;  // how many percentiles of cells and steps miss it
+};
+
 struct Exported {
   Epoch epoch = 0;
   size_t runs = 0;
@@ -32,7 +39,7 @@ struct Exported {
   std::string warning;  // empty unless runs have failed, or cells miss the stated error
   Verdict verdict;
   std::string tolerance_verdict;  // empty if no field has a tolerance
-  nlohmann::json accuracy;        // from /v1/accuracy, if the verdict needed it
+  nlohmann::json accuracy;        // from /v1/accuracy
 };
 
 // Exports the newest epoch, in bounded memory. If it throws UserError, it leaves no new file

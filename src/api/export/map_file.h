@@ -101,7 +101,6 @@ struct Contents {
                                                    // and in XDMF, for any
   std::optional<uint32_t> only_step;  // of the fields that have several, which are cut down to it
   std::map<std::string, std::vector<double>> at_gauges;  // by field: [percentile][step][gauge]
-  std::string error_statement;
   Verdict verdict;
   std::string sensitivity_warning;  // of all the fields
   std::string tolerance_verdict;
@@ -156,7 +155,7 @@ inline std::vector<std::pair<const char*, std::string>> facts_about(const Conten
       {"planned_runs", std::to_string(contents.planned_runs)},
       {"warning", warning_about(contents)},
       {"sensitivity_warning", contents.sensitivity_warning},
-      {"stated_error", contents.error_statement},
+      {"stated_error", contents.verdict.statement},
       {"stated_error_verdict", contents.verdict.text},
       {"tolerance_verdict", contents.tolerance_verdict}};
   std::erase_if(facts, [](const auto& fact) { return fact.second.empty(); });

@@ -125,7 +125,7 @@ void NetcdfWriter::put_identity(const Contents& contents) {
     const long long uncounted = contents.uncounted_runs;
     check(nc_put_att_longlong(id_, NC_GLOBAL, "uncounted_runs", NC_INT64, 1, &uncounted));
   }
-  put_text(NC_GLOBAL, "stated_error", contents.error_statement);
+  put_text(NC_GLOBAL, "stated_error", contents.verdict.statement);
   put_text(NC_GLOBAL, "stated_error_verdict", contents.verdict.text);
   put_text(NC_GLOBAL, "tolerance_verdict", contents.tolerance_verdict);
   if (const unsigned long long outside = contents.verdict.outside; !contents.verdict.text.empty()) {

@@ -1,7 +1,10 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
+
+#include <cmath>
 
 #include "api/service/routes.h"
 #include "estimator/accuracy.h"
+#include "study/statement.h"
 
 namespace quorra::api {
 namespace {
@@ -66,6 +69,13 @@ void add_warnings(const std::string& field, const estimator::AccuracySummary& su
   }
 }
 
+// To three digits, and upwards, since it is a bound. The margin is that of its own rounding.
+double points_of(double bound) {
+  if (bound <= 0) return 0;
+  const double unit = std::pow(10, std::floor(std::log10(100 * bound)) - 2);
+  return std::ceil(100 * bound * (1 - 2e-6) / unit) * unit;
+}
+
 class AccuracyQuery final : public Query {
  public:
   AccuracyQuery(const StudyInfo& study_info, const Call& call)
@@ -110,10 +120,53 @@ class AccuracyQuery final : public Query {
       report_["fields"][name] = summary_json(summaries_[field]);
       add_warnings(name, summaries_[field], report_["warnings"]);
     }
+    add_verdict();
     return json_body(report_);
   }
 
  private:
+  // Of all fields, for each percentile.
+  std::string worst_cells() const {
+    std::vector<std::string> each;
+    for (size_t i = 0; const double percentile : layout_.estimator.percentiles) {
+      double worst = 0;
+      std::string place;
+      for (size_t field = 0; field < summaries_.size(); ++field) {
+        if (i >= summaries_[field].percentiles.size()) continue;
+        const estimator::PercentileAccuracy& one = summaries_[field].percentiles[i];
+        if (one.bound.worst <= worst) continue;
+        worst = one.bound.worst;
+        place = fmt::format(" ({}, cell {}, step {})", layout_.fields[field].name, one.worst.cell,
+                            one.worst.step);
+      }
+      each.push_back(fmt::format("{:.3g} at p{:g}{}", points_of(worst), percentile, place));
+      ++i;
+    }
+    return fmt::format(" The worst cells are certified to within, in percentile points: {}.",
+                       fmt::join(each, ", "));
+  }
+
+  // A sample of the cells can vouch for no others, so it gets no verdict.
+  void add_verdict() {
+    uint64_t outside = 0;
+    for (const estimator::AccuracySummary& summary : summaries_) {
+      for (const estimator::PercentileAccuracy& one : summary.percentiles) outside += one.outside;
+    }
+    std::string statement = study::error_statement(layout_.estimator), verdict;
+    const std::string worst = stride_ == 1 && report_["runs"] > 0 ? worst_cells() : "";
+    if (layout_.estimator.kind != estimator::EstimatorKind::kStated) {
+      statement += worst;
+    } else if (outside > 0) {
+      verdict = fmt::format(
+          "{} percentiles of cells and steps are outside the stated error. This is a bug in "
+          "Quorra: please report it.{}",
+          outside, worst);
+    } else if (stride_ == 1) {
+      verdict = "Every cell is within the stated error." + worst;
+    }
+    report_.update({{"statement", statement}, {"verdict", verdict}, {"outside", outside}});
+  }
+
   const study::Layout& layout_;
   const uint32_t stride_;
   std::vector<estimator::AccuracySummary> summaries_;

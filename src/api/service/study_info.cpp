@@ -153,7 +153,9 @@ Json StudyInfo::describe() const {
   description["stop_at"] = study.runs.stop_at;
   description["stopping"] = study::stopping_statement(*now);
   description["stated_error"] = nullptr;
-  if (const std::string statement = study::error_statement(layout.estimator); !statement.empty()) {
+  const std::string statement = study::error_statement(layout.estimator);
+  description["error_statement"] = statement;
+  if (layout.estimator.kind == estimator::EstimatorKind::kStated) {
     const estimator::StatedError& stated = layout.estimator.stated;
     description["stated_error"] = {{"points", stated.errors},
                                    {"run_counts", stated.run_counts},

@@ -5,14 +5,6 @@ import { byId, fill, html, note } from "../dom.js";
 import { axisLabel, count, counted, figure, withUnits } from "../numbers.js";
 import { Chart } from "./chart.js";
 
-export function showStatedError({ stated_error: stated, percentiles }) {
-  byId("stated-error").hidden = !stated;
-  if (!stated) return;
-  const errors = percentiles.map((one, i) => `±${figure(stated.points[i], 2)} at p${one}`);
-  const summary = `Stated error, in percentile points: ${errors.join(", ")}`;
-  fill(byId("stated-error"), html("summary", {}, summary), note(stated.statement));
-}
-
 export class ConvergencePanel {
   #api;
   #answers = []; // the last two, newest first
