@@ -59,6 +59,27 @@ TEST(StatedError, HoldsInAnyOrderAfterEveryRun) {
   }
 }
 
+TEST(StatedError, HoldsForAnyPercentilesAndErrors) {
+  const double percentiles[] = {1e-300, 0.01, 2, 100.0 / 3, 50, 50.001, 90, 99.9, 99.99999999};
+  const double errors[] = {0, 0.05, 0.7, 2, 10, 25};
+  for (uint64_t seed = 0; seed < 24 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    EstimatorSpec spec{.percentiles = {},
+                       .planned_runs = seed % 3 ? uint32_t(1 + random() % 600) : 20'000};
+    std::ranges::sample(percentiles, std::back_inserter(spec.percentiles), 1 + random() % 4,
+                        random);
+    state_error(spec, 1);
+    for (double& error : spec.stated.errors) error = errors[random() % std::size(errors)];
+    const auto all = awkward_runs<float>(600, kCells / 2, seed);
+    FoldedSlab<float> slab(spec, {.cells = kCells / 2, .step = uint32_t(seed)});
+    while (slab.runs() < all.size()) {
+      slab.fold(all, 1 + random() % 80);
+      expect_promise_kept(spec, slab, all);
+    }
+  }
+}
+
 TEST(StatedError, HoldsHoweverFarAStudyIsExtended) {
   const auto all = awkward_runs<double>(1500, kCells, 1);
   for (const uint32_t planned : {1, 40, 700}) {
