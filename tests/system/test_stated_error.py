@@ -109,7 +109,7 @@ def test_live_maps_and_files_state_the_same_error(make_cluster, accuracy):
 
     assert export(cluster).returncode == 0
     names = ("stated_error", "stated_error_verdict", "cells_outside_stated_error")
-    with pytest.warns(UserWarning), quorra.open(cluster.dir) as live:
+    with quorra.open(cluster.dir) as live:
         told: list = [live.attrs.get(name) for name in names]
     with xarray.open_dataset(cluster.dir / "maps.nc") as maps:
         assert told == [maps.attrs.get(name) for name in names]

@@ -429,6 +429,12 @@ std::string fetch_sensitivity_warning(ApiClient& client, const Contents& content
   return fmt::format("{}", fmt::join(all, " "));
 }
 
+nlohmann::json fetch_accuracy(const study::StudyDirectory& directory, const Contents& contents) {
+  const StudyInfo study_info(contents.study, directory.layout(), directory);
+  const std::string target = fmt::format("/v1/accuracy?epoch={}", contents.epoch);
+  return read_answer(target, text_of(BlockSource(directory, study_info).get(target).view()));
+}
+
 Exported write_files(const study::StudyDirectory& directory, const study::Study& study,
                      const ExportOptions& options) {
   const Format format = format_of(options);
@@ -446,7 +452,7 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   snapshot.at("failed").get_to(contents.failed);
   contents.failed_parameters = parameters_of(contents.failed, study, layout.estimator.planned_runs);
   ApiClient client(access, kTimeout);
-  const nlohmann::json accuracy = client.get(fmt::format("/v1/accuracy?epoch={}", contents.epoch));
+  const nlohmann::json accuracy = fetch_accuracy(directory, contents);
   contents.verdict = {accuracy.at("statement"), accuracy.at("verdict"), accuracy.at("outside")};
   for (const study::FieldSpec& field : contents.fields) {
     contents.at_gauges[field.name] = fetch_gauges(client, contents, field);

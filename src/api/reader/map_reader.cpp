@@ -72,16 +72,20 @@ Buffer MapReader::get(const std::string& target) try {
   const std::optional<uint64_t> epoch = call.number("epoch", UINT32_MAX);
   const std::string& path = call.request.path;
   const std::string route = path.substr(0, path.rfind('/') + 1);
-  if ((route != "/v1/maps/" && route != "/v1/values/") || !epoch) {
-    throw http::Error(400, "only maps and values at a named epoch can be read from the ranks.");
+  const auto make_query = route == "/v1/maps/"     ? map_query
+                          : route == "/v1/values/" ? values_query
+                          : path == "/v1/accuracy" ? accuracy_query
+                                                   : nullptr;
+  if (!make_query || !epoch) {
+    throw http::Error(
+        400, "only maps, values and accuracy at a named epoch can be read from the ranks.");
   }
   call.argument = path.substr(route.size());
   if (!snapshot_ || snapshot_->epoch != *epoch) {
     learn_of(*epoch, call.text(kBookmarkParameter).value_or(""));
   }
 
-  const std::unique_ptr<Query> query =
-      (route == "/v1/maps/" ? map_query : values_query)(study_info_, call);
+  const std::unique_ptr<Query> query = make_query(study_info_, call);
   std::optional<http::Error> failure;
   gatherer_.start({.epoch = snapshot_->epoch,
                    .proposal = snapshot_->proposal,
