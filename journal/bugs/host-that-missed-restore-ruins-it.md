@@ -5,13 +5,13 @@ copied to the restored ranks.
 
 **Cause.** Nothing told a folder of the backup from one that had gone on, until a restored leader had added an entry.
 
-**Fix.** Each rank counts its starts, in the roster and then in a `stamp` in its folder. In a new timeline it refuses a
-folder that has been started more often than the backup knows, and has runs beyond the backup's high-water mark. The
+**Fix.** Each rank counts its starts and stops, in the roster and then in a `stamp` in its folder. In a new timeline it refuses a
+folder that has been started or stopped more often than the backup knows, and has runs beyond the backup's high-water mark. The
 mark alone would refuse a sound backup that was made after a crash. To keep the newer data, the user gives `quorra
 restore --force` on the restored directory.
 
-**Cost.** Two more synced writes when a rank starts. Restoring only the directory, to keep newer data, takes a second
-command. A copy of a running study, whose ranks have not restarted since, is not protected in this way.
+**Cost.** Two more synced writes when a rank starts or stops. Restoring only the directory, to keep newer data, takes a second
+command. A copy of a running study, whose ranks have not stopped cleanly or restarted since, is not protected in this way.
 
 **Test.** `test_a_host_that_missed_the_restore_can_be_put_right`,
 `test_data_that_is_newer_than_the_backup_is_taken_only_on_request`, and

@@ -8,7 +8,9 @@ exported. It took the original's ranks, and the original could no longer start.
 **Fix.** `NAME.timeline`, beside the data, records where the study was when the node last started, and `quorra restore`
 looks there too. An original that has not been started since it was renamed is one that was set aside, as the guide says
 to. Even then a copy [does not take runs that it lacks](host-that-missed-restore-ruins-it.md).
+etcd's data has no owner any more, or a copy whose ranks were refused would still have taken that. If a copy has taken the
+data and was then deleted, `quorra restore --force` takes it back.
 
 **Cost.** A new format for that file, which now has a checksum.
 
-**Test.** `test_a_copy_does_not_take_the_data_of_an_original_that_was_renamed`.
+**Test.** `test_a_copy_does_not_take_the_data_of_an_original_that_was_renamed`, and the two that follow it.

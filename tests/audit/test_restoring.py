@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import subprocess
 
 from support.cluster import ROOT, private_network, wait_until
@@ -71,6 +72,46 @@ def test_a_copy_does_not_take_the_data_of_an_original_that_was_renamed(site):
     n01.shell("rm -r COPY")
     n01.must("up", site.file, "--timeout", 10)
     assert n01.manifest() == [0, 1, 2]
+
+
+def renamed_after(make_cluster, later_runs: list[int]):
+    """A study that has not been started under its new name, and a restored copy of its backup."""
+    old, new, copy = (make_cluster(synthetic_study(8)) for _ in range(3))
+    play(old.up("--data-dir", old.home / "data"), [0])
+    old.down()
+    subprocess.run(["cp", "-a", old.dir, copy.dir], check=True)
+    play(old.up(), later_runs)
+    old.down()
+    old.dir.rename(new.dir)
+    copy.quorra("restore")
+    return new, copy
+
+
+def test_a_copy_leaves_the_newer_data_of_an_original_that_it_cannot_find(make_cluster):
+    original, copy = renamed_after(make_cluster, [1])
+    assert "counted after the backup" in copy.quorra("export", check=False).stderr
+    assert check_live(original.up()) == [0, 1]
+
+
+def test_data_that_a_copy_took_can_be_taken_back_once_the_copy_is_deleted(make_cluster):
+    original, copy = renamed_after(make_cluster, [])
+    copy.quorra("export")
+    assert str(copy.dir) in original.quorra("restore", "--force", check=False).stderr
+    shutil.rmtree(copy.dir)
+    original.quorra("restore", "--force")
+    assert check_live(original.up()) == [0]
+
+
+def test_a_rank_that_went_on_after_a_live_snapshot_is_left_out(make_cluster):
+    cluster = make_cluster(synthetic_study(8))
+    play(cluster.up("--data-dir", cluster.home / "data"), [0])
+    subprocess.run(["cp", "-a", cluster.dir, cluster.home / "backup"])  # files may vanish
+    play(cluster, [1])
+    cluster.down()
+    shutil.rmtree(cluster.dir)
+    subprocess.run(["cp", "-a", cluster.home / "backup", cluster.dir], check=True)
+    cluster.quorra("restore", "--force")
+    assert "counted after the backup" in cluster.quorra("export", check=False).stderr
 
 
 def test_restore_keeps_the_invitation_that_it_is_given(site):

@@ -66,16 +66,20 @@ void Node::take_data_dir() {
   const study::DataOwner us{directory_.timeline(), directory_.path()};
   const std::optional<study::DataOwner> owner = study::owner_of(place);
   const bool ours = owner && owner->timeline == us.timeline;
-  if (!lock ||
-      !(ours || !owner || std::ranges::count(directory_.earlier_timelines(), owner->timeline))) {
+  // etcd keeps each timeline's keys apart, and may forget them, so its data needs no owner.
+  const bool may_take = spec_.role == cluster::Role::kEtcd || !owner || ours ||
+                        std::ranges::count(directory_.earlier_timelines(), owner->timeline) ||
+                        roster_.starts(spec_.name) == cluster::Roster::kAnyStarts;
+  if (!lock || !may_take) {
     throw UserError(fmt::format(
         "{} {} another copy of this study, so it was left alone.\n  Stop that copy, and put this "
-        "one's own data there.",
+        "one's own data there. Only if that copy has been deleted, `quorra restore --force` takes "
+        "the data as it is.",
         data_dir_.string(), lock ? "belongs to" : "is in use by"));
   }
   std::move(*lock).hold_until_exit();
   try {
-    if (owner != us) study::record_owner(place, us);
+    if (spec_.role == cluster::Role::kRank && owner != us) study::record_owner(place, us);
   } catch (const FileError&) {
     if (!ours) throw;  // a study that was only renamed must be able to start on a full disk
   }

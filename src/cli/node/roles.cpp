@@ -85,7 +85,7 @@ void be_rank(Node& node) {
   node.announce(node.card(*network));
   node.run(loop);
 
-  if (!ending) return;
+  if (!ending) return renew_stamp(roster, node.spec());  // it has gone on since any live snapshot
   if (!ending->empty()) throw UserError(*ending);
   spdlog::info("drained, and retiring");
   cluster::NodeSpec spec = node.spec();

@@ -43,7 +43,9 @@ void check_stamp(const cluster::Roster& roster, const cluster::NodeSpec& rank) {
   const study::StudyDirectory& directory = roster.directory();
   const std::filesystem::path folder = roster.data_dir(rank);
   const std::optional<Stamp> stamp = stamp_in(folder);
-  if (!stamp || stamp->timeline == directory.timeline()) return;
+  if (!stamp || stamp->timeline == directory.timeline() ||
+      roster.starts(rank.name) == cluster::Roster::kAnyStarts)
+    return;
   protocol::Ledger ledger(directory.layout().shards());
   rank::LedgerFile::read(bytes_of(read_file(folder / rank::LedgerFile::kName).value_or("")),
                          directory.identity().study_id, rank.name, ledger);
@@ -51,7 +53,8 @@ void check_stamp(const cluster::Roster& roster, const cluster::NodeSpec& rank) {
   if (!std::ranges::count(directory.earlier_timelines(), stamp->timeline)) {
     throw UserError(
         fmt::format("{} belongs to another copy of this study, which was restored apart from this "
-                    "one, so it was left alone.\n  Put this one's own data there.",
+                    "one, so it was left alone.\n  Put this one's own data there. Only if that "
+                    "copy has been deleted, `quorra restore --force` takes the data as it is.",
                     folder.string()));
   }
   // The mark alone would not do, since it trails the ledger if the study was not stopped cleanly.

@@ -1,6 +1,7 @@
-// A rank's folder has a *stamp*: the timeline in which the rank last started, and how often it has.
-// The roster has that count too. So a restored study can tell a folder that was put back with it
-// from one that went on after the backup, whose longer ledger it would otherwise adopt.
+// A rank's folder has a *stamp*: the timeline in which the rank last started, and how often it has
+// started or stopped. The roster has that count too. So a restored study can tell a folder that was
+// put back with it from one that went on after the backup, whose longer ledger it would otherwise
+// adopt.
 #pragma once
 
 #include "cluster/roster/roster.h"

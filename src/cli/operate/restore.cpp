@@ -51,7 +51,15 @@ void check_stopped(const study::StudyDirectory& backup, const RestoreOptions& op
   }
 }
 
-// An original that has been renamed since the backup is found through its data.
+bool is_still_there(const study::DataOwner& owner) try {
+  return study::StudyDirectory(owner.study_path).timeline() == owner.timeline;
+} catch (const FileError& error) {
+  return may_pass(error.code());
+} catch (const UserError&) {
+  return false;
+}
+
+// An original that has been renamed or restored since the backup is found through its data.
 std::optional<fs::path> find_original(const study::StudyDirectory& backup,
                                       const cluster::Roster& roster) {
   if (auto original = study::original_of(backup.path())) return original;
@@ -61,7 +69,8 @@ std::optional<fs::path> find_original(const study::StudyDirectory& backup,
       continue;
     const fs::path data = roster.data_dir(spec);
     const auto owner = study::owner_of(backup.place_outside(data).value_or(data));
-    if (owner && study::are_twins(owner->study_path, backup.path())) return owner->study_path;
+    if (owner && !is_same_file(owner->study_path, backup.path()) && is_still_there(*owner))
+      return owner->study_path;
   }
   return std::nullopt;
 }
@@ -147,12 +156,13 @@ void forget_processes(const study::StudyDirectory& backup, const cluster::Roster
 }
 
 // A backup's directory tells how far its ranks' data should go. If the study's own directory is
-// restored in place, then the data has been set back without it, or it without the data.
+// restored in place, then the data has been set back without it, or it without the data. Gathered
+// folders may be from hosts whose last counts never reached this directory.
 void accept_data(const study::StudyDirectory& backup, cluster::Roster& roster,
                  const std::vector<cluster::NodeSpec>& specs, const RestoreOptions& options) {
   const bool in_place = study::examine_origin(backup.path()) != study::Origin::kMaybeCopy;
   if (in_place) study::FileHighWaterMark::lower(backup);
-  if (!in_place || !options.force) return;
+  if (!options.gathered && !(in_place && options.force)) return;
   for (const cluster::NodeSpec& spec : specs) {
     if (spec.role == cluster::Role::kRank)
       roster.set_starts(spec.name, cluster::Roster::kAnyStarts);

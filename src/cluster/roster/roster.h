@@ -128,7 +128,7 @@ class Roster {
   // How many nodes of each role a host will have, while a command is adding them; or else empty.
   std::map<Role, uint32_t> joining(const std::string& host) const;
   void set_joining(const std::string& host, const std::map<Role, uint32_t>& counts);
-  // How often a rank has started, or kAnyStarts if its folder is to be taken as it is.
+  // How often a rank has started or stopped, or kAnyStarts if its folder is to be taken as it is.
   uint64_t starts(const std::string& rank) const;
   void set_starts(const std::string& rank, uint64_t starts);
   static constexpr uint64_t kAnyStarts = UINT64_MAX;

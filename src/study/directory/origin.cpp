@@ -96,8 +96,6 @@ bool may_be_renumbered(const fs::path& folder, uint64_t birth_of_file) {
 
 constexpr char kOwnerSuffix[] = ".timeline";
 
-}  // namespace
-
 // One that is closed to this user is somebody else's study. One that cannot be read may be a twin.
 bool are_twins(const fs::path& one, const fs::path& other) try {
   if (is_same_file(one, other)) return false;
@@ -106,6 +104,8 @@ bool are_twins(const fs::path& one, const fs::path& other) try {
 } catch (const FileError& error) {
   return may_pass(error.code());
 }
+
+}  // namespace
 
 std::optional<DataOwner> owner_of(const fs::path& data) {
   const auto text = unsealed(kOwnerSuffix, read_file(data.string() + kOwnerSuffix).value_or(""));

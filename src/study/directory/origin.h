@@ -41,7 +41,4 @@ struct DataOwner {
 std::optional<DataOwner> owner_of(const std::filesystem::path& data);
 void record_owner(const std::filesystem::path& data, const DataOwner& owner);
 
-// Whether the two are different directories, and have the same secret.
-bool are_twins(const std::filesystem::path& one, const std::filesystem::path& other);
-
 }  // namespace quorra::study
