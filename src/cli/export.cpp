@@ -4,23 +4,54 @@
 #include "cli/operate/original.h"
 #include "cli/operate/results.h"
 #include "cli/start/started_study.h"
+#include "cluster/roster/assignment.h"
+#include "launcher/ending.h"
 #include "platform/base/readable.h"
+#include "platform/os/files.h"
 #include "study/config/study_file.h"
 #include "study/directory/trust.h"
 
 namespace quorra::cli {
 namespace {
 
+// Whether half of the hosts, or more, keep their ranks' data where this machine cannot see it.
+bool ranks_are_out_of_reach(const study::StudyDirectory& directory) {
+  const cluster::Roster roster(directory);
+  std::set<std::string> hosts, seen;
+  for (const cluster::NodeSpec& rank : cluster::active(roster, cluster::Role::kRank)) {
+    hosts.insert(rank.host_config.host);
+    if (is_there(roster.data_dir(rank))) seen.insert(rank.host_config.host);
+  }
+  return 2 * seen.size() <= hosts.size() && !is_running(directory);
+}
+
+// Whether the last command to start it from this directory was a `quorra run` that reached the end.
+// A host that was left behind must not pass its old maps off as the study's.
+bool has_finished(const study::StudyDirectory& directory) {
+  const std::optional<launcher::Ending> ending = launcher::read_ending(directory.path());
+  return ending && ending->outcome != launcher::Ending::Outcome::kOutOfTime &&
+         cluster::Roster(directory).mode().kind == cluster::ServerMode::Kind::kDown;
+}
+
+// Empty if it can be.
+std::string why_maps_cannot_be_written(const study::StudyDirectory& directory) {
+  if (study::examine_origin(directory.path()) == study::Origin::kMaybeCopy)
+    return "this may be a copy of the study";
+  if (!study::is_owner(directory.path())) return "only the study's owner can write it";
+  return has_finished(directory) && ranks_are_out_of_reach(directory)
+             ? "the ranks' disks cannot be read from here"
+             : "";
+}
+
 // Whether the study's maps.nc will do: it is current, or it is all that can be had.
 bool keeps_maps_file(const study::StudyDirectory& directory) {
   if (maps_file_is_current(directory)) return true;
-  const bool may_be_copy = study::examine_origin(directory.path()) == study::Origin::kMaybeCopy;
   const std::filesystem::path file = api::maps_file(directory);
-  if ((!may_be_copy && study::is_owner(directory.path())) || !exists(file)) return false;
-  fmt::print(
-      stderr, "warning: {} may lack the study's newest runs. It was left as it is, since {}.\n",
-      file.string(),
-      may_be_copy ? "this may be a copy of the study" : "only the study's owner can write it");
+  const std::string why = is_there(file) ? why_maps_cannot_be_written(directory) : "";
+  if (why.empty()) return false;
+  fmt::print(stderr,
+             "warning: {} may lack the study's newest runs. It was left as it is, since {}.\n",
+             file.string(), why);
   return true;
 }
 

@@ -101,7 +101,6 @@ def test_server_does_not_hang_after_quorra_run_was_killed(site):
     n01.must("server", "--host", "n01", timeout=40)
 
 
-@pytest.mark.xfail(reason="a finished study on local disks cannot be opened")
 def test_a_finished_study_with_data_on_local_disks_can_be_opened(site):
     site.revise(runs={"count": 4, "command": solver()}, server={"ranks": 3})
     *machines, login = site.add("n01", "n02", "n03", "login")

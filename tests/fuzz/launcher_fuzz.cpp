@@ -25,7 +25,7 @@ struct Machine : launcher::Scheduler, launcher::Workspace {
   const std::map<launcher::JobId, launcher::JobStatus>* poll() override { return &jobs; }
   void cancel(launcher::JobId) override {}
   void forget(launcher::JobId id) override { jobs.erase(id); }
-  void cancel_all() override {}
+  bool cancel_all() override { return true; }
 
   launcher::JobSpec prepare(launcher::JobId) override { return {}; }
   bool attaches_late(launcher::JobId) const override { return false; }

@@ -21,13 +21,6 @@ using nlohmann::json;
 constexpr char kWaitingLock[] = "waiting";
 constexpr auto kLongestReading = 10min;
 
-bool is_running(const study::StudyDirectory& directory) try {
-  api::ApiClient(api::api_access(directory), 0ms).get("/v1/leader");
-  return true;
-} catch (const api::ApiError&) {
-  return false;
-}
-
 // `quorra server` says so, if it is given while the study is being read.
 bool was_told_to_stay_up(const study::StudyDirectory& directory) {
   cluster::Roster roster(directory, cluster::Roster::Changes::kInMemory);
@@ -62,6 +55,13 @@ void give_back(const study::StudyDirectory& directory) try {
 }
 
 }  // namespace
+
+bool is_running(const study::StudyDirectory& directory) try {
+  api::ApiClient(api::api_access(directory), 0ms).get("/v1/leader");
+  return true;
+} catch (const api::ApiError&) {
+  return false;
+}
 
 bool reader_should_give_way(const cluster::Roster& roster) {
   return roster.is_running(kWaitingLock);
@@ -106,7 +106,7 @@ void StartedStudy::start(const fs::path& path, const HostOptions& host_options,
   const bool stays_up = command == Request::Command::kUp;
   if (!stays_up) take_run_lock();
   // At once, since further allocations leave when they find that the study has ended.
-  if (command == Request::Command::kRun) launcher::clear_ending(directory_->path());
+  if (command != Request::Command::kRead) launcher::clear_ending(directory_->path());
 
   if (decision.was_up) new_host_.emplace(*directory_, roster, host_config_.host);
   std::vector<cluster::HostConfig> host_configs =

@@ -55,6 +55,9 @@ class StartedStudy {
 // Whether `quorra run` or `up` is waiting for a reader to stop the servers that it started.
 bool reader_should_give_way(const cluster::Roster& roster);
 
+// Whether some coordinator answers.
+bool is_running(const study::StudyDirectory& directory);
+
 // Starts the study's servers, and returns once they are ready. They stop when the result is
 // destroyed. It is null if they were running already.
 std::unique_ptr<StartedStudy> start_if_stopped(const study::StudyDirectory& directory);
