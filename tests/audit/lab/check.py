@@ -1,4 +1,7 @@
-"""Holds a lab's record against the promises. It shares no code with Quorra or its other tests."""
+"""Holds a lab's record against the promises. It shares no code with Quorra or its other tests.
+
+Each violation begins with its row in docs/evidence/promises.md.
+"""
 
 import collections
 import json
@@ -25,6 +28,8 @@ def sent(nonces, field, steps, cells):
     """As solver.c makes them, in the order [run][step][cell]."""
     place = (U(ord(field[0])) << U(56)) + (steps.astype(U)[:, None] << U(32)) + cells.astype(U)
     u = (mix(nonces[:, None, None] ^ mix(place)) >> U(11)).astype(float) / 2.0**53
+    if field == "flow":  # it rises with the run's inflow, in every cell
+        return (nonces >> U(48)).astype(float)[:, None, None] / 32768 + u / 16
     kinds = [
         u,
         0 * u,
@@ -46,6 +51,7 @@ class Checker:
     def __init__(self, home):
         self.home, facts = home, json.loads((home / "facts.json").read_text())
         self.study, self.finished, self.file = facts["study"], facts["finished"], facts["maps"]
+        self.frozen = facts["frozen"]
         lines = (home / "solvers.jsonl").read_text().split("\n")[:-1]
         self.events = [json.loads(line[line.rindex('{"kind"') :]) for line in lines]
         self.answers: list[Any] = []
@@ -74,7 +80,9 @@ class Checker:
         shown = []
         lengths: dict[int, int] = {}
         for began, ended, url, route, code, text in self.answers:
-            self.need(code in (200, 410, 503), "status code", f"{route} gave {code} {text[:200]}")
+            self.need(
+                code in (200, 410, 503), "D11 status code", f"{route} gave {code} {text[:200]}"
+            )
             self.counts[f"http_{code}"] += 1
             kind, _, field = urlsplit(route).path.partition("/")
             if code != 200 or kind not in ("maps", "gauges", "values", "snapshot"):
@@ -85,19 +93,21 @@ class Checker:
             what = f"{route} at epoch {epoch}, from {url} at {began:.1f}"
             self.need(
                 lengths.setdefault(epoch, len(runs)) == len(runs),
-                "one manifest for each epoch",
+                "D7 one manifest for each epoch",
                 what,
             )
             self.need(
                 runs[: len(self.manifest)] == self.manifest[: len(runs)],
-                "manifests only grow",
+                "B12 manifests only grow",
                 what,
             )
             self.need(
-                len(runs) <= len(self.manifest) or not self.finished, "manifests only grow", what
+                len(runs) <= len(self.manifest) or not self.finished,
+                "B12 manifests only grow",
+                what,
             )
             if "epoch" in query:
-                self.need(int(query["epoch"]) == epoch, "pinned epoch", what)
+                self.need(int(query["epoch"]) == epoch, "D9 pinned epoch", what)
             else:
                 shown.append((began, epoch, what))
             heard.append((ended, epoch))
@@ -108,7 +118,7 @@ class Checker:
         times, newest = [at for at, _ in heard], np.maximum.accumulate([e for _, e in heard] or [0])
         for began, epoch, what in shown:
             before = np.searchsorted(times, began)
-            self.need(not before or epoch >= newest[before - 1], "never stale", what)
+            self.need(not before or epoch >= newest[before - 1], "D8 never stale", what)
         for path in [*self.home.glob("export-*.nc"), *([self.file] if self.finished else [])]:
             self.check_file(path)
         return self.broken
@@ -121,27 +131,33 @@ class Checker:
                 end = a["run"], a["attempt"], a["state"], a.get("epoch")
                 self.need(
                     listed.setdefault(place, (end, a))[0] == end,
-                    "ends are announced once",
+                    "D4 ends are announced once",
                     f"place {place} changed to {a}",
                 )
                 listed[place] = end, a
         ends = {(a["run"], a["attempt"]): a for _, a in listed.values()}
-        self.need(len(ends) == len(listed), "ends are announced once", "an end was announced twice")
+        self.need(
+            len(ends) == len(listed), "D4 ends are announced once", "an end was announced twice"
+        )
         counted = {a["run"]: a for a in ends.values() if a["state"] == "committed"}
         self.need(
             len(counted) == sum(a["state"] == "committed" for a in ends.values()),
-            "counted once",
+            "D2 counted once",
             "two attempts",
         )
         manifest = json.loads(self.good("snapshot")[-1][5])["manifest"]
         self.need(
-            len(set(manifest)) == len(manifest), "counted once", "a run is in the manifest twice"
+            len(set(manifest)) == len(manifest), "D2 counted once", "a run is in the manifest twice"
         )
         read_at = min(self.good("attempts")[-1][0], self.good("snapshot")[-1][0])
         outcomes = {e["nonce"]: e for e in self.events if e["kind"] == "outcome"}
         finishers = collections.defaultdict(list)
         admitted: collections.Counter[Any] = collections.Counter()
+        inflows: dict[int, float] = {}
         for e in self.events:
+            same_input = inflows.setdefault(e["run"], e["inflow"]) == e["inflow"]
+            self.need(same_input, "D54 same parameters", e)
+            self.need(e["kind"] != "disagreed", "D48 one status", e)
             admitted[e["run"], e["attempt"]] += e["kind"] == "attached"
             if e["kind"] == "finishing" and outcomes.get(e["nonce"], {}).get("status", 0) in (
                 0,
@@ -153,12 +169,15 @@ class Checker:
                 ended = ends.get((e["run"], e["attempt"]))
                 self.need(
                     ended or not self.finished,
-                    "every end is announced",
+                    "B10 every end is announced",
                     f"no end was announced for {e}",
                 )
                 if ended and ended["state"] == "fenced" and e["plan"] in ("honest", "unbuffered"):
                     why = f"counts={ended['counts']}: {ended['reason'][:70]}"
                     self.counts[f"{e['plan']} attempt lost, {why}"] += 1
+                    meant = e["nonce"] in self.frozen or ended["reason"] == "it was cancelled"
+                    fair = meant or not ended["counts"]
+                    self.need(fair or not self.finished, "D52 a sound attempt was blamed", ended)
         self.counts["attempts admitted twice"] = sum(n > 1 for n in admitted.values())
         for e in outcomes.values():
             if not e["status"]:
@@ -167,7 +186,7 @@ class Checker:
                 same = (a.get("attempt"), a.get("epoch")) == (e["attempt"], e["epoch"])
                 self.need(
                     same and e["run"] in manifest or e["at"] > read_at,
-                    "acknowledged for good",
+                    "B9 acknowledged for good",
                     f"{e}, but {a}",
                 )
         self.manifest, nonces = [], []
@@ -177,7 +196,7 @@ class Checker:
             candidates = finishers[run, counted[run]["attempt"]]
             self.need(
                 len(candidates) > 0,
-                "only finished runs count",
+                "D3 only finished runs count",
                 f"{counted[run]} never finished, or was told that it had not counted",
             )
             if candidates:
@@ -188,13 +207,15 @@ class Checker:
         if self.finished:
             self.need(
                 sorted(manifest) == list(range(len(manifest))),
-                "the study finishes",
+                "B3 the study finishes",
                 "runs are missing",
             )
             planned = self.study["runs"]
             stops = [planned["count"], *planned.get("stop_at", []), *planned.get("extensions", [])]
             self.need(
-                len(manifest) in stops, "it ends at a stop", f"it ended with {len(manifest)} runs"
+                len(manifest) in stops,
+                "D56 it ends at a stop",
+                f"it ended with {len(manifest)} runs",
             )
 
     def truth(self, field, runs, steps, cells):
@@ -213,7 +234,9 @@ class Checker:
         return np.arange(*map(int, query.get("cells", str(self.study["cells"])).split(":")))
 
     def check_values(self, field, query, head, array, runs, what):
-        self.need(array == self.truth(field, runs, None, self.cells(query)), "kept values", what)
+        self.need(
+            array == self.truth(field, runs, None, self.cells(query)), "D34 kept values", what
+        )
 
     def check_gauges(self, field, query, head, array, runs, what):
         def numbers(rows):
@@ -224,12 +247,14 @@ class Checker:
         for index, gauge in enumerate(head["gauges"]):
             self.need(
                 numbers(gauge["values"]).astype(kind) == values[:, :, index].T,
-                "exact statistics",
+                "D31 exact statistics",
                 what,
             )
             places = [math.ceil(p * runs / 100) - 1 for p in head["percentiles"]]
             exact = np.sort(values[:, :, index], 0)[places]
-            self.need(numbers(gauge["quantiles"]).astype(kind) == exact, "exact statistics", what)
+            self.need(
+                numbers(gauge["quantiles"]).astype(kind) == exact, "D31 exact statistics", what
+            )
 
     def check_maps(self, field, query, head, array, runs, what):
         cells = self.cells(query)
@@ -241,7 +266,7 @@ class Checker:
             for c in range(0, len(cells), 9):
                 key, bits = (field, head["epoch"], step, cells[c]), array[:, :, s, c].tobytes()
                 self.counts["series read twice"] += key in self.bits
-                self.need(self.bits.setdefault(key, bits) == bits, "same bits", what)
+                self.need(self.bits.setdefault(key, bits) == bits, "D10 same bits", what)
 
     def check_statistics(self, names, array, values, what):
         runs, ordered, stated = len(values), np.sort(values, 0), self.study.get("error")
@@ -250,38 +275,44 @@ class Checker:
             label = f"{name} of {what}"
             if name in ("min", "max"):
                 self.need(
-                    estimate == ordered[0 if name == "min" else -1], "exact statistics", label
+                    estimate == ordered[0 if name == "min" else -1], "D31 exact statistics", label
                 )
             elif name in ("mean", "sd"):
                 exact = values.mean(0) if name == "mean" else values.std(0)
-                self.need(abs(estimate - exact) <= bound + 1e-12, "moments", label)
+                self.need(abs(estimate - exact) <= bound + 1e-12, "D33 moments", label)
                 binary = np.isin(values, (0, 1)).all(0)  # these show one run too many or too few
-                self.need(abs(estimate - exact)[binary] < 1e-4, "exactly the manifest", label)
+                self.need(abs(estimate - exact)[binary] < 1e-4, "B13 exactly the manifest", label)
             elif name.startswith("exceed"):
                 share = (values > 0.5).mean(0)
                 self.need(
-                    (lower <= share + 1e-6) & (share <= upper + 1e-6), "intervals and bounds", label
+                    (lower <= share + 1e-6) & (share <= upper + 1e-6),
+                    "D29 intervals and bounds",
+                    label,
                 )
                 if stated and np.isfinite(values).all() and not (values == 0.5).any():
-                    self.need(abs(estimate - share) < 1e-6, "exactly the manifest", label)
+                    self.need(abs(estimate - share) < 1e-6, "B13 exactly the manifest", label)
             else:
                 p = int(name[1:])
                 k = math.ceil(p * runs / 100)
                 self.need(
                     (lower <= ordered[k - 1]) & (ordered[k - 1] <= upper),
-                    "intervals and bounds",
+                    "D29 intervals and bounds",
                     label,
                 )
                 below, up_to = (values < estimate).sum(0), (values <= estimate).sum(0)
                 error = np.maximum(below / runs - p / 100, p / 100 - up_to / runs)
-                self.need(error <= bound + 1e-6, "intervals and bounds", f"rank error of {label}")
+                self.need(
+                    error <= bound + 1e-6, "D29 intervals and bounds", f"rank error of {label}"
+                )
                 off = np.maximum(k - up_to, below + 1 - k)  # in places from the exact percentile
-                self.counts["bound 0, but not exact"] += int(((bound == 0) & (off > 0)).sum())
-                if stated and self.finished and runs == len(self.manifest) and p != 33:
+                self.need(
+                    off <= bound * runs + 1e-3, "D29 intervals and bounds", f"place of {label}"
+                )
+                if stated and p != 33:
                     allowed = stated * {1: 0.2, 5: 0.5, 50: 1}[min(p, 100 - p)] / 100
                     self.need(
                         (off <= allowed * runs + 1e-3) & (bound <= allowed + 1e-6),
-                        "stated error",
+                        "D30 stated error",
                         label,
                     )
 
@@ -291,7 +322,9 @@ class Checker:
         with netCDF4.Dataset(path) as file:
             file.set_auto_mask(False)
             runs = len(self.manifest) if path == self.file else len(file["run"])
-            self.need(list(file["run"][:]) == self.manifest[:runs], "files", f"the runs of {path}")
+            self.need(
+                list(file["run"][:]) == self.manifest[:runs], "D58 files", f"the runs of {path}"
+            )
             cells = np.arange(0, self.study["cells"], self.study["cells"] // 1000 + 1)
             for field, spec in self.study["fields"].items():
                 values = self.truth(field, runs, None, cells)
@@ -306,7 +339,7 @@ class Checker:
                 self.check_statistics(names, np.stack(planes, 1), values, f"{field} in {path}")
                 if spec.get("keep_values"):
                     self.need(
-                        read(f"{field}_values") == values, "kept values", f"{field} in {path}"
+                        read(f"{field}_values") == values, "D34 kept values", f"{field} in {path}"
                     )
             self.counts["files"] += 1
 

@@ -4,9 +4,11 @@ Each host is a network namespace with one ext4 disk, which holds its whole study
 This must run inside private mount, network and process namespaces: see scenario.py.
 """
 
+import collections
 import contextlib
 import fcntl
 import functools
+import hmac
 import http.client
 import json
 import os
@@ -23,7 +25,9 @@ from pathlib import Path
 from typing import Any
 from urllib.parse import urlsplit
 
+from audit.lab.check import check
 from support.cluster import BUILD, ROOT, send_signal, to_toml
+from support.preload import FailingCalls
 
 HERE = Path(__file__).resolve().parent
 now = time.monotonic
@@ -281,6 +285,7 @@ class Lab:
         seconds=2.0,
         misbehaving=0.15,
         launch=True,
+        failing_calls=False,
     ):
         self.home, self.began, self.data_dir, self.disk = Path(home), now(), data_dir, disk
         self.shared = self.home / "h0" / "study" if shared else None
@@ -289,6 +294,13 @@ class Lab:
         self.lock, self.ending, self.last_map = threading.Lock(), False, 0.0
         self.launcher: Any = None
         self.shunned = "nobody"  # an address that is not asked
+        self.fails_above = 1.0  # a run with a larger inflow fails
+        self.frozen: list[int] = []  # the nonces of solvers that were stopped on purpose
+        self.viewers: list[threading.Thread] = []
+        self.forgotten: collections.Counter[str] = collections.Counter()  # see restored()
+        if failing_calls:
+            self.calls = FailingCalls(self.home)
+            os.environ.update(self.calls.environment)
         self.pace(seconds, misbehaving)
         sh(
             "cc",
@@ -305,11 +317,9 @@ class Lab:
         )
         study = merged(merged(STUDY, {"server": {"ranks": sum(ranks)}}), changes)
         command = [str(self.home / name) for name in ("solver", "solvers.jsonl", "pace")]
-        self.study = merged(
-            study, {"runs": {"command": command, "environment": {"CELLS": str(study["cells"])}}}
-        )
-        self.file = self.home / "study.toml"
-        self.file.write_text(to_toml(self.study))
+        environment = {"CELLS": str(study["cells"]), "INFLOW": "{inflow}"}
+        self.study, self.file = study, self.home / "study.toml"
+        self.revise({"runs": {"command": command, "environment": environment}})
         self.client, self.count = Host(self, 0, disk), 0
         self.hosts: list[Host] = []
         first = self.new_host()
@@ -318,13 +328,10 @@ class Lab:
             self.join(self.new_host(), "--ranks", count)
         if not shared:
             self.join(self.client, "--ranks", 0, "--coordinators", 0, "--etcd", 0)
-        self.secret = (self.client.dir / "secret").read_text().strip()
-        self.client.quorra("status", check=False, quiet=True)  # which writes authority.pem
-        trusting(self.client.dir)
+        self.learn_secret()
         self.healthy()
         self.invite()
-        for work in (self.watch, self.follow):
-            threading.Thread(target=work, daemon=True).start()
+        self.start_viewers()
         if launch:
             self.launch()
             self.goes_on("the start")
@@ -335,6 +342,23 @@ class Lab:
     def fault(self, text):
         self.faults += 1
         self.say(f"FAULT {text}")
+
+    def revise(self, changes):
+        self.study = merged(self.study, changes)
+        self.file.write_text(to_toml(self.study))
+
+    def learn_secret(self):
+        self.secret = (self.client.dir / "secret").read_text().strip()
+        self.client.quorra("status", check=False, quiet=True)  # which writes authority.pem
+        trusting.cache_clear()
+        trusting(self.client.dir)
+
+    def viewer_token(self):
+        return hmac.new(self.secret.encode(), b"quorra viewer", "sha256").hexdigest()[:32]
+
+    def solvers(self):
+        found = sh("pgrep", "-f", f"^{self.home}/solver ", check=False)
+        return [int(pid) for pid in found.stdout.split()]
 
     def new_host(self):
         self.count += 1
@@ -352,13 +376,13 @@ class Lab:
         host.quorra("server", *how, *host.options, "--no-wait", *counts, quiet=True)
 
     def pace(self, seconds, misbehaving=0.15):
-        (self.home / "pace.new").write_text(f"{seconds} {misbehaving}")
+        (self.home / "pace.new").write_text(f"{seconds} {misbehaving} {self.fails_above}")
         os.replace(self.home / "pace.new", self.home / "pace")
 
-    def launch(self):
-        log = open(self.home / "run.log", "a")
+    def launch(self, *options):
+        log, command = open(self.home / "run.log", "a"), ("run", self.file, *options)
         self.launcher = subprocess.Popen(
-            self.client.command("run", self.file), stdout=log, stderr=log, stdin=subprocess.DEVNULL
+            self.client.command(*command), stdout=log, stderr=log, stdin=subprocess.DEVNULL
         )
 
     # The network.
@@ -388,7 +412,7 @@ class Lab:
                 words += file.read_text().split()
         return [word for word in words if word.startswith("http") and self.shunned not in word]
 
-    def ask(self, url, route, timeout=12, body=None, keep=True):
+    def ask(self, url, route, timeout=12, body=None, keep=True, credential=None):
         began, connection = now(), http.client.HTTPConnection(urlsplit(url).netloc, timeout=1)
         try:
             connection.connect()
@@ -400,7 +424,7 @@ class Lab:
                 "POST" if body else "GET",
                 f"/v1/{route}",
                 body and json.dumps(body),
-                {"Authorization": f"Bearer {self.secret}", "Quorra-Url": url},
+                {"Authorization": f"Bearer {credential or self.secret}", "Quorra-Url": url},
             )
             response = connection.getresponse()
             code, text = response.status, response.read()
@@ -468,14 +492,29 @@ class Lab:
             and (not host or n["host"] == host.ip)
         ]
 
+    def start_viewers(self):
+        self.ending = False
+        for work in (self.watch, self.follow):
+            self.start_viewer(work)
+
+    def start_viewer(self, work, *arguments):
+        thread = threading.Thread(target=work, args=arguments, daemon=True)
+        thread.start()
+        self.viewers.append(thread)
+        return thread
+
+    def stop_viewers(self):
+        self.ending = True
+        while self.viewers:
+            self.viewers.pop(0).join()
+
     def watch(self):
         """Keeps one viewer on each coordinator, whether or not that leads."""
         viewers: dict[str, threading.Thread] = {}
         while not self.ending:
             for url in self.urls():
                 if url not in viewers or not viewers[url].is_alive():
-                    viewers[url] = threading.Thread(target=self.view, args=[url], daemon=True)
-                    viewers[url].start()
+                    viewers[url] = self.start_viewer(self.view, url)
             time.sleep(0.5)
 
     def question(self, epoch=None):
@@ -577,6 +616,17 @@ class Lab:
 
         self.wait(well, "every node to be well, and every copy made", limit)
 
+    def run_to_the_end(self):
+        self.pace(0, 0.02)
+        while self.launcher.poll() is None:
+            before = len(self.acknowledged())
+            self.wait(
+                lambda: self.launcher.poll() is not None or len(self.acknowledged()) > before,
+                "the study to finish",
+                120,
+            )
+            time.sleep(1)
+
     def launcher_is_well(self):
         if self.launcher.poll():
             said = (self.home / "run.log").read_text()[-800:]
@@ -587,6 +637,9 @@ class Lab:
         if self.launcher and self.launcher.poll() is None:
             self.launcher.send_signal(signal.SIGSTOP)
             time.sleep(4)
+        self.read_everything()
+
+    def read_everything(self):
         epoch, cells = json.loads(self.insist("snapshot"))["epoch"], self.study["cells"]
         routes = [self.map_route(field) + f"&epoch={epoch}" for field in self.study["fields"]]
         routes += [
@@ -597,13 +650,29 @@ class Lab:
         for route in [*routes, "attempts?cursor=0", "epochs", "snapshot"]:
             self.insist(route)
 
+    def mark_record(self):
+        """Where the record ends, while the study is stopped."""
+        self.answers.flush()
+        return self.answers.tell(), self.record.stat().st_size
+
+    def check_and_forget_since(self, mark):
+        self.save()
+        broken, counts = check(self.home)
+        if broken:
+            raise Broken(f"{len(broken)} violations, such as {broken[:5]}")
+        self.forgotten["acknowledged"] += counts["acknowledged"]
+        self.answers.truncate(self.answers.seek(mark[0]))
+        os.truncate(self.record, mark[1])
+        self.forgotten["acknowledged"] -= len(self.acknowledged())
+
     def save(self):
         self.ending = True
         with self.lock:
             self.answers.flush()
         finished = bool(self.launcher) and self.launcher.poll() == 0
         facts = {"study": self.study, "finished": finished, "maps": str(self.home / "maps.nc")}
+        facts["frozen"] = self.frozen
         sh("cp", self.client.dir / "maps.nc", self.home, check=False)
         (self.home / "facts.json").write_text(json.dumps(facts))
         for host in self.everyone:
-            sh("cp", "-r", host.dir / "logs", self.home / f"logs-{host.name}", check=False)
+            sh("cp", "-rT", host.dir / "logs", self.home / f"logs-{host.name}", check=False)

@@ -1,47 +1,56 @@
-"""Strikes a lab's study with one fault, and checks the record of what its clients were told.
+"""Strikes a lab's study with faults, and checks the record of what its clients were told.
 
-    python3 -m audit.lab.scenario NEW_FOLDER RANKS OPTIONS FAULT
+    python3 -m audit.lab.scenario NEW_FOLDER RANKS OPTIONS FAULTS
 
 It exits with 0 if every promise held, 1 if one was broken, and 2 if the scenario itself failed.
-It must run in namespaces of its own, so that its processes, mounts and networks end with it.
+It must run in namespaces of its own, so that its processes, mounts and networks end with it:
+campaign.py and the tests see to that.
 """
 
 import json
 import os
+import random
+import resource
 import shutil
 import subprocess
 import sys
 import traceback
+from collections import Counter
 from pathlib import Path
-from typing import Any
+from typing import Any, Iterator
 
 import pytest
 
-from audit.lab import faults
+from audit.lab import faults, machines, people, probes
 from audit.lab.check import check
 from audit.lab.lab import Broken, Lab
 from audit.rig.rig import why_not_isolated
 from support.cluster import BUILD, ROOT
 
 
-def assert_promises_hold(folder: Path, ranks: str, options: str, fault: str) -> None:
+def play_apart(
+    home: Path, ranks: str, options: str, names: str, **how: Any
+) -> "subprocess.CompletedProcess[str]":
     """`ranks` has the number on each host, as in 2,1,1. `options` is like replicas=3,shared=1.
 
-    `fault` names a function of faults.py, and then its arguments, with colons between.
+    `names` has commas between faults. Each is a function of faults.py, machines.py, people.py or
+    probes.py, and then its arguments, with colons between. Or it is at_random:COUNT, or finish.
     """
-    if why_not_isolated():
-        pytest.skip(why_not_isolated())
-    home = folder / "lab"
     apart = ["unshare", "-mnpf", "--mount-proc", "--kill-child", "sh", "-c", '"$@"; exit', "init"]
-    command = [*apart, sys.executable, "-m", __name__, str(home), ranks, options, fault]
+    command = [*apart, sys.executable, "-m", __name__, str(home), ranks, options, names]
     settings = {"PYTHONPATH": f"{ROOT}/tests:{BUILD}/python", "OPENBLAS_NUM_THREADS": "1"}
     try:
-        result = subprocess.run(
-            command, env=os.environ | settings, capture_output=True, text=True, timeout=280
-        )
+        return subprocess.run(command, env=os.environ | settings, text=True, **how)
     finally:
         for image in home.glob("*.image*"):
             image.unlink()
+
+
+def assert_promises_hold(folder: Path, ranks: str, options: str, names: str) -> None:
+    if why_not_isolated():
+        pytest.skip(why_not_isolated())
+    home = folder / "lab"
+    result = play_apart(home, ranks, options, names, capture_output=True, timeout=280)
     print(result.stdout, result.stderr)
     assert "RESULT" in result.stdout and result.returncode in (0, 1), "the scenario itself failed"
     assert not result.returncode, result.stdout.rpartition("RESULT")[2][:600]
@@ -49,27 +58,73 @@ def assert_promises_hold(folder: Path, ranks: str, options: str, fault: str) -> 
 
 
 def make_lab(home: Path, ranks: str, options: str) -> Lab:
+    """Those options that are not named here go to the study file's [server]."""
     pairs = (word.split("=") for word in options.split(",") if word)
     server = {key: json.loads(value) for key, value in pairs}
-    shared = server.pop("shared", False)
-    runs = {"client_memory": server.pop("client_memory")} if "client_memory" in server else {}
-    counts = [int(count) for count in ranks.split(",")]
-    return Lab(home, counts, {"runs": runs, "server": server}, shared=shared)
+
+    def take(*keys: str) -> dict[str, Any]:
+        return {key: server.pop(key) for key in keys if key in server}
+
+    own = take("shared", "data_dir", "seconds", "failing_calls")
+    runs = take("client_memory", "concurrency", "count", "max_attempts")
+    if "count" in runs:
+        runs["stop_at"] = None
+    changes: dict[str, Any] = {"runs": runs, "server": server, **take("cells")}
+    if server.pop("trend", False):
+        changes["fields"] = {"flow": {"steps": 1}}
+    if server.pop("plain", False):
+        changes |= {"error": None, "thresholds": None}
+    if limit := server.pop("descriptors", 0):
+        resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
+    return Lab(home, [int(count) for count in ranks.split(",")], changes, **own)
 
 
-def play(home: Path, ranks: str, options: str, fault: str) -> int:
+FAULTS = vars(faults) | vars(machines) | vars(people) | vars(probes)
+# Any three hosts with two replicas, and directories of their own, are promised to get over these.
+TOLERATED = """cut:any cut:leader:servers cut:any:all:in cut:any:all:out leaders_lost leader_wakes
+    leader_wakes:whole etcd_forgets launcher_killed power:any power:any:old power:leader:empty
+    blackout disk_full:any:rank:0 disk_fails disk_hangs:any:0 storm:12:y storm:12 export_in_a_storm
+    rank_held_down:any:0 full_then_blackout stop_and_resume:power""".split()
+
+
+def expand(names: str) -> Iterator[str]:
+    for name in names.split(","):
+        if name.startswith("at_random:"):
+            yield from random.choices(TOLERATED, k=int(name.partition(":")[2]))
+        else:
+            yield name
+
+
+def strike(lab: Lab, names: str) -> None:
+    """Between two faults, the study must go on, and become whole again."""
+    last = ""
+    for fault in expand(names):
+        if last:
+            lab.goes_on(f"the end of {last}", 90)
+            lab.healthy()
+        if fault == "finish":
+            lab.run_to_the_end()
+            lab.launcher_is_well()
+        elif lab.launcher.poll() is None:
+            last, *arguments = fault.split(":")
+            lab.fault(fault)
+            FAULTS[last](lab, *arguments)
+
+
+def play(home: Path, ranks: str, options: str, names: str) -> int:
     home.mkdir()
     lab = make_lab(home, ranks, options)
-    name, *arguments = fault.split(":")
     broken: list[str] = []
     counts: dict[str, Any] = {}
     try:
-        lab.fault(name)
-        getattr(faults, name)(lab, *arguments)
+        strike(lab, names)
         lab.final_reading()
     except Broken as error:
         broken.append(str(error))
         lab.say(f"BROKEN {error}")
+    except Exception:
+        lab.save()
+        raise
     lab.save()
     try:
         found, counts = check(home)
@@ -77,6 +132,7 @@ def play(home: Path, ranks: str, options: str, fault: str) -> int:
     except Exception:
         if not broken:  # or else the record may well be incomplete
             raise
+    counts = {"violations": len(broken), "faults": lab.faults, **(Counter(counts) + lab.forgotten)}
     print("RESULT", json.dumps({"broken": broken[:12], **counts}), flush=True)
     return int(bool(broken))
 

@@ -1,6 +1,7 @@
 /* One attempt at $QUORRA_RUN, by 1 to 7 ranks, which threads play: solver RECORD SETTINGS.
- * SETTINGS is a file with two numbers: the seconds that a run takes, and the share of attempts that
- * misbehave. Every process sends values of its own, which check.py can work out again. */
+ * SETTINGS is a file with three numbers: the seconds that a run takes, the share of attempts that
+ * misbehave, and the $INFLOW above which all give up. Every process sends values of its own, which
+ * check.py can work out again from its nonce. */
 #include <fcntl.h>
 #include <math.h>
 #include <pthread.h>
@@ -17,7 +18,8 @@ static const char* kPlans[] = {"honest", "dies", "abandons", "dies-finishing", "
 enum { HONEST, DIES, ABANDONS, DIES_FINISHING, UNBUFFERED };
 static int size, plan, record, result;
 static uint64_t nonce;
-static double seconds, misbehaving;
+static double seconds, misbehaving, fails_above;
+static int statuses[7];
 static pthread_barrier_t barrier;
 static const void* posts[7];
 static const quorra_extent* extents[7];
@@ -34,6 +36,7 @@ static double value(int field, int64_t step, int64_t cell) {
   const uint64_t bits = mix(nonce ^ mix(((uint64_t)field << 56) + ((uint64_t)step << 32) + cell));
   const double u = (double)(bits >> 11) / 9007199254740992.0;
   if (plan == DIES || plan == ABANDONS) return u < 0.5 ? -1e6 : 1e6;
+  if (field == 'f') return (double)(nonce >> 48) / 32768 + u / 16;
   switch (cell / 24 % 6) {
     case 0:
       return u;
@@ -60,9 +63,9 @@ static void note(const char* kind, quorra_run* run, int status) {
   const int length = snprintf(
       line, sizeof line,
       "{\"kind\":\"%s\",\"at\":%ld.%09ld,\"nonce\":%lu,\"run\":%s,\"attempt\":%ld,\"plan\":\"%s\","
-      "\"ranks\":%d,\"status\":%d,\"epoch\":%ld,\"error\":\"%s\"}\n",
+      "\"pid\":%d,\"inflow\":%s,\"ranks\":%d,\"status\":%d,\"epoch\":%ld,\"error\":\"%s\"}\n",
       kind, now.tv_sec, now.tv_nsec, nonce, getenv("QUORRA_RUN"), run ? quorra_attempt(run) : 0,
-      kPlans[plan], size, status, run ? quorra_epoch(run) : 0, error);
+      kPlans[plan], getpid(), getenv("INFLOW"), size, status, run ? quorra_epoch(run) : 0, error);
   if (write(record, line, length) != length) abort();
 }
 
@@ -140,6 +143,7 @@ static void* play(void* context) {
     if (!rank && plan == DIES_FINISHING) pthread_create(&thread, NULL, die_soon, NULL);
     status = quorra_finish(run);
   }
+  statuses[rank] = status;
   if (!rank) note("outcome", run, result = status);
   quorra_detach(run);
   return NULL;
@@ -148,16 +152,21 @@ static void* play(void* context) {
 int main(int argc, char** argv) {
   pthread_t threads[7];
   FILE* settings = fopen(argv[2], "r");
-  if (getrandom(&nonce, 8, 0) != 8 || fscanf(settings, "%lf %lf", &seconds, &misbehaving) != 2)
+  if (getrandom(&nonce, 8, 0) != 8 ||
+      fscanf(settings, "%lf %lf %lf", &seconds, &misbehaving, &fails_above) != 3)
     return 9;
-  nonce >>= 1;
+  const double inflow = atof(getenv("INFLOW"));
+  nonce = (uint64_t)(inflow * 32767) << 48 | nonce >> 16;
   record = open(argv[1], O_WRONLY | O_APPEND | O_CREAT, 0600);
   size = (int[]){1, 2, 3, 7}[mix(nonce) % 4];
   plan = mix(nonce + 1) % 1000 < 1000 * misbehaving ? 1 + mix(nonce + 2) % 4 : HONEST;
+  if (inflow > fails_above) plan = ABANDONS;
   pthread_barrier_init(&barrier, NULL, size);
   note("started", NULL, 0);
   for (long rank = 1; rank < size; ++rank) pthread_create(&threads[rank], NULL, play, (void*)rank);
   play(0);
   for (long rank = 1; rank < size; ++rank) pthread_join(threads[rank], NULL);
+  for (long rank = 1; rank < size; ++rank)
+    if (statuses[rank] != result && plan != ABANDONS) note("disagreed", NULL, statuses[rank]);
   return result;
 }

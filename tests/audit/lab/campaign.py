@@ -1,0 +1,95 @@
+"""Plays the studies behind docs/evidence/promises.md, and adds up what their records show.
+
+It needs root. The log of every study is kept, and the record of each that broke a promise.
+"""
+
+import argparse
+import json
+import shutil
+import subprocess
+import sys
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+from audit.lab.scenario import play_apart
+
+# The ranks of each host, the options and the faults, as scenario.py takes them.
+STUDIES = {
+    "even": "2,2,2 seconds=3 at_random:10",
+    "uneven": "2,1,1 seconds=3,data_dir=1,plain=1 at_random:10",
+    "thin": "1,1,1 seconds=3 at_random:10",
+    "two-hosts": """3,1 seconds=3 first_host_on_an_old_disk power:1:empty:no power:2:old:no
+        blackout:old storm etcd_forgets stop_and_resume gone_and_remedied:1""",
+    "shared": """1,1,1 seconds=3,shared=1 storm leader_wakes launchers_host_loses_power
+        shared_disk_hangs:20 cut:leader stop_and_resume export_in_a_storm restored""",
+    "old-disks": """2,2,2 seconds=3 old_disk_among_the_ignorant:cut old_disk_among_the_ignorant:off
+        bits_flip restored power:any:empty""",
+    "grown": "2 seconds=3 back_to_when_it_was_alone copies_are_apart host_gone:1",
+    "cuts": """2,2,2 seconds=3 one_returns_as_another_leaves cuts_in_turn lossy:any:30:10
+        narrow_link again_and_again:cut:leader""",
+    "partial-cuts": """3,1,1 seconds=3 cut:1:client lossy:leader:big:10 links_cut_at_random:3""",
+    "calls": """2,2,2 seconds=3,failing_calls=1 locks_dropped calls_fail locks_dropped calls_fail
+        stop_and_resume calls_fail blackout""",
+    "elsewhere": """4 seconds=3,shared=1,failing_calls=1 resumed_elsewhere:3:stopped:1
+        copies_are_apart locks_dropped cut:1 resumed_elsewhere:3:killed host_gone:leader
+        resumed_elsewhere:2:killed:1 copies_are_apart""",
+    "members": """1,1,1,1,1 seconds=3,replicas=3 several_cut host_drained:leader:dies
+        power_as_a_host_joins host_gone copies_are_apart host_drained:any:leaders_lost""",
+    "steered": """2,1,1 seconds=2,count=200,trend=1,max_attempts=4 steered_in_a_storm:400
+        cancelled_in_a_storm largest_runs_fail extended_unawares:600""",
+    "probes": """2,1,1 seconds=3,tls=true strangers bad_input another_study
+        bookmark_from_the_future dataset_outlives_leaders all_paused budgets_are_kept
+        solver_freezes_as_leaders_fail""",
+    "one-host": """2 seconds=0.5,shared=1,descriptors=256,count=300 one_of_two_ranks_serves storm
+        launchers_host_loses_power""",
+}
+
+
+def play(folder: Path, name: str, text: str) -> dict[str, Any]:
+    ranks, options, *faults = text.split()
+    log = folder / f"{name}.log"
+    with open(log, "w") as file:
+        names = ",".join([*faults, "finish"])
+        play_apart(folder / name, ranks, options, names, stdout=file, stderr=subprocess.STDOUT)
+    _, found, line = log.read_text(errors="replace").rpartition("\nRESULT ")
+    result = json.loads(line) if found else {"broken": [f"see {log}"], "scenarios that failed": 1}
+    broken = result.pop("broken")
+    print(f"{name}: {broken or 'held'}", flush=True)
+    if not broken:
+        shutil.rmtree(folder / name)
+    return {"studies": 1, **result}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("folder", type=Path, help="for logs and records")
+    parser.add_argument(
+        "studies",
+        nargs="*",
+        default=list(STUDIES),
+        help=f"some of {', '.join(STUDIES)}; or your own, like '2,2 shared=1 storm leaders_lost'",
+    )
+    parser.add_argument("--jobs", type=int, default=3, help="how many are played at once")
+    options = parser.parse_args()
+    options.folder.mkdir(parents=True, exist_ok=True)
+    totals: Counter[str] = Counter()
+    with ThreadPoolExecutor(options.jobs) as pool:
+        playing = [
+            pool.submit(
+                play,
+                options.folder.resolve(),
+                study if study in STUDIES else f"own-{number}",
+                STUDIES.get(study, study),
+            )
+            for number, study in enumerate(options.studies)
+        ]
+    for each in playing:
+        totals.update(each.result())
+    print(json.dumps(totals))
+    return int(bool(totals["violations"] or totals["scenarios that failed"]))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,48 @@
+"""A short study like those of lab/campaign.py, and that its checker notices a false record."""
+
+import json
+import pickle
+import shutil
+
+import pytest
+
+from audit.lab.campaign import STUDIES
+from audit.lab.check import Checker, check
+from audit.lab.scenario import FAULTS, TOLERATED, play_apart
+from audit.rig.rig import why_not_isolated
+
+
+def test_the_campaign_names_only_faults_that_exist():
+    named = [*TOLERATED, *(word for text in STUDIES.values() for word in text.split()[2:])]
+    assert {word.partition(":")[0] for word in named} <= {*FAULTS, "at_random"}
+
+
+def with_other_values(events, answers):
+    for event in events:
+        event["nonce"] += event["run"] == 3
+
+
+def with_a_stale_answer(events, answers):
+    early = next(a for a in answers if a[4] == 200 and "epoch" not in a[3] and "maps" in a[3])
+    answers.append((answers[-1][1], answers[-1][1], *early[2:]))
+
+
+def with_a_lost_run(events, answers):
+    acknowledgment = next(e for e in events if e["kind"] == "outcome" and not e["status"])
+    events.append({**acknowledgment, "nonce": 1, "run": 999})
+
+
+def test_a_restored_study_keeps_its_promises_and_a_false_record_does_not(tmp_path):
+    if why_not_isolated():
+        pytest.skip(why_not_isolated())
+    home, options = tmp_path / "lab", "seconds=1,count=250,trend=1,failing_calls=1"
+    faults = "locks_dropped,copies_are_apart,restored,finish"
+    assert play_apart(home, "2,1,1", options, faults, timeout=280).returncode == 0
+
+    falsehoods = {"D34": with_other_values, "D8": with_a_stale_answer, "B9": with_a_lost_run}
+    for row, falsify in falsehoods.items():
+        record, false = Checker(home), shutil.copytree(home, tmp_path / row)
+        falsify(record.events, record.answers)
+        (false / "solvers.jsonl").write_text("".join(f"{json.dumps(e)}\n" for e in record.events))
+        (false / "answers.pickle").write_bytes(b"".join(map(pickle.dumps, record.answers)))
+        assert any(violation.startswith(row) for violation in check(false)[0]), row
