@@ -18,6 +18,13 @@ constexpr uint64_t kBytesWorthAFile = 2 << 20;
 
 }  // namespace
 
+Keeper::Keeper(RankContext& context, protocol::InboundChannels& inbound)
+    : context_(context), inbound_(inbound) {
+  FoundHandoffs found = recover_handoffs(context.volume);
+  kept_ = std::move(found.sound);
+  for (const std::string& file : found.unreadable_files) unreadable_[file];
+}
+
 void Keeper::receive(protocol::ChannelId channel_id, const wire::OpenStream& opening,
                      size_t most_senders) {
   if (std::ranges::max(opening.handoffs) >= context_.config.layout.shards())
@@ -105,16 +112,25 @@ void Keeper::read(Lane lane, wire::HandoffId id, std::function<void(const Buffer
   if (!kept_.contains(id)) return done({});
   const HandoffExtent extent = kept_.at(id);
   const auto segment = std::make_shared<Buffer>();
+  const auto unreadable = std::make_shared<bool>();
+  const auto work = [&volume = context_.volume, extent, segment, unreadable] {
+    try {
+      *segment = read_handoff(volume, extent);
+    } catch (const Unreadable&) {
+      *unreadable = true;
+      throw;
+    }
+  };
   context_.run(
-      lane,
-      [&volume = context_.volume, extent, segment] { *segment = read_handoff(volume, extent); },
-      [this, id, file = extent.file, segment, done = std::move(done)](bool sound) {
-        const auto is_there = [&](const auto& handoff) { return handoff.second.file == file; };
-        if (const auto found = kept_.find(id); !sound && found != kept_.end() && is_there(*found)) {
+      lane, work,
+      [this, id, file = extent.file, segment, unreadable, done = std::move(done)](bool sound) {
+        if (const auto found = kept_.find(id);
+            !sound && found != kept_.end() && found->second.file == file) {
           spdlog::warn("a handoff of shard {} is damaged here", id.shard);
           ++context_.volume.damage_found;
           kept_.erase(found);
-          if (std::ranges::none_of(kept_, is_there)) remove({file});
+          if (*unreadable) unreadable_[file].reset();
+          remove_if_unused(file);
         }
         done(*segment);
       });
@@ -126,6 +142,37 @@ void Keeper::remove(std::set<std::string> names) {
     disk.sync_names();
   };
   context_.run(Lane::kBackground, work, nullptr);
+}
+
+void Keeper::remove_if_unused(const std::string& file) {
+  const auto is_there = [&](const auto& handoff) { return handoff.second.file == file; };
+  if (!unreadable_.contains(file) && std::ranges::none_of(kept_, is_there)) remove({file});
+}
+
+// The failure may pass, and may have struck the other keepers too. So a file is given up only when
+// every epoch that could have counted on it has all its copies.
+void Keeper::retry_unreadable(bool caught_up) {
+  if (unreadable_.empty() || context_.loop.now() < retry_at_) return;
+  auto next = unreadable_.upper_bound(last_retried_);
+  auto& [file, last_epoch] = *(next == unreadable_.end() ? unreadable_.begin() : next);
+  if (!last_epoch && caught_up) last_epoch = context_.appended().epoch() + Volume::kMostEpochsAhead;
+  const bool needless = last_epoch && *last_epoch <= context_.directive.replicated;
+  last_retried_ = file;
+  retry_at_ = Time::max();
+  const auto found = std::make_shared<FoundHandoffs>();
+  context_.run(
+      Lane::kBackground,
+      [&volume = context_.volume, file = last_retried_, found] {
+        *found = find_handoffs(volume, file);
+      },
+      [this, found, needless](bool) {
+        retry_at_ = context_.loop.now() + kBetweenScrubs;
+        for (const auto& [id, extent] : found->sound) {
+          if (!arrivals_.contains(id)) kept_.try_emplace(id, extent);
+        }
+        if (found->unreadable_files.empty() || needless) unreadable_.erase(last_retried_);
+        remove_if_unused(last_retried_);
+      });
 }
 
 // Only the published ledger can say so. An attempt that it does not know may well have been
@@ -229,6 +276,7 @@ void Keeper::reconcile(bool caught_up, uint64_t room_for_copies) {
       !has_disk_for(most_bytes(0)) || (shut_ && std::ranges::any_of(kept_, awaits_a_late_shard));
   context_.stats.handoff_bytes = file_bytes_ + arriving_bytes_;
   scrub_next();
+  retry_unreadable(caught_up);
 }
 
 // Nothing is copied again. A damaged handoff is only no longer counted, and its shard's catching up

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "protocol/wire/inbound_channels.h"
@@ -15,8 +16,7 @@ namespace quorra::rank {
 class Keeper {
  public:
   // Recovers from the disk, and so blocks.
-  Keeper(RankContext& context, protocol::InboundChannels& inbound)
-      : context_(context), inbound_(inbound), kept_(recover_handoffs(context.volume)) {}
+  Keeper(RankContext& context, protocol::InboundChannels& inbound);
 
   // Hangs up on the sender if there are `most_senders` already.
   void receive(protocol::ChannelId channel_id, const wire::OpenStream& opening,
@@ -65,11 +65,17 @@ class Keeper {
   // Passes on nothing, and forgets the handoff, if it is damaged.
   void read(Lane lane, wire::HandoffId id, std::function<void(const Buffer&)> done);
   void remove(std::set<std::string> names);
+  void remove_if_unused(const std::string& file);
   void scrub_next();
+  void retry_unreadable(bool caught_up);
 
   RankContext& context_;
   protocol::InboundChannels& inbound_;
   HandoffExtents kept_;
+  // Files that could not be read, with the last epoch that may have been committed on their word.
+  std::map<std::string, std::optional<Epoch>> unreadable_;
+  std::string last_retried_;
+  Time retry_at_;
   std::map<protocol::ChannelId, Sender> senders_;
   std::map<wire::HandoffId, Arrival> arrivals_;
   uint64_t last_serial_ = 0;

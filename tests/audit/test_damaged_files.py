@@ -186,9 +186,7 @@ def starts(cluster: Cluster, name: str) -> int:
 @pytest.mark.parametrize(
     "damage",
     [
-        pytest.param(
-            "unreadable", marks=pytest.mark.xfail(reason="an unreadable block is never repaired")
-        ),
+        "unreadable",
         "control_flipped",
     ],
 )
@@ -211,7 +209,6 @@ def test_one_unreadable_block_is_repaired_like_any_other_damage(make_cluster, tm
     assert check_live(cluster) == [0, 1, 2, 3]
 
 
-@pytest.mark.xfail(reason="an unreadable block is never repaired")
 def test_one_unreadable_file_is_rebuilt(make_faulty_cluster, faults):
     cluster = make_faulty_cluster(synthetic_study(8)).up()
     play(cluster, [0, 1])

@@ -15,6 +15,7 @@ class SimulatedDisk::Handle final : public File {
 
   void read(uint64_t offset, MutableBytes out) const override {
     if (offset > size() || out.size() > size() - offset) throw CorruptData("a file ends too soon");
+    if (disk_.unreadable_.contains(inode_)) throw Unreadable("input/output error");
     std::copy_n(inode_->data.begin() + offset, out.size(), out.begin());
   }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 
 #include "platform/env/disk.h"
 #include "simulated/world.h"
@@ -34,6 +35,9 @@ class SimulatedDisk final : public Disk {
   // While set, syncs throw. What they should have stored stays readable until drop_cache() or a
   // power cut, even if a later sync through another handle succeeds.
   bool failing_syncs = false;
+  // Reads of the file that now has this name fail, until heal().
+  void make_unreadable(const std::string& name) { unreadable_.insert(state_.names.at(name)); }
+  void heal() { unreadable_.clear(); }
 
   // Calls `crash` after `changes` more changes, halfway through the next. It should end the
   // process. Whatever is then still done to the disk is undone by reopen() or cut_power().
@@ -72,6 +76,7 @@ class SimulatedDisk final : public Disk {
 
   World& world_;
   State state_;
+  std::set<std::shared_ptr<Inode>> unreadable_;
   std::optional<State> at_crash_;
   uint32_t changes_left_ = 0;
   Task crash_;

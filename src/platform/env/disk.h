@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "platform/base/bytes.h"
+#include "platform/base/errors.h"
 
 namespace quorra::inline platform {
 
@@ -15,13 +16,19 @@ class DiskError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// The medium did not give up some bytes. That is damage, to be repaired from another copy. But it
+// may also pass, and strike every copy at once, so the file is kept for as long as it could matter.
+class Unreadable : public CorruptData {
+  using CorruptData::CorruptData;
+};
+
 // Blocking. Any thread may read while one appends. An open file stays readable when removed.
 class File {
  public:
   virtual ~File() = default;
 
   virtual uint64_t size() const = 0;
-  // Throws CorruptData if the file ends too soon.
+  // Throws CorruptData if the file ends too soon, and Unreadable.
   virtual void read(uint64_t offset, MutableBytes out) const = 0;
   virtual void append(std::span<const ByteView> pieces) = 0;
   // Replaces bytes that have been appended, and never synced.

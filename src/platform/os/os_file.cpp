@@ -31,6 +31,9 @@ bool is_aligned(const std::byte* memory) {
   return reinterpret_cast<uintptr_t>(memory) % kDiskBlock == 0;
 }
 
+// A bad sector, or a failure of the file system's own checksums.
+bool means_damage(int error) { return error == EIO || error == EBADMSG || error == EUCLEAN; }
+
 // Copies pieces out as one stream.
 class PieceReader {
  public:
@@ -108,7 +111,8 @@ class OsFile final : public File {
       } else if (count == 0) {
         throw CorruptData(path_.string() + " ends too soon");
       } else if (errno != EINTR && !std::exchange(direct, Descriptor())) {
-        throw_disk_error("read", path_, errno);
+        if (!means_damage(errno)) throw_disk_error("read", path_, errno);
+        throw Unreadable(fmt::format("cannot read {}: {}", path_.string(), error_text(errno)));
       }
     }
   }

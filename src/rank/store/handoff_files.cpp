@@ -17,7 +17,7 @@ wire::HandoffId id_of(const Volume& volume, const SegmentHeader& header) {
 }
 
 // Adds the file's sound handoffs, as far as its headers can be followed.
-void recover_file(Volume& volume, const std::string& name, HandoffExtents& extents) {
+void recover_file(Volume& volume, const std::string& name, FoundHandoffs& found) {
   const std::shared_ptr<File> file = volume.disk.open(name);
   file->sync();  // the last process may have died before its own sync
   file->drop_cache();
@@ -31,7 +31,9 @@ void recover_file(Volume& volume, const std::string& name, HandoffExtents& exten
       const SegmentHeader header = parse_header(volume.study_id, start);
       next.bytes = std::min(left, header.total_bytes());
       read_handoff(volume, next);
-      extents.try_emplace(id_of(volume, header), next);
+      found.sound.try_emplace(id_of(volume, header), next);
+    } catch (const Unreadable&) {
+      found.unreadable_files.insert(name);
     } catch (const CorruptData&) {
       damaged = true;
     }
@@ -41,20 +43,26 @@ void recover_file(Volume& volume, const std::string& name, HandoffExtents& exten
 
 }  // namespace
 
-HandoffExtents recover_handoffs(Volume& volume) {
-  HandoffExtents extents;
+FoundHandoffs find_handoffs(Volume& volume, const std::string& file) {
+  FoundHandoffs found;
+  recover_file(volume, file, found);
+  return found;
+}
+
+FoundHandoffs recover_handoffs(Volume& volume) {
+  FoundHandoffs found;
   std::set<std::string> unused;
   for (const std::string& name : volume.disk.list()) {
     uint64_t serial = 0;
     if (std::sscanf(name.c_str(), "handoff-%18" SCNu64, &serial) != 1) continue;
     volume.next_file = std::max(volume.next_file.load(), serial + 1);
-    recover_file(volume, name, extents);
-    unused.insert(name);
+    recover_file(volume, name, found);
+    if (!found.unreadable_files.contains(name)) unused.insert(name);
   }
-  for (const auto& [id, extent] : extents) unused.erase(extent.file);
+  for (const auto& [id, extent] : found.sound) unused.erase(extent.file);
   for (const std::string& name : unused) volume.disk.remove(name);
   volume.disk.sync_names();
-  return extents;
+  return found;
 }
 
 HandoffExtents write_handoffs(Volume& volume, const HandoffSlabs& handoffs) {

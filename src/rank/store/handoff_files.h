@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/wire/messages.h"
 #include "rank/store/shard_store.h"
@@ -19,8 +20,15 @@ struct HandoffExtent {
 using HandoffExtents = std::map<wire::HandoffId, HandoffExtent>;
 using HandoffSlabs = std::map<wire::HandoffId, std::vector<ByteView>>;
 
-// Checks every handoff on the disk, and removes the files that have no sound one.
-HandoffExtents recover_handoffs(Volume& volume);
+struct FoundHandoffs {
+  HandoffExtents sound;
+  std::set<std::string> unreadable_files;  // which may hold more
+};
+
+// Checks every handoff on the disk, and removes the files that surely have no sound one.
+FoundHandoffs recover_handoffs(Volume& volume);
+// Checks those in one file. Throws CorruptData if it is gone.
+FoundHandoffs find_handoffs(Volume& volume, const std::string& file);
 // Writes some handoffs of one attempt. Returns once their file and its name are synced.
 HandoffExtents write_handoffs(Volume& volume, const HandoffSlabs& handoffs);
 // Reads the whole segment from the medium. Throws CorruptData if it is damaged or gone.

@@ -1,11 +1,16 @@
 #include "rank/store/ledger_file.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <optional>
 
 namespace quorra::rank {
 namespace {
 
 const std::string kDraftName = "marks.new";
+const std::string kAsideName = "marks.unreadable";
 
 struct Owner {
   uint64_t study_id = 0;
@@ -51,11 +56,25 @@ Bytes contents_of(const File& file) {
   return contents;
 }
 
-// Empty if it is missing.
-Bytes contents_of(Disk& disk) try {
-  return contents_of(*disk.open(LedgerFile::kName));
+// Empty if it is missing, and nothing if it cannot be read.
+std::optional<Bytes> contents_of(Disk& disk, const std::string& name) try {
+  return contents_of(*disk.open(name));
+} catch (const Unreadable&) {
+  return std::nullopt;
 } catch (const CorruptData&) {
-  return {};
+  return Bytes();
+}
+
+// A disk that can read nothing has no damage that could be repaired, and must not count as a copy.
+void check_that_reads_work(Disk& disk) {
+  const std::string name = "reading-test";
+  const std::shared_ptr<File> file = disk.create(name);
+  append_frame(*file, name);
+  file->sync();
+  file->drop_cache();
+  const bool readable = contents_of(disk, name).has_value();
+  disk.remove(name);
+  if (!readable) throw DiskError("its disk cannot read even what has just been written");
 }
 
 }  // namespace
@@ -63,19 +82,45 @@ Bytes contents_of(Disk& disk) try {
 LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
                        protocol::Ledger& ledger)
     : disk_(disk) {
-  recovered_promises_ = read(contents_of(disk), study_id, rank, ledger);
+  const std::optional<Bytes> contents = contents_of(disk, kName);
+  recovered_promises_ = read(contents.value_or(Bytes()), study_id, rank, ledger);
+  set_aside_ = std::ranges::count(disk.list(), kAsideName) > 0;
+  bool taken_back = false;
+  if (set_aside_ && ledger.head().index == 0) {
+    const std::optional<Bytes> aside = contents_of(disk, kAsideName);
+    taken_back = aside.has_value();
+    const std::vector<Term> later =
+        std::exchange(recovered_promises_, read(aside.value_or(Bytes()), study_id, rank, ledger));
+    for (const Term term : later) {
+      if (term > recovered_promise()) recovered_promises_.push_back(term);
+    }
+  }
+  if (!contents && !std::exchange(set_aside_, true)) {
+    check_that_reads_work(disk);
+    spdlog::warn("its copy of the ledger cannot be read, and will be fetched again");
+    disk.rename(kName, kAsideName);
+    disk.sync_names();
+  }
   file_ = disk.create(kDraftName);
   append_frame(*file_, Owner{study_id, rank});
   if (ledger.head().index == 0) {
     for (const Term term : recovered_promises_) append_frame(*file_, Update{.promised = term});
   }
-  write({recovered_promise(), ledger.excerpt_after({})});
+  append_frame(*file_, Update{recovered_promise(), ledger.excerpt_after({})});
+  file_->sync();
   disk.rename(kDraftName, kName);
   disk.sync_names();
+  if (taken_back || ledger.head().index > 0) remove_aside();
+}
+
+void LedgerFile::remove_aside() {
+  if (!std::exchange(set_aside_, false)) return;
+  disk_.remove(kAsideName);
+  disk_.sync_names();
 }
 
 void LedgerFile::check_owner(Disk& disk, uint64_t study_id, const RankName& rank) try {
-  const Bytes contents = contents_of(disk);
+  const Bytes contents = contents_of(disk, kName).value_or(Bytes());
   Decoder decoder(contents);
   skip_owner(decoder, study_id, rank);
 } catch (const CorruptData&) {
@@ -103,9 +148,12 @@ std::vector<Term> LedgerFile::read(ByteView contents, uint64_t study_id, const R
 void LedgerFile::write(const Update& update) {
   append_frame(*file_, update);
   file_->sync();
+  if (!update.excerpt.entries.empty()) remove_aside();
 }
 
 void LedgerFile::check_present() const {
+  if (set_aside_ && contents_of(disk_, kAsideName))
+    throw DiskError("its copy of the ledger can be read again, and will be used on a restart");
   try {
     if (disk_.open(kName)->size() == file_->size()) return;
   } catch (const CorruptData&) {

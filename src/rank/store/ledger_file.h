@@ -21,7 +21,8 @@ class LedgerFile {
   };
 
   // Merges all that is sound into `ledger`, and rewrites the file in one piece. What follows a torn
-  // or damaged frame is lost, as on an old disk. Throws UserError if the disk is someone else's.
+  // or damaged frame is lost, as on an old disk. A file that cannot be read is set aside, and is used
+  // after all if it can be before the rank has been given any entries. Throws UserError if the disk is someone else's.
   LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank, protocol::Ledger& ledger);
 
   // Throws that UserError too, and writes nothing.
@@ -37,14 +38,18 @@ class LedgerFile {
   }
   // Appends and syncs.
   void write(const Update& update);
-  // Throws DiskError if the file has been removed or replaced under the running rank.
+  // Throws DiskError if the file has been removed or replaced under the running rank, or if
+  // one that was set aside can be read now, so that the rank should start again.
   void check_present() const;
   // Rereads it from the medium, and throws DiskError if it is damaged.
   void scrub() const;
 
  private:
+  void remove_aside();
+
   Disk& disk_;
   std::shared_ptr<File> file_;
+  bool set_aside_ = false;
   std::vector<Term> recovered_promises_;
 };
 

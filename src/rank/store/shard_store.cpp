@@ -1,6 +1,7 @@
 #include "rank/store/shard_store.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 #include <cinttypes>
@@ -21,11 +22,16 @@ std::vector<ByteView> views_of(std::span<const Buffer> pieces) {
 
 Epoch epoch_of(const SegmentPtr& checkpoint) { return checkpoint ? checkpoint->label().epoch : 0; }
 
-std::optional<SegmentHeader> header_at(const File& file, uint64_t offset, uint64_t study_id) {
+// These two clear `read_all` if a read fails.
+std::optional<SegmentHeader> header_at(const File& file, uint64_t offset, uint64_t study_id,
+                                       bool& read_all) {
   try {
     std::byte raw[SegmentHeader::kBytes];
     file.read(offset, raw);
     return parse_header(study_id, raw);
+  } catch (const Unreadable&) {
+    read_all = false;
+    return std::nullopt;
   } catch (const CorruptData&) {
     return std::nullopt;
   }
@@ -33,12 +39,17 @@ std::optional<SegmentHeader> header_at(const File& file, uint64_t offset, uint64
 
 // The first offset from this one on at which a record or an archive might begin, or else the file's
 // size.
-uint64_t find_magic(const File& file, uint64_t offset) {
+uint64_t find_magic(const File& file, uint64_t offset, bool& read_all) {
   const Bytes magic = encode(SegmentKind::kRecord), other = encode(SegmentKind::kArchive);
   for (Bytes chunk; offset + magic.size() <= file.size();
        offset += chunk.size() - magic.size() + 1) {
     chunk.resize(std::min<uint64_t>(1 << 16, file.size() - offset));
-    file.read(offset, chunk);
+    try {
+      file.read(offset, chunk);
+    } catch (const Unreadable&) {
+      read_all = false;
+      continue;
+    }
     const size_t found =
         std::min(text_of(chunk).find(text_of(magic)), text_of(chunk).find(text_of(other)));
     if (found != std::string_view::npos) return offset + found;
@@ -77,7 +88,13 @@ std::map<ShardId, std::shared_ptr<ShardStore>> ShardStore::recover(Volume& volum
     const std::shared_ptr<File> file = volume.disk.open(name);
     file->sync();
     file->drop_cache();
-    if (!store->scan(name, file)) {
+    if (const Scan scan = store->scan(name, file); !scan.read_all) {
+      spdlog::warn("part of {} cannot be read", name);
+      ++volume.damage_found;
+      StoredFile& stored = store->files_[name];
+      stored.file = file;
+      stored.partly_unscanned = true;
+    } else if (!scan.found_any) {
       volume.disk.remove(name);
     } else if (const StoredFile& stored = store->files_.at(name);
                stored.segments[0]->label().kind == SegmentKind::kArchive &&
@@ -92,25 +109,35 @@ std::map<ShardId, std::shared_ptr<ShardStore>> ShardStore::recover(Volume& volum
   return stores;
 }
 
-bool ShardStore::scan(const std::string& name, const std::shared_ptr<File>& file) {
-  bool any = false;
+bool ShardStore::StoredFile::unreadable() const {
+  return partly_unscanned || std::ranges::any_of(segments, &StoredSegment::unreadable);
+}
+
+ShardStore::Scan ShardStore::scan(const std::string& name, const std::shared_ptr<File>& file,
+                                  std::span<const SegmentPtr> known) {
+  Scan scan;
+  std::set<uint64_t> known_offsets;
+  for (const SegmentPtr& segment : known) known_offsets.insert(segment->offset());
   for (uint64_t offset = 0; offset < file->size();) {
-    const std::optional<SegmentHeader> header = header_at(*file, offset, volume_.study_id);
+    const std::optional<SegmentHeader> header =
+        header_at(*file, offset, volume_.study_id, scan.read_all);
     if (!header) {  // torn or damaged; later records may still be sound
-      offset = find_magic(*file, offset + 1);
+      offset = find_magic(*file, offset + 1, scan.read_all);
       continue;
     }
     if (header->total_bytes() > file->size() - offset) break;
     auto segment = std::make_shared<StoredSegment>(file, name, offset, *header, volume_.study_id);
     offset += segment->bytes();
+    if (known_offsets.contains(segment->offset())) continue;
     if (!volume_.fits(*header, shard_) || !segment->verify()) {
-      ++volume_.damage_found;
+      scan.read_all &= !segment->unreadable();
+      volume_.damage_found += !segment->unreadable();  // or it would be counted at every try
       continue;
     }
     index(file, std::move(segment));
-    any = true;
+    scan.found_any = true;
   }
-  return any;
+  return scan;
 }
 
 void ShardStore::index(const std::shared_ptr<File>& file, SegmentPtr segment) {
@@ -279,9 +306,14 @@ std::vector<std::string> ShardStore::truncate(const protocol::LedgerState& ledge
 
   const std::lock_guard lock(mutex_);
   std::set<std::string> names;
-  for (const auto& [name, stored] : files_) {
+  for (auto& [name, stored] : files_) {
     if (name == log_.name || name == archive_.name) continue;
-    if (std::ranges::none_of(stored.segments, needed)) names.insert(name);
+    if (std::ranges::any_of(stored.segments, needed)) continue;
+    if (stored.unreadable()) {  // asked second, since a read may fail at any moment
+      if (!stored.unreadable_since) stored.unreadable_since = ledger.epoch();
+      if (newest < *stored.unreadable_since + Volume::kMostEpochsAhead) continue;
+    }
+    names.insert(name);
   }
   if (names.empty()) return {};
   const auto goes = [&](const auto& entry) { return names.contains(entry.second->file_name()); };
@@ -364,7 +396,7 @@ void ShardStore::extend(const Draft& draft, std::span<const Buffer> pieces) {
 bool ShardStore::adopt(const Draft& draft) {
   draft.file->sync();
   volume_.disk.sync_names();
-  bool adopted = scan(draft.name, draft.file);
+  bool adopted = scan(draft.name, draft.file).found_any;
   const std::lock_guard writing(log_.writing);
   adopted = adopted && !destroyed_;
   if (!adopted) volume_.disk.remove(draft.name);
@@ -389,9 +421,16 @@ void ShardStore::scrub() {
     for (const SegmentPtr& segment : stored.segments) {
       if (vanished) {
         segment->set_damaged();
+      } else if (segment->unreadable()) {
+        segment->try_again();
       } else if (!segment->damaged() && !segment->verify()) {
+        if (segment->unreadable()) spdlog::warn("part of {} cannot be read", name);
         ++volume_.damage_found;
       }
+    }
+    if (stored.partly_unscanned && !vanished && scan(name, stored.file, stored.segments).read_all) {
+      const std::lock_guard lock(mutex_);
+      if (files_.contains(name)) files_.at(name).partly_unscanned = false;
     }
   }
 }

@@ -24,6 +24,10 @@ struct Volume {
   std::atomic<uint64_t> bytes_written = 0;
   std::atomic<uint64_t> damage_found = 0;
 
+  // No file that a rank had when it saw some epoch published is about one that is more than this
+  // much later: one more may have been appended, and another proposed.
+  static constexpr Epoch kMostEpochsAhead = 2;
+
   // Whether a segment with this header could be in that shard's files.
   bool fits(const SegmentHeader& header, ShardId shard) const;
 };
@@ -46,7 +50,7 @@ class ShardStore {
   };
 
   ShardStore(Volume& volume, ShardId shard) : volume_(volume), shard_(shard) {}
-  // Reads and checks every shard's files, and removes those with nothing sound in them.
+  // Reads and checks every shard's files, and removes those that surely have nothing sound in them.
   static std::map<ShardId, std::shared_ptr<ShardStore>> recover(Volume& volume);
 
   // The last appended epoch that the files rebuild.
@@ -62,7 +66,8 @@ class ShardStore {
   // Those archives in order, from the one with this place in the manifest. They may overlap.
   std::vector<SegmentPtr> archives(const protocol::LedgerState& ledger, uint32_t first_run) const;
   // Forgets the files that are needed neither from the newest checkpoint on nor for a pinned epoch,
-  // and returns their names for removal. Pins are honoured in order, up to a bound.
+  // and returns their names for removal. Pins are honoured in order, up to a bound. A file that
+  // could not be read stays until a sound checkpoint is later than anything that it can hold.
   std::vector<std::string> truncate(const protocol::LedgerState& ledger,
                                     std::span<const Epoch> pins);
 
@@ -83,7 +88,8 @@ class ShardStore {
   // Syncs the draft, reads it back, and makes it one of the shard's checkpoints. If it is not a
   // sound one, removes it and returns false.
   bool adopt(const Draft& draft);
-  // Rereads everything from the medium, so that damage is found before the copy is needed.
+  // Rereads everything from the medium, so that damage is found before the copy is needed. What
+  // could not be read before, and is sound now, counts again.
   void scrub();
   // Removes every file. Later writes do nothing.
   void destroy();
@@ -93,6 +99,14 @@ class ShardStore {
     std::shared_ptr<File> file;
     std::vector<SegmentPtr> segments;
     uint64_t bytes = 0;
+    bool partly_unscanned = false;  // it may have more segments, where it could not be read
+    std::optional<Epoch> unreadable_since;
+
+    bool unreadable() const;
+  };
+  struct Scan {
+    bool found_any = false;
+    bool read_all = true;
   };
 
   // An epoch that the files rebuild, unless damage has been reported since.
@@ -118,8 +132,9 @@ class ShardStore {
                  uint64_t file_limit);
   void follow_archives(const protocol::LedgerState& ledger) const;  // under mutex_
   std::string new_file_name(std::string_view kind);
-  // Indexes the sound segments in a synced file, and returns whether there were any.
-  bool scan(const std::string& name, const std::shared_ptr<File>& file);
+  // Indexes the sound segments in a synced file, other than those that are `known`.
+  Scan scan(const std::string& name, const std::shared_ptr<File>& file,
+            std::span<const SegmentPtr> known = {});
   void index(const std::shared_ptr<File>& file, SegmentPtr segment);
 
   Volume& volume_;

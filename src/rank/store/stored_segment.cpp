@@ -14,6 +14,10 @@ template <class Read>
 auto StoredSegment::noting_damage(Read read) const {
   try {
     return read();
+  } catch (const Unreadable&) {
+    read_has_failed_ = true;  // first, or its file could be removed in between
+    set_damaged();
+    throw;
   } catch (const CorruptData&) {
     set_damaged();
     throw;
@@ -89,6 +93,12 @@ bool StoredSegment::verify() const {
     set_damaged();
     return false;
   }
+}
+
+void StoredSegment::try_again() const {
+  if (!verify()) return;
+  damaged_ = false;
+  ++damage_reports_;
 }
 
 }  // namespace quorra::rank

@@ -32,7 +32,10 @@ class StoredSegment {
   uint32_t sections() const { return header_.sections; }
   uint64_t bytes() const { return header_.total_bytes(); }
   const std::string& file_name() const { return file_name_; }
+  uint64_t offset() const { return offset_; }
   bool damaged() const { return damaged_; }
+  // Whether it is damaged, and a read of it has failed, so that the bytes may yet be there.
+  bool unreadable() const { return damaged_ && read_has_failed_; }
 
   std::vector<Extent> extents() const;
   Buffer read(const Extent& extent) const;
@@ -43,12 +46,14 @@ class StoredSegment {
   Buffer read_part(uint64_t offset, size_t bytes) const;
   // Reads all of it, a part at a time, and returns whether it is sound.
   bool verify() const;
+  // Verifies one that was unreadable, which is no longer damaged if it is sound now.
+  void try_again() const;
   // Also for a reader that finds impossible contents behind a good checksum.
   void set_damaged() const {
     damaged_ = true;
     ++damage_reports_;
   }
-  // Grows after any segment of this process has been found damaged.
+  // Grows after any segment of this process has been found damaged, or sound after all.
   static uint64_t damage_reports() { return damage_reports_; }
 
  private:
@@ -63,6 +68,7 @@ class StoredSegment {
   SegmentHeader header_;
   uint64_t study_id_;
   mutable std::atomic<bool> damaged_ = false;
+  mutable std::atomic<bool> read_has_failed_ = false;
   static inline std::atomic<uint64_t> damage_reports_ = 0;
 };
 

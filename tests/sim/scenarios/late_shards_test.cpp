@@ -455,6 +455,21 @@ TEST(Keeper, WhoseHandoffsRotIsPassedOver) {
   study.expect_recovery();
 }
 
+// They have the only copies of those runs' values for the late shards.
+TEST(Keeper, KeepsHandoffsThatCannotBeReadForAWhile) {
+  LateStudy study({.ranks = 3});
+  study.make_shards_late();
+  const auto keepers = study.keepers();
+  for (RankMachine* keeper : keepers) {
+    for (const std::string& name : keeper->disk().list()) {
+      if (name.starts_with("handoff")) keeper->disk().make_unreadable(name);
+    }
+  }
+  study.world.run_for(40s);
+  for (RankMachine* keeper : keepers) keeper->disk().heal();
+  study.expect_recovery();
+}
+
 // The new rank joins while shards are short of copies, and is given none that it must pass on.
 RankMachine& join_while_shards_are_late(LateStudy& study) {
   study.slow_loads(40s);

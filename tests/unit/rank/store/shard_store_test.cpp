@@ -97,6 +97,56 @@ TEST_F(ShardStoreTest, ScrubbingFindsDamageAndLostFilesWithoutARestart) {
   EXPECT_EQ(store->stored(state()), 1);
 }
 
+TEST_F(ShardStoreTest, WhatCouldNotBeReadIsKeptAndCountsAgainOnceItCanBe) {
+  log_through(4, kOneFilePerRecord);
+  for (const bool restarting : {false, true}) {
+    disk.make_unreadable(store->record(2, proposal_of(2))->file_name());
+    restarting ? restart() : store->scrub();
+    EXPECT_EQ(store->stored(state()), 1);
+    truncate({});
+    disk.heal();
+    store->scrub();
+    EXPECT_EQ(store->stored(state()), 4);
+  }
+}
+
+TEST_F(ShardStoreTest, AnUnreadableFileGoesOnceALaterCheckpointHasReplacedIt) {
+  log_through(1, kOneFilePerRecord);
+  const std::string name = store->record(1, proposal_of(1))->file_name();
+  disk.make_unreadable(name);
+  restart();
+  checkpoint(8);
+  truncate({});
+  EXPECT_THAT(disk.list(), testing::Contains(name)) << "it may have the records of 9 and 10";
+  for (const Epoch epoch : {9, 10}) {
+    ledger.append(
+        {1, {protocol::Admit{epoch, epoch}, protocol::Commit{epoch, proposal_of(epoch), {epoch}}}});
+  }
+  checkpoint(10);
+  truncate({});
+  EXPECT_EQ(disk.list().size(), 1);
+}
+
+TEST_F(ShardStoreTest, AnUnreadableLedgerIsSetAsideAndTakenBackIfItIsStillWanted) {
+  const auto start = [&] {
+    protocol::Ledger recovered(1);
+    const LedgerFile file(disk, kStudy, "rank-0", recovered);
+    return std::pair(recovered.head().index, file.recovered_promise());
+  };
+  { const LedgerFile first(disk, kStudy, "rank-0", ledger); }
+  disk.make_unreadable(LedgerFile::kName);
+  protocol::Ledger empty(1);
+  LedgerFile second(disk, kStudy, "rank-0", empty);
+  second.write({.promised = 7});
+  second.check_present();
+  EXPECT_THAT(start(), testing::Pair(0, 7));
+
+  disk.heal();
+  EXPECT_THROW(second.check_present(), DiskError);
+  EXPECT_THAT(start(), testing::Pair(ledger.head().index, 7));
+  EXPECT_THAT(disk.list(), testing::ElementsAre(LedgerFile::kName));
+}
+
 TEST_F(ShardStoreTest, ARecordWhoseSyncFailedIsNotBelievedAfterARestart) {
   log_through(1, kOneFile);
   disk.failing_syncs = true;
