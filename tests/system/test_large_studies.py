@@ -72,9 +72,7 @@ def test_a_leader_is_elected_with_many_percentiles_and_stops(make_cluster, every
 @pytest.mark.parametrize(
     "length",
     [
-        pytest.param(
-            1000, marks=pytest.mark.xfail(reason="a ledger with large entries cannot be read")
-        ),
+        1000,
         1,
     ],
     ids=["long", "control_short"],
