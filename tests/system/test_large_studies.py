@@ -31,7 +31,6 @@ ssize_t pread64(int file, void* out, size_t size, off_t offset) {
 """
 
 
-@pytest.mark.xfail(reason="a start gives up on a rank that reads slowly")
 def test_a_restart_waits_for_a_rank_that_is_reading_its_disk(make_cluster, tmp_path):
     """A library makes one rank's files as slow to read as 27 GB at 330 MB/s."""
     cluster = make_cluster().up()

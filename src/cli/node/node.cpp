@@ -116,6 +116,15 @@ void Node::announce(const protocol::NodeCard& card) {
   disturbance_.notify_one();
 }
 
+void Node::announce_recovery() {
+  const std::lock_guard lock(mutex_);
+  node_status_ = last_status_;
+  node_status_->pid = ::getpid();
+  node_status_->recovering = true;
+  disturbed_ = Time::clock::now();
+  disturbance_.notify_one();
+}
+
 std::map<std::string, cluster::NodeStatus> Node::etcd_members() const {
   const std::lock_guard lock(mutex_);
   return etcd_members_;

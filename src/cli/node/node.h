@@ -44,6 +44,8 @@ class Node {
 
   // These may be called from any thread, and do not block.
   void announce(const protocol::NodeCard& card);
+  // Until that, so that whoever waits for this rank on any host knows that it is at work.
+  void announce_recovery();
   std::map<std::string, cluster::NodeStatus> etcd_members() const;
   cluster::HostPlan host_plan() const;  // for a coordinator
 

@@ -64,6 +64,7 @@ void be_rank(Node& node) {
   const auto network = node.open_network(loop);
   study::FileContacts contacts(node.directory().path());
   std::optional<std::string> ending;
+  node.announce_recovery();
   const auto rank = rank::start_rank(
       loop, *network, *disk, contacts,
       {.card = node.card(*network),
@@ -238,6 +239,7 @@ void run_node(const std::filesystem::path& study_path, const std::string& name) 
     roster.refresh();
     cluster::NodeStatus last_words = roster.node_status(name);
     last_words.problem = error.what();
+    last_words.recovering = false;
     roster.set(name, last_words);
     throw;
   }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <iterator>
+#include <map>
 #include <set>
 #include <sstream>
 #include <thread>
@@ -19,6 +20,7 @@ constexpr auto kPoll = 100ms;
 constexpr auto kQuietStart = 5s;           // a start that takes longer says what it is waiting for
 constexpr auto kGraceForStragglers = 10s;  // after which a study that can serve counts as ready
 constexpr auto kTimeoutWithFailure = 10s;
+constexpr size_t kMostRecoveries = 2;  // a rank that begins more often is getting nowhere
 
 }  // namespace
 
@@ -98,14 +100,20 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout,
   auto last_progress = began, last_not_serving = began;
   // A node that fails and restarts goes round the same few reasons, which is no progress.
   std::set<std::string> reasons_seen, reasons_said;
+  std::map<std::string, std::set<json>> recoveries;  // each rank's processes
   for (; !stop_requested; std::this_thread::sleep_for(kPoll)) {
     keep();
     const json status = reader.read();
     const auto now = Clock::now();
     bool all_up = true, recovering = false;
-    std::string failures;
+    std::string failures, readers;
     for (const json& node : status["nodes"]) {
-      recovering |= node["state"] == "recovering";
+      if (node["state"] == "recovering") {
+        const std::string name = node["name"];
+        recoveries[name].insert(node["pid"]);
+        recovering |= recoveries[name].size() <= kMostRecoveries;
+        if (node["problem"] == "") readers += fmt::format("\n  {} is reading its disk", name);
+      }
       if (!is_mine(node)) continue;
       all_up &= is_working(node);
       if (is_working(node) || node["problem"] == "") continue;
@@ -127,7 +135,7 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout,
     }
 
     const std::string wanted = status["waiting_for"];
-    const std::string reason = (wanted.empty() ? "every node and copy" : wanted) + failures;
+    const std::string reason = (wanted.empty() ? "every node and copy" : wanted) + failures + readers;
     if (now - last_not_serving > kGraceForStragglers) {
       fmt::print(stderr, "warning: the study is serving, but is still waiting for {}\n", reason);
       return true;

@@ -107,9 +107,11 @@ json StatusReader::describe(const cluster::NodeSpec& spec, const json* reported)
   const std::optional<int> pid_here = cluster::local_pid(roster_, spec.name);
   json node = reported ? *reported : json{{"state", "down"}};
   node.emplace("problem", "");  // a leader reports those of ranks only
+  // A leader lists a rank as down until that has read its disk.
+  const bool recovering = node_status.recovering && node["state"] == "down";
   const bool running = cluster::uses_this_directory(roster_, spec.host_config.host)
                            ? roster_.is_running(spec.name)
-                       : reported ? node["state"] != "down"
+                       : reported && !recovering ? node["state"] != "down"
                                   : answering_.contains(spec.host_config.host);
   const int pid = pid_here && spec.role != cluster::Role::kEtcd ? *pid_here : node_status.pid;
   node.update({{"name", spec.name},
@@ -121,6 +123,8 @@ json StatusReader::describe(const cluster::NodeSpec& spec, const json* reported)
                {"running", running}});
   if (!running) {
     node["state"] = "down";
+  } else if (recovering) {
+    node["state"] = "recovering";
   } else if (!reported && spec.role == cluster::Role::kRank) {
     const bool announced = pid == node_status.pid;
     node["state"] = announced || !node_status.problem.empty() ? "waiting" : "recovering";

@@ -61,6 +61,7 @@ struct NodeStatus {
   std::string dir;
   int pid = 0;          // for an etcd member, that of etcd itself
   std::string problem;  // why it ended, if it failed
+  bool recovering = false;  // a rank is reading its disk, and the rest is from its last process
   bool operator==(const NodeStatus&) const = default;
 };
 
