@@ -29,6 +29,7 @@ struct RankConfig {
   double checkpoint_log_ratio = study::kUsualLogRatio;
   uint64_t disk_reserve = 0;  // see DiskSpace
   size_t descriptor_limit = SIZE_MAX;
+  size_t most_open_files = SIZE_MAX;  // the descriptors that the disk's files share
   // Called once, when the rank has nothing more to do and its process should end. `failure` is
   // empty if the rank has been drained; otherwise the process should be started again later.
   std::function<void(const std::string& failure)> on_exit;

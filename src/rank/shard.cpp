@@ -137,16 +137,19 @@ void Shard::append(SegmentKind kind, Buffer segments, Lane lane, RankContext::Do
 }
 
 uint64_t Shard::log_file_limit() const {
-  return uint64_t(study::kLogFileShare * double(first_state_bytes_));
+  return uint64_t(study::kLogFileShare * double(state_bytes()));
+}
+
+uint64_t Shard::state_bytes() const {
+  const uint32_t runs = context_.appended().at(context_.appended().epoch()).runs;
+  return first_state_bytes_ + state_growth_ * (std::max(runs, 1u) - 1);
 }
 
 // A log with no checkpoint before it may be as big as both would be.
 double Shard::log_excess() const {
   const Epoch last = checkpoint_epoch();
   const double allowed = context_.config.checkpoint_log_ratio * stagger() + (last == 0);
-  const uint32_t runs = context_.appended().at(context_.appended().epoch()).runs;
-  const uint64_t state_bytes = first_state_bytes_ + state_growth_ * (std::max(runs, 1u) - 1);
-  return double(store_->log_bytes_after(last)) / double(state_bytes) - allowed;
+  return double(store_->log_bytes_after(last)) / double(state_bytes()) - allowed;
 }
 
 // Commits never wait for a checkpoint that is early because the disk is short.

@@ -81,6 +81,7 @@ class Shard {
   void load(bool urgent);
   void log(ProposalId proposal, std::vector<Buffer> record);
   uint64_t log_file_limit() const;
+  uint64_t state_bytes() const;  // roughly, at the last appended epoch
   bool log_long_enough() const;  // for a checkpoint
   // The records whose kept values must be archived before a checkpoint of this epoch can count, or
   // nothing if one is missing.

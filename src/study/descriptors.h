@@ -14,7 +14,7 @@ constexpr size_t kReservedDescriptors = kSpareDescriptors + 96;
 constexpr size_t kKeeperDescriptors = 16;
 // With fewer, a node does not start.
 constexpr size_t kFewestDescriptors = 256;
-// A rank keeps each of its shards' checkpoints and logs open. This is how many there usually are.
+// A rank keeps its shards' checkpoints and logs open if it can. This is how many there usually are.
 constexpr size_t kFilesPerShard = 12;
 
 constexpr size_t descriptors_left(size_t limit, size_t taken) {
@@ -24,6 +24,11 @@ constexpr size_t descriptors_left(size_t limit, size_t taken) {
 // A node has a link to and from each of the study's `ranks`.
 constexpr size_t most_senders_of_rank(size_t limit, size_t ranks, size_t files) {
   return descriptors_left(limit, kReservedDescriptors + 2 * ranks + files);
+}
+
+// If it has more files than this, they take turns, so that there is always room for senders.
+constexpr size_t most_open_files_of_rank(size_t limit, size_t ranks) {
+  return std::max<size_t>(most_senders_of_rank(limit, ranks, 0) / 2, 1);
 }
 
 constexpr size_t most_http_connections(size_t limit) { return std::min<size_t>(limit / 8, 512); }

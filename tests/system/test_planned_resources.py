@@ -364,7 +364,7 @@ def test_a_study_of_normal_data_in_random_order_finishes(make_cluster, percentil
 @pytest.mark.parametrize(
     "limit",
     [
-        pytest.param(256, marks=pytest.mark.xfail(reason="a rank's files use up its descriptors")),
+        256,
         768,
     ],
     ids=["low", "control_as_planned"],
@@ -389,9 +389,7 @@ def test_a_study_with_few_descriptors_still_finishes(make_cluster, limit):
 @pytest.mark.parametrize(
     "reader",
     [
-        pytest.param(
-            "pins", marks=pytest.mark.xfail(reason="a rank's files use up its descriptors")
-        ),
+        "pins",
         "control_no_reader",
     ],
 )
@@ -414,7 +412,6 @@ def test_the_planned_limit_is_enough_while_a_reader_pins_epochs(make_cluster, re
 
 
 @needs_mounts
-@pytest.mark.xfail(reason="a tolerance needs more descriptors than planned")
 def test_a_study_finishes_with_the_descriptors_that_its_plan_asks_for(make_large_cluster):
     ensemble = Ensemble("normal", cells=200, steps=10, seed=3)
 

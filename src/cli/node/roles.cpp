@@ -19,6 +19,7 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/os_disk.h"
 #include "rank/rank.h"
+#include "study/descriptors.h"
 #include "study/directory/high_water_mark.h"
 #include "study/sizing/plan.h"
 
@@ -57,7 +58,8 @@ void be_rank(Node& node) {
   const study::RankMemory memory = study::memory_of_rank(study, needs, share.all, staging, threads);
   set_buffer_ceiling(memory.buffers);
 
-  const auto disk = open_disk(node.data_dir());
+  const size_t open_files = study::most_open_files_of_rank(descriptor_limit(), share.all);
+  const auto disk = open_disk(node.data_dir(), open_files);
   const study::RankDisk budget = divide_disk(node, needs, machine, share);
   // More readers than cores would together outweigh the commits, despite their low priority.
   OsLoop loop({.compute = threads, .query = std::min(threads, LaneSizes().query)});
@@ -78,6 +80,7 @@ void be_rank(Node& node) {
        .checkpoint_log_ratio = budget.log_ratio,
        .disk_reserve = budget.reserve,
        .descriptor_limit = descriptor_limit(),
+       .most_open_files = open_files,
        .on_exit = [&](const std::string& failure) {
          ending = failure;
          loop.stop();

@@ -11,6 +11,7 @@
 
 #include "platform/base/errors.h"
 #include "platform/os/descriptor_limit.h"
+#include "platform/os/file_pool.h"
 #include "platform/os/files.h"
 #include "platform/os/os_file.h"
 #include "platform/os/process_id.h"
@@ -146,10 +147,20 @@ class FencedFile final : public File {
   const std::shared_ptr<const Permit> permit_;
 };
 
+std::shared_ptr<File> open_fenced(const fs::path& folder, std::shared_ptr<const Permit> permit,
+                                  int flags, const std::string& name) {
+  const fs::path path = folder / name;
+  Descriptor file(open_file_at(permit->folder(), name.c_str(), flags | O_RDWR, 0600));
+  if (file) return std::make_shared<FencedFile>(make_os_file(std::move(file), path), std::move(permit));
+  if (errno == ENOENT && flags == 0) throw CorruptData(path.string() + " is missing");
+  throw_disk_error("open", path, errno);
+}
+
 class OsDisk final : public Disk {
  public:
-  OsDisk(fs::path path, Descriptor directory)
-      : path_(std::move(path)), permit_(std::make_shared<Permit>(path_, std::move(directory))) {}
+  OsDisk(fs::path path, Descriptor directory, size_t most_descriptors)
+      : path_(std::move(path)), permit_(std::make_shared<Permit>(path_, std::move(directory))),
+        pool_(std::make_shared<FilePool>(most_descriptors, std::bind_front(open_fenced, path_, permit_, 0))) {}
   ~OsDisk() override { permit_->give_up(); }
 
   bool may_get_late_writes() const override { return permit_->revoked_a_strangers(); }
@@ -166,17 +177,19 @@ class OsDisk final : public Disk {
     return known ? uint64_t(status.f_bavail) * status.f_frsize : UINT64_MAX;
   }
 
-  std::shared_ptr<File> open(const std::string& name) override { return open_with(name, 0); }
+  std::shared_ptr<File> open(const std::string& name) override { return pool_->add(name, open_fenced(path_, permit_, 0, name)); }
 
   std::shared_ptr<File> create(const std::string& name) override {
     // Only a file that was seen before the permit was checked is removed, or a process that froze
     // here could remove its successor's. Truncating would empty it under its readers.
     if (faccessat(permit_->folder(), name.c_str(), F_OK, 0) == 0) remove(name);
     permit_->check();
-    return open_with(name, O_CREAT | O_EXCL);
+    return pool_->add(name, open_fenced(path_, permit_, O_CREAT | O_EXCL, name));
   }
 
   void rename(const std::string& from, const std::string& to) override {
+    pool_->keep_open(from);
+    pool_->keep_open(to);
     permit_->check();
     if (renameat(permit_->folder(), from.c_str(), permit_->folder(), to.c_str()) != 0) {
       throw_disk_error("rename", path_ / from, errno);
@@ -184,6 +197,7 @@ class OsDisk final : public Disk {
   }
 
   void remove(const std::string& name) override {
+    pool_->keep_open(name);
     permit_->check();
     if (unlinkat(permit_->folder(), name.c_str(), 0) != 0 && errno != ENOENT) {
       throw_disk_error("remove", path_ / name, errno);
@@ -196,16 +210,9 @@ class OsDisk final : public Disk {
   }
 
  private:
-  std::shared_ptr<File> open_with(const std::string& name, int flags) {
-    const fs::path path = path_ / name;
-    Descriptor file(open_file_at(permit_->folder(), name.c_str(), flags | O_RDWR, 0600));
-    if (file) return std::make_shared<FencedFile>(make_os_file(std::move(file), path), permit_);
-    if (errno == ENOENT && flags == 0) throw CorruptData(path.string() + " is missing");
-    throw_disk_error("open", path, errno);
-  }
-
   const fs::path path_;
   const std::shared_ptr<const Permit> permit_;
+  const std::shared_ptr<FilePool> pool_;
 };
 
 Descriptor open_directory(const fs::path& path) {
@@ -225,7 +232,7 @@ void make_directories(const fs::path& path) {
 
 }  // namespace
 
-std::unique_ptr<Disk> open_disk(const fs::path& directory) {
+std::unique_ptr<Disk> open_disk(const fs::path& directory, size_t most_descriptors) {
   const fs::path path = fs::absolute(directory);
   make_directories(path);
   Descriptor descriptor = open_directory(path);
@@ -236,7 +243,7 @@ std::unique_ptr<Disk> open_disk(const fs::path& directory) {
         path.string(), error_text()));
   }
   if (!lock_directory(descriptor.get())) refuse_second_writer(path);
-  return std::make_unique<OsDisk>(path, std::move(descriptor));
+  return std::make_unique<OsDisk>(path, std::move(descriptor), most_descriptors);
 }
 
 }  // namespace quorra::inline platform

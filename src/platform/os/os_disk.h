@@ -13,6 +13,9 @@ namespace quorra::inline platform {
 // Locks may fail to tell of such a process, so any that is there is *fenced* before this returns:
 // each write or sync that it begins from then on throws DiskError, as does a sync that was under
 // way. So the new Disk shows all that the old one ever reported as synced.
-std::unique_ptr<Disk> open_disk(const std::filesystem::path& directory);
+//
+// Its files share about `most_descriptors`, however many are in use (file_pool.h).
+std::unique_ptr<Disk> open_disk(const std::filesystem::path& directory,
+                                size_t most_descriptors = SIZE_MAX);
 
 }  // namespace quorra::inline platform

@@ -99,8 +99,7 @@ std::map<ShardId, std::shared_ptr<ShardStore>> ShardStore::recover(Volume& volum
     } else if (const StoredFile& stored = store->files_.at(name);
                stored.segments[0]->label().kind == SegmentKind::kArchive &&
                stored.bytes == file->size() && !volume.disk.may_get_late_writes()) {
-      // It is sound throughout. Archives are never removed, so each restart would cost a
-      // descriptor.
+      // It is sound throughout. Archives are never removed, so each restart would add a file.
       store->archive_.file = file;
       store->archive_.name = name;
     }
@@ -452,7 +451,10 @@ void ShardStore::destroy() {
     reach_.reset();
     log_size_.reset();
   }
-  for (const auto& [name, stored] : files) volume_.disk.remove(name);
+  for (auto& [name, stored] : files) {
+    stored = {};  // first, since a file that is removed while in use must be kept open
+    volume_.disk.remove(name);
+  }
   volume_.disk.sync_names();
 }
 

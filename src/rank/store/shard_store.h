@@ -75,7 +75,7 @@ class ShardStore {
   SegmentPtr record(Epoch epoch, ProposalId proposal) const;
   uint64_t log_bytes_after(Epoch epoch) const;
   uint64_t total_bytes() const;
-  size_t file_count() const;  // each is kept open
+  size_t file_count() const;
 
   // Appends whole records that this rank has made or verified, given in pieces, and syncs them.
   // A new log file is begun when the last has reached `file_limit` bytes.

@@ -31,6 +31,31 @@ class RealDisk : public testing::Test {
   std::unique_ptr<Disk> disk = open_disk(scratch.path / "a" / "b");
 };
 
+TEST_F(RealDisk, AnyNumberOfFilesShareAFewDescriptors) {
+  const auto descriptors = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
+  disk = open_disk(scratch.path / "few", 4);
+  const auto before = descriptors();
+  std::vector<std::shared_ptr<File>> files;
+  for (int i = 0; i < 50; ++i) {
+    append(*files.emplace_back(disk->create(std::to_string(i))), std::to_string(i));
+    files.back()->sync();
+  }
+  EXPECT_EQ(descriptors(), before + 4);
+
+  disk->remove("0");
+  disk->rename("1", "2");
+  disk->create("3");
+  std::filesystem::remove(scratch.path / "few" / "49");
+  for (int i = 0; i < 49; ++i) EXPECT_EQ(contents(*files[i]), std::to_string(i));
+  Bytes one(1);
+  EXPECT_THROW(files[49]->read(0, one), CorruptData);
+  EXPECT_THROW(append(*files[49], "lost"), DiskError);
+  files.clear();
+  EXPECT_EQ(descriptors(), before);
+}
+
 TEST_F(RealDisk, KeepsAppendsOfAnyShape) {
   Bytes source(24 << 20);
   fill_random(source);
