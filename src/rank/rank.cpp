@@ -249,7 +249,8 @@ class RankNode : public Rank {
       files += std::max(study::kFilesPerShard, shard.store()->file_count());
     }
     return study::most_senders_of_rank(context_.config.descriptor_limit,
-                                       context_.appended().loads().size(), std::min(files, context_.config.most_open_files));
+                                       context_.appended().loads().size(),
+                                       std::min(files, context_.config.most_open_files));
   }
 
   // The leader sets no descriptors aside for handoffs, so they get a fixed few, and any that are

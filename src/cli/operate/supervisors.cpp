@@ -20,6 +20,7 @@ constexpr auto kPoll = 100ms;
 constexpr auto kQuietStart = 5s;           // a start that takes longer says what it is waiting for
 constexpr auto kGraceForStragglers = 10s;  // after which a study that can serve counts as ready
 constexpr auto kTimeoutWithFailure = 10s;
+constexpr auto kBetweenCalls = 8s;
 constexpr size_t kMostRecoveries = 2;  // a rank that begins more often is getting nowhere
 
 }  // namespace
@@ -97,12 +98,16 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout,
   StatusReader reader(directory_);
   const uint32_t replicas = cluster::last_started(roster_).server.replicas;
   const auto began = Clock::now();
-  auto last_progress = began, last_not_serving = began;
+  auto last_progress = began, last_not_serving = began, last_call = began;
   // A node that fails and restarts goes round the same few reasons, which is no progress.
   std::set<std::string> reasons_seen, reasons_said;
   std::map<std::string, std::set<json>> recoveries;  // each rank's processes
   for (; !stop_requested; std::this_thread::sleep_for(kPoll)) {
     keep();
+    if (last_not_serving - last_call > kBetweenCalls) {  // their ranks may be recovering
+      reader.call_other_hosts();
+      last_call = Clock::now();
+    }
     const json status = reader.read();
     const auto now = Clock::now();
     bool all_up = true, recovering = false;
@@ -135,7 +140,8 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout,
     }
 
     const std::string wanted = status["waiting_for"];
-    const std::string reason = (wanted.empty() ? "every node and copy" : wanted) + failures + readers;
+    const std::string reason =
+        (wanted.empty() ? "every node and copy" : wanted) + failures + readers;
     if (now - last_not_serving > kGraceForStragglers) {
       fmt::print(stderr, "warning: the study is serving, but is still waiting for {}\n", reason);
       return true;

@@ -112,7 +112,7 @@ json StatusReader::describe(const cluster::NodeSpec& spec, const json* reported)
   const bool running = cluster::uses_this_directory(roster_, spec.host_config.host)
                            ? roster_.is_running(spec.name)
                        : reported && !recovering ? node["state"] != "down"
-                                  : answering_.contains(spec.host_config.host);
+                                                 : answering_.contains(spec.host_config.host);
   const int pid = pid_here && spec.role != cluster::Role::kEtcd ? *pid_here : node_status.pid;
   node.update({{"name", spec.name},
                {"role", cluster::name_of(spec.role)},

@@ -59,8 +59,8 @@ struct NodeStatus {
   Address address;
   std::string url;  // a coordinator's HTTP service, or an etcd member's client URL
   std::string dir;
-  int pid = 0;          // for an etcd member, that of etcd itself
-  std::string problem;  // why it ended, if it failed
+  int pid = 0;              // for an etcd member, that of etcd itself
+  std::string problem;      // why it ended, if it failed
   bool recovering = false;  // a rank is reading its disk, and the rest is from its last process
   bool operator==(const NodeStatus&) const = default;
 };

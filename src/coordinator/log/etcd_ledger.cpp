@@ -174,7 +174,8 @@ void EtcdLedger::append(const protocol::Entry& entry, Task done) {
 void EtcdLedger::rewrite(const protocol::Ledger& ledger, Task done) {
   if (head_ == ledger.head()) return done();
   const Task go_on = [this, &ledger, done] { rewrite(ledger, done); };
-  if (!head_ || !ledger.extends(*head_)) return advance({.erase_prefixes = {kEntries, kLarge}}, {}, go_on);
+  if (!head_ || !ledger.extends(*head_))
+    return advance({.erase_prefixes = {kEntries, kLarge}}, {}, go_on);
   protocol::Excerpt chunk{*head_};
   size_t bytes = 0;
   for (uint64_t index = head_->index + 1; index <= ledger.head().index; ++index) {

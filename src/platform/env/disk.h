@@ -22,7 +22,8 @@ class Unreadable : public CorruptData {
   using CorruptData::CorruptData;
 };
 
-// Blocking. Any thread may read while one writes and syncs. An open file stays readable when removed.
+// Blocking. Any thread may read while one writes and syncs. An open file stays readable when
+// removed.
 class File {
  public:
   virtual ~File() = default;

@@ -27,9 +27,7 @@ class FilePool::Handle final : public File {
     unsynced_.reset();
   }
 
-  void drop_cache() override try {
-    opened()->drop_cache();
-  } catch (const CorruptData&) {
+  void drop_cache() override try { opened()->drop_cache(); } catch (const CorruptData&) {
     // It is gone, as the next read will say.
   }
 

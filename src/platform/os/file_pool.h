@@ -34,7 +34,7 @@ class FilePool : public std::enable_shared_from_this<FilePool> {
 
   const size_t most_open_;
   const Open open_;
-  std::mutex mutex_;  // taken after a handle's
+  std::mutex mutex_;                                // taken after a handle's
   std::map<uint64_t, std::shared_ptr<File>> held_;  // by ticket, so the oldest is first
   uint64_t last_ticket_ = 0;
   std::multimap<std::string, std::weak_ptr<Handle>> handles_;

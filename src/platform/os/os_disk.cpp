@@ -151,7 +151,8 @@ std::shared_ptr<File> open_fenced(const fs::path& folder, std::shared_ptr<const 
                                   int flags, const std::string& name) {
   const fs::path path = folder / name;
   Descriptor file(open_file_at(permit->folder(), name.c_str(), flags | O_RDWR, 0600));
-  if (file) return std::make_shared<FencedFile>(make_os_file(std::move(file), path), std::move(permit));
+  if (file)
+    return std::make_shared<FencedFile>(make_os_file(std::move(file), path), std::move(permit));
   if (errno == ENOENT && flags == 0) throw CorruptData(path.string() + " is missing");
   throw_disk_error("open", path, errno);
 }
@@ -159,8 +160,10 @@ std::shared_ptr<File> open_fenced(const fs::path& folder, std::shared_ptr<const 
 class OsDisk final : public Disk {
  public:
   OsDisk(fs::path path, Descriptor directory, size_t most_descriptors)
-      : path_(std::move(path)), permit_(std::make_shared<Permit>(path_, std::move(directory))),
-        pool_(std::make_shared<FilePool>(most_descriptors, std::bind_front(open_fenced, path_, permit_, 0))) {}
+      : path_(std::move(path)),
+        permit_(std::make_shared<Permit>(path_, std::move(directory))),
+        pool_(std::make_shared<FilePool>(most_descriptors,
+                                         std::bind_front(open_fenced, path_, permit_, 0))) {}
   ~OsDisk() override { permit_->give_up(); }
 
   bool may_get_late_writes() const override { return permit_->revoked_a_strangers(); }
@@ -177,7 +180,9 @@ class OsDisk final : public Disk {
     return known ? uint64_t(status.f_bavail) * status.f_frsize : UINT64_MAX;
   }
 
-  std::shared_ptr<File> open(const std::string& name) override { return pool_->add(name, open_fenced(path_, permit_, 0, name)); }
+  std::shared_ptr<File> open(const std::string& name) override {
+    return pool_->add(name, open_fenced(path_, permit_, 0, name));
+  }
 
   std::shared_ptr<File> create(const std::string& name) override {
     // Only a file that was seen before the permit was checked is removed, or a process that froze

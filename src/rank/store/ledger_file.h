@@ -21,8 +21,9 @@ class LedgerFile {
   };
 
   // Merges all that is sound into `ledger`, and rewrites the file in one piece. What follows a torn
-  // or damaged frame is lost, as on an old disk. A file that cannot be read is set aside, and is used
-  // after all if it can be before the rank has been given any entries. Throws UserError if the disk is someone else's.
+  // or damaged frame is lost, as on an old disk. A file that cannot be read is set aside, and is
+  // used after all if it can be before the rank has been given any entries. Throws UserError if the
+  // disk is someone else's.
   LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank, protocol::Ledger& ledger);
 
   // Throws that UserError too, and writes nothing.
