@@ -30,13 +30,13 @@ uint64_t most_cells(const Layout& layout) {
 
 }  // namespace
 
-void Layout::cut_into_shards(uint32_t ranks) {
+void Layout::cut_into_shards(uint32_t ranks, uint64_t fewest_shards) {
   uint64_t series = 0;
   for (const Field& field : fields) series += places[field.place].cells * field.steps;
   const uint64_t series_per_rank = divide_up(series, ranks);
   const uint64_t per_rank = std::max(
-      divide_up(series_per_rank, kMostSeriesPerShard),
-      std::clamp(series_per_rank / kFewestSeriesPerShard, kFewestShardsPerRank, kShardsPerRank));
+      {divide_up(series_per_rank, kMostSeriesPerShard), divide_up(fewest_shards, ranks),
+       std::clamp(series_per_rank / kFewestSeriesPerShard, kFewestShardsPerRank, kShardsPerRank)});
   cut(cells_in_each(most_cells(*this), per_rank * ranks), ranks);
 }
 

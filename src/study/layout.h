@@ -48,7 +48,7 @@ struct Layout {
   QUORRA_FIELDS(places, fields, sources, estimator, shard_count, home_ranks)
 
   // Either of these completes a layout whose first four members are set.
-  void cut_into_shards(uint32_t ranks);
+  void cut_into_shards(uint32_t ranks, uint64_t fewest_shards = 1);
   // With so many cells of the largest field in each shard.
   void cut(uint32_t shard_cells, uint32_t ranks);
 

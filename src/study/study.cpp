@@ -2,6 +2,8 @@
 
 #include <charconv>
 
+#include "study/slab_size.h"
+
 namespace quorra::study {
 
 std::vector<uint64_t> MeshSpec::value_shape() const {
@@ -28,7 +30,7 @@ Layout Study::fresh_layout() const {
   Layout layout{
       .fields = {fields.begin(), fields.end()}, .sources = sources, .estimator = estimator};
   for (const PlaceSpec& place : places) layout.places.push_back({place.name, place.cells});
-  layout.cut_into_shards(server.ranks);
+  layout.cut_into_shards(server.ranks, fewest_shards(layout));
   return layout;
 }
 

@@ -251,7 +251,6 @@ def test_probes_with_many_steps_stay_within_the_plans_memory(make_large_cluster)
     assert peak <= planned, f"a rank took {peak / 1e9:.2f} GB, of {planned / 1e9:.2f} GB planned"
 
 
-@pytest.mark.xfail(reason="a slab of over 4 GiB aborts its rank", strict=True)
 def test_no_slab_outgrows_the_4_gibibytes_that_a_checkpoint_can_hold(make_cluster):
     """It asks the plan, since to see such a slab abort its rank takes 28 GB of memory."""
     runs = {"count": 550, "concurrency": 2, "order": "any"}

@@ -4,6 +4,7 @@
 #include "study/directory/claim.h"
 #include "study/kept_values.h"
 #include "study/sampling/design.h"
+#include "study/slab_size.h"
 
 namespace quorra::api {
 namespace {
@@ -131,6 +132,9 @@ void check_run_count(uint32_t count, const protocol::Settings& present,
       throw http::Error(400, fmt::format("a study can have {} runs at most.", most));
   }
   if (const std::string why = why_too_many_kept_values(study_info.layout, count); !why.empty()) {
+    throw http::Error(400, why);
+  }
+  if (const std::string why = why_slabs_too_large(study_info.layout, count); !why.empty()) {
     throw http::Error(400, why);
   }
   const study::ParameterTable& given = study_info.study.design.given;

@@ -14,6 +14,7 @@
 #include "study/descriptors.h"
 #include "study/kept_values.h"
 #include "study/log_limits.h"
+#include "study/slab_size.h"
 #include "study/staged_runs.h"
 #include "study/state_memory.h"
 
@@ -324,6 +325,9 @@ void check_room_for_kept_values(const Study& study, const Layout& layout, uint32
 
 void check_run_count(const Layout& layout, uint32_t runs) {
   if (const std::string why = why_too_many_kept_values(layout, runs); !why.empty()) {
+    throw UserError(why + " Nothing was started.");
+  }
+  if (const std::string why = why_slabs_too_large(layout, runs); !why.empty()) {
     throw UserError(why + " Nothing was started.");
   }
   for (const Field& field : layout.fields) {

@@ -1,0 +1,48 @@
+#include "study/slab_size.h"
+
+#include <fmt/core.h>
+
+#include <cmath>
+
+#include "platform/base/readable.h"
+
+namespace quorra::study {
+namespace {
+
+// A study may be extended, and its series may outgrow their slots.
+constexpr double kLargestPlannedSlab = 512 << 20;
+constexpr double kLargestExtendedSlab = 4 * kLargestPlannedSlab;
+
+double bytes_per_cell(const Layout& layout, const Field& field, uint32_t runs) {
+  const auto estimator = estimator::make_estimator(layout.spec_of(field), field.precision);
+  const estimator::Slab sample{.cells = static_cast<uint32_t>(
+                                   std::min<uint64_t>(layout.places[field.place].cells, 1 << 16))};
+  return double(estimator->state_bytes(sample, std::min(runs, estimator->max_runs()))) /
+         sample.cells;
+}
+
+}  // namespace
+
+uint64_t fewest_shards(const Layout& layout) {
+  double largest = 0;
+  for (const Field& field : layout.fields) {
+    largest = std::max(largest, bytes_per_cell(layout, field, layout.estimator.planned_runs) *
+                                    double(layout.places[field.place].cells));
+  }
+  return uint64_t(std::ceil(largest / kLargestPlannedSlab));
+}
+
+std::string why_slabs_too_large(const Layout& layout, uint32_t runs) {
+  for (const Field& field : layout.fields) {
+    const double bytes =
+        bytes_per_cell(layout, field, runs) * double(layout.places[field.place].cells_in({0, 1}));
+    if (bytes <= kLargestExtendedSlab) continue;
+    return fmt::format(
+        "with {} runs, one step of {} would take {} in a shard, which is too much to save. The "
+        "shards were cut for {} runs.\n  Ask for fewer, or begin a new study with that count.",
+        runs, field.name, readable_bytes(bytes), layout.estimator.planned_runs);
+  }
+  return "";
+}
+
+}  // namespace quorra::study
