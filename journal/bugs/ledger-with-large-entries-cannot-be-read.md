@@ -10,4 +10,4 @@ Asking for less after a timeout would not have done: the first, large request al
 
 **Cost.** A new kind of key in etcd, and one more request at a takeover for each large excerpt that the standby has not read.
 
-**Test.** `test_a_new_leader_can_read_whatever_the_last_one_wrote`.
+**Test.** `test_a_new_leader_can_read_whatever_the_last_one_wrote`, and the scenario `Leadership.LargeEntriesAreKeptOutOfThePagesAndAreReadAllTheSame`.

@@ -62,7 +62,7 @@ def host_cut_off_as_another_returns(rig: Rig) -> Iterator[None]:
     first, second = rig.random.sample(rig.hosts, 2)
 
     def safe(status: dict[str, Any]) -> bool:
-        none_down = all(node["state"] != "down" for node in status["nodes"])
+        none_down = all(node["state"] not in ("down", "recovering") for node in status["nodes"])
         return bool(status["fully_replicated"]) and none_down
 
     def gone(status: dict[str, Any]) -> bool:

@@ -138,7 +138,8 @@ class Machine:
 
     def nodes(self, role):
         nodes = self.status().get("nodes", [])
-        return [n for n in nodes if n["role"] == role and n["state"] not in ("down", "waiting")]
+        absent = "down", "waiting", "recovering"
+        return [n for n in nodes if n["role"] == role and n["state"] not in absent]
 
     def is_replicated(self, seconds=40):
         with contextlib.suppress(TimeoutError):

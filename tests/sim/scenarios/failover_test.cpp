@@ -211,6 +211,28 @@ TEST(Leadership, TakeoverReadsALedgerTooLongForOneAnswerFromEtcd) {
   EXPECT_THAT(study.query().manifest, SizeIs(2));
 }
 
+// A ledger that the leader could not read would be rewritten from the ranks' copies, in chunks.
+TEST(Leadership, LargeEntriesAreKeptOutOfThePagesAndAreReadAllTheSame) {
+  SimulatedStudy study({});
+  const std::vector<protocol::Operation> large(20, protocol::Fence{0, 9, std::string(1000, 'x')});
+  for (int entry = 0; entry < 1100; ++entry) {
+    study.submit(entry % 100 < 2 ? large : std::vector<protocol::Operation>{protocol::ResetFailures{}});
+  }
+  study.world.run_for(10s);
+  const std::vector<std::string> before = study.etcd.peek_under("ledger/entries/");
+  EXPECT_THAT(before, testing::Each(SizeIs(testing::Le(8 << 10))));
+  EXPECT_THAT(study.etcd.peek_under("ledger/large/"), SizeIs(22));
+
+  study.leader()->node().kill();  // a standby has read the first page
+  study.complete_runs(0, 1);
+  study.cut_all_power();
+  study.start_all();
+  study.complete_runs(1, 2);
+  std::vector<std::string> after = study.etcd.peek_under("ledger/entries/");
+  after.resize(before.size());
+  EXPECT_EQ(after, before);
+}
+
 TEST(Leadership, StandbyHasReadMostOfALongLedgerBeforeItTakesOver) {
   SimulatedStudy study({});
   for (int entry = 0; entry < 2100; ++entry) study.submit({protocol::ResetFailures{}});
