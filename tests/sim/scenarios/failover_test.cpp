@@ -216,7 +216,8 @@ TEST(Leadership, LargeEntriesAreKeptOutOfThePagesAndAreReadAllTheSame) {
   SimulatedStudy study({});
   const std::vector<protocol::Operation> large(20, protocol::Fence{0, 9, std::string(1000, 'x')});
   for (int entry = 0; entry < 1100; ++entry) {
-    study.submit(entry % 100 < 2 ? large : std::vector<protocol::Operation>{protocol::ResetFailures{}});
+    study.submit(entry % 100 < 2 ? large
+                                 : std::vector<protocol::Operation>{protocol::ResetFailures{}});
   }
   study.world.run_for(10s);
   const std::vector<std::string> before = study.etcd.peek_under("ledger/entries/");
