@@ -12,6 +12,7 @@ import pytest
 
 from audit.rig.stranger import NOBODY, stranger_python, stranger_runs
 from support.cluster import BUILD, QUORRA, wait_until
+from support.preload import HOLD, FailingCalls
 from support.studies import solver, synthetic_study
 
 pytestmark = pytest.mark.among_strangers
@@ -136,3 +137,25 @@ def test_an_export_reads_no_settings_from_the_current_folder(make_cluster, tmp_p
         stranger_runs("mkfifo", tmp_path / name)
     for words in ["--if-stale"], [study.home / "maps.nc"]:
         subprocess.run(study.command("export", *words), cwd=tmp_path, check=True, timeout=60)
+
+
+@pytest.mark.xfail(reason="a study's files are read by name after the check", strict=True)
+def test_a_directory_that_is_exchanged_after_its_check_is_not_believed(make_cluster, tmp_path):
+    """Whoever can write the folder above puts their own study in its place, at the right moment."""
+    ours, theirs = make_cluster().up(), make_cluster({"name": "planted"}).up()
+    ours.down()
+    theirs.down()
+    subprocess.run(["chown", "-R", str(NOBODY), theirs.dir], check=True)
+    faults = FailingCalls(tmp_path)
+    command, environment = ours.command("status"), ours.environment | faults.environment
+
+    with faults.during("open", HOLD, "quorra_status", "/identity", most=1):
+        reader = subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, text=True)
+        wait_until(faults.struck, "the check to have passed")
+        ours.dir.rename(tmp_path / "aside")
+        theirs.dir.rename(ours.dir)
+    shown = reader.communicate(timeout=60)[0]
+    ours.dir.rename(theirs.dir)
+    (tmp_path / "aside").rename(ours.dir)
+    subprocess.run(["chown", "-R", "0", theirs.dir], check=True)
+    assert "planted" not in shown
