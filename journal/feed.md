@@ -37,3 +37,16 @@ path. So meshio read XDMF, until we found that it [drops an array's attributes](
 its byte order. The feed now reads the XML itself.
 
 SELAFIN has a reader of its own, of 100 lines, because it must stop cleanly at any byte of a growing file. It is tested on a file that GDAL wrote.
+
+## What no check can tell
+
+Each of these faults leaves the very bytes that some sound solver writes, so to refuse them would be to refuse that solver.
+
+| The fault | The sound solver |
+|---|---|
+| A lone legacy text file is cut inside its last number, and the solver exits with 0 | Writes a shorter number, and no last newline. |
+| An HDF5 array with no times keeps the zeros with which it was laid out, and the solver exits with 0 | Writes only where it is wet. |
+| The files count time from another moment than the study | Replays a storm under that storm's own dates. |
+| The files' times have no units, and their intervals are all too long by one factor | Counts in another unit. |
+| Runs write at different intervals, in a study with no times | Is steady or adaptive. Such maps are by step, and claim no time. |
+| Particles are renumbered as they move | Mixes its particles. `--ids` settles it. |

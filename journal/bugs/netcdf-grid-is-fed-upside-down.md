@@ -14,3 +14,7 @@ Coordinates that cannot be placed, or a shape that is not the study's grid, refu
 
 **Test.** `test_a_netcdf_grid_that_runs_north_to_south_is_not_counted_upside_down`, in
 `tests/system/test_feed_mistakes.py`. `tests/system/test_feed_formats.py` has the other cases.
+
+**A second case.** A mesh that is read from a file may itself begin in the north. Turning the array then had it refused,
+and with `--any-mesh` misplaced. The array is now left as it is if only that fits the mesh. See
+`test_a_raster_follows_a_mesh_that_is_read_from_a_file`.

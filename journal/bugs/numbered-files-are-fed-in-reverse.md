@@ -14,3 +14,6 @@ exactly the reverse order.
 
 **Test.** `test_steps_keep_their_order_whatever_precedes_their_numbers`, in `tests/system/test_feed_mistakes.py`.
 `tests/system/test_feed_formats.py` has the other cases.
+
+**Further cases.** `run3e-*` with times such as `5.000e-02` was still misread, and `0.000` before `0.1000` was refused. A
+pattern's fixed text that ends in a hyphen is now left out of the numbers, and a zero says nothing of their width.

@@ -14,3 +14,7 @@ On a busy machine, a `.vtu` of a million cells took 1.1 s a step, and 0.45 s wit
 
 **Test.** `test_the_mesh_of_every_fields_files_is_checked`, in `tests/system/test_feed_mistakes.py`.
 `tests/system/test_feed_formats.py` has the other cases.
+
+**A second case.** A mesh that both moved and was renumbered passed, since its centres were not the same ones. If a step's
+cells have other corners than the last step's, they must now lie near those. See
+`test_a_mesh_that_moves_may_not_be_renumbered_too`.

@@ -10,7 +10,11 @@ The feed never asked where a file really was.
 feed refuses one that was written during the attempt in the study file's folder or one of `links`, unless its path has
 the run's number. With `@last`, it also refuses a last file that is older than the first, as a template may bring.
 
-**Cost.** A run that writes beside the study file, in a folder named only for its parameters, is refused.
+A parameter's value that no other run has will do for the number, and a name that the command spells out will not. Elsewhere, as
+in `/tmp/out.h5`, a path may be each machine's or each job's own. So there the feed takes a lock for the files' real
+place before it starts the solver, and refuses if another run holds one.
+
+**Cost.** A run that writes beside the study file, in a folder named only for parameters that others share, is refused.
 
 **Test.** `test_runs_do_not_feed_each_others_output`, in `tests/system/test_feed_mistakes.py`.
 `tests/system/test_feed_formats.py` has the other cases.

@@ -9,3 +9,7 @@ stops the study.
 
 **Test.** `test_a_study_without_slurms_tools_says_so` and `test_a_job_that_can_never_start_is_pointed_out`, in
 `tests/system/test_launcher_endings.py`.
+
+**A second case.** `PartitionNodeLimit` stopped the study at first, although Slurm also says that of nodes that are down
+or drained. It and `InvalidAccount` are now shown and waited for. See
+`test_a_study_waits_for_nodes_that_its_partition_lacks_for_now`.

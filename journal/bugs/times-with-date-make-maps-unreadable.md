@@ -11,3 +11,6 @@ numbers, as it does while the study runs.
 
 **Test.** `test_a_study_whose_times_have_a_date_can_be_read_after_it_stops` and `test_other_programs_read_the_times`, in
 `tests/system/test_readers.py`.
+
+**A second case.** Plain xarray refused a file whose times were in "hours since the breach". Where no date follows, "since"
+now becomes "after".

@@ -1,6 +1,6 @@
 // The readers of solvers' files are large libraries, which this program must not need. So the work
 // is done in Python, by bindings/python/quorra/feed.
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
@@ -82,15 +82,32 @@ nlohmann::json describe_source(size_t index, const study::Study& study) {
   return field;
 }
 
+// The values of this run's parameters that no other run has, and that may thus name its files.
+std::vector<std::string> own_values(RunId run, const study::Study& study, uint32_t planned_runs) {
+  const study::ParameterTable table =
+      study::draw_parameters(study.design, planned_runs, std::max(study.runs.count, run + 1));
+  std::vector<std::string> values;
+  for (size_t column = 0; column < table.names.size(); ++column) {
+    const std::string& value = table.rows[run][column];
+    const auto has_it = [&](const auto& row) { return row[column] == value; };
+    if (!value.empty() && std::ranges::count_if(table.rows, has_it) == 1) values.push_back(value);
+  }
+  return values;
+}
+
 // Which folders are this attempt's own, and which all runs share.
-nlohmann::json describe_launch(const fs::path& work_dir, const study::Study& study) {
+nlohmann::json describe_launch(const fs::path& work_dir, const study::Study& study,
+                               uint32_t planned_runs) {
+  const RunId run = std::stoul(work_dir.parent_path().filename());
   std::vector<std::string> links;
   for (const std::string& link : study.runs.links) {
     const std::string path = study::fill(link, {{"home", study.home}});
     if (path.find('{') == path.npos) links.push_back(study.home / path);
   }
   return {{"work_dir", work_dir},
-          {"run", work_dir.parent_path().filename()},
+          {"run", run},
+          {"own_values", own_values(run, study, planned_runs)},
+          {"line", fmt::to_string(fmt::join(study.runs.command, " "))},
           {"home", study.home},
           {"links", links}};
 }
@@ -111,7 +128,7 @@ int feed(const std::string& path, const FeedOptions& options) {
   for (size_t index = 0; index < study.sources.size(); ++index)
     job["fields"][study.sources[index].name] = describe_source(index, study);
   if (const auto work_dir = launcher::announce_late_attach(directory.path()))
-    job["launch"] = describe_launch(*work_dir, study);
+    job["launch"] = describe_launch(*work_dir, study, directory.layout().estimator.planned_runs);
   const std::string python = choose_python();
   const fs::path prefix = own_program().parent_path().parent_path();
   ::execlp(python.c_str(), python.c_str(), "-c", kProgram, prefix.c_str(), job.dump().c_str(),

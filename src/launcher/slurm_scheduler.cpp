@@ -20,6 +20,8 @@ using State = JobStatus::State;
 constexpr char kColumns[] =
     "--Format=JobID:24,State:24,exit_code:12,Comment:48,TimeUsed:16,PreemptTime:|,NodeList:|,"
     "Reason:|";
+constexpr char kSuspended[] = "suspended";
+constexpr size_t kMostDoubtfulExcuses = 3;  // for each run
 constexpr auto kToolLimit = 60s;
 constexpr auto kTimeToEndAll = 8s;
 
@@ -47,9 +49,14 @@ bool is_lasting(const std::string& complaint) {
 // Slurm accepts such a job, and then keeps it pending for ever.
 bool can_never_start(const std::string& reason) {
   static const std::regex kMistake(
-      "Partition(Config|NodeLimit|TimeLimit)|BadConstraints|Invalid(Account|QOS)|"
-      "(QOS|Assoc)Max\\w+PerJob(Limit)?");
+      "Partition(Config|TimeLimit)|BadConstraints|InvalidQOS|(QOS|Assoc)Max\\w+PerJob(Limit)?");
   return std::regex_match(reason, kMistake);
+}
+
+// Slurm gives these reasons for such a mistake, but also while nodes are down or drained, and while
+// it has yet to look an account up.
+bool may_never_start(const std::string& reason) {
+  return reason == "PartitionNodeLimit" || reason == "InvalidAccount";
 }
 
 bool is_a_time(const std::string& text) { return !text.empty() && std::isdigit(text.front()); }
@@ -265,7 +272,8 @@ void SlurmScheduler::send_cancellations() {
 void SlurmScheduler::examine_wait(JobId id, const std::string& slurm_id,
                                   const std::string& reason) {
   const bool lacks_nodes = reason.starts_with("ReqNodeNotAvail") ||
-                           reason.starts_with("Nodes required") || can_never_start(reason);
+                           reason.starts_with("Nodes required") || can_never_start(reason) ||
+                           reason == "PartitionNodeLimit";
   if (lacks_nodes && avoiding_.contains(id) &&
       std::exchange(avoiding_[id], false)) {  // a doubtful node is better than none
     run_tool(
@@ -276,7 +284,22 @@ void SlurmScheduler::examine_wait(JobId id, const std::string& slurm_id,
                                   "Check runs.slurm.options",
                                   slurm_id, reason),
                       true);
+  } else if (may_never_start(reason) && !obstacle_) {
+    obstacle_.emplace(fmt::format("Slurm holds job {} back ({}). If that lasts, check "
+                                  "runs.slurm.options",
+                                  slurm_id, reason),
+                      false);
   }
+}
+
+// A job that ran on after a suspension may have failed by itself. Where Slurm shares cores by
+// turns, every job is suspended, so a run that always fails must not always be excused.
+void SlurmScheduler::doubt_suspension(JobId id) {
+  const auto excuse = excuses_.find(id);
+  if (excuse == excuses_.end() || excuse->second != kSuspended) return;
+  std::set<uint32_t>& attempts = resumed_attempts_[id.run];
+  if (attempts.size() < kMostDoubtfulExcuses) attempts.insert(id.attempt);
+  if (!attempts.contains(id.attempt) && !unwanted_.contains(id)) excuses_.erase(excuse);
 }
 
 void SlurmScheduler::list_jobs() {
@@ -299,7 +322,8 @@ void SlurmScheduler::list_jobs() {
     // Slurm lists ended jobs for some minutes: those that we do not know are history.
     if (status.state == State::kEnded && !jobs_.contains(id)) continue;
     if (state == "COMPLETING") unwanted_.erase(id);  // it is ending for a reason of its own
-    if (preempted || state == "SUSPENDED") excuses_[id] = preempted ? "pre-empted" : "suspended";
+    if (preempted || state == "SUSPENDED") excuses_[id] = preempted ? "pre-empted" : kSuspended;
+    if (state == "RUNNING" || state == "FAILED") doubt_suspension(id);
     if (status.state == State::kEnded && excuses_.contains(id)) {
       status.how = fmt::format("was {} (Slurm job {})", excuses_[id], slurm_id);
       status.blameless = true;

@@ -32,6 +32,7 @@ class SlurmScheduler : public Scheduler {
   ToolResult submit(JobId id, const JobSpec& spec, const NodeRecord::Names& avoided) const;
   void send_cancellations();
   void examine_wait(JobId id, const std::string& slurm_id, const std::string& reason);
+  void doubt_suspension(JobId id);
   void list_jobs();
 
   study::SlurmSpec spec_;
@@ -45,6 +46,7 @@ class SlurmScheduler : public Scheduler {
   std::map<JobId, std::string> excuses_;  // what Slurm was seen to do to them
   std::map<JobId, bool>
       avoiding_;  // those submitted with nodes to avoid, and whether they still do
+  std::map<RunId, std::set<uint32_t>> resumed_attempts_;  // that keep the excuse of a suspension
   NodeRecord record_;
   NodeRecord::Names has_worked_;
   std::optional<StartRefused> obstacle_;

@@ -1,6 +1,7 @@
 #include "study/time_units.h"
 
 #include <algorithm>
+#include <regex>
 #include <vector>
 
 namespace quorra::study {
@@ -34,11 +35,9 @@ TimeUnits::TimeUnits(const std::string& text) : plain(text) {
   for (char& letter : lower)
     letter = letter >= 'A' && letter <= 'Z' ? char(letter - 'A' + 'a') : letter;
   constexpr std::string_view kSince = " since ";
-  const size_t cut = lower.find(kSince);
-  if (cut != lower.npos) {
-    plain = text.substr(0, cut);
-    since = text.substr(cut + kSince.size());
-  }
+  const size_t cut = std::min(lower.find(kSince), lower.find(" after "));
+  plain = text.substr(0, cut);
+  if (cut != lower.npos && cut == lower.find(kSince)) since = text.substr(cut + kSince.size());
   std::string word = lower.substr(0, cut);
   std::erase(word, ' ');
   for (const Unit& unit : known_units()) {
@@ -49,6 +48,11 @@ TimeUnits::TimeUnits(const std::string& text) : plain(text) {
     plain = unit.symbol;
     seconds = unit.seconds;
   }
+}
+
+std::string with_since_only_for_a_date(const std::string& text) {
+  static const std::regex kNoDate(R"( since (?! *(-?\d+-\d|\d{4})))", std::regex::icase);
+  return std::regex_replace(text, kNoDate, " after ");
 }
 
 }  // namespace quorra::study

@@ -18,4 +18,8 @@ struct TimeUnits {
   std::string since;              // the date, or empty
 };
 
+// xarray refuses a whole file for "hours since the breach", so that becomes "hours after the
+// breach".
+std::string with_since_only_for_a_date(const std::string& text);
+
 }  // namespace quorra::study

@@ -189,6 +189,25 @@ def test_a_fault_of_the_cluster_costs_a_slurm_job_no_attempt(
     assert blamed(cluster) == []
 
 
+def test_a_run_that_always_fails_ends_where_every_job_is_suspended_in_turn(
+    slurm: Slurm, make_cluster: MakeCluster
+) -> None:
+    cluster = slurm_study(make_cluster, slurm, max_attempts=1)
+    wait = (
+        "touch {home}/began.$SLURM_JOB_ID; until [ -e {home}/go.$SLURM_JOB_ID ]; do sleep 0.1; done"
+    )
+    cluster.revise({"runs": {"command": ["sh", "-c", f"{wait}; exit 1"]}})
+    running = cluster.start_run()
+    for _ in range(6):
+        wait_until(lambda: running.poll() is not None or [*cluster.home.glob("began.*")], "a job")
+        for began in cluster.home.glob("began.*"):
+            slurm.call("scontrol", "suspend", began.suffix[1:])
+            time.sleep(1.5)
+            slurm.call("scontrol", "resume", began.suffix[1:])
+            began.rename(began.with_stem("go"))
+    assert running.poll() is not None
+
+
 def test_a_second_quorra_run_on_another_host_fails_no_run(site):
     slow = "import time; time.sleep(1.5)" + ECHO.replace("run.send", "time.sleep(0.2); run.send")
     site.revise(runs={"count": 8, "concurrency": 2, "command": [sys.executable, "-c", slow, "1"]})

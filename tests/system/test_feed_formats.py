@@ -68,6 +68,8 @@ SERIES = [
     ("t*.vtu", "t5.0E-02 t1.0E-01 t2.0E-01"),
     ("t*.vtu", "t2.0E+00 t5.0E+00 t1.0E+01"),
     ("t*.vtu", "t5e-05 t0.0001 t0.00015"),
+    ("t*.vtu", "t0.000 t0.05000 t0.1000"),
+    ("run3e-*.vtu", "run3e-0.000e+00 run3e-5.000e-02 run3e-1.000e-01"),
     ("*.vtu", "a98 a99 a100"),
     ("*.vtu", "2020-12-31_23 2021-01-01_00 2021-01-01_01"),
     ("*.vtu", "20200101000000000001 20200101000000000002"),
@@ -439,3 +441,58 @@ def test_under_a_launcher_a_run_feeds_only_what_no_other_run_writes(tmp_path: Pa
         assert_reads(name, TRUE[:1], series=series)
     with pytest.raises(BadInput, match="all the runs share"):
         read("output/out7d.vtu", series=series)
+
+
+def test_a_shared_folder_is_a_runs_own_if_a_placeholder_has_named_it(tmp_path: Path) -> None:
+    for folder in "study/runs/2/1", "case2/2", "case2/q350.5", "case2/q1350.5":
+        os.makedirs(folder)
+    os.chdir("study/runs/2/1")
+    launch = {"work_dir": os.getcwd(), "run": 2, "home": str(tmp_path), "links": []}
+    sharing = Sharing(launch | {"line": "solver -o {home}/case2/", "own_values": ["350.5"]})
+    for folder in "2", "q350.5":
+        (file := tmp_path / "case2" / folder / "out.h5").touch()
+        sharing.check_is_own(file)
+    for folder in "", "q1350.5":
+        (file := tmp_path / "case2" / folder / "out.h5").touch()
+        with pytest.raises(BadInput, match="all the runs share"):
+            sharing.check_is_own(file)
+
+
+@pytest.mark.parametrize("kind, extra", [("Cell", 0), ("Point", 1)])
+def test_the_pieces_of_a_grid_give_their_owners_values(kind: str, extra: int) -> None:
+    def image(tag: str, extent: str, body: str, more: str = "") -> str:
+        grid = f'<{tag} WholeExtent="{extent}" Origin="0 0 0" Spacing="1 1 1" {more}>{body}</{tag}>'
+        return f'<VTKFile type="{tag}">{grid}</VTKFile>'
+
+    arrays = 'type="Float64" Name="depth"', 'type="UInt8" Name="vtkGhostType"'
+    index = f"<P{kind}Data>{''.join(f'<PDataArray {one}/>' for one in arrays)}</P{kind}Data>"
+    for first, stop, halo in (0, 4, -1), (2, 5, 0):
+        values, ghosts = GRIDS[0, :, first:stop].copy(), np.zeros((4, stop - first), int)
+        values[:, halo], ghosts[:, halo] = -1, 1
+        data = "".join(
+            f'<DataArray {one} format="ascii">{" ".join(map(str, numbers.flat))}</DataArray>'
+            for one, numbers in zip(arrays, (values, ghosts))
+        )
+        extent = f"{first} {stop - extra} 0 {4 - extra} 0 0"
+        piece = f'<Piece Extent="{extent}"><{kind}Data>{data}</{kind}Data></Piece>'
+        Path(f"{first}.vti").write_text(image("ImageData", extent, piece))
+        index += f'<Piece Extent="{extent}" Source="{first}.vti"/>'
+    whole = f"0 {5 - extra} 0 {4 - extra} 0 0"
+    Path("out.pvti").write_text(image("PImageData", whole, index, 'GhostLevel="1"'))
+    assert_reads("out.pvti", TRUE[:1])
+
+
+@pytest.mark.parametrize("suffix", ["vtu", "xdmf"])
+def test_a_mesh_that_moves_may_not_be_renumbered_too(suffix: str) -> None:
+    def write(step: int, cells: Any = slice(None)) -> None:
+        moved = CORNERS * (1 + step / 50)
+        data = {"depth": [TRUE[step, cells]], "id": [np.arange(20)[cells]]}
+        meshio.Mesh(moved, [("quad", QUADS[cells])], cell_data=data).write(f"{step}.{suffix}")
+
+    for step in range(3):
+        write(step)
+    assert_reads(f"*.{suffix}")
+    write(2, slice(None, None, -1))
+    with pytest.raises(BadInput, match="in another order"):
+        read(f"*.{suffix}")
+    assert_reads(f"*.{suffix}", series={"ids": "id"})

@@ -8,6 +8,7 @@ import subprocess
 import sys
 import textwrap
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +19,7 @@ import numpy as np
 import pytest
 
 import quorra
-from support.cluster import QUORRA, Cluster, MakeCluster
+from support.cluster import QUORRA, Cluster, MakeCluster, wait_until
 from support.given_values import ONE_RANK, counted_runs
 from support.solver_processes import ending_of, environment_of
 from system.solvers import file_writer
@@ -364,3 +365,101 @@ def test_feed_does_not_wait_for_ever_after_its_solver_has_exited(
         code = ending_of(cluster, 0, cluster.command("run", cluster.study_file), 50)
         assert leftover or code == 0, "the control"
         assert code is not None, "the study neither counts the run nor gives it up"
+
+
+WRITER = """
+import pathlib, sys, time, h5py, numpy
+file, value, *flags = sys.argv[1:]
+def wait_for(name):
+    while not pathlib.Path(name).exists():
+        time.sleep(0.05)
+if flags:
+    pathlib.Path(flags[0]).touch()
+    wait_for(flags[1])
+with h5py.File(file, "w") as output:
+    output["depth"] = numpy.full((3, 20), float(value))
+"""
+
+
+@pytest.mark.ordinary
+def test_two_solvers_do_not_write_one_file_at_once(make_cluster: MakeCluster, tmp_path) -> None:
+    cluster = make_cluster(KEPT).up()
+    began, go = tmp_path / "began", tmp_path / "go"
+
+    def solve(run: int, file: Path, *flags: Path) -> Any:
+        command = [sys.executable, "-c", WRITER, file, str(run), *flags]
+        return feed(cluster, run, f"--field=depth={file}", "--delete", "--", *command)
+
+    with ThreadPoolExecutor() as pool:
+        first = pool.submit(solve, 0, tmp_path / "out.h5", began, go)
+        wait_until(began.exists, "the first solver")
+        second, beside = solve(1, tmp_path / "out.h5"), solve(2, tmp_path / "out2.h5")
+        go.touch()
+    assert "another run's solver is writing" in second.stderr
+    assert first.result().returncode == beside.returncode == 0
+    assert solve(1, tmp_path / "out.h5").returncode == 0
+    for run in range(3):
+        assert_control(cluster, run, np.full((3, 20), run))
+
+
+@pytest.mark.ordinary
+def test_a_run_may_write_in_a_shared_folder_under_its_parameters_name(
+    make_cluster: MakeCluster,
+) -> None:
+    file = "{home}/{case}.h5"
+    solver = [sys.executable, "-c", WRITER, file, "{run}"]
+    command = ["quorra", "feed", f"--field=depth={file}", "--", *solver]
+    runs = {"count": 2, "command": command}
+    cluster = make_cluster(KEPT | {"runs": runs, "design": {"table": "cases.csv"}})
+    cluster.environment["QUORRA_PYTHON"] = sys.executable
+    (cluster.home / "cases.csv").write_text("case\nwet\ndry\n")
+    cluster.up().run()
+    for run in range(2):
+        assert_control(cluster, run, np.full((3, 20), run))
+
+
+@pytest.mark.parametrize(
+    "left_behind, counts",
+    [
+        ("sleep 4", True),
+        ("sleep 1; cp out-1.vtu out-2.vtu", False),
+        ("timeout --foreground 4 sha1sum /dev/zero", False),
+    ],
+)
+def test_the_last_step_is_not_taken_while_the_solver_goes_on_in_the_background(
+    make_cluster: MakeCluster, left_behind: str, counts: bool
+) -> None:
+    cluster = make_cluster(KEPT | {"steps": 1, "runs": {"step_timeout": "3s"}}).up()
+    write_mesh(folder_of(cluster, 0) / "first.vtu", TRUE[0])
+    line = f"cp first.vtu out-1.vtu; ({left_behind}) &"
+    done = feed(cluster, 0, "--field=depth=out-*.vtu:H@last", "--", "sh", "-c", line)
+    assert counted_runs(cluster) == [0] * counts, done.stderr
+
+
+@pytest.mark.parametrize("rows", [1, -1], ids=["south_first", "north_first"])
+def test_a_raster_follows_a_mesh_that_is_read_from_a_file(make_cluster: MakeCluster, rows) -> None:
+    cluster = make_cluster(KEPT | {"mesh": {"file": "mesh.vtu"}})
+    cells = np.arange(20).reshape(4, 5)[::rows].ravel()
+    write_mesh(cluster.home / "mesh.vtu", TRUE[0], cells)
+    cluster.up()
+    for run, options in enumerate([(), ("--any-mesh",)]):
+        with netCDF4.Dataset(folder_of(cluster, run) / "out.nc", "w") as file:
+            axes = {"time": np.arange(3), "y": np.arange(4)[::-1] + 0.5, "x": np.arange(5) + 0.5}
+            for name, values in axes.items():
+                file.createDimension(name, len(values))
+                file.createVariable(name, "f8", name)[:] = values
+            file.createVariable("depth", "f4", tuple(axes))[:] = TRUE.reshape(3, 4, 5)[:, ::-1]
+        feed(cluster, run, "--field=depth=out.nc", *options)
+        assert_control(cluster, run, TRUE[:, cells])
+
+
+@pytest.mark.xfail(reason="solvers that the feed did not start can share a file", strict=True)
+def test_two_runs_do_not_feed_one_file_that_both_their_solvers_wrote(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster = make_cluster(KEPT).up()
+    for run in range(2):
+        subprocess.run([sys.executable, "-c", WRITER, tmp_path / "out.h5", str(run)], check=True)
+    for run in range(2):
+        feed(cluster, run, f"--field=depth={tmp_path}/out.h5")
+        assert_right_or_refused(cluster, run, np.full((3, 20), run))

@@ -4,8 +4,6 @@ import shutil
 import signal
 import subprocess
 
-import pytest
-
 from support import studies
 from support.cluster import MakeCluster, wait_until, within
 from support.given_values import slurm_study
@@ -37,6 +35,19 @@ def test_a_job_that_can_never_start_is_pointed_out(slurm: Slurm, make_cluster: M
     cluster.revise({"runs": {"slurm": {"options": ["--time=30"]}}})
     running = cluster.start_run()
     assert within(30, lambda: running.poll() or "limit" in said(cluster).lower()), said(cluster)
+
+
+def test_a_study_waits_for_nodes_that_its_partition_lacks_for_now(
+    slurm: Slurm, make_cluster: MakeCluster
+) -> None:
+    slurm.call("scontrol", "update", "partitionname=batch", "maxnodes=1")
+    cluster = slurm_study(make_cluster, slurm)
+    cluster.revise({"runs": {"slurm": {"options": ["--nodes=2"]}}})
+    running = cluster.start_run()
+    assert within(30, lambda: "PartitionNodeLimit" in said(cluster)), said(cluster)
+    slurm.call("scontrol", "update", "partitionname=batch", "maxnodes=3")
+    release(cluster)
+    assert running.wait(60) == 0, said(cluster)
 
 
 def test_a_dead_launchers_claim_does_not_hold_the_study_for_ever(

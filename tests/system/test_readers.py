@@ -113,6 +113,7 @@ def test_a_stopped_studys_dataset_outlives_its_handle_but_not_its_labels(make_cl
         ("ms", "seconds since 1970-01-01 00:00:00", 0.001),
         ("hours", "hours since 1970-01-01 00:00:00", 1),
         ("Hrs since 2020-01-01", "hours since 2020-01-01", 1),
+        ("min since the breach", "minutes since 1970-01-01 00:00:00", 1),
     ],
 )
 def test_other_programs_read_the_times(make_cluster: MakeCluster, units, in_gis, factor):

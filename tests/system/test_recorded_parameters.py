@@ -319,3 +319,24 @@ def test_a_damaged_definition_is_named_and_written_again(make_cluster: MakeClust
     assert f"{file}: it is damaged" in cluster.quorra("runs", check=False).stderr
     cluster.run()
     assert_parameters_are_what_the_solvers_got(cluster)
+
+
+def test_a_coordinator_that_missed_an_edit_of_spare_rows_gives_the_new_ones(site):
+    site.table(1, 2, 3, 4)
+    site.revise(design={"table": "cases.csv"}, runs={"count": 2})
+    n01, n02, n03 = site.three_apart()
+    n03.plug("down")
+    for machine in n01, n02:
+        machine.quorra("down", "--host", machine.name)
+    site.table(1, 2, 30, 40)
+    site.revise(runs={"count": 4})
+    n01.must("up", site.file, "--no-wait")
+    n02.must("server", "--host", "n02", "--no-wait")
+    n03.plug("up")
+    n01.must("up", site.file)
+    assert n01.is_replicated()
+    for machine in n01, n02:
+        pids = [pid for name, pid in machine.processes().items() if name.startswith("coordinator")]
+        machine.shell(f"kill -STOP {' '.join(pids)}")
+    assert n03.counts(2, 3)
+    assert n03.inflows() == {0: 1, 1: 2, 2: 30, 3: 40}

@@ -2,10 +2,11 @@
 
 import subprocess
 
+import h5py
 import pytest
 
 from support.cluster import MakeCluster
-from support.given_values import echo_study, write_table
+from support.given_values import echo_study, play_ids, write_table
 from support.launched import script_solver
 
 
@@ -59,3 +60,19 @@ def test_a_study_in_the_projects_folder_leaves_its_files_and_edits(make_cluster:
     cluster.run()
     kept = [*own, cluster.dir / "runs/2/1.earlier/U"]
     assert [file.read_text() for file in kept] == ["the only copy"] * 4
+
+
+@pytest.mark.ordinary
+def test_an_export_for_paraview_replaces_only_its_own_arrays(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"mesh": {"shape": [50, 20]}}).up()
+    play_ids(cluster, range(2))
+    with h5py.File(cluster.home / "dam.h5", "w") as model:
+        model["bed"] = [1, 2, 3]
+    (cluster.home / "notes.h5").write_text("the only copy")
+    for name in "dam", "notes":
+        before = (cluster.home / f"{name}.h5").read_bytes()
+        refused = cluster.quorra("export", cluster.home / f"{name}.xmf", check=False)
+        assert (cluster.home / f"{name}.h5").read_bytes() == before
+        assert f"{name}.h5" in refused.stderr
+    for _ in range(2):
+        cluster.quorra("export", cluster.home / "flood.xmf")

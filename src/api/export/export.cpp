@@ -472,6 +472,12 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   const fs::path arrays = as_xdmf ? fs::path(options.file).replace_extension(".h5") : options.file;
   guard_against_strangers();
   calm_hdf5();
+  if (as_xdmf && is_there(arrays) && !holds_xdmf_arrays(arrays)) {
+    throw UserError(
+        fmt::format("{} needs {} for its arrays, and that is not from an earlier export.\n  No "
+                    "file was changed. Move it away, or choose another name.",
+                    options.file.string(), arrays.string()));
+  }
   const Draft draft(arrays);
   const auto file = format.create(draft.path(), contents);
   BlockFetcher(contents, plan_blocks(contents, layout), *file, options.progress).run(directory);

@@ -200,6 +200,8 @@ std::unique_ptr<MapFile> create_gis_netcdf(const std::filesystem::path& path,
 std::unique_ptr<MapFile> create_xdmf_arrays(const std::filesystem::path& path,
                                             const Contents& contents);
 // The cells of a grid, one by one, which is the only way that meshio reads. No mesh makes a row.
+// Whether create_xdmf_arrays() made this file.
+bool holds_xdmf_arrays(const std::filesystem::path& path);
 study::Mesh mesh_for_xdmf(const study::PlaceSpec& place);
 std::string xdmf_text(const Contents& contents, const std::string& arrays_file);
 

@@ -222,6 +222,15 @@ std::unique_ptr<MapFile> create_xdmf_arrays(const std::filesystem::path& path,
   return std::make_unique<XdmfArrays>(path, contents);
 }
 
+bool holds_xdmf_arrays(const std::filesystem::path& path) {
+  if (!is_regular_file(path)) return false;
+  const hid_t opened = H5Fopen(path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT);
+  if (opened < 0) return false;
+  const Handle file = opened;
+  const auto has = [&](const char* name) { return H5Lexists(file, name, H5P_DEFAULT) > 0; };
+  return has("planned_runs") && has("failed_run") && has("maps");
+}
+
 study::Mesh mesh_for_xdmf(const study::PlaceSpec& place) {
   const study::MeshSpec grid =
       place.mesh.value_or(study::MeshSpec{.shape = {place.cells}, .origin = {0}, .spacing = {1}});

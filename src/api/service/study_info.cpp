@@ -166,12 +166,13 @@ Json StudyInfo::describe() const {
 }
 
 std::shared_ptr<const study::ParameterTable> StudyInfo::parameters(uint32_t runs) const {
+  // Other hosts may have added to the table, or changed its spare rows, since this node began.
+  const auto now = study.design.given.names.empty() ? nullptr : latest();
   const std::lock_guard lock(parameters_mutex_);
-  if (!parameters_ || parameters_->rows.size() < runs) {
-    // Another coordinator may have extended the study along rows that were added since.
-    const auto now = runs > study.design.given.rows.size() ? latest() : nullptr;
+  if (!parameters_ || parameters_->rows.size() < runs || now != parameters_of_) {
     parameters_ = std::make_shared<study::ParameterTable>(
         study::draw_parameters((now ? *now : study).design, layout.estimator.planned_runs, runs));
+    parameters_of_ = now;
   }
   return parameters_;
 }

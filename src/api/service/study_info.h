@@ -54,6 +54,7 @@ class StudyInfo {
   mutable std::string latest_texts_;
   mutable std::mutex parameters_mutex_;
   mutable std::shared_ptr<const study::ParameterTable> parameters_;
+  mutable std::shared_ptr<const study::Study> parameters_of_;
   mutable std::mutex order_mutex_;
   mutable std::shared_ptr<const std::vector<RunId>> order_;
   mutable std::mutex mesh_mutex_;

@@ -137,10 +137,11 @@ void check_run_count(uint32_t count, const protocol::Settings& present,
   if (const std::string why = why_slabs_too_large(study_info.layout, count); !why.empty()) {
     throw http::Error(400, why);
   }
-  const study::ParameterTable& given = study_info.study.design.given;
+  const auto now = study_info.latest();
+  const study::ParameterTable& given = now->design.given;
   if (!given.names.empty() && count > given.rows.size()) {
-    throw http::Error(400, fmt::format("the file of parameters had only {} rows when the cluster "
-                                       "started. Add rows, and restart it.",
+    throw http::Error(400, fmt::format("the file of parameters had only {} rows when the study "
+                                       "was last started. Add rows, and restart it.",
                                        given.rows.size()));
   }
 }

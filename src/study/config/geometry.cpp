@@ -6,6 +6,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "study/time_units.h"
+
 namespace quorra::study {
 namespace {
 
@@ -100,6 +102,7 @@ std::vector<PlaceSpec> read_places(TomlTable& top, const Study& study) {
 TimeSpec read_time_table(TomlTable table, uint32_t steps) {
   TimeSpec time;
   table.get("units", time.units);
+  time.units = with_since_only_for_a_date(time.units);
   if (table.has("times")) {
     table.get("times", time.times);
     table.finish();

@@ -41,7 +41,7 @@ def are_ordered_unlike(one: Any, other: Any) -> bool:
 
 
 def _seconds_in(units: str) -> int | None:
-    word = units.lower().partition(" since ")[0].strip()
+    word = re.split(" since | after ", units.lower())[0].strip()
     return next((size for names, size in _SECONDS.items() if re.fullmatch(names, word)), None)
 
 

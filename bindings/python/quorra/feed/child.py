@@ -8,6 +8,8 @@ import os
 import signal
 import subprocess
 import sys
+import time
+from pathlib import Path
 from typing import Iterator
 
 from quorra.errors import BadInput
@@ -29,6 +31,17 @@ class SolverFailed(Exception):
 def _prepare() -> None:
     os.setpgid(0, 0)  # so that a script can be ended with all that it has started
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGTERM)
+
+
+def _busy_seconds(group: int) -> dict[Path, float]:
+    """Of each living process in it."""
+    found = {}
+    for file in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError, IndexError):
+            facts = (file / "stat").read_bytes().rpartition(b")")[2].split()
+            if facts[0] != b"Z" and int(facts[2]) == group:
+                found[file] = sum(map(int, facts[11:15])) / os.sysconf("SC_CLK_TCK")
+    return found
 
 
 @contextlib.contextmanager
@@ -73,6 +86,17 @@ class Child:
         if status != 0:
             raise SolverFailed(status)
         return True
+
+    def leaves_work_behind(self, patience: float) -> bool:
+        """Once it has ended, waits for what it has started. Is that still computing by then?"""
+        if not self._process:
+            return False
+        deadline = time.monotonic() + patience
+        before = now = _busy_seconds(self._process.pid)
+        while now and time.monotonic() < deadline:
+            time.sleep(0.1)
+            now = _busy_seconds(self._process.pid)
+        return sum(busy - before.get(one, 0) for one, busy in now.items()) > patience / 20
 
     def end(self) -> None:
         for number in (signal.SIGTERM, signal.SIGKILL):

@@ -73,6 +73,7 @@ class Grid:
         self._adopt(others)
         self._check_coordinates()
         roles = [one.role for one in dimensions]
+        self._sorts = True  # the coordinates along each axis
         self._axes = list(range(len(dimensions)))  # from the slowest to the fastest
         if ("x" in roles and "y" in roles) or set(roles) <= {"x", "y", "z"}:
             self._axes.sort(key=lambda axis: "zyx".find(roles[axis] or "?"))
@@ -81,12 +82,14 @@ class Grid:
         studys = [size for size in wanted.grid if size > 1]
         if len(shape) == len(studys) and shape != studys:
             self.doubt = f"with its fastest axis first it is {shape}, and the study's grid {studys}"
+        if not studys and wanted.in_degrees is not None:
+            self._follow_mesh()
 
     def turn(self, values: Any) -> Any:
         """Gives a row for each cell. The vectors' components, if any, are on the last axis."""
         values = values.reshape(*(one.size for one in self._dimensions), -1)
         for axis, one in enumerate(self._dimensions):
-            if one.role in ("x", "y", "z") and one.coordinates is not None:
+            if self._sorts and one.role in ("x", "y", "z") and one.coordinates is not None:
                 values = values.take(np.argsort(one.coordinates), axis)
         rows = values.transpose(*self._axes, -1).reshape(self._wanted.cells, -1)
         return rows if self._wanted.vector else rows[:, 0]
@@ -100,9 +103,20 @@ class Grid:
             if not (placed := self._placed(role)) or placed.is_guess:
                 break
             shape = [one.size if one is placed else 1 for one in dimensions]
-            along = np.sort(placed.coordinates).reshape(shape)
+            along = (np.sort(placed.coordinates) if self._sorts else placed.coordinates).reshape(
+                shape
+            )
             columns.append(np.broadcast_to(along, [one.size for one in dimensions]).ravel())
         return np.stack(columns, axis=1) if columns else None
+
+    def _follow_mesh(self) -> None:
+        """A mesh that is read from a file may have its cells just as the array has them."""
+        if (centres := self.centres()) is None or not self._wanted.misfit(centres):
+            return
+        turned = self._axes
+        self._axes, self._sorts = sorted(turned), False
+        if self._wanted.misfit(self.centres()):
+            self._axes, self._sorts = turned, True
 
     def _placed(self, role: str) -> Dimension | None:
         known = (one for one in self._dimensions if one.coordinates is not None)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import functools
 import json
 import os
 import signal
@@ -18,7 +19,7 @@ from quorra.feed.agreement import are_ordered_unlike
 from quorra.feed.array_files import HDF5_SUFFIXES, NETCDF_SUFFIXES
 from quorra.feed.child import STOP_SIGNALS, Child, SolverFailed
 from quorra.feed.series import Series, time_on_disk
-from quorra.feed.sharing import Sharing
+from quorra.feed.sharing import Sharing, reserve
 from quorra.feed.source import Source
 
 _REFUSED = 2  # as for the other commands
@@ -27,6 +28,15 @@ _PAUSES_S = (0.05, 2.0)  # between two looks at the files, which may be on a sha
 
 class Stopped(BaseException):
     """By the signal whose number is the argument."""
+
+
+def _misfit(study_dir: str, place: str, centres: Any) -> str:
+    """Why these are not the cells of the place's mesh, if they are not."""
+    library, centres = _native.library(), np.ascontiguousarray(centres, float)
+    where = os.fsencode(study_dir), place.encode()
+    if library.quorra_check_centres(*where, centres.ctypes.data, *centres.shape) == 0:
+        return ""
+    return library.quorra_error().decode(errors="replace")
 
 
 class Sender:
@@ -68,12 +78,10 @@ class Sender:
 
     def _check_mesh(self, source: Source) -> None:
         """Attaching checks only the centres of the first field on each place, if that has any."""
-        library, centres = _native.library(), np.ascontiguousarray(source.centres, float)
-        place = os.fsencode(self._job["dir"]), source.place.encode()
-        if library.quorra_check_centres(*place, centres.ctypes.data, *centres.shape) != 0:
-            raise BadInput(f"in {source.files}, {library.quorra_error().decode(errors='replace')}.")
+        if misfit := _misfit(self._job["dir"], source.place, source.centres):
+            raise BadInput(f"in {source.files}, {misfit}.")
         first = self._placed.setdefault(source.place, source)
-        if are_ordered_unlike(first.centres, centres):
+        if are_ordered_unlike(first.centres, source.centres):
             raise BadInput(
                 f"{first.files} and {source.files} have the cells of one mesh in different orders."
                 "\n  Name an array of their ids with --ids."
@@ -93,7 +101,8 @@ class Sender:
 
 def _read_sources(job: dict[str, Any]) -> list[Source]:
     """The first is the one to attach with, since only its centres are compared with other runs'."""
-    sources = [Source(text, job["fields"], not job["check_mesh"]) for text in job["sources"]]
+    misfit, any_mesh = functools.partial(_misfit, job["dir"]), not job["check_mesh"]
+    sources = [Source(text, job["fields"], any_mesh, misfit) for text in job["sources"]]
     sources.sort(
         key=lambda source: (
             source.place != job["own_place"]["name"],
@@ -187,6 +196,16 @@ def _watch(
             patience.check_solver()
 
 
+def _check_solver_is_over(job: dict[str, Any], all_series: list[Series], child: Child) -> None:
+    """No count of steps shows that a script has ended before its solver, if any may be the last."""
+    is_busy = child.leaves_work_behind(job["close_timeout"])
+    if is_busy or any(series.unread() for series in all_series):
+        raise BadInput(
+            "a process that the solver's script left behind went on working, so the last step is "
+            "not known.\n  Let the script wait for that process, and pass its exit code on."
+        )
+
+
 def _feed(job: dict[str, Any], sender: Sender) -> None:
     all_sources = _read_sources(job)
     since = time_on_disk() if job["command"] else 0
@@ -198,12 +217,17 @@ def _feed(job: dict[str, Any], sender: Sender) -> None:
         sources[Series(pattern, since=since, arrays=arrays, **options)] = its_own
     if job["command"] and (stale := [path for series in sources for path in series.unread()]):
         raise BadInput(f"{stale[0]} is there before the solver has begun. Remove it.")
+    for series in sources if job["command"] else ():
+        run = os.environ.get("QUORRA_RUN", "")
+        reserve(series.pattern, job["dir"], int(run) if run.isdecimal() else os.getpid())
     child = Child()
     try:
         child.start(job["command"])
         # Our locks could stop the solver from opening its own files. It keeps its own setting.
         os.environ["HDF5_USE_FILE_LOCKING"] = "FALSE"
         _watch(job, sources, child, sender)
+        if any(source.only_last for source in all_sources):
+            _check_solver_is_over(job, list(sources), child)
     except BadInput:
         child.has_ended()  # if it has failed, that is the cause
         raise

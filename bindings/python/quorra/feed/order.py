@@ -43,30 +43,34 @@ def _could_be_written(column: Iterable[str]) -> bool:
     plain = [text.partition(".") for text in column if text.replace(".", "").isdigit()]
     narrowest: dict[str | None, int] = {}
     for whole, point, fraction in plain:
+        if len(fraction) > 1 and not (whole + fraction).strip("0"):
+            continue  # with four significant digits, 0.000 goes before 0.1000
         key, digits = (whole, fraction) if point else (None, whole)
         narrowest[key] = min(len(digits), narrowest.get(key, len(digits)))
     return not any(
-        len(fraction) > narrowest[whole] and fraction[0] != "0" == fraction[-1]
+        len(fraction) > narrowest.get(whole, 0) and fraction[0] != "0" == fraction[-1]
         if point
         else len(whole) > narrowest[None] and whole[0] == "0"
         for whole, point, fraction in plain
     )
 
 
-def _read(syntax: re.Pattern[str], paths: Iterable[Path], fixed: int) -> _Reading | None:
-    pieces = {path: syntax.split(str(path)) for path in paths}
+def _read(syntax: re.Pattern[str], paths: Iterable[Path], fixed: str) -> _Reading | None:
+    name = len(fixed) if fixed.endswith("-") else 0  # so run3e-* has no exponent
+    texts = {path: str(path)[name:] for path in paths}
+    pieces = {path: syntax.split(text) for path, text in texts.items()}
     if len({tuple(one[::2]) for one in pieces.values()}) > 1:
         return None
     columns = [one for one in zip(*(one[1::2] for one in pieces.values())) if len(set(one)) > 1]
-    if syntax is not _REALS and _exponents_are_real(pieces):
+    if syntax is not _REALS and _exponents_are_real(map(Path, texts.values())):
         return None
     if not all(map(_could_be_written, columns)):
         return None
     rows = [tuple(Decimal(one.lower().replace("d", "e")) for one in row) for row in zip(*columns)]
     if len(set(rows)) < len(pieces):
         return None
-    starts = {number.start() for number in syntax.finditer(str(next(iter(pieces))))}
-    return _Reading(dict(zip(pieces, rows)), fixed in starts)
+    starts = {name + number.start() for number in syntax.finditer(next(iter(texts.values())))}
+    return _Reading(dict(zip(pieces, rows)), len(fixed) in starts)
 
 
 def _exponents_are_real(paths: Iterable[Path]) -> bool:
@@ -78,7 +82,7 @@ def in_order(pattern: str, written: Mapping[Path, int]) -> list[Path]:
     """`written` has the time at which each file was last written. Raises BadInput."""
     if len(written) < 2:
         return list(written)
-    fixed = len(re.split(r"[*?[]", str(Path(pattern)))[0])
+    fixed = re.split(r"[*?[]", str(Path(pattern)))[0]
     readings = [one for way in (_REALS, _DECIMALS, _COUNTS) if (one := _read(way, written, fixed))]
     if not readings:
         raise _not_a_series(pattern, sorted(written))

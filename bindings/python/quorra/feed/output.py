@@ -23,6 +23,7 @@ class Wanted(NamedTuple):
     grid: tuple[int, ...] = ()  # the number of values along each axis of its place, x first
     in_degrees: bool | None = None  # whether the place's mesh is, if it has one
     any_mesh: bool = False
+    misfit: Callable[[Any], str] = lambda centres: ""  # why they are not those of that mesh
 
 
 class Step(NamedTuple):
@@ -35,6 +36,7 @@ class Step(NamedTuple):
     centres: Callable[[], NDArray[Any] | None] = lambda: None
     time: float | None = None
     time_units: str = ""
+    corners: Callable[[], Any] = lambda: None  # of all the cells, in any form
 
 
 class Part(NamedTuple):

@@ -1,12 +1,57 @@
-"""Keeps the runs that a launcher starts from feeding each other's output."""
+"""Keeps runs from feeding each other's output."""
 
 from __future__ import annotations
 
+import contextlib
+import fcntl
+import hashlib
+import os
 import re
+import struct
 from pathlib import Path
 from typing import Any
 
 from quorra.errors import BadInput
+
+_NETWORK_FILE_SYSTEMS = re.compile(r"nfs4?|lustre|gpfs|beegfs|ceph|cifs|smb3|panfs|wekafs")
+_FLOCK = struct.Struct("hhqqi4x")
+_RUNS_APART = 2**16
+
+
+def _machine_and_device(device: int) -> str:
+    """Nothing for a network file system, whose inodes are the same on every machine."""
+    for line in Path("/proc/self/mountinfo").read_text(errors="replace").splitlines():
+        is_its = line.split()[2] == f"{os.major(device)}:{os.minor(device)}"
+        if is_its and _NETWORK_FILE_SYSTEMS.fullmatch(line.partition(" - ")[2].split()[0]):
+            return ""
+    return f"{Path('/proc/sys/kernel/random/boot_id').read_text()} {device}"
+
+
+def reserve(pattern: str, study_dir: str, run: int) -> None:
+    """Until this process ends. Raises BadInput if another run's solver is to write the same files.
+
+    Each pattern has a range of bytes in the study's secret, which only its own users can open, and
+    each run locks one byte of that range. So an earlier attempt's lock is never in the way.
+    """
+    with contextlib.suppress(OSError):  # without locks, the other checks must do
+        path = Path(os.path.realpath(pattern))
+        folder = next(one for one in path.parents if one.is_dir())
+        status = folder.stat()
+        name = f"{_machine_and_device(status.st_dev)} {status.st_ino} {path.relative_to(folder)}"
+        first = int.from_bytes(hashlib.sha256(os.fsencode(name)).digest()[:5], "big") * _RUNS_APART
+        own, file = first + run % _RUNS_APART, os.open(Path(study_dir, "secret"), os.O_RDONLY)
+
+        def ask(command: int, kind: int, start: int, stop: int) -> int:
+            lock = _FLOCK.pack(kind, os.SEEK_SET, start, stop - start, 0)
+            return _FLOCK.unpack(fcntl.fcntl(file, command, lock))[0]
+
+        ask(fcntl.F_OFD_SETLK, fcntl.F_RDLCK, own, own + 1)
+        for start, stop in (first, own), (own + 1, first + _RUNS_APART):
+            if start < stop and ask(fcntl.F_OFD_GETLK, fcntl.F_WRLCK, start, stop) != fcntl.F_UNLCK:
+                raise BadInput(
+                    f"another run's solver is writing {path} too, so this one was not started.\n  "
+                    "Give each run a folder of its own, or put {run} in the path."
+                )
 
 
 class Sharing:
@@ -18,6 +63,9 @@ class Sharing:
         if not launch:
             return
         self._run = int(launch["run"])
+        self._own_values: list[str] = launch.get("own_values", [])
+        paths = (word for word in re.split(r"""[\s=:@"']""", launch.get("line", "")) if "/" in word)
+        self._same_for_all = {name for path in paths for name in path.split("/")}
         self._work_dir, home = Path(launch["work_dir"]).resolve(), Path(launch["home"])
         self._began = self._work_dir.parent.stat().st_mtime  # when the work directory was made
         links = [one for one in self._work_dir.iterdir() if one.is_symlink()]
@@ -33,12 +81,19 @@ class Sharing:
         folder = next((one for one in self._shared if real.is_relative_to(one)), None)
         if not folder or self.is_in_work_dir(real) or real.stat().st_mtime < self._began:
             return
-        numbers = re.findall(
-            r"\d+(?![^\W_])", str(real.relative_to(folder)).removesuffix(real.suffix)
-        )
-        if self._run not in map(int, numbers):
+        if not self._names_this_run(real.relative_to(folder)):
             raise BadInput(
                 f"{file} is really {real}, which all the runs share, so it may hold another run's "
                 "values.\n  Let the solver write in its work directory, under a name that nothing "
                 "beside the study file has. Or put {run} in the path."
             )
+
+    def _names_this_run(self, path: Path) -> bool:
+        """By its number, or by a parameter's value that no other run has."""
+        names = list(path.parts)
+        for name in self._same_for_all.intersection(names):
+            names.remove(name)
+        text = "/".join(names).removesuffix(path.suffix)
+        values = (rf"(?<![\d.]){re.escape(value)}(?![^\W_]|\.\d)" for value in self._own_values)
+        numbers = map(int, re.findall(r"\d+(?![^\W_])", text))
+        return self._run in numbers or any(re.search(value, text) for value in values)

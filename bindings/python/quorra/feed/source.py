@@ -2,14 +2,15 @@
 
 from __future__ import annotations
 
+import functools
 import re
-from typing import Any, Iterator
+from typing import Any, Callable, Iterator
 
 import numpy as np
 
 from quorra._arrays import holds
 from quorra.errors import BadInput
-from quorra.feed.agreement import Times, is_renumbered
+from quorra.feed.agreement import Times, are_ordered_unlike, is_renumbered
 from quorra.feed.output import Output, Step, Wanted
 
 _SYNTAX = re.compile(
@@ -28,7 +29,13 @@ class Source:
         centres: those of the first step that it has given, if its files say and they matter.
     """
 
-    def __init__(self, text: str, fields: dict[str, dict], any_mesh: bool = False) -> None:
+    def __init__(
+        self,
+        text: str,
+        fields: dict[str, dict],
+        any_mesh: bool = False,
+        misfit: Callable[[str, Any], str] = lambda place, centres: "",
+    ) -> None:
         if not (parts := _SYNTAX.fullmatch(text)):
             raise BadInput(f"--field {text} is not like FIELD=FILES or FIELD=FILES:ARRAY.")
         self.field: str = parts["field"]
@@ -47,11 +54,13 @@ class Source:
         self.arrays = [name.strip() for name in names]
         vector = len(names) == 1 and (self._norm or self._component is not None)
         facts = field.get("fill_value"), tuple(field.get("grid", ())), field.get("in_degrees")
-        self._wanted = [Wanted(name, self.cells, vector, *facts, any_mesh) for name in self.arrays]
+        checks = any_mesh, functools.partial(misfit, self.place)
+        self._wanted = [Wanted(name, self.cells, vector, *facts, *checks) for name in self.arrays]
         numbers = {"first": 0, "stop": 2**62, "stride": 1}
         self._chosen = range(*(int(parts[name] or usual) for name, usual in numbers.items()))
         self._times = Times(self.files, self.field, self.steps, field.get("time"))
         self._checked: object = None  # the function that last gave centres
+        self._last_mesh: tuple[Any, Any] = None, None  # its centres and corners
         self._newest: list[Any] = []
         self._seen = 0
 
@@ -79,9 +88,18 @@ class Source:
         if self._wanted[0].any_mesh or step.centres is self._checked:
             return
         self._checked, centres = step.centres, step.centres()
+        if centres is None:
+            return
         if self.centres is None:
-            self.centres = centres
-        elif centres is not None and is_renumbered(self.centres, centres):
+            self.centres, self._last_mesh = centres, (centres, step.corners())
+            return
+        (last_centres, last_corners), corners = self._last_mesh, step.corners()
+        self._last_mesh = centres, corners
+        # Cells that move may pass each other's places, but they keep their corners.
+        is_remade = not np.array_equal(corners, last_corners)
+        if is_renumbered(self.centres, centres) or (
+            is_remade and are_ordered_unlike(last_centres, centres)
+        ):
             raise BadInput(
                 f"{output.path} has the cells of the mesh in another order than the steps before "
                 "it, so its values would be misplaced.\n  Name an array of their ids with --ids."

@@ -80,6 +80,30 @@ def _centres(data: Any, place: int) -> Any:
     return np.array(vtk_to_numpy(points.GetOutput().GetPoints().GetData()))
 
 
+def _keep_owners_values(whole: Any, piece: Any) -> None:
+    """VTK joins the pieces of a grid by laying each over those before, with its halo."""
+    from vtkmodules.util.numpy_support import vtk_to_numpy
+
+    (origin, end), (first, last) = (np.reshape(one.GetExtent(), (3, 2)).T for one in (whole, piece))
+    for place, extra in (_CELLS, 0), (_POINTS, 1):
+        if (ghosts := _array(piece, place, "vtkGhostType")) is None or not len(ghosts):
+            continue
+        sizes, shape = (np.maximum(span + extra, 1)[::-1] for span in (last - first, end - origin))
+        own = ghosts & _DUPLICATE == 0
+        at = np.indices(sizes).reshape(3, -1)[:, own] + (first - origin)[::-1, None]
+        table = whole.GetAttributes(place)
+        for array in (one for i in range(table.GetNumberOfArrays()) if (one := table.GetArray(i))):
+            values = _array(piece, place, array.GetName())
+            vtk_to_numpy(array)[np.ravel_multi_index(tuple(at), shape)] = values[own]
+
+
+def _read(path: Path) -> Any:
+    reader = _reader_for(path)
+    reader.SetFileName(str(path))
+    reader.Update()
+    return reader.GetOutputDataObject(0)
+
+
 class Vtk(Output):
     def __init__(self, path: Path, ids: str) -> None:
         from vtkmodules.vtkCommonCore import vtkOutputWindow, vtkStringOutputWindow
@@ -91,14 +115,14 @@ class Vtk(Output):
             _check_whole(file)
         complaints = vtkStringOutputWindow()
         vtkOutputWindow.SetInstance(complaints)
-        reader = _reader_for(path)
-        reader.SetFileName(str(path))
-        reader.Update()
-        self._data = data = reader.GetOutputDataObject(0)
+        self._data = data = _read(path)
         # Of a file that is cut short, a reader returns what it has, and may only warn.
         error = re.search(r"(?:^ERROR|Error reading).*\n?.*", complaints.GetOutput(), re.MULTILINE)
         if error or not self._data:
             raise BadInput(f"VTK cannot read {path}: {' '.join(error[0].split()) if error else ''}")
+        has_halos = any(_array(data, one, "vtkGhostType") is not None for one in (_CELLS, _POINTS))
+        for file in self._pieces if has_halos and hasattr(data, "GetExtent") else ():
+            _keep_owners_values(data, _read(file))
         self._centres = functools.cache(lambda place: _centres(data, place))
 
     def steps(self, wanted: Wanted) -> Iterator[Step]:
@@ -109,12 +133,23 @@ class Vtk(Output):
             values, rows = self._by_id(place, wanted, values)
             shape = values.shape
             if len(values) == wanted.cells and values.ndim == 1 + wanted.vector:
-                return iter([Step(values, lambda: self._centres(place)[rows], self._time())])
+                step = Step(values, lambda: self._centres(place)[rows], self._time())
+                return iter([step._replace(corners=self._corners)])
         if shape:
             raise self.misfit(wanted, shape)
         tables = map(self._data.GetAttributes, (_CELLS, _POINTS))
         names = (one.GetArrayName(i) for one in tables for i in range(one.GetNumberOfArrays()))
         raise self.lacks(wanted, names)
+
+    def _corners(self) -> Any:
+        from vtkmodules.util.numpy_support import vtk_to_numpy
+
+        get = getattr(self._data, "GetCells", None) or getattr(self._data, "GetPolys", None)
+        return (
+            np.array(vtk_to_numpy(cells.GetConnectivityArray()))
+            if get and (cells := get())
+            else None
+        )
 
     def _time(self) -> float | None:
         arrays = map(self._data.GetFieldData().GetArray, ("TimeValue", "TIME"))

@@ -39,6 +39,7 @@ class Xdmf(Output):
         self._root = ElementTree.parse(path).getroot()
         self._folder = (path.resolve() if path.is_symlink() else path).parent
         self._cached_centres = functools.lru_cache(1)(self._centres)
+        self._cached_corners = functools.lru_cache(1)(self._corners)
 
     def parts(self) -> list[Part]:
         parts = []
@@ -66,7 +67,8 @@ class Xdmf(Output):
             centres = functools.partial(_rows_of, self._cached_centres, mesh, place == "Cell", rows)
             time = grid.find("Time[@Value]")
             when = None if time is None else float(time.attrib["Value"])
-            yield Step(values if wanted.vector else values.ravel(), centres, when)
+            corners = functools.partial(self._cached_corners, mesh)
+            yield Step(values if wanted.vector else values.ravel(), centres, when, corners=corners)
 
     def _grids_with(self, wanted: Wanted) -> list[Element]:
         """One for each step."""
@@ -93,6 +95,10 @@ class Xdmf(Output):
         if self.ids and (ids := dict(self._arrays(grid, self.ids)).get(place)) is not None:
             rows = self.rows_by_id(self._read(ids).ravel(), wanted, values)
         return values[rows], rows
+
+    def _corners(self, grid: Element) -> Any:
+        topology = grid.find("Topology")
+        return None if topology is None else np.asarray(self._read(topology))
 
     def _centres(self, grid: Element, at_cells: bool) -> Any:
         geometry, topology = grid.find("Geometry"), grid.find("Topology")
