@@ -11,5 +11,5 @@ stops the study.
 `tests/system/test_launcher_endings.py`.
 
 **A second case.** `PartitionNodeLimit` stopped the study at first, although Slurm also says that of nodes that are down
-or drained. It and `InvalidAccount` are now shown and waited for. See
+or drained. It, the `PartitionConfig` that precedes it, and `InvalidAccount` are now shown and waited for. See
 `test_a_study_waits_for_nodes_that_its_partition_lacks_for_now`.

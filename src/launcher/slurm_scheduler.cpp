@@ -49,14 +49,15 @@ bool is_lasting(const std::string& complaint) {
 // Slurm accepts such a job, and then keeps it pending for ever.
 bool can_never_start(const std::string& reason) {
   static const std::regex kMistake(
-      "Partition(Config|TimeLimit)|BadConstraints|InvalidQOS|(QOS|Assoc)Max\\w+PerJob(Limit)?");
+      "PartitionTimeLimit|BadConstraints|InvalidQOS|(QOS|Assoc)Max\\w+PerJob(Limit)?");
   return std::regex_match(reason, kMistake);
 }
 
 // Slurm gives these reasons for such a mistake, but also while nodes are down or drained, and while
-// it has yet to look an account up.
+// it has yet to look into the job or its account.
 bool may_never_start(const std::string& reason) {
-  return reason == "PartitionNodeLimit" || reason == "InvalidAccount";
+  return reason == "PartitionNodeLimit" || reason == "PartitionConfig" ||
+         reason == "InvalidAccount";
 }
 
 bool is_a_time(const std::string& text) { return !text.empty() && std::isdigit(text.front()); }
@@ -273,7 +274,7 @@ void SlurmScheduler::examine_wait(JobId id, const std::string& slurm_id,
                                   const std::string& reason) {
   const bool lacks_nodes = reason.starts_with("ReqNodeNotAvail") ||
                            reason.starts_with("Nodes required") || can_never_start(reason) ||
-                           reason == "PartitionNodeLimit";
+                           may_never_start(reason);
   if (lacks_nodes && avoiding_.contains(id) &&
       std::exchange(avoiding_[id], false)) {  // a doubtful node is better than none
     run_tool(
