@@ -7,6 +7,6 @@
 **Fix.** With `@last`, the feed waits for the script's process group. It refuses the run if files appear or change meanwhile, or
 if the group is still computing when the wait ends.
 
-**Cost.** Such a run takes up to 30 s longer if it leaves an idle process behind.
+**Cost.** Such a run takes up to 15 s longer if it leaves an idle process behind.
 
 **Test.** `test_the_last_step_is_not_taken_while_the_solver_goes_on_in_the_background`, in `tests/system/test_feed_mistakes.py`.

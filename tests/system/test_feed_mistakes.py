@@ -421,18 +421,22 @@ def test_a_run_may_write_in_a_shared_folder_under_its_parameters_name(
 @pytest.mark.parametrize(
     "left_behind, counts",
     [
-        ("sleep 4", True),
-        ("sleep 1; cp out-1.vtu out-2.vtu", False),
-        ("timeout --foreground 4 sha1sum /dev/zero", False),
+        ("until [ -e stop ]; do sleep 1; done", True),
+        ("sleep 3; cp out-1.vtu out-2.vtu", False),
+        ("until [ -e stop ]; do :; done", False),
     ],
 )
 def test_the_last_step_is_not_taken_while_the_solver_goes_on_in_the_background(
     make_cluster: MakeCluster, left_behind: str, counts: bool
 ) -> None:
-    cluster = make_cluster(KEPT | {"steps": 1, "runs": {"step_timeout": "3s"}}).up()
+    cluster = make_cluster(KEPT | {"steps": 1, "runs": {"step_timeout": "14s"}}).up()
     write_mesh(folder_of(cluster, 0) / "first.vtu", TRUE[0])
-    line = f"cp first.vtu out-1.vtu; ({left_behind}) &"
-    done = feed(cluster, 0, "--field=depth=out-*.vtu:H@last", "--", "sh", "-c", line)
+    line = f"cp first.vtu out-1.vtu; ({left_behind}) >/dev/null 2>&1 &"
+    try:
+        done = feed(cluster, 0, "--field=depth=out-*.vtu:H@last", "--", "sh", "-c", line)
+    finally:
+        (folder_of(cluster, 0) / "stop").touch()
+    time.sleep(1.5)  # for it to see that, before the folder goes
     assert counted_runs(cluster) == [0] * counts, done.stderr
 
 

@@ -198,7 +198,7 @@ def _watch(
 
 def _check_solver_is_over(job: dict[str, Any], all_series: list[Series], child: Child) -> None:
     """No count of steps shows that a script has ended before its solver, if any may be the last."""
-    is_busy = child.leaves_work_behind(job["close_timeout"])
+    is_busy = child.leaves_work_behind(job["close_timeout"] / 2)  # well within step_timeout
     if is_busy or any(series.unread() for series in all_series):
         raise BadInput(
             "a process that the solver's script left behind went on working, so the last step is "
