@@ -13,5 +13,6 @@ back a new file still ends its rank.
 
 **Cost.** An unreadable file takes its room until the shard's next checkpoint. One failed read causes a repair that a second try might have saved.
 
-**Test.** `test_one_unreadable_block_is_repaired_like_any_other_damage` and `test_one_unreadable_file_is_rebuilt`. For errors that pass:
-three cases in `shard_store_test.cpp`, and the scenario `Keeper.KeepsHandoffsThatCannotBeReadForAWhile`.
+**Test.** `test_one_unreadable_block_is_repaired_like_any_other_damage` and `test_one_unreadable_file_is_rebuilt`, and the scenario
+`Durability.RankWhoseEveryFileIsUnreadableIsRebuilt`. For errors that pass:
+three cases in `shard_store_test.cpp`, and the scenarios `Durability.NothingIsLostIfNoCopyCanBeReadForAWhile` and `Keeper.KeepsHandoffsThatCannotBeReadForAWhile`.
