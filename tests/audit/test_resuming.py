@@ -29,6 +29,17 @@ def test_a_study_that_grows_from_one_rank_has_two_copies(site):
     assert n01.manifest() == [0, 1, 2]
 
 
+@pytest.mark.xfail(reason="ranks that join a study of one rank bring no second copy", strict=True)
+def test_a_study_of_one_rank_that_a_host_joins_has_two_copies(site):
+    site.revise(server={"ranks": 1})
+    n01, n02 = site.add("n01", "n02")
+    n01.must("up", site.file, "--host", "n01")
+    n02.must("server", "--host", "n02", "--ranks", 2)
+    assert n01.counts(0, 1)
+
+    assert not n01.is_replicated(20) or n01.status()["replicas"] == 2
+
+
 def test_a_study_resumed_on_three_hosts_outlives_the_first(site):
     site.revise(server={"ranks": 3})
     n01, n02, n03 = machines = site.add("n01", "n02", "n03")

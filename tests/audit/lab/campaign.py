@@ -27,6 +27,8 @@ STUDIES = {
     "old-disks": """2,2,2 seconds=3 old_disk_among_the_ignorant:cut old_disk_among_the_ignorant:off
         bits_flip restored power:any:empty""",
     "grown": "2 seconds=3 back_to_when_it_was_alone copies_are_apart host_gone:1",
+    "from-one-rank": """1 seconds=3,replicas=null,data_dir=1 host_joins power:1:empty:no host_joins
+        restored power:any:old""",
     "cuts": """2,2,2 seconds=3 one_returns_as_another_leaves cuts_in_turn lossy:any:30:10
         narrow_link again_and_again:cut:leader""",
     "partial-cuts": """3,1,1 seconds=3 cut:1:client lossy:leader:big:10 links_cut_at_random:3""",

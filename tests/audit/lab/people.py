@@ -106,9 +106,11 @@ def restored(lab):
     stop(lab)
     lab.stop_viewers()
     mark = lab.mark_record()
-    for host in holders:
-        shutil.rmtree(host.home / "backup", ignore_errors=True)
-        sh("cp", "-a", host.dir, host.home / "backup")
+    folders = [host.dir for host in holders] + list(lab.home.glob("h*/data/quorra-*"))
+    backup = lab.home / f"backup-{lab.faults}"
+    backup.mkdir()
+    for number, folder in enumerate(folders):
+        sh("cp", "-a", folder, backup / str(number))
     resume(lab)
     lab.start_viewers()
     lab.goes_on("the backup", 90)
@@ -122,9 +124,10 @@ def restored(lab):
     stop(lab)
     lab.check_and_forget_since(mark)
 
-    for host in holders:
-        shutil.rmtree(host.dir)
-        sh("cp", "-a", host.home / "backup", host.dir)
+    for number, folder in enumerate(folders):
+        shutil.rmtree(folder)
+        sh("cp", "-a", backup / str(number), folder)
+    shutil.rmtree(backup)
     if lab.shared:
         lab.client.quorra("restore")
     else:
@@ -135,6 +138,8 @@ def restored(lab):
             host.quorra("restore", *host.options, "--invitation", lab.invitation)
     resume(lab) if lab.shared else lab.launch()
     lab.learn_secret()
+    lab.healthy()
+    lab.invite()
     lab.start_viewers()
 
 
