@@ -14,7 +14,8 @@ struct LeaderContext {
   const CoordinatorConfig& config;
   Task changed;
   // Asked before publishing up to this entry. False until the high-water mark shows that the study
-  // has begun, since a later leader might otherwise found it again. `changed` then follows.
+  // has begun, or has outgrown voters who could all go back in time. A later leader might otherwise
+  // found it again, or believe those voters. `changed` then follows.
   std::function<bool(uint64_t index)> may_publish;
 
   protocol::Ledger ledger;

@@ -46,7 +46,12 @@ void Leader::request_step() {
 }
 
 bool Leader::may_publish(uint64_t index) {
-  if (witness_.has_seen_the_founding()) return true;
+  const std::span<const protocol::VoterSet> sets = context_.ledger.voter_sets();
+  uint64_t needed = 1;
+  for (size_t i = 1; i < sets.size() && sets[i].from <= index; ++i) {
+    if (sets[i].outgrows(sets[i - 1], context_.config.replicas)) needed = sets[i].from;
+  }
+  if (witness_.has_reached(needed)) return true;
   witness_.note(index);
   witness_.raise();
   return false;

@@ -28,7 +28,7 @@ std::optional<Witness::Reading> Witness::read() {
     if (reading.index == 0) reading.founders = mark_.founders();
   }));
   if (!problem_.empty()) return std::nullopt;
-  has_seen_the_founding_ = has_seen_the_founding_ || reading.index > 0;
+  read_as_ = std::max(read_as_, reading.index.value_or(0));
   if (published_ > 0) reading.index = std::max(reading.index.value_or(0), published_);
   return reading;
 }
@@ -52,8 +52,14 @@ void Witness::raise() {
         set_problem(*failure);
         if (!failure->empty()) return;
         raised_to_ = index;
-        if (!std::exchange(has_seen_the_founding_, true)) founded_();
+        if (std::exchange(awaited_, false)) raised_();
       });
+}
+
+bool Witness::has_reached(uint64_t index) {
+  if (index <= std::max(read_as_, raised_to_)) return true;
+  awaited_ = true;
+  return false;
 }
 
 void Witness::every_second() {

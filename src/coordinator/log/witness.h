@@ -18,9 +18,9 @@ class Witness {
     std::set<std::string> founders;  // if the index is 0
   };
 
-  // `founded` is called when has_seen_the_founding() becomes true.
-  Witness(Loop& loop, HighWaterMark& mark, Task founded)
-      : loop_(loop), mark_(mark), founded_(std::move(founded)) {}
+  // `raised` is called when the mark rises, if has_reached() has said no since it last did.
+  Witness(Loop& loop, HighWaterMark& mark, Task raised)
+      : loop_(loop), mark_(mark), raised_(std::move(raised)) {}
 
   // Both block. They fail by returning nothing or false, and problem() then says why.
   std::optional<Reading> read();
@@ -34,8 +34,8 @@ class Witness {
   void every_second();
   void raise_before_stopping();
 
-  // The mark is above 0.
-  bool has_seen_the_founding() const { return has_seen_the_founding_; }
+  // Whether the mark is known to be this high.
+  bool has_reached(uint64_t index);
   // Why the mark cannot be read or raised; or empty.
   const std::string& problem() const { return problem_; }
 
@@ -44,11 +44,12 @@ class Witness {
 
   Loop& loop_;
   HighWaterMark& mark_;
-  Task founded_;
+  Task raised_;
   uint64_t published_ = 0;
   uint64_t raised_to_ = 0;
   std::optional<uint32_t> seconds_raising_;
-  bool has_seen_the_founding_ = false;
+  uint64_t read_as_ = 0;
+  bool awaited_ = false;
   std::string problem_;
 };
 
