@@ -131,6 +131,18 @@ def test_a_mark_that_cannot_be_written_hides_no_loss(tmp_path: Path, mount: Moun
             assert served_manifest(study) == acknowledged
 
 
+def test_a_leader_that_cannot_raise_its_mark_makes_way_for_another_hosts(site):
+    machines = site.three_apart()
+    (host,) = (
+        node["host"] for node in machines[0].nodes("coordinator") if node["state"] == "leader"
+    )
+    (leader,) = (machine for machine in machines if machine.name == host)
+    leader.shell(f"mount --bind -r {site.dir}/witness {site.dir}/witness")
+    for run in 2, 3:
+        assert leader.counts(run)
+        time.sleep(3)
+
+
 def test_a_host_that_missed_the_restore_can_be_put_right(site):
     n01, n02, n03 = machines = site.three_sharing(*site.data)
     up = ("up", site.file, *site.over(*machines), "--timeout", 10)

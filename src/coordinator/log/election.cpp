@@ -50,7 +50,7 @@ bool Election::is_calm_standby() const {
 
 void Election::resign(Duration pause) {
   bid_.clear();
-  abstain_until_ = loop_.now() + pause;
+  abstain_until_ = std::max(abstain_until_, loop_.now() + pause);
   if (pause > Duration{}) {
     lease_ = 0;
     if (leadership_) {
