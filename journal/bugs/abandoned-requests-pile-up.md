@@ -11,3 +11,7 @@ kept its body, though a `GET` has no use for one.
 discarded.
 
 **Test.** `test_a_viewers_requests_are_dropped_with_their_connections`.
+
+**Unfinished requests.** A viewer could still make a coordinator hold 1 GB, with 512 requests that had thousands of
+parameters and most of a body. A GET's body is now thrown away as it arrives, and a request may have 64 parameters.
+`test_a_viewers_unfinished_requests_take_little_memory` shows it.

@@ -16,7 +16,7 @@ from urllib.parse import urlsplit
 
 import pytest
 
-from audit.rig.stranger import AS_STRANGER, stranger_does
+from audit.rig.stranger import AS_STRANGER, ports_of, stranger_does, stranger_python
 from support.cluster import MakeCluster, wait_until
 from support.viewer import Viewer
 
@@ -88,6 +88,34 @@ def test_silent_connections_to_etcd_do_not_stop_the_study(make_cluster):
             assert serves_after_its_coordinators_restart(), study.status()["waiting_for"]
 
 
+# Fills each port with callers, who then all ask for a costly key exchange at once.
+HELLOS = """
+import contextlib, resource, socket, ssl, sys, time
+resource.setrlimit(resource.RLIMIT_NOFILE, (4096, 4096))
+tls, sent = ssl._create_unverified_context(), ssl.MemoryBIO()
+tls.set_ecdh_curve("secp384r1")
+with contextlib.suppress(ssl.SSLWantReadError):
+    tls.wrap_bio(ssl.MemoryBIO(), sent).do_handshake()
+hello = sent.read()
+print("begun")
+while True:
+    callers = [socket.create_connection(port.split(":")) for port in sys.argv[1:] * 1000]
+    time.sleep(0.3)
+    for caller in callers:
+        with contextlib.suppress(OSError):
+            caller.sendall(hello)
+    time.sleep(1)
+"""
+
+
+def test_a_strangers_handshakes_with_etcd_do_not_unseat_the_leader(make_cluster):
+    study = make_cluster().up()
+    with stranger_python(HELLOS, *ports_of(study.processes("etcd-0"))):
+        time.sleep(12)
+    study.wait_until_healthy()
+    assert "no longer leading" not in study.log_tails(100)
+
+
 def peak_megabytes(pid):
     return int(re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[0]) >> 10
 
@@ -126,6 +154,21 @@ def test_a_viewers_requests_are_dropped_with_their_connections(make_cluster):
     for connection in recent:
         connection.close()
     assert peak_megabytes(leader["pid"]) < most
+
+
+def test_a_viewers_unfinished_requests_take_little_memory(make_cluster):
+    study = make_cluster().up()
+    leader = study.leader()
+    viewer = Viewer(study, leader["url"])
+    path = f"/view/{viewer.credentials.token(False)}/v1/status?"
+    before = peak_megabytes(leader["pid"])
+    for query in "", "&".join(f"{number:x}" for number in range(6000)):
+        request = f"GET {path}{query} HTTP/1.1\r\nContent-Length: {1 << 20}\r\n\r\n"
+        with contextlib.ExitStack() as held:
+            for _ in range(100):
+                held.enter_context(viewer.raw(request + "x" * 1_000_000))
+            time.sleep(1)
+    assert peak_megabytes(leader["pid"]) - before < 32
 
 
 def test_an_empty_selection_keeps_to_the_memory_limit(make_cluster: MakeCluster) -> None:

@@ -8,6 +8,7 @@ namespace {
 // Fewer than on a link's port, because each may hold OpenSSL's buffers.
 constexpr size_t kMostStrangers = 1024;
 constexpr Duration kOpeningDeadline = 5s;
+constexpr Duration kLongestRest = 50ms;
 constexpr size_t kPieceBytes = 32 << 10;
 constexpr int kPiecesPerTurn = 16;
 
@@ -32,7 +33,7 @@ class Gate::Passage : public std::enable_shared_from_this<Passage> {
     if (gate_.destination_) {
       dial(*gate_.destination_);
     } else {
-      far_->when_readable(task([this] { answer(); }));
+      far_->when_readable(in_turn([this] { answer(); }));
     }
   }
 
@@ -56,6 +57,10 @@ class Gate::Passage : public std::enable_shared_from_this<Passage> {
         close();
       }
     });
+  }
+
+  Task in_turn(Task step) {
+    return lifetime_.guard([this, step = task(std::move(step))] { gate_.take_in_turn(step); });
   }
 
   // Destroys this.
@@ -82,7 +87,7 @@ class Gate::Passage : public std::enable_shared_from_this<Passage> {
 
   void shake_hands() {
     if (tls_.value().open()) return begin();
-    const Task again = task([this] { shake_hands(); });
+    const Task again = in_turn([this] { shake_hands(); });
     tls_.value().flush() ? far_->when_readable(again) : far_->when_writable(again);
   }
 
@@ -154,6 +159,23 @@ void Gate::open() {
   listener_.start([this](Descriptor caller, Task release) {
     return std::make_shared<Passage>(*this, std::move(caller), std::move(release));
   });
+}
+
+void Gate::take_in_turn(Task step) {
+  steps_.push_front(std::move(step));
+  if (steps_.size() > 2 * kMostStrangers) steps_.pop_back();
+  if (!stepping_) take_next_step();
+}
+
+void Gate::take_next_step() {
+  stepping_ = !steps_.empty();
+  if (!stepping_) return;
+  const Task step = std::move(steps_.front());
+  steps_.pop_front();
+  const Time began = loop_.now();
+  step();
+  loop_.after(std::min(loop_.now() - began, kLongestRest),
+              lifetime_.guard([this] { take_next_step(); }));
 }
 
 }  // namespace quorra::cluster

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <optional>
@@ -39,12 +40,19 @@ class Gate {
  private:
   class Passage;
   void open();
+  // For the steps of callers' handshakes. Anyone can ask for those, and each may take milliseconds,
+  // so they are spaced out, or they would hold up the connections that are open.
+  void take_in_turn(Task step);
+  void take_next_step();
 
   OsLoop& loop_;
   const Way way_;
   const std::optional<Destination> destination_;
   Listener listener_;  // which holds each passage until its far end has proved itself
   std::map<Passage*, std::shared_ptr<Passage>> passages_;
+  std::deque<Task> steps_;  // the newest is first, since in a flood the oldest are lost anyway
+  bool stepping_ = false;
+  Lifetime lifetime_;
 };
 
 }  // namespace quorra::cluster

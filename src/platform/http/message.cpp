@@ -42,11 +42,14 @@ std::string json_text(const nlohmann::json& value) {
 Response json_response(const nlohmann::json& value) { return {.text = json_text(value) + "\n"}; }
 
 void parse_target(std::string_view target, Request& request) {
+  constexpr size_t kMostParameters = 64;  // each takes far more memory than its text
   const auto [path, query] = cut(target, '?');
   request.path = percent_decoded(path);
   request.query = query;
   for (const std::string_view pair : split(query, '&')) {
     if (pair.empty()) continue;
+    if (request.parameters.size() == kMostParameters)
+      throw Error(400, fmt::format("a request may have {} parameters.", kMostParameters));
     const auto [name, value] = cut(pair, '=');
     if (!request.parameters.emplace(percent_decoded(name), percent_decoded(value)).second) {
       throw Error(400, fmt::format("'{}' is given twice. Separate a list with commas.", name));

@@ -4,6 +4,7 @@
 
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
+#include <utility>
 
 #include "platform/http/text.h"
 
@@ -35,11 +36,12 @@ RequestParser::Progress RequestParser::consume(std::string& input) {
     boost::beast::error_code error;
     const size_t used = beast_->put(boost::asio::const_buffer(input.data(), input.size()), error);
     input.erase(0, used);
-    used_ += used;
+    kept_ += used;
+    std::string& body = beast_->get().body();
+    if (request_.method == "GET") kept_ -= std::exchange(body, {}).size();
     // Beast's own limit holds only for one call, and not for chunks' sizes or trailers.
     const bool needs_more = error == beast::error::need_more;
-    const size_t besides_body =
-        used_ - beast_->get().body().size() + (needs_more ? input.size() : 0);
+    const size_t besides_body = kept_ - body.size() + (needs_more ? input.size() : 0);
     if (besides_body > kMostHeadBytes || error == beast::error::body_limit ||
         error == beast::error::header_limit) {
       throw Error(413,
@@ -53,8 +55,7 @@ RequestParser::Progress RequestParser::consume(std::string& input) {
       return Progress::kHasHead;
     }
   }
-  std::string body = std::move(beast_->get().body());
-  if (request_.method != "GET") request_.body = std::move(body);
+  request_.body = std::move(beast_->get().body());
   return Progress::kDone;
 }
 

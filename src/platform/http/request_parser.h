@@ -27,7 +27,7 @@ class RequestParser {
   void take_head();
 
   std::unique_ptr<Beast> beast_;
-  size_t used_ = 0;  // bytes of input
+  size_t kept_ = 0;  // bytes of input, less those of a body that was thrown away
   Request request_;
 };
 
