@@ -16,3 +16,8 @@ machine cannot be reached, nothing tells it from one that is switched off. It th
 `down` exits with 1 after 30 s.
 
 **Test.** `test_down_succeeds_only_if_the_nodes_have_stopped`.
+
+**Deleted locks.** `down` still succeeded while another host was frozen, if its locks' files had been deleted. It now calls
+the nodes of a silent host that have no such file, as `test_down_fails_while_another_host_is_frozen_though_its_lock_files_are_gone`
+shows. A frozen machine that also holds no lock and accepts no call cannot be told from one that is off. Its nodes read the order
+to stop when they wake.

@@ -220,3 +220,47 @@ def test_down_finds_a_stopped_node_that_no_file_names(make_cluster):
     cluster.down()
 
     assert not cluster.processes()
+
+
+def test_down_fails_while_another_host_is_frozen_though_its_lock_files_are_gone(site):
+    n01, n02, n03 = site.three_sharing()
+    n03.shell(f"kill -STOP {' '.join(n03.processes().values())}")
+    n01.shell("rm D/locks/*")
+
+    assert not n01.accepts("down", timeout=80)
+
+    n03.off()
+    n01.must("down")
+
+
+@contextlib.contextmanager
+def held_in_up(machine, faults, call, path, *options):
+    """Its `quorra up` waits at that call for as long as the block lasts, and then ends."""
+    site = machine.site
+    variables = [f"{name}={value}" for name, value in faults.environment.items()]
+    command = "quorra", "up", site.file, "--timeout", 5, "--dir", site.dir, *options
+    with faults.during(call, HOLD, "quorra_up", path, most=1):
+        up = machine.start("env", *variables, *command)
+        assert within(20, faults.struck)
+        yield
+    up.wait()
+
+
+def test_a_study_is_not_created_over_one_that_another_machine_has_just_created(site, faults):
+    first, second = sharing_with_local_locks(site)
+    with held_in_up(second, faults, "stat", "/local/data", *site.data):  # as by a large mesh
+        first.must("up", site.file)
+        assert first.counts(0, 1)
+
+    assert first.manifest() == [0, 1]
+
+
+@pytest.mark.xfail(reason="the second of two starts at once stops the study")
+def test_the_slower_of_two_starts_does_not_stop_the_study(site, faults):
+    first, second = sharing_with_local_locks(site)
+    first.must("up", site.file)
+    first.must("down")
+    with held_in_up(second, faults, "create", "/roster/"):
+        first.must("up", site.file)
+
+    assert first.counts(0, timeout=10)

@@ -121,6 +121,7 @@ void stand_in_for_the_dead(const study::StudyDirectory& directory, cluster::Rost
       continue;
     spec.state = cluster::NodeSpec::State::kRetired;
     roster.set(spec);
+    fmt::print("Retired {} first, since {} does not answer\n", spec.name, spec.host_config.host);
   }
   for (const cluster::NodeSpec& rank : ranks_to_replace(directory, leaving)) {
     if (roster.spec(rank.name).value().host_config.host == heir->host_config.host) continue;

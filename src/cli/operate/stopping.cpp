@@ -79,7 +79,10 @@ Survey survey(const study::StudyDirectory& directory, cluster::Roster& roster, c
   const cluster::LockWatch locks(roster.lock_files());
   std::vector<cluster::NodeSpec> unheard = roster.specs();
   std::erase_if(unheard, [&](const cluster::NodeSpec& spec) {
-    return !locks.is_silent(roster.lock_file(spec.name)) ||
+    const std::filesystem::path lock = roster.lock_file(spec.name);
+    // Only a frozen node leaves its lock's file deleted.
+    if (replies.silent.contains(spec.host_config.host) && !is_there(lock)) return false;
+    return !locks.is_silent(lock) ||
            cluster::is_loopback(spec.host_config.host);  // the call would not reach its machine
   });
   Survey found{.running = hosts_that_accept(roster, unheard)};

@@ -210,6 +210,8 @@ study::StudyDirectory open_or_create(const fs::path& path, const study::Study& s
   const study::Layout layout = study.fresh_layout();
   study::check_run_count(layout, study.runs.count);
   check_room_to_begin(path, study, layout, host_options);
+  // Meshes take long to read, and the lock for setup may not have kept another machine out.
+  if (study::StudyDirectory::holds_study(path)) return open_or_create(path, study, host_options);
   fmt::print(stderr, "{}", study::Trust(path).warning_about_folders_above(path));
   return study::StudyDirectory::create(path, study);
 }
