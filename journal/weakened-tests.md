@@ -93,3 +93,24 @@ Someone who had written none of them read every change to an existing fault test
 
 The longer reads changed the seeds' histories, and `--keep-values --seed 1687` then failed. The test had chosen, as the host that returns, a spare that had been destroyed
 a moment before and that the status still called up. It now waits until such a rank is missed. Nothing changes for a seed without one.
+
+## The tests that 0.4.0 changed
+
+A second reader went through each older test of the servers that lost or changed a line.
+
+| Change | Verdict |
+|---|---|
+| Five tests and the simulation's last fault no longer expect one of two hosts to go on, or were given a third host or only one | Changed only for the accepted cost that two hosts need both. `Hosts.OneOfTwoShowsNothingOnceItMayHaveBeenReplaced` has the other side. |
+| The commit rule refuses when the second host is down | Stricter. |
+| The ledger's model drops a promise that was made again to a later leader | As strict. The confirmation round shows that each promise held when it began. Without that rule the model still fails, and with no hosts its quorums are the old ones. |
+| Seeds strike whole hosts, and three planted bugs have new anchors | Stricter: copies must span hosts, and only a reckless seed may stop. The same rules are removed. |
+| The tests of plain links and of lent pages are deleted | Those mechanisms are gone. |
+| A late rank's unread bytes are compared, and no longer searched for values | **Looser:** what the kernel has copied cannot change. The rank is now woken, and the maps must have both runs' values. |
+| The stranger's loot is not searched for etcd's keys, which are no longer written | **Looser.** It is now searched for any private key. |
+| An archive is viewed on a real second machine | **Looser:** it had ceased to compare the maps, and to delete the roster's `study`. It does both again. |
+| A host that was stopped gets its own nodes back | Unchanged, but **looser,** since its signal now drains the host. It is also killed outright, and must then return under its old names. |
+| Another host's supervisor has 10 s to exit after `quorra down` | The old check was wrong, and failed now and then: no command can see another machine's process end. Every other node must be gone at once, and the supervisor touches no file by then. |
+| etcd's tests call the gates, and its port cannot be taken while it restarts | As strict. They add a certificate of the wrong purpose, and a wrong name. |
+| Viewers and the recorder read with the viewer token, and write over HTTPS | As strict. The same requests are made, and one test has the secret over both. |
+| Tests of a lost or damaged identity also remove its spare, and two of restores remove a stamp | As strict. Each still reaches the refusal that it is named for, and other tests have the new remedies. |
+| The high-water mark is read from its first line, and two fixtures have moved | As strict. |

@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import subprocess
+import sys
 
 from support.cluster import ROOT, private_network, wait_until
 from support.preload import HOLD
@@ -39,13 +40,18 @@ def test_restoring_by_the_guide_spares_other_studies_on_the_same_disk(site):
     assert n01.manifest(other) == [0, 1]
 
 
+MAPS = "import sys, quorra; print(quorra.open(sys.argv[1])['depth'].values.tobytes().hex())"
+
+
 def test_an_archive_is_viewed_on_a_machine_that_is_none_of_its_hosts(site):
     site.revise(server={"host": "n01"})
     n01, n02 = site.add("n01", "n02")
     n01.must("up", site.file)
     assert n01.counts(0, 1)
+    maps = n01.call(sys.executable, "-c", MAPS, site.dir).stdout
     n01.must("down")
     n01.shell("mkdir archive && tar -C D -c . | tar -C archive -x && rm -r D")
+    n01.shell("rm archive/roster/study archive/spare/roster/study")
     n01.off()
 
     site.dir = site.home / "archive"
@@ -53,6 +59,7 @@ def test_an_archive_is_viewed_on_a_machine_that_is_none_of_its_hosts(site):
     viewer = n02.start("quorra", "view", "--dir", site.dir, stdout=subprocess.PIPE, text=True)
     assert "/view/" in viewer.stdout.readline()
     assert n02.manifest() == [0, 1]
+    assert maps and n02.call(sys.executable, "-c", MAPS, site.dir).stdout == maps
 
 
 def test_a_copy_does_not_take_the_data_of_an_original_that_was_renamed(site):

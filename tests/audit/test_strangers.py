@@ -40,7 +40,7 @@ def opened(cluster: Cluster) -> Cluster:
 
 def credentials(cluster: Cluster) -> list[bytes]:
     secret, viewer_token = cluster.secret, page_link(cluster).split("/")[-2]
-    return [secret.encode(), bytes.fromhex(secret), viewer_token.encode()]
+    return [secret.encode(), bytes.fromhex(secret), viewer_token.encode(), b"PRIVATE KEY"]
 
 
 def leaked(wanted: list[bytes], loot: bytes) -> list[bytes]:

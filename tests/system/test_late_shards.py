@@ -130,3 +130,6 @@ def test_a_solvers_next_run_does_not_overwrite_what_a_late_rank_has_yet_to_read(
     with quorra.attach(np.arange(cells), dir=cluster.dir, run=1) as attempt:
         attempt.send("depth", 0, second)
     assert any(unread.startswith(waiting) for unread in unread_by(pid))
+    send_signal(pid, signal.SIGCONT)
+    maps = quorra.open(cluster.dir)
+    assert (maps["depth_max"].values == first).all() and (maps["depth_min"].values == second).all()

@@ -261,7 +261,8 @@ def test_a_reader_does_not_countermand_a_stop_that_is_under_way(make_cluster):
     assert net + "3" in complaint and net + "2" not in complaint
 
 
-def test_a_host_that_was_stopped_gets_its_own_nodes_back(make_cluster):
+@pytest.mark.parametrize("by", ["SIGKILL", "SIGTERM, which drains it"])
+def test_a_host_that_was_stopped_comes_back_with_no_more_nodes(make_cluster, by):
     cluster = make_cluster().up()
     join = cluster.command("server", "--host", "127.0.0.2", "--foreground")
     for _ in range(2):
@@ -269,6 +270,10 @@ def test_a_host_that_was_stopped_gets_its_own_nodes_back(make_cluster):
             try:
                 wait_until(lambda: "127.0.0.2" in hosts_of(cluster, "rank"), "the host to join")
                 assert len(cluster.wait_until_healthy()["nodes"]) == 8
+                if by == "SIGKILL":
+                    assert cluster.node("rank-127.0.0.2-0")["running"]
+                    server.kill()
+                    cluster.quorra("down", "--host", "127.0.0.2")
             finally:
                 server.terminate()
         assert not any(node["running"] for node in cluster.nodes() if node["host"] == "127.0.0.2")
