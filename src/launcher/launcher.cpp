@@ -28,6 +28,8 @@ constexpr auto kTimeForLastWords = 2s;
 constexpr LauncherClock::duration kShortestBackoff = 1s;
 constexpr LauncherClock::duration kLongestBackoff = 2min;
 constexpr char kAllocationEnded[] = "its allocation ended";
+// A run that loses more than this is taken to be what kills them.
+constexpr size_t kNodesLostByChance = 10;
 constexpr size_t kRunLengthsKept = 20;
 constexpr size_t kLogLinesInReason = 4;
 constexpr size_t kLogLinesInEnding = 25;
@@ -265,6 +267,7 @@ bool Launcher::late_to_attach(const Watch& seen) const {
 // It ended while it waited for the servers, or they used up a good part of its time.
 bool Launcher::is_blameless(JobId id, const JobStatus& status) const {
   const Watch& seen = watched_.at(id);
+  if (status.lost_a_node && nodes_lost_.count(id.run) >= kNodesLostByChance) return false;
   return status.blameless || seen.waited_as ||
          (status.out_of_time && 10 * seen.outages > status.ran_for);
 }
@@ -354,6 +357,7 @@ void Launcher::end_jobs_without_attempts(const Jobs& jobs) {
         for (const JobId victim : scheduler_.learn_from(id, book_.committed(id)))
           victims_.insert(victim);
       }
+      if (jobs.at(id).lost_a_node) nodes_lost_.insert(id.run);
       scheduler_.forget(id);
       entry = watched_.erase(entry);
     } else {

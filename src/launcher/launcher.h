@@ -116,6 +116,7 @@ class Launcher {
   CoreTime core_time_;
   PeerNews peers_;
   std::set<JobId> inherited_;                 // the predecessor's jobs that were gone when we came
+  std::multiset<RunId> nodes_lost_;           // once for each attempt that lost one
   std::set<JobId> victims_;                   // of sick nodes, until they have been excused
   std::map<JobId, TimePoint> others_claims_;  // since when each has been all that we wait for
   std::deque<LauncherClock::duration> run_lengths_;  // of the last few that were counted

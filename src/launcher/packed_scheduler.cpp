@@ -181,8 +181,10 @@ bool PackedScheduler::look_into(JobId id) {
   }
   bool in_doubt = false;
   for (const auto& [node, ranks] : step.placement) {
-    if (checks_.is_lost(node))
+    if (checks_.is_lost(node)) {
       jobs_[id] = {State::kEnded, fmt::format("lost its node ({})", node), true};
+      jobs_[id].lost_a_node = true;
+    }
     in_doubt |= checks_.in_doubt(node);
   }
   return jobs_[id].blameless || !in_doubt;

@@ -38,7 +38,8 @@ struct JobStatus {
   std::string how;                 // when ended; follows "the solver", as in "exited with code 3"
   bool blameless = false;          // the machine or the scheduler ended it, not the solver
   std::chrono::seconds ran_for{};  // from a scheduler that queues
-  bool out_of_time = false;        // it reached its time limit
+  bool lost_a_node = false;
+  bool out_of_time = false;  // it reached its time limit
 };
 
 // A job was not started. If `lasting`, trying again will not help until the user acts.

@@ -131,6 +131,7 @@ JobStatus slurm_job_status(const std::string& slurm_id, const std::string& state
   } else if (state != "COMPLETED" && state != "FAILED") {
     return {State::kQueued};
   }
+  status.lost_a_node = state == "NODE_FAIL";
   status.out_of_time = state == "TIMEOUT";
   status.how += fmt::format(" (Slurm job {})", slurm_id);
   return status;
@@ -211,7 +212,7 @@ bool SlurmScheduler::look_into(JobId id) {
   static const std::regex kDead(R"(down|fail|\*)");
   if (states.succeeded && std::regex_search(states.output, kDead)) {
     status.how = fmt::format("lost its node (Slurm job {})", slurm_ids_[id]);
-    status.blameless = true;
+    status.blameless = status.lost_a_node = true;
   }
   return true;
 }

@@ -127,6 +127,16 @@ TEST(Launcher, APreemptedAttemptDoesNotCountEvenIfTheServersNoticedFirst) {
   EXPECT_EQ(study.failed_attempts(), 0);
 }
 
+TEST(Launcher, ARunThatKillsEveryNodeIsGivenUpButOneThatIsUnluckyIsNot) {
+  ModelStudy study({3, 3, 1});
+  study.fate = [](JobId id) {
+    const bool dies = id.run == 0 || (id.run == 1 && id.attempt <= 10);
+    return Fate{dies ? Fate::kKillsItsNode : Fate::kFinishes};
+  };
+  EXPECT_TRUE(study.run_for(1h));
+  EXPECT_EQ(study.committed(), 2);
+}
+
 TEST(Launcher, HungSolversAreEndedBeforeAttachingAndAfterFinishing) {
   ModelStudy study({3, 2, 2});
   study.fate = [](JobId id) {

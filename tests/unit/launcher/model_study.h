@@ -14,7 +14,13 @@ using namespace std::chrono_literals;
 
 // What a modelled solver does with one attempt.
 struct Fate {
-  enum Kind { kFinishes, kCrashes, kHangsBeforeAttaching, kHangsAfterFinishing } kind = kFinishes;
+  enum Kind {
+    kFinishes,
+    kCrashes,
+    kHangsBeforeAttaching,
+    kHangsAfterFinishing,
+    kKillsItsNode
+  } kind = kFinishes;
   std::chrono::milliseconds after = 10s;
 };
 
@@ -105,6 +111,8 @@ class ModelStudy : Servers, Scheduler, Workspace {
       if (status.state == JobStatus::State::kEnded || solver.sealed || now_ < solver.due) continue;
       if (solver.fate.kind == Fate::kCrashes) {
         status = {JobStatus::State::kEnded, "exited with code 1"};
+      } else if (solver.fate.kind == Fate::kKillsItsNode) {
+        status = {.state = JobStatus::State::kEnded, .blameless = true, .lost_a_node = true};
       } else if (solver.fate.kind != Fate::kHangsBeforeAttaching) {
         solver.sealed = true;
         sealed_.push_back(id);
