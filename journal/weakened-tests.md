@@ -114,3 +114,5 @@ A second reader went through each older test of the servers that lost or changed
 | Viewers and the recorder read with the viewer token, and write over HTTPS | As strict. The same requests are made, and one test has the secret over both. |
 | Tests of a lost or damaged identity also remove its spare, and two of restores remove a stamp | As strict. Each still reaches the refusal that it is named for, and other tests have the new remedies. |
 | The high-water mark is read from its first line, and two fixtures have moved | As strict. |
+| The handshake that crashed etcd found no peer port, and so struck nothing there | **Looser.** It now strikes all three of the member manager's ports. |
+| The bit that flips in a known value no longer finds that value on the network | Kept, since it strikes again if a link is ever plain. `test_values_that_were_damaged_on_the_network_are_sent_again` must strike. |

@@ -31,8 +31,7 @@ def etcd_port(study, kind):
     return pid, found and (found[1], int(found[2]))
 
 
-@pytest.mark.parametrize("kind", ["client", "peer"])
-def test_one_tls_handshake_does_not_crash_etcd(make_cluster, tmp_path, kind):
+def test_one_tls_handshake_does_not_crash_etcd(make_cluster, tmp_path):
     """Two self-made certificates of one name. The second has a kind of key that Go lacks."""
     for name, key in ("a", "rsa:2048"), ("b", "ed448"):
         files = "-keyout", tmp_path / f"{name}.key", "-out", tmp_path / f"{name}.pem"
@@ -41,15 +40,18 @@ def test_one_tls_handshake_does_not_crash_etcd(make_cluster, tmp_path, kind):
     both = (tmp_path / "a.pem").read_text() + (tmp_path / "b.pem").read_text()
     (tmp_path / "both.pem").write_text(both)
     study = make_cluster().up()
-    pid, address = etcd_port(study, kind)
+    pid = etcd_port(study, "client")[0]
+    ports = ports_of([pid, *study.processes("etcd-0")])
+    assert len(ports) == 3  # the clients', the peers' and the member manager's own
 
-    for chain in ("a.pem", "both.pem") if address else ():  # the first is the control
+    for chain in "a.pem", "both.pem":  # the first is the control
         tls = ssl._create_unverified_context()
         tls.load_cert_chain(tmp_path / chain, tmp_path / "a.key")
-        with contextlib.suppress(OSError), socket.create_connection(address, 5) as connection:
-            tls.wrap_socket(connection).recv(1)
+        for host, port in (each.split(":") for each in ports):
+            with socket.create_connection((host, int(port))) as call, contextlib.suppress(OSError):
+                tls.wrap_socket(call).recv(1)
         time.sleep(3)
-        assert etcd_port(study, kind)[0] == pid, f"a handshake with {chain} killed etcd"
+        assert etcd_port(study, "client")[0] == pid, f"a handshake with {chain} killed etcd"
 
 
 def test_etcd_itself_neither_listens_nor_dials_on_the_network(make_cluster):

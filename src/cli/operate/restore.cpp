@@ -16,6 +16,14 @@ namespace {
 namespace fs = std::filesystem;
 
 // As in a copy that is made of hard links.
+// What is out of this user's reach cannot be written either, but a look that fails is no answer.
+bool leads_to(const fs::path& one, const fs::path& other) try {
+  return is_same_file(one, other);
+} catch (const FileError& error) {
+  if (may_pass(error.code())) throw;
+  return false;
+}
+
 bool is_shared(const fs::path& lock) { return fs::exists(lock) && fs::hard_link_count(lock) > 1; }
 
 void check_stopped(const study::StudyDirectory& backup, const RestoreOptions& options) {
@@ -87,9 +95,8 @@ void check_links(const study::StudyDirectory& backup, const fs::path& original) 
   }
   std::string list;
   for (const fs::path& entry : entries) {
-    std::error_code missing;
     if (fs::is_symlink(entry) &&
-        fs::equivalent(entry, original / entry.lexically_relative(backup.path()), missing)) {
+        leads_to(entry, original / entry.lexically_relative(backup.path()))) {
       list += fmt::format("\n    {} -> {}", entry.string(), fs::read_symlink(entry).string());
     }
   }
@@ -129,9 +136,7 @@ void check_data(const cluster::Roster& roster, const cluster::NodeSpec& spec,
                     "backup of {}, and likewise every other rank's.",
                     now.string(), spec.name, spec.host_config.host));
   }
-  std::error_code missing;
-  if (original && !spec.host_config.data_dir.empty() &&
-      (was == now || fs::equivalent(was, now, missing))) {
+  if (original && !spec.host_config.data_dir.empty() && (was == now || leads_to(was, now))) {
     throw UserError(fmt::format(
         "this is a copy of {}, and would take that study's data, such as {}.\n  Nothing was "
         "changed. "
