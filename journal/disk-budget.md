@@ -35,11 +35,11 @@ Both were found by reading, and each now has a scenario.
   A keeper now leaves room for its share of a dead rank's shards, as the plan does. We first tried giving handoffs half of the free room, which left too little for those shards.
 - A backup heard of checkpoints only along with records. Once it took no more records, it never fetched the checkpoint that would have shortened its log. It now asks.
 
-**A third is not mended.** Placement knows nothing of disks. If a rank is dead and another is shed, the rest may lack room for their shards, and are then shed in turn
+**A third was [mended later](bugs/pause-on-tight-disks-stops-study.md).** Placement knew nothing of disks. If a rank is dead and another is shed, the rest may lack room for their shards, and are then shed in turn
 for making no copies. No rank drops its old copies until all is settled, so this does not end until someone makes room, as the status asks. We saw it in 1 of 24 variations of
 a study of four ranks, with disks of three times their files, one rank dead for good, and loads that hung for 100 s. A mend must keep shards away from full ranks, and let those drop old copies sooner.
 
-A quota is invisible to this, and other programs may take the reserve. The rank then leaves as before, and needs room to come back.
+A quota is invisible to this, and other programs may take the reserve. The rank then left, until [that was mended too](bugs/spent-quota-kills-every-rank.md).
 
 `scripts/bench disk` ran three ranks at a tenth of Lockgate's share, on a disk that left each 3.6 GB, so that they chose the shortest logs. One was killed after 1,200 runs.
 

@@ -63,6 +63,9 @@ class CoordinatorNode : public Coordinator {
               ? "a coordinator to be elected"
               : "a coordinator that can keep the high-water mark: " + witness_.problem();
     }
+    if (!election_.in_touch() && config_.missing_room) {
+      if (std::string room = config_.missing_room(); !room.empty()) health.waiting_for = room;
+    }
     return health;
   }
 

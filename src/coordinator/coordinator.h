@@ -30,7 +30,9 @@ struct CoordinatorConfig {
   Duration silence_timeout = study::kDefaultSilenceTimeout;
   Duration step_timeout = 1h;  // an attempt that sends nothing for this long is fenced
   size_t descriptor_limit = SIZE_MAX;
-  uint32_t earlier_timelines = 0;             // how many times the study has been restored
+  uint32_t earlier_timelines = 0;  // how many times the study has been restored
+  // If set, it says what room this host lacks, if any. That may be why etcd does not answer.
+  std::function<std::string()> missing_room;
   std::function<void(Health&)> amend_health;  // if set, a leader's is passed through it
 };
 

@@ -33,14 +33,19 @@ bool Copies::rebuildable(ShardId shard) const {
 
 Epoch Copies::replicated(Epoch published, uint32_t replicas) const {
   Epoch least = published;
-  for (ShardId shard = 0; shard < ledger_.shards() && least > 0; ++shard) {
-    if (ledger_.holders(shard).size() < replicas) return 0;
-    for (const RankName& holder : ledger_.holders(shard)) {
-      const RankView& rank = ranks_.at(holder);
-      // Under an older placement it may still obey an old order to delete this copy.
-      if (rank.report.head.index < ledger_.placement_version()) return 0;
-      least = std::min(least, stored(rank, shard).value_or(0));
-    }
+  for (ShardId shard = 0; shard < ledger_.shards() && least > 0; ++shard)
+    least = replicated_of(shard, least, replicas);
+  return least;
+}
+
+Epoch Copies::replicated_of(ShardId shard, Epoch published, uint32_t replicas) const {
+  if (ledger_.holders(shard).size() < replicas) return 0;
+  Epoch least = published;
+  for (const RankName& holder : ledger_.holders(shard)) {
+    const RankView& rank = ranks_.at(holder);
+    // Under an older placement it may still obey an old order to delete this copy.
+    if (rank.report.head.index < ledger_.placement_version()) return 0;
+    least = std::min(least, stored(rank, shard).value_or(0));
   }
   return least;
 }

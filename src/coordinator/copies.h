@@ -23,6 +23,7 @@ class Copies {
   bool rebuildable(ShardId shard) const;
   // The newest epoch, up to `published`, that every holder of every shard has.
   Epoch replicated(Epoch published, uint32_t replicas) const;
+  Epoch replicated_of(ShardId shard, Epoch published, uint32_t replicas) const;
 
  private:
   bool kept_after(Epoch epoch, ShardId shard) const;

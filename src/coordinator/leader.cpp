@@ -17,6 +17,14 @@ constexpr size_t kMostSealedListed = 1024;
 // A step looks at every shard, so in a big study it gathers more events first.
 Duration step_delay(const study::Layout& layout) { return 1ms + layout.shards() * 5us; }
 
+std::vector<RankName> ranks_that(const RankViews& ranks, const auto& condition) {
+  std::vector<RankName> names;
+  for (const auto& [name, rank] : ranks) {
+    if (condition(rank)) names.push_back(name);
+  }
+  return names;
+}
+
 }  // namespace
 
 Leader::Leader(Loop& loop, protocol::InboundChannels& inbound, MetaStore& store, Election& election,
@@ -214,6 +222,7 @@ void Leader::direct_ranks(bool always) {
   for (auto& [name, rank] : sessions_.views()) {
     directive.copies = placement_.copies_for(name);
     directive.handoffs = std::move(handoffs[name]);
+    directive.progress = placement_.progress_for(name);
     sessions_.direct(rank, directive, always);
   }
 }
@@ -247,6 +256,15 @@ void Leader::yield_if_isolated() {
 }
 
 std::string Leader::waiting_for() const {
+  const auto cannot_vote = [](const RankView& rank) {
+    return rank.channel_id != 0 && rank.report.ledger_refused;
+  };
+  if (const auto full = ranks_that(sessions_.views(), cannot_vote);
+      !full.empty() && (!context_.serving() || published_index() < context_.ledger.head().index)) {
+    return fmt::format(
+        "room on the disks of {}, which cannot write the ledger. Make some, or raise the quota",
+        fmt::join(full, ", "));
+  }
   if (!takeover_.complete()) return takeover_.waiting_for();
   if (!witness_.problem().empty()) {
     return "the high-water mark to be written, before more runs are acknowledged: " +
@@ -281,11 +299,12 @@ std::string Leader::waiting_for() const {
         "`quorra server --replace {}` on another",
         describe_ranks(ledger, missing), fmt::join(of_one_host, " "));
   }
-  std::vector<RankName> full;
-  for (const auto& [name, rank] : sessions_.views()) {
-    if (rank.up() && rank.report.disk_exhausted) full.push_back(name);
-  }
-  if (!full.empty() && epochs_.held_up()) {
+  const auto is_full = [this](const RankView& rank) {
+    return rank.up() && (rank.report.disk_exhausted ||
+                         (placement_.cramped() && rank.report.room_for_copies == 0));
+  };
+  if (const auto full = ranks_that(sessions_.views(), is_full);
+      !full.empty() && epochs_.held_up()) {
     return fmt::format(
         "room on the disks of {}, before more runs are acknowledged. Make some, or add a rank on "
         "the same host or a new one",

@@ -1,9 +1,17 @@
 #include "rank/context.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <atomic>
 
 namespace quorra::rank {
+namespace {
+
+// Under a quota, only trying tells whether a checkpoint fits.
+constexpr Duration kPauseAfterRefusal = 2s;
+
+}  // namespace
 
 bool RankContext::is_primary(ShardId shard) const {
   const std::vector<RankName>& holders = appended().holders(shard);
@@ -21,6 +29,13 @@ const wire::Copy* RankContext::copy_order(ShardId shard) const {
   return found == directive.copies.end() ? nullptr : &*found;
 }
 
+wire::ShardProgress RankContext::progress_of(ShardId shard) const {
+  const auto found =
+      std::ranges::lower_bound(directive.progress, shard, {}, &wire::ShardProgress::shard);
+  if (found != directive.progress.end() && found->shard == shard) return *found;
+  return {shard, directive.settled, directive.replicated};
+}
+
 void RankContext::run_parts(Lane lane, size_t parts, std::function<void(size_t)> work, Done done) {
   struct Job {
     std::function<void(size_t)> work;
@@ -28,6 +43,7 @@ void RankContext::run_parts(Lane lane, size_t parts, std::function<void(size_t)>
     size_t unfinished;
     std::vector<std::string> disk_errors;
     std::atomic<bool> sound = true;
+    std::atomic<bool> refused = false;
   };
   const std::shared_ptr<Job> job(
       new Job{std::move(work), std::move(done), parts, std::vector<std::string>(parts)});
@@ -39,14 +55,22 @@ void RankContext::run_parts(Lane lane, size_t parts, std::function<void(size_t)>
     for (const std::string& error : job->disk_errors) {
       if (!error.empty()) return fail(error);
     }
+    if (job->refused) checkpoints_resume_at = loop.now() + kPauseAfterRefusal;
     if (job->done) std::exchange(job->done, nullptr)(job->sound);
     const bool awaited = lane != Lane::kBackground && lane != Lane::kQuery;
     awaited&& jobs_running[lane] + jobs_running[Lane::kCompute] == 0 ? hurry() : changed();
   };
   for (size_t part = 0; part < parts; ++part) {
-    const auto run_part = [job, part] {
+    const auto run_part = [this, job, part] {
       try {
-        job->work(part);
+        try {
+          job->work(part);
+        } catch (const DiskFull& error) {
+          if (!space.exhausted()) spdlog::warn("it waits for room on its disk: {}", error.what());
+          job->sound = false;
+          job->refused = true;
+          space.note_refusal();
+        }
       } catch (const CorruptData&) {
         job->sound = false;
       } catch (const DiskError& error) {

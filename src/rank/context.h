@@ -29,7 +29,8 @@ struct RankContext {
   wire::Directive directive;
   wire::RankStats stats;
   std::map<Lane, size_t> jobs_running;
-  DiskSpace space{volume, config.disk_reserve};
+  DiskSpace space{volume, config};
+  Time checkpoints_resume_at;  // after a write that was refused
 
   const RankName& name() const { return config.card.name; }
   const protocol::LedgerState& appended() const { return ledger.appended(); }
@@ -38,10 +39,17 @@ struct RankContext {
   bool short_of_disk() const {
     return !space.can_spare(double(config.handoff_bytes) - double(stats.handoff_bytes));
   }
+  // Whether it is worth beginning to write, or to fetch, checkpoints of so many bytes.
+  bool has_room_for_checkpoints(double bytes) const {
+    return loop.now() >= checkpoints_resume_at && bytes <= space.free();
+  }
   // The leader's proposal, if it is for the next epoch.
   const protocol::Commit* proposal() const;
   // The leader's order to copy this shard, if any.
   const wire::Copy* copy_order(ShardId shard) const;
+
+  // What the directive says of this shard.
+  wire::ShardProgress progress_of(ShardId shard) const;
 
   // For reading or writing another holder's record: a commit may wait for only the newest.
   Lane lane_for_record(Epoch epoch) const {
@@ -49,8 +57,8 @@ struct RankContext {
   }
 
   // Runs work(0) to work(parts - 1) on other threads, and then `done` and `changed` on the loop.
-  // `sound` is false if any part threw CorruptData. If any threw DiskError the rank fails, and
-  // `done` is never called.
+  // `sound` is false if any part threw CorruptData or DiskFull. If any threw another DiskError the
+  // rank fails, and `done` is never called.
   using Done = std::function<void(bool sound)>;
   void run_parts(Lane lane, size_t parts, std::function<void(size_t)> work, Done done);
   void run(Lane lane, Task work, Done done);

@@ -34,25 +34,30 @@ SegmentLabel last_label(uint64_t study_id, ByteView records) {
 }  // namespace
 
 // A rank that ran out of disk would be shed, and its shards would then fill the others' disks.
-// So a shard rather stays short of a copy, until the leader gives this rank up for another.
+// So a shard rather stays short of a copy, until the leader finds a rank with room.
 void Fetcher::find_copies_without_room() {
-  const bool had_room = std::exchange(without_room_, {}).empty();
-  if (context_.directive.copies.empty()) return;
+  without_room_.clear();
   double stored = 0, copies = 0;
   for (const auto& [id, shard] : shards_) {
     const auto bytes = double(shard.store()->total_bytes());
     stored += bytes, copies += bytes > 0;
   }
-  double wanted = 0;
-  for (const auto& [id, shard] : shards_) {
-    if (!context_.copy_order(id) || context_.appended().holds(context_.name(), id)) continue;
-    // It will be about as large as the others.
-    wanted += std::max(stored / std::max(copies, 1.0) - double(shard.store()->total_bytes()), 0.0);
-    if (!context_.space.can_spare(wanted)) without_room_.push_back(id);
+  // Each will be about as large as the others.
+  const double usual = std::max(stored / std::max(copies, 1.0), 1.0);
+  double room = context_.space.room();
+  for (const bool ordered : {true, false}) {
+    for (const auto& [id, shard] : shards_) {
+      if (context_.appended().holds(context_.name(), id)) continue;
+      if ((context_.copy_order(id) != nullptr) != ordered) continue;
+      const double wanted = std::max(usual - double(shard.store()->total_bytes()), 0.0);
+      if (wanted > room) {
+        without_room_.push_back(id);
+      } else {
+        room -= wanted;
+      }
+    }
   }
-  if (had_room && !without_room_.empty()) {
-    spdlog::warn("its disk has no room for a copy of shard {}", without_room_.front());
-  }
+  room_for_copies_ = uint32_t(std::clamp<double>(room / usual, 0, context_.config.layout.shards()));
 }
 
 const RankName* Fetcher::source_for(ShardId shard) const {
@@ -236,6 +241,15 @@ void Fetcher::resume_download(ShardId shard, Fetch& fetch) {
   ask_for_part(shard, fetch);
 }
 
+double Fetcher::bytes_awaited() const {
+  double bytes = 0;
+  for (const auto& [id, fetch] : fetches_) {
+    if (!fetch.download) continue;
+    bytes += std::max(double(shards_.at(id).state_bytes()) - double(fetch.download->offset), 0.0);
+  }
+  return bytes;
+}
+
 void Fetcher::download_if_due(const Shard& shard, Fetch& fetch) {
   if (context_.loop.now() < fetch.resume_at || fetch.download ||
       fetch.source_checkpoint <= shard.checkpoint_epoch() ||
@@ -245,6 +259,7 @@ void Fetcher::download_if_due(const Shard& shard, Fetch& fetch) {
   const auto downloads = std::ranges::count_if(
       fetches_, [](const auto& entry) { return entry.second.download.has_value(); });
   const bool pressing = fetch.source_checkpoint > shard.stored() || shard.log_overgrown();
+  if (!context_.has_room_for_checkpoints(double(shard.state_bytes()) + bytes_awaited())) return;
   // The disk's reserve has room for no more than the routine ones.
   if (downloads < kMostRoutineDownloads || (pressing && !context_.space.exhausted())) {
     fetch.download = Download{fetch.source_checkpoint};
@@ -333,6 +348,10 @@ void Fetcher::receive(Fetch& fetch, const wire::CheckpointPart& part, Buffer pay
     if (!found) return discard(draft);
     Fetch& fetch = *found;
     fetch.download->writing = false;
+    if (!sound && !last) {  // there was no room
+      back_off(fetch);
+      return end_download(fetch);
+    }
     fetch.download->paused = !last;
     if (!last) return resume_download(id, fetch);
     fetch.download.reset();

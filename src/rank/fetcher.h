@@ -24,8 +24,9 @@ class Fetcher {
   // its archives; or 0.
   uint64_t downloaded(const Shard& shard) const;
   bool is_downloading(ShardId shard) const;
-  // Whether a copy that the leader has ordered waits for room on the disk.
-  bool lacks_room() const { return !without_room_.empty(); }
+  // As in wire::Report.
+  const std::vector<ShardId>& without_room() const { return without_room_; }
+  uint32_t room_for_copies() const { return room_for_copies_; }
   const HandoffFetcher& handoffs() const { return handoffs_; }
 
  private:
@@ -77,6 +78,7 @@ class Fetcher {
   void receive(Fetch& fetch, const wire::Archives& archives, Buffer payload);
   // Null if that download has ended.
   Fetch* still_downloading(ShardId shard, const std::shared_ptr<ShardStore::Draft>& draft);
+  double bytes_awaited() const;  // of the checkpoints that are being downloaded
   void download_if_due(const Shard& shard, Fetch& fetch);
   void back_off(Fetch& fetch);
   void end_download(Fetch& fetch);
@@ -86,8 +88,9 @@ class Fetcher {
   Shards& shards_;
   std::map<RankName, Peer> peers_;
   std::map<ShardId, Fetch> fetches_;
-  std::vector<ShardId> without_room_;  // copies that the leader has ordered, and that must wait
-  Duration between_transfers_{};       // of one new copy
+  std::vector<ShardId> without_room_;
+  uint32_t room_for_copies_ = 0;
+  Duration between_transfers_{};  // of one new copy
   HandoffFetcher handoffs_{context_, [this](const RankName& rank) { return channel_to(rank); }};
 };
 

@@ -92,11 +92,11 @@ void Keeper::write(const Runs& runs) {
     }
     *written = write_handoffs(volume, handoffs);
   };
-  context_.run(Lane::kCommitDisk, work, [this, written](bool sound) {
+  context_.run(Lane::kCommitDisk, work, [this, written, runs](bool sound) {
+    for (const auto& [id, run] : runs) arrivals_.erase(id);
     for (const auto& [id, extent] : *written) {
       QUORRA_CHECK(sound && !kept_.contains(id));
       kept_[id] = extent;
-      arrivals_.erase(id);
       context_.stats.values_kept += context_.config.layout.run_values({id.shard, id.shard + 1});
     }
   });
@@ -178,24 +178,24 @@ void Keeper::retry_unreadable(bool caught_up) {
 // Only the published ledger can say so. An attempt that it does not know may well have been
 // committed, unless this rank has caught up: only published attempts are handed off, so this one
 // was left by a history that a restore has undone.
-bool Keeper::spent(Token token, bool caught_up) const {
-  if (!context_.appended().find(token)) return caught_up;
-  const protocol::Attempt* attempt = context_.ledger.published().find(token);
+bool Keeper::spent(wire::HandoffId id, bool caught_up) const {
+  if (!context_.appended().find(id.token)) return caught_up;
+  const protocol::Attempt* attempt = context_.ledger.published().find(id.token);
   if (!attempt || attempt->open()) return false;
   return attempt->state == protocol::Attempt::State::kFenced ||
-         attempt->epoch <= context_.directive.replicated;
+         attempt->epoch <= context_.progress_of(id.shard).replicated;
 }
 
 void Keeper::delete_spent(bool caught_up) {
   std::set<std::string> names;
-  for (auto first = kept_.begin(); first != kept_.end();) {
-    const auto end = kept_.upper_bound({first->first.token, std::numeric_limits<ShardId>::max()});
-    if (spent(first->first.token, caught_up)) {
-      for (auto each = first; each != end; ++each) names.insert(each->second.file);
-      kept_.erase(first, end);
-    }
-    first = end;
+  for (const auto& [id, extent] : kept_) {
+    if (spent(id, caught_up)) names.insert(extent.file);
   }
+  if (names.empty()) return;
+  for (const auto& [id, extent] : kept_) {
+    if (!spent(id, caught_up)) names.erase(extent.file);  // they may share it
+  }
+  std::erase_if(kept_, [&](const auto& handoff) { return names.contains(handoff.second.file); });
   if (!names.empty()) remove(std::move(names));
 }
 

@@ -53,7 +53,7 @@ class Keeper {
   using Runs = std::map<wire::HandoffId, std::shared_ptr<StagedRun>>;
 
   uint64_t most_bytes(ShardId shard) const;
-  bool spent(Token token, bool caught_up) const;
+  bool spent(wire::HandoffId id, bool caught_up) const;
   bool wanted(wire::HandoffId id) const;
   bool has_disk_for(uint64_t bytes) const;
   void delete_spent(bool caught_up);

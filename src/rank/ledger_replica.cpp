@@ -6,6 +6,7 @@ namespace quorra::rank {
 namespace {
 
 constexpr uint64_t kChecksPerScrub = 30;
+constexpr Duration kRetryPause = 200ms;
 
 }  // namespace
 
@@ -15,7 +16,15 @@ LedgerReplica::LedgerReplica(RankContext& context)
       promised_(std::max(file_.recovered_promise(), context.ledger.head().term)),
       synced_promise_(promised_),
       early_promises_(file_.recovered_promises()),
-      persisted_(context.ledger.head()) {}
+      persisted_(context.ledger.head()) {
+  // Before any record can take its room.
+  context.space.note_ledger_bytes(file_.bytes());
+  try {
+    context.space.renew_spare();
+  } catch (const DiskFull&) {
+    context.space.note_refusal();
+  }
+}
 
 void LedgerReplica::promise(Term term) {
   promised_ = std::max(promised_, term);
@@ -58,20 +67,26 @@ void LedgerReplica::check_disk() {
 
 void LedgerReplica::write_if_behind() {
   const protocol::Head head = context_.ledger.head();
+  if (context_.loop.now() < retry_at_) return;  // check_disk() will call again
   if (busy_ || (promised_ == synced_promise_ && head == persisted_)) return;
   busy_ = true;
   context_.run(
       Lane::kCommitDisk,
       [this, update = LedgerFile::Update{promised_, context_.ledger.excerpt_after(persisted_)}] {
         file_.write(update);
+        context_.space.note_ledger_bytes(file_.bytes());
       },
-      [this, head, promised = promised_, started = context_.loop.now()](bool) {
+      [this, head, promised = promised_, started = context_.loop.now()](bool sound) {
+        busy_ = false;
+        // The first refusal frees the spare file, so it is worth trying again at once.
+        refusals_ = sound ? 0 : refusals_ + 1;
+        if (refused()) retry_at_ = context_.loop.now() + kRetryPause;
+        if (!sound) return write_if_behind();
         context_.stats.syncs += 1;
         context_.stats.sync_ns += (context_.loop.now() - started).count();
         if (head.index == 0) early_promises_.push_back(promised);
         synced_promise_ = promised;
         persisted_ = head;
-        busy_ = false;
         write_if_behind();
       });
 }

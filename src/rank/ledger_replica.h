@@ -25,6 +25,8 @@ class LedgerReplica {
     return context_.ledger.head().index == 0 ? early_promises_ : std::vector<Term>();
   }
   const protocol::Head& persisted() const { return persisted_; }
+  // Whether there was no room for the last write, even without the spare file.
+  bool refused() const { return refusals_ > 1; }
 
  private:
   void write_if_behind();
@@ -36,6 +38,8 @@ class LedgerReplica {
   std::vector<Term> early_promises_;
   protocol::Head persisted_;
   bool busy_ = false;
+  uint64_t refusals_ = 0;  // in a row
+  Time retry_at_;
   uint64_t checks_ = 0;
 };
 

@@ -69,6 +69,7 @@ class RankNode : public Rank {
     for (auto& [id, store] : ShardStore::recover(context_.volume)) {
       if (id < context_.config.layout.shards()) shards.try_emplace(id, context_, id, store);
     }
+    context_.space.give_up_spare();
     context_.space.measure();
     return shards;
   }
@@ -201,8 +202,6 @@ class RankNode : public Rank {
   void take_up_and_drop_shards() {
     const protocol::LedgerState& ledger = context_.appended();
     const wire::Directive& directive = context_.directive;
-    const bool may_drop =
-        directive.settled && directive.published.index >= ledger.placement_version();
     const auto take_up = [this](ShardId id) {
       if (shards_.contains(id)) return;
       shards_.try_emplace(id, context_, id, std::make_shared<ShardStore>(context_.volume, id));
@@ -211,10 +210,11 @@ class RankNode : public Rank {
     for (const wire::Copy& copy : directive.copies) {
       if (copy.shard < ledger.shards()) take_up(copy.shard);
     }
-    if (!may_drop) return;
+    if (directive.published.index < ledger.placement_version()) return;
     std::erase_if(shards_, [&](const auto& entry) {
       const auto& [id, shard] = entry;
-      if (ledger.holds(context_.name(), id) || context_.copy_order(id) || serves_a_pin(shard)) {
+      if (!context_.progress_of(id).settled || ledger.holds(context_.name(), id) ||
+          context_.copy_order(id) || serves_a_pin(shard)) {
         return false;
       }
       context_.run(
@@ -291,9 +291,9 @@ class RankNode : public Rank {
     const protocol::Commit* proposal = context_.proposal();
     for (auto& [id, shard] : shards_) {
       if (!context_.is_primary(id)) continue;
-      if (shard.stored() < ledger.epoch()) {
+      if (const Epoch folded = shard.folded(); folded < ledger.epoch()) {
         // The leader made sure that this epoch's record would not be too large.
-        prepare(shard, ledger.commit_of(shard.stored() + 1), UINT64_MAX);
+        prepare(shard, ledger.commit_of(folded + 1), UINT64_MAX);
       } else if (proposal && shard.overflowed(*proposal)) {
         refused_ = proposal->proposal;
       } else if (proposal) {
@@ -359,7 +359,10 @@ class RankNode : public Rank {
                         .refused = refused_,
                         .record_budget = context_.config.record_bytes,
                         .most_senders = most_senders(),
-                        .disk_exhausted = context_.space.exhausted() || fetcher_.lacks_room(),
+                        .disk_exhausted = context_.space.exhausted(),
+                        .ledger_refused = replica_.refused(),
+                        .room_for_copies = fetcher_.room_for_copies(),
+                        .without_room = fetcher_.without_room(),
                         .unreachable = fetcher_.unreachable(),
                         .problem = problem_};
     context_.stats.overflow_bytes = 0;
@@ -395,6 +398,7 @@ class RankNode : public Rank {
   wire::RankStats stats() const {
     wire::RankStats stats = context_.stats;
     stats.bytes_written = context_.volume.bytes_written;
+    stats.free_bytes = uint64_t(std::clamp(context_.space.free(), 0.0, 1e18));
     stats.repairs = context_.volume.damage_found;
     for (const auto& [id, shard] : shards_) stats.stored_bytes += shard.store()->total_bytes();
     return stats;

@@ -28,6 +28,9 @@ struct RankConfig {
   // A shard is checkpointed when its log has grown to this multiple of its state.
   double checkpoint_log_ratio = study::kUsualLogRatio;
   uint64_t disk_reserve = 0;  // see DiskSpace
+  // If set, the reserve grows to what this gives for the most free bytes that have been seen.
+  std::function<double(double free_bytes)> reserve_for;
+  uint64_t disk_spare = 0;  // the spare file's size beyond the ledger's; 0 for no such file
   size_t descriptor_limit = SIZE_MAX;
   size_t most_open_files = SIZE_MAX;  // the descriptors that the disk's files share
   // Called once, when the rank has nothing more to do and its process should end. `failure` is

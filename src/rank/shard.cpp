@@ -45,6 +45,11 @@ void Shard::reconcile() {
   reread_if_wanted_again();
   stored_ = store_->stored(context_.appended());
   if (fresh_record_.proposal != 0 && !context_.proposal()) fresh_record_ = {};
+  // The runs' values may be gone by now, so it could not be folded again.
+  if (refused_ != 0 && !context_.space.exhausted() &&
+      std::exchange(refused_, 0) == fresh_record_.proposal) {
+    log(fresh_record_.proposal, fresh_record_.pieces);
+  }
 
   const wire::Copy* order = context_.copy_order(id_);
   if (!context_.is_primary(id_) && !(order && order->load)) return live_.unload();
@@ -64,7 +69,7 @@ bool Shard::must_fold_again(Epoch in_memory) const {
   const auto is_at_hand = [this](const wire::FetchHandoff& order) {
     return order.id.shard == id_ && !order.keepers.empty();
   };
-  return stored_ < in_memory && logging_ == 0 &&
+  return stored_ < in_memory && logging_ == 0 && !context_.space.exhausted() &&
          std::ranges::any_of(context_.directive.handoffs, is_at_hand) && !unarchived(in_memory);
 }
 
@@ -82,9 +87,16 @@ void Shard::load(bool urgent) {
 
 bool Shard::can_prepare(const protocol::Commit& proposal) const {
   const std::optional<Label> label = loaded(context_.appended());
-  return !live_.busy() && label && label->epoch + 1 == proposal.epoch &&
-         !context_.space.exhausted() && !in_memory(proposal.epoch, proposal.proposal) &&
-         !(log_overgrown() && checkpoint_due());
+  if (live_.busy() || !label || label->epoch + 1 != proposal.epoch ||
+      in_memory(proposal.epoch, proposal.proposal)) {
+    return false;
+  }
+  if (context_.space.exhausted()) return proposal.epoch <= context_.appended().epoch();
+  return !(log_overgrown() && checkpoint_due());
+}
+
+Epoch Shard::folded() const {
+  return context_.space.exhausted() ? std::max(stored_, loaded_epoch().value_or(0)) : stored_;
 }
 
 void Shard::prepare(const protocol::Commit& proposal, const std::vector<RunValues>& runs,
@@ -94,8 +106,9 @@ void Shard::prepare(const protocol::Commit& proposal, const std::vector<RunValue
   const auto count = static_cast<uint32_t>(runs.size());
   const Label next{proposal.epoch, proposal.proposal, live_.label()->runs + count};
   live_.fold(next, runs, count > 1 ? most_record_bytes : UINT64_MAX,
-             [this, next, count](LiveShard::Folded folded) {
+             [this, next, count, logs = !context_.space.exhausted()](LiveShard::Folded folded) {
                record_bytes_per_run_ = folded.code_bytes / count + 1;
+               if (!logs && next.epoch <= context_.appended().epoch()) return;
                if (!folded.record.empty()) return log(next.proposal, std::move(folded.record));
                overflowed_ = next.proposal;
              });
@@ -115,7 +128,10 @@ void Shard::log(ProposalId proposal, std::vector<Buffer> record) {
       [store = store_, header, record = std::move(record), limit = log_file_limit()] {
         store->append({&header, 1}, record, limit);
       },
-      lifetime_.guard([this](bool) { --logging_; }));
+      lifetime_.guard([this, proposal](bool sound) {
+        --logging_;
+        if (!sound) refused_ = proposal;
+      }));
 }
 
 void Shard::append(SegmentKind kind, Buffer segments, Lane lane, RankContext::Done done) {
@@ -214,8 +230,8 @@ void Shard::write_checkpoint(Task done) {
     draft.file->overwrite(0, preface().view());
     store->adopt(draft);
   };
-  context_.run(Lane::kBackground, write, [&stats = context_.stats, done](bool) {
-    ++stats.checkpoints;
+  context_.run(Lane::kBackground, write, [&stats = context_.stats, done](bool sound) {
+    stats.checkpoints += sound;
     done();
   });
 }

@@ -25,7 +25,8 @@ class Shard {
   // primary, and is freed otherwise.
   void reconcile();
   // Whether prepare() may be called for this proposal, and has not been yet. A shard whose log is
-  // overgrown waits for its checkpoint.
+  // overgrown waits for its checkpoint. On an exhausted disk only committed epochs are folded, and
+  // only in memory, for readers. Their handoffs remain until the files have caught up.
   bool can_prepare(const protocol::Commit& proposal) const;
   // Folds the proposal's runs, and logs the record. If there are several runs and the record would
   // be too large, it does neither, and overflowed() is true.
@@ -62,6 +63,10 @@ class Shard {
   const std::shared_ptr<ShardStore>& store() const { return store_; }
   // The last appended epoch that the files can rebuild, as of the last reconcile().
   Epoch stored() const { return stored_; }
+  // The epoch after which a primary goes on folding.
+  Epoch folded() const;
+  // About the size of a checkpoint of the newest epoch.
+  uint64_t state_bytes() const;
   // The last appended epoch that is in memory.
   std::optional<Epoch> loaded_epoch() const;
   wire::Holding holding() const;
@@ -81,7 +86,6 @@ class Shard {
   void load(bool urgent);
   void log(ProposalId proposal, std::vector<Buffer> record);
   uint64_t log_file_limit() const;
-  uint64_t state_bytes() const;  // roughly, at the last appended epoch
   bool log_long_enough() const;  // for a checkpoint
   // The records whose kept values must be archived before a checkpoint of this epoch can count, or
   // nothing if one is missing.
@@ -100,7 +104,8 @@ class Shard {
   bool arriving_ = false;  // this rank is a target of the shard, and not yet a holder
   size_t rereadings_ = 0;  // jobs that reread_if_wanted_again() has begun
   FreshRecord fresh_record_;
-  size_t logging_ = 0;  // jobs that log() has begun
+  size_t logging_ = 0;      // jobs that log() has begun
+  ProposalId refused_ = 0;  // there was no room for its record
   ProposalId overflowed_ = 0;
   uint64_t record_bytes_per_run_ = 0;
   std::optional<Epoch> outgrown_elsewhere_;

@@ -45,15 +45,13 @@ void Upkeep::speed_test(Bytes test_payload, Task done) {
   const auto work = [&disk = context_.volume.disk, test_payload = std::move(test_payload)] {
     uint64_t digest = 0;
     for (int pass = 0; pass < kSpeedTestPasses; ++pass) digest = checksum(test_payload, digest);
-    const std::shared_ptr<File> file = disk.create(kSpeedTestFile);
     const ByteView pieces[] = {test_payload, std::as_bytes(std::span(&digest, 1))};
-    file->append(pieces);
-    file->sync();
+    write_new_file(disk, kSpeedTestFile, pieces);
     disk.remove(kSpeedTestFile);
   };
-  context_.run(Lane::kCommitDisk, work, [this, done](bool) {
+  context_.run(Lane::kCommitDisk, work, [this, done](bool sound) {
     testing_speed_ = false;
-    done();
+    if (sound) done();
   });
 }
 
@@ -61,9 +59,14 @@ void Upkeep::measure_space() {
   if (context_.loop.now() < measure_at_) return;
   measure_at_ = Time::max();
   context_.run(
-      Lane::kBackground, [&space = context_.space] { space.measure(); },
-      [this](bool) {
-        measure_at_ = context_.loop.now() + (context_.short_of_disk() ? 0s : kMeasuringPeriod);
+      Lane::kBackground,
+      [&space = context_.space] {
+        space.measure();
+        space.renew_spare();
+      },
+      [this](bool sound) {
+        measure_at_ =
+            context_.loop.now() + (sound && context_.short_of_disk() ? 0s : kMeasuringPeriod);
       });
 }
 
@@ -80,6 +83,7 @@ void Upkeep::checkpoint_next() {
   for (auto& [id, shard] : shards_) {
     // Each checkpoint lets the log grow again, so the files would pile up behind slow deletions.
     if (shard.truncating()) continue;
+    if (!context_.has_room_for_checkpoints(double(shard.state_bytes()))) continue;
     if (shard.checkpoint_due() && (!neediest || shard.log_excess() > neediest->log_excess())) {
       neediest = &shard;
     }

@@ -7,8 +7,6 @@ from errno import EDQUOT
 from pathlib import Path
 from typing import Any, Mapping
 
-import pytest
-
 from audit.lab.scenario import assert_promises_hold
 from support.cluster import QUORRA, Cluster, merged, private_network, within
 from support.given_values import lockgate_like
@@ -17,6 +15,11 @@ from support.preload import preload
 from support.studies import HOST, plan_of, play, synthetic_study
 from support.synthetic import Ensemble
 from support.viewer import Viewer
+
+
+def has_every_copy(status: dict[str, Any]) -> bool:
+    """Here etcd is on one host. That weakness is named only once all else is fully replicated."""
+    return bool(status["fully_replicated"] or status["weakness"].startswith("etcd has no majority"))
 
 
 class Spread(Cluster):
@@ -34,6 +37,13 @@ class Spread(Cluster):
         for _ in range(self.study["server"]["ranks"]):
             self.add_rank(disk_bytes)
         self.wait_until_healthy()
+
+    def wait_until_healthy(self) -> dict[str, Any]:
+        def healthy(status: dict[str, Any]) -> bool:
+            states = {node["state"] for node in status["nodes"]}
+            return has_every_copy(status) and states <= {"up", "leader", "standby"}
+
+        return self.wait_for(healthy, "every node to be up, and every copy made")
 
     def host(self, index: int) -> str:
         return self.network + str(index + 1)
@@ -83,7 +93,6 @@ class Spread(Cluster):
         self.kill_everything()
 
 
-@pytest.mark.xfail(reason="a pause on tight disks stops the study")
 def test_a_pause_after_a_lost_rank_does_not_stop_the_study_for_good(
     tmp_path: Path, mount: Mount
 ) -> None:
@@ -94,7 +103,7 @@ def test_a_pause_after_a_lost_rank_does_not_stop_the_study_for_good(
         study.send(200, 4000, interval=0.1)
         study.quorra("down", "--host", study.host(0))
         time.sleep(4)
-        study.wait_for(lambda status: status["fully_replicated"], "the lost copies")
+        study.wait_for(has_every_copy, "the lost copies")
         assert study.goes_on(20, 60), "three ranks are not enough, so the rig is wrong"
         for index in (1, 2, 3) * 3:  # about one pause in two stops it
             with study.paused(study.rank(index)):
@@ -113,7 +122,6 @@ def map_status(cluster: Cluster) -> int:
         return 0
 
 
-@pytest.mark.xfail(reason="a rank that is short of disk kills itself")
 def test_maps_can_be_read_while_the_disks_are_short(tmp_path: Path, mount: Mount) -> None:
     with Spread(tmp_path, mount, {"cells": 100_000, "server": {"ranks": 3}}) as study:
         study.start(200e6)
@@ -149,7 +157,6 @@ int statvfs(const char* path, struct statvfs* status) {
 """
 
 
-@pytest.mark.xfail(reason="a spent quota kills every rank")
 def test_maps_can_be_read_when_a_quota_is_spent(tmp_path: Path, mount: Mount) -> None:
     with Spread(tmp_path, mount, {"cells": 100_000, "server": {"ranks": 2}}) as study:
         study.environment |= preload(AS_UNDER_A_QUOTA, tmp_path / "quota.so")
@@ -163,7 +170,6 @@ def test_maps_can_be_read_when_a_quota_is_spent(tmp_path: Path, mount: Mount) ->
         assert set(answers[-5:]) == {200}, f"{answers}: {study.describe()}"
 
 
-@pytest.mark.xfail(reason="new ranks do not relieve short disks")
 def test_new_ranks_relieve_a_study_whose_disks_are_short(tmp_path: Path, mount: Mount) -> None:
     changes = {"server": {"ranks": 3, "checkpoint_log_ratio": 0.25}}
     with Spread(tmp_path, mount, changes) as study:
@@ -179,7 +185,6 @@ def test_new_ranks_relieve_a_study_whose_disks_are_short(tmp_path: Path, mount: 
         assert study.goes_on(10, 90), study.describe()
 
 
-@pytest.mark.xfail(reason="a rank that began on a full disk has no reserve")
 def test_a_rank_that_began_on_a_full_disk_keeps_its_reserve(tmp_path: Path, mount: Mount) -> None:
     changes = {"cells": 10_000, "server": {"ranks": 2, "checkpoint_log_ratio": 2}}
     with Spread(tmp_path, mount, changes) as study:
@@ -197,7 +202,6 @@ def test_a_rank_that_began_on_a_full_disk_keeps_its_reserve(tmp_path: Path, moun
         assert not within(20, study.crashes), study.describe()
 
 
-@pytest.mark.xfail(reason="late shards cannot be read on short disks")
 def test_late_shards_can_be_read_while_the_disks_are_short(tmp_path: Path, mount: Mount) -> None:
     changes = {"server": {"ranks": 3, "checkpoint_log_ratio": 0.25}}
     with Spread(tmp_path, mount, changes) as study:
@@ -216,17 +220,14 @@ def test_late_shards_can_be_read_while_the_disks_are_short(tmp_path: Path, mount
         assert readable, f"{map_status(study)}: {study.describe()}"
 
 
-@pytest.mark.xfail(reason="late shards cannot be read on short disks")
 def test_maps_can_be_read_when_disks_run_short_in_turn(tmp_path):
     assert_promises_hold(tmp_path, "2,2,2", "", "maps_as_disks_run_short_in_turn")
 
 
-@pytest.mark.xfail(reason="a full disk is blamed on etcd")
 def test_a_full_disk_leaves_maps_or_is_named(tmp_path):
     assert_promises_hold(tmp_path, "2", "shared=1", "maps_on_full_disks")
 
 
-@pytest.mark.xfail(reason="extend does not check the disks", strict=True)
 def test_an_extension_is_refused_if_its_kept_values_do_not_fit(
     tmp_path: Path, mount: Mount
 ) -> None:
@@ -239,7 +240,6 @@ def test_an_extension_is_refused_if_its_kept_values_do_not_fit(
 
 
 @needs_mounts
-@pytest.mark.xfail(reason="with --hosts the disk is not checked", strict=True)
 def test_a_study_on_several_hosts_is_refused_if_its_disk_is_too_small(make_cluster, tmp_path):
     """The ranks need over 4 GB of disk between them, and share 200 MB. No run is sent."""
     cluster = make_cluster(lockgate_like(100_000, 3))

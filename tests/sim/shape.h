@@ -37,6 +37,7 @@ struct Shape {
   uint64_t record_bytes = 1 << 30;   // each rank's budget
   uint64_t handoff_bytes = 1 << 30;  // likewise
   uint64_t disk_reserve = 0;
+  uint64_t disk_spare = 0;
   double checkpoint_log_ratio = 0.5;
   bool high_water_mark_rises =
       true;  // or else the high-water mark knows only that the study has begun

@@ -22,13 +22,14 @@ class SimulatedDisk::Handle final : public File {
   void append(std::span<const ByteView> pieces) override {
     Bytes joined;
     for (const ByteView piece : pieces) joined.insert(joined.end(), piece.begin(), piece.end());
-    const uint64_t room = disk_.free_bytes();
+    const uint64_t room =
+        std::min(disk_.free_bytes(), disk_.quota - std::min(disk_.quota, disk_.used_bytes()));
     const auto end = joined.begin() + std::min<uint64_t>(joined.size(), room);
     const auto middle = joined.begin() + (end - joined.begin()) / 2;
     inode_->data.insert(inode_->data.end(), joined.begin(), middle);
     disk_.count_change();
     inode_->data.insert(inode_->data.end(), middle, end);
-    if (end != joined.end()) throw DiskError("no space left on device");
+    if (end != joined.end()) throw DiskFull("no space left on device");
   }
 
   void overwrite(uint64_t offset, ByteView bytes) override {

@@ -32,6 +32,7 @@ class SimulatedDisk final : public Disk {
 
   // Appends beyond this write what fits and throw.
   uint64_t capacity = UINT64_MAX;
+  uint64_t quota = UINT64_MAX;  // like the capacity, but free_bytes() does not show it
   // While set, syncs throw. What they should have stored stays readable until drop_cache() or a
   // power cut, even if a later sync through another handle succeeds.
   bool failing_syncs = false;

@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "api/service/routes.h"
+#include "platform/base/readable.h"
 #include "study/directory/claim.h"
 #include "study/kept_values.h"
 #include "study/sampling/design.h"
@@ -218,6 +219,28 @@ void post_retries(RouteContext& context, const CallPtr& call) {
                  [=](const protocol::LedgerState&) { call->reply(body); });
 }
 
+// The ranks of one host share a disk if their directories lie side by side.
+void check_room_for_kept_values(uint32_t count, const protocol::LedgerState& ledger,
+                                const RouteContext& context) {
+  if (count <= ledger.settings().run_count) return;
+  const double runs = count - ledger.at(ledger.epoch()).runs;
+  std::map<std::pair<std::string, std::string>, double> needs;
+  for (const coordinator::RankHealth& rank : context.health().ranks) {
+    const protocol::NodeCard& card = rank.card;
+    if (!rank.stats.free_bytes || rank.state == coordinator::RankHealth::State::kDown) continue;
+    double& needed = needs[{card.host, card.dir.substr(0, card.dir.rfind('/'))}];
+    for (const ShardId shard : ledger.held_shards(card.name))
+      needed += runs * double(context.study_info.layout.kept_bytes({shard, shard + 1}));
+    if (needed <= double(*rank.stats.free_bytes)) continue;
+    throw http::Error(
+        400,
+        fmt::format("the study cannot grow to {} runs: their kept values need at least {} more "
+                    "disk on {}, and {} is free. Ask for fewer, make room, or add ranks.",
+                    count, readable_bytes(needed), card.host,
+                    readable_bytes(double(*rank.stats.free_bytes))));
+  }
+}
+
 void post_settings(RouteContext& context, const CallPtr& call) {
   const Json changes = call->body({"run_count", "concurrency", "max_attempts", "paused"});
   const auto confirm = [call, changes](const protocol::LedgerState& ledger) {
@@ -232,6 +255,7 @@ void post_settings(RouteContext& context, const CallPtr& call) {
   context.read(call, [=, &context](const protocol::LedgerState& ledger) {
     if (amend.run_count) {
       check_run_count(*amend.run_count, ledger.settings(), context.study_info);
+      check_room_for_kept_values(*amend.run_count, ledger, context);
       if (!context.study_info.study.design.given.names.empty())
         context.before_extension(*amend.run_count);
     }

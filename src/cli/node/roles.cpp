@@ -17,6 +17,7 @@
 #include "platform/base/readable.h"
 #include "platform/etcd/etcd_store.h"
 #include "platform/os/descriptor_limit.h"
+#include "platform/os/files.h"
 #include "platform/os/os_disk.h"
 #include "rank/rank.h"
 #include "study/descriptors.h"
@@ -25,6 +26,9 @@
 
 namespace quorra::cli {
 namespace {
+
+constexpr size_t kTrialBytes = 64 << 10;
+constexpr uint64_t kSpareBytes = 256 << 10;  // some hundreds of entries in the ledger
 
 study::RankDisk divide_disk(const Node& node, const study::Needs& needs,
                             const study::Machine& machine, study::Share share) {
@@ -79,12 +83,19 @@ void be_rank(Node& node) {
        .overflow_bytes = study::overflow_of_rank(study, needs, machine, share),
        .checkpoint_log_ratio = budget.log_ratio,
        .disk_reserve = budget.reserve,
+       .reserve_for =
+           [&](double free_bytes) {
+             const double room = free_bytes / std::max(share.here, 1u);
+             return double(study::disk_of_rank(study, needs, share.all, room).reserve);
+           },
+       .disk_spare = kSpareBytes,
        .descriptor_limit = descriptor_limit(),
        .most_open_files = open_files,
-       .on_exit = [&](const std::string& failure) {
-         ending = failure;
-         loop.stop();
-       }});
+       .on_exit =
+           [&](const std::string& failure) {
+             ending = failure;
+             loop.stop();
+           }});
   renew_stamp(roster, node.spec());  // now that the folder has proved to be this rank's
   node.announce(node.card(*network));
   node.run(loop);
@@ -111,6 +122,24 @@ EtcdOptions etcd_options(const Node& node) {
   return options;
 }
 
+// Only a write shows a spent quota.
+std::string missing_room(const Node& node) {
+  const std::filesystem::path disk = node.data_dir().parent_path();
+  const std::filesystem::path trial = disk / (".trial-" + node.spec().name);
+  std::error_code ignored;
+  try {
+    if (!is_there(disk)) return "";
+    replace_hint(trial, std::string(kTrialBytes, '.'));
+    std::filesystem::remove(trial, ignored);
+  } catch (const FileError& error) {
+    if (error.code() == ENOSPC || error.code() == EDQUOT) {
+      return fmt::format("room for {}: {}. Free some, and the study goes on", disk.string(),
+                         std::generic_category().message(error.code()));
+    }
+  }
+  return "";
+}
+
 void be_coordinator(Node& node) {
   const study::Study& study = node.study();
   OsLoop loop;
@@ -135,6 +164,7 @@ void be_coordinator(Node& node) {
        .step_timeout = study.runs.step_timeout,
        .descriptor_limit = descriptor_limit(),
        .earlier_timelines = static_cast<uint32_t>(node.directory().earlier_timelines().size()),
+       .missing_room = [&node] { return missing_room(node); },
        .amend_health = [&](coordinator::Health& health) { hosts.amend(health); }});
   const auto served = std::move(service);  // so that it is destroyed before the coordinator
   served->serve(loop, *coordinator, [&node](uint32_t runs) {

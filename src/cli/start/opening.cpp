@@ -114,9 +114,8 @@ void check_room_to_begin(const fs::path& path, const study::Study& study,
     share.here = turn == used ? 0 : (share.here + used - 1 - turn) / used;
   }
   study::check_memory(study, needs, machine, share);
-  if (hosts.empty()) study::check_disk(study, needs, machine, share);
-  if (!hosts.empty() && data_dir.empty()) share.here = share.all;
-  study::check_room_for_kept_values(study, layout, 0, machine, share);
+  if (!hosts.empty() && data_dir.empty()) share.here = share.all;  // the directory is shared
+  study::check_disk(study, needs, machine, share);
   study::check_descriptor_limit(descriptor_limit());
 }
 

@@ -258,8 +258,11 @@ std::map<RankName, std::vector<wire::FetchHandoff>> Epochs::handoffs_to_fetch() 
   for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
     const RankView& primary = *rule_->copies(shard).front().rank;
     if (rule_->copies(shard).front().current) continue;
-    const Epoch stored = copies.stored(primary, shard).value_or(ledger.epoch());
-    if (stored == ledger.epoch()) continue;
+    Epoch stored = copies.stored(primary, shard).value_or(ledger.epoch());
+    // Without room for records, it folds in memory alone.
+    if (stored < ledger.epoch() && primary.report.disk_exhausted)
+      stored = std::max(stored, primary.holding(shard)->loaded.value_or(0));
+    if (stored >= ledger.epoch()) continue;
     const std::span<const RunId> missed = ledger.runs_between(stored, ledger.epoch());
     const size_t ahead = std::max(ledger.runs_between(stored, stored + 1).size(),
                                   std::min(missed.size(), most_ahead));

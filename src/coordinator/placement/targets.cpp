@@ -34,12 +34,14 @@ TargetChooser::TargetChooser(const protocol::LedgerState& ledger, const Candidat
     ranks_.push_back({.name = name, .paired = std::vector<uint16_t>(names.size())});
   }
   shares_.resize(ranks_.size());
+  room_.resize(ranks_.size());
 
   std::map<std::string, uint32_t> hosts;
   for (const auto& [name, candidate] : candidates) {
     const Id id = candidates_.emplace_back(id_of(name));
     ranks_[id].host = hosts.try_emplace(candidate.host, hosts.size()).first->second;
     ranks_[id].busy = candidate.busy;
+    room_[id] = candidate.room;
     for (const auto& [shard, epoch] : candidate.copies) {
       if (shard < shards_.size()) shards_[shard].copies[id] = epoch;
     }
@@ -104,13 +106,22 @@ int TargetChooser::clashes(const Ids& holders) const {
       std::ranges::count_if(holders, [&](Id rank) { return shares_host(rank, holders); }));
 }
 
+bool TargetChooser::fits(ShardId shard, Id rank) const {
+  return room_[rank] > 0 || shards_[shard].copies.contains(rank) ||
+         among(rank, shards_[shard].holders);
+}
+
+void TargetChooser::take_room(ShardId shard, Id rank) {
+  if (!shards_[shard].copies.contains(rank) && room_[rank] > 0) --room_[rank];
+}
+
 std::optional<TargetChooser::Id> TargetChooser::pick_backup(ShardId shard, const Ids& holders,
-                                                            bool urgent) const {
+                                                            bool urgent, const Ids& barred) const {
   const std::map<Id, Epoch>& copies = shards_[shard].copies;
   std::optional<Id> best;
   std::tuple<bool, bool, int64_t, int, int, std::pair<int, int>> lowest;
   for (const Id id : candidates_) {
-    if (among(id, holders)) continue;
+    if (among(id, holders) || among(id, barred) || !fits(shard, id)) continue;
     const Rank& rank = ranks_[id];
     const auto copy = copies.find(id);
     const int paired = holders.empty() ? 0 : ranks_[holders.front()].paired[id];
@@ -149,7 +160,8 @@ std::vector<protocol::Place> TargetChooser::found() {
 }
 
 std::map<ShardId, Holders> TargetChooser::repair(const std::set<RankName>& keep,
-                                                 const std::set<RankName>& failed) {
+                                                 const std::set<RankName>& failed,
+                                                 const std::set<RankName>& full) {
   std::vector<Ids> staying(shards_.size());
   std::vector<bool> urgent(shards_.size());
   for (ShardId shard = 0; shard < shards_.size(); ++shard) {
@@ -170,14 +182,36 @@ std::map<ShardId, Holders> TargetChooser::repair(const std::set<RankName>& keep,
     const Ids holders = replace_missing(shard, std::move(staying[shard]), urgent[shard]);
     if (holders != shards_[shard].holders) moves_[shard] = names_of(holders);
   }
+  for (ShardId shard = 0; shard < shards_.size() && !full.empty(); ++shard) {
+    if (!moves_.contains(shard)) relieve(shard, full);
+  }
   return moves_;
+}
+
+void TargetChooser::relieve(ShardId shard, const std::set<RankName>& full) {
+  const Ids& present = shards_[shard].holders;
+  Ids holders = present;
+  for (size_t i = 0; i < holders.size(); ++i) {
+    if (!full.contains(ranks_[holders[i]].name)) continue;
+    const Ids others = without(holders, holders[i]);
+    const std::optional<Id> heir = pick_backup(shard, others, false, present);
+    if (!heir || (shares_host(*heir, others) && !shares_host(holders[i], others))) continue;
+    take_room(shard, *heir);
+    holders[i] = *heir;
+  }
+  if (holders == present) return;
+  count(shard, present, -1);
+  count(shard, holders, 1);
+  moves_[shard] = names_of(holders);
 }
 
 TargetChooser::Ids TargetChooser::replace_missing(ShardId shard, Ids holders, bool urgent) {
   const Ids& present = shards_[shard].holders;
   while (holders.size() < replicas_) {
     const std::optional<Id> next = pick_backup(shard, holders, urgent);
+    lacked_room_ |= !std::ranges::all_of(candidates_, [&](Id id) { return fits(shard, id); });
     if (!next) break;
+    take_room(shard, *next);
     if (urgent) ranks_[*next].rebuilding += kWorkToReceive;
     holders.push_back(*next);
   }
@@ -194,11 +228,12 @@ void TargetChooser::move(ShardId shard, const Ids& holders, Id receiver) {
   count(shard, shards_[shard].holders, -1);
   count(shard, holders, 1);
   ++ranks_[receiver].arriving;
+  take_room(shard, receiver);
   moves_[shard] = names_of(holders);
 }
 
 bool TargetChooser::has_room(Id rank) const {
-  return !ranks_[rank].busy && ranks_[rank].arriving < kMostArriving;
+  return !ranks_[rank].busy && room_[rank] > 0 && ranks_[rank].arriving < kMostArriving;
 }
 
 // Unless the receiver is a holder already, one must make way: one on its host, or else the one that

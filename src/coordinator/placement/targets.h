@@ -25,6 +25,7 @@ class TargetChooser {
     std::string host;
     std::map<ShardId, Epoch> copies;  // what it already has, and up to which epoch
     bool busy = false;                // so that it is given a shard only if it must be
+    uint32_t room = UINT32_MAX;       // on its disk, for copies of so many further shards
   };
   using Candidates = std::map<RankName, Candidate>;
 
@@ -36,9 +37,13 @@ class TargetChooser {
   std::vector<protocol::Place> found();
   // New holders for the shards that need them. A holder stays if it is a candidate or in `keep`,
   // and the rest are replaced if possible. A shard is short of a copy until its holders in `failed`
-  // are replaced, so that copying is spread over as many ranks as possible.
+  // are replaced, so that copying is spread over as many ranks as possible. Then, as far as others
+  // have room, the remaining shards leave the ranks that are `full`.
   std::map<ShardId, Holders> repair(const std::set<RankName>& keep,
-                                    const std::set<RankName>& failed);
+                                    const std::set<RankName>& failed,
+                                    const std::set<RankName>& full = {});
+  // Whether repair() passed over a candidate for want of room.
+  bool lacked_room() const { return lacked_room_; }
   // A round of a few moves for each rank. First the primaries are made even, and each block is
   // gathered on as few as may be; then each one's backups are put on other hosts, and spread evenly
   // over the other ranks, which would inherit its shards. Every holder must be a candidate.
@@ -75,8 +80,12 @@ class TargetChooser {
   int share(Id home, Id primary) const;
   bool shares_host(Id rank, std::span<const Id> others) const;
   int clashes(const Ids& holders) const;
-  std::optional<Id> pick_backup(ShardId shard, const Ids& holders, bool urgent = false) const;
+  std::optional<Id> pick_backup(ShardId shard, const Ids& holders, bool urgent = false,
+                                const Ids& barred = {}) const;
   Ids replace_missing(ShardId shard, Ids holders, bool urgent);
+  bool fits(ShardId shard, Id rank) const;
+  void take_room(ShardId shard, Id rank);
+  void relieve(ShardId shard, const std::set<RankName>& full);
   bool has_room(Id rank) const;
   Ids with_primary(Id receiver, const Ids& present) const;
   bool move_a_primary();
@@ -92,6 +101,8 @@ class TargetChooser {
   std::vector<std::map<Id, int>> shares_;  // for each home, how many of its block each primary has
   std::vector<std::vector<int>> paired_hosts_;  // the sums of those, for each host
   std::map<ShardId, Holders> moves_;
+  std::vector<uint32_t> room_;  // for each rank, what is left of Candidate::room
+  bool lacked_room_ = false;
 };
 
 }  // namespace quorra::coordinator

@@ -16,6 +16,11 @@ class DiskError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// There was no room, on the disk or in the user's quota. All that was synced earlier is unharmed.
+class DiskFull : public DiskError {
+  using DiskError::DiskError;
+};
+
 // The medium did not give up some bytes. That is damage, to be repaired from another copy. But it
 // may also pass, and strike every copy at once, so the file is kept for as long as it could matter.
 class Unreadable : public CorruptData {
@@ -61,5 +66,19 @@ class Disk {
   // Makes earlier creations, renames and removals survive a power cut.
   virtual void sync_names() = 0;
 };
+
+// Creates, writes and syncs a file, but not its name. If there is no room, it leaves none of it.
+inline std::shared_ptr<File> write_new_file(Disk& disk, const std::string& name,
+                                            std::span<const ByteView> pieces) {
+  std::shared_ptr<File> file = disk.create(name);
+  try {
+    file->append(pieces);
+    file->sync();
+  } catch (const DiskFull&) {
+    disk.remove(name);
+    throw;
+  }
+  return file;
+}
 
 }  // namespace quorra::inline platform

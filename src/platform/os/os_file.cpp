@@ -201,8 +201,10 @@ std::shared_ptr<File> make_os_file(Descriptor file, std::filesystem::path path) 
 
 void throw_disk_error(std::string_view action, const std::filesystem::path& path, int code) {
   const char* remedy = lacks_descriptors(code) ? ". The disk may be sound: raise `ulimit -Hn`" : "";
-  throw DiskError(
-      fmt::format("cannot {} {}: {}{}", action, path.string(), error_text(code), remedy));
+  const std::string what =
+      fmt::format("cannot {} {}: {}{}", action, path.string(), error_text(code), remedy);
+  if (code == ENOSPC || code == EDQUOT) throw DiskFull(what);
+  throw DiskError(what);
 }
 
 }  // namespace quorra::inline platform

@@ -262,6 +262,14 @@ struct Copy {
   QUORRA_FIELDS(shard, source, load, urgent)
 };
 
+// What a Directive's `settled` and `replicated` would be, if this were the only shard.
+struct ShardProgress {
+  ShardId shard = 0;
+  bool settled = false;
+  Epoch replicated = 0;
+  QUORRA_FIELDS(shard, settled, replicated)
+};
+
 // All that the leader wants of one rank. Each replaces the last.
 struct Directive {
   Term term = 0;
@@ -275,8 +283,10 @@ struct Directive {
   bool settled = false;     // every shard has all its copies, so stray ones may be deleted
   Epoch replicated = 0;     // every holder of every shard has this published epoch
   std::vector<FetchHandoff> handoffs;  // for the next epochs of its late primary shards
+  // While disks are short: for the shards of its handoffs and its former copies, ascending.
+  std::vector<ShardProgress> progress;
   QUORRA_FIELDS(term, sequence, wants_report, published, proposal, sealed, copies, pins, settled,
-                replicated, handoffs)
+                replicated, handoffs, progress)
 };
 
 // How up to date one rank's copy of one shard is.
@@ -314,10 +324,11 @@ struct RankStats {
   uint64_t handoff_budget = 0;
   uint64_t overflow_bytes = 0;
   uint64_t overflow_budget = 0;
+  std::optional<uint64_t> free_bytes;  // on its disk, which other ranks may share
   QUORRA_FIELDS(values_folded, code_bytes, syncs, sync_ns, bytes_received, bytes_written,
                 checkpoints, evictions, repairs, reads, reads_replayed, staged_bytes,
                 staging_budget, stored_bytes, senders, values_kept, handoff_bytes, handoff_budget,
-                overflow_bytes, overflow_budget)
+                overflow_bytes, overflow_budget, free_bytes)
 };
 
 // All that a rank has to tell the leader.
@@ -338,11 +349,14 @@ struct Report {
   ProposalId folded = 0;            // its primary shards have this proposal's record, synced
   ProposalId prepared = 0;          // every shard that it holds has this proposal's record, synced
   ProposalId refused = 0;
-  uint64_t record_budget = 0;            // its memory for one epoch's records, of all its shards
-  uint64_t record_bytes_per_run = 0;     // the most in any primary shard's last fold; 0 before any
-  std::optional<uint64_t> most_senders;  // links from solvers, for which it has descriptors
-  bool overflow_spent = false;           // its states take more than it has room for
-  bool disk_exhausted = false;           // it takes no records, or not a copy that it was told to
+  uint64_t record_budget = 0;             // its memory for one epoch's records, of all its shards
+  uint64_t record_bytes_per_run = 0;      // the most in any primary shard's last fold; 0 before any
+  std::optional<uint64_t> most_senders;   // links from solvers, for which it has descriptors
+  bool overflow_spent = false;            // its states take more than it has room for
+  bool disk_exhausted = false;            // it takes no records
+  bool ledger_refused = false;            // nor is there room for its ledger
+  uint32_t room_for_copies = UINT32_MAX;  // of shards that are not among `holdings`
+  std::vector<ShardId> without_room;      // holdings that are not placed on it, and would not fit
   std::vector<RankName> unreachable;
   std::string problem;  // if set, the rank has stopped working, and says why
   protocol::History history;
@@ -351,7 +365,8 @@ struct Report {
   QUORRA_FIELDS(promised, confirmation_round, sequence, head, persisted, promised_while_empty,
                 caught_up, holdings, whole, handoffs, handoffs_shut, folded, prepared, refused,
                 record_budget, record_bytes_per_run, most_senders, overflow_spent, disk_exhausted,
-                unreachable, problem, history, stats, heartbeat)
+                ledger_refused, room_for_copies, without_room, unreachable, problem, history, stats,
+                heartbeat)
 };
 
 // The rank computes on the test payload, syncs it to its disk, and sends the message back without

@@ -80,9 +80,7 @@ HandoffExtents write_handoffs(Volume& volume, const HandoffSlabs& handoffs) {
     for (const ByteView slab : slabs) next.bytes += pieces.emplace_back(slab).size();
     extents[id] = next;
   }
-  const std::shared_ptr<File> file = volume.disk.create(next.file);
-  file->append(pieces);
-  file->sync();
+  const std::shared_ptr<File> file = write_new_file(volume.disk, next.file, pieces);
   volume.disk.sync_names();
   volume.bytes_written += file->size();
   return extents;

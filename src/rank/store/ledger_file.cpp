@@ -26,12 +26,11 @@ struct Frame {
 };
 
 template <class T>
-void append_frame(File& file, const T& value) {
+void append_frame(Bytes& out, const T& value) {
   Frame frame{.contents = encode(value)};
   frame.checksum = checksum(frame.contents);
   const Bytes encoded = encode(frame);
-  const ByteView pieces[] = {encoded};
-  file.append(pieces);
+  out.insert(out.end(), encoded.begin(), encoded.end());
 }
 
 Bytes next_frame(Decoder& decoder) {
@@ -68,10 +67,8 @@ std::optional<Bytes> contents_of(Disk& disk, const std::string& name) try {
 // A disk that can read nothing has no damage that could be repaired, and must not count as a copy.
 void check_that_reads_work(Disk& disk) {
   const std::string name = "reading-test";
-  const std::shared_ptr<File> file = disk.create(name);
-  append_frame(*file, name);
-  file->sync();
-  file->drop_cache();
+  const ByteView pieces[] = {std::as_bytes(std::span(name))};
+  write_new_file(disk, name, pieces)->drop_cache();
   const bool readable = contents_of(disk, name).has_value();
   disk.remove(name);
   if (!readable) throw DiskError("its disk cannot read even what has just been written");
@@ -101,16 +98,32 @@ LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
     disk.rename(kName, kAsideName);
     disk.sync_names();
   }
-  file_ = disk.create(kDraftName);
-  append_frame(*file_, Owner{study_id, rank});
+  append_frame(to_rewrite_, Owner{study_id, rank});
   if (ledger.head().index == 0) {
-    for (const Term term : recovered_promises_) append_frame(*file_, Update{.promised = term});
+    for (const Term term : recovered_promises_) append_frame(to_rewrite_, Update{.promised = term});
   }
-  append_frame(*file_, Update{recovered_promise(), ledger.excerpt_after({})});
-  file_->sync();
-  disk.rename(kDraftName, kName);
-  disk.sync_names();
+  append_frame(to_rewrite_, Update{recovered_promise(), ledger.excerpt_after({})});
+  try {
+    rewrite({});
+  } catch (const DiskFull&) {
+    if (set_aside_ || contents->empty()) throw;
+    // The last process may have died before its sync, or after one that failed.
+    const std::shared_ptr<File> old = disk.open(kName);
+    old->sync();
+    old->drop_cache();
+    disk.sync_names();
+    if (contents_of(disk, kName) != contents) throw;
+  }
   if (taken_back || ledger.head().index > 0) remove_aside();
+}
+
+void LedgerFile::rewrite(ByteView more) {
+  const ByteView pieces[] = {to_rewrite_, more};
+  const std::shared_ptr<File> draft = write_new_file(disk_, kDraftName, pieces);
+  disk_.rename(kDraftName, kName);
+  disk_.sync_names();
+  file_ = draft;
+  bytes_ = std::exchange(to_rewrite_, {}).size() + more.size();
 }
 
 void LedgerFile::remove_aside() {
@@ -146,16 +159,31 @@ std::vector<Term> LedgerFile::read(ByteView contents, uint64_t study_id, const R
 }
 
 void LedgerFile::write(const Update& update) {
-  append_frame(*file_, update);
-  file_->sync();
+  Bytes frame;
+  append_frame(frame, update);
+  file_ ? append(frame) : rewrite(frame);
   if (!update.excerpt.entries.empty()) remove_aside();
+}
+
+void LedgerFile::append(ByteView frame) try {
+  file_->append({&frame, 1});
+  file_->sync();
+  bytes_ += frame.size();
+} catch (const DiskFull&) {
+  // Whatever followed a torn frame would be lost.
+  to_rewrite_ = contents_of(disk_, kName).value_or(Bytes());
+  if (to_rewrite_.size() < bytes_) throw DiskError("its copy of the ledger cannot be read back");
+  to_rewrite_.resize(bytes_);
+  file_.reset();
+  throw;
 }
 
 void LedgerFile::check_present() const {
   if (set_aside_ && contents_of(disk_, kAsideName))
     throw DiskError("its copy of the ledger can be read again, and will be used on a restart");
   try {
-    if (disk_.open(kName)->size() == file_->size()) return;
+    const uint64_t size = disk_.open(kName)->size();
+    if (!file_ || size == file_->size()) return;
   } catch (const CorruptData&) {
     // There is no such file.
   }
@@ -163,6 +191,7 @@ void LedgerFile::check_present() const {
 }
 
 void LedgerFile::scrub() const {
+  if (!file_) return;
   try {
     file_->drop_cache();
     const Bytes contents = contents_of(*file_);

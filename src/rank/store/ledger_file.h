@@ -24,6 +24,7 @@ class LedgerFile {
   // or damaged frame is lost, as on an old disk. A file that cannot be read is set aside, and is
   // used after all if it can be before the rank has been given any entries. Throws UserError if the
   // disk is someone else's.
+  // If there is no room, the old file stands, and the rewriting is left to write().
   LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank, protocol::Ledger& ledger);
 
   // Throws that UserError too, and writes nothing.
@@ -37,8 +38,9 @@ class LedgerFile {
   Term recovered_promise() const {
     return recovered_promises_.empty() ? 0 : recovered_promises_.back();
   }
-  // Appends and syncs.
+  // Appends and syncs. After DiskFull it may be called again, with all that has not been written.
   void write(const Update& update);
+  uint64_t bytes() const { return bytes_; }
   // Throws DiskError if the file has been removed or replaced under the running rank, or if
   // one that was set aside can be read now, so that the rank should start again.
   void check_present() const;
@@ -46,10 +48,14 @@ class LedgerFile {
   void scrub() const;
 
  private:
+  void rewrite(ByteView more);
+  void append(ByteView frame);
   void remove_aside();
 
   Disk& disk_;
-  std::shared_ptr<File> file_;
+  std::shared_ptr<File> file_;  // null while it must be rewritten,
+  Bytes to_rewrite_;            // with this
+  uint64_t bytes_ = 0;          // that are synced
   bool set_aside_ = false;
   std::vector<Term> recovered_promises_;
 };

@@ -362,8 +362,15 @@ void ShardStore::append_to(Tail& tail, std::span<const SegmentHeader> headers,
     tail.name = name;
   }
   uint64_t offset = log->size();
-  log->append(views_of(pieces));
-  log->sync();
+  try {
+    log->append(views_of(pieces));
+    log->sync();
+  } catch (const DiskFull&) {
+    if (offset == 0) volume_.disk.remove(tail.name);
+    const std::lock_guard lock(mutex_);
+    tail.name.clear();
+    throw;
+  }
   for (const SegmentHeader& header : headers) {
     index(log, std::make_shared<StoredSegment>(log, tail.name, offset, header, volume_.study_id));
     offset += header.total_bytes();
@@ -386,15 +393,20 @@ void ShardStore::extend(const Draft& draft, std::span<const Buffer> pieces) {
   try {
     draft.file->append(views_of(pieces));
   } catch (const DiskError&) {
-    volume_.disk.remove(draft.name);  // if the disk is full, the rank needs room to start again
+    volume_.disk.remove(draft.name);  // the room is better used for the ledger
     throw;
   }
   for (const Buffer& piece : pieces) volume_.bytes_written += piece.size();
 }
 
 bool ShardStore::adopt(const Draft& draft) {
-  draft.file->sync();
-  volume_.disk.sync_names();
+  try {
+    draft.file->sync();
+    volume_.disk.sync_names();
+  } catch (const DiskFull&) {
+    volume_.disk.remove(draft.name);
+    throw;
+  }
   bool adopted = scan(draft.name, draft.file).found_any;
   const std::lock_guard writing(log_.writing);
   adopted = adopted && !destroyed_;

@@ -213,9 +213,9 @@ RankDisk disk_of_rank(const Study& study, const Needs& needs, uint32_t ranks, do
          left_by(disk.log_ratio + kStep) >= double(disk.handoffs)) {
     disk.log_ratio += kStep;
   }
-  disk.reserve =
-      uint64_t(std::min((1 - kUsableDisk) * room / 2,
-                        kLedgerBytes + kCheckpointsUnderWay * needs.state / needs.shards));
+  const double checkpoint = needs.state / needs.shards;
+  disk.reserve = uint64_t(std::clamp((1 - kUsableDisk) * room / 2, checkpoint,
+                                     kLedgerBytes + kCheckpointsUnderWay * checkpoint));
   return disk;
 }
 

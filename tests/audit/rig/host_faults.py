@@ -1,5 +1,6 @@
 """Faults of disks, power and the network; changes of membership; and storms of many at once."""
 
+import contextlib
 import itertools
 import shutil
 import time
@@ -22,6 +23,7 @@ from audit.rig.strikes import (
     together,
     without_power,
 )
+from support import mounts
 from support.cluster import wait_until
 
 SHORT_BYTES = 4 << 20
@@ -52,30 +54,32 @@ def disk_lost_while_another_is_full(rig: Rig) -> Iterator[None]:
 
 
 def await_disks_named(rig: Rig) -> None:
-    """Or else the study must go on, as it can if early checkpoints have made room."""
-    try:
-        rig.await_status(lambda s: "disks of rank" in (s["waiting_for"] or ""), "the disks", 30)
-    except TimeoutError:
-        rig.await_acknowledgment()
+    """Early checkpoints and moves may make room, so whatever is freed is taken too."""
+
+    def named() -> bool:
+        for host in rig.hosts:
+            if shutil.disk_usage(host.disk.path).free > SHORT_BYTES + (1 << 20):
+                with contextlib.suppress(OSError):  # a rank has taken some of it meanwhile
+                    mounts.fill(host.disk.path, but=SHORT_BYTES)
+        return "disks of rank" in (rig.clients.status()["waiting_for"] or "")
+
+    wait_until(named, "the disks to be named", 30)
 
 
 @fault("several", needs_root=True)
 def every_disk_runs_short(rig: Rig) -> Iterator[None]:
-    """Commits wait. So do the maps, if the first rank to notice has left shards late."""
+    """Commits wait, but the maps can be read, even of shards that were left late."""
     term = rig.clients.wait_for(lambda status: True, "a leader")["term"]
     with together(host.disk.full(but=SHORT_BYTES) for host in rig.hosts):
         await_disks_named(rig)
-        rig.await_map(term, unless=lambda status: status["late_shards"])
+        rig.await_map(term)
     yield
     rig.await_map(term)
 
 
 @fault("several", needs_root=True)
 def every_disk_runs_short_between_runs(rig: Rig) -> Iterator[None]:
-    """All ranks notice before the next run ends. Unless that counts, the maps can be read."""
-    for rank in rig.nodes("rank"):  # one that started on a full disk has hardly any reserve
-        rank.kill()
-    rig.await_health()
+    """All ranks notice before the next run ends."""
     rig.clients.quorra("pause")
     time.sleep(NOTICE_S)
     rig.await_runs_under_way()
@@ -84,7 +88,7 @@ def every_disk_runs_short_between_runs(rig: Rig) -> Iterator[None]:
         time.sleep(NOTICE_S)
         rig.clients.quorra("resume")
         await_disks_named(rig)
-        rig.await_map(before["term"], lambda s: s["late_shards"] and s["epoch"] > before["epoch"])
+        rig.await_map(before["term"])
     yield
 
 

@@ -143,16 +143,13 @@ class Rig:
         awaited = set(self._under_way)
         self._await(lambda *_: not awaited & self._under_way, "every run that was under way")
 
-    def await_map(
-        self, term: int, unless: Callable[[dict[str, Any]], Any] = lambda _: False
-    ) -> None:
+    def await_map(self, term: int) -> None:
         """The newest, asked for from now on. It is owed only while the leader of `term` lasts."""
 
         def shown(history: History, since: float) -> Any:
             if history.first_map_asked_after(since):
                 return True
-            status = self.clients.status()
-            return status["term"] != term or unless(status)
+            return self.clients.status()["term"] != term
 
         self._await(shown, "a map")
 

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "sim/autopsy.h"
-#include "sim/known_issue.h"
 #include "sim/shed_watch.h"
 
 namespace quorra::simulated {
@@ -376,8 +375,7 @@ TEST(LateShards, HandoffsLeaveRoomForTheCopiesThatTheyWaitFor) { lose_a_rank_on_
 // With this seed, a new holder keeps handoffs of shards that have caught up, and lacks room to
 // copy.
 TEST(LateShards, HandoffsThatAreNoLongerNeededMakeRoomForTheLastCopy) {
-  known_issue("stale handoffs take the room for a copy",
-              [] { lose_a_rank_on_tight_disks((uint64_t{44} << 32) + 1); });
+  lose_a_rank_on_tight_disks((uint64_t{44} << 32) + 1);
 }
 
 TEST(Keeper, ThatDiesIsNotMissed) {
