@@ -77,8 +77,10 @@ void Leader::receive(protocol::ChannelId channel_id, wire::Message& message) {
           [&](const wire::Attach& attach) { attempts_.receive(channel_id, attach); },
           [&](const wire::Progress& progress) { attempts_.receive(channel_id, progress); },
           [&](const wire::Abandon& abandon) { attempts_.receive(channel_id, abandon); },
-          [&](const wire::GetRoutes&) {
+          [&](const wire::GetRoutes& request) {
             if (!takeover_.complete() || !founded()) return context_.inbound.dismiss(channel_id);
+            if (attempts_.waits_for_ranks(request.token))
+              reach_.hear_complaint(request.unreachable);
             context_.inbound.send(channel_id, protocol::routes_of(context_.appended()));
           },
           [&](const wire::Hello& hello) { sessions_.receive(channel_id, hello); },
@@ -117,18 +119,22 @@ void Leader::tick() {
   if (was_paused) sessions_.reset_silence();
   step();
   if (resigned_) return;
+  reach_.tick();
+  const std::vector<RankName> out_of_reach = reach_.out_of_reach();
   if (was_paused || !context_.serving() || !election_.in_touch() || epochs_.blocked() ||
       !sequencer_.missing_voters().empty() || !witness_.problem().empty()) {
     attempts_.exclude_outage(elapsed);
   } else if (epochs_.proposal_is_stuck() || (epochs_.held_up() && !waiting_for().empty())) {
     attempts_.exclude_hold_up(elapsed);
-  } else if (!placement_.fully_replicated()) {
+  } else if (!placement_.fully_replicated() || !out_of_reach.empty()) {
     attempts_.exclude_lateness(elapsed);
   }
   if (context_.serving()) attempts_.fence_the_dead();
-  if (takeover_.complete() && founded()) stragglers_.tick();
+  if (takeover_.complete() && founded()) stragglers_.tick(out_of_reach);
   if (++ticks_ % (study::kLeaderHeartbeat / study::kLeaderTick) == 0) send_heartbeats();
+  if (was_paused) last_with_quorum_ = context_.now();
   yield_if_isolated();
+  yield_if_without_quorum();
 }
 
 void Leader::step() {
@@ -255,6 +261,36 @@ void Leader::yield_if_isolated() {
   }
 }
 
+// A connection proves little, since a path may carry greetings and lose everything longer. So a
+// voter counts only if entries reach it. Whether it can then sync them is no fault of this leader.
+void Leader::yield_if_without_quorum() {
+  const auto is_reached = [this](const RankName& voter) {
+    const RankView& rank = sessions_.at(voter);
+    return rank.channel_id != 0 &&
+           (!rank.report.problem.empty() ||
+            (sessions_.promised(rank) && rank.report.head.index >= head_with_quorum_));
+  };
+  const auto is_alive = [&](const RankName& voter) {
+    const RankView& rank = sessions_.at(voter);
+    return election_.is_stranded(voter) ||
+           (rank.channel_id != 0 && context_.now() - rank.silent_since < study::kRecentReport);
+  };
+  const auto are_a_quorum = [this](const std::function<bool(const RankName&)>& includes) {
+    return std::ranges::all_of(context_.ledger.voter_sets(), [&](const protocol::VoterSet& set) {
+      return set.is_quorum(context_.config.replicas, includes);
+    });
+  };
+  if (context_.term == 0 || are_a_quorum(is_reached)) {
+    last_with_quorum_ = context_.now();
+    if (takeover_.complete()) head_with_quorum_ = context_.ledger.head().index;
+    return;
+  }
+  // If the others are dead it must stay, since it may still show maps and a successor could not.
+  if (are_a_quorum(is_alive) && election_.should_make_way(context_.now() - last_with_quorum_)) {
+    resign("its entries reach too few voters, and another host may do better", study::kAbstention);
+  }
+}
+
 std::string Leader::waiting_for() const {
   const auto cannot_vote = [](const RankView& rank) {
     return rank.channel_id != 0 && rank.report.ledger_refused;
@@ -330,6 +366,32 @@ std::string Leader::waiting_for() const {
   return context_.serving() ? "" : "a majority of the ranks, old and new, to sync the ledger";
 }
 
+// Apart from waiting_for(), because a finished run is not kept for ever on this account: its next
+// attempt may be on a machine with a better network.
+std::string Leader::missing_link() const {
+  const protocol::LedgerState& ledger = context_.appended();
+  if (const auto ranks = reach_.out_of_reach(); !ranks.empty()) {
+    return fmt::format(
+        "solvers to reach {}, before more runs are acknowledged. The other servers can. Mend the "
+        "route or firewall between the solvers' machines and there, or drain that host",
+        describe_ranks(ledger, ranks));
+  }
+  if (!epochs_.proposal_is_stuck() && !epochs_.held_up()) return {};
+  const auto is_heard = [&](const RankName& name) {
+    return ledger.members().contains(name) && sessions_.heard_lately(sessions_.at(name));
+  };
+  for (const auto& [name, rank] : sessions_.views()) {
+    std::vector<RankName> peers;
+    std::ranges::copy_if(rank.report.unreachable, std::back_inserter(peers), is_heard);
+    if (peers.empty() || !is_heard(name)) continue;
+    return fmt::format(
+        "{} to reach {}, before more runs are acknowledged. They are all running. Mend the route "
+        "or firewall between them, or add a rank on a host that reaches both",
+        describe_ranks(ledger, std::span(&name, 1)), describe_ranks(ledger, peers));
+  }
+  return {};
+}
+
 RankHealth Leader::health_of(const RankName& name, const RankView& rank) const {
   using State = RankHealth::State;
   const protocol::LedgerState& ledger = context_.appended();
@@ -363,6 +425,7 @@ std::optional<protocol::Head> Leader::published_head(uint64_t index) const {
 void Leader::describe(Health& health) const {
   health.leading = true;
   health.waiting_for = waiting_for();
+  if (health.waiting_for.empty()) health.waiting_for = missing_link();
   health.serving = context_.serving();
   health.term = context_.term;
   health.published = published_index();

@@ -9,6 +9,7 @@
 #include "coordinator/log/takeover.h"
 #include "coordinator/log/voter_chooser.h"
 #include "coordinator/placement/placement.h"
+#include "coordinator/placement/reach.h"
 #include "coordinator/placement/stragglers.h"
 
 namespace quorra::coordinator {
@@ -44,7 +45,9 @@ class Leader {
   void direct_ranks(bool always);
   void send_heartbeats();
   void yield_if_isolated();
+  void yield_if_without_quorum();
   std::string waiting_for() const;
+  std::string missing_link() const;
   RankHealth health_of(const RankName& name, const RankView& rank) const;
 
   Election& election_;
@@ -61,6 +64,7 @@ class Leader {
   Placement placement_{context_, sessions_, sequencer_};
   VoterCheck voter_check_{context_, sessions_, sequencer_};
   VoterChooser voters_{context_, sessions_, sequencer_, voter_check_};
+  Reach reach_{context_, sessions_, epochs_};
   Stragglers stragglers_{context_, sessions_, epochs_, placement_};
 
   bool resigned_ = false;
@@ -70,6 +74,8 @@ class Leader {
   uint64_t ticks_ = 0;
   Time last_tick_;
   Time last_in_company_;
+  Time last_with_quorum_ = context_.now();
+  uint64_t head_with_quorum_ = 0;  // the ledger's length then
   Deferred step_;
   Ticker ticker_;
 };

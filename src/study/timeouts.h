@@ -44,6 +44,9 @@ constexpr Duration kLeaderPausedAfter = 1s;
 // A leader that reaches etcd but few ranks for this long resigns, and then abstains for a while.
 constexpr Duration kIsolationTimeout = 5s;
 constexpr Duration kAbstention = 6s;
+// So does one whose entries reach no quorum for this long, although a quorum is alive. The time
+// doubles with each resignation that does not help.
+constexpr Duration kNoQuorumTimeout = 8s;
 
 static_assert(4 * kLeaseRenewalPeriod <= kLeaseLifetime,
               "A leader must keep its lease although three renewals in a row fail.");
@@ -51,6 +54,8 @@ static_assert(2 * kLeaseRenewalPeriod < kStandbyLeaseMargin,
               "A standby that is elected must keep its lease although one renewal fails.");
 static_assert(kCalmPollPeriod < kEtcdSilence,
               "A coordinator must not think etcd silent merely because it has not asked.");
+static_assert(kLeaseLifetime + kCalmPollPeriod < kNoQuorumTimeout,
+              "A leader must not make way on the word of a standby that has died.");
 static_assert(kLeaderTick < kLeaderPausedAfter,
               "If every tick looked like a pause, no rank would ever be found silent.");
 static_assert(kLeaseLifetime + kUrgentPollPeriod < kAbstention,

@@ -5,7 +5,6 @@ import pytest
 from audit.lab.scenario import assert_promises_hold
 
 
-@pytest.mark.xfail(reason="a host that solvers cannot reach stalls runs")
 @pytest.mark.parametrize(
     "ranks, options, fault",
     [
@@ -20,11 +19,9 @@ def test_runs_count_when_solvers_cannot_reach_one_host(tmp_path, ranks, options,
     assert_promises_hold(tmp_path, ranks, options, fault)
 
 
-@pytest.mark.xfail(reason="a leader that drops full packets leads for ever")
 def test_a_leader_whose_host_drops_full_packets_makes_way(tmp_path):
     assert_promises_hold(tmp_path, "2,2,2", "", "lossy:leader:big:10")
 
 
-@pytest.mark.xfail(reason="a leader with half the voters never yields")
 def test_a_leader_that_hears_half_the_voters_makes_way(tmp_path):
     assert_promises_hold(tmp_path, "2,2,2", "", "link_cut_and_leader_lost")

@@ -139,7 +139,11 @@ void Sender::check_streams() {
 void Sender::ask_for_routes() {
   if (gave_up_ || std::exchange(asking_, true)) return;
   loop_.after(jittered(loop_, kAskWithin), lifetime_.guard([this] {
-    routes_request_.emplace(loop_, network_, contacts_, wire::GetRoutes{},
+    wire::GetRoutes request{.token = options_.token};
+    for (const auto& [primary, stream] : streams_) {
+      if (!stream.healthy()) request.unreachable.push_back(primary);
+    }
+    routes_request_.emplace(loop_, network_, contacts_, std::move(request),
                             [this](const wire::Routes& routes) {
                               asking_ = false;
                               route(routes);

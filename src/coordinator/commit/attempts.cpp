@@ -192,6 +192,10 @@ bool Attempts::in_touch(Token token) const {
          found->second.last_heard > context_.now() - study::kSolverSilence;
 }
 
+bool Attempts::waits_for_ranks(Token token) const {
+  return std::ranges::count(sealed_, token) > 0 || std::ranges::count(unbuffered_, token) > 0;
+}
+
 void Attempts::follow_ledger() {
   const protocol::LedgerState& ledger = context_.appended();
   if (std::exchange(followed_index_, ledger.index()) == ledger.index()) return;

@@ -47,6 +47,8 @@ class Attempts {
   std::vector<uint32_t> rounded_fields(const std::vector<Token>& tokens) const;
   // Its solver is connected, and has spoken lately.
   bool in_touch(Token token) const;
+  // It is live, and can get no further until the ranks take its values.
+  bool waits_for_ranks(Token token) const;
   uint64_t seals_seen() const { return seals_seen_; }
   size_t live() const { return watches_.size(); }
   std::map<RunId, uint32_t> slabs_sent() const;

@@ -8,6 +8,8 @@
 namespace quorra::coordinator {
 namespace {
 
+constexpr uint32_t kMostDoublings = 5;
+
 struct Bid {
   protocol::NodeCard card;
   uint64_t nonce = 0;
@@ -61,6 +63,20 @@ void Election::resign(Duration pause) {
   set_leadership(std::nullopt);
 }
 
+bool Election::should_make_way(Duration without_quorum) {
+  if (std::exchange(made_way_at_index_, published_) != published_) times_made_way_ = 0;
+  const auto is_elsewhere = [this](const protocol::NodeCard& card) {
+    return card.host != card_.host;
+  };
+  if (without_quorum <=
+          study::kNoQuorumTimeout * (1 << std::min(times_made_way_, kMostDoublings)) ||
+      std::ranges::none_of(coordinators_, is_elsewhere)) {
+    return false;
+  }
+  ++times_made_way_;
+  return true;
+}
+
 void Election::hear_complaint(const Address& leader, uint64_t solver) {
   if (!leader_ || leader_->address != leader) return;
   const Time now = loop_.now();
@@ -86,7 +102,10 @@ void Election::hear_vote(const wire::WhoLeads::Vote& vote) {
   std::erase_if(votes_, [this](const auto& entry) {
     return loop_.now() - entry.second.heard >= study::kComplaintsForgotten;
   });
-  votes_[vote.voter] = {vote.voters, loop_.now()};
+  const Time now = loop_.now();
+  HeardVote& heard = votes_.try_emplace(vote.voter, HeardVote{.first_heard = now}).first->second;
+  heard.voters = vote.voters;
+  heard.heard = now;
   if (!was_voted_out && leader_is_voted_out()) poll();
 }
 
@@ -100,6 +119,18 @@ bool Election::leader_is_voted_out() const {
     voters = std::max(voters, vote.voters);
   }
   return against > voters / 2;
+}
+
+// Those that have voted for longer than an ordinary failover takes.
+std::vector<RankName> Election::steady_voters() const {
+  std::vector<RankName> names;
+  for (const auto& [name, vote] : votes_) {
+    if (loop_.now() - vote.heard < study::kComplaintsForgotten &&
+        vote.heard - vote.first_heard > study::kLeaderSilence) {
+      names.push_back(name);
+    }
+  }
+  return names;
 }
 
 void Election::keep_lease() {
@@ -141,12 +172,19 @@ void Election::observe(const MetaStore::Result& result) {
   std::optional<std::string> holder;
   leader_.reset();
   coordinators_.clear();
+  stranded_.clear();
+  const std::string my_stranded_key = keys::kStranded + card_.name;
+  std::vector<RankName> reported;
   for (const auto& [key, value] : result.values) {
     if (key == keys::kLeader) {
       holder = value;
       if (const auto bid = from_etcd<Bid>(value)) leader_ = bid->card;
     } else if (key == keys::kPublished) {
       published_ = std::max(published_, from_etcd<uint64_t>(value).value_or(0));
+    } else if (key.starts_with(keys::kStranded)) {
+      const auto names = from_etcd<std::vector<RankName>>(value).value_or(std::vector<RankName>{});
+      stranded_.insert(names.begin(), names.end());
+      if (key == my_stranded_key) reported = names;
     } else if (const auto card = from_etcd<protocol::NodeCard>(value);
                key.starts_with(keys::kCoordinators)) {
       if (card) coordinators_.push_back(*card);
@@ -165,6 +203,8 @@ void Election::observe(const MetaStore::Result& result) {
   if (std::exchange(registered_, lease_) != lease_ || !result.values.contains(my_key)) {
     next.puts.push_back({my_key, to_etcd(card_), lease_});
   }
+  if (const std::vector<RankName> names = steady_voters(); names != reported)
+    next.puts.push_back({my_stranded_key, to_etcd(names), lease_});
   // There is no need to wait for the lease of an earlier term or process of this same node.
   const bool vacant = !leader_ || (leader_->name == card_.name && leader_->dir == card_.dir);
   if (!leadership_ && (vacant || leader_is_voted_out() || leader_is_cut_off()) &&

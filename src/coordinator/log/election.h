@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,7 @@ namespace keys {
 inline const std::string kCluster = "cluster/";
 inline const std::string kLeader = "cluster/leader";
 inline const std::string kCoordinators = "cluster/coordinators/";
+inline const std::string kStranded = "cluster/stranded/";
 inline const std::string kPublished = "cluster/published";
 }  // namespace keys
 
@@ -32,6 +34,9 @@ class Election {
   const std::optional<std::string>& leadership() const { return leadership_; }
   // Ends the term. With a pause, the leader key is given up, so that another may lead.
   void resign(Duration pause);
+  // Whether a leader that has reached no quorum for this long should let another host try. If so,
+  // it must resign, and will be given longer next time unless something is published meanwhile.
+  bool should_make_way(Duration without_quorum);
 
   // A solver reaches this coordinator but not `leader`. If that goes on, this one takes its place.
   void hear_complaint(const Address& leader, uint64_t solver);
@@ -41,6 +46,8 @@ class Election {
 
   const std::optional<protocol::NodeCard>& leader() const { return leader_; }
   const std::vector<protocol::NodeCard>& coordinators() const { return coordinators_; }
+  // A standby says that this voter reaches it, but has not heard the leader for some seconds.
+  bool is_stranded(const RankName& voter) const { return stranded_.contains(voter); }
   bool in_touch() const;
   // False once the lease may have lapsed, by this process's clock. The leader key is not proof
   // enough, since an etcd that goes back to older data could bring it back.
@@ -61,11 +68,13 @@ class Election {
   struct HeardVote {
     uint32_t voters = 0;
     Time heard;
+    Time first_heard;
   };
 
   bool is_calm_standby() const;
   bool leader_is_cut_off() const;
   bool leader_is_voted_out() const;
+  std::vector<RankName> steady_voters() const;
   void keep_lease();
   void poll();
   void observe(const MetaStore::Result& result);
@@ -87,8 +96,11 @@ class Election {
   std::optional<Time> last_answer_;
   Time lease_fresh_until_;
   Time abstain_until_;
+  uint32_t times_made_way_ = 0;
+  uint64_t made_way_at_index_ = 0;
   Complaints complaints_;
   std::map<RankName, HeardVote> votes_;  // against the holder
+  std::set<RankName> stranded_;
   MetaStore::Lease registered_ = 0;
   bool leasing_ = false;
   bool polling_ = false;

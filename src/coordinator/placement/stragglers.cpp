@@ -30,19 +30,22 @@ std::string example(const RankName& rank, std::span<const Delay> delays,
 
 }  // namespace
 
-void Stragglers::tick() {
+void Stragglers::tick(std::span<const RankName> out_of_reach) {
   if (context_.now() - speed_tested_at_ >= kSpeedTestPeriod) {
     judge_speed_tests();
     send_speed_tests();
   }
-  const Observation seen = observer_.observe();
+  Observation seen = observer_.observe();
+  for (const RankName& name : out_of_reach) seen.ranks.at(name).out_of_reach = true;
   const std::vector<RankName> causes = shedder_.observe(context_.now(), seen);
   note_late_shards(seen.delays, causes);
   for (auto& [name, rank] : sessions_.views()) {
     rank.lateness = shedder_.lateness(name);
     if (std::exchange(rank.shed, shedder_.is_shed(name)) == rank.shed) continue;
     if (rank.shed) {
-      spdlog::warn("{} keeps being later than its peers, and will give up its shards{}", name,
+      spdlog::warn("{} {}, and will give up its shards{}", name,
+                   seen.ranks.at(name).out_of_reach ? "cannot be reached by solvers"
+                                                    : "keeps being later than its peers",
                    example(name, seen.delays, causes));
       trials_[name] = {};
     } else {

@@ -21,7 +21,8 @@ class Stragglers {
         observer_(context, sessions, epochs, placement),
         shedder_(context.config.replicas) {}
 
-  void tick();
+  // `out_of_reach` are the ranks that solvers cannot reach.
+  void tick(std::span<const RankName> out_of_reach);
   void receive(protocol::ChannelId channel_id, const wire::SpeedTest& speed_test);
 
   // Leaves out those that have been late for only a moment.

@@ -151,7 +151,9 @@ struct Outcome {
 // From any sender, on a short-lived link, when a primary cannot be reached. Answered by Routes.
 // A sender whose unbuffered data is lost sends Abandon in the same way, and is answered by Outcome.
 struct GetRoutes {
-  QUORRA_FIELDS()
+  Token token = 0;
+  std::vector<Address> unreachable;  // the primaries that are not answering this sender
+  QUORRA_FIELDS(token, unreachable)
 };
 
 // ---- A sender and a primary or keeper ----

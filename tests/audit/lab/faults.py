@@ -193,7 +193,7 @@ def link_cut_and_leader_lost(lab, successor="far"):
     lab.wait(
         lambda: not any(r["primaries"] + r["backups"] for r in lab.ranks(far)), "the shards to move"
     )
-    keeps_going(lab, "cutting the link", 3)
+    keeps_going(lab, "cutting the link", 35)  # until the far host has lost its last vote
     chosen, passed_over = (far, third) if successor == "far" else (third, far)
     for host in first, passed_over:
         host.signal(SIGSTOP, "coordinator")

@@ -103,7 +103,7 @@ TEST(Leadership, SilentLeaderIsVotedOutBeforeItsLeaseEnds) {
 }
 
 TEST(Leadership, LeaderKeepsItsPostThroughStallsAndWhileMostVotersHearIt) {
-  SimulatedStudy study({.ranks = 4});
+  SimulatedStudy study({.ranks = 5});
   study.complete_runs(0, 1);
   CoordinatorMachine& leader = *study.leader();
   const Term term = leader.health().term;

@@ -1,0 +1,139 @@
+// Links that never heal, between machines that are all running.
+#include <gmock/gmock.h>
+
+#include "sim/simulated_study.h"
+
+namespace quorra::simulated {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+void begin(SimulatedStudy& study) {
+  study.complete_runs(0, 2);
+  study.await("all to be well", [&] { return study.status().fully_replicated; });
+}
+
+void cut(SimulatedStudy& study, const Node& a, const Node& b) {
+  study.fabric.cut(a.address(), b.address());
+  study.fabric.cut(b.address(), a.address());
+}
+
+TEST(MakingWay, LeaderThatHearsHalfOfTheVoters) {
+  SimulatedStudy study({.ranks = 4});
+  begin(study);
+  for (const size_t rank : {0, 1}) cut(study, study.leader()->node(), study.ranks[rank].node());
+  study.complete_runs(2, 4);
+}
+
+TEST(MakingWay, LeaderThatHearsMostVotersButOnlyOneHost) {
+  SimulatedStudy study({.ranks = 4, .ranks_on_first_host = 3});
+  begin(study);
+  cut(study, study.leader()->node(), study.ranks[3].node());
+  study.complete_runs(2, 4);
+}
+
+TEST(MakingWay, LeaderWhoseLinksCarryEverythingButEntries) {
+  SimulatedStudy study({});
+  begin(study);
+  const Node& leader = study.leader()->node();
+  study.fabric.tamper = [&](Bytes& head) {
+    const bool leads = study.leader() && &study.leader()->node() == &leader;
+    if (leads && std::holds_alternative<wire::Entries>(decode<wire::Message>(head)))
+      head = encode(wire::Message(wire::Coordinators{{leader.address()}}));
+  };
+  study.complete_runs(2, 4);
+  study.fabric.tamper = nullptr;
+}
+
+TEST(MakingWay, LeaderThatHearsHalfBecauseOneVoterIsDeadAndOneCutOff) {
+  SimulatedStudy study({.ranks = 4, .replicas = 3});
+  begin(study);
+  study.ranks[0].cut_power();
+  cut(study, study.leader()->node(), study.ranks[1].node());
+  study.complete_runs(2, 4);
+}
+
+TEST(MakingWay, LeaderStaysIfTheMissingVotersAreDead) {
+  SimulatedStudy study({.ranks = 4});
+  begin(study);
+  const Term term = study.status().term;
+  for (const size_t rank : {0, 1}) study.ranks[rank].cut_power();
+  study.world.run_for(2min);
+  EXPECT_EQ(study.status().term, term);
+}
+
+TEST(MakingWay, LeadersTakeTurnsEverMoreSeldomWhileNoneCanServe) {
+  SimulatedStudy study({.ranks = 4});
+  begin(study);
+  for (size_t rank = 0; rank < 4; ++rank)
+    cut(study, study.coordinators[rank / 2].node(), study.ranks[rank].node());
+  study.world.run_for(10min);
+  std::set<Term> terms;
+  for (int second = 0; second < 600; ++second) {
+    study.world.run_for(1s);
+    if (const Term term = study.status().term) terms.insert(term);
+  }
+  EXPECT_THAT(terms.size(), AllOf(testing::Ge(2), testing::Le(4)));
+  study.fabric.heal();
+  study.complete_runs(2, 4);
+}
+
+Solver& launch_cut_off(SimulatedStudy& study, RunId run, const std::vector<size_t>& ranks) {
+  Solver& solver = study.launch(run);
+  for (const size_t rank : ranks) cut(study, solver.node(), study.ranks[rank].node());
+  return solver;
+}
+
+TEST(OutOfReach, RunsGoRoundAHostThatSolversCannotReach) {
+  const std::pair<Shape, std::vector<size_t>> cases[] = {
+      {{.ranks = 2}, {1}},
+      {{.ranks = 4, .ranks_per_host = 2}, {2, 3}},
+      {{.ranks = 6, .ranks_per_host = 2, .replicas = 3}, {4, 5}},
+      {{.ranks = 3, .replicas = 3}, {2}},
+      {{.ranks = 5, .ranks_on_first_host = 3}, {0, 1, 2}}};
+  for (const auto& [shape, ranks] : cases) {
+    SimulatedStudy study(shape);
+    begin(study);
+    for (RunId run = 2; run < 8; ++run) {
+      EXPECT_TRUE(study.finish(launch_cut_off(study, run, ranks)).counted);
+      study.world.run_for(7s);
+    }
+    study.await(
+        "all to be well again", [&] { return study.status().fully_replicated; }, 15min);
+  }
+}
+
+TEST(OutOfReach, SolverThatReachesNoHostIsNamedAndMovesNoShard) {
+  SimulatedStudy study({});
+  begin(study);
+  Solver& solver = launch_cut_off(study, 2, {0, 1, 2});
+  study.world.run_for(30s);
+  EXPECT_THAT(study.status().waiting_for,
+              AllOf(HasSubstr("solvers to reach"), HasSubstr(study.ranks[2].host())));
+  for (const coordinator::RankHealth& rank : study.status().ranks) EXPECT_EQ(rank.primaries, 2);
+
+  study.fabric.heal();
+  EXPECT_TRUE(study.finish(solver).counted);
+  study.world.run_for(1s);
+  EXPECT_EQ(study.status().waiting_for, "");
+}
+
+TEST(OutOfReach, TwoRanksThatNeedEachOtherAreNamed) {
+  SimulatedStudy study({.ranks = 2});
+  begin(study);
+  cut(study, study.ranks[0].node(), study.ranks[1].node());
+  Solver& solver = study.launch(2, {.unbuffered = true});
+  study.world.run_for(15s);
+  for (int look = 0; look < 100; ++look) {
+    study.world.run_for(1s);
+    ASSERT_THAT(study.status().waiting_for,
+                AllOf(HasSubstr(" to reach "), HasSubstr(study.ranks[0].name()),
+                      HasSubstr(study.ranks[1].name())));
+  }
+  study.fabric.heal();
+  EXPECT_TRUE(study.finish(solver).counted);
+}
+
+}  // namespace
+}  // namespace quorra::simulated
