@@ -240,6 +240,7 @@ void Leader::send_heartbeats() {
     if (card.address != list.addresses.front()) list.addresses.push_back(card.address);
   }
   attempts_.send_heartbeat(list);
+  list.filler.resize(wire::kFullPacket);
   for (const auto& [name, rank] : sessions_.views())
     context_.inbound.send_if_idle(rank.channel_id, list);
 }

@@ -20,6 +20,7 @@ class Etcd::Client final : public MetaStore {
     call<Lease>([this, lifetime] { return etcd_.grant(lifetime); }, std::move(done));
   }
   void renew_lease(Lease lease, std::function<void(std::optional<bool>)> done) override {
+    if (!etcd_.serves_renewals) return node_.after(3 * kTimeout, [done] { done(std::nullopt); });
     call<bool>([this, lease] { return etcd_.renew(lease); }, std::move(done));
   }
 

@@ -21,6 +21,8 @@ class Etcd {
   // A request that would read more takes too long, and gets no answer.
   size_t most_values_read = SIZE_MAX;
   size_t values_read = 0;
+  // Or else each is lost, and is given up after some seconds. All other requests are served.
+  bool serves_renewals = true;
   // While unavailable it answers nothing. Afterwards every lease starts afresh.
   void set_available(bool available);
   // For a checker: it takes no time, and works while etcd is unavailable.

@@ -33,7 +33,7 @@ Election::Election(Loop& loop, MetaStore& store, protocol::NodeCard card, Task c
                    [this] {
                      if (!in_touch()) leader_.reset();
                      if (!lease_is_fresh()) keep_lease();
-                     const bool calm = leadership_ || is_calm_standby();
+                     const bool calm = (leadership_ || is_calm_standby()) && !next_lease_;
                      sought_ = false;
                      if (!calm || loop_.now() - *last_answer_ > study::kCalmPollPeriod) poll();
                    }),
@@ -55,6 +55,7 @@ void Election::resign(Duration pause) {
   abstain_until_ = std::max(abstain_until_, loop_.now() + pause);
   if (pause > Duration{}) {
     lease_ = 0;
+    next_lease_.reset();
     if (leadership_) {
       store_.transact({.expect = {{keys::kLeader, leadership_}}, .erase_prefixes = {keys::kLeader}},
                       [](const auto&) {});
@@ -134,35 +135,71 @@ std::vector<RankName> Election::steady_voters() const {
 }
 
 void Election::keep_lease() {
-  if (std::exchange(leasing_, true)) return;
+  if (leasing_since_) {
+    if (loop_.now() - *leasing_since_ > study::kLeaseRenewalPeriod / 2) replace_lease();
+    return;
+  }
+  leasing_since_ = loop_.now();
   const Time until = loop_.now() + study::kLeaseLifetime;
   if (lease_ == 0) {
     store_.grant_lease(study::kLeaseLifetime,
                        lifetime_.guard([this, until](std::optional<MetaStore::Lease> lease) {
-                         leasing_ = false;
+                         leasing_since_.reset();
                          lease_fresh_until_ = until;
                          lease_ = lease.value_or(0);
                          poll();
                        }));
     return;
   }
-  store_.renew_lease(lease_, lifetime_.guard([this, until](std::optional<bool> renewed) {
-    leasing_ = false;
-    if (renewed == true) lease_fresh_until_ = until;
-    if (renewed == false) lease_ = 0;
-  }));
+  store_.renew_lease(lease_,
+                     lifetime_.guard([this, until, lease = lease_](std::optional<bool> renewed) {
+                       leasing_since_.reset();
+                       if (lease != lease_) return;
+                       if (renewed == true) lease_fresh_until_ = until;
+                       if (renewed == false && !next_lease_) lease_ = 0;
+                     }));
+}
+
+// etcd's members pass a renewal to their own leader on a connection apart, which can fail while
+// writes still get through. Only the coordinators on that leader's host could then keep a lease.
+void Election::replace_lease() {
+  if (lease_ == 0 || next_lease_ || !in_touch() || std::exchange(replacing_, true)) return;
+  const Time until = loop_.now() + study::kLeaseLifetime;
+  store_.grant_lease(
+      study::kLeaseLifetime,
+      lifetime_.guard([this, until, old = lease_](std::optional<MetaStore::Lease> id) {
+        replacing_ = false;
+        if (!id || lease_ != old || !leasing_since_) return;
+        next_lease_ = NextLease{*id, until};
+        poll();
+      }));
 }
 
 void Election::poll() {
-  if (!std::exchange(polling_, true)) write({});
+  if (std::exchange(polling_, true)) return;
+  if (next_lease_ && loop_.now() >= next_lease_->fresh_until) next_lease_.reset();
+  if (!next_lease_) return write({});
+  const MetaStore::Lease id = next_lease_->id;
+  MetaStore::Transaction move{.puts = {{keys::kCoordinators + card_.name, to_etcd(card_), id}}};
+  if (leadership_) {
+    move.expect.push_back({keys::kLeader, leadership_});
+    move.puts.push_back({keys::kLeader, *leadership_, id});
+  }
+  write(std::move(move), [this, id] {
+    if (!next_lease_ || next_lease_->id != id) return;
+    registered_ = lease_ = id;
+    lease_fresh_until_ = std::exchange(next_lease_, std::nullopt)->fresh_until;
+  });
 }
 
-void Election::write(MetaStore::Transaction transaction) {
+void Election::write(MetaStore::Transaction transaction, Task on_success) {
   transaction.read_prefixes = {keys::kCluster};
   transaction.repeatable = true;
   store_.transact(std::move(transaction),
-                  lifetime_.guard([this](const std::optional<MetaStore::Result>& result) {
+                  lifetime_.guard([this, on_success = std::move(on_success)](
+                                      const std::optional<MetaStore::Result>& result) {
                     polling_ = false;
+                    if (result && result->succeeded) on_success();
                     if (result) observe(*result);
                   }));
 }

@@ -71,14 +71,22 @@ class Election {
     Time first_heard;
   };
 
+  // One that is to take the place of `lease_`, once the keys have been moved to it.
+  struct NextLease {
+    MetaStore::Lease id = 0;
+    Time fresh_until;
+  };
+
   bool is_calm_standby() const;
   bool leader_is_cut_off() const;
   bool leader_is_voted_out() const;
   std::vector<RankName> steady_voters() const;
   void keep_lease();
+  void replace_lease();
   void poll();
   void observe(const MetaStore::Result& result);
-  void write(MetaStore::Transaction transaction);
+  void write(
+      MetaStore::Transaction transaction, Task on_success = [] {});
   void set_leadership(std::optional<std::string> leadership);
 
   Loop& loop_;
@@ -102,7 +110,9 @@ class Election {
   std::map<RankName, HeardVote> votes_;  // against the holder
   std::set<RankName> stranded_;
   MetaStore::Lease registered_ = 0;
-  bool leasing_ = false;
+  std::optional<Time> leasing_since_;
+  bool replacing_ = false;
+  std::optional<NextLease> next_lease_;
   bool polling_ = false;
   bool sought_ = false;
   Ticker lease_ticker_;

@@ -39,8 +39,13 @@ struct WhoLeads {
 struct Coordinators {
   std::vector<Address> addresses;
   Head published;  // all zeros until the leader serves
-  QUORRA_FIELDS(addresses, published)
+  Bytes filler;    // to ranks: see kFullPacket
+  QUORRA_FIELDS(addresses, published, filler)
 };
+
+// The leader greets a rank, and keeps in touch, with so much filler. A path that loses full-size
+// packets, as with a wrong MTU, then counts as cut, although short messages would get through.
+constexpr size_t kFullPacket = 1500;
 
 // The leader's ledger lacks an entry that the caller has seen published. It has been deposed, or
 // every disk of the study has been rolled back.
@@ -213,7 +218,8 @@ struct Hello {
 struct Lead {
   Term term = 0;
   uint64_t confirmation_round = 0;  // for the rank to echo
-  QUORRA_FIELDS(term, confirmation_round)
+  Bytes filler;                     // in the first on a link: see kFullPacket
+  QUORRA_FIELDS(term, confirmation_round, filler)
 };
 
 // Asks a rank for its ledger, during a takeover.

@@ -79,6 +79,19 @@ TEST(MakingWay, LeadersTakeTurnsEverMoreSeldomWhileNoneCanServe) {
   study.complete_runs(2, 4);
 }
 
+TEST(MakingWay, CoordinatorsKeepTheirPostsWhileEtcdLosesRenewals) {
+  SimulatedStudy study({});
+  begin(study);
+  const Term term = study.status().term;
+  study.etcd.serves_renewals = false;
+  study.world.run_for(1min);
+  EXPECT_EQ(study.status().term, term);
+  EXPECT_THAT(study.status().coordinators, testing::SizeIs(2));
+
+  study.leader()->node().cut_power();
+  study.complete_runs(2, 4);
+}
+
 Solver& launch_cut_off(SimulatedStudy& study, RunId run, const std::vector<size_t>& ranks) {
   Solver& solver = study.launch(run);
   for (const size_t rank : ranks) cut(study, solver.node(), study.ranks[rank].node());
@@ -117,6 +130,27 @@ TEST(OutOfReach, SolverThatReachesNoHostIsNamedAndMovesNoShard) {
   EXPECT_TRUE(study.finish(solver).counted);
   study.world.run_for(1s);
   EXPECT_EQ(study.status().waiting_for, "");
+}
+
+TEST(OutOfReach, RankThatKeepsCallingButHearsNothingLosesItsShards) {
+  SimulatedStudy study({.ranks = 4});
+  begin(study);
+  Node& rank = study.ranks[1].node();
+  const Address leader = study.leader()->node().address();
+  // It is told of no term, so it never follows.
+  study.fabric.on_send = [&](const Node& from, const std::string&, ByteView head, const Buffer&) {
+    if (&from == &rank && std::holds_alternative<wire::Hello>(decode<wire::Message>(head)))
+      study.world.after(500ms, [&] { study.fabric.reset_links(rank); });
+  };
+  study.fabric.tamper = [&](Bytes& head) {
+    if (std::holds_alternative<wire::Lead>(decode<wire::Message>(head)))
+      head = encode(wire::Message(wire::Coordinators{{leader}}));
+  };
+  study.fabric.reset_links(rank);
+  study.world.run_for(15s);
+  study.submit({}, [&](const protocol::LedgerState& ledger) {
+    EXPECT_FALSE(ledger.loads().contains(study.ranks[1].name()));
+  });
 }
 
 TEST(OutOfReach, TwoRanksThatNeedEachOtherAreNamed) {
