@@ -120,17 +120,16 @@ void Leader::tick() {
   step();
   if (resigned_) return;
   reach_.tick();
-  const std::vector<RankName> out_of_reach = reach_.out_of_reach();
   if (was_paused || !context_.serving() || !election_.in_touch() || epochs_.blocked() ||
       !sequencer_.missing_voters().empty() || !witness_.problem().empty()) {
     attempts_.exclude_outage(elapsed);
   } else if (epochs_.proposal_is_stuck() || (epochs_.held_up() && !waiting_for().empty())) {
     attempts_.exclude_hold_up(elapsed);
-  } else if (!placement_.fully_replicated() || !out_of_reach.empty()) {
+  } else if (!placement_.fully_replicated() || !reach_.out_of_reach().empty()) {
     attempts_.exclude_lateness(elapsed);
   }
   if (context_.serving()) attempts_.fence_the_dead();
-  if (takeover_.complete() && founded()) stragglers_.tick(out_of_reach);
+  if (takeover_.complete() && founded()) stragglers_.tick(reach_.worth_shedding());
   if (++ticks_ % (study::kLeaderHeartbeat / study::kLeaderTick) == 0) send_heartbeats();
   if (was_paused) last_with_quorum_ = context_.now();
   yield_if_isolated();

@@ -1,6 +1,7 @@
 #include "coordinator/placement/reach.h"
 
 #include <algorithm>
+#include <set>
 
 #include "study/timeouts.h"
 
@@ -32,6 +33,12 @@ std::vector<RankName> Reach::out_of_reach() const {
       names.push_back(name);
   }
   return names;
+}
+
+std::vector<RankName> Reach::worth_shedding() const {
+  std::set<std::string_view> hosts;
+  for (const auto& [name, complaints] : complaints_) hosts.insert(sessions_.at(name).host());
+  return hosts.size() == 1 ? out_of_reach() : std::vector<RankName>{};
 }
 
 }  // namespace quorra::coordinator

@@ -21,6 +21,8 @@ class Reach {
 
   // Those that solvers have tried in vain for longer than going round them should take.
   std::vector<RankName> out_of_reach() const;
+  // The same, unless there are complaints about several hosts, however new they are.
+  std::vector<RankName> worth_shedding() const;
 
  private:
   // An unbroken series.
