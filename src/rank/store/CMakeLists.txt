@@ -1,1 +1,1 @@
-quorra_module(quorra_protocol_ledger quorra_platform_env)
+quorra_module(quorra_protocol_ledger quorra_platform_env spdlog::spdlog)
