@@ -7,6 +7,8 @@ from errno import EDQUOT
 from pathlib import Path
 from typing import Any, Mapping
 
+import pytest
+
 from audit.lab.scenario import assert_promises_hold
 from support.cluster import QUORRA, Cluster, merged, private_network, within
 from support.given_values import lockgate_like
@@ -226,6 +228,11 @@ def test_maps_can_be_read_when_disks_run_short_in_turn(tmp_path):
 
 def test_a_full_disk_leaves_maps_or_is_named(tmp_path):
     assert_promises_hold(tmp_path, "2", "shared=1", "maps_on_full_disks")
+
+
+@pytest.mark.xfail(reason="no map is served while etcd has no room at all")
+def test_maps_can_be_read_on_a_disk_without_a_free_block(tmp_path):
+    assert_promises_hold(tmp_path, "2", "shared=1", "maps_on_full_disks:0:only_maps")
 
 
 def test_an_extension_is_refused_if_its_kept_values_do_not_fit(

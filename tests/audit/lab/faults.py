@@ -263,7 +263,7 @@ def one_returns_as_another_leaves(lab, gap=0):
     lab.heal()
 
 
-def maps_on_full_disks(lab, but=0):
+def maps_on_full_disks(lab, but=0, only_maps=""):
     """Somebody else fills the disks, and takes whatever is freed."""
     disks, done = [lab.client] if lab.shared else lab.hosts, threading.Event()
 
@@ -279,7 +279,8 @@ def maps_on_full_disks(lab, but=0):
             since = now()
 
             def told():
-                return lab.last_map > since or "room" in lab.status()["waiting_for"]
+                named = not only_maps and "room" in lab.status()["waiting_for"]
+                return lab.last_map > since or named
 
             lab.wait(told, "a map, or a status that names the disks", 30)
         finally:
