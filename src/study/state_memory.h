@@ -20,6 +20,14 @@ constexpr double memory_for_state(double state) {
   return state * (1 + estimator::kBacklogShare + kFormerStatesShare) + most_doubled(state);
 }
 
+// What a stated error takes, in a whole study of so many runs, beyond the slots with which it
+// began. Ranks count both parts against their budgets for overflow.
+struct BeyondSlots {
+  double growth = 0;    // in any order, once the study is extended beyond its declared counts
+  double overflow = 0;  // if runs are late or are retried
+};
+BeyondSlots beyond_slots(const Layout& layout, uint32_t runs);
+
 // Of a rank's values. A longer epoch would save nothing, and its records are held three times over.
 constexpr double kMostEpochBytes = 650e6;
 

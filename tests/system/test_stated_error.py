@@ -1,8 +1,10 @@
 """A study that states its error, from its plan to its report."""
 
 import re
+import struct
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -140,3 +142,68 @@ def test_a_study_that_outgrows_its_overflow_waits_and_names_the_remedy(make_clus
         sent.result()
 
     assert_within(quorra.open(cluster.dir), values, [0.8, 2, 4, 2, 0.8])
+
+
+def overwrite_in_memory(pid: int, old: bytes, new: bytes) -> None:
+    with open(f"/proc/{pid}/mem", "r+b", buffering=0) as memory:
+        for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
+            span, rights = line.split()[:2]
+            start, end = (int(address, 16) for address in span.split("-"))
+            if rights != "rw-p" or end - start > 64 << 20:
+                continue
+            memory.seek(start)
+            for found in re.finditer(re.escape(old), memory.read(end - start)):
+                memory.seek(start + found.start())
+                memory.write(new)
+
+
+def test_cells_outside_the_error_are_owned_up_to_first_and_in_the_exit_code(make_cluster):
+    """Only a bug can make a cell miss, so the ranks are made to judge by a stricter error."""
+    error, runs = 9.87654321, {"count": 200, "command": ["true"]}
+    cluster = make_cluster({"cells": CELLS, "steps": 1, "error": error, "runs": runs}).up()
+    send_runs(cluster, np.random.default_rng(1).normal(size=(200, CELLS)))
+    for rank in cluster.nodes("rank"):
+        with cluster.paused(rank["name"]):
+            try:
+                overwrite_in_memory(rank["pid"], struct.pack("d", error), struct.pack("d", 0.1))
+            except PermissionError:
+                pytest.skip("this user may not write to the memory of its own processes")
+
+    done = export(cluster)
+
+    assert done.returncode == 3 and "outside the stated error" in done.stderr
+    with xarray.open_dataset(cluster.dir / "maps.nc") as maps, quorra.open(cluster.dir) as live:
+        assert next(iter(maps.attrs)) == "warning"
+        assert maps.attrs["cells_outside_stated_error"] > 0
+        assert "outside the stated error" in live.attrs["warning"]
+    assert cluster.run(check=False).returncode == 3
+    assert (cluster.dir / "report.txt").read_text().startswith("WARNING")
+
+
+def test_an_ended_study_opens_although_a_shard_is_down(make_cluster):
+    changes: dict = {"cells": 4096, "steps": 1, "error": 4, "runs": {"count": 1}}
+    cluster = make_cluster({**changes, "server": {"ranks": 5}}).up()
+    with quorra.attach(np.arange(4096), dir=cluster.dir, run=0) as attempt:
+        attempt.send("depth", 0, np.ones(4096))
+
+    with cluster.held_down("rank-0"), cluster.held_down("rank-1"):
+        with quorra.open(cluster.dir, patience=5) as live:
+            assert "Not every cell could be checked" in live.attrs["stated_error_verdict"]
+            assert "cells_outside_stated_error" not in live.attrs
+            assert live["depth"].sel(percentile=50, step=0, cell=4095) == 1
+
+
+def test_an_extension_is_refused_unless_it_has_the_memory_to_keep_the_error(make_cluster):
+    changes: dict = {"cells": CELLS, "steps": 1, "error": 0, "runs": {"count": 5}}
+    cluster = make_cluster({**changes, "server": {"overflow_memory": "20 kB"}}).up()
+    values = np.random.default_rng(3).normal(size=(200, CELLS))
+
+    cluster.quorra("extend", 10)
+    command = cluster.command("extend", 200)
+    refused = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
+
+    assert refused.returncode != 0 and "server.overflow_memory" in refused.stderr
+    cluster.down()
+    cluster.revise({"runs": {"count": 200}})  # so it is checked against the machine, and planned
+    send_runs(cluster.up(), values)
+    assert_within(quorra.open(cluster.dir), values, [0] * 5)

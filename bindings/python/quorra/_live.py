@@ -502,7 +502,13 @@ def _sensitivity_warning(snapshot: Snapshot, study: Any) -> str:
 
 def _add_verdict(snapshot: Snapshot, labels: dict[str, Any]) -> None:
     """As in a file. It reads every cell, so it waits until the study has ended."""
-    accuracy = snapshot.api.json(f"/v1/accuracy?epoch={snapshot.epoch}")
+    try:
+        accuracy = snapshot.api.json(f"/v1/accuracy?epoch={snapshot.epoch}")
+    except Stopped:
+        raise
+    except Unavailable as error:  # the other shards' cells can still be read
+        labels["stated_error_verdict"] = f"Not every cell could be checked: {error}"
+        return
     labels["stated_error"] = accuracy["statement"]
     if accuracy["verdict"]:
         labels["stated_error_verdict"] = accuracy["verdict"]

@@ -6,6 +6,7 @@
 #include "study/kept_values.h"
 #include "study/sampling/design.h"
 #include "study/slab_size.h"
+#include "study/state_memory.h"
 
 namespace quorra::api {
 namespace {
@@ -117,6 +118,30 @@ protocol::Amend amend_in(const Json& changes) {
   protocol::Amend amend{whole("run_count", 0), whole("concurrency", 1), whole("max_attempts", 1)};
   if (changes.contains("paused")) amend.paused = changes["paused"].get<bool>();
   return amend;
+}
+
+// Whoever has chosen a budget for overflow has chosen how much to allow for late runs.
+void check_room_for_markers(uint32_t count, const protocol::LedgerState& ledger,
+                            const RouteContext& context) {
+  const StudyInfo& study_info = context.study_info;
+  const auto of_shard = [&](uint32_t runs) {
+    const auto [growth, overflow] = study::beyond_slots(study_info.layout, runs);
+    return (growth + (study_info.study.server.overflow_memory ? 0 : overflow)) /
+           study_info.layout.shards();
+  };
+  const double each = of_shard(count);
+  if (each <= of_shard(ledger.settings().run_count)) return;
+  for (const coordinator::RankHealth& rank : context.health().ranks) {
+    const double needed = each * double(ledger.primary_shards(rank.card.name).size());
+    const auto budget = double(rank.stats.overflow_budget);  // 0 until it has reported
+    if (budget == 0 || needed <= budget) continue;
+    throw http::Error(
+        400,
+        fmt::format("the study cannot grow to {} runs: to keep the stated error, {} would need "
+                    "{} beyond the memory that was planned, and has {}. Ask for fewer, add "
+                    "ranks, or raise server.overflow_memory and start the servers again.",
+                    count, rank.card.name, readable_bytes(needed), readable_bytes(budget)));
+  }
 }
 
 void check_run_count(uint32_t count, const protocol::Settings& present,
@@ -256,6 +281,7 @@ void post_settings(RouteContext& context, const CallPtr& call) {
     if (amend.run_count) {
       check_run_count(*amend.run_count, ledger.settings(), context.study_info);
       check_room_for_kept_values(*amend.run_count, ledger, context);
+      check_room_for_markers(*amend.run_count, ledger, context);
       if (!context.study_info.study.design.given.names.empty())
         context.before_extension(*amend.run_count);
     }

@@ -12,13 +12,26 @@
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::stated::HWY_NAMESPACE {
 
+HWY_INLINE Pack<float> ranks_of(const Claim& claim, Pack<float> under, Pack<float> over,
+                                float runs) {
+  const Pack<float> own =
+      max(max(under * claim.per_under, over * claim.per_over), runs * claim.per_run);
+  return pick((under < claim.under) & (over < claim.over), own, Claim::kAnyRanks);
+}
+
 HWY_INLINE Pack<float> ranks_allowed(std::span<const Claim> claims, Pack<float> under,
                                      Pack<float> over, float runs) {
   Pack<float> ranks = Claim::kAnyRanks;
+  for (const Claim& claim : claims) ranks = min(ranks, ranks_of(claim, under, over, runs));
+  return ranks;
+}
+
+HWY_INLINE Pack<float> ranks_paced(std::span<const Claim> claims, Pack<float> under,
+                                   Pack<float> over, float runs) {
+  Pack<float> ranks = Claim::kAnyRanks;
   for (const Claim& claim : claims) {
-    const Pack<float> own =
-        max(max(under * claim.per_under, over * claim.per_over), runs * claim.per_run);
-    ranks = pick((under < claim.under) & (over < claim.over), min(ranks, own), ranks);
+    const Pack<float> own = ranks_of(claim, under, over, runs);
+    ranks = min(ranks, own - (own - runs * claim.per_run) * tuning::kPacedShare);
   }
   return ranks;
 }

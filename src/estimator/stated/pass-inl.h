@@ -141,10 +141,9 @@ class Pass {
 
     for (int i = 1; i < height_; ++i) {
       const Bools has_gap = size > i, has_next = size > i + 1;
-      const Floats up_to = markers[i - 1].up_to.pack(0), last = markers[i - 1].last_rank.pack(0);
+      const Floats up_to = markers[i - 1].up_to.pack(0);
       const auto entry = [&](int upper) HWY_ATTR {
-        const Floats mass = max(markers[upper].first_rank.pack(0) - last, 0.f);
-        const Floats price = pressure(up_to, markers[upper].below.pack(0), mass, upper > i);
+        const Floats price = pressure(markers[i - 1], markers[upper], upper > i);
         return (reinterpret<int32_t>(price) & (mask ^ INT32_MAX)) | i;
       };
       pick(has_next, entry(i + 1), kSpared).store(&drops[i]);
@@ -157,7 +156,9 @@ class Pass {
   }
 
   // Round::pressure().
-  HWY_INLINE Floats pressure(Floats up_to, Floats below, Floats mass, bool joined) const {
+  HWY_INLINE Floats pressure(const Unpacked& lower, const Unpacked& upper, bool joined) const {
+    const Floats up_to = lower.up_to.pack(0), below = upper.below.pack(0);
+    const Floats mass = max(upper.first_rank.pack(0) - lower.last_rank.pack(0), 0.f);
     const Floats width = below - up_to;
     const Floats ranks =
         ranks_allowed(rules_.claims, up_to, Floats(rules_.runs) - below, rules_.runs);
@@ -171,7 +172,11 @@ class Pass {
     const Floats open = min((mass + width * tuning::kWidthShare + 1) * (urgency + 1) / room,
                             tuning::kTopOpenPressure);
     if (!joined) return pick(width >= full, Floats(0), open);
-    return pick(width > limit, Floats(kNever),
+    const Floats doubt = min(lower.below.pack(0) - up_to, below - upper.up_to.pack(0));
+    const Floats paced =
+        ranks_paced(rules_.claims, up_to, Floats(rules_.runs) - below, rules_.runs);
+    const Floats widest = min(paced * 2, doubt + limit * tuning::kMostCertainShare + 1);
+    return pick(width > min(limit, max(widest, full)), Floats(kNever),
                 pick(width > full, width / (limit + 1) * tuning::kTopPressure, open));
   }
 

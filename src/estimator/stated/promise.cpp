@@ -90,7 +90,8 @@ uint32_t Promise::slots_after(uint32_t runs) const {
 
 size_t Promise::bytes_per_series(size_t value_bytes, uint32_t runs) const {
   if (keeps_every_value() && runs < warm_up_) return (run_counts_.back() + 2) * value_bytes;
-  return slots_after(runs) * marker_bytes(value_bytes) + (wide_counts_ ? 4 : 2);
+  return std::min(slots_after(runs), most_markers(runs)) * marker_bytes(value_bytes) +
+         (wide_counts_ ? 4 : 2);
 }
 
 size_t Promise::overflow_per_series(size_t value_bytes, uint32_t runs) const {
@@ -98,7 +99,9 @@ size_t Promise::overflow_per_series(size_t value_bytes, uint32_t runs) const {
   const uint32_t slots = slots_after(runs);
   const size_t markers = std::max(tuning::kPlannedReserves * reserve_for(slots),
                                   tuning::kPlannedParts * slots / double(claims_.size()));
-  return markers * marker_bytes(value_bytes) + (longest_round() + 2) * value_bytes;
+  const size_t possible = most_markers(runs) - std::min(slots, most_markers(runs));
+  return std::min(markers, possible) * marker_bytes(value_bytes) +
+         (longest_round() + 2) * value_bytes;
 }
 
 uint32_t Promise::longest_round() const {

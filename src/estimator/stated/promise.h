@@ -62,6 +62,16 @@ inline float ranks_allowed(std::span<const Claim> claims, float under, float ove
   return ranks;
 }
 
+// No more than ranks_allowed(), and it rises with every run.
+inline float ranks_paced(std::span<const Claim> claims, float under, float over, float runs) {
+  float ranks = Claim::kAnyRanks;
+  for (const Claim& claim : claims) {
+    const float own = claim.ranks(under, over, runs);
+    ranks = std::min(ranks, own - (own - runs * claim.per_run) * tuning::kPacedShare);
+  }
+  return ranks;
+}
+
 // The most values that a gap may hold.
 inline float limit_of(float ranks) { return 2 * float(int32_t(ranks)); }
 
@@ -108,6 +118,10 @@ class Promise {
  private:
   uint32_t slots_needed(uint32_t last) const;
   uint32_t longest_round() const;
+  // By the end of a study that has, or will have, so many runs.
+  uint32_t most_markers(uint32_t runs) const {
+    return std::max(runs, run_counts_.back()) + thresholds_;
+  }
   size_t marker_bytes(size_t value_bytes) const { return value_bytes + (wide_counts_ ? 8 : 4); }
 
   std::vector<double> percentiles_, errors_;

@@ -138,7 +138,13 @@ class Round {
     // Splitting a full gap would leave both halves full.
     if (upper == lower + 1 && width >= full) return 0;
     if (width > limit) return kNever;
-    if (width > full) return width / (limit + 1) * tuning::kTopPressure;
+    if (width > full) {
+      const float doubt = std::min(float(Words::below(list_.word[lower])) - up_to,
+                                   below - float(Words::up_to(list_.word[upper])));
+      const float paced = ranks_paced(rules_.claims, up_to, rules_.runs - below, rules_.runs);
+      const float widest = std::min(paced * 2, doubt + limit * tuning::kMostCertainShare + 1);
+      return width > widest ? kNever : width / (limit + 1) * tuning::kTopPressure;
+    }
     float urgency = 0;
     for (const auto& answer : rules_.answers) {
       const float distance = std::max(std::max(up_to - answer.rank, answer.rank - below), 0.f);

@@ -14,6 +14,11 @@ constexpr double kSlotsPerFullGap = 2.14, kSpareSlots = 4;
 // those. A series keeps half as many of them as it has slots, and at least so many.
 constexpr float kReservedShare = 5.f / 32;
 constexpr uint32_t kLeastReserve = 24;
+// Two rules keep drops from using up that share where values are still to come, since each of those
+// would then be a marker for good. So much of the limit is granted by the run count alone, which
+// every value raises. And a gap beyond full may exceed the doubt in its surer marker's rank by only
+// so much of the limit, which spares the gap that a sorted sweep is about to enter.
+constexpr float kPacedShare = 0.75f * kReservedShare, kMostCertainShare = 0.7f;
 // The plan allows so many reserves, or so many times one percentile's part of the slots.
 constexpr double kPlannedReserves = 1.25, kPlannedParts = 2;
 

@@ -64,13 +64,6 @@ std::pair<uint32_t, double> log_of(const estimator::EstimatorSpec& spec) {
   return {promise.longest_warm_up(), (std::bit_width(promise.slots() - 1) + 1) / 8.0};
 }
 
-double overflow_bytes(const Layout& layout, const Field& field, uint32_t runs) {
-  if (layout.estimator.kind != estimator::EstimatorKind::kStated) return 0;
-  const estimator::stated::Promise promise(layout.spec_of(field));
-  const size_t each = promise.overflow_per_series(estimator::value_bytes(field.precision), runs);
-  return double(each) * double(layout.places[field.place].cells) * field.steps;
-}
-
 double state_bytes(const Layout& layout, const Field& field, uint32_t runs) {
   const auto estimator = estimator::make_estimator(layout.spec_of(field), field.precision);
   const uint64_t cells = layout.places[field.place].cells;
@@ -96,7 +89,8 @@ Needs needs_of(const Study& study, const Layout& layout) {
     needs.moments_log += series * estimator::moments::kLogBytesPerValue;
   }
   needs.held = layout.home_ranks * memory_for_state(needs.state / layout.home_ranks);
-  for (const Field& field : layout.fields) needs.overflow += overflow_bytes(layout, field, runs);
+  const BeyondSlots beyond = beyond_slots(layout, runs);
+  needs.growth = beyond.growth, needs.overflow = beyond.overflow;
   if (const double chosen = double(study.server.overflow_memory) * layout.home_ranks; chosen > 0)
     needs.overflow = std::min(needs.overflow, chosen);
   needs.memory = needs.held + needs.overflow + needs.run;
@@ -148,10 +142,11 @@ uint64_t buffered_staging_of_rank(const Study& study, const Needs& needs, uint32
 
 uint64_t overflow_of_rank(const Study& study, const Needs& needs, const Machine& machine,
                           Share share) {
-  if (study.server.overflow_memory) return study.server.overflow_memory;
+  const auto growth = static_cast<uint64_t>(needs.growth / share.all);
+  if (study.server.overflow_memory) return growth + study.server.overflow_memory;
   const double spare = std::max(machine.memory - needs.memory * share.fraction(), 0.0);
-  return static_cast<uint64_t>(needs.overflow / share.all +
-                               kSpareMemoryForOverflow * spare / std::max(share.here, 1u));
+  return growth + static_cast<uint64_t>(needs.overflow / share.all +
+                                        kSpareMemoryForOverflow * spare / std::max(share.here, 1u));
 }
 
 RankMemory memory_of_rank(const Study& study, const Needs& needs, uint32_t ranks, uint64_t staging,
@@ -278,12 +273,16 @@ void check_descriptor_limit(size_t limit) {
 void check_memory(const Study& study, const Needs& needs, const Machine& machine, Share share) {
   const double least = needs.memory * share.fraction();
   if (least > machine.memory) {
+    const bool fits_without_overflow = least - needs.overflow * share.fraction() < machine.memory;
     throw UserError(fmt::format(
         "the study cannot fit: the {} ranks on this machine need {} of memory, and it has {}.\n"
         "  Spread server.ranks over at least {:.0f} such machines (--hosts), "
-        "or lower cells or steps,\n  or choose a smaller estimator or precision.",
+        "or lower cells or steps,\n  or choose a smaller estimator or precision.{}",
         share.here, readable_bytes(least), readable_bytes(machine.memory),
-        std::ceil(needs.memory / machine.memory)));
+        std::ceil(needs.memory / machine.memory),
+        fits_without_overflow ? "\n  Or set a low server.overflow_memory: the study then waits for "
+                                "more if runs are late or are retried."
+                              : ""));
   }
   const double staged = std::min<double>(study.server.staging_memory, needs.staging / share.all);
   const double spare = machine.memory - (needs.held + needs.overflow) * share.fraction();

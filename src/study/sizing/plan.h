@@ -12,6 +12,7 @@ struct Needs {
   double run = 0;       // one run's values
   double state = 0;     // the estimators, at their largest
   double held = 0;      // those, with their backlogs and what readers and rounds keep
+  double growth = 0;    // the part of `state` that is due to an extension
   double overflow = 0;  // what a stated error takes beyond that, if runs are late or are retried
   double memory = 0;    // the least that works: `held`, `overflow`, and one run staged
   double staging = 0;   // enough for every run in flight to be staged whole
@@ -48,7 +49,7 @@ uint64_t staging_of_rank(const Study& study, const Needs& needs, const Machine& 
 // The most of that for runs that their solvers keep: what the study file says, or else what pays.
 uint64_t buffered_staging_of_rank(const Study& study, const Needs& needs, uint32_t ranks);
 // For series that outgrow their slots: what the study file says, or else the plan's
-// figure and a part of what is spare.
+// figure and a part of what is spare. An extension's growth comes on top of either.
 uint64_t overflow_of_rank(const Study& study, const Needs& needs, const Machine& machine,
                           Share share);
 

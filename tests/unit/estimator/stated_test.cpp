@@ -80,6 +80,17 @@ TEST(StatedError, HoldsForAnyPercentilesAndErrors) {
   }
 }
 
+TEST(StatedError, HoldsInAnyOrderAtEachDeclaredRunCount) {
+  EstimatorSpec spec = stating(3, 700);
+  spec.stated.run_counts = {700, 1500};
+  const auto all = awkward_runs<double>(1500, kCells, 1);
+  FoldedSlab<double> slab(spec, {.cells = kCells});
+  for (const uint32_t runs : spec.stated.run_counts) {
+    slab.fold(all, runs - slab.runs());
+    expect_promise_kept(spec, slab, all);
+  }
+}
+
 TEST(StatedError, HoldsHoweverFarAStudyIsExtended) {
   const auto all = awkward_runs<double>(1500, kCells, 1);
   for (const uint32_t planned : {1, 40, 700}) {
@@ -174,6 +185,49 @@ TEST(StatedError, HoldsWithinThePlannedOverflowWhicheverRunsFailOrAreRetried) {
   }
 }
 
+// A tenth of the values come first. The rest follow in order, each up to `blur` ranks early.
+Runs<float> sweep_after_pilot(uint32_t runs, uint32_t blur) {
+  std::mt19937_64 random(6);
+  Runs<float> all(runs, std::vector<float>(kTileCells));
+  for (size_t cell = 0; cell < kTileCells; ++cell) {
+    std::vector<std::pair<uint32_t, float>> turns;
+    for (uint32_t rank = 0; rank < runs; ++rank)
+      turns.emplace_back(random() % 10 ? runs + rank - random() % blur : random() % 1000, rank);
+    std::ranges::sort(turns);
+    for (size_t run = 0; run < runs; ++run) all[run][cell] = turns[run].second;
+  }
+  return all;
+}
+
+// The peak, as a share of what the plan allows.
+double share_of_plan(double percentile, const Runs<float>& all) {
+  EstimatorSpec spec{.percentiles = {percentile}, .planned_runs = uint32_t(all.size())};
+  state_error(spec, 2);
+  FoldedSlab<float> slab(spec, {.cells = kTileCells});
+  size_t peak = 0;
+  while (slab.runs() < all.size()) slab.fold(all, 20), peak = std::max(peak, slab.state().size());
+  expect_promise_kept(spec, slab, all);
+  const stated::Promise promise(spec);
+  const size_t planned =
+      promise.bytes_per_series(4, slab.runs()) + promise.overflow_per_series(4, slab.runs());
+  return double(peak) / double(kTileCells * planned);
+}
+
+// As when a study is extended along a sorted table.
+TEST(StatedError, ASortedSweepAfterAPilotStaysWithinThePlan) {
+  for (const double percentile : {50, 95}) {
+    EXPECT_LE(share_of_plan(percentile, sweep_after_pilot(4000, 1)), 1) << percentile;
+    EXPECT_LE(share_of_plan(percentile, sweep_after_pilot(30'000, 1)), 1) << percentile;
+  }
+}
+
+TEST(StatedError, ABlurredSweepAfterAPilotStaysWithinThePlan) {
+  const double share = share_of_plan(50, sweep_after_pilot(30'000, 600));
+  ASSERT_LE(share, 3);
+  ASSERT_GT(share, 1) << "it is mended: remove the known issue";
+  GTEST_SKIP() << "Known issue: some orders take more memory than is planned";
+}
+
 // Only a bug can make one miss, so this reads a state by a stricter error than it was made with.
 TEST(StatedError, EachCellThatMissesItSaysSo) {
   const Slab where{.first_cell = 160, .cells = kCells, .step = 5};
@@ -197,10 +251,12 @@ TEST(StatedError, AnErrorOfUnderOneRunIsNoneAndSmallStudiesKeepEveryValue) {
   const EstimatorSpec small = stating(1, 60);
   EstimatorSpec exact_tail = stating(4, 1000);
   exact_tail.stated.errors[0] = 0;
+  EstimatorSpec exact_top = stating(4, 1000);
+  exact_top.stated.errors = {0.05, 2, 4, 2, 0};
   EXPECT_FALSE(keeps_every_value(tails));
   EXPECT_FALSE(keeps_every_value(exact_tail));
   EXPECT_TRUE(keeps_every_value(small));
-  for (const EstimatorSpec& spec : {tails, exact_tail, small}) {
+  for (const EstimatorSpec& spec : {tails, exact_tail, exact_top, small}) {
     const auto all = awkward_runs<double>(spec.planned_runs, kCells, 5);
     FoldedSlab<double> slab(spec, {.cells = kCells});
     slab.fold_all(all, 9);

@@ -1,0 +1,17 @@
+# A sorted sweep took many times the planned memory
+
+**How it showed.** A random tenth of the values came first and the rest in order, as when a study is extended along a sorted table. With the median
+alone, a series took 2.6 times its plan at 4,000 runs, and 19 times at 30,000. The error held, but a study would have waited for memory.
+
+**Cause.** Beyond its reserve, a series widened the gap ahead of the sweep right up to its limit. Away from the answer a limit follows the values on one
+side, so it can stand still for thousands of runs. Each value was then born a marker with no room, and none could be dropped.
+
+**Fix.** Most of the share that is reserved for drops is granted by the run count alone, so there is always new room. And a drop may use that share only between
+markers whose ranks are both in doubt, which spares the gap ahead. Those sweeps now take 0.9 of the plan.
+
+Other orders still pass it: see [overflow](../../docs/reference/accuracy.md#overflow). They took up to 12 and 26 times the plan before. A ceiling that rose with the
+surplus did less than the run count's. No larger constant in the plan would cover them, since they grow with the number of runs.
+
+**Cost.** The state's bits changed, and a drop's price takes a second pass over the percentiles. Values that close in from both ends take 3% more. Random order takes the same.
+
+**Test.** `StatedError.ASortedSweepAfterAPilotStaysWithinThePlan`. `ABlurredSweepAfterAPilotStaysWithinThePlan` is expected to fail.
