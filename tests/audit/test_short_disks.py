@@ -10,18 +10,13 @@ from typing import Any, Mapping
 import pytest
 
 from audit.lab.scenario import assert_promises_hold
-from support.cluster import QUORRA, Cluster, merged, private_network, within
+from support.cluster import QUORRA, Cluster, has_every_copy, merged, private_network, within
 from support.given_values import lockgate_like
 from support.mounts import Mount, fill, needs_mounts
 from support.preload import preload
 from support.studies import HOST, plan_of, play, synthetic_study
 from support.synthetic import Ensemble
 from support.viewer import Viewer
-
-
-def has_every_copy(status: dict[str, Any]) -> bool:
-    """Here etcd is on one host. That weakness is named only once all else is fully replicated."""
-    return bool(status["fully_replicated"] or status["weakness"].startswith("etcd has no majority"))
 
 
 class Spread(Cluster):
@@ -39,13 +34,6 @@ class Spread(Cluster):
         for _ in range(self.study["server"]["ranks"]):
             self.add_rank(disk_bytes)
         self.wait_until_healthy()
-
-    def wait_until_healthy(self) -> dict[str, Any]:
-        def healthy(status: dict[str, Any]) -> bool:
-            states = {node["state"] for node in status["nodes"]}
-            return has_every_copy(status) and states <= {"up", "leader", "standby"}
-
-        return self.wait_for(healthy, "every node to be up, and every copy made")
 
     def host(self, index: int) -> str:
         return self.network + str(index + 1)
