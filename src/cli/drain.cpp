@@ -160,11 +160,31 @@ Remaining ask_to_leave(api::ApiClient& api, const std::vector<cluster::NodeSpec>
   return remaining;
 }
 
+// A study that began with one rank may go back to it, and so to one copy. The coordinators restart
+// for that, and would refuse the drain until they had.
+void go_back_to_one_copy(const study::StudyDirectory& directory, cluster::Roster& roster,
+                         const std::vector<cluster::NodeSpec>& ranks) {
+  const auto stays = [&](const cluster::NodeSpec& rank) {
+    return std::ranges::count(ranks, rank.name, &cluster::NodeSpec::name) == 0;
+  };
+  if (ranks.empty() || study::read_study(directory).server.replicas_given ||
+      std::ranges::count_if(cluster::active(roster, cluster::Role::kRank), stays) != 1)
+    return;
+  for (const cluster::NodeSpec& rank : ranks)
+    set_state(roster, rank.name, cluster::NodeSpec::State::kLeaving);
+  cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
+  api::ApiClient api(api::api_access(directory), kTimeout);
+  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
+  while (api.get("/v1/status").at("replicas") != 1 && std::chrono::steady_clock::now() < deadline)
+    std::this_thread::sleep_for(kPoll);
+}
+
 void drain_ranks(const study::StudyDirectory& directory, cluster::Roster& roster,
                  const std::vector<cluster::NodeSpec>& leaving) {
   std::vector<cluster::NodeSpec> ranks = leaving;
   std::erase_if(ranks,
                 [](const cluster::NodeSpec& spec) { return spec.role != cluster::Role::kRank; });
+  go_back_to_one_copy(directory, roster, ranks);
   api::ApiClient api(api::api_access(directory), kWaitBeforeStandingIn);
   const auto ask = [&] {
     for (const auto deadline = std::chrono::steady_clock::now() + kTimeout;;) {

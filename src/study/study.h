@@ -89,6 +89,7 @@ struct RunsSpec {
 struct ServerSpec {
   uint32_t ranks = 2;
   uint32_t replicas = 2;
+  bool replicas_given = false;  // otherwise they follow the ranks: see cluster::last_started()
   uint32_t coordinators = 2;
   uint32_t etcd_members = 1;      // started by Quorra; 0 if `etcd` is given
   std::vector<std::string> etcd;  // the client URLs of an etcd that someone else runs

@@ -29,7 +29,6 @@ def test_a_study_that_grows_from_one_rank_has_two_copies(site):
     assert n01.manifest() == [0, 1, 2]
 
 
-@pytest.mark.xfail(reason="ranks that join a study of one rank bring no second copy", strict=True)
 def test_a_study_of_one_rank_that_a_host_joins_has_two_copies(site):
     site.revise(server={"ranks": 1})
     n01, n02 = site.add("n01", "n02")
@@ -37,7 +36,11 @@ def test_a_study_of_one_rank_that_a_host_joins_has_two_copies(site):
     n02.must("server", "--host", "n02", "--ranks", 2)
     assert n01.counts(0, 1)
 
-    assert not n01.is_replicated(20) or n01.status()["replicas"] == 2
+    assert n01.is_replicated() and n01.status()["replicas"] == 2
+
+    n01.must("drain", "n02")
+    assert n01.counts(2) and n01.status()["replicas"] == 1
+    assert n01.manifest() == [0, 1, 2]
 
 
 def test_a_study_resumed_on_three_hosts_outlives_the_first(site):

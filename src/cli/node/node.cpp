@@ -45,7 +45,7 @@ Node::Node(const study::StudyDirectory& directory, const std::string& name)
   if (const std::string& folder = spec_.host_config.data_dir; !folder.empty())
     study::Trust(directory_.path()).make_data_folder(folder);
   if (spec_.role == cluster::Role::kCoordinator) {  // a host's own copy of the file may trail
-    texts_seen_ = roster_.study_texts();
+    basis_of_replicas_ = {roster_.study_texts(), roster_.has_several_ranks()};
     study_.server.replicas = cluster::last_started(roster_).server.replicas;
   }
   if (spec_.role == cluster::Role::kRank) check_stamp(roster_, spec_);
@@ -226,8 +226,8 @@ bool Node::is_outdated() {
       std::exchange(changes_examined_, changes_seen_) == changes_seen_) {
     return false;
   }
-  const std::optional<cluster::StudyTexts> texts = roster_.study_texts();
-  if (std::exchange(texts_seen_, texts) == texts ||
+  const std::pair basis(roster_.study_texts(), roster_.has_several_ranks());
+  if (std::exchange(basis_of_replicas_, basis) == basis ||
       cluster::last_started(roster_).server.replicas == study_.server.replicas) {
     return false;
   }

@@ -71,8 +71,8 @@ class Node {
   cluster::NodeStatus last_status_;
   const std::atomic<bool>& stop_requested_;
   uint64_t changes_seen_ = 0;
-  uint64_t changes_examined_ = 0;  // by is_outdated()
-  std::optional<cluster::StudyTexts> texts_seen_;
+  uint64_t changes_examined_ = 0;                                          // by is_outdated()
+  std::pair<std::optional<cluster::StudyTexts>, bool> basis_of_replicas_;  // as last seen
 
   mutable std::mutex mutex_;
   std::optional<cluster::NodeStatus> node_status_;

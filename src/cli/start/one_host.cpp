@@ -109,7 +109,7 @@ void take_leave(cluster::Roster& roster, Supervisors& supervisors, const std::st
   };
   if (cluster::active(roster, cluster::Role::kRank, host).empty() ||
       std::ranges::count_if(cluster::active(roster, cluster::Role::kRank), stays) <
-          cluster::last_started(roster).server.replicas) {
+          study::read_study(directory).server.replicas) {
     return;
   }
 

@@ -111,9 +111,12 @@ std::string supervisor_name(const std::string& host) { return "supervisor-" + ho
 study::Study last_started(const Roster& roster) {
   const study::StudyDirectory& directory = roster.directory();
   const std::optional<StudyTexts> texts = roster.study_texts();
-  if (!texts) return study::read_study(directory);
-  return study::parse_study(texts->study, directory.study_file(), directory.identity().home,
-                            texts->table);
+  study::Study study = texts ? study::parse_study(texts->study, directory.study_file(),
+                                                  directory.identity().home, texts->table)
+                             : study::read_study(directory);
+  if (!study.server.replicas_given && roster.has_several_ranks())
+    study.server.replicas = study::ServerSpec().replicas;
+  return study;
 }
 
 Roster::Roster(const study::StudyDirectory& directory, Changes changes)
@@ -228,6 +231,12 @@ uint64_t Roster::starts(const std::string& rank) const {
 
 void Roster::set_starts(const std::string& rank, uint64_t starts) {
   map_.post(rank + kStartsSuffix, to_text(starts));
+}
+
+bool Roster::has_several_ranks() const {
+  return std::ranges::count_if(specs(), [](const NodeSpec& spec) {
+           return spec.role == Role::kRank && spec.state == NodeSpec::State::kActive;
+         }) > 1;
 }
 
 uint32_t Roster::extended_to() const {

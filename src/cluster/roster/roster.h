@@ -108,6 +108,7 @@ class Roster {
 
   // Retired ones too, so that no name is used twice. In queue order.
   std::vector<NodeSpec> specs() const;
+  bool has_several_ranks() const;  // that are not leaving
   std::optional<NodeSpec> spec(const std::string& name) const;
   void set(const NodeSpec& spec);
   NodeStatus node_status(const std::string& name) const;
@@ -186,6 +187,8 @@ constexpr char kLauncherName[] = "launcher";
 std::string supervisor_name(const std::string& host);
 
 // The roster's copy comes first, because it may have news from other hosts.
+// A study whose file has one rank, and names no `replicas`, has two copies while others have
+// joined.
 study::Study last_started(const Roster& roster);
 
 }  // namespace quorra::cluster
