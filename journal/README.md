@@ -5,6 +5,8 @@ One entry for each design decision: the problem, what was tried and measured, an
 two, and then whichever part you mean to change. Entries keep the words of their day, and the glossary
 [translates the older ones](tree-and-words.md#former-names).
 
+[bugs/](bugs/README.md) has a page for each bug that was mended in 0.4.0.
+
 ## The design
 
 - [The four ideas](01-four-ideas.md) that everything else follows from.
