@@ -2,6 +2,7 @@
 
 One page for each bug: how it showed, what caused it, how it was mended, and which test shows it.
 Those that are still open are in [the known issues](../../README.md#known-issues).
+[What the mends cost](what-the-mends-cost.md) is gathered in one place.
 
 - ["Fully replicated" did not look at etcd](fully-replicated-does-not-look-at-etcd.md)
 - [`-postProcess` made a steady OpenFOAM run that had crashed count](post-processing-counts-run-that-crashed.md)

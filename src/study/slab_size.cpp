@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "platform/base/readable.h"
+#include "study/study.h"
 
 namespace quorra::study {
 namespace {
@@ -30,6 +31,15 @@ uint64_t fewest_shards(const Layout& layout) {
                                     double(layout.places[field.place].cells));
   }
   return uint64_t(std::ceil(largest / kLargestPlannedSlab));
+}
+
+// It is here so that the solver's library, which never calls it, is linked without the estimators.
+Layout Study::fresh_layout() const {
+  Layout layout{
+      .fields = {fields.begin(), fields.end()}, .sources = sources, .estimator = estimator};
+  for (const PlaceSpec& place : places) layout.places.push_back({place.name, place.cells});
+  layout.cut_into_shards(server.ranks, fewest_shards(layout));
+  return layout;
 }
 
 std::string why_slabs_too_large(const Layout& layout, uint32_t runs) {

@@ -2,8 +2,6 @@
 
 #include <charconv>
 
-#include "study/slab_size.h"
-
 namespace quorra::study {
 
 std::vector<uint64_t> MeshSpec::value_shape() const {
@@ -24,14 +22,6 @@ std::optional<uint16_t> MeshSpec::epsg_code() const {
 double MeshSpec::centre(uint64_t cell, size_t axis) const {
   for (size_t before = 0; before < axis; ++before) cell /= shape[before] + at_nodes;
   return origin[axis] + (cell % (shape[axis] + at_nodes) + (at_nodes ? 0 : 0.5)) * spacing[axis];
-}
-
-Layout Study::fresh_layout() const {
-  Layout layout{
-      .fields = {fields.begin(), fields.end()}, .sources = sources, .estimator = estimator};
-  for (const PlaceSpec& place : places) layout.places.push_back({place.name, place.cells});
-  layout.cut_into_shards(server.ranks, fewest_shards(layout));
-  return layout;
 }
 
 }  // namespace quorra::study

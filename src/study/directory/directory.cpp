@@ -163,14 +163,15 @@ void StudyDirectory::check_vacant(const fs::path& path) {
   }
 }
 
-StudyDirectory StudyDirectory::create(const fs::path& path, const Study& study) {
+StudyDirectory StudyDirectory::create(const fs::path& path, const Study& study,
+                                      const Layout& layout) {
   write_lineage(path, {new_secret()});
   record_origin(path);
   store_definition(path, {study.text, study.table_text, study.source_times});
   FileHighWaterMark::begin(path);
   const Identity identity{.study_id = unguessable<uint64_t>(),
                           .name = study.name,
-                          .layout = study.fresh_layout(),
+                          .layout = layout,
                           .tls = study.server.tls};
   write_identity(path, revised(identity, study));
   return StudyDirectory(path);

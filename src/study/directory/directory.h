@@ -46,7 +46,11 @@ class StudyDirectory {
   // own.
   static void check_vacant(const std::filesystem::path& path);
   // Begins a new study, with a new id and secret. The caller keeps others from doing the same.
-  static StudyDirectory create(const std::filesystem::path& path, const Study& study);
+  static StudyDirectory create(const std::filesystem::path& path, const Study& study) {
+    return create(path, study, study.fresh_layout());
+  }
+  static StudyDirectory create(const std::filesystem::path& path, const Study& study,
+                               const Layout& layout);
 
   // Begins a further directory of a study, from what identity_text() gave on another host.
   static void adopt(const std::filesystem::path& path, const std::string& identity,
