@@ -43,6 +43,33 @@ def test_a_study_of_one_rank_that_a_host_joins_has_two_copies(site):
     assert n01.manifest() == [0, 1, 2]
 
 
+@pytest.mark.xfail(reason="a dead host cannot be drained down to one rank", strict=True)
+def test_a_dead_host_that_had_joined_a_study_of_one_rank_can_be_drained(site):
+    site.revise(server={"ranks": 1})
+    n01, n02 = site.add("n01", "n02")
+    n01.must("up", site.file, "--host", "n01")
+    n02.must("server", "--host", "n02")
+    assert n01.counts(0, 1) and n01.is_replicated()
+
+    n02.off()
+    n01.must("drain", "n02")
+    assert n01.counts(2) and n01.manifest() == [0, 1, 2]
+
+
+def test_the_first_host_of_a_study_of_one_rank_boots_with_an_empty_disk(site):
+    site.revise(server={"ranks": 1})
+    n01, n02 = site.add("n01", "n02")
+    n01.must("up", site.file, "--host", "n01", *site.data)
+    n02.must("server", "--host", "n02", *site.data)
+    assert n01.counts(0, 1) and n01.is_replicated()
+
+    n01.off()
+    shutil.rmtree(n01.disk / "data")
+    n01.on()
+    n01.must("boot", "--host", "n01")
+    assert n01.counts(2) and n01.manifest() == [0, 1, 2]
+
+
 def test_a_study_resumed_on_three_hosts_outlives_the_first(site):
     site.revise(server={"ranks": 3})
     n01, n02, n03 = machines = site.add("n01", "n02", "n03")
