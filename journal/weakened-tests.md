@@ -116,3 +116,17 @@ A second reader went through each older test of the servers that lost or changed
 | The high-water mark is read from its first line, and two fixtures have moved | As strict. |
 | The handshake that crashed etcd found no peer port, and so struck nothing there | **Looser.** It now strikes all three of the member manager's ports. |
 | The bit that flips in a known value no longer finds that value on the network | Kept, since it strikes again if a link is ever plain. `test_values_that_were_damaged_on_the_network_are_sent_again` must strike. |
+
+Another reader, who wrote none of them, took the last changes.
+
+| Change | Verdict |
+|---|---|
+| The faults of short disks lose their excuses for late shards, their restart of the ranks, and the acknowledgment that could stand for naming the disks | Stricter. |
+| Half of the simulation's full disks are quotas, and the checker bounds the file `room` apart | As strict, with the same draws. That file is an accepted cost, and the bound on the others is unchanged. |
+| `wait_until_healthy` accepts the weakness "etcd has no majority" (`has_every_copy`) | As strict for copies and voters, since no weakness is named until those are complete. **Slightly looser** than the status: that weakness hides those of coordinators and ranks on too few hosts. The audits' three rigs, which test the loss of hosts, still require `fully_replicated`. |
+| Three planted bugs of handoffs have new anchors | As strict, by reading: the same sync, condition and order are broken. |
+| `LeaderKeepsItsPost…WhileMostVotersHearIt` has five ranks, not four | The old test was wrong: two of four are not most. Its stalls and limits stay, and `MakingWay.LeaderThatHearsHalfOfTheVoters` has the old case. |
+| `link_cut_and_leader_lost` waits 35 s, not 3, before the leader is lost | Stricter for its bug, which the shorter wait missed. Runs must count all the while, and the limit of 45 s stays. It no longer plays an election while the far host still votes. |
+| Two rigs take a `recovering` rank for one that is down | As strict: such a rank used to be listed as down. |
+| The autopsy follows the ledger's large keys, and takes only sound handoffs | As strict. It sees what it saw before. |
+| The lab's checker requires the stated error at every epoch and the bound in places, and the top bits of a nonce follow the inflow | Stricter. No check was removed, and 48 random bits still tell attempts apart. |
