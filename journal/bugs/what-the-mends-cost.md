@@ -5,7 +5,7 @@ Release 0.4.0 keeps every mend, whatever it cost. This page gathers the larger c
 ## Speed
 
 **In a small trial, the servers took in about 30% fewer values for each CPU-second, and the solvers' library needed three times the CPU time for a value.**
-[TLS on every link](relay-takes-over-authenticated-link.md) is the likely cause. Nothing was profiled or tuned. **0.4.0 has no figure at full size.**
+[TLS on every link](relay-takes-over-authenticated-link.md) is the likely cause. Nothing was profiled or tuned. 0.4.0 has not been timed at full size on an idle machine.
 
 The trial compared 0.3.0 with `43ccd4c` on a *busy* machine of 32 cores, at load averages of 30 to 60. Every answer was right.
 
@@ -33,7 +33,8 @@ These `paced` runs cover only a study's first 80 runs, so **they do not show wha
 On an idle Zen 3 of 32 cores, each round ran `throughput` at full size, and then both forms of `paced` side by side, with
 `--cells 167000 --concurrency 100 --windows 400 --window-s 20 --no-sink`. 0.3.0 took 220 to 229 s for a round. **All three rounds of `da65665` were cut off
 at the limit of 300 s, and left no figures.** By then each had used 1,740 to 1,870 CPU-seconds, against 1,000 to 1,120 for a whole round of 0.3.0.
-We do not know which part was late, nor whether it was slow or stuck. These are 0.3.0's medians and ranges, for whoever repeats it.
+Played once each on the busy machine, all three finished with right answers: `throughput` in 53 s, at 85 million values a server CPU-second, 126 million
+a client's and an `ack_p99_s` of 7.4; `paced` in 187 s, and 220 s with `--error 2`. So it was probably slow, and not stuck. These are 0.3.0's medians and ranges, for whoever repeats it.
 
 | 0.3.0 | Million values a server CPU-second | A client CPU-second | `ack_p99_s` | Peak memory, GB |
 |---|---|---|---|---|

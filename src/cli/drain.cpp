@@ -163,7 +163,9 @@ Remaining ask_to_leave(api::ApiClient& api, const std::vector<cluster::NodeSpec>
 // A study that began with one rank may go back to it, and so to one copy. The coordinators restart
 // for that, and would refuse the drain until they had.
 void go_back_to_one_copy(const study::StudyDirectory& directory, cluster::Roster& roster,
-                         const std::vector<cluster::NodeSpec>& ranks) {
+                         std::vector<cluster::NodeSpec> ranks) {
+  std::erase_if(ranks,
+                [](const cluster::NodeSpec& spec) { return spec.role != cluster::Role::kRank; });
   const auto stays = [&](const cluster::NodeSpec& rank) {
     return std::ranges::count(ranks, rank.name, &cluster::NodeSpec::name) == 0;
   };
@@ -184,7 +186,6 @@ void drain_ranks(const study::StudyDirectory& directory, cluster::Roster& roster
   std::vector<cluster::NodeSpec> ranks = leaving;
   std::erase_if(ranks,
                 [](const cluster::NodeSpec& spec) { return spec.role != cluster::Role::kRank; });
-  go_back_to_one_copy(directory, roster, ranks);
   api::ApiClient api(api::api_access(directory), kWaitBeforeStandingIn);
   const auto ask = [&] {
     for (const auto deadline = std::chrono::steady_clock::now() + kTimeout;;) {
@@ -265,6 +266,8 @@ int drain(const std::string& path, const std::vector<std::string>& names) {
   check_some_answer(roster, silent, leaving);
   await_live_ranks(directory, leaving, kShortTimeout, "Nothing was drained.");
 
+  // With a host away, one copy would be too few to go on from.
+  if (silent.empty()) go_back_to_one_copy(directory, roster, leaving);
   drain_ranks(directory, roster, leaving);
   const bool was_serving = !await_service(directory, roster, 0s);
   // With fewer hosts, nodes that were not named may stop being wanted too.
