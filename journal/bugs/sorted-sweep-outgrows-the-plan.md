@@ -12,6 +12,21 @@ markers whose ranks are both in doubt, which spares the gap ahead. Those sweeps 
 Other orders still pass it: see [overflow](../../docs/reference/accuracy.md#overflow). They took up to 12 and 26 times the plan before. A ceiling that rose with the
 surplus did less than the run count's. No larger constant in the plan would cover them, since they grow with the number of runs.
 
+A second attempt tried thirteen orders on the scalar definition, with `error = 2` and four sets of percentiles. Each entry is the worst peak, over the plan.
+
+| At 30,000 runs | Random order | A blurred sweep | Closing in |
+|---|---|---|---|
+| As it is | 0.46 | 2.8 | 9.9 |
+| Twice the least reserve | 0.46 | 2.8 | 9.9 |
+| Drops keep further from a marker whose rank is sure | 0.46 | 2.8 | 10 |
+| More of the limit is granted by the run count | 0.46 | 13 | 50 |
+| Counting stops at 70% of the limit | 0.54 | 2.3 | 7.2 |
+| Counting stops at half of it | 0.69 | 3.5 | 5.4 |
+
+None comes within the plan, so none was kept. The gap that values are entering fills by counting alone, whatever is dropped, and to stop that they would have to be logged whole.
+Nor can any summary keep an error in every order with a fixed size: one that compares values needs room that grows with the logarithm of their number, even for
+one median (Cormode and Veselý, 2020). At 4,000 runs, with the default percentiles, every order but closing in stayed within the plan.
+
 **Cost.** The state's bits changed, and a drop's price takes a second pass over the percentiles. Values that close in from both ends take 3% more. Random order takes the same.
 
 **Test.** `StatedError.ASortedSweepAfterAPilotStaysWithinThePlan`. `ABlurredSweepAfterAPilotStaysWithinThePlan` is expected to fail.

@@ -25,11 +25,10 @@ bool ranks_are_out_of_reach(const study::StudyDirectory& directory) {
   return 2 * seen.size() <= hosts.size() && !is_running(directory);
 }
 
-// Whether the last command to start it from this directory was a `quorra run` that reached the end.
-// A host that was left behind must not pass its old maps off as the study's.
+// Whether its maps were written at its end, and it was stopped, since it was last started from
+// here. A host that was left behind must not pass its old maps off as the study's.
 bool has_finished(const study::StudyDirectory& directory) {
-  const std::optional<launcher::Ending> ending = launcher::read_ending(directory.path());
-  return ending && ending->outcome != launcher::Ending::Outcome::kOutOfTime &&
+  return launcher::has_final_maps(directory.path()) &&
          cluster::Roster(directory).mode().kind == cluster::ServerMode::Kind::kDown;
 }
 
@@ -58,9 +57,11 @@ bool keeps_maps_file(const study::StudyDirectory& directory) {
 int export_study(const std::string& path, api::ExportOptions options, bool if_stale) {
   if (if_stale && keeps_maps_file(study::StudyDirectory(path))) return 0;
   const study::StudyDirectory directory = open_original(path);
-  if (options.file.empty()) options.file = api::maps_file(directory);
+  const bool is_the_studys = options.file.empty();
+  if (is_the_studys) options.file = api::maps_file(directory);
   const auto servers = start_if_stopped(directory);
   const api::Exported done = export_with_progress(directory, study::read_study(directory), options);
+  if (is_the_studys && done.is_final) launcher::note_final_maps(directory.path());
   fmt::print("{} holds epoch {}, with {} runs, in {}.\n", options.file.string(), done.epoch,
              done.runs, readable_bytes(done.bytes));
   if (!done.warning.empty()) fmt::print(stderr, "warning: {}\n", done.warning);

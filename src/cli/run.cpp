@@ -90,6 +90,7 @@ bool write_results(const study::StudyDirectory& directory, const study::Study& s
   api::ApiClient api(api::api_access(directory), kTimeoutAtEnd);
   const std::filesystem::path maps = api::maps_file(directory);
   const api::Exported exported = export_with_progress(directory, study, {.file = maps});
+  launcher::note_final_maps(directory.path());
   const api::Verdict& verdict = exported.verdict;
   const bool kept = verdict.outside == 0;
   const json failed = api.get("/v1/runs?state=failed")["runs"];

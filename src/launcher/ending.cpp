@@ -15,6 +15,7 @@ NLOHMANN_JSON_SERIALIZE_ENUM(Ending::Outcome, {{Ending::Outcome::kBroken, "broke
 namespace {
 
 constexpr std::string_view kEndingFile = "ending.json";
+constexpr std::string_view kFinalMapsFile = "final-maps";
 constexpr std::string_view kWaitReasonFile = "notice.txt";
 
 }  // namespace
@@ -39,8 +40,16 @@ std::optional<Ending> read_ending(const std::filesystem::path& study_dir) {
 }
 
 void clear_ending(const std::filesystem::path& study_dir) {
-  std::filesystem::remove(study_dir / study::Entry::kLauncher / kEndingFile);
-  std::filesystem::remove(study_dir / study::Entry::kLauncher / kWaitReasonFile);
+  for (const std::string_view file : {kEndingFile, kFinalMapsFile, kWaitReasonFile})
+    std::filesystem::remove(study_dir / study::Entry::kLauncher / file);
+}
+
+void note_final_maps(const std::filesystem::path& study_dir) {
+  replace_file(study_dir / study::Entry::kLauncher / kFinalMapsFile, "");
+}
+
+bool has_final_maps(const std::filesystem::path& study_dir) {
+  return is_there(study_dir / study::Entry::kLauncher / kFinalMapsFile);
 }
 
 void write_wait_reason(const std::filesystem::path& study_dir, const std::string& wait_reason) {

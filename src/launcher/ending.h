@@ -1,4 +1,4 @@
-// The launcher reports to `quorra run` through two files in the study's directory: how the study
+// The launcher reports to `quorra run` through files in the study's directory: how the study
 // ended, and why it is waiting.
 #pragma once
 
@@ -24,6 +24,10 @@ struct Ending {
 void write_ending(const std::filesystem::path& study_dir, const Ending& ending);
 std::optional<Ending> read_ending(const std::filesystem::path& study_dir);
 void clear_ending(const std::filesystem::path& study_dir);
+
+// That maps.nc was written when no more runs were to come. clear_ending() takes it back.
+void note_final_maps(const std::filesystem::path& study_dir);
+bool has_final_maps(const std::filesystem::path& study_dir);
 
 // Why runs are not starting, when the user would otherwise wonder; or empty.
 void write_wait_reason(const std::filesystem::path& study_dir, const std::string& wait_reason);

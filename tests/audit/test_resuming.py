@@ -150,6 +150,16 @@ def test_a_finished_study_with_data_on_local_disks_can_be_opened(site):
     assert done.returncode == 0, done.stderr[-400:]
 
 
+def test_an_exported_study_with_data_on_local_disks_can_be_opened(site):
+    site.revise(runs={"count": 2}, server={"ranks": 3})
+    *machines, login = site.add("n01", "n02", "n03", "login")
+    machines[0].must("up", site.file, *site.over(*machines), *site.data)
+    assert machines[0].counts(0, 1)
+    machines[0].must("export")
+    machines[0].must("down")
+    assert set(login.inflows()) == {0, 1}
+
+
 def test_a_reader_on_the_login_node_does_not_make_the_next_job_fail(site):
     site.revise(runs={"count": 6, "command": solver()})
     machines = site.three_sharing()

@@ -487,6 +487,8 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   if (as_xdmf) replace_file(fs::absolute(options.file), xdmf_text(contents, arrays.filename()));
   return {contents.epoch,
           contents.manifest.size(),
+          !contents.bookmark.empty() &&
+              contents.manifest.size() + contents.failed.size() >= contents.planned_runs,
           fs::file_size(arrays),
           warning_about(contents),
           contents.verdict,

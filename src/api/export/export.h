@@ -35,6 +35,7 @@ struct Verdict {
 struct Exported {
   Epoch epoch = 0;
   size_t runs = 0;
+  bool is_final = false;  // it has all of the study, and every run has ended
   uint64_t bytes = 0;
   std::string warning;  // empty unless runs have failed, or cells miss the stated error
   Verdict verdict;
