@@ -42,8 +42,10 @@ Command::Action define_server(CLI::App& app) {
         ->check(CLI::Range(0, 1024));
   };
   add_count("--ranks", cluster::Role::kRank, "ranks; 1 on a new host");
-  add_count("--coordinators", cluster::Role::kCoordinator, "coordinators; 1 on a new host");
-  add_count("--etcd", cluster::Role::kEtcd, "etcd members; 1 on a new host");
+  const std::string last_resort =
+      "; 1 on a new host. With 0, a host with ranks runs one only as a last resort";
+  add_count("--coordinators", cluster::Role::kCoordinator, "coordinators" + last_resort);
+  add_count("--etcd", cluster::Role::kEtcd, "etcd members" + last_resort);
   app.add_option("--replace", options->request.to_replace,
                  "Ranks whose machines are gone for good: start them here, empty");
   app.add_flag("--no-wait", options->no_wait, "Return before the nodes are ready");

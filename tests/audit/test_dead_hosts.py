@@ -156,3 +156,15 @@ def test_batch_jobs_that_lend_ranks_at_the_same_time_may_end(site, how):
         job.wait()
         lender.off()
     assert n01.counts(1, timeout=50), n01.status()["waiting_for"]
+
+
+def test_hosts_that_bring_only_ranks_outlive_the_first(site):
+    n01, n02, n03 = site.add("n01", "n02", "n03")
+    n01.must("up", site.file, "--host", "n01", "--ranks", 0, "--no-wait")
+    for machine in n02, n03:
+        machine.must(
+            "server", "--host", machine.name, "--coordinators", 0, "--etcd", 0, "--no-wait"
+        )
+    assert n01.counts(0) and n01.is_replicated(20), n01.status()["weakness"]
+    n01.off()
+    assert n02.counts(1), n02.status()["waiting_for"]

@@ -10,7 +10,7 @@ from typing import Any, Mapping
 import pytest
 
 from audit.lab.scenario import assert_promises_hold
-from support.cluster import QUORRA, Cluster, has_every_copy, merged, private_network, within
+from support.cluster import QUORRA, Cluster, merged, private_network, within
 from support.given_values import lockgate_like
 from support.mounts import Mount, fill, needs_mounts
 from support.preload import preload
@@ -93,7 +93,7 @@ def test_a_pause_after_a_lost_rank_does_not_stop_the_study_for_good(
         study.send(200, 4000, interval=0.1)
         study.quorra("down", "--host", study.host(0))
         time.sleep(4)
-        study.wait_for(has_every_copy, "the lost copies")
+        study.wait_for(lambda status: status["fully_replicated"], "the lost copies")
         assert study.goes_on(20, 60), "three ranks are not enough, so the rig is wrong"
         for index in (1, 2, 3) * 3:  # about one pause in two stops it
             with study.paused(study.rank(index)):

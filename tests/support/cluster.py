@@ -94,11 +94,6 @@ def proc_entries(name: str) -> list[Path]:
     return [Path("/proc", pid, name) for pid in os.listdir("/proc") if pid.isdigit()]
 
 
-def has_every_copy(status: dict[str, Any]) -> bool:
-    """A test may keep etcd to one host. That is named only once all else is fully replicated."""
-    return bool(status["fully_replicated"] or status["weakness"].startswith("etcd has no majority"))
-
-
 class Cluster:
     """`home` gets study.toml, which is SMALL_STUDY with `changes`, and the study's directory."""
 
@@ -205,7 +200,7 @@ class Cluster:
     def wait_until_healthy(self) -> dict[str, Any]:
         def healthy(status: dict[str, Any]) -> bool:
             states = {node["state"] for node in status["nodes"]}
-            return has_every_copy(status) and states <= {"up", "leader", "standby"}
+            return status["fully_replicated"] and states <= {"up", "leader", "standby"}
 
         return self.wait_for(healthy, "every node to be up, and every copy made")
 

@@ -74,7 +74,9 @@ void join(const study::StudyDirectory& directory, cluster::Roster& roster,
   });
   check_room(directory, roster, study, host_config, to_add[cluster::Role::kRank] + arriving);
 
-  if (to_add[cluster::Role::kEtcd] > 0)
+  const bool gets_ranks = to_add[cluster::Role::kRank] + arriving > 0;
+  if (to_add[cluster::Role::kEtcd] > 0 ||
+      (gets_ranks && cluster::active(roster, cluster::Role::kEtcd, host_config.host).empty()))
     pass_over_dead_spares(roster, study.server, host_config.host);
   roster.set_joining(host_config.host, counts);
   cluster::configure_host(roster, host_config);
@@ -87,6 +89,7 @@ void join(const study::StudyDirectory& directory, cluster::Roster& roster,
       fmt::print("Added {}\n", cluster::add_node(roster, role, host_config, true));
     }
   }
+  if (gets_ranks) cluster::add_last_resorts(roster, host_config);
   roster.set_joining(host_config.host, {});
   if (request.command == Request::Command::kServer &&
       (!roster.wants(host_config.host) || roster.mode().reading))

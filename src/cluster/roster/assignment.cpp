@@ -42,11 +42,18 @@ void move_to(Roster& roster, NodeSpec spec, const HostConfig& host_config) {
   roster.set(spec);
 }
 
-void add_spec(Roster& roster, const std::string& name, Role role, const HostConfig& host_config) {
+void add_spec(Roster& roster, NodeSpec spec) {
   const std::vector<NodeSpec> specs = roster.specs();
-  NodeSpec spec{name, role, host_config, 0, specs.empty() ? 0 : specs.back().queue + 1};
+  spec.queue = specs.empty() ? 0 : specs.back().queue + 1;
   spec.port = free_port(roster, spec);
   roster.set(spec);
+}
+
+std::string unused_name(const Roster& roster, Role role, const std::string& joining_host) {
+  const std::string stem = name_of(role) + (joining_host.empty() ? "" : "-" + joining_host);
+  for (uint32_t number = 0;; ++number) {
+    if (std::string name = fmt::format("{}-{}", stem, number); !roster.spec(name)) return name;
+  }
 }
 
 // Of those that use this directory, since only they leave their nodes' data within reach.
@@ -125,7 +132,7 @@ bool uses_this_directory(const Roster& roster, const std::string& host) {
 void configure_host(Roster& roster, const HostConfig& host_config) {
   const std::string name = supervisor_name(host_config.host);
   if (active(roster, Role::kSupervisor, host_config.host).empty()) {
-    add_spec(roster, name, Role::kSupervisor, host_config);
+    add_spec(roster, {name, Role::kSupervisor, host_config});
   }
   roster.share_with(host_config.host);
   roster.set(host_config.host, Absence::kNone);
@@ -139,12 +146,19 @@ void configure_host(Roster& roster, const HostConfig& host_config) {
 }
 
 std::string add_node(Roster& roster, Role role, const HostConfig& host_config, bool joining) {
-  const std::string stem = name_of(role) + (joining ? "-" + host_config.host : "");
-  for (uint32_t number = 0;; ++number) {
-    const std::string name = fmt::format("{}-{}", stem, number);
-    if (roster.spec(name)) continue;
-    add_spec(roster, name, role, host_config);
-    return name;
+  const std::string name = unused_name(roster, role, joining ? host_config.host : "");
+  add_spec(roster, {name, role, host_config});
+  return name;
+}
+
+void add_last_resorts(Roster& roster, HostConfig host_config) {
+  host_config.data_dir.clear();
+  for (const Role role : {Role::kCoordinator, Role::kEtcd}) {
+    if (!active(roster, role, host_config.host).empty()) continue;
+    add_spec(roster, {.name = unused_name(roster, role, host_config.host),
+                      .role = role,
+                      .host_config = host_config,
+                      .last_resort = true});
   }
 }
 

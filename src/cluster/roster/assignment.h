@@ -22,6 +22,9 @@ void configure_host(Roster& roster, const HostConfig& host_config);
 // Adds a node, and returns its name. Hosts that add nodes at the same time cannot agree on numbers,
 // so a `joining` node's name has its host in it.
 std::string add_node(Roster& roster, Role role, const HostConfig& host_config, bool joining);
+// Gives a host that is to have ranks a coordinator and an etcd member of last resort, where it has
+// no other. Their data is kept out of its data folder, which may have room only for the ranks.
+void add_last_resorts(Roster& roster, HostConfig host_config);
 // Moves a rank whose machine is gone to `host_config`, with its name and its vote but not its data.
 void replace_rank(Roster& roster, const std::string& name, const HostConfig& host_config);
 

@@ -56,12 +56,14 @@ void to_json(nlohmann::json& json, const NodeSpec& spec) {
   json = {{"name", spec.name}, {"role", spec.role},   {"site", spec.host_config},
           {"port", spec.port}, {"queue", spec.queue}, {"state", spec.state}};
   if (spec.home) json["home"] = *spec.home;
+  if (spec.last_resort) json["last_resort"] = true;
 }
 
 void from_json(const nlohmann::json& json, NodeSpec& spec) {
   spec = {json.at("name"), json.at("role"),  json.at("site"),
           json.at("port"), json.at("queue"), json.at("state")};
   if (json.contains("home")) spec.home = json.at("home").get<Home>();
+  spec.last_resort = json.value("last_resort", false);
 }
 
 namespace {
@@ -79,20 +81,41 @@ std::string to_text(const nlohmann::json& value) {
   return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
 }
 
+size_t count_hosts(const std::vector<NodeSpec>& specs) {
+  std::set<std::string> hosts;
+  for (const NodeSpec& spec : specs) hosts.insert(spec.host_config.host);
+  return hosts.size();
+}
+
+// The role's node specs that may be chosen, in order of preference.
+std::vector<NodeSpec> eligible(Role role, std::vector<NodeSpec> specs,
+                               const std::set<std::string>& absent) {
+  std::erase_if(specs, [&](const NodeSpec& spec) { return spec.role != role; });
+  const auto is_absent = [&](const NodeSpec& spec) {
+    return absent.contains(spec.host_config.host);
+  };
+  if (!std::ranges::all_of(specs, is_absent)) std::erase_if(specs, is_absent);
+
+  const bool quorum_is_possible = count_hosts(specs) >= kHostsForQuorum;
+  std::vector<NodeSpec> taken;
+  std::ranges::remove_copy_if(specs, std::back_inserter(taken), &NodeSpec::last_resort);
+  for (const NodeSpec& spec : specs) {
+    const bool needed =
+        taken.empty() || (quorum_is_possible && count_hosts(taken) < kHostsForQuorum);
+    if (!needed) break;
+    if (spec.last_resort) taken.push_back(spec);
+  }
+  return taken;
+}
+
 // Appends `least` of the role's node specs to `chosen`, or more if there are hosts enough for a
 // quorum, taking from each host in turn.
-void choose(Role role, size_t least, const std::vector<NodeSpec>& specs,
+void choose(Role role, size_t least, const std::vector<NodeSpec>& all,
             const std::set<std::string>& absent, std::vector<NodeSpec>& chosen) {
-  const auto is_present = [&](const NodeSpec& spec) {
-    return spec.role == role && !absent.contains(spec.host_config.host);
-  };
-  const bool any_present = std::ranges::any_of(specs, is_present);
+  const std::vector<NodeSpec> specs = eligible(role, all, absent);
   std::map<std::string, size_t> nodes_by_host;
   std::multimap<size_t, const NodeSpec*> by_turn;
-  for (const NodeSpec& spec : specs) {
-    if (any_present ? is_present(spec) : spec.role == role)
-      by_turn.emplace(nodes_by_host[spec.host_config.host]++, &spec);
-  }
+  for (const NodeSpec& spec : specs) by_turn.emplace(nodes_by_host[spec.host_config.host]++, &spec);
   size_t wanted = std::max(least, nodes_by_host.size() >= kHostsForQuorum ? kHostsForQuorum : 0);
   for (auto next = by_turn.begin(); next != by_turn.end() && wanted > 0; ++next, --wanted) {
     chosen.push_back(*next->second);

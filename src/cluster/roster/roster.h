@@ -45,6 +45,9 @@ struct NodeSpec {
   uint32_t queue = 0;  // the lowest are the first to be chosen, and the last to be drained
   State state = State::kActive;
   std::optional<Home> home;  // only while it is borrowed
+  // A coordinator or etcd member that nobody asked for. It is chosen only if the others are on too
+  // few hosts for the study to outlive the loss of one.
+  bool last_resort = false;
 };
 
 // Why a host is given no coordinator or etcd member to run.

@@ -50,6 +50,27 @@ TEST_F(RosterTest, EtcdGetsThreeMembersOnThreeHostsAndNoMore) {
   EXPECT_THAT(wanted_hosts(Role::kEtcd), ElementsAre("a", "c", "d"));
 }
 
+TEST_F(RosterTest, ALastResortIsChosenOnlyToReachThreeHosts) {
+  const auto add_rank_host = [this](const std::string& host) {
+    configure_host(roster_, {.host = host, .data_dir = "/for-ranks"});
+    add_last_resorts(roster_, {.host = host, .data_dir = "/for-ranks"});
+  };
+  add_host({"a"});
+  add_rank_host("b");
+  EXPECT_THAT(wanted_hosts(Role::kCoordinator), ElementsAre("a"));
+  add_rank_host("c");
+  add_rank_host("d");
+  EXPECT_THAT(wanted_hosts(Role::kEtcd), ElementsAre("a", "b", "c"));
+  EXPECT_THAT(wanted_hosts(Role::kCoordinator), ElementsAre("a", "b", "c"));
+  EXPECT_EQ(roster_.spec("etcd-b-0")->host_config.data_dir, "");
+
+  add_host({"e"});
+  add_host({"f"});
+  EXPECT_THAT(wanted_hosts(Role::kEtcd), ElementsAre("a", "e", "f"));
+  set_absent(roster_, "e", Absence::kSilent);
+  EXPECT_THAT(wanted_hosts(Role::kEtcd), ElementsAre("a", "f", "b"));
+}
+
 TEST_F(RosterTest, NodeSpecsKeepTheirFormOnDisk) {
   const std::string text = R"({"name":"rank-7","port":7001,"queue":3,"role":"rank",)"
                            R"("site":{"base_port":7000,"data_dir":"","host":"a","listen":""},)"
