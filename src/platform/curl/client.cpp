@@ -23,8 +23,6 @@ struct Client::Watch {
   ~Watch() { descriptor.release(); }
 
   asio::posix::stream_descriptor descriptor;
-  int wanted = 0;  // CURL_POLL_IN, CURL_POLL_OUT or both
-  int awaited = 0;
   Lifetime lifetime;
 };
 
@@ -37,7 +35,11 @@ Client::Call::Call(Client& client, Request request, Done done)
   QUORRA_CHECK(curl_multi_add_handle(client_.multi_, transfer_.handle_) == CURLM_OK);
 }
 
-Client::Call::~Call() { curl_multi_remove_handle(client_.multi_, transfer_.handle_); }
+Client::Call::~Call() {
+  client_.watches_.clear();
+  curl_multi_remove_handle(client_.multi_, transfer_.handle_);
+  client_.watch_sockets();
+}
 
 Client::Client(OsLoop& loop, Tls tls)
     : loop_(loop), tls_(std::move(tls)), multi_((Transfer::initialise(), curl_multi_init())) {
@@ -49,26 +51,24 @@ Client::Client(OsLoop& loop, Tls tls)
   curl_multi_setopt(multi_, CURLMOPT_TIMERDATA, this);
 }
 
-Client::~Client() { curl_multi_cleanup(multi_); }
+Client::~Client() {
+  watches_.clear();
+  curl_multi_cleanup(multi_);
+}
 
 int Client::on_socket(void*, int socket, int wanted, void* self, void*) {
   Client& client = *static_cast<Client*>(self);
   if (wanted == CURL_POLL_REMOVE) {
-    client.watches_.erase(socket);
-    return 0;
+    client.wanted_.erase(socket);
+  } else {
+    client.wanted_[socket] = wanted;
   }
-  std::unique_ptr<Watch>& watch = client.watches_[socket];
-  if (!watch) watch = std::make_unique<Watch>(client.loop_, socket);
-  watch->wanted = wanted;
-  client.await(socket, CURL_POLL_IN);
-  client.await(socket, CURL_POLL_OUT);
   return 0;
 }
 
-// libcurl may close a cancelled call's socket before it says to stop watching that, by when another
-// thread may have been given its number.
+// libcurl does not always say to stop watching a socket that it closes.
 int Client::on_close(void* self, int socket) {
-  static_cast<Client*>(self)->watches_.erase(socket);
+  static_cast<Client*>(self)->wanted_.erase(socket);
   return ::close(socket);
 }
 
@@ -81,25 +81,25 @@ int Client::on_timer(void*, long milliseconds, void* self) {
   return 0;
 }
 
-// Acts each time the socket is ready for `event`, for as long as libcurl wants that.
-void Client::await(int socket, int event) {
+void Client::watch_sockets() {
   using Descriptor = asio::posix::stream_descriptor;
-  if (!watches_.contains(socket)) return;
-  Watch& watch = *watches_.at(socket);
-  if (!(watch.wanted & event) || (watch.awaited & event)) return;
-  watch.awaited |= event;
-  watch.descriptor.async_wait(
-      event == CURL_POLL_IN ? Descriptor::wait_read : Descriptor::wait_write,
-      watch.lifetime.guard([this, &watch, socket, event](boost::system::error_code) {
-        watch.awaited &= ~event;
-        if (watch.wanted & event) act(socket, event);
-        await(socket, event);
-      }));
+  for (const auto& [socket, wanted] : wanted_) {
+    Watch& watch = *watches_.emplace_back(std::make_unique<Watch>(loop_, socket));
+    for (const int event : {CURL_POLL_IN, CURL_POLL_OUT}) {
+      if (!(wanted & event)) continue;
+      watch.descriptor.async_wait(
+          event == CURL_POLL_IN ? Descriptor::wait_read : Descriptor::wait_write,
+          watch.lifetime.guard(
+              [this, ready = socket, event](boost::system::error_code) { act(ready, event); }));
+    }
+  }
 }
 
 void Client::act(int socket, int event) {
   int count = 0;
+  watches_.clear();
   curl_multi_socket_action(multi_, socket, event, &count);
+  watch_sockets();
   while (const CURLMsg* ended = curl_multi_info_read(multi_, &count)) {
     Call* call = nullptr;
     curl_easy_getinfo(ended->easy_handle, CURLINFO_PRIVATE, &call);

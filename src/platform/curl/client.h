@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "platform/curl/transfer.h"
 #include "platform/os/timer.h"
@@ -43,13 +44,16 @@ class Client {
   static int on_socket(void*, int socket, int wanted, void* self, void*);
   static int on_close(void* self, int socket);
   static int on_timer(void*, long milliseconds, void* self);
-  void await(int socket, int event);
+  void watch_sockets();
   void act(int socket, int event);
 
   OsLoop& loop_;
   const Tls tls_;
   void* const multi_;
-  std::map<int, std::unique_ptr<Watch>> watches_;
+  std::map<int, int> wanted_;  // of each socket: CURL_POLL_IN, CURL_POLL_OUT or both
+  // Empty while libcurl runs. It closes a socket that is still connecting before it says so, by
+  // when another thread may have been given its number.
+  std::vector<std::unique_ptr<Watch>> watches_;
   std::optional<Timer> timer_;
 };
 

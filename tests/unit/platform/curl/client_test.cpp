@@ -1,6 +1,8 @@
 #include "platform/curl/client.h"
 
+#include <dlfcn.h>
 #include <gtest/gtest.h>
+#include <sys/epoll.h>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/read_until.hpp>
@@ -8,6 +10,16 @@
 #include <thread>
 
 #include "platform/os/address.h"
+
+static int closed_descriptors_used = 0;
+
+// In place of the C library's.
+extern "C" int epoll_ctl(int epoll, int operation, int descriptor, epoll_event* event) noexcept {
+  static const auto real = reinterpret_cast<decltype(&epoll_ctl)>(::dlsym(RTLD_NEXT, "epoll_ctl"));
+  const int result = real(epoll, operation, descriptor, event);
+  if (result != 0 && errno == EBADF) ++closed_descriptors_used;
+  return result;
+}
 
 namespace quorra::inline platform::curl {
 namespace {
@@ -28,7 +40,6 @@ class CurlClient : public testing::Test {
     return {status, call.has_sent()};
   }
 
- private:
   OsLoop loop_;
   Client client_{loop_, {}};
 };
@@ -68,6 +79,27 @@ TEST_F(CurlClient, KnowsThatNothingWasSentIfNobodyListens) {
     const Descriptor reserved = bind_socket(address);
     EXPECT_EQ(post("http://" + address.text()), std::pair(0, false));
   }
+}
+
+// By then another thread may have been given its number.
+TEST_F(CurlClient, LeavesASocketAloneThatWasClosedWhileItConnected) {
+  asio::io_context context;
+  tcp::acceptor full(context, {asio::ip::address_v4::loopback(), 0});
+  full.listen(0);
+  tcp::socket queued(context);
+  queued.connect(full.local_endpoint());
+  const std::string url = "http://127.0.0.1:" + std::to_string(full.local_endpoint().port());
+  const auto limit = std::chrono::milliseconds(100);
+  {
+    const Client::Call cancelled(client_, {.url = url}, [](const Response&) {});
+    loop_.after(limit, [&] { loop_.stop(); });
+    loop_.run();
+  }
+  EXPECT_EQ(closed_descriptors_used, 0);
+  const Client::Call late(client_, {.url = url, .connect_limit = limit},
+                          [&](const Response&) { loop_.stop(); });
+  loop_.run();
+  EXPECT_EQ(closed_descriptors_used, 0);
 }
 
 }  // namespace
