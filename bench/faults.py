@@ -91,6 +91,9 @@ def play(options: argparse.Namespace, home: Path) -> None:
     rig = layout.rig(home, options.seed, study, options.rate)
     with rig.playing():
         for fault in chosen or mixed_faults(options, names):
+            if rig.has_stopped():
+                note("The study has met its tolerance, and stopped")
+                break
             note(f"{time.monotonic() - began:4.0f} s: {fault.name}")
             fault.play(rig)
 

@@ -1,5 +1,6 @@
 """One file that is damaged, lost or unreadable is survived, or else named."""
 
+import os
 import signal
 import time
 from errno import EIO, ESTALE
@@ -8,7 +9,7 @@ from pathlib import Path
 import pytest
 import xarray
 
-from support.cluster import Cluster, send_signal, wait_until, within
+from support.cluster import ROOT, Cluster, send_signal, wait_until, within
 from support.given_values import one_run
 from support.preload import preload
 from support.studies import check_live, play, synthetic_study
@@ -221,5 +222,21 @@ def test_one_unreadable_file_is_rebuilt(make_faulty_cluster, faults):
 
     healthy = within(60, lambda: cluster.status()["fully_replicated"])
     assert healthy, cluster.status()["waiting_for"]
+    play(cluster, [2])
+    assert check_live(cluster) == [0, 1, 2]
+
+
+@pytest.mark.xfail(reason="one unreadable file in roster/ or witness/ stops the study")
+@pytest.mark.parametrize("file", ["roster/rank-0.duty", "witness/coordinator-*"])
+def test_a_bad_sector_in_a_small_file_is_survived_like_other_damage(make_cluster, tmp_path, file):
+    source = ROOT / "tests/audit/lab/worn_disks.c"
+    cluster = make_cluster(synthetic_study(8))
+    cluster.environment |= preload(source.read_text(), tmp_path / "worn_disks.so")
+    play(cluster.up(), [0, 1])
+    cluster.down()
+
+    os.setxattr(next(cluster.dir.glob(file)), "user.bad_sector", b"0")
+
+    cluster.quorra("up", cluster.study_file, "--timeout", 20)
     play(cluster, [2])
     assert check_live(cluster) == [0, 1, 2]

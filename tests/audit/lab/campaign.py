@@ -43,9 +43,22 @@ STUDIES = {
         cancelled_in_a_storm largest_runs_fail extended_unawares:600""",
     "probes": """2,1,1 seconds=3,tls=true strangers bad_input another_study
         bookmark_from_the_future dataset_outlives_leaders all_paused budgets_are_kept
-        solver_freezes_as_leaders_fail""",
+        solver_freezes_as_leaders_fail eavesdropped""",
     "one-host": """2 seconds=0.5,shared=1,descriptors=256,count=300 one_of_two_ranks_serves storm
         launchers_host_loses_power""",
+    "quotas": """2,2,2 seconds=3,worn_disks=1 quota_spent:leader:rank quota_spent:any:coordinator:50000
+        every_quota_spent:2000000 every_quota_spent quota_spent:any:etcd""",
+    "sectors": """2,2,2 seconds=3,worn_disks=1 bad_sectors bad_sectors:leader:ranks:0.5:kill
+        bad_sectors:any:anywhere:0.5 bad_sectors:leader:anywhere:1:kill stop_and_resume""",
+    "memory": """2,2,2 seconds=3,cells=20000,count=250 allocations_fail killed_for_memory:leader
+        allocations_fail:leader:coordinator allocations_fail:any:supervisor""",
+    "overflow": "2,1,1 seconds=3,trend=1,count=500,overflow_memory=2000 overflow_is_spent",
+    "timings": """2,2,2 seconds=2,cells=60000,bare=1,plain=1,checkpoint_log_ratio=2,count=700
+        runs_are_not_stored failovers_are_quick""",
+    "readers": "2,1,1 seconds=3 page_in_a_storm servers_go_back_unannounced other_releases",
+    "batch": "2,1,1 seconds=3,shared=1,packed=1,count=150 jobs_cancelled",
+    "crowd": """16,16,16 seconds=20,cells=3000,concurrency=300,count=1800
+        one_rank_is_slow leaders_lost:2 power:any:old storm:10""",
 }
 
 

@@ -7,6 +7,7 @@ import collections
 import json
 import math
 import pickle
+import re
 import struct
 from pathlib import Path
 from typing import Any
@@ -51,7 +52,8 @@ class Checker:
     def __init__(self, home):
         self.home, facts = home, json.loads((home / "facts.json").read_text())
         self.study, self.finished, self.file = facts["study"], facts["finished"], facts["maps"]
-        self.frozen = facts["frozen"]
+        self.frozen, self.pages = facts["frozen"], facts["pages"]
+        self.may_crash = facts["may_crash"]
         lines = (home / "solvers.jsonl").read_text().split("\n")[:-1]
         self.events = [json.loads(line[line.rindex('{"kind"') :]) for line in lines]
         self.answers: list[Any] = []
@@ -121,7 +123,42 @@ class Checker:
             self.need(not before or epoch >= newest[before - 1], "D8 never stale", what)
         for path in [*self.home.glob("export-*.nc"), *([self.file] if self.finished else [])]:
             self.check_file(path)
+        for page in self.pages:
+            self.check_page(lengths, *page)
+        self.check_concurrency()
+        self.check_logs()
         return self.broken
+
+    def check_page(self, lengths, caption, listed, figures):
+        """It shows step 1 of the gauge in cell 3, from the highest percentile down."""
+        found = re.findall(
+            r"(\d+) runs? of \w+, epoch (\d+)", re.sub(r"(?<=\d),(?=\d)", "", caption)
+        )
+        runs, epoch = map(int, found[0])
+        spans = [[int(end) for end in span.split("–")] for span in listed.split(", ")]
+        ids = [run for span in spans for run in range(span[0], span[-1] + 1)]
+        ordered = np.sort(self.truth("depth", runs, [1], np.array([3])).ravel())
+        exact = [ordered[math.ceil(p * runs / 100) - 1] for p in (99, 95, 50, 5, 1)]
+        same = ids == sorted(self.manifest[:runs]) and lengths.get(epoch, runs) == runs
+        near = np.allclose([float(figure) for figure in figures[:5]], exact, 1e-4, 0)
+        self.need(same and near, "D60 the page is of one epoch", (caption, listed, figures))
+        self.counts["pages"] += 1
+
+    def check_logs(self):
+        """A node that crashes is restarted, so its clients may never know."""
+        for log in self.home.glob("logs-*/*"):
+            for line in re.findall(rb".*killed by signal (?:4|6|7|8|11) .*", log.read_bytes()):
+                self.counts["crashes"] += 1
+                self.need(self.may_crash, "D14 no node crashes", f"{log.name}: {line}")
+
+    def check_concurrency(self):
+        """Among the attempts that counted, since a lost one's process may take a while to end."""
+        counted = {e["nonce"] for e in self.events if e["kind"] == "outcome" and not e["status"]}
+        change = {"attached": 1, "finishing": -1}
+        events = sorted((e for e in self.events if e["nonce"] in counted), key=lambda e: e["at"])
+        most = int(np.cumsum([0, *(change.get(e["kind"], 0) for e in events)]).max())
+        self.need(most <= self.study["runs"]["concurrency"], "D54 concurrency", f"{most} at once")
+        self.counts[f"studies with at most {most} runs at once"] += 1
 
     def check_attempts(self):
         listed: dict[int, Any] = {}
@@ -158,6 +195,9 @@ class Checker:
             same_input = inflows.setdefault(e["run"], e["inflow"]) == e["inflow"]
             self.need(same_input, "D54 same parameters", e)
             self.need(e["kind"] != "disagreed", "D48 one status", e)
+            self.need(e["kind"] != "meddled", "D51 the solver is left alone", e)
+            self.need(e["kind"] != "lingered", "D50 abandon is quick", e)
+            self.counts["forks"] += e["kind"] == "forked"
             admitted[e["run"], e["attempt"]] += e["kind"] == "attached"
             if e["kind"] == "finishing" and outcomes.get(e["nonce"], {}).get("status", 0) in (
                 0,

@@ -14,6 +14,7 @@ import json
 import os
 import pickle
 import random
+import shlex
 import shutil
 import signal
 import ssl
@@ -28,6 +29,7 @@ from urllib.parse import urlsplit
 from audit.lab.check import check
 from support.cluster import BUILD, ROOT, send_signal, to_toml
 from support.preload import FailingCalls
+from support.slurm import Slurm
 
 HERE = Path(__file__).resolve().parent
 now = time.monotonic
@@ -286,6 +288,7 @@ class Lab:
         misbehaving=0.15,
         launch=True,
         failing_calls=False,
+        worn_disks=False,
     ):
         self.home, self.began, self.data_dir, self.disk = Path(home), now(), data_dir, disk
         self.shared = self.home / "h0" / "study" if shared else None
@@ -297,14 +300,22 @@ class Lab:
         self.fails_above = 1.0  # a run with a larger inflow fails
         self.frozen: list[int] = []  # the nonces of solvers that were stopped on purpose
         self.viewers: list[threading.Thread] = []
+        self.may_crash = False  # once it has been refused memory
+        self.pages: list[Any] = []  # all that a browser has shown
         self.forgotten: collections.Counter[str] = collections.Counter()  # see restored()
         if failing_calls:
             self.calls = FailingCalls(self.home)
             os.environ.update(self.calls.environment)
+        if worn_disks:
+            library = self.home / "worn_disks.so"
+            sh("cc", "-shared", "-fPIC", "-o", library, HERE / "worn_disks.c")
+            os.environ["LD_PRELOAD"] = f"{os.environ.get('LD_PRELOAD', '')} {library}"
+            os.environ["UNDER_QUOTA"] = str(self.home / "under-quota")
         self.pace(seconds, misbehaving)
         sh(
             "cc",
             "-O2",
+            *os.environ.get("CFLAGS", "").split(),  # a sanitized library needs its sanitizer
             "-pthread",
             HERE / "solver.c",
             f"-I{ROOT}/include",
@@ -332,6 +343,11 @@ class Lab:
         self.healthy()
         self.invite()
         self.start_viewers()
+        if study["runs"].get("scheduler") == "packed":
+            self.slurm = Slurm(cpus_per_node=2).__enter__()  # it ends with the namespace
+            os.environ.update(self.slurm.variables)
+            for _ in self.slurm.nodes:
+                self.submit_allocation()
         if launch:
             self.launch()
             self.goes_on("the start")
@@ -384,6 +400,11 @@ class Lab:
         self.launcher = subprocess.Popen(
             self.client.command(*command), stdout=log, stderr=log, stdin=subprocess.DEVNULL
         )
+
+    def submit_allocation(self):
+        line = shlex.join(self.client.command("launch"))
+        log = [f"--output={self.home}/allocations.log", "--open-mode=append"]
+        self.slurm.call("sbatch", "--ntasks=2", *log, f"--wrap=exec {line}")
 
     # The network.
 
@@ -671,7 +692,7 @@ class Lab:
             self.answers.flush()
         finished = bool(self.launcher) and self.launcher.poll() == 0
         facts = {"study": self.study, "finished": finished, "maps": str(self.home / "maps.nc")}
-        facts["frozen"] = self.frozen
+        facts |= {"frozen": self.frozen, "pages": self.pages, "may_crash": self.may_crash}
         sh("cp", self.client.dir / "maps.nc", self.home, check=False)
         (self.home / "facts.json").write_text(json.dumps(facts))
         for host in self.everyone:

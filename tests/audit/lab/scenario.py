@@ -21,7 +21,7 @@ from typing import Any, Iterator
 
 import pytest
 
-from audit.lab import faults, machines, people, probes
+from audit.lab import clients, faults, machines, people, probes, shortages, timings
 from audit.lab.check import check
 from audit.lab.lab import Broken, Lab
 from audit.rig.rig import why_not_isolated
@@ -33,8 +33,8 @@ def play_apart(
 ) -> "subprocess.CompletedProcess[str]":
     """`ranks` has the number on each host, as in 2,1,1. `options` is like replicas=3,shared=1.
 
-    `names` has commas between faults. Each is a function of faults.py, machines.py, people.py or
-    probes.py, and then its arguments, with colons between. Or it is at_random:COUNT, or finish.
+    `names` has commas between faults. Each is a function of one of MODULES, and then its
+    arguments, with colons between. Or it is at_random:COUNT, or finish.
     """
     apart = ["unshare", "-mnpf", "--mount-proc", "--kill-child", "sh", "-c", '"$@"; exit', "init"]
     command = [*apart, sys.executable, "-m", __name__, str(home), ranks, options, names]
@@ -65,13 +65,22 @@ def make_lab(home: Path, ranks: str, options: str) -> Lab:
     def take(*keys: str) -> dict[str, Any]:
         return {key: server.pop(key) for key in keys if key in server}
 
-    own = take("shared", "data_dir", "seconds", "failing_calls")
+    own = take("shared", "data_dir", "seconds", "failing_calls", "worn_disks")
     runs = take("client_memory", "concurrency", "count", "max_attempts")
     if "count" in runs:
         runs["stop_at"] = None
-    changes: dict[str, Any] = {"runs": runs, "server": server, **take("cells")}
+    changes: dict[str, Any] = {"runs": runs, "server": server, **take("cells", "steps")}
     if server.pop("trend", False):
         changes["fields"] = {"flow": {"steps": 1}}
+    if server.pop("bare", False):
+        changes["fields"] = {
+            "depth": {"moments": None},
+            "speed": None,
+            "peak": None,
+            "arrival": None,
+        }
+    if server.pop("packed", False):
+        runs["scheduler"] = "packed"
     if server.pop("plain", False):
         changes |= {"error": None, "thresholds": None}
     if limit := server.pop("descriptors", 0):
@@ -79,7 +88,8 @@ def make_lab(home: Path, ranks: str, options: str) -> Lab:
     return Lab(home, [int(count) for count in ranks.split(",")], changes, **own)
 
 
-FAULTS = vars(faults) | vars(machines) | vars(people) | vars(probes)
+MODULES = clients, faults, machines, people, probes, shortages, timings
+FAULTS = {name: value for module in MODULES for name, value in vars(module).items()}
 # Any three hosts with two replicas, and directories of their own, are promised to get over these.
 TOLERATED = """cut:any cut:leader:servers cut:any:all:in cut:any:all:out leaders_lost leader_wakes
     leader_wakes:whole etcd_forgets launcher_killed power:any power:any:old power:leader:empty

@@ -2,7 +2,9 @@
  * SETTINGS is a file with three numbers: the seconds that a run takes, the share of attempts that
  * misbehave, and the $INFLOW above which all give up. Every process sends values of its own, which
  * check.py can work out again from its nonce. */
+#define _GNU_SOURCE
 #include <fcntl.h>
+#include <fenv.h>
 #include <math.h>
 #include <pthread.h>
 #include <quorra/quorra.h>
@@ -11,6 +13,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/random.h>
+#include <sys/wait.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -20,6 +23,8 @@ static int size, plan, record, result;
 static uint64_t nonce;
 static double seconds, misbehaving, fails_above;
 static int statuses[7];
+static char messages[7][200];
+static pid_t unfinished; /* this process, until main returns */
 static pthread_barrier_t barrier;
 static const void* posts[7];
 static const quorra_extent* extents[7];
@@ -107,6 +112,58 @@ static void* die_soon(void* unused) {
   return unused;
 }
 
+/* What the library must leave as it is, in the calling thread. */
+static uint64_t modes(void) {
+  uint64_t all = mix(fegetround()) ^ fegetexcept();
+  sigset_t blocked;
+  pthread_sigmask(SIG_BLOCK, NULL, &blocked);
+  for (int number = 1; number < 32; ++number) {
+    struct sigaction action;
+    sigaction(number, NULL, &action);
+    all = mix(all ^ (uintptr_t)action.sa_handler) + sigismember(&blocked, number);
+  }
+  return all;
+}
+
+/* Half the solvers call the library with traps on and another rounding. */
+static _Thread_local uint64_t modes_before;
+static void before_call(void) {
+  if (nonce >> 30 & 1) {
+    fesetround(FE_UPWARD);
+    feclearexcept(FE_ALL_EXCEPT);
+    feenableexcept(FE_DIVBYZERO | FE_INVALID | FE_OVERFLOW);
+  }
+  modes_before = modes();
+}
+
+static int after_call(int status) {
+  if (modes() != modes_before) note("meddled", NULL, 0);
+  fesetenv(FE_DFL_ENV);
+  return status;
+}
+#define WATCHED(call) (before_call(), after_call(call))
+
+static void note_exit(void) {
+  if (getpid() == unfinished) note("meddled", NULL, 0);
+}
+
+/* The child does all that it can to the attempt. */
+static void fork_a_child(quorra_run* run, double* values, size_t count) {
+  const pid_t child = fork();
+  if (child == 0) {
+    const int refused = quorra_send_f64(run, "depth", 0, values, count) == QUORRA_BAD_INPUT &&
+                        quorra_finish(run) == QUORRA_BAD_INPUT;
+    quorra_abandon(run, "by a child");
+    quorra_detach(run);
+    _exit(!refused);
+  }
+  int status = 0;
+  if (child < 0 || waitpid(child, &status, 0) < 0) return;
+  /* Unless the launcher or a fault has killed it. */
+  const int killed = WIFSIGNALED(status) && (WTERMSIG(status) == 9 || WTERMSIG(status) == 15);
+  note(status && !killed ? "meddled" : "forked", run, 0);
+}
+
 static void* play(void* context) {
   const long rank = (long)context, cells = atol(getenv("CELLS"));
   int64_t* ids = malloc(8 * cells);
@@ -118,7 +175,7 @@ static void* play(void* context) {
   quorra_options options = QUORRA_OPTIONS_INIT;
   options.memory_bytes = plan == UNBUFFERED;
   quorra_run* run;
-  int status = quorra_attach(&options, &group, ids, count, &run);
+  int status = WATCHED(quorra_attach(&options, &group, ids, count, &run));
   if (!status && !rank) note("attached", run, 0);
   const int64_t steps = status ? 0 : quorra_step_count(run);
   for (int64_t step = 0; step < steps && !status; ++step) {
@@ -127,13 +184,16 @@ static void* play(void* context) {
     for (int f = 0; !status && (name = quorra_field_name(run, f)); ++f) {
       if (step >= quorra_field_steps(run, name)) continue;
       for (size_t i = 0; i < count; ++i) values[i] = value(name[0], step, ids[i]);
-      status = quorra_send_f64(run, name, step, values, count);
+      status = WATCHED(quorra_send_f64(run, name, step, values, count));
     }
+    if (!status && !rank && mix(nonce + step) % (4 * steps) == 0) fork_a_child(run, values, count);
     if (status || step != (int64_t)(nonce >> 8) % steps || (plan != DIES && plan != ABANDONS))
       continue;
     usleep(120000);
     if (plan == DIES) raise(SIGKILL);
+    const time_t began = time(NULL);
     quorra_abandon(run, "as planned");
+    if (time(NULL) > began + 15) note("lingered", run, 0);
     status = QUORRA_ABANDONED;
   }
   if (!status) {
@@ -141,11 +201,14 @@ static void* play(void* context) {
     if (!rank) note("finishing", run, 0);
     pthread_barrier_wait(&barrier);
     if (!rank && plan == DIES_FINISHING) pthread_create(&thread, NULL, die_soon, NULL);
-    status = quorra_finish(run);
+    status = WATCHED(quorra_finish(run));
   }
   statuses[rank] = status;
+  if (status && status != QUORRA_FAILED)
+    snprintf(messages[rank], sizeof messages[rank], "%s", quorra_error());
   if (!rank) note("outcome", run, result = status);
   quorra_detach(run);
+  free(ids), free(values);
   return NULL;
 }
 
@@ -163,10 +226,14 @@ int main(int argc, char** argv) {
   if (inflow > fails_above) plan = ABANDONS;
   pthread_barrier_init(&barrier, NULL, size);
   note("started", NULL, 0);
+  unfinished = getpid();
+  atexit(note_exit);
   for (long rank = 1; rank < size; ++rank) pthread_create(&threads[rank], NULL, play, (void*)rank);
   play(0);
   for (long rank = 1; rank < size; ++rank) pthread_join(threads[rank], NULL);
   for (long rank = 1; rank < size; ++rank)
-    if (statuses[rank] != result && plan != ABANDONS) note("disagreed", NULL, statuses[rank]);
+    if ((statuses[rank] != result || strcmp(messages[rank], messages[0])) && plan != ABANDONS)
+      note("disagreed", NULL, statuses[rank]);
+  unfinished = 0;
   return result;
 }

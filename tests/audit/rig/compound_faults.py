@@ -6,6 +6,7 @@ from typing import Any, Iterator
 from audit.rig.fault import fault
 from audit.rig.rig import Rig
 from audit.rig.strikes import cut, others, without_power
+from support.cluster import wait_until
 
 LONG_S = 40  # more than a solver may be silent, and than a host keeps its coordinator and etcd
 
@@ -88,11 +89,12 @@ def launcher_killed_with_the_leader(rig: Rig) -> Iterator[None]:
 @fault("several")
 def launcher_killed_at_a_stop(rig: Rig) -> Iterator[None]:
     """With the leader, at about the moment when a count of `stop_at` is judged."""
-    nodes = rig.any("launcher", rig.clients), rig.any("leader")
+    wait_until(lambda: rig.nodes("launcher", rig.clients) or rig.has_stopped(), "the launcher")
+    nodes = *rig.nodes("launcher", rig.clients), rig.any("leader")
 
     def nearly_there(status: dict[str, Any]) -> bool:
         runs = status["runs"]
-        return bool(runs) and not runs["waiting"] and runs["running"] <= 2
+        return rig.has_stopped() or (bool(runs) and not runs["waiting"] and runs["running"] <= 2)
 
     rig.await_status(nearly_there, "the last runs before a stop")
     time.sleep(rig.random.random())

@@ -124,6 +124,12 @@ class Rig:
             self._news()
             self._under_way.clear()
 
+    def has_stopped(self) -> bool:
+        """At a count of `stop_at`. No more runs are owed then. The checker judges the stop."""
+        return "stop_at" in self._study["runs"] and bool(
+            self._launcher and self._launcher.poll() == 0
+        )
+
     def await_acknowledgment(self) -> None:
         """Of a run that calls finish from now on."""
         self._await(History.first_acknowledgment_begun_after, "an acknowledgment")
@@ -210,7 +216,7 @@ class Rig:
 
         def found() -> Any:
             recent.extend(event for event in self._news() if event["at"] > since)
-            return find(History(recent), since)
+            return find(History(recent), since) or self.has_stopped()
 
         wait_until(found, what)
 

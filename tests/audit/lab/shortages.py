@@ -1,0 +1,177 @@
+"""Quotas, bad sectors and short memory. Each is like those of faults.py."""
+
+import contextlib
+import os
+import random
+import resource
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from signal import SIGKILL
+from time import sleep
+
+from audit.lab import machines, people
+from audit.lab.faults import keeps_going, pick, reboot
+from audit.lab.lab import now, send
+from audit.lab.probes import require
+
+
+@contextlib.contextmanager
+def repeating(step, pause):
+    done = threading.Event()
+
+    def repeat():
+        while not done.is_set():
+            step()
+            done.wait(pause)
+
+    with ThreadPoolExecutor(1) as pool:
+        repeated = pool.submit(repeat)
+        try:
+            yield
+        finally:
+            done.set()
+        repeated.result()
+
+
+# Disks. These need the option worn_disks=1.
+
+
+@contextlib.contextmanager
+def quotas_spent(lab, hosts, but=0):
+    """The user's other jobs take whatever is freed, and the file system shows plenty of room."""
+    (lab.home / "under-quota").touch()
+    with repeating(lambda: [host.fill(int(but)) for host in hosts], 0.2):
+        yield
+    for host in hosts:
+        host.unfill()
+    (lab.home / "under-quota").unlink()
+
+
+def quota_spent(lab, who="any", kill="none", but=0, seconds=25):
+    """`kill` is the start of the names of the host's nodes that restart meanwhile."""
+    host = pick(lab, who)
+    with quotas_spent(lab, [host], but):
+        keeps_going(lab, f"the quota of {host} was spent", seconds)
+        if kill != "none":
+            host.signal(SIGKILL, kill)
+            keeps_going(lab, f"{kill} restarted there", 10)
+        lab.say(lab.summary())
+
+
+def every_quota_spent(lab, but=0):
+    """The status must name the cause, and the study go on by itself once there is room."""
+    with quotas_spent(lab, [lab.client] if lab.shared else lab.hosts, but):
+        lab.wait(lambda: "room" in lab.status()["waiting_for"], "D37: the disks to be named", 60)
+        sleep(15)
+
+
+def spoil(lab, folders, share):
+    """Never both a file of the study's directory and its spare."""
+    for file in (file for folder in folders for file in Path(folder).rglob("*")):
+        twin = Path(str(file).replace("/study/spare/", "/study/"))
+        twin = twin if twin != file else Path(str(file).replace("/study/", "/study/spare/"))
+        with contextlib.suppress(FileNotFoundError):
+            if twin.exists() and "user.bad_sector" in os.listxattr(twin):
+                continue
+            if file.is_file() and (size := file.stat().st_size) and random.random() < float(share):
+                os.setxattr(file, "user.bad_sector", b"%d" % random.randrange(size))
+                if not file.name.startswith(("shard-", "handoff-")):
+                    lab.say(f"{file.relative_to(lab.home)} has a bad sector")
+
+
+def bad_sectors(lab, who="any", where="ranks", share=1, then="reboot"):
+    """In that share of the files of one host's `ranks`, or `anywhere` on its disk.
+
+    They stay. `then` is reboot, kill or nothing.
+    """
+    host = pick(lab, who)
+    folders = [rank["dir"] for rank in lab.ranks(host)] if where == "ranks" else [host.home]
+    if then == "reboot":
+        host.power_off()
+        host.power_on()
+    spoil(lab, folders, share)
+    if then == "reboot":
+        reboot(lab, [host])
+    elif then == "kill":
+        host.signal(SIGKILL, "rank"), host.signal(SIGKILL, "coordinator")
+    keeps_going(lab, f"sectors of {host} went bad", 10)
+
+
+def bad_sectors_meet_a_copy(lab):
+    """Nobody knows of them until a host joins, and shards are copied to it."""
+    spoil(lab, [rank["dir"] for rank in lab.ranks(pick(lab, "any"))], 1)
+    lab.invite(lab.leader())
+    lab.join(lab.new_host(), "--ranks", 2)
+    keeps_going(lab, "a host joined", 10)
+    lab.healthy()
+    lab.invite(lab.leader())
+
+
+# Memory
+
+
+def bytes_used(pid, kind):
+    with contextlib.suppress(OSError, IndexError):
+        return int(Path(f"/proc/{pid}/status").read_text().split(f"{kind}:")[1].split()[0]) * 1024
+    return 0
+
+
+def limit_memory(pids, more):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            most = resource.RLIM_INFINITY if more is None else bytes_used(pid, "VmData") + more
+            resource.prlimit(pid, resource.RLIMIT_DATA, (most, resource.RLIM_INFINITY))
+
+
+def allocations_fail(lab, who="any", word="rank", seconds=25):
+    """As under `ulimit -d`: each such node of one host gets no more than it had when first seen."""
+    host, seen = pick(lab, who), set()
+    lab.may_crash = True
+
+    def limit():
+        limit_memory(new := set(host.pids(word)) - seen, random.choice([0, 0, 100_000, 2_000_000]))
+        seen.update(new)
+
+    with repeating(limit, 0.5):
+        keeps_going(lab, f"limiting the memory of {host}", seconds)
+    lab.say(f"{len(seen)} processes were limited")
+    limit_memory(host.pids(), None)
+
+
+def killed_for_memory(lab, who="any", share=0.8, seconds=30):
+    """Somebody else takes memory. The kernel kills the largest node whenever the rest is spent."""
+    host, killed = pick(lab, who), []
+    most = float(share) * sum(bytes_used(pid, "RssAnon") for pid in host.pids())
+
+    def kill():
+        used = {pid: bytes_used(pid, "RssAnon") for pid in host.pids()}
+        if sum(used.values()) > most:
+            killed.append(max(used, key=used.__getitem__))
+            send(killed[-1:], SIGKILL)
+
+    with repeating(kill, 0.1):
+        keeps_going(lab, f"{host} ran short of memory", seconds)
+    lab.say(f"{len(killed)} nodes were killed")
+
+
+def overflow_is_spent(lab):
+    """It needs a tiny overflow_memory. The study must wait, say why, and still show maps."""
+    lab.pace(0.2)
+    lab.wait(lambda: "overflow_memory" in lab.status()["waiting_for"], "D36: the reason", 120)
+    for strike in (
+        lambda: None,
+        lambda: machines.leaders_lost(lab, 1),
+        lambda: machines.blackout(lab),
+    ):
+        strike()
+        lab.wait(lambda: "overflow_memory" in lab.status()["waiting_for"], "D36: the reason", 60)
+        sleep(3)
+        since = now()
+        lab.shows_maps("D36: the overflow was spent", 30)
+        sleep(5)
+        require(not lab.acknowledged(since), "D36: a run was acknowledged beyond the budget")
+    people.stop(lab)
+    lab.revise({"server": {"overflow_memory": "200 MB"}})
+    lab.pace(2)
+    people.resume(lab)
