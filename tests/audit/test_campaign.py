@@ -14,7 +14,8 @@ from audit.rig.rig import why_not_isolated
 
 def test_the_campaign_names_only_faults_that_exist():
     named = [*TOLERATED, *(word for text in STUDIES.values() for word in text.split()[2:])]
-    assert {word.partition(":")[0] for word in named} <= {*FAULTS, "at_random"}
+    parts = [part for word in named for part in word.split("+")]
+    assert {part.partition(":")[0] for part in parts} <= {*FAULTS, "at_random"}
 
 
 def with_other_values(events, answers):

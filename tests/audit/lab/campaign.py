@@ -46,8 +46,8 @@ STUDIES = {
         solver_freezes_as_leaders_fail eavesdropped""",
     "one-host": """2 seconds=0.5,shared=1,descriptors=256,count=300 one_of_two_ranks_serves storm
         launchers_host_loses_power""",
-    "quotas": """2,2,2 seconds=3,worn_disks=1 quota_spent:leader:rank quota_spent:any:coordinator:50000
-        every_quota_spent:2000000 every_quota_spent quota_spent:any:etcd""",
+    "quotas": """2,2,2 seconds=3,worn_disks=1 quota_spent:leader:rank every_quota_spent:2000000
+        quota_spent:any:coordinator:50000 every_quota_spent quota_spent:any:etcd""",
     "sectors": """2,2,2 seconds=3,worn_disks=1 bad_sectors bad_sectors:leader:ranks:0.5:kill
         bad_sectors:any:anywhere:0.5 bad_sectors:leader:anywhere:1:kill stop_and_resume""",
     "memory": """2,2,2 seconds=3,cells=20000,count=250 allocations_fail killed_for_memory:leader

@@ -23,9 +23,10 @@ from support.browser import Browser
 NOTE_WHAT_IS_SHOWN = """
     window.shown = new Set();
     const text = (selector) => document.querySelector(selector)?.textContent;
+    const figures = () => [...document.querySelectorAll("#cell-body tbody td:nth-child(2)")];
     new MutationObserver(() => shown.add(JSON.stringify([
       document.getElementById("map").ariaLabel, text("#manifest-runs"),
-      [...document.querySelectorAll("#cell-body tbody tr td:nth-child(2)")].map((e) => e.textContent),
+      figures().map((figure) => figure.textContent),
     ]))).observe(document.body, { subtree: true, childList: true, attributes: true });
 """
 

@@ -166,6 +166,18 @@ def steered_in_a_storm(lab, count=250):
     lab.client.quorra("resume")
 
 
+def replicas_changed(lab, count=3):
+    """By an edit of the file, while the study runs."""
+    lab.revise({"server": {"replicas": int(count)}})
+    first = lab.hosts[0]
+
+    def applied():
+        return not first.quorra("up", lab.file, *first.options, check=False).returncode
+
+    lab.wait(applied, "quorra up", 180)
+    lab.wait(lambda: lab.status().get("replicas") == int(count), "D55: the new number of replicas")
+
+
 def runs_in(lab, state):
     return {run["run"] for run in json.loads(lab.insist(f"runs?state={state}"))["runs"]}
 

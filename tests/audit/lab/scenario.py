@@ -16,6 +16,7 @@ import subprocess
 import sys
 import traceback
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -34,7 +35,8 @@ def play_apart(
     """`ranks` has the number on each host, as in 2,1,1. `options` is like replicas=3,shared=1.
 
     `names` has commas between faults. Each is a function of one of MODULES, and then its
-    arguments, with colons between. Or it is at_random:COUNT, or finish.
+    arguments, with colons between. Faults that are joined by + strike at the same time. Or it is
+    at_random:COUNT, or finish.
     """
     apart = ["unshare", "-mnpf", "--mount-proc", "--kill-child", "sh", "-c", '"$@"; exit', "init"]
     command = [*apart, sys.executable, "-m", __name__, str(home), ranks, options, names]
@@ -116,9 +118,11 @@ def strike(lab: Lab, names: str) -> None:
             lab.run_to_the_end()
             lab.launcher_is_well()
         elif lab.launcher.poll() is None:
-            last, *arguments = fault.split(":")
-            lab.fault(fault)
-            FAULTS[last](lab, *arguments)
+            lab.fault(last := fault)
+            with ThreadPoolExecutor() as pool:
+                parts = [part.split(":") for part in fault.split("+")]
+                for struck in [pool.submit(FAULTS[name], lab, *rest) for name, *rest in parts]:
+                    struck.result()
 
 
 def play(home: Path, ranks: str, options: str, names: str) -> int:

@@ -1,8 +1,10 @@
 """Quotas, bad sectors and short memory. Each is like those of faults.py."""
 
 import contextlib
+import json
 import os
 import random
+import re
 import resource
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -66,6 +68,12 @@ def every_quota_spent(lab, but=0):
         sleep(15)
 
 
+def launchers_quota_spent(lab, but=0, seconds=25):
+    """The study may wait, but must lose no attempt for it, and go on by itself."""
+    with quotas_spent(lab, [lab.client], but):
+        sleep(float(seconds))
+
+
 def spoil(lab, folders, share):
     """Never both a file of the study's directory and its spare."""
     for file in (file for folder in folders for file in Path(folder).rglob("*")):
@@ -126,7 +134,8 @@ def limit_memory(pids, more):
 
 def allocations_fail(lab, who="any", word="rank", seconds=25):
     """As under `ulimit -d`: each such node of one host gets no more than it had when first seen."""
-    host, seen = pick(lab, who), set()
+    host = pick(lab, who)
+    seen: set[int] = set()
     lab.may_crash = True
 
     def limit():
@@ -137,6 +146,25 @@ def allocations_fail(lab, who="any", word="rank", seconds=25):
         keeps_going(lab, f"limiting the memory of {host}", seconds)
     lab.say(f"{len(seen)} processes were limited")
     limit_memory(host.pids(), None)
+
+
+def solvers_short_of_memory(lab, seconds=25):
+    """Some get no more once they have attached. The library may fail, but not end them."""
+    seen: set[int] = set()
+
+    def limit():
+        for event in lab.events()[-30:]:
+            if event["kind"] == "attached" and event["pid"] not in seen:
+                seen.add(event["pid"])
+                if random.random() < 0.5:
+                    lab.frozen.append(event["nonce"])
+                    limit_memory([event["pid"]], random.choice([-2_000_000, 0, 0, 100_000]))
+
+    with repeating(limit, 0.1):
+        keeps_going(lab, "limiting the memory of solvers", seconds)
+    attempts = json.loads(lab.insist("attempts?cursor=0"))["ended"]
+    ended = [a for a in attempts if re.search("signal (6|11)", a.get("reason") or "")]
+    require(not ended, f"D51: {ended[:3]}")
 
 
 def killed_for_memory(lab, who="any", share=0.8, seconds=30):

@@ -46,7 +46,10 @@ def one_rank_is_slow(lab, seconds=15):
     pids = lab.host_of(rank := random.choice(lab.ranks())).pids(rank["name"])
     since = now()
     while now() < since + float(seconds):
-        send(pids, SIGSTOP), sleep(0.9), send(pids, SIGCONT), sleep(0.1)
+        send(pids, SIGSTOP)
+        sleep(0.9)
+        send(pids, SIGCONT)
+        sleep(0.1)
     count = len(lab.acknowledged(since))
     lab.say(
         f"{count} runs were acknowledged; the longest wait was {longest_wait(lab, since):.1f} s"
