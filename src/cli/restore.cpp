@@ -4,7 +4,7 @@
 
 #include "cli/command.h"
 #include "cli/operate/invitation.h"
-#include "cli/operate/original.h"
+#include "cli/operate/turn.h"
 #include "cli/start/one_host.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/host_config.h"
@@ -56,25 +56,25 @@ void invite_the_others(const study::StudyDirectory& restored) {
 }
 
 int restore_study(const std::string& path, const RestoreOptions& options, const std::string& name) {
-  std::optional<FileLock> setup = lock_for_setup(study::StudyDirectory(path).path());
-  const study::StudyDirectory backup(path);  // as any command that had the lock has left it
-  const std::optional<cluster::HostConfig> here =
-      options.gathered ? std::nullopt : host_to_start(cluster::Roster(backup), name);
-  if (has_unfinished_restore(backup)) {
-    fmt::print("Finishing a restore that was cut short.\n");
-  } else {
-    restore(backup, options);
-  }
+  std::optional<cluster::HostConfig> here;
+  take_turn(study::StudyDirectory(path).path(), [&] {
+    const study::StudyDirectory backup(path);  // as any command before this one has left it
+    here = options.gathered ? std::nullopt : host_to_start(cluster::Roster(backup), name);
+    if (has_unfinished_restore(backup)) {
+      fmt::print("Finishing a restore that was cut short.\n");
+    } else {
+      restore(backup, options);
+    }
+    const study::StudyDirectory restored(path);
+    here ? rename_host(cluster::Roster(restored), here->host) : finish_restore(restored);
+  });
   const study::StudyDirectory restored(path);
   fmt::print("{} is restored in {}. No earlier job, process or link is let in.\n",
              restored.identity().name, restored.path().string());
   if (!here) {
     fmt::print("`quorra run` or `quorra up` resumes it.\n");
-    finish_restore(restored);
     return 0;
   }
-  rename_host(cluster::Roster(restored), here->host);
-  setup.reset();
   start_host(path, options.invitation, {Request::Command::kServer, {here->host}},
              Wait::kUntilListening);
   fmt::print("{} is started.\n", here->host);

@@ -255,7 +255,6 @@ def test_a_study_is_not_created_over_one_that_another_machine_has_just_created(s
     assert first.manifest() == [0, 1]
 
 
-@pytest.mark.xfail(reason="the second of two starts at once stops the study")
 def test_the_slower_of_two_starts_does_not_stop_the_study(site, faults):
     first, second = sharing_with_local_locks(site)
     first.must("up", site.file)
@@ -264,3 +263,23 @@ def test_the_slower_of_two_starts_does_not_stop_the_study(site, faults):
         first.must("up", site.file)
 
     assert first.counts(0, timeout=10)
+
+
+def test_a_creation_that_hangs_at_its_last_write_does_not_replace_another(site, faults):
+    first, second = sharing_with_local_locks(site)
+    with held_in_up(second, faults, "rename", "/spare/identity"):
+        first.must("up", site.file)
+        assert first.counts(0, 1)
+        identity = (site.root / "files/D/spare/identity").read_bytes()
+
+    assert (site.root / "files/D/spare/identity").read_bytes() == identity
+    assert first.manifest() == [0, 1]
+
+
+def test_of_two_starts_at_the_same_moment_one_creates_the_study_and_it_serves(site):
+    machines = sharing_with_local_locks(site)
+    command = "quorra", "up", site.file, "--timeout", 5, "--dir", site.dir
+    codes = [up.wait() for up in [machine.start(*command) for machine in machines]]
+
+    assert sorted(codes) == [0, 2]
+    assert machines[codes.index(0)].counts(0) and not machines[codes.index(2)].processes()

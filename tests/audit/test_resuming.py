@@ -260,3 +260,35 @@ def test_a_new_study_that_is_refused_may_be_made_smaller(site):
     assert "cannot fit" in machines[0].quorra("up", site.file, *site.over(*machines)).stderr
     site.revise(cells=1000)
     machines[0].must("up", site.file, *site.over(*machines))
+
+
+def listing(*folders):
+    """Every entry, but those by which commands take turns."""
+    return {
+        path: (path.stat().st_ino, path.stat().st_mode, path.stat().st_gid)
+        for folder in folders
+        for path in (folder, *folder.rglob("*"))
+        if "locks" not in path.parts
+    }
+
+
+@pytest.mark.parametrize("command", ["up", "server"])
+def test_a_start_that_is_refused_opens_nothing_and_makes_no_folder(site, command):
+    site.revise(cells=400_000, server={"staging_memory": "200 MB"})
+    (n01,) = site.add("n01")
+    n01.must("up", site.file)
+    n01.must("down")
+    before = listing(site.dir, n01.disk)
+
+    words = ("up", site.file) if command == "up" else ("server",)
+    n01.limit_memory(100_000)
+    assert "cannot fit" in n01.quorra(*words, *site.data, "--group", "daemon").stderr
+    assert listing(site.dir, n01.disk) == before
+
+
+def test_a_first_start_that_is_refused_creates_no_study(site):
+    (n01,) = site.add("n01")
+    n01.shell("mkdir -m 777 open")
+    for mistake in ("--host", "192.0.2.1"), ("--data-dir", "open"):
+        assert not n01.accepts("up", site.file, *mistake)
+        assert [path.name for path in site.dir.iterdir()] == ["locks"]

@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "cli/operate/turn.h"
 #include "cluster/roster/gossip.h"
 #include "platform/os/files.h"
 #include "study/directory/origin.h"
@@ -104,9 +105,12 @@ std::vector<cluster::MapItem> accept_invitation(const fs::path& file, const fs::
   if (!study::StudyDirectory::holds_study(path)) {
     study::StudyDirectory::check_vacant(path);
     check_a_host_answers(invitation, file, path);
+    take_turn(path, [&] {
+      if (study::StudyDirectory::holds_study(path)) return;  // another command was faster
+      study::StudyDirectory::check_vacant(path);
+      found_directory(invitation, path);
+    });
   }
-  // Asked again, since another command may have accepted it meanwhile.
-  if (!study::StudyDirectory::holds_study(path)) found_directory(invitation, path);
   const study::StudyDirectory directory(path);
   if (std::ranges::count(invitation.earlier_timelines, directory.timeline())) {
     throw UserError(

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include "study/directory/origin.h"
-#include "study/directory/trust.h"
 
 namespace quorra::cli {
 
@@ -29,11 +28,6 @@ std::string copy_refusal(const std::string& path) {
       "is a backup, `quorra restore` makes it a study of its own. If it is the study itself, moved "
       "to another disk or with a damaged file `origin`, start it once with {1}={0}",
       path, study::kOriginalVariable);
-}
-
-FileLock lock_for_setup(const std::filesystem::path& path) {
-  study::take_directory(path);
-  return FileLock::take(path / study::Entry::kLocks / "setup");
 }
 
 }  // namespace quorra::cli

@@ -3,7 +3,6 @@
 
 #include <string>
 
-#include "platform/os/files.h"
 #include "study/directory/directory.h"
 
 namespace quorra::cli {
@@ -16,9 +15,5 @@ void mend(const study::StudyDirectory& directory);
 
 // The fact and the remedies, for that refusal.
 std::string copy_refusal(const std::string& path);
-
-// Creates and checks the directory, and keeps other commands from changing its roster. Waits for
-// its turn.
-FileLock lock_for_setup(const std::filesystem::path& path);
 
 }  // namespace quorra::cli

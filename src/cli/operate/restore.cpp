@@ -196,6 +196,7 @@ void restore(const study::StudyDirectory& backup, const RestoreOptions& options)
     if (spec.role == cluster::Role::kRank) check_data(roster, spec, options, original);
   }
 
+  WriteGuard::check();  // since some of what follows removes files
   accept_data(backup, roster, specs, options);
   forget_processes(backup, roster);
   for (const cluster::NodeSpec& spec : specs) {

@@ -14,7 +14,7 @@ struct RestoreOptions {
 };
 
 // Makes a backup begin a new timeline, so that nothing of the original's can take part. Nothing
-// else changes a secret. The caller holds the setup lock. Throws UserError.
+// else changes a secret. Call it within take_turn(). Throws UserError.
 void restore(const study::StudyDirectory& backup, const RestoreOptions& options);
 
 // A restore is unfinished until its host has been started, and the others invited. The command

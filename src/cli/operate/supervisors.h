@@ -27,6 +27,8 @@ class Supervisors {
   void restart();
   // The same, but throws if the study has been stopped or taken away.
   void keep();
+  // Returns once those that it started have shown that they run, or after some seconds.
+  void await_newborns() { restarter_.await_newborns(); }
   // Returns once this machine's supervisor can be called by others.
   void wait_until_listening();
   // Returns once the study is serving with these hosts' nodes, saying meanwhile what it waits for;

@@ -95,24 +95,34 @@ HostStart prepare_start(const study::StudyDirectory& directory, const study::Stu
     seen = observe(directory, known, study, request, locks);
   }
 
-  const HostStart start{cluster::local_host_config(known, request.host_config),
-                        decide(request, seen)};
+  HostStart start{cluster::local_host_config(known, request.host_config), decide(request, seen),
+                  known, seen.origin};
   if (!start.decision.why_idle.empty()) return start;
-
-  locks.forget_the_silent();
+  if (!request.group.empty())
+    start.group = study::group_to_open_to(directory.path(), request.group);
   if (!start.host_config.data_dir.empty())
-    study::Trust(directory.path()).make_data_folder(start.host_config.data_dir);
+    study::Trust(directory.path()).check_data_folder(start.host_config.data_dir);
+
+  WriteGuard::check();  // or what was seen may be long out of date
+  locks.forget_the_silent();
   for (const std::string& host : start.decision.to_stop) stop_here(directory, host);
+  start.roster.refresh();
+  return start;
+}
+
+void commit_to_start(const HostStart& start) {
+  const study::StudyDirectory& directory = start.roster.directory();
+  const cluster::HostConfig& here = start.host_config;
+  WriteGuard::check();
+  if (!here.data_dir.empty()) study::Trust(directory.path()).make_data_folder(here.data_dir);
   mend(directory);
   directory.renew_spares();
   cluster::Roster stored(directory);
-  stored.map().merge(known.map().list());
+  stored.store(start.roster);
   stored.map().mend(start.decision.running.empty());
-  if (!start.decision.running.contains(seen.host) || seen.origin != study::Origin::kInPlace)
+  if (!start.decision.running.contains(here.host) || start.origin != study::Origin::kInPlace)
     study::record_origin(directory.path());
-  if (!request.group.empty())
-    study::open_to_group(directory.path(), study::group_called(request.group));
-  return start;
+  if (start.group) study::open_to_group(directory.path(), *start.group);
 }
 
 NewHostGuard::NewHostGuard(const study::StudyDirectory& directory, const cluster::Roster& roster,

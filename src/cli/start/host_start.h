@@ -10,17 +10,23 @@ namespace quorra::cli {
 struct HostStart {
   cluster::HostConfig host_config;  // the request's, completed
   Decision decision;
+  cluster::Roster roster;  // in memory, with what the other hosts have said
+  study::Origin origin = study::Origin::kInPlace;
+  std::optional<gid_t> group;  // to open the directory to
 };
 
-// Observes the directory and the hosts, decides, and clears the way for the host's supervisor.
-// Nothing is written unless the host is to be started. `heard` is an invitation's roster, if any.
-// The caller holds the setup lock.
+// Observes the directory and the hosts, decides, and ends what an earlier start has left on this
+// machine. The study stays as it is. `heard` is an invitation's roster, if any. Call it within
+// take_turn().
 HostStart prepare_start(const study::StudyDirectory& directory, const study::Study& study,
                         const Request& request, const std::vector<cluster::MapItem>& heard = {});
 
+// Makes the first changes. Call it in the same turn, once nothing is left that could refuse.
+void commit_to_start(const HostStart& start);
+
 // Undoes a start that fails on a host which the study did not have: its processes are stopped, and
 // its nodes retired. The host stays if the study may have come to depend on it, because one of its
-// servers has run, or was moved there. Make this before the host is added, under the setup lock.
+// servers has run, or was moved there. Make this before the host is added, within take_turn().
 class NewHostGuard {
  public:
   NewHostGuard(const study::StudyDirectory& directory, const cluster::Roster& roster,

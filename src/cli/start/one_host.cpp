@@ -7,9 +7,9 @@
 
 #include "cli/operate/handover.h"
 #include "cli/operate/invitation.h"
-#include "cli/operate/original.h"
 #include "cli/operate/stopping.h"
 #include "cli/operate/supervisors.h"
+#include "cli/operate/turn.h"
 #include "cli/start/host_start.h"
 #include "cli/start/opening.h"
 #include "cluster/roster/assignment.h"
@@ -50,11 +50,19 @@ std::map<cluster::Role, uint32_t> counts_after(const cluster::Roster& roster,
   return counts;
 }
 
-void join(const study::StudyDirectory& directory, cluster::Roster& roster,
-          const study::Study& study, const Request& request, const HostStart& start) {
+// How many of the ranks to replace come from other hosts.
+size_t arriving(const cluster::Roster& roster, const Request& request, const HostStart& start) {
+  return std::ranges::count_if(request.to_replace, [&](const std::string& name) {
+    return roster.spec(name).value().host_config.host != start.host_config.host;
+  });
+}
+
+// How many nodes of each role are yet to be added. Refuses if the host has no room for them.
+std::map<cluster::Role, uint32_t> nodes_to_add(const study::Study& study, const Request& request,
+                                               const HostStart& start) {
+  const cluster::Roster& roster = start.roster;
   const cluster::HostConfig& host_config = start.host_config;
-  const std::map<cluster::Role, uint32_t> counts = counts_after(roster, start);
-  std::map<cluster::Role, uint32_t> to_add = counts;
+  std::map<cluster::Role, uint32_t> to_add = counts_after(roster, start);
   for (auto& [role, count] : to_add)
     count -= std::min<size_t>(count, cluster::active(roster, role, host_config.host).size());
   if (to_add.empty() && !request.counts.empty()) {
@@ -69,12 +77,16 @@ void join(const study::StudyDirectory& directory, cluster::Roster& roster,
              spec.state == cluster::NodeSpec::State::kLeaving;
     });
   }
-  const size_t arriving = std::ranges::count_if(request.to_replace, [&](const std::string& name) {
-    return roster.spec(name).value().host_config.host != host_config.host;
-  });
-  check_room(directory, roster, study, host_config, to_add[cluster::Role::kRank] + arriving);
+  check_room(roster.directory(), roster, study, host_config,
+             to_add[cluster::Role::kRank] + arriving(roster, request, start));
+  return to_add;
+}
 
-  const bool gets_ranks = to_add[cluster::Role::kRank] + arriving > 0;
+void join(cluster::Roster roster, const study::Study& study, const Request& request,
+          const HostStart& start, std::map<cluster::Role, uint32_t> to_add) {
+  const cluster::HostConfig& host_config = start.host_config;
+  const std::map<cluster::Role, uint32_t> counts = counts_after(roster, start);
+  const bool gets_ranks = to_add[cluster::Role::kRank] + arriving(roster, request, start) > 0;
   if (to_add[cluster::Role::kEtcd] > 0 ||
       (gets_ranks && cluster::active(roster, cluster::Role::kEtcd, host_config.host).empty()))
     pass_over_dead_spares(roster, study.server, host_config.host);
@@ -157,30 +169,35 @@ bool start_host(const std::string& path, const std::string& invitation, const Re
                            !std::filesystem::exists(invitation);
   if (!invitation.empty() && !dispensable) heard = accept_invitation(invitation, path);
   const study::StudyDirectory directory(path);
-  std::optional<FileLock> setup = lock_for_setup(directory.path());
-  cluster::catch_stop_signals();  // a host that is half added, or half started, is of no use
-  const study::Study study = study::read_study(directory);
-  const HostStart start = prepare_start(directory, study, request, heard);
-  if (!start.decision.why_idle.empty()) {
-    fmt::print("Nothing was started, since {}.\n", start.decision.why_idle);
+  std::optional<HostStart> start;
+  std::optional<NewHostGuard> new_host;
+  take_turn(directory.path(), [&] {
+    cluster::catch_stop_signals();  // a host that is half added, or half started, is of no use
+    const study::Study study = study::read_study(directory);
+    start = prepare_start(directory, study, request, heard);
+    if (!start->decision.why_idle.empty()) return;
+    const std::map<cluster::Role, uint32_t> to_add = nodes_to_add(study, request, *start);
+    commit_to_start(*start);
+    if (!new_host) new_host.emplace(directory, start->roster, start->host_config.host);
+    join(cluster::Roster(directory), study, request, *start, to_add);
+  });
+  if (!start->decision.why_idle.empty()) {
+    fmt::print("Nothing was started, since {}.\n", start->decision.why_idle);
     return true;
   }
-  cluster::Roster roster(directory);
-  NewHostGuard new_host(directory, roster, start.host_config.host);
-  join(directory, roster, study, request, start);
-  setup.reset();
 
+  cluster::Roster roster(directory);
   if (wait == Wait::kUntilStopped) {
-    stay(directory, roster, start.host_config, request.command);
-    new_host.dismiss();
+    stay(directory, roster, start->host_config, request.command);
+    new_host->dismiss();
     return true;
   }
-  Supervisors supervisors(directory, roster, {start.host_config}, {});
+  Supervisors supervisors(directory, roster, {start->host_config}, {});
   supervisors.wait_until_listening();
-  new_host.dismiss();
+  new_host->dismiss();
   if (wait == Wait::kUntilListening) return true;
   if (!supervisors.wait_until_ready(std::nullopt)) return false;
-  fmt::print("{} is serving {}.\n", start.host_config.host, directory.identity().name);
+  fmt::print("{} is serving {}.\n", start->host_config.host, directory.identity().name);
   return true;
 }
 

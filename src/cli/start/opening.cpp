@@ -119,6 +119,15 @@ void check_room_to_begin(const fs::path& path, const study::Study& study,
   study::check_descriptor_limit(descriptor_limit());
 }
 
+// Likewise, what prepare_start() would refuse only once there is a study.
+void check_options(const fs::path& path, const study::Study& study,
+                   const HostOptions& host_options) {
+  const cluster::HostConfig asked = asked_host_config(study, host_options);
+  cluster::check_first_host(asked);
+  if (!host_options.group.empty()) study::group_to_open_to(path, host_options.group);
+  if (!asked.data_dir.empty()) study::Trust(path).check_data_dir(fs::absolute(asked.data_dir));
+}
+
 // Another host's directory might know better than this one's.
 bool is_yet_to_begin(const cluster::Roster& roster) {
   return study::FileHighWaterMark(roster.directory(), "").read() == 0 &&
@@ -209,8 +218,7 @@ study::StudyDirectory open_or_create(const fs::path& path, const study::Study& s
   const study::Layout layout = study.fresh_layout();
   study::check_run_count(layout, study.runs.count);
   check_room_to_begin(path, study, layout, host_options);
-  // Meshes take long to read, and the lock for setup may not have kept another machine out.
-  if (study::StudyDirectory::holds_study(path)) return open_or_create(path, study, host_options);
+  check_options(path, study, host_options);
   fmt::print(stderr, "{}", study::Trust(path).warning_about_folders_above(path));
   return study::StudyDirectory::create(path, study);
 }
@@ -222,12 +230,11 @@ cluster::HostConfig asked_host_config(const study::Study& study, const HostOptio
   return asked;
 }
 
-std::vector<cluster::HostConfig> assign_nodes(study::StudyDirectory& directory,
-                                              cluster::Roster& stored, const study::Study& study,
-                                              const HostOptions& host_options,
-                                              Request::Command command, const HostStart& start) {
+Assignment assign_nodes(const study::Study& study, const HostOptions& host_options,
+                        Request::Command command, const HostStart& start) {
   const cluster::HostConfig& here = start.host_config;
-  cluster::Roster roster(directory, cluster::Roster::Changes::kInMemory);
+  const study::StudyDirectory& directory = start.roster.directory();
+  cluster::Roster roster = start.roster;
   std::vector<cluster::HostConfig> host_configs =
       host_options.hosts.empty() ? std::vector{here} : listed_hosts(roster, study, host_options);
   const bool founding = !roster.study_texts();
@@ -252,22 +259,24 @@ std::vector<cluster::HostConfig> assign_nodes(study::StudyDirectory& directory,
                                     machine_of_ranks(directory, here),
                                     {on_this_disk, study.server.ranks});
 
-  // Nothing has been changed so far, and nothing is refused from here on.
-  directory.revise(study);
-  study::MeshFingerprints meshes = roster.study_texts().value_or(cluster::StudyTexts()).meshes;
-  meshes.resize(study.places.size());
-  for (size_t place = 0; place < meshes.size(); ++place) {
-    meshes[place] = take_mesh(directory, study.places[place], meshes[place]);
-  }
-  roster.set(cluster::StudyTexts{study.text, study.table_text, meshes, study.source_times});
-  stored.store(roster);
-  directory.store_mesh_fingerprints(meshes);
-
   std::erase_if(host_configs, [&](const cluster::HostConfig& host_config) {
     return host_config.host == here.host;
   });
   host_configs.insert(host_configs.begin(), here);
-  return host_configs;
+  return {std::move(roster), std::move(host_configs)};
+}
+
+void store_study(study::StudyDirectory& directory, cluster::Roster& stored,
+                 const study::Study& study, cluster::Roster draft) {
+  directory.revise(study);
+  study::MeshFingerprints meshes = draft.study_texts().value_or(cluster::StudyTexts()).meshes;
+  meshes.resize(study.places.size());
+  for (size_t place = 0; place < meshes.size(); ++place) {
+    meshes[place] = take_mesh(directory, study.places[place], meshes[place]);
+  }
+  draft.set(cluster::StudyTexts{study.text, study.table_text, meshes, study.source_times});
+  stored.store(draft);
+  directory.store_mesh_fingerprints(meshes);
 }
 
 void check_room(const study::StudyDirectory& directory, const cluster::Roster& roster,

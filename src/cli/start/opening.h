@@ -25,21 +25,27 @@ void check_same_study(const study::StudyDirectory& directory, const cluster::Ros
                       const study::Study& study, bool servers_run);
 
 // Creates the study, unless it cannot fit; or checks that the directory holds this very study.
-// The caller keeps others out.
+// Call it within take_turn().
 study::StudyDirectory open_or_create(const std::filesystem::path& path, const study::Study& study,
                                      const HostOptions& host_options);
 
 // What the options and the study file say of this machine.
 cluster::HostConfig asked_host_config(const study::Study& study, const HostOptions& host_options);
 
-// Gives the roster the nodes that the study file asks for. Only counts that the file has changed
-// are applied, so that what `quorra server` and `quorra drain` did stands. Returns the hosts whose
-// supervisors should now be started, this machine's first. A refusal changes nothing, and a reader
+struct Assignment {
+  cluster::Roster roster;                         // in memory
+  std::vector<cluster::HostConfig> host_configs;  // whose supervisors to start; this one's first
+};
+
+// Works out the nodes that the study file asks for, and changes nothing. Only counts that the file
+// has changed are applied, so that what `quorra server` and `quorra drain` did stands. A reader
 // only borrows what it needs.
-std::vector<cluster::HostConfig> assign_nodes(study::StudyDirectory& directory,
-                                              cluster::Roster& stored, const study::Study& study,
-                                              const HostOptions& host_options,
-                                              Request::Command command, const HostStart& start);
+Assignment assign_nodes(const study::Study& study, const HostOptions& host_options,
+                        Request::Command command, const HostStart& start);
+
+// Stores the study file, its meshes, and the roster that was made for it.
+void store_study(study::StudyDirectory& directory, cluster::Roster& stored,
+                 const study::Study& study, cluster::Roster draft);
 
 // Refuses if the host, which is this machine, cannot hold its ranks and `more`. Warns if it has too
 // few descriptors for them.

@@ -5,11 +5,12 @@
 #include <thread>
 
 #include "api/client/access.h"
-#include "cli/operate/original.h"
 #include "cli/operate/stopping.h"
+#include "cli/operate/turn.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
 #include "launcher/ending.h"
+#include "platform/os/files.h"
 #include "study/config/study_file.h"
 
 namespace quorra::cli {
@@ -90,7 +91,13 @@ StartedStudy::StartedStudy(const study::StudyDirectory& directory)
 void StartedStudy::start(const fs::path& path, const HostOptions& host_options,
                          Request::Command command) {
   cluster::catch_stop_signals();
-  const FileLock setup = lock_for_setup(path);
+  take_turn(path, [&] { start_in_turn(path, host_options, command); });
+}
+
+void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_options,
+                                 Request::Command command) {
+  supervisors_.reset();  // these two are left by a turn that was cut short
+  run_lock_.reset();
   directory_ = open_or_create(path, study_, host_options);
   reading_ = command == Request::Command::kRead;
   if (!reading_) await_reader(*directory_);
@@ -98,40 +105,44 @@ void StartedStudy::start(const fs::path& path, const HostOptions& host_options,
       *directory_, study_, {command, asked_host_config(study_, host_options), host_options.group});
   const Decision& decision = start.decision;
   host_config_ = start.host_config;
-  cluster::Roster& roster = roster_.emplace(*directory_);
   // Again, now that the other hosts have been heard.
-  if (command != Request::Command::kRead)
-    check_same_study(*directory_, roster, study_, !decision.running.empty());
-  cluster::stop_processes(roster, {cluster::kLauncherName});
+  if (!reading_) check_same_study(*directory_, start.roster, study_, !decision.running.empty());
+  Assignment assignment = assign_nodes(study_, host_options, command, start);
   const bool stays_up = command == Request::Command::kUp;
-  if (!stays_up) take_run_lock();
-  // At once, since further allocations leave when they find that the study has ended.
-  if (command != Request::Command::kRead) launcher::clear_ending(directory_->path());
+  cluster::stop_processes(start.roster, {cluster::kLauncherName});
+  if (!stays_up) take_run_lock(start.roster);
 
-  if (decision.was_up) new_host_.emplace(*directory_, roster, host_config_.host);
-  std::vector<cluster::HostConfig> host_configs =
-      assign_nodes(*directory_, roster, study_, host_options, command, start);
+  // Nothing has been changed so far, and nothing is refused from here on.
+  WriteGuard::check();
+  // At once, since further allocations leave when they find that the study has ended.
+  if (!reading_) launcher::clear_ending(directory_->path());
+  commit_to_start(start);
+  cluster::Roster& roster = roster_.emplace(*directory_);
+  if (run_lock_) roster.set_runner(host_config_.host, ProcessId::own());
+  if (decision.was_up && !new_host_) new_host_.emplace(*directory_, roster, host_config_.host);
+  store_study(*directory_, roster, study_, std::move(assignment.roster));
   may_borrow_ = !reading_ && !decision.was_up && host_options.hosts.empty() && !awaits_others_;
   if (!decision.was_up) {
     using Kind = cluster::ServerMode::Kind;
     roster.set(cluster::ServerMode{stays_up ? Kind::kUp : Kind::kRun, host_config_.host, reading_});
   }
-  supervisors_.emplace(*directory_, roster, std::move(host_configs), host_options.remote_shell,
-                       run_lock_.get());
+  supervisors_.emplace(*directory_, roster, std::move(assignment.host_configs),
+                       host_options.remote_shell, run_lock_.get());
   supervisors_->keep();
+  // Or the next command could find nothing running, take the study for its own, and stop it.
+  supervisors_->await_newborns();
+  WriteGuard::check();
   stop_at_end_ = !decision.was_up;
 }
 
-void StartedStudy::take_run_lock() {
-  run_lock_ =
-      cluster::NodeLock::try_take(*directory_, roster_->lock_file(cluster::Roster::kRunLock));
+void StartedStudy::take_run_lock(const cluster::Roster& roster) {
+  run_lock_ = cluster::NodeLock::try_take(*directory_, roster.lock_file(cluster::Roster::kRunLock));
   if (!run_lock_) {
     throw UserError(
         fmt::format("{} has just been taken by another `quorra run`.\n  Nothing was "
                     "started. Watch it with `quorra status`, or stop it first.",
                     directory_->path().string()));
   }
-  roster_->set_runner(host_config_.host, ProcessId::own());
 }
 
 StartedStudy::~StartedStudy() {
@@ -169,15 +180,16 @@ void StartedStudy::leave_up() {
 // They have had some seconds to boot, and take their nodes back whenever they do.
 void StartedStudy::borrow_from_absent_hosts() try {
   if (!may_borrow_ || cluster::active(*roster_, cluster::Role::kSupervisor).size() < 2) return;
-  const FileLock setup = lock_for_setup(directory_->path());
-  cluster::Roster draft(*directory_, cluster::Roster::Changes::kInMemory);
-  const std::set<std::string> answering = cluster::gossip_once(*directory_, draft).answering;
-  const std::set<std::string> lenders = cluster::borrow_nodes(draft, host_config_, answering);
-  if (lenders.empty()) return;
-  check_room(*directory_, draft, study_, host_config_, 0);
-  roster_->store(draft);
-  fmt::print(stderr, "Running the nodes of {} here, until `quorra boot` is given there\n",
-             fmt::join(lenders, ", "));
+  take_turn(directory_->path(), [&] {
+    cluster::Roster draft(*directory_, cluster::Roster::Changes::kInMemory);
+    const std::set<std::string> answering = cluster::gossip_once(*directory_, draft).answering;
+    const std::set<std::string> lenders = cluster::borrow_nodes(draft, host_config_, answering);
+    if (lenders.empty()) return;
+    check_room(*directory_, draft, study_, host_config_, 0);
+    roster_->store(draft);
+    fmt::print(stderr, "Running the nodes of {} here, until `quorra boot` is given there\n",
+               fmt::join(lenders, ", "));
+  });
 } catch (const UserError& error) {
   fmt::print(stderr, "warning: this host cannot stand in for the others: {}\n", error.what());
 }

@@ -8,7 +8,6 @@
 #include "cli/operate/supervisors.h"
 #include "cli/start/host_start.h"
 #include "cli/start/opening.h"
-#include "platform/os/files.h"
 
 namespace quorra::cli {
 
@@ -35,7 +34,9 @@ class StartedStudy {
  private:
   void start(const std::filesystem::path& path, const HostOptions& host_options,
              Request::Command command);
-  void take_run_lock();
+  void start_in_turn(const std::filesystem::path& path, const HostOptions& host_options,
+                     Request::Command command);
+  void take_run_lock(const cluster::Roster& roster);
   void borrow_from_absent_hosts();
   void apply_changes();
 

@@ -56,6 +56,24 @@ std::string usual_host(const Roster& roster) {
   return fallback;
 }
 
+std::string name_for(const std::string& host) {
+  if (host == kAutomaticHost) return reachable_name();
+  if (host != "0.0.0.0" && host.find_first_of("/ \t\n") == std::string::npos) return host;
+  throw UserError(
+      fmt::format("\"{}\" is not a host that others could reach.\n  Give a name, an address or "
+                  "\"auto\". To listen on every interface, add --listen 0.0.0.0.",
+                  host));
+}
+
+void check_is_local(const HostConfig& host_config) {
+  const std::string& address = host_config.listen.empty() ? host_config.host : host_config.listen;
+  if (is_this_machine(address)) return;
+  throw UserError(
+      fmt::format("{} is not a name or address of this machine.\n  Nothing was started. Give one "
+                  "that is, or \"auto\", as --host or server.host.",
+                  address));
+}
+
 }  // namespace
 
 bool is_loopback(const std::string& host) {
@@ -73,15 +91,7 @@ bool is_this_machine(const std::string& host) {
 }
 
 HostConfig complete_host_config(const Roster& roster, HostConfig host_config) {
-  if (host_config.host.empty()) host_config.host = usual_host(roster);
-  if (host_config.host == kAutomaticHost) host_config.host = reachable_name();
-  if (host_config.host == "0.0.0.0" ||
-      host_config.host.find_first_of("/ \t\n") != std::string::npos) {
-    throw UserError(
-        fmt::format("\"{}\" is not a host that others could reach.\n  Give a name, an address or "
-                    "\"auto\". To listen on every interface, add --listen 0.0.0.0.",
-                    host_config.host));
-  }
+  host_config.host = name_for(host_config.host.empty() ? usual_host(roster) : host_config.host);
   if (!host_config.data_dir.empty()) {  // which several studies may then share
     host_config.data_dir = std::filesystem::absolute(host_config.data_dir) /
                            ("quorra-" + roster.directory().timeline());
@@ -96,12 +106,13 @@ HostConfig complete_host_config(const Roster& roster, HostConfig host_config) {
 
 HostConfig local_host_config(const Roster& roster, HostConfig host_config) {
   host_config = complete_host_config(roster, host_config);
-  const std::string& address = host_config.listen.empty() ? host_config.host : host_config.listen;
-  if (is_this_machine(address)) return host_config;
-  throw UserError(
-      fmt::format("{} is not a name or address of this machine.\n  Nothing was started. Give one "
-                  "that is, or \"auto\", as --host or server.host.",
-                  address));
+  check_is_local(host_config);
+  return host_config;
+}
+
+void check_first_host(HostConfig host_config) {
+  host_config.host = name_for(host_config.host.empty() ? kLoopback : host_config.host);
+  check_is_local(host_config);
 }
 
 }  // namespace quorra::cluster

@@ -17,4 +17,7 @@ HostConfig complete_host_config(const Roster& roster, HostConfig host_config);
 // The same, for a host that must be this machine.
 HostConfig local_host_config(const Roster& roster, HostConfig host_config);
 
+// Refuses what that would, for a study that is yet to be created.
+void check_first_host(HostConfig host_config);
+
 }  // namespace quorra::cluster

@@ -117,9 +117,23 @@ bool write_all(int descriptor, std::string_view contents) {
   return true;
 }
 
+constexpr std::string_view kGuardedSuffix = ".guarded-draft";
+thread_local std::function<void()> write_guard;
+
 fs::path draft_of(const fs::path& path) {
-  return fs::absolute(path).parent_path() /
-         fmt::format(".{}.{:x}", path.filename().string(), std::random_device()());
+  return fs::absolute(path).parent_path() / fmt::format(".{}.{:x}{}", path.filename().string(),
+                                                        std::random_device()(),
+                                                        write_guard ? kGuardedSuffix : "");
+}
+
+bool rename_draft(const fs::path& draft, const fs::path& path) {
+  try {
+    WriteGuard::check();
+  } catch (...) {
+    ::unlink(draft.c_str());
+    throw;
+  }
+  return ::rename(draft.c_str(), path.c_str()) == 0;
 }
 
 void replace(const fs::path& path, const auto& contents, int mode, bool sync) {
@@ -130,7 +144,7 @@ void replace(const fs::path& path, const auto& contents, int mode, bool sync) {
   // NFS may report a failed write only at the close.
   const bool done = write_all(file.get(), contents(file.get())) &&
                     (!sync || ::fsync(file.get()) == 0) && ::close(file.release()) == 0 &&
-                    ::rename(draft.c_str(), path.c_str()) == 0;
+                    rename_draft(draft, path);
   const int error = errno;
   if (!done) {
     ::unlink(draft.c_str());
@@ -226,6 +240,27 @@ bool is_same_file(const fs::path& one, const fs::path& other) {
   return first && second && first->st_dev == second->st_dev && first->st_ino == second->st_ino;
 }
 
+bool is_there_now(const fs::path& path) {
+  struct statx status {};
+  if (look([&] {
+        return ::statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_NLINK, &status) == 0;
+      })) {
+    return status.stx_nlink > 0;
+  }
+  if (shows_absence(errno)) return false;
+  throw FileError("examine", path, errno);
+}
+
+std::vector<fs::path> list_folder(const fs::path& folder) {
+  std::vector<std::string> names;
+  if (!look([&] { return list_once(folder, names); }) && !shows_absence(errno))
+    throw FileError("read", folder, errno);
+  std::vector<fs::path> paths;
+  paths.reserve(names.size());
+  for (const std::string& name : names) paths.push_back(folder / name);
+  return paths;
+}
+
 std::optional<std::string> try_read_file(const fs::path& path) {
   std::string contents;
   if (look([&] { return read_once(path, contents); })) return contents;
@@ -253,6 +288,31 @@ void replace_file(const fs::path& path, std::string_view contents, int mode) {
 
 void replace_file(const fs::path& path, const std::function<std::string(int)>& contents) {
   replace(path, contents, 0644, true);
+}
+
+WriteGuard::WriteGuard(std::function<void()> check) {
+  QUORRA_CHECK(!write_guard);
+  write_guard = std::move(check);
+}
+
+WriteGuard::~WriteGuard() { write_guard = nullptr; }
+
+void WriteGuard::check() {
+  if (write_guard) write_guard();
+}
+
+bool WriteGuard::is_draft(const fs::path& path) {
+  const std::string name = path.filename();
+  return name.starts_with('.') && name.ends_with(kGuardedSuffix);
+}
+
+void create_empty_file(const fs::path& path) {
+  if (!Descriptor(open_file(path.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW, 0600)))
+    fail("create", path, errno);
+}
+
+void remove_file(const fs::path& path) {
+  if (::unlink(path.c_str()) != 0 && errno != ENOENT) throw FileError("remove", path, errno);
 }
 
 bool overwrite_file(const fs::path& path, std::string_view contents) {

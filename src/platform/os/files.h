@@ -9,6 +9,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "platform/base/errors.h"
 
@@ -43,6 +44,12 @@ bool make_folder(const std::filesystem::path& folder);
 bool is_there(const std::filesystem::path& path);
 bool is_same_file(const std::filesystem::path& one, const std::filesystem::path& other);
 
+// The same as is_there(), but it asks the file server, and not this machine's cache.
+bool is_there_now(const std::filesystem::path& path);
+
+// Empty if there is no such folder.
+std::vector<std::filesystem::path> list_folder(const std::filesystem::path& folder);
+
 // Nothing only if there is no such file.
 std::optional<std::string> read_file(const std::filesystem::path& path);
 
@@ -64,6 +71,25 @@ void replace_file(const std::filesystem::path& path,
 
 // The same, but without waiting for the disk: a power cut may leave the file empty.
 void replace_hint(const std::filesystem::path& path, std::string_view contents);
+
+// While it lasts, this thread's replace_file() and replace_hint() call `check` between writing a
+// draft and renaming it. So another process can stop them for certain: it makes `check` throw, and
+// then removes the drafts.
+class WriteGuard {
+ public:
+  explicit WriteGuard(std::function<void()> check);
+  WriteGuard(const WriteGuard&) = delete;
+  ~WriteGuard();
+
+  // For a change that is made in some other way. It does nothing if this thread has no guard.
+  static void check();
+  // Whether it is a draft that was made under any process's guard.
+  static bool is_draft(const std::filesystem::path& path);
+};
+
+// Neither is synced, and neither minds if there is nothing to do.
+void create_empty_file(const std::filesystem::path& path);
+void remove_file(const std::filesystem::path& path);
 
 // Writes over a file that is there, and no longer than `contents`, and syncs it. That needs no room
 // on most file systems, but a reader may see a mixture. False if it fails.

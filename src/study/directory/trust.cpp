@@ -158,7 +158,7 @@ void Trust::check_entry(const fs::path& entry, int levels) const {
 void Trust::make_data_folder(const fs::path& folder) const {
   const fs::path named = folder.parent_path();
   if (!make_folder(named)) return;
-  if (const std::string fact = who_else_can_change(named, true); !fact.empty()) refuse(named, fact);
+  check_data_dir(named);
   // Once it has been seen to be ours, nobody else can take its name.
   if (!make_folder(folder) && !is_there(folder)) return;
   if (check(folder)) return drop_default_access_list(folder);
@@ -167,9 +167,12 @@ void Trust::make_data_folder(const fs::path& folder) const {
     refuse(folder, "is being moved about by another user");
 }
 
+void Trust::check_data_dir(const fs::path& path) const {
+  if (const std::string fact = who_else_can_change(path, true); !fact.empty()) refuse(path, fact);
+}
+
 bool Trust::check_data_folder(const fs::path& folder) const {
-  const fs::path named = folder.parent_path();
-  if (const std::string fact = who_else_can_change(named, true); !fact.empty()) refuse(named, fact);
+  check_data_dir(folder.parent_path());
   return check(folder);
 }
 
@@ -198,6 +201,19 @@ gid_t group_called(const std::string& name) {
   throw UserError(fmt::format(
       "this machine has no group called \"{}\".\n  Nothing was changed. `id` lists your groups.",
       name));
+}
+
+gid_t group_to_open_to(const fs::path& study_path, const std::string& name) {
+  const gid_t group = group_called(name);
+  const auto status = status_of(study_path / ".");
+  if (::geteuid() == 0 || ::getegid() == group || ::group_member(group) ||
+      (status && status->st_gid == group)) {
+    return group;
+  }
+  throw UserError(
+      fmt::format("cannot open {} to the group {}, since you are not in it.\n  Nothing was "
+                  "changed. Name one of your own groups.",
+                  study_path.string(), name));
 }
 
 void open_to_group(const fs::path& study_path, gid_t group) {

@@ -34,6 +34,8 @@ class Trust {
   void make_data_folder(const std::filesystem::path& folder) const;
   // The same checks, for a command that only reads. False if the folder is not there.
   bool check_data_folder(const std::filesystem::path& folder) const;
+  // Only that of the --data-dir.
+  void check_data_dir(const std::filesystem::path& path) const;
   // Whether this is a stranger's entry in a folder like /tmp, where anyone may take a free name.
   bool may_be_planted(const std::filesystem::path& entry) const;
 
@@ -63,6 +65,9 @@ void take_directory(const std::filesystem::path& path);
 
 // By name or by number.
 gid_t group_called(const std::string& name);
+
+// The same, but refuses a group to which this user could not open that directory.
+gid_t group_to_open_to(const std::filesystem::path& study_path, const std::string& name);
 
 // Lets the group's members read a directory that has been checked, and all that will be put in it.
 void open_to_group(const std::filesystem::path& study_path, gid_t group);
