@@ -5,6 +5,7 @@
 
 #include "platform/base/errors.h"
 #include "study/directory/trust.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::cli {
 
@@ -19,6 +20,7 @@ std::map<std::string, const Command*>& Command::all() {
 }
 
 int Command::main(int argc, char** argv) {
+  hold_folders_until_exit();
   CLI::App app("Percentile maps from thousands of simulation runs, without storing the runs.",
                "quorra");
   app.set_version_flag("--version", QUORRA_VERSION);
@@ -37,7 +39,7 @@ int Command::main(int argc, char** argv) {
     if (app.exit(error) == 0) return 0;
   } catch (const std::exception& error) {
     std::fflush(stdout);
-    std::fprintf(stderr, "error: %s\n", error.what());  // fmt would throw on a full disk
+    std::fprintf(stderr, "error: %s\n", with_ordinary_paths(error.what()).c_str());  // fmt would throw on a full disk
   }
   return kRefused;
 }

@@ -112,9 +112,8 @@ void quorra_detach(quorra_run* run) {
 
 quorra_status quorra_check_directory(const char* dir) {
   return answer_about_directory([&] {
-    if (!dir || !quorra::study::check_study_directory(dir)) {
-      throw quorra::UserError("there is no such directory.");
-    }
+    const auto held = dir ? quorra::study::hold_study_directory(dir) : std::nullopt;
+    if (!held) throw quorra::UserError("there is no such directory.");
     // The caller reads `secret` for itself.
     if (quorra::is_there(quorra::study::spare_of(dir, quorra::study::Entry::kIdentity)) &&
         quorra::study::examine_origin(dir) != quorra::study::Origin::kMaybeCopy) {

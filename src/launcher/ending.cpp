@@ -4,6 +4,7 @@
 
 #include "platform/os/files.h"
 #include "study/directory/entries.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::launcher {
 
@@ -41,7 +42,7 @@ std::optional<Ending> read_ending(const std::filesystem::path& study_dir) {
 
 void clear_ending(const std::filesystem::path& study_dir) {
   for (const std::string_view file : {kEndingFile, kFinalMapsFile, kWaitReasonFile})
-    std::filesystem::remove(study_dir / study::Entry::kLauncher / file);
+    std::filesystem::remove(reach(study_dir / study::Entry::kLauncher / file));
 }
 
 void note_final_maps(const std::filesystem::path& study_dir) {

@@ -9,6 +9,7 @@
 #include "launcher/slurm_scheduler.h"
 #include "launcher/work_dirs.h"
 #include "platform/os/files.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::launcher {
 namespace {
@@ -72,7 +73,7 @@ class Shift {
         return std::make_unique<PackedScheduler>(PackedScheduler::Config{
             further_ ? timeline + "-" + allocation.name : timeline, runs.packed, allocation,
             [this](JobId id) { return work_dirs_.work_dir(id); },
-            directory_.path() / study::Entry::kLauncher / "checks" / allocation.name});
+            directory_.path() / study::Entry::kLauncher / "checks" / allocation.name, work_dirs_.are_guarded()});
     }
     QUORRA_CHECK(false);
   }
@@ -123,7 +124,7 @@ void run_launcher(const study::StudyDirectory& directory, const study::Study& st
     return true;
   });
   if (directory.is_replaced() || shift.has_left_jobs()) return;
-  std::filesystem::remove(jobs_flag_file(directory));
+  std::filesystem::remove(reach(jobs_flag_file(directory)));
   if (!ending) return;
   spdlog::info("the study has ended. {}", ending->message);
   write_ending(directory.path(), *ending);
@@ -142,7 +143,7 @@ std::optional<Ending> run_further_launcher(const study::StudyDirectory& director
 }
 
 void end_orphaned_jobs(const study::StudyDirectory& directory, const study::Study& study) {
-  if (!std::filesystem::exists(jobs_flag_file(directory))) return;
+  if (!std::filesystem::exists(reach(jobs_flag_file(directory)))) return;
   static const std::atomic<bool> kStopAtOnce = true;
   run_launcher(directory, study, {}, kStopAtOnce);
   if (is_there(jobs_flag_file(directory)) && !directory.is_replaced())

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "platform/os/files.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::launcher {
 namespace {
@@ -67,7 +68,7 @@ void NodeChecks::begin(const std::string& node, Suspect& suspect) try {
   const JobSpec spec = check_(node);
   const JobId id = {checks_begun_++};
   std::error_code ignored;
-  std::filesystem::remove(spec.log, ignored);
+  std::filesystem::remove(reach(spec.log), ignored);
   processes_.start(id, spec);
   suspect = {id, spec.log, false, LauncherClock::now() + kPatience, suspect.pause};
 } catch (const StartRefused& refusal) {

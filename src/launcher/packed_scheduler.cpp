@@ -12,6 +12,7 @@
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
 #include "study/sampling/placeholders.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::launcher {
 namespace {
@@ -45,7 +46,7 @@ Environment environment_for_launch(const BatchSystem* system) {
 
 void write_input(const fs::path& file, const std::string& text) {
   if (make_folder(file.parent_path())) {
-    std::ofstream stream(file);
+    std::ofstream stream(reach(file));
     stream << text;
     stream.close();  // NFS may report a failed write only now
     if (stream) return;
@@ -60,11 +61,18 @@ std::string rank_script(const JobSpec& spec) {
   for (const char* name : {"PATH", "LD_LIBRARY_PATH", "PYTHONPATH", "QUORRA_GROUP"}) {
     if (const char* value = std::getenv(name)) environment.emplace(name, value);
   }
-  std::string script = fmt::format("cd {} || exit\n", shell_line({spec.work_dir}));
+  std::string script = spec.guarded_entry.empty() ? fmt::format("cd {} || exit\n", shell_line({spec.work_dir})) : "";
   for (const auto& [name, value] : environment) {
     script += fmt::format("export {}\n", shell_line({name + "=" + value}));
   }
   return script + "exec " + shell_line(spec.command) + "\n";
+}
+
+// The guarded line begins with a command that does nothing, so that it also works if the launch
+// command joins its words for another shell, as ssh does.
+std::vector<std::string> words_to_run_rank_script(const JobSpec& spec) {
+  if (spec.guarded_entry.empty()) return {"/bin/sh", spec.work_dir / kRankScript};
+  return {"/bin/sh", "-c", fmt::format(":; {}; exec /bin/sh ./{}", spec.guarded_entry, kRankScript)};
 }
 
 }  // namespace
@@ -150,7 +158,7 @@ void PackedScheduler::start(JobId id, const JobSpec& spec) {
     step.environment["QUORRA_LAUNCH"] = fmt::format("{}", fmt::join(words, " "));
   } else {
     write_input(spec.work_dir / kRankScript, rank_script(spec));
-    words.insert(words.end(), {"/bin/sh", spec.work_dir / kRankScript});
+    std::ranges::copy(words_to_run_rank_script(spec), std::back_inserter(words));
     step.command = std::move(words);
   }
   processes_.start(id, step);
@@ -208,8 +216,10 @@ std::vector<std::string> PackedScheduler::launch_on(const NodePool::Placement& p
     all_ranks += ranks;
   }
   write_input(node_file, lines);
+  // The command starts in the file's folder, but a script may have left that.
+  const bool by_name = !config_.guarded || config_.spec.script;
   const study::Placeholders values = {{"ranks", std::to_string(all_ranks)},
-                                      {"nodefile", node_file},
+                                      {"nodefile", by_name ? node_file : "." / node_file.filename()},
                                       {"hosts", fmt::format("{}", fmt::join(hosts, ","))}};
   std::vector<std::string> words = launch_;
   for (std::string& word : words) word = study::fill(word, values);

@@ -18,6 +18,7 @@ class PackedScheduler : public Scheduler {
     Allocation allocation;  // without the servers' cores
     std::function<std::filesystem::path(JobId)> work_dir;
     std::filesystem::path checks_dir;  // which the nodes share, for NodeChecks' files
+    bool guarded = false;              // whether jobs have a JobSpec::guarded_entry
   };
 
   explicit PackedScheduler(Config config);

@@ -29,6 +29,9 @@ struct JobSpec {
   Environment environment;  // added to the launcher's own
   std::filesystem::path work_dir;
   std::filesystem::path log;
+  // Another machine can find `work_dir` only by its name. If strangers can change where that leads,
+  // this line for the shell goes there, and exits unless it has come to the right folder.
+  std::string guarded_entry;
 };
 
 struct JobStatus {

@@ -158,12 +158,17 @@ ToolResult SlurmScheduler::submit(JobId id, const JobSpec& spec,
     command.push_back(
         fmt::format("--exclude={}{}{}", own, own.empty() ? "" : ",", fmt::join(avoided, ",")));
   }
+  std::string log = spec.log.filename(), line = "exec " + shell_line(spec.command);
+  if (!spec.guarded_entry.empty()) {  // Slurm would open the log by its name
+    line = fmt::format("{}; {} >>{} 2>&1", spec.guarded_entry, line, shell_line({log}));
+    log = "/dev/null";
+  }
   // Ours come last, and so win. A requeued job would come back as an attempt that has ended.
   command.insert(command.end(),
                  {"--parsable", "--no-requeue", "--job-name=" + job_name_,
                   fmt::format("--comment=run:{}:attempt:{}", id.run, id.attempt),
-                  "--chdir=" + spec.work_dir.string(), "--output=" + spec.log.filename().string(),
-                  "--wrap=exec " + shell_line(spec.command)});
+                  "--chdir=" + spec.work_dir.string(), "--output=" + log,
+                  "--wrap=" + line});
   Environment environment = spec.environment;
   environment.insert(environment_.begin(), environment_.end());
   return run_tool(command, environment, kToolLimit);

@@ -16,6 +16,7 @@
 #include "study/directory/entries.h"
 #include "study/directory/spare.h"
 #include "study/directory/trust.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::launcher {
 namespace {
@@ -49,12 +50,12 @@ void copy_file_filled(const fs::path& from, const fs::path& to, const study::Pla
   const std::optional<std::string> text = try_read_file(from);
   if (!text) throw fs::filesystem_error("cannot read", from, {errno, std::generic_category()});
   const bool binary = text->find('\0') != text->npos;
-  std::ofstream copy(to);
+  std::ofstream copy(reach(to));
   copy << (binary ? *text : study::fill(*text, values));
   copy.close();  // where NFS reports a spent quota
   if (!copy) throw fs::filesystem_error("cannot write", to, {errno, std::generic_category()});
   const fs::perms by_others = fs::perms::group_write | fs::perms::others_write;
-  fs::permissions(to, (fs::status(from).permissions() | fs::perms::owner_write) & ~by_others);
+  fs::permissions(reach(to), (fs::status(reach(from)).permissions() | fs::perms::owner_write) & ~by_others);
 }
 
 // Whether this is a study's directory, or Quorra's own entry in one. A case's folder may hold
@@ -62,9 +63,9 @@ void copy_file_filled(const fs::path& from, const fs::path& to, const study::Pla
 bool belongs_to_a_study(const fs::path& path) {
   const auto holds_study = [](const fs::path& folder) {
     const auto has = [&](study::Entry entry) {
-      return fs::exists(folder / entry) || fs::exists(study::spare_of(folder, entry));
+      return fs::exists(reach(folder / entry)) || fs::exists(reach(study::spare_of(folder, entry)));
     };
-    return fs::is_directory(folder) && has(study::Entry::kIdentity) && has(study::Entry::kSecret);
+    return fs::is_directory(reach(folder)) && has(study::Entry::kIdentity) && has(study::Entry::kSecret);
   };
   const auto names_it = [&](const study::EntryFacts& facts) {
     const bool input = facts.entry == study::Entry::kStudyFile ||
@@ -78,10 +79,11 @@ bool belongs_to_a_study(const fs::path& path) {
 // `above` has the folders that are being read or written, into which no link may lead back.
 void copy_filled(const fs::path& from, const fs::path& to, const study::Placeholders& values,
                  std::set<fs::path> above) {
-  if (!fs::is_directory(from)) return copy_file_filled(from, to, values);
-  if (!above.insert(fs::canonical(from)).second) return;
-  fs::create_directories(to);
-  for (const fs::path& entry : fs::directory_iterator(from)) {
+  if (!fs::is_directory(reach(from))) return copy_file_filled(from, to, values);
+  if (!above.insert(fs::canonical(reach(from))).second) return;
+  fs::create_directories(reach(to));
+  for (const fs::path& found : fs::directory_iterator(reach(from))) {
+    const fs::path entry = from / found.filename();
     if (!belongs_to_a_study(entry)) copy_filled(entry, to / entry.filename(), values, above);
   }
 }
@@ -94,7 +96,7 @@ void set_aside(const fs::path& path) {
   fs::path aside = path;
   while (fs::exists(fs::symlink_status(aside))) aside += ".earlier";
   fs::rename(path, aside);
-  spdlog::warn("{} was there already, and is now called {}", path.string(), aside.string());
+  spdlog::warn("{} was there already, and is now called {}", with_ordinary_paths(path), with_ordinary_paths(aside));
 }
 
 std::vector<std::string> words_in(std::string line) {
@@ -117,7 +119,7 @@ bool is_fed(const fs::path& path, const std::vector<std::string>& command) {
 }
 
 std::vector<std::string> last_lines(const fs::path& file, size_t count) {
-  std::ifstream input(file, std::ios::ate);
+  std::ifstream input(reach(file), std::ios::ate);
   const std::streamoff budget = count * kBytesPerQuotedLine;
   input.seekg(std::max<std::streamoff>(0, input.tellg() - budget));
   std::string tail(budget, '\0');
@@ -133,6 +135,24 @@ std::vector<std::string> last_lines(const fs::path& file, size_t count) {
   return lines;
 }
 
+// Whether a stranger can put another folder in the place of the work directories.
+bool may_be_exchanged(const fs::path& study_dir) {
+  const study::Trust trust(study_dir);
+  return !trust.warning_about_folders_above(study_dir).empty() ||
+         !trust.warning_about_folders_above(study_dir / study::Entry::kRuns).empty();
+}
+
+// A stranger may have led the shell to another of this user's folders, but only the true one has
+// the mark, and a mode that keeps them from planting it.
+std::string guard(const fs::path& work_dir, const std::string& claim) {
+  const std::string mark = ".attempt-" + claim;
+  replace_hint(work_dir / mark, "");
+  return fmt::format(
+      "cd {0} && [ -O . ] && [ $(command -p stat -c %a .) = {1:o} ] && [ -e {2} ] || "
+      "{{ echo {0} is not the work directory that Quorra made. >&2; exit 1; }}",
+      shell_line({work_dir}), static_cast<unsigned>(fs::status(reach(work_dir)).permissions()), mark);
+}
+
 }  // namespace
 
 WorkDirs::WorkDirs(study::Study study, fs::path study_dir, Credentials credentials,
@@ -140,7 +160,8 @@ WorkDirs::WorkDirs(study::Study study, fs::path study_dir, Credentials credentia
     : study_(std::move(study)),
       study_dir_(std::move(study_dir)),
       credentials_(std::move(credentials)),
-      planned_runs_(planned_runs) {
+      planned_runs_(planned_runs),
+      guarded_(may_be_exchanged(study_dir_)) {
   own_program();  // before an upgrade can replace it
 }
 
@@ -151,12 +172,12 @@ JobSpec WorkDirs::prepare(JobId id) try {
     throw fs::filesystem_error("cannot create", spec.work_dir, {errno, std::generic_category()});
   }
   if (prepared_.contains(spec.work_dir)) {
-    fs::remove_all(spec.work_dir);
+    fs::remove_all(reach(spec.work_dir));
   } else {
-    set_aside(spec.work_dir);
+    set_aside(reach(spec.work_dir));
   }
   prepared_.insert(spec.work_dir);
-  fs::create_directory(spec.work_dir);
+  fs::create_directory(reach(spec.work_dir));
   place_inputs(spec.work_dir, values);
   for (const std::string& argument : study_.runs.command) {
     const std::string filled = study::fill(argument, values);
@@ -178,9 +199,10 @@ JobSpec WorkDirs::prepare(JobId id) try {
   spec.environment["QUORRA_ATTEMPT"] = std::to_string(id.attempt);
   spec.environment["QUORRA_CLAIM"] =
       std::to_string(study::claim_for(credentials_, id.run, id.attempt));
+  if (guarded_) spec.guarded_entry = guard(spec.work_dir, spec.environment["QUORRA_CLAIM"]);
   return spec;
 } catch (const fs::filesystem_error& error) {
-  throw StartRefused(fmt::format("its work directory could not be prepared: {}", error.what()),
+  throw StartRefused(fmt::format("its work directory could not be prepared: {}", with_ordinary_paths(error.what())),
                      !may_pass(error.code().value()));
 } catch (const FileError& error) {
   throw StartRefused(error.what(), !may_pass(error.code()));
@@ -197,7 +219,7 @@ std::optional<fs::path> announce_late_attach(const fs::path& study_dir) {
   const char* const attempt = std::getenv("QUORRA_ATTEMPT");
   if (!run || !attempt) return std::nullopt;
   const fs::path work_dir = study_dir / study::Entry::kRuns / run / attempt;
-  std::ofstream(work_dir / kLateMark).close();
+  std::ofstream(reach(work_dir / kLateMark)).close();
   return present(work_dir) ? std::optional(work_dir) : std::nullopt;
 }
 
@@ -208,9 +230,9 @@ void WorkDirs::release(JobId id) {
   if (removals_.size() == kMostRemovals) removals_.pop_front();  // waits for it
   removals_.push_back(std::async(std::launch::async, [folder = work_dir(id)] {
     std::error_code error;
-    fs::remove_all(folder, error);
+    fs::remove_all(reach(folder), error);
     if (error) spdlog::warn("cannot remove {}: {}", folder.string(), error.message());
-    fs::remove(folder.parent_path(), error);  // unless it has the logs of lost attempts
+    fs::remove(reach(folder.parent_path()), error);  // unless it has the logs of lost attempts
   }));
 }
 
@@ -253,16 +275,16 @@ fs::path WorkDirs::work_dir(JobId id) const {
 void WorkDirs::place_inputs(const fs::path& work_dir, const study::Placeholders& values) const {
   const auto place_for = [&](const std::string& input) {
     const fs::path place = work_dir / destination_of(input);
-    fs::create_directories(place.parent_path());
+    fs::create_directories(reach(place.parent_path()));
     return place;
   };
   for (const std::string& input : study_.runs.templates) {
     copy_filled(study_.home / input, place_for(input), values,
-                {fs::canonical(work_dir.parent_path().parent_path())});
+                {fs::canonical(reach(work_dir.parent_path().parent_path()))});
   }
   for (const std::string& input : study_.runs.links) {
     const std::string filled = study::fill(input, values);
-    fs::create_symlink(fs::canonical(study_.home / filled), place_for(filled));
+    fs::create_symlink(fs::canonical(study_.home / filled), reach(place_for(filled)));
   }
 }
 
@@ -282,7 +304,7 @@ std::string WorkDirs::anchored(const std::string& argument, const fs::path& work
   const bool outside = path.starts_with("../");
   if (!outside && (present(work_dir / path) || is_fed(path, study_.runs.command))) return argument;
   const fs::path target = study_.home / path;
-  if (!is_beside_the_study_file(path) || !(outside || fs::is_regular_file(target))) return argument;
+  if (!is_beside_the_study_file(path) || !(outside || fs::is_regular_file(reach(target)))) return argument;
   return argument.substr(0, start) + (outside ? target : target.lexically_normal()).string();
 }
 
@@ -296,7 +318,7 @@ void WorkDirs::link_paths_named_in(const std::string& argument, const fs::path& 
     const fs::path name = *path.begin();
     if (path.is_absolute() || name == "." || name == "..") continue;
     if (is_beside_the_study_file(path) && !present(work_dir / name) && name != kLogName) {
-      fs::create_symlink(study_.home / name, work_dir / name);
+      fs::create_symlink(study_.home / name, reach(work_dir / name));
     }
   }
 }

@@ -25,6 +25,8 @@ class WorkDirs : public Workspace {
   std::string describe_parameters(RunId run) override;
   std::string quote_log(JobId id, size_t lines) const override;
   std::filesystem::path work_dir(JobId id) const;
+  // Whether jobs have a JobSpec::guarded_entry.
+  bool are_guarded() const { return guarded_; }
 
  private:
   const study::ParameterTable& table_with(RunId run);
@@ -39,6 +41,7 @@ class WorkDirs : public Workspace {
   std::filesystem::path study_dir_;
   Credentials credentials_;
   uint32_t planned_runs_;
+  bool guarded_;
   study::ParameterTable table_;
   // A job that could not be started is prepared again. Those that counted are forgotten.
   std::set<std::filesystem::path> prepared_;

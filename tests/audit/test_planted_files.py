@@ -139,7 +139,6 @@ def test_an_export_reads_no_settings_from_the_current_folder(make_cluster, tmp_p
         subprocess.run(study.command("export", *words), cwd=tmp_path, check=True, timeout=60)
 
 
-@pytest.mark.xfail(reason="a study's files are read by name after the check", strict=True)
 def test_a_directory_that_is_exchanged_after_its_check_is_not_believed(make_cluster, tmp_path):
     """Whoever can write the folder above puts their own study in its place, at the right moment."""
     ours, theirs = make_cluster().up(), make_cluster({"name": "planted"}).up()

@@ -64,6 +64,10 @@ static int verdict(const char* call, int fd, const char* name) {
              wanted_path) != 6 ||
       !strstr(who, wanted_who) || dice() % 1000 >= (unsigned)per_mille)
     return errno = saved, -1;
+  int through = 0;  // a path that leads through a descriptor stands for its folder's
+  if (name && sscanf(name, "/proc/self/fd/%d/%n", &fd, &through) == 1) {
+    name = through ? name + through : NULL;
+  }
   if (fd >= 0 && !(name && *name == '/')) {
     char link[40];
     snprintf(link, sizeof link, "/proc/self/fd/%d", fd);

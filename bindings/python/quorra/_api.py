@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from quorra import _answers, _trust
 from quorra._command import find_program
+from quorra._folder import held
 from quorra._stopped import has_stopped
 from quorra.errors import Expired, QuorraError, Unavailable
 
@@ -76,22 +77,23 @@ class Api:
 
     @classmethod
     def of_directory(cls, directory: Path, patience: float) -> Api:
-        secret = (directory / "secret").read_text().strip()
+        with held(directory) as folder:
+            secret = (folder / "secret").read_text().strip()
 
         def urls() -> list[str]:
             texts = []
-            with contextlib.suppress(OSError):  # these are hints, and are read again at each try
-                for file in sorted(directory.glob("coordinators/[!.]*")):
+            # These are hints, and are read again at each try.
+            with contextlib.suppress(OSError), held(directory) as folder:
+                for file in sorted(folder.glob("coordinators/[!.]*")):
                     with contextlib.suppress(OSError):
                         texts.append(file.read_text())
             return list(dict.fromkeys(word for word in " ".join(texts).split() if "://" in word))
 
-        api = cls(
-            urls,
-            secret,
-            lambda: _trust.from_file(directory / "authority.pem"),
-            patience,
-        )
+        def trust() -> ssl.SSLContext:
+            with held(directory) as folder:
+                return _trust.from_file(folder / "authority.pem", directory / "authority.pem")
+
+        api = cls(urls, secret, trust, patience)
         api.directory = directory
         return api
 

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
 from quorra._command import find_program
+from quorra._folder import held
 from quorra.errors import Expired, QuorraError, Unavailable
 
 
@@ -54,12 +55,17 @@ def _open_netcdf(file: Path) -> Any:
     """
     import netCDF4  # a running study is read without it
 
-    try:
-        return netCDF4.Dataset(file)
-    except OSError:
-        with file.open("rb") as opened:
-            memory = mmap.mmap(opened.fileno(), 0, access=mmap.ACCESS_READ)
-        return netCDF4.Dataset(file.name, memory=memory)
+    with held(file.parent) as folder:
+        try:
+            return netCDF4.Dataset(folder / file.name)
+        except OSError:
+            try:
+                with (folder / file.name).open("rb") as opened:
+                    memory = mmap.mmap(opened.fileno(), 0, access=mmap.ACCESS_READ)
+            except OSError as error:
+                error.filename = str(file)
+                raise
+    return netCDF4.Dataset(file.name, memory=memory)
 
 
 def _digest(maps: Any) -> str:

@@ -25,13 +25,13 @@ def _client_context() -> ssl.SSLContext:
     return context
 
 
-def from_file(authority: Path) -> ssl.SSLContext:
-    """Raises OSError."""
+def from_file(authority: Path, name: Path | None = None) -> ssl.SSLContext:
+    """Raises OSError, which calls the file by `name` if that is given."""
     context = _client_context()
     try:
         context.load_verify_locations(cafile=authority)
     except OSError as error:
-        raise OSError(f"cannot read a certificate from {authority}: {error}") from None
+        raise OSError(f"cannot read a certificate from {name or authority}: {error}") from None
     return context
 
 

@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 
 import numpy as np
 
+from quorra._folder import held
 from quorra._native import library
 from quorra.errors import QuorraError
 
@@ -77,7 +78,8 @@ def _check(status: int) -> None:
 def _is_copy(directory: Path) -> bool:
     """A copy's files would let us in to its original."""
     is_copy = ctypes.c_int()
-    _check(library().quorra_directory_is_copy(bytes(directory), ctypes.byref(is_copy)))
+    with held(directory) as folder:
+        _check(library().quorra_directory_is_copy(bytes(folder), ctypes.byref(is_copy)))
     return bool(is_copy.value)
 
 

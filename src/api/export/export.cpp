@@ -18,6 +18,7 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 #include "study/mesh/study_fingerprint.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::api {
 namespace {
@@ -56,14 +57,14 @@ class Draft {
         file_(open_file(name_.c_str(), O_RDWR | O_CREAT | O_EXCL, 0644)) {
     if (!file_) throw std::runtime_error(error_text());
   }
-  ~Draft() { unlink(name_.c_str()); }
+  ~Draft() { unlink(reach(name_).c_str()); }
 
   // For libraries that take only a path.
   fs::path path() const { return fmt::format("/proc/self/fd/{}", file_.get()); }
 
   void move_into_place() const {
     if (fsync(file_.get()) != 0) throw std::runtime_error(error_text());
-    fs::rename(name_, final_);
+    fs::rename(reach(name_), reach(final_));
   }
 
  private:
@@ -184,7 +185,7 @@ uint64_t map_bytes(const Contents& contents) {
 }
 
 void check_room(const fs::path& file, uint64_t bytes) {
-  const uint64_t available = fs::space(fs::absolute(file).parent_path()).available;
+  const uint64_t available = fs::space(reach(fs::absolute(file).parent_path())).available;
   if (bytes <= available) return;
   throw std::runtime_error(fmt::format("it needs {:.3g} GB, and its disk has {:.3g} GB free",
                                        bytes / 1e9, available / 1e9));
@@ -482,14 +483,14 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   const auto file = format.create(draft.path(), contents);
   BlockFetcher(contents, plan_blocks(contents, layout), *file, options.progress).run(directory);
   file->close();
-  if (as_xdmf) fs::remove(options.file);  // it describes other arrays
+  if (as_xdmf) fs::remove(reach(options.file));  // it describes other arrays
   draft.move_into_place();
   if (as_xdmf) replace_file(fs::absolute(options.file), xdmf_text(contents, arrays.filename()));
   return {contents.epoch,
           contents.manifest.size(),
           !contents.bookmark.empty() &&
               contents.manifest.size() + contents.failed.size() >= contents.planned_runs,
-          fs::file_size(arrays),
+          fs::file_size(reach(arrays)),
           warning_about(contents),
           contents.verdict,
           contents.tolerance_verdict,

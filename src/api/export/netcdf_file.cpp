@@ -3,6 +3,7 @@
 #include <map>
 
 #include "api/export/netcdf_writer.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::api {
 namespace {
@@ -158,7 +159,7 @@ std::unique_ptr<MapFile> create_netcdf(const std::filesystem::path& path,
 
 std::string netcdf_bookmark(const std::filesystem::path& path, const std::string& made_from) {
   int file = 0;
-  if (nc_open(path.c_str(), NC_NOWRITE, &file) != NC_NOERR) return "";
+  if (nc_open(reach(path).c_str(), NC_NOWRITE, &file) != NC_NOERR) return "";
   const auto attribute = [file](const char* name) {
     size_t length = 0;
     nc_inq_attlen(file, NC_GLOBAL, name, &length);

@@ -9,6 +9,7 @@
 
 #include "api/export/flat_maps.h"
 #include "platform/base/errors.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::api {
 namespace {
@@ -224,7 +225,7 @@ std::unique_ptr<MapFile> create_xdmf_arrays(const std::filesystem::path& path,
 
 bool holds_xdmf_arrays(const std::filesystem::path& path) {
   if (!is_regular_file(path)) return false;
-  const hid_t opened = H5Fopen(path.c_str(), H5F_ACC_RDONLY, H5P_DEFAULT);
+  const hid_t opened = H5Fopen(reach(path).c_str(), H5F_ACC_RDONLY, H5P_DEFAULT);
   if (opened < 0) return false;
   const Handle file = opened;
   const auto has = [&](const char* name) { return H5Lexists(file, name, H5P_DEFAULT) > 0; };

@@ -13,6 +13,7 @@
 #include "study/config/study_file.h"
 #include "study/directory/origin.h"
 #include "study/directory/trust.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::cli {
 namespace {
@@ -42,8 +43,7 @@ Node::Node(const study::StudyDirectory& directory, const std::string& name)
       data_dir_(roster_.data_dir(spec_)),
       last_status_(roster_.node_status(name)),
       stop_requested_(cluster::catch_stop_signals()) {
-  if (const std::string& folder = spec_.host_config.data_dir; !folder.empty())
-    study::Trust(directory_.path()).make_data_folder(folder);
+  hold_data_folder();
   if (spec_.role == cluster::Role::kCoordinator) {  // a host's own copy of the file may trail
     basis_of_replicas_ = {roster_.study_texts(), roster_.has_several_ranks()};
     study_.server.replicas = cluster::last_started(roster_).server.replicas;
@@ -56,11 +56,30 @@ Node::Node(const study::StudyDirectory& directory, const std::string& name)
   housekeeper_ = std::jthread([this](const std::stop_token& stop) { keep_house(stop); });
 }
 
+// The program holds its folders until it exits.
+void Node::hold_data_folder() const {
+  const std::string& folder = spec_.host_config.data_dir;
+  if (folder.empty() || study::Trust(directory_.path()).make_data_folder(folder) || !keeps_data())
+    return;
+  throw FileError(
+      fmt::format("cannot create {}: {}.\n  Check that its disk has room, and that you may write "
+                  "there.",
+                  folder, error_text()),
+      errno);
+}
+
+bool Node::keeps_data() const {
+  return spec_.role == cluster::Role::kRank || spec_.role == cluster::Role::kEtcd;
+}
+
 void Node::take_data_dir() {
-  if (spec_.role != cluster::Role::kRank && spec_.role != cluster::Role::kEtcd) return;
+  if (!keeps_data()) return;
   const std::optional<std::filesystem::path> linked = directory_.place_outside(data_dir_);
   if (spec_.host_config.data_dir.empty() && !linked) return;
-  study::Trust(directory_.path()).check_entry(data_dir_, 1);
+  const study::Trust trust(directory_.path());
+  trust.check_entry(data_dir_, 1);
+  if (std::error_code error; std::filesystem::is_symlink(reach(data_dir_), error))
+    trust.hold(data_dir_);
   const std::string place = linked.value_or(data_dir_);
   std::optional<FileLock> lock = FileLock::try_take(place + ".lock");
   const study::DataOwner us{directory_.timeline(), directory_.path()};

@@ -59,6 +59,8 @@ class Node {
   void await_round(const std::stop_token& stop);
   void exchange_with_roster();
   void take_data_dir();
+  void hold_data_folder() const;
+  bool keeps_data() const;
   bool abandoned();
   bool is_outdated();
 

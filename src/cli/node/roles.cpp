@@ -23,6 +23,7 @@
 #include "study/descriptors.h"
 #include "study/directory/high_water_mark.h"
 #include "study/sizing/plan.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::cli {
 namespace {
@@ -33,7 +34,7 @@ constexpr uint64_t kSpareBytes = 256 << 10;  // some hundreds of entries in the 
 study::RankDisk divide_disk(const Node& node, const study::Needs& needs,
                             const study::Machine& machine, study::Share share) {
   double room = machine.free_disk / std::max(share.here, 1u);
-  for (const auto& entry : std::filesystem::directory_iterator(node.data_dir())) {
+  for (const auto& entry : std::filesystem::directory_iterator(reach(node.data_dir()))) {
     std::error_code not_a_file;
     if (const uintmax_t bytes = entry.file_size(not_a_file); !not_a_file) room += double(bytes);
   }
@@ -130,7 +131,7 @@ std::string missing_room(const Node& node) {
   try {
     if (!is_there(disk)) return "";
     replace_hint(trial, std::string(kTrialBytes, '.'));
-    std::filesystem::remove(trial, ignored);
+    std::filesystem::remove(reach(trial), ignored);
   } catch (const FileError& error) {
     if (error.code() == ENOSPC || error.code() == EDQUOT) {
       return fmt::format("room for {}: {}. Free some, and the study goes on", disk.string(),
@@ -267,11 +268,12 @@ void run_node(const std::filesystem::path& study_path, const std::string& name) 
     Node node(directory, name);
     kRoles[static_cast<size_t>(node.spec().role)](node);
   } catch (const std::exception& error) {
-    spdlog::error(error.what());
+    const std::string problem = with_ordinary_paths(error.what());
+    spdlog::error(problem);
     if (lock->displaced()) throw;  // the node's entry in the roster is its successor's
     roster.refresh();
     cluster::NodeStatus last_words = roster.node_status(name);
-    last_words.problem = error.what();
+    last_words.problem = problem;
     last_words.recovering = false;
     roster.set(name, last_words);
     throw;

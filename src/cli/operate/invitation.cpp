@@ -11,6 +11,7 @@
 #include "study/directory/origin.h"
 #include "study/directory/spare.h"
 #include "study/directory/trust.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::cli {
 namespace {
@@ -32,7 +33,7 @@ struct Invitation {
 };
 
 Invitation read_invitation(const fs::path& file, const study::Trust& trust) {
-  const std::string whole = trust.check_secret(file) ? read_file(file).value_or("") : "";
+  const std::string whole = trust.read_secret(file).value_or("");
   const std::string contents = study::unsealed(kSealName, whole).value_or("");
   try {
     if (contents.starts_with(kHeading)) {
@@ -59,7 +60,7 @@ void check_a_host_answers(const Invitation& invitation, const fs::path& file,
     fs::path path;
     ~ScratchDirectory() {
       std::error_code ignored;
-      fs::remove_all(path, ignored);
+      fs::remove_all(reach(path), ignored);
     }
   } const scratch{path / fmt::format(".invitation.{:x}", std::random_device()())};
   found_directory(invitation, scratch.path);
@@ -95,13 +96,13 @@ void write_invitation(const study::StudyDirectory& directory, const fs::path& fi
 }
 
 void withdraw_invitation(const fs::path& file) {
-  if (fs::is_regular_file(file) && read_file(file).value_or("").starts_with(kHeading))
-    fs::remove(file);
+  if (fs::is_regular_file(reach(file)) && read_file(file).value_or("").starts_with(kHeading))
+    fs::remove(reach(file));
 }
 
 std::vector<cluster::MapItem> accept_invitation(const fs::path& file, const fs::path& path) {
   const Invitation invitation = read_invitation(file, study::Trust(path));
-  study::take_directory(path);
+  const study::HeldStudy held = study::take_directory(path);
   if (!study::StudyDirectory::holds_study(path)) {
     study::StudyDirectory::check_vacant(path);
     check_a_host_answers(invitation, file, path);

@@ -9,6 +9,7 @@
 #include "platform/os/files.h"
 #include "study/directory/high_water_mark.h"
 #include "study/directory/origin.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::cli {
 namespace {
@@ -24,7 +25,7 @@ bool leads_to(const fs::path& one, const fs::path& other) try {
   return false;
 }
 
-bool is_shared(const fs::path& lock) { return fs::exists(lock) && fs::hard_link_count(lock) > 1; }
+bool is_shared(const fs::path& lock) { return fs::exists(reach(lock)) && fs::hard_link_count(reach(lock)) > 1; }
 
 void check_stopped(const study::StudyDirectory& backup, const RestoreOptions& options) {
   cluster::Roster roster(backup, cluster::Roster::Changes::kInMemory);
@@ -154,10 +155,10 @@ void forget_processes(const study::StudyDirectory& backup, const cluster::Roster
   }
   for (const cluster::NodeSpec& spec : roster.specs()) {
     if (spec.role == cluster::Role::kEtcd)
-      fs::remove_all(backup.path() / study::Entry::kNodes / spec.name);
+      fs::remove_all(reach_name(backup.path() / study::Entry::kNodes / spec.name));
   }
   cluster::Roster::forget_processes(backup);
-  fs::remove_all(backup.path() / study::Entry::kCoordinators);
+  fs::remove_all(reach_name(backup.path() / study::Entry::kCoordinators));
 }
 
 // A backup's directory tells how far its ranks' data should go. If the study's own directory is
@@ -217,7 +218,7 @@ bool has_unfinished_restore(const study::StudyDirectory& directory) {
 
 void finish_restore(const study::StudyDirectory& directory) {
   std::error_code ignored;
-  fs::remove(directory.path() / study::Entry::kRestoring, ignored);
+  fs::remove(reach(directory.path() / study::Entry::kRestoring), ignored);
 }
 
 }  // namespace quorra::cli

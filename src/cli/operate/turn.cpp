@@ -10,6 +10,7 @@
 #include "platform/os/process_id.h"
 #include "study/directory/spare.h"
 #include "study/directory/trust.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::cli {
 namespace {
@@ -84,7 +85,7 @@ class Turn {
 
   void give_up() const {
     std::error_code left_to_expire;
-    fs::remove(file_, left_to_expire);
+    fs::remove(reach(file_), left_to_expire);
   }
 
   const fs::path study_path_;
@@ -96,7 +97,7 @@ class Turn {
 void take_turn(const fs::path& path, const std::function<void()>& work) {
   // The patience grows, or two slow commands could overtake each other for ever.
   for (Clock::duration patience = kFirstPatience;; patience *= 4) {
-    study::take_directory(path);
+    const study::HeldStudy held = study::take_directory(path);
     const FileLock lock = FileLock::take(path / study::Entry::kLocks / "setup");
     Turn turn(path);
     const WriteGuard guard([&] { turn.check(); });
@@ -109,7 +110,7 @@ void take_turn(const fs::path& path, const std::function<void()>& work) {
         throw;
       }
     } catch (const Overtaken&) {
-      if (!is_there(path)) throw UserError(path.string() + " has been deleted or moved.");
+      if (!FolderOnTrial(path)) throw UserError(path.string() + " has been deleted or moved.");
       fmt::print(stderr, "Another command has overtaken this one, which begins again.\n");
     }
   }

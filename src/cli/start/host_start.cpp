@@ -101,7 +101,7 @@ HostStart prepare_start(const study::StudyDirectory& directory, const study::Stu
   if (!request.group.empty())
     start.group = study::group_to_open_to(directory.path(), request.group);
   if (!start.host_config.data_dir.empty())
-    study::Trust(directory.path()).check_data_folder(start.host_config.data_dir);
+    study::Trust(directory.path()).hold_data_folder(start.host_config.data_dir);
 
   WriteGuard::check();  // or what was seen may be long out of date
   locks.forget_the_silent();

@@ -40,7 +40,7 @@ std::optional<study::MeshFingerprint> take_mesh(const study::StudyDirectory& dir
 }
 
 void check_vacant(const fs::path& path, const study::Study& study) {
-  if (fs::exists(path / study::Entry::kNodes) || fs::exists(path / study::Entry::kRoster)) {
+  if (is_there(path / study::Entry::kNodes) || is_there(path / study::Entry::kRoster)) {
     throw UserError(
         fmt::format("{} holds a study's data, but its file `identity` is missing.\n  Nothing was "
                     "changed. Restore that file, or use another --dir.",

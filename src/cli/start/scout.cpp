@@ -9,6 +9,7 @@
 #include "cluster/roster/host_config.h"
 #include "platform/os/files.h"
 #include "platform/os/process.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::cli {
 namespace {
@@ -60,9 +61,9 @@ void Scout::ask_hosts() {
   for (const fs::path& folder : folders) {
     std::error_code unseen;
     for (const std::string& host : remote_hosts_) {
-      if (fs::exists(folder / book / host, unseen)) seen_.emplace(host, folder);
+      if (fs::exists(reach(folder / book / host), unseen)) seen_.emplace(host, folder);
     }
-    fs::remove_all(folder / book, unseen);
+    fs::remove_all(reach(folder / book), unseen);
   }
 }
 

@@ -10,6 +10,7 @@
 #include "platform/os/certificates.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/os_disk.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::cluster {
 namespace {
@@ -75,12 +76,15 @@ void MemberProcess::start(const JoinTicket& ticket, bool alone) {
   stop();
   note_alone(alone);
   const Descriptor log(open_file(path(kLog).c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600));
+  const Descriptor folder(open_file(directory_.c_str(), O_PATH | O_DIRECTORY));
+  if (!folder) throw DiskError(fmt::format("cannot open {}: {}", directory_.string(), error_text()));
   process_.emplace(
       ProcessSpec{.command = command(ticket, alone),
                   // With more, Go spends a third as much again on waking its threads.
                   .environment = {{"GOMAXPROCS", "1"}, {"GOGC", "300"}},
                   .output = log.get(),
-                  .work_dir = sockets_.path(),
+                  .work_dir = sockets_.path_through_descriptor(),
+                  .lent_folder = folder.get(),
                   // etcd reserves 128 MB for its log, and has no option against it. Told that the
                   // file system cannot preallocate, it uses sparse files.
                   .forbid_preallocation = true,
@@ -100,7 +104,7 @@ void MemberProcess::wipe() {
   note_alone(false);
   disk_->remove(kServedFile);
   std::error_code error;
-  std::filesystem::remove_all(path(kData), error);
+  std::filesystem::remove_all(reach(path(kData)), error);
   if (error) throw DiskError(fmt::format("cannot remove {}: {}", path(kData), error.message()));
   if (first_port_ == 0) peer_port_ = open_peer_port();
 }
@@ -131,8 +135,8 @@ bool MemberProcess::data_has_served() const {
 
 void MemberProcess::trim_log() const {
   std::error_code ignored;
-  if (std::filesystem::file_size(path(kLog), ignored) > kMaxLogBytes) {
-    std::filesystem::resize_file(path(kLog), 0, ignored);
+  if (std::filesystem::file_size(reach(path(kLog)), ignored) > kMaxLogBytes) {
+    std::filesystem::resize_file(reach(path(kLog)), 0, ignored);
   }
 }
 
@@ -166,7 +170,9 @@ void MemberProcess::note_alone(bool alone) {
 }
 
 std::vector<std::string> MemberProcess::command(const JoinTicket& ticket, bool alone) const {
-  return {program_, "--name=" + name_, "--data-dir=" + path(kData),
+  return {program_, "--name=" + name_,
+          // The first is for `ps` to show. The second counts, and no renaming can redirect it.
+          "--data-dir=" + path(kData), fmt::format("--data-dir={}/{}", kLentFolder, kData),
           fmt::format("--listen-client-urls=unix://{}", kClientSocket),
           "--advertise-client-urls=" + client_url(),
           fmt::format("--listen-peer-urls=unix://{}", kPeerSocket),

@@ -12,6 +12,7 @@
 
 #include "platform/base/bytes.h"
 #include "platform/base/errors.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::cluster {
 namespace {
@@ -41,7 +42,7 @@ Descriptor socket_at(const Descriptor& folder, const std::string& name, int type
 
 // Nothing, unless it is a folder that only this user can enter.
 Descriptor open_private(const fs::path& path, struct stat& status) {
-  Descriptor folder(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  Descriptor folder(::open(reach(path).c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
   if (!folder || ::fstat(folder.get(), &status) != 0) return Descriptor();
   const bool ours = status.st_uid == ::geteuid() && (status.st_mode & 077) == 0;
   return ours ? std::move(folder) : Descriptor();
@@ -57,7 +58,7 @@ void for_each_in(const fs::path& folder, const auto& visit) {
 
 void remove_folder(const Descriptor& folder, const fs::path& path) {
   for_each_in(short_path(folder), [](const fs::path& socket) { ::unlink(socket.c_str()); });
-  ::rmdir(path.c_str());
+  ::rmdir(reach(path).c_str());
 }
 
 // Another machine may share the parent, and its sockets would seem dead from here.
@@ -90,22 +91,24 @@ SocketFolder::~SocketFolder() { remove_folder(folder_, path_); }
 
 bool SocketFolder::settle_in(const fs::path& parent) {
   const std::string prefix = prefix_of_this_machine();
-  for_each_in(parent, [&](const fs::path& other) {
+  for_each_in(reach(parent), [&](const fs::path& other) {
     if (other.filename().string().starts_with(prefix)) remove_if_abandoned(other);
   });
-  std::string name = parent / (prefix + "XXXXXX");
+  std::string name = reach(parent) / (prefix + "XXXXXX");
   if (!::mkdtemp(name.data())) return false;
   struct stat status {};
-  path_ = name;
+  path_ = parent / fs::path(name).filename();
   folder_ = open_private(path_, status);
   if (folder_) sign_of_life_ = socket_at(folder_, kSignOfLife, SOCK_DGRAM, ::bind);
   if (!sign_of_life_) {
-    ::rmdir(path_.c_str());
+    ::rmdir(reach(path_).c_str());
     return false;
   }
   ::flock(folder_.get(), LOCK_SH | LOCK_NB);  // systemd then leaves it alone, however old it grows
   return true;
 }
+
+fs::path SocketFolder::path_through_descriptor() const { return short_path(folder_); }
 
 bool SocketFolder::intact() const { return has(kSignOfLife); }
 

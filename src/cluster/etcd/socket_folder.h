@@ -19,6 +19,8 @@ class SocketFolder {
   ~SocketFolder();
 
   const std::filesystem::path& path() const { return path_; }
+  // A path to this very folder, in this process and in a child before it executes its program.
+  std::filesystem::path path_through_descriptor() const;
   // False if something has cleaned it away.
   bool intact() const;
 

@@ -11,6 +11,7 @@
 
 #include "platform/os/files.h"
 #include "study/directory/spare.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::cluster {
 namespace {
@@ -82,7 +83,7 @@ void ReplicatedMap::refresh() {
 void ReplicatedMap::read() {
   const auto now = std::chrono::steady_clock::now();
   std::error_code ignored;
-  const auto written = std::filesystem::last_write_time(folder_, ignored);
+  const auto written = std::filesystem::last_write_time(reach(folder_), ignored);
   const bool disturbed = std::exchange(folder_written_, written) != written;
   if (disturbed) last_disturbed_ = now;
   const bool in_doubt = last_read_ <= last_disturbed_ + kTimestampResolution;

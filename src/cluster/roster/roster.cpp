@@ -7,6 +7,7 @@
 #include "platform/os/files.h"
 #include "study/config/study_file.h"
 #include "study/directory/spare.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::protocol {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, run_count, concurrency, max_attempts)
@@ -155,7 +156,7 @@ void Roster::forget_processes(const study::StudyDirectory& directory) {
         directory.path() / study::Entry::kRoster}) {
     for (const auto& [key, text] : read_folder(folder)) {
       if (key.ends_with(kNodeStatusSuffix) || key.ends_with(kAbsenceSuffix) || key == kModeKey)
-        std::filesystem::remove(folder / key);
+        std::filesystem::remove(reach(folder / key));
     }
   }
 }

@@ -8,6 +8,7 @@
 #include "cluster/roster/assignment.h"
 #include "platform/os/files.h"
 #include "study/config/study_file.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::cluster {
 namespace {
@@ -180,7 +181,7 @@ bool Supervisor::can_do_without(const std::string& host) const {
 void Supervisor::trim_logs() {
   namespace fs = std::filesystem;
   for (const NodeSpec& spec : roster_.specs()) {
-    const fs::path log = directory_.log_file(spec.name);
+    const fs::path log = reach(directory_.log_file(spec.name));
     std::error_code error;
     if (spec.host_config.host != host_ || fs::file_size(log, error) < kLongestLog || error)
       continue;

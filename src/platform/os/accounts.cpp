@@ -1,5 +1,7 @@
 #include "platform/os/accounts.h"
 
+#include "platform/os/held_folder.h"
+
 #include <endian.h>
 #include <grp.h>
 #include <linux/posix_acl.h>
@@ -110,7 +112,7 @@ Writers writers_of(const std::filesystem::path& path, const struct stat& status)
   // With a list, the group's bits are the most that any of its entries may grant.
   if (!(status.st_mode & S_IWGRP)) return writers;
   std::vector<char> list(kLongestAttribute);
-  list.resize(std::max<ssize_t>(0, lgetxattr(path.c_str(), kAccessList, list.data(), list.size())));
+  list.resize(std::max<ssize_t>(0, lgetxattr(reach(path).c_str(), kAccessList, list.data(), list.size())));
   if (list.empty()) writers.groups.push_back(status.st_gid);
   posix_acl_xattr_entry entry;
   for (size_t at = sizeof(posix_acl_xattr_header); at + sizeof entry <= list.size();
@@ -141,15 +143,15 @@ bool others_can_read(int descriptor) {
 }
 
 bool has_access_list(const std::filesystem::path& path) {
-  return getxattr(path.c_str(), kAccessList, nullptr, 0) > 0;
+  return getxattr(reach(path).c_str(), kAccessList, nullptr, 0) > 0;
 }
 
 void drop_default_access_list(const std::filesystem::path& folder) {
-  removexattr(folder.c_str(), kDefaultList);
+  removexattr(reach(folder).c_str(), kDefaultList);
 }
 
 void drop_access_lists(const std::filesystem::path& folder) {
-  for (const char* list : {kDefaultList, kAccessList}) removexattr(folder.c_str(), list);
+  for (const char* list : {kDefaultList, kAccessList}) removexattr(reach(folder).c_str(), list);
 }
 
 }  // namespace quorra::inline platform

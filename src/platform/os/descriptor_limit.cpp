@@ -1,5 +1,7 @@
 #include "platform/os/descriptor_limit.h"
 
+#include "platform/os/held_folder.h"
+
 #include <fcntl.h>
 #include <sys/resource.h>
 
@@ -25,14 +27,15 @@ int open_file_at(int folder, const char* name, int flags, int mode) {
 }
 
 int open_file(const char* path, int flags, int mode) {
-  return open_file_at(AT_FDCWD, path, flags, mode);
+  const Route route = Route::to(path);
+  return open_file_at(route.folder, route.rest.c_str(), flags, mode);
 }
 
 std::filesystem::directory_iterator open_folder(const std::filesystem::path& path,
                                                 std::error_code& error) {
   std::filesystem::directory_iterator first;
   open_patiently([&] {
-    first = std::filesystem::directory_iterator(path, error);
+    first = std::filesystem::directory_iterator(reach(path), error);
     errno = error.value();
     return !error;
   });

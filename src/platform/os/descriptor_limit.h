@@ -31,7 +31,8 @@ bool open_patiently(Open open) {
   return true;
 }
 
-// The usual calls, by way of open_patiently(). The descriptors are closed on exec.
+// The usual calls, by way of open_patiently() and of any folder that is held: see held_folder.h.
+// The descriptors are closed on exec, and the entries' paths are like those that reach() gives.
 int open_file_at(int folder, const char* name, int flags, int mode = 0);
 int open_file(const char* path, int flags, int mode = 0);
 std::filesystem::directory_iterator open_folder(const std::filesystem::path& path,

@@ -15,6 +15,7 @@
 #include "platform/base/errors.h"
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::inline platform {
 namespace {
@@ -28,24 +29,12 @@ namespace fs = std::filesystem;
                   error);
 }
 
-bool shows_absence(int error) {
-  return error == ENOENT || error == ENOTDIR || error == ENAMETOOLONG;
-}
-
-// Calls `once`, which returns false and sets errno if it fails. On NFS, a file that another host is
-// replacing can be stale for a moment. A lack of descriptors has been waited out already.
-bool look(const auto& once) {
-  for (const int pause_ms : {0, 10, 60}) {
-    if (once()) return true;
-    if (!may_pass(errno) || lacks_descriptors(errno)) return false;
-    std::this_thread::sleep_for(std::chrono::milliseconds(pause_ms));
-  }
-  return once();
-}
+// Not made absolute: the current folder stays the same when it is renamed, but its path does not.
+fs::path folder_of(const fs::path& path) { return path.has_parent_path() ? path.parent_path() : "."; }
 
 std::optional<struct stat> status_of(const fs::path& path) {
   struct stat status;
-  if (look([&] { return ::stat(path.c_str(), &status) == 0; })) return status;
+  if (look([&] { return ::stat(reach(path).c_str(), &status) == 0; })) return status;
   if (shows_absence(errno)) return std::nullopt;
   throw FileError("examine", path, errno);
 }
@@ -96,7 +85,7 @@ std::map<std::string, std::string> read_each(const fs::path& folder, const auto&
 // False if that fails; errno says why. A folder that may be written but not read cannot be synced,
 // nor can any on some file systems, and neither is a reason to refuse it.
 bool sync_name_of(const fs::path& path) {
-  const fs::path above = fs::absolute(path).parent_path();
+  const fs::path above = folder_of(path);
   Descriptor folder;
   look([&] { return bool(folder = Descriptor(open_file(above.c_str(), O_RDONLY))); });
   if (!folder) return errno == EACCES;
@@ -104,7 +93,7 @@ bool sync_name_of(const fs::path& path) {
 }
 
 void make_folder_of(const fs::path& path) {
-  const fs::path folder = fs::absolute(path).parent_path();
+  const fs::path folder = folder_of(path);
   if (!make_folder(folder)) fail("create", folder, errno);
 }
 
@@ -121,7 +110,7 @@ constexpr std::string_view kGuardedSuffix = ".guarded-draft";
 thread_local std::function<void()> write_guard;
 
 fs::path draft_of(const fs::path& path) {
-  return fs::absolute(path).parent_path() / fmt::format(".{}.{:x}{}", path.filename().string(),
+  return folder_of(path) / fmt::format(".{}.{:x}{}", path.filename().string(),
                                                         std::random_device()(),
                                                         write_guard ? kGuardedSuffix : "");
 }
@@ -130,10 +119,10 @@ bool rename_draft(const fs::path& draft, const fs::path& path) {
   try {
     WriteGuard::check();
   } catch (...) {
-    ::unlink(draft.c_str());
+    ::unlink(reach(draft).c_str());
     throw;
   }
-  return ::rename(draft.c_str(), path.c_str()) == 0;
+  return ::rename(reach(draft).c_str(), reach(path).c_str()) == 0;
 }
 
 void replace(const fs::path& path, const auto& contents, int mode, bool sync) {
@@ -147,7 +136,7 @@ void replace(const fs::path& path, const auto& contents, int mode, bool sync) {
                     rename_draft(draft, path);
   const int error = errno;
   if (!done) {
-    ::unlink(draft.c_str());
+    ::unlink(reach(draft).c_str());
     fail("write", path, error);
   }
   if (sync && !sync_name_of(path)) fail("write", path, errno);
@@ -202,6 +191,20 @@ bool may_pass(int error) {
   }
 }
 
+bool shows_absence(int error) {
+  return error == ENOENT || error == ENOTDIR || error == ENAMETOOLONG;
+}
+
+// A lack of descriptors has been waited out already.
+bool look(const std::function<bool()>& once) {
+  for (const int pause_ms : {0, 10, 60}) {
+    if (once()) return true;
+    if (!may_pass(errno) || lacks_descriptors(errno)) return false;
+    std::this_thread::sleep_for(std::chrono::milliseconds(pause_ms));
+  }
+  return once();
+}
+
 FileError::FileError(std::string_view action, const fs::path& path, int code)
     : FileError(
           fmt::format("cannot {} {}: {}.\n  Check its disk and its permissions, and try again.",
@@ -212,8 +215,8 @@ FileError::FileError(std::string_view action, const fs::path& path, int code)
 static bool is_within_an_opened_folder(fs::path folder) {
   for (; folder.has_relative_path(); folder = folder.parent_path()) {
     struct stat own, note;
-    if (::stat(folder.c_str(), &own) != 0 || (own.st_mode & 07777) != kOpenToGroup) return false;
-    if (::lstat((folder / kNoteOfOpening).c_str(), &note) == 0 && S_ISREG(note.st_mode) &&
+    if (::stat(reach(folder).c_str(), &own) != 0 || (own.st_mode & 07777) != kOpenToGroup) return false;
+    if (::lstat(reach(folder / kNoteOfOpening).c_str(), &note) == 0 && S_ISREG(note.st_mode) &&
         note.st_uid == own.st_uid &&
         try_read_file(folder / kNoteOfOpening).value_or("").starts_with(kOpeningWords)) {
       return true;
@@ -223,13 +226,13 @@ static bool is_within_an_opened_folder(fs::path folder) {
 }
 
 bool make_folder(const fs::path& folder) {
-  if (look([&] { return ::access(folder.c_str(), F_OK) == 0; })) return true;
+  if (look([&] { return ::access(reach(folder).c_str(), F_OK) == 0; })) return true;
   if (may_pass(errno)) return false;
-  const fs::path above = fs::absolute(folder).parent_path();
+  const fs::path above = folder_of(folder);
   struct stat status;
-  if (!make_folder(above) || ::stat(above.c_str(), &status) != 0) return false;
-  const bool shared = (status.st_mode & 07777) == kOpenToGroup && is_within_an_opened_folder(above);
-  if (::mkdir(folder.c_str(), shared ? kOpenToGroup : S_IRWXU) != 0) return errno == EEXIST;
+  if (above == folder || !make_folder(above) || ::stat(reach(above).c_str(), &status) != 0) return false;
+  const bool shared = (status.st_mode & 07777) == kOpenToGroup && is_within_an_opened_folder(fs::absolute(above));
+  if (::mkdir(reach(folder).c_str(), shared ? kOpenToGroup : S_IRWXU) != 0) return errno == EEXIST;
   return sync_name_of(folder);
 }
 
@@ -312,7 +315,7 @@ void create_empty_file(const fs::path& path) {
 }
 
 void remove_file(const fs::path& path) {
-  if (::unlink(path.c_str()) != 0 && errno != ENOENT) throw FileError("remove", path, errno);
+  if (::unlink(reach_name(path).c_str()) != 0 && errno != ENOENT) throw FileError("remove", path, errno);
 }
 
 bool overwrite_file(const fs::path& path, std::string_view contents) {
@@ -375,7 +378,7 @@ bool FileLock::is_lost(const fs::path& path) {
   const std::optional<int> descriptor = descriptor_holding(path);
   if (!descriptor) return false;
   struct stat named, held;
-  if (::stat(path.c_str(), &named) != 0) return errno == ENOENT;
+  if (::stat(reach(path).c_str(), &named) != 0) return errno == ENOENT;
   char byte;
   const bool usable = look(
       [&] { return ::fstat(*descriptor, &held) == 0 && ::pread(*descriptor, &byte, 1, 0) >= 0; });
@@ -399,11 +402,11 @@ bool FileLock::retake(const fs::path& path) {
   const fs::path draft = draft_of(path);
   bool named = false;
   try {
-    named = move_to(draft) && ::link(draft.c_str(), path.c_str()) == 0;
+    named = move_to(draft) && ::link(reach(draft).c_str(), reach(path).c_str()) == 0;
   } catch (const FileError&) {
     // No file can be made here, but the old one may still be there.
   }
-  ::unlink(draft.c_str());
+  ::unlink(reach(draft).c_str());
   return named || move_to(path);
 }
 

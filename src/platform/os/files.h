@@ -18,6 +18,13 @@ namespace quorra::inline platform {
 // Whether this errno tells of a fault of the moment, and not of the path or its permissions.
 bool may_pass(int error);
 
+// Whether this errno says that the path leads nowhere.
+bool shows_absence(int error);
+
+// Calls `once`, which returns false and sets errno if it fails, until it succeeds or the fault is
+// taken to last. On NFS, a file that another host is replacing can be stale for a moment.
+bool look(const std::function<bool()>& once);
+
 // A file could not be examined, read or written. It may well be there.
 class FileError : public UserError {
  public:

@@ -15,6 +15,7 @@
 #include "platform/os/files.h"
 #include "platform/os/os_file.h"
 #include "platform/os/process_id.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::inline platform {
 namespace {
@@ -48,7 +49,7 @@ std::vector<std::string> files_in(const fs::path& path) {
     std::error_code unseen;
     if (entry->is_regular_file(unseen)) names.push_back(entry->path().filename());
     if (unseen && may_pass(unseen.value()))
-      throw_disk_error("examine", entry->path(), unseen.value());
+      throw_disk_error("examine", path / entry->path().filename(), unseen.value());
   }
   if (error) throw_disk_error("list", path, error.value());
   std::ranges::sort(names);
@@ -226,9 +227,9 @@ Descriptor open_directory(const fs::path& path) {
 
 // Syncs each new name, or a power cut could take the directory with all that was synced in it.
 void make_directories(const fs::path& path) {
-  if (access(path.c_str(), F_OK) == 0 || !path.has_relative_path()) return;
+  if (access(reach(path).c_str(), F_OK) == 0 || !path.has_relative_path()) return;
   make_directories(path.parent_path());
-  if (mkdir(path.c_str(), 0700) != 0) return;
+  if (mkdir(reach(path).c_str(), 0700) != 0) return;
   if (const Descriptor above = open_directory(path.parent_path());
       (!above || fsync(above.get()) != 0) && may_pass(errno)) {
     throw_disk_error("sync", path.parent_path(), errno);

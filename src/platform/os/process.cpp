@@ -22,11 +22,13 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 #include "platform/os/signals_blocked.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::inline platform {
 namespace {
 
-constexpr int kFirstFreeDescriptor = STDERR_FILENO + 1;
+constexpr int kLentDescriptor = STDERR_FILENO + 1;
+constexpr int kFirstFreeDescriptor = kLentDescriptor + 1;
 
 // The paths that `program` may stand for, in the order in which a shell tries them.
 std::vector<std::string> candidates_for(const std::string& program) {
@@ -75,11 +77,12 @@ void reset_signals(bool even_ignored) {
   ::sigprocmask(SIG_SETMASK, &none, nullptr);
 }
 
-// Leaves open only the three standard streams and `report`, which gets the next number. Either
+// Leaves open only the three standard streams, `lent` and `report`, which get the next numbers. Any
 // argument may have a standard stream's number, if our own was closed.
-bool arrange_descriptors(int output, int& report) {
-  if (report < kFirstFreeDescriptor) {
-    report = ::fcntl(report, F_DUPFD_CLOEXEC, kFirstFreeDescriptor);
+bool arrange_descriptors(int output, int lent, int& report) {
+  for (int* low : {&lent, &report}) {
+    if (*low >= 0 && *low < kFirstFreeDescriptor)
+      *low = ::fcntl(*low, F_DUPFD_CLOEXEC, kFirstFreeDescriptor);
   }
   const auto place = [](int from, int to) {
     return ::dup2(from, to) == to && ::fcntl(to, F_SETFD, 0) == 0;
@@ -90,6 +93,8 @@ bool arrange_descriptors(int output, int& report) {
   if (output < 0 && !(place(STDIN_FILENO, STDOUT_FILENO) && place(STDIN_FILENO, STDERR_FILENO))) {
     return false;
   }
+  ::close(kLentDescriptor);
+  if (lent >= 0 && !place(lent, kLentDescriptor)) return false;
   if (report != kFirstFreeDescriptor) report = ::dup3(report, kFirstFreeDescriptor, O_CLOEXEC);
   ::closefrom(kFirstFreeDescriptor + 1);
   return true;
@@ -108,7 +113,7 @@ int execute(const std::vector<std::string>& candidates, char** words, char** var
 
 // If it cannot become the program, it writes the error to `report`.
 [[noreturn]] void become(const ProcessSpec& spec, const std::vector<std::string>& candidates,
-                         char** words, char** variables, pid_t parent, int report) {
+                         char** words, char** variables, const char* work_dir, pid_t parent, int report) {
   if (spec.dies_with_parent) {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (::getppid() != parent) ::_exit(1);
@@ -117,8 +122,7 @@ int execute(const std::vector<std::string>& candidates, char** words, char** var
   if (spec.forbid_preallocation) forbid_preallocation();
   if (spec.timer_slack.count() > 0) ::prctl(PR_SET_TIMERSLACK, spec.timer_slack.count());
   reset_signals(spec.default_signals);
-  const bool ready = arrange_descriptors(spec.output, report) &&
-                     (spec.work_dir.empty() || ::chdir(spec.work_dir.c_str()) == 0);
+  const bool ready = (!*work_dir || ::chdir(work_dir) == 0) && arrange_descriptors(spec.output, spec.lent_folder, report);
   const int error = ready ? execute(candidates, words, variables) : errno;
   std::ignore = ::write(report, &error, sizeof error);
   ::_exit(127);
@@ -132,6 +136,7 @@ pid_t try_to_start(const ProcessSpec& spec) {
   for (const auto& [name, value] : spec.environment) settings.push_back(name + '=' + value);
   std::vector<char*> words = pointers_to(spec.command), variables = pointers_to(settings);
   const std::vector<std::string> candidates = candidates_for(spec.command.front());
+  const std::filesystem::path work_dir = reach(spec.work_dir);
 
   int ends[2];
   if (::pipe2(ends, O_CLOEXEC) != 0) return -1;
@@ -142,7 +147,7 @@ pid_t try_to_start(const ProcessSpec& spec) {
     const Descriptor report(ends[1]);
     const SignalsBlocked blocked;  // so that none of our handlers runs in the child
     child = ::vfork();
-    if (child == 0) become(spec, candidates, words.data(), variables.data(), parent, report.get());
+    if (child == 0) become(spec, candidates, words.data(), variables.data(), work_dir.c_str(), parent, report.get());
   }
   int error = 0;
   if (child < 0 || TEMP_FAILURE_RETRY(::read(reports.get(), &error, sizeof error)) <= 0) {
@@ -167,7 +172,7 @@ Environment own_environment() {
 
 bool is_executable(const std::filesystem::path& file) {
   std::error_code ignored;
-  return std::filesystem::is_regular_file(file, ignored) && ::access(file.c_str(), X_OK) == 0;
+  return std::filesystem::is_regular_file(reach(file), ignored) && ::access(reach(file).c_str(), X_OK) == 0;
 }
 
 const std::filesystem::path& own_program() {

@@ -25,11 +25,14 @@ std::filesystem::path find_program(const std::string& program);
 // Whether `program` is a bare name that PATH leads to, whatever the working directory.
 bool on_search_path(const std::string& program);
 
+constexpr char kLentFolder[] = "/proc/self/fd/3";
+
 struct ProcessSpec {
   std::vector<std::string> command;  // a bare name is looked up in this process's PATH
   Environment environment;           // the whole of it
   int output = -1;                   // receives both streams; if negative, they are discarded
   std::filesystem::path work_dir;    // if empty, this process's
+  int lent_folder = -1;              // it has this descriptor, whose path there is kLentFolder
 
   bool own_session = false;           // so that no signal for our terminal or our group reaches it
   bool dies_with_parent = false;      // it is killed when the thread that started it ends

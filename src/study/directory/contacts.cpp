@@ -8,6 +8,7 @@
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
 #include "study/directory/entries.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::study {
 namespace {
@@ -53,7 +54,7 @@ void FileContacts::announce(const std::string& name, const Address& address,
 
 void FileContacts::withdraw(const std::string& name) {
   std::error_code ignored;
-  std::filesystem::remove(folder_ / name, ignored);
+  std::filesystem::remove(reach(folder_ / name), ignored);
 }
 
 std::vector<FileContacts::Contact> FileContacts::read() const {

@@ -15,6 +15,7 @@
 #include "study/directory/origin.h"
 #include "study/directory/spare.h"
 #include "study/directory/trust.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::study {
 namespace {
@@ -61,13 +62,18 @@ void write_identity(const fs::path& path, const Identity& identity) {
   store_with_spare(path, Entry::kIdentity, fmt::format("{}{}", kIdentityHeading, text_of(bytes)));
 }
 
-Identity read_identity(const fs::path& path) {
-  if (!check_study_directory(path) || !StudyDirectory::holds_study(path)) {
+HeldStudy hold_study(const fs::path& path) {
+  std::optional<HeldStudy> held = hold_study_directory(path);
+  if (!held || !StudyDirectory::holds_study(path)) {
     throw UserError(
         fmt::format("there is no study in {}.\n  Name the directory that was given to `quorra run` "
                     "or `quorra up` as --dir.",
-                    path.string()));
+                    (held ? held->real_path : fs::absolute(path)).string()));
   }
+  return std::move(*held);
+}
+
+Identity read_identity(const fs::path& path) {
   const std::string contents = must_read(path, Entry::kIdentity);
   if (contents.starts_with(kIdentityHeading) &&
       contents.size() > kIdentityHeading.size() + sizeof(uint64_t)) {
@@ -96,11 +102,6 @@ std::string read_secret(const fs::path& path) {
   return secret;
 }
 
-// A link is checked first, since the result no longer shows it.
-fs::path resolved(const fs::path& path) {
-  return Trust(path).check(path) ? fs::canonical(path) : fs::absolute(path);
-}
-
 // 0 if it cannot be told.
 uint64_t inode_of(const fs::path& path) {
   struct stat status;
@@ -115,8 +116,8 @@ fs::path mesh_copy(const fs::path& path, ByteView encoded_fingerprint) {
 // As when its first file was being written.
 bool has_only_drafts(const fs::path& folder) {
   const std::string draft = fmt::format(".{}.", name_of(Entry::kSecret));
-  return fs::is_directory(folder) &&
-         std::ranges::all_of(fs::directory_iterator(folder), [&](const fs::path& file) {
+  return fs::is_directory(reach(folder)) &&
+         std::ranges::all_of(fs::directory_iterator(reach(folder)), [&](const fs::path& file) {
            return file.filename().string().starts_with(draft);
          });
 }
@@ -135,10 +136,11 @@ std::string timeline_of(const std::string& secret) {
 }
 
 StudyDirectory::StudyDirectory(const fs::path& path)
-    : path_(resolved(path)),
+    : held_(hold_study(path)),
+      path_(held_.real_path),
       identity_(read_identity(path_)),
       secret_(read_secret(path_)),
-      folder_inode_(inode_of(path_)) {}
+      folder_inode_(inode_of(reach(path_))) {}
 
 bool StudyDirectory::holds_study(const fs::path& path) {
   return is_there(path / Entry::kIdentity) || is_there(spare_of(path, Entry::kIdentity));
@@ -154,7 +156,7 @@ void StudyDirectory::check_vacant(const fs::path& path) {
     const fs::path entry = path / facts.entry;
     const bool at_stake = facts.kind == EntryKind::kResult || facts.entry == Entry::kRuns ||
                           (!begun && !may_be_the_users(facts.entry));
-    if (!at_stake || !is_there(entry) || (fs::is_directory(entry) && fs::is_empty(entry))) continue;
+    if (!at_stake || !is_there(entry) || (fs::is_directory(reach(entry)) && fs::is_empty(reach(entry)))) continue;
     if (facts.entry == Entry::kSpare && has_only_drafts(entry)) continue;
     throw UserError(
         fmt::format("{} exists already, and a new study needs that name for itself.\n  Nothing was "
@@ -271,7 +273,7 @@ std::string StudyDirectory::new_secret() {
 // If this is cut short, the directory is still a copy.
 void StudyDirectory::begin_timeline(const Lineage& lineage) const {
   replace_file(path_ / Entry::kOrigin, "");
-  fs::remove(path_ / Entry::kAuthority);
+  fs::remove(reach(path_ / Entry::kAuthority));
   sync_file_system(path_);  // whatever made the copy has not waited for the disk
   write_lineage(path_, lineage);
   record_origin(path_);
@@ -283,19 +285,30 @@ std::vector<std::string> StudyDirectory::earlier_timelines() const {
 }
 
 bool StudyDirectory::is_gone() const try {
-  return !holds_study(path_) || read_secret(path_) != secret_;
+  const FolderOnTrial now(path_);
+  if (!now || !(now.is_held() || Trust(path_).accepts(now))) return true;
+  if (!holds_study(path_) || read_secret(path_) != secret_) return true;
+  // If its file system has been mounted again, the old descriptor is of no more use.
+  if (!now.is_held() && now.real_path() == path_) now.hold();
+  return false;
 } catch (const std::runtime_error&) {
   return false;
 }
 
 bool StudyDirectory::is_replaced() const {
-  const uint64_t inode = inode_of(path_);
+  const uint64_t inode = inode_of(reach_name(path_));
   return (inode != 0 && folder_inode_ != 0 && inode != folder_inode_) || is_gone();
 }
 
 std::optional<fs::path> StudyDirectory::place_outside(const fs::path& entry) const {
   std::error_code error;
-  const fs::path place = fs::weakly_canonical(entry, error);
+  fs::path above = entry;
+  while (above != path_ && above.has_relative_path() && !fs::is_symlink(reach_name(above), error) &&
+         !(error && may_pass(error.value()))) {
+    above = above.parent_path();
+  }
+  if (above == path_) return std::nullopt;  // without a look at the folders above the study
+  const fs::path place = fs::weakly_canonical(reach(entry), error);
   if (error && may_pass(error.value())) throw FileError("examine", entry, error.value());
   const bool within = std::ranges::mismatch(path_, place).in1 == path_.end();
   return error || within ? std::nullopt : std::optional(place);

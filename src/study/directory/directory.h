@@ -11,6 +11,7 @@
 #include "platform/os/credentials.h"
 #include "study/directory/definition.h"
 #include "study/directory/entries.h"
+#include "study/directory/trust.h"
 #include "study/fingerprint.h"
 #include "study/study.h"
 
@@ -39,7 +40,8 @@ std::string timeline_of(const std::string& secret);
 // Everything here throws UserError. Copies are cheap enough, and any thread may use one.
 class StudyDirectory {
  public:
-  // Opens a study that exists, unless others can change it: see trust.h.
+  // Opens a study that exists, unless others can change it: see trust.h. For as long as this lives,
+  // `path` and path() lead to the folder that was checked, whatever is moved: see held_folder.h.
   explicit StudyDirectory(const std::filesystem::path& path);
   static bool holds_study(const std::filesystem::path& path);
   // Refuses a folder that has files of the user's which a study would overwrite, or take for its
@@ -110,6 +112,7 @@ class StudyDirectory {
   }
 
  private:
+  HeldStudy held_;
   std::filesystem::path path_;
   Identity identity_;
   std::string secret_;

@@ -9,6 +9,7 @@
 #include "platform/base/bytes.h"
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::study {
 namespace {
@@ -53,7 +54,7 @@ void FileHighWaterMark::lower(const StudyDirectory& directory) {
   lowest.raise(1);
   const std::filesystem::path folder = lowest.file_.parent_path();
   for (const auto& [name, text] : read_folder(folder)) {
-    if (folder / name != lowest.file_) std::filesystem::remove(folder / name);
+    if (folder / name != lowest.file_) std::filesystem::remove(reach(folder / name));
   }
 }
 
@@ -76,7 +77,7 @@ void FileHighWaterMark::raise(uint64_t index) {
     if (!overwrite_file(file_, mark_of(index))) throw;
   }
   std::error_code ignored;
-  std::filesystem::remove(file_.parent_path() / kCreated, ignored);
+  std::filesystem::remove(reach(file_.parent_path() / kCreated), ignored);
 }
 
 std::set<std::string> FileHighWaterMark::founders() {

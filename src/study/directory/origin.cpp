@@ -16,6 +16,7 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 #include "study/directory/spare.h"
+#include "platform/os/held_folder.h"
 
 namespace quorra::study {
 namespace {
@@ -53,7 +54,7 @@ std::optional<Place> observe(int file, const fs::path& study_path) {
   // A network file system may have cached the attributes of a file that has since been replaced.
   if (::statx(file, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_INO | STATX_BTIME,
               &about_file) != 0 ||
-      ::stat(study_path.c_str(), &about_folder) != 0 || ::fstatvfs(file, &about_disk) != 0) {
+      ::stat(reach(study_path).c_str(), &about_folder) != 0 || ::fstatvfs(file, &about_disk) != 0) {
     return std::nullopt;
   }
   return Place{about_file.stx_ino, birth_of(about_file), about_folder.st_ino, about_disk.f_fsid,
@@ -89,8 +90,8 @@ bool agree_if_known(uint64_t a, uint64_t b) { return a == b || a == 0 || b == 0;
 bool may_be_renumbered(const fs::path& folder, uint64_t birth_of_file) {
   struct statfs about_disk {};
   struct statx about {};
-  return ::statfs(folder.c_str(), &about_disk) == 0 && about_disk.f_type == OVERLAYFS_SUPER_MAGIC &&
-         ::statx(AT_FDCWD, folder.c_str(), 0, STATX_BTIME, &about) == 0 && birth_of(about) != 0 &&
+  return ::statfs(reach(folder).c_str(), &about_disk) == 0 && about_disk.f_type == OVERLAYFS_SUPER_MAGIC &&
+         ::statx(AT_FDCWD, reach(folder).c_str(), 0, STATX_BTIME, &about) == 0 && birth_of(about) != 0 &&
          birth_of(about) <= birth_of_file;
 }
 
@@ -133,7 +134,7 @@ void record_origin(const fs::path& study_path) {
 Origin examine_origin(const fs::path& study_path) {
   std::error_code missing;
   const char* vouched_for = std::getenv(kOriginalVariable);
-  if (vouched_for && fs::equivalent(vouched_for, study_path, missing)) return Origin::kMoved;
+  if (vouched_for && fs::equivalent(vouched_for, reach(study_path), missing)) return Origin::kMoved;
   const auto found = recorded_and_observed(study_path);
   if (!found) return is_there(study_path / Entry::kOrigin) ? Origin::kMaybeCopy : Origin::kUnknown;
   const auto& [then, now] = *found;

@@ -1,5 +1,6 @@
 #include "study/directory/trust.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
@@ -23,14 +24,16 @@ static_assert(std::string_view(kEntries[static_cast<size_t>(Entry::kGroup)].name
 // Nothing if it is not there, or out of this user's reach, and so cannot be used either.
 std::optional<struct stat> status_of(const fs::path& path) {
   struct stat status;
-  if (::lstat(path.c_str(), &status) == 0) return status;
+  if (::lstat(reach(path).c_str(), &status) == 0) return status;
   if (may_pass(errno)) throw FileError("examine", path, errno);
   return std::nullopt;
 }
 
 // Only this user's own word counts: anyone can make a directory that claims to be open to a group.
-std::optional<gid_t> opened_to(const fs::path& study_path) {
-  const fs::path file = study_path / Entry::kGroup;
+std::optional<gid_t> opened_to(const fs::path& study_path) try {
+  const FolderOnTrial folder(study_path / ".");  // which is the one that is held, if any is
+  if (!folder) return std::nullopt;
+  const fs::path file = study_path / "." / Entry::kGroup;
   const auto status = status_of(file);
   if (!status || !S_ISREG(status->st_mode) || (status->st_mode & (S_IWGRP | S_IWOTH)) ||
       status->st_uid != ::geteuid() || !is_owner(study_path)) {
@@ -39,6 +42,9 @@ std::optional<gid_t> opened_to(const fs::path& study_path) {
   const std::string text = read_file(file).value_or("");
   if (!text.starts_with(kOpeningWords)) return std::nullopt;
   return find_group(text.substr(kOpeningWords.size(), text.find('\n') - kOpeningWords.size()));
+} catch (const FileError& error) {
+  if (may_pass(error.code())) throw;
+  return std::nullopt;
 }
 
 [[noreturn]] void refuse(const fs::path& path, const std::string& fact) {
@@ -56,12 +62,25 @@ void let_group_read(const fs::path& path, gid_t group) {
   drop_access_lists(path);  // or the group's bits would let in everyone that it names
   const mode_t own = status->st_mode & S_IRWXU;
   const mode_t mode = S_ISDIR(status->st_mode) ? kOpenToGroup : own | (own & ~S_IWUSR) >> 3;
-  if ((::chown(path.c_str(), -1, group) == 0 && ::chmod(path.c_str(), mode) == 0) ||
+  if ((::chown(reach(path).c_str(), -1, group) == 0 && ::chmod(reach(path).c_str(), mode) == 0) ||
       errno == ENOENT) {
     return;
   }
   throw UserError(fmt::format("cannot open {} to the group {}: {}.\n  Name one of your own groups.",
-                              path.string(), group_name(group), error_text()));
+                              with_ordinary_paths(path), group_name(group), error_text()));
+}
+
+HeldStudy hold_with_links(const fs::path& path, const FolderOnTrial& folder) {
+  HeldStudy held{folder.real_path(), {folder.hold()}};
+  const Trust trust(path);
+  for (const EntryFacts& facts : kEntries) {
+    const auto status = status_of(path / facts.entry);
+    if (facts.kind == EntryKind::kResult || !status || !S_ISLNK(status->st_mode)) continue;
+    for (const fs::path& spelling : {path, folder.real_path()}) {
+      held.folders.push_back(trust.hold(spelling / facts.entry));
+    }
+  }
+  return held;
 }
 
 }  // namespace
@@ -95,7 +114,7 @@ std::string Trust::who_else_can_change(const fs::path& path, const struct stat& 
   if (!trusts_user(status.st_uid)) return "belongs to another user, " + user_name(status.st_uid);
   if (S_ISLNK(status.st_mode)) {
     std::error_code dangling;
-    const fs::path target = fs::canonical(path, dangling);
+    const fs::path target = fs::canonical(reach(path), dangling);
     if (dangling && may_pass(dangling.value())) throw FileError("examine", path, dangling.value());
     return who_else_can_change(target, common);
   }
@@ -122,10 +141,41 @@ bool Trust::check(const fs::path& path) const {
   return true;
 }
 
+void Trust::check(const fs::path& name, const FolderOnTrial& folder) const {
+  const fs::path named = name.has_filename() ? name : name.parent_path();
+  if (const auto owner = folder.link_owner(); owner && !trusts_user(*owner))
+    refuse(named, "belongs to another user, " + user_name(*owner));
+  if (!check(name)) throw FileError("examine", name, errno);
+}
+
+bool Trust::accepts(const FolderOnTrial& folder) const {
+  return trusts_user(folder.link_owner().value_or(0)) &&
+         who_else_can_change(folder.real_path(), false).empty();
+}
+
+HeldFolder Trust::hold(const fs::path& folder) const {
+  const FolderOnTrial opened(folder);
+  if (!opened) return nullptr;
+  check(folder, opened);
+  return opened.hold();
+}
+
+std::optional<std::string> Trust::read_secret(const fs::path& file) const {
+  if (!check_secret(file)) return std::nullopt;
+  const Descriptor opened(open_file(file.c_str(), O_PATH));
+  struct stat status;
+  if (!opened || ::fstat(opened.get(), &status) != 0) throw FileError("read", file, errno);
+  if (const std::string fact = who_else_can_change(file, status, false); !fact.empty())
+    refuse(file, fact);
+  auto contents = try_read_file(fmt::format("/proc/self/fd/{}", opened.get()));
+  if (!contents) throw FileError("read", file, errno);
+  return contents;
+}
+
 bool Trust::check_secret(const fs::path& file) const {
   struct stat status;
   if (!check(file)) return false;
-  if (::stat(file.c_str(), &status) != 0) throw FileError("examine", file, errno);
+  if (::stat(reach(file).c_str(), &status) != 0) throw FileError("examine", file, errno);
   // In a rootless container, the group to which the study was opened has no id of its own.
   // With an access list, the group's bits are those of whoever it names.
   const bool shared =
@@ -144,36 +194,41 @@ bool Trust::check_secret(const fs::path& file) const {
 
 void Trust::check_entry(const fs::path& entry, int levels) const {
   std::error_code error;
-  const fs::perms ways_in = fs::status(entry.parent_path(), error).permissions() &
+  const fs::perms ways_in = fs::status(reach(entry.parent_path()), error).permissions() &
                             (fs::perms::group_exec | fs::perms::others_exec);
-  if (ways_in == fs::perms::none && !fs::is_symlink(entry, error)) return;
+  if (ways_in == fs::perms::none && !fs::is_symlink(reach_name(entry), error)) return;
   if (!check(entry) || levels == 0) return;
   for (fs::directory_iterator inner = open_folder(entry, error), end; !error && inner != end;
        inner.increment(error)) {
-    check_entry(inner->path(), levels - 1);
+    check_entry(entry / inner->path().filename(), levels - 1);
   }
   if (error && may_pass(error.value())) throw FileError("read", entry, error.value());
 }
 
-void Trust::make_data_folder(const fs::path& folder) const {
+HeldFolder Trust::make_data_folder(const fs::path& folder) const {
   const fs::path named = folder.parent_path();
-  if (!make_folder(named)) return;
+  if (!make_folder(named)) return nullptr;
   check_data_dir(named);
   // Once it has been seen to be ours, nobody else can take its name.
-  if (!make_folder(folder) && !is_there(folder)) return;
-  if (check(folder)) return drop_default_access_list(folder);
+  if (!make_folder(folder)) return nullptr;
+  if (HeldFolder held = hold(folder)) {
+    drop_default_access_list(folder);
+    return held;
+  }
   const auto status = status_of(folder);  // of a link to a disk that is not mounted, perhaps
   if (!status || !trusts_user(status->st_uid))
     refuse(folder, "is being moved about by another user");
+  errno = ENOENT;
+  return nullptr;
 }
 
 void Trust::check_data_dir(const fs::path& path) const {
   if (const std::string fact = who_else_can_change(path, true); !fact.empty()) refuse(path, fact);
 }
 
-bool Trust::check_data_folder(const fs::path& folder) const {
+HeldFolder Trust::hold_data_folder(const fs::path& folder) const {
   check_data_dir(folder.parent_path());
-  return check(folder);
+  return hold(folder);
 }
 
 bool Trust::may_be_planted(const fs::path& entry) const {
@@ -218,53 +273,63 @@ gid_t group_to_open_to(const fs::path& study_path, const std::string& name) {
 
 void open_to_group(const fs::path& study_path, gid_t group) {
   if (opened_to(study_path) == group) return;
-  const fs::path path = fs::canonical(study_path);
-  let_group_read(path, group);
-  for (fs::recursive_directory_iterator entry(path), end; entry != end; ++entry) {
-    if (entry->path() == path / Entry::kNodes) {
+  let_group_read(study_path, group);
+  for (fs::recursive_directory_iterator entry(reach(study_path)), end; entry != end; ++entry) {
+    if (entry.depth() == 0 && entry->path().filename() == name_of(Entry::kNodes)) {
       entry.disable_recursion_pending();  // etcd wants its directory private
     } else {
       let_group_read(entry->path(), group);
     }
   }
-  replace_file(path / Entry::kGroup, fmt::format("{}{}\n", kOpeningWords, group_name(group)));
-  set_umask_for(path);
+  replace_file(study_path / Entry::kGroup, fmt::format("{}{}\n", kOpeningWords, group_name(group)));
+  set_umask_for(study_path);
 }
 
-void take_directory(const fs::path& path) {
-  const Trust trust(path);
-  if (!make_folder(path) || !trust.check(path)) {
+HeldStudy take_directory(const fs::path& path) {
+  const int error = make_folder(path) ? ENOENT : errno;
+  const FolderOnTrial folder(path);
+  if (!folder) {
     throw UserError(
         fmt::format("cannot create {}: {}.\n  Check that its disk has room, and that you may "
                     "write there.",
-                    path.string(), error_text()));
+                    path.string(), error_text(error)));
   }
+  const Trust trust(path);
+  trust.check(path, folder);
   check_owner(path);
   drop_default_access_list(path);  // it would override the umask
-  if (fs::is_empty(path)) {
+  if (fs::is_empty(reach(path))) {
     drop_access_lists(path);
     // The setgid bit stays, so that the files count against the quota of the folder's group. The
     // kernel drops it at any chmod by a user who is not in that group.
     constexpr fs::perms kOthers = fs::perms::group_all | fs::perms::others_all;
-    if ((fs::status(path).permissions() & kOthers) != fs::perms::none)
-      fs::permissions(path, kOthers, fs::perm_options::remove);
+    if ((fs::status(reach(path)).permissions() & kOthers) != fs::perms::none)
+      fs::permissions(reach(path), kOthers, fs::perm_options::remove);
   }
   for (const EntryFacts& facts : kEntries) {
     if (facts.kind != EntryKind::kResult) trust.check_entry(path / facts.entry, 1);
   }
   trust.check_entry(spare_of(path, Entry::kRoster), 1);
+  return hold_with_links(path, folder);
 }
 
-bool check_study_directory(const fs::path& path) {
+void check_study_directory(const fs::path& name, const FolderOnTrial& folder) {
+  const fs::path& path = folder.real_path();
   const Trust trust(path);
-  if (!trust.check(path)) return false;
+  trust.check(name, folder);
   for (const EntryFacts& facts : kEntries) {
     if (facts.kind != EntryKind::kResult) trust.check_entry(path / facts.entry, 0);
   }
   trust.check_entry(path / Entry::kSpare, 1);
   trust.check_secret(path / Entry::kSecret);
   trust.check_secret(spare_of(path, Entry::kSecret));
-  return true;
+}
+
+std::optional<HeldStudy> hold_study_directory(const fs::path& path) {
+  const FolderOnTrial folder(path);
+  if (!folder) return std::nullopt;
+  check_study_directory(path, folder);
+  return hold_with_links(path, folder);
 }
 
 bool is_owner(const fs::path& study_path) {

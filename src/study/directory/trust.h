@@ -9,6 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "platform/os/held_folder.h"
+
 namespace quorra::study {
 
 // Names a group whose members the user trusts.
@@ -26,14 +28,22 @@ class Trust {
   bool check(const std::filesystem::path& path) const;
   // The same for a file that holds the study's secret, which nobody else may read either.
   bool check_secret(const std::filesystem::path& file) const;
-  // The same for an entry of a folder that has been checked, and for `levels` of entries within it.
+  // The contents of such a file, from the very file that was checked. Nothing if it is not there.
+  std::optional<std::string> read_secret(const std::filesystem::path& file) const;
+  // Opens a folder, checks it and holds it. Nothing if it is not there.
+  HeldFolder hold(const std::filesystem::path& folder) const;
+  // Refuses if `folder`, which was opened as `name`, or the link that led to it, is not safe.
+  void check(const std::filesystem::path& name, const FolderOnTrial& folder) const;
+  // Whether it would pass, and so can be read without harm.
+  bool accepts(const FolderOnTrial& folder) const;
+  // Like check(), for an entry of a folder that has been checked, and for `levels` of entries within it.
   // What others cannot reach, because the folder is closed to them, may have any mode.
   void check_entry(const std::filesystem::path& entry, int levels) const;
-  // Creates and checks a study's folder in a --data-dir. That is checked too, but may be like /tmp.
-  // If it cannot be created, each node that needs it says so.
-  void make_data_folder(const std::filesystem::path& folder) const;
-  // The same checks, for a command that only reads. False if the folder is not there.
-  bool check_data_folder(const std::filesystem::path& folder) const;
+  // Creates, checks and holds a study's folder in a --data-dir. That is checked too, but may be like
+  // /tmp. Nothing if it cannot be created, in which case it must not be used; errno says why.
+  HeldFolder make_data_folder(const std::filesystem::path& folder) const;
+  // The same, for a command that only reads. Nothing if the folder is not there.
+  HeldFolder hold_data_folder(const std::filesystem::path& folder) const;
   // Only that of the --data-dir.
   void check_data_dir(const std::filesystem::path& path) const;
   // Whether this is a stranger's entry in a folder like /tmp, where anyone may take a free name.
@@ -55,13 +65,22 @@ class Trust {
   bool opened_ = false;
 };
 
-// Checks a study's directory and its entries, before anything in it is read. False if there is
-// none.
-bool check_study_directory(const std::filesystem::path& path);
+// Checks a study's directory, which was opened as `name`, and its entries, before anything in it is
+// read.
+void check_study_directory(const std::filesystem::path& name, const FolderOnTrial& folder);
+
+// A study's directory that has been checked, and the folders that its entries are links to.
+struct HeldStudy {
+  std::filesystem::path real_path;
+  std::vector<HeldFolder> folders;
+};
+
+// Nothing if there is no such directory.
+std::optional<HeldStudy> hold_study_directory(const std::filesystem::path& path);
 
 // For a command that will start servers: creates the directory if need be, makes it private if it
 // is new or empty, and checks that it is this user's, down to the entries of its folders.
-void take_directory(const std::filesystem::path& path);
+HeldStudy take_directory(const std::filesystem::path& path);
 
 // By name or by number.
 gid_t group_called(const std::string& name);
