@@ -68,13 +68,22 @@ bool is_still_there(const study::DataOwner& owner) try {
   return false;
 }
 
+// In a --data-dir like /tmp, a stranger may have taken the name that the data had. A folder that
+// passes is held until the program exits.
+bool may_read_data(const study::StudyDirectory& backup, const fs::path& data_folder) {
+  if (data_folder.empty()) return true;
+  const FolderOnTrial folder(data_folder);
+  return folder && study::Trust(backup.path()).trusts_owner_of(folder) && folder.hold();
+}
+
 // An original that has been renamed or restored since the backup is found through its data.
 std::optional<fs::path> find_original(const study::StudyDirectory& backup,
                                       const cluster::Roster& roster) {
   if (auto original = study::original_of(backup.path())) return original;
   for (const cluster::NodeSpec& spec : roster.specs()) {
     if (spec.role != cluster::Role::kRank ||
-        !cluster::uses_this_directory(roster, spec.host_config.host))
+        !cluster::uses_this_directory(roster, spec.host_config.host) ||
+        !may_read_data(backup, spec.host_config.data_dir))
       continue;
     const fs::path data = roster.data_dir(spec);
     const auto owner = study::owner_of(backup.place_outside(data).value_or(data));

@@ -107,6 +107,10 @@ bool FolderOnTrial::is_held() const {
   return held && are_the_same(*held, folder_);
 }
 
+bool FolderOnTrial::is_same_as(const FolderOnTrial& other) const {
+  return are_the_same(folder_, other.folder_);
+}
+
 HeldFolder FolderOnTrial::hold() const {
   QUORRA_CHECK(bool(folder_));
   const bool is_new = !is_held();

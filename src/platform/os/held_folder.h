@@ -38,6 +38,7 @@ class FolderOnTrial {
   std::optional<uid_t> link_owner() const { return link_owner_; }
   // Whether it is the very folder that real_path() led to already.
   bool is_held() const;
+  bool is_same_as(const FolderOnTrial& other) const;
 
   // Makes both paths lead here on every thread, in place of any folder that had them before.
   HeldFolder hold() const;

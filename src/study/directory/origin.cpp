@@ -16,6 +16,7 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 #include "study/directory/spare.h"
+#include "study/directory/trust.h"
 #include "platform/os/held_folder.h"
 
 namespace quorra::study {
@@ -98,10 +99,13 @@ bool may_be_renumbered(const fs::path& folder, uint64_t birth_of_file) {
 constexpr char kOwnerSuffix[] = ".timeline";
 
 // One that is closed to this user is somebody else's study. One that cannot be read may be a twin.
-bool are_twins(const fs::path& one, const fs::path& other) try {
-  if (is_same_file(one, other)) return false;
-  const std::optional<std::string> secret = read_with_spare(one, Entry::kSecret);
-  return secret && secret == read_with_spare(other, Entry::kSecret);
+// A stranger can take the path that a study has left, so theirs is not read.
+bool are_twins(const fs::path& first_path, const fs::path& ours) try {
+  const Trust trust(ours);
+  const std::optional<std::string> secret = read_with_spare(ours, Entry::kSecret);
+  const FolderOnTrial own(ours / "."), first(first_path);
+  if (!own || !first || !trust.trusts_owner_of(first) || first.is_same_as(own)) return false;
+  return secret && secret == read_with_spare(first_path, Entry::kSecret);
 } catch (const FileError& error) {
   return may_pass(error.code());
 }

@@ -149,8 +149,12 @@ void Trust::check(const fs::path& name, const FolderOnTrial& folder) const {
 }
 
 bool Trust::accepts(const FolderOnTrial& folder) const {
-  return trusts_user(folder.link_owner().value_or(0)) &&
-         who_else_can_change(folder.real_path(), false).empty();
+  return trusts_owner_of(folder) && who_else_can_change(folder.real_path(), false).empty();
+}
+
+bool Trust::trusts_owner_of(const FolderOnTrial& folder) const {
+  const auto status = status_of(folder.real_path());
+  return status && trusts_user(status->st_uid) && trusts_user(folder.link_owner().value_or(0));
 }
 
 HeldFolder Trust::hold(const fs::path& folder) const {

@@ -36,6 +36,7 @@ class Trust {
   void check(const std::filesystem::path& name, const FolderOnTrial& folder) const;
   // Whether it would pass, and so can be read without harm.
   bool accepts(const FolderOnTrial& folder) const;
+  bool trusts_owner_of(const FolderOnTrial& folder) const;
   // Like check(), for an entry of a folder that has been checked, and for `levels` of entries within it.
   // What others cannot reach, because the folder is closed to them, may have any mode.
   void check_entry(const std::filesystem::path& entry, int levels) const;
