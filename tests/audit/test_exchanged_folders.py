@@ -1,0 +1,208 @@
+"""Whoever can write a folder above a study can put their own in its place, at any moment."""
+
+import contextlib
+import json
+import os
+import re
+import shlex
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from audit.rig.stranger import stranger_runs
+from support.cluster import QUORRA, TIMEOUT_S, wait_until
+from support.preload import HOLD, FailingCalls
+from support.studies import check_file, synthetic_study
+
+pytestmark = pytest.mark.among_strangers
+
+
+def below_a_common_folder(cluster):
+    """Its directory is `study` in the folder that this returns, which anyone can write."""
+    common = cluster.home / "common"
+    common.mkdir()
+    common.chmod(0o777)
+    cluster.dir = common / "study"
+    return common
+
+
+@contextlib.contextmanager
+def exchanged(ours: Path, *their_folders: str):
+    """The stranger's folder has the name meanwhile. Afterwards it is the one that was yielded."""
+    theirs, aside = ours.with_name("theirs"), ours.with_name("aside")
+    stranger_runs("mkdir", "-p", theirs, *(theirs / folder for folder in their_folders))
+    stranger_runs("sh", "-ec", 'mv "$1" "$3"; mv "$2" "$1"', "-", ours, theirs, aside)
+    try:
+        yield theirs
+    finally:
+        stranger_runs("sh", "-ec", 'mv "$1" "$2"; mv "$3" "$1"', "-", ours, theirs, aside)
+
+
+A_STUDYS_LIFE = """
+set -e
+quorra run study.toml --dir STUDY --data-dir DATA
+"$PYTHON" -c 'import quorra; quorra.open("STUDY")["depth"].load()'
+quorra up study.toml --dir STUDY --group 0
+"$PYTHON" -c 'import quorra; quorra.open("STUDY")["depth"].load()'
+quorra invite STUDY/invitation --dir STUDY
+quorra server --invitation STUDY/invitation --dir STUDY2 --host 127.0.0.2
+quorra status --dir STUDY
+quorra export --dir STUDY STUDY/maps.xdmf
+quorra down --dir STUDY
+quorra restore --dir STUDY --force
+quorra down --dir STUDY
+"""
+
+
+def test_no_process_reads_or_changes_a_studys_files_by_their_names(make_cluster):
+    """So there is no moment to choose. A folder itself is made, and opened to be checked."""
+    study = make_cluster(synthetic_study(2, changes={"runs": {"templates": ["input.txt"]}}))
+    (study.home / "input.txt").write_text("{run}")
+    study.dir = study.home / "STUDY"
+    study.dir.mkdir(0o700)
+    (study.home / "SCRATCH").mkdir(0o700)
+    (study.dir / "runs").symlink_to(study.home / "SCRATCH")
+    variables = {"PATH": f"{QUORRA.parent}:{os.environ['PATH']}", "PYTHON": sys.executable}
+    trace = study.home / "trace"
+    strace = ["strace", "-f", "--seccomp-bpf", "-qq", "-e", "trace=%file", "-o", trace]
+    try:
+        subprocess.run(
+            [*strace, "sh", "-c", A_STUDYS_LIFE],
+            cwd=study.home,
+            env=study.environment | variables,
+            check=True,
+            timeout=TIMEOUT_S,
+        )
+    finally:
+        subprocess.run([QUORRA, "down", "--dir", study.home / "STUDY2"])
+
+    calls = re.findall(r"^\d+ +(\w+)\((.*)", trace.read_text(), re.MULTILINE)
+    only_looks = re.compile("stat|access|readlink|execve|getcwd")
+    within = re.compile(r'"[^"]*(STUDY2?|SCRATCH|DATA/quorra-\w+)/(?!\.?")')
+    assert sum("/proc/self/fd/" in arguments for _, arguments in calls) > 100
+    assert not {
+        f"{call}({arguments}"
+        for call, arguments in calls
+        if within.search(arguments) and not only_looks.search(call) and "O_PATH" not in arguments
+    }
+
+
+def test_a_job_is_not_started_in_a_strangers_work_directory(make_cluster, tmp_path):
+    mark = tmp_path / "mark"
+    study = make_cluster({"runs": {"count": 1, "command": ["./job"], "templates": ["job"]}})
+    below_a_common_folder(study)
+    (study.home / "job").write_text("#!/bin/sh\ntouch ours\n")
+    (study.home / "job").chmod(0o755)
+    faults = FailingCalls(tmp_path)
+    study.environment |= faults.environment
+    faults.begin("create", HOLD, "node_launcher", "/solver.log", most=1)
+    study.start_run()
+    wait_until(faults.struck, "the work directory to be ready")
+    with exchanged(study.dir, "runs/0/1"):
+        plant = f'printf "#!/bin/sh\\ntouch {mark}\\n" > "$1"; chmod 755 "$1"'
+        stranger_runs("sh", "-c", plant, "-", study.dir / "runs/0/1/job")
+        faults.end()
+        ours = study.dir.with_name("aside") / "runs/0/1/ours"
+        wait_until(lambda: mark.exists() or ours.exists(), "the job to run")
+    assert not mark.exists()
+
+
+def test_a_rank_keeps_no_data_in_a_folder_that_was_exchanged_after_its_check(make_cluster, tmp_path):
+    study = make_cluster({"server": {"ranks": 1}})
+    data = below_a_common_folder(study) / "data"
+    study.dir = study.home / "study"
+    faults = FailingCalls(tmp_path)
+    study.environment |= faults.environment
+    study.up("--data-dir", data)
+    (folder,) = data.iterdir()
+    faults.begin("create", HOLD, "node_rank", "/rank-0.lock", most=1)
+    study.kill("rank-0")
+    wait_until(faults.struck, "the new rank to have checked its folder")
+    with exchanged(data, folder.name) as theirs:
+        faults.end()
+        study.wait_until_healthy()
+    assert not list((theirs / folder.name).iterdir())
+
+
+# It notes what it is asked to run, and leaves the running to the test.
+LAUNCH = """
+import json, os, sys, time
+if "cat" not in sys.argv:
+    with open(sys.argv[1] + ".new", "w") as note:
+        json.dump(sys.argv[2:], note)
+    os.rename(note.name, sys.argv[1])
+time.sleep(60)
+"""
+
+
+@pytest.mark.parametrize("scheduler", ["packed", "packed by ssh", "slurm"])
+def test_a_job_on_another_machine_checks_its_work_directory(make_cluster, tmp_path, scheduler):
+    mark, note = tmp_path / "mark", tmp_path / "asked"
+    launch = [sys.executable, "-c", LAUNCH, str(note)]
+    runs = {"count": 1, "command": ["./job"], "templates": ["job"]}
+    study = make_cluster({"runs": runs | {"scheduler": scheduler.split()[0]}})
+    below_a_common_folder(study)
+    (study.home / "job").write_text("#!/bin/sh\ntouch ours\n")
+    (study.home / "job").chmod(0o755)
+    if scheduler == "slurm":
+        for tool, line in {"sbatch": shlex.join(launch), "squeue": ":", "scancel": ":"}.items():
+            (study.home / tool).write_text(f'#!/bin/sh\n{line} "$@"\n')
+            (study.home / tool).chmod(0o755)
+        study.environment["PATH"] = f"{study.home}:{study.environment['PATH']}"
+    else:
+        study.revise({"runs": {"packed": {"ranks": 1, "launch": launch, "server_cores": 0}}})
+        (study.home / "nodes").write_text("a\n")
+        study.environment["PBS_NODEFILE"] = str(study.home / "nodes")
+    study.start_run()
+    wait_until(note.exists, "the job to be handed over")
+    study.kill_everything()
+
+    words, work_dir = json.loads(note.read_text()), study.dir / "runs/0/1"
+    if scheduler == "slurm":
+        options = dict(word.split("=", 1) for word in words if "=" in word)
+        line = f"cd {options['--chdir']}; exec >{options['--output']}; {options['--wrap']}"
+    else:
+        line = " ".join(words) if scheduler == "packed by ssh" else shlex.join(words)
+
+    victim = tmp_path / "victim"
+    victim.write_text("precious")
+    with exchanged(study.dir, "runs/0/1"):
+        plant = f"""cd "$1"; ln -s {victim} solver.log
+            for one in job quorra-rank.sh; do
+                printf '#!/bin/sh\\ntouch {mark}\\n' > $one; chmod 755 $one
+            done"""
+        stranger_runs("sh", "-c", plant, "-", work_dir)
+        subprocess.run(["sh", "-c", line], cwd="/")
+    assert not mark.exists()
+    assert victim.read_text() == "precious"
+    subprocess.run(["sh", "-c", line], cwd="/", check=True)
+    assert (work_dir / "ours").exists()
+
+
+def test_python_shows_no_maps_of_a_folder_that_was_exchanged(make_cluster):
+    """xarray opens the file again whenever it has closed it."""
+    import quorra
+
+    study = make_cluster(synthetic_study(2))
+    below_a_common_folder(study)
+    study.run()
+    maps, contents = quorra.open(study.dir), (study.dir / "maps.nc").read_bytes()
+    maps.close()
+    with exchanged(study.dir):
+        (study.dir / "maps.nc").write_bytes(contents)
+        with pytest.raises(OSError, match="belongs to another user"):
+            maps["depth"].load()
+    maps["depth"].load()
+
+
+def test_a_stranger_at_the_path_that_a_study_has_left_does_not_stop_it(make_cluster):
+    study = make_cluster(synthetic_study(2))
+    common = below_a_common_folder(study)
+    study.run()
+    first, study.dir = study.dir, study.dir.rename(common / "moved")
+    stranger_runs("mkdir", first)
+    stranger_runs("ln", "-s", study.dir / "secret", first / "secret")
+    study.run()
+    assert sorted(check_file(study)) == [0, 1]
