@@ -11,6 +11,7 @@
 #include "study/config/study_file.h"
 #include "study/directory/contacts.h"
 #include "study/directory/high_water_mark.h"
+#include "study/directory/origin.h"
 
 namespace quorra {
 namespace {
@@ -35,8 +36,10 @@ constexpr const char* kFiles[] = {"identity",
 fs::path make_directory() {
   static const study::Study study = study::parse_study(
       "name = 'a'\ncells = 9\nsteps = 2\nfields.depth = {}\nruns.count = 2", "study.toml", "/");
-  const study::StudyDirectory directory =
-      study::StudyDirectory::create(fresh_folder() / "study", study);
+  const fs::path path = fresh_folder() / "study";
+  // Always the same secret, or no invitation in the corpus would be to this study.
+  study::StudyDirectory::create(path, study).begin_timeline({std::string(64, 'a'), {"earlier"}});
+  const study::StudyDirectory directory(path);
   study::FileContacts(directory.path()).announce("a", "a:1", "http://a:2");
   launcher::write_ending(directory.path(), {});
   cluster::Roster roster(directory);
@@ -71,6 +74,7 @@ void read_everything(const fs::path& path) {
   study::FileContacts(path).urls();
   study::FileHighWaterMark(directory, "a").read();
   directory.earlier_timelines();
+  study::examine_origin(path);
   launcher::read_ending(path);
   cluster::Roster roster(directory);
   roster.wants("a");
@@ -78,6 +82,7 @@ void read_everything(const fs::path& path) {
   roster.applied_settings();
   for (const cluster::NodeSpec& spec : roster.wanted_nodes({})) roster.node_status(spec.name);
   cluster::add_node(roster, cluster::Role::kRank, {"a"}, true);
+  directory.definition();
 }
 
 }  // namespace
@@ -87,6 +92,11 @@ void fuzz(ByteView input) try {
   const std::string file = kFiles[decoder.next<uint8_t>() % std::size(kFiles)];
   const ByteView contents = decoder.rest();
   fs::path path = make_directory();
+  if (file == "invitation") {
+    // Only a new directory calls the invitation's hosts, and waits 15 s for an answer.
+    const study::StudyDirectory first(path);
+    study::StudyDirectory::adopt(path / "copy", first.identity_text(), {first.secret()});
+  }
   fs::remove(path / study::Entry::kSpare / file);  // or that would be read instead
   write_file(path / file, resealed(file, contents));
   if (file == "invitation") {
