@@ -4,8 +4,8 @@
 #include <quorra/quorra.h>
 
 #include "platform/base/errors.h"
-#include "study/directory/trust.h"
 #include "platform/os/held_folder.h"
+#include "study/directory/trust.h"
 
 namespace quorra::cli {
 
@@ -39,7 +39,8 @@ int Command::main(int argc, char** argv) {
     if (app.exit(error) == 0) return 0;
   } catch (const std::exception& error) {
     std::fflush(stdout);
-    std::fprintf(stderr, "error: %s\n", with_ordinary_paths(error.what()).c_str());  // fmt would throw on a full disk
+    std::fprintf(stderr, "error: %s\n",
+                 with_ordinary_paths(error.what()).c_str());  // fmt would throw on a full disk
   }
   return kRefused;
 }

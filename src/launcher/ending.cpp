@@ -3,8 +3,8 @@
 #include <nlohmann/json.hpp>
 
 #include "platform/os/files.h"
-#include "study/directory/entries.h"
 #include "platform/os/held_folder.h"
+#include "study/directory/entries.h"
 
 namespace quorra::launcher {
 

@@ -73,7 +73,8 @@ class Shift {
         return std::make_unique<PackedScheduler>(PackedScheduler::Config{
             further_ ? timeline + "-" + allocation.name : timeline, runs.packed, allocation,
             [this](JobId id) { return work_dirs_.work_dir(id); },
-            directory_.path() / study::Entry::kLauncher / "checks" / allocation.name, work_dirs_.are_guarded()});
+            directory_.path() / study::Entry::kLauncher / "checks" / allocation.name,
+            work_dirs_.are_guarded()});
     }
     QUORRA_CHECK(false);
   }

@@ -11,8 +11,8 @@
 #include "launcher/slurm_scheduler.h"
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
-#include "study/sampling/placeholders.h"
 #include "platform/os/held_folder.h"
+#include "study/sampling/placeholders.h"
 
 namespace quorra::launcher {
 namespace {
@@ -61,7 +61,8 @@ std::string rank_script(const JobSpec& spec) {
   for (const char* name : {"PATH", "LD_LIBRARY_PATH", "PYTHONPATH", "QUORRA_GROUP"}) {
     if (const char* value = std::getenv(name)) environment.emplace(name, value);
   }
-  std::string script = spec.guarded_entry.empty() ? fmt::format("cd {} || exit\n", shell_line({spec.work_dir})) : "";
+  std::string script =
+      spec.guarded_entry.empty() ? fmt::format("cd {} || exit\n", shell_line({spec.work_dir})) : "";
   for (const auto& [name, value] : environment) {
     script += fmt::format("export {}\n", shell_line({name + "=" + value}));
   }
@@ -72,7 +73,8 @@ std::string rank_script(const JobSpec& spec) {
 // command joins its words for another shell, as ssh does.
 std::vector<std::string> words_to_run_rank_script(const JobSpec& spec) {
   if (spec.guarded_entry.empty()) return {"/bin/sh", spec.work_dir / kRankScript};
-  return {"/bin/sh", "-c", fmt::format(":; {}; exec /bin/sh ./{}", spec.guarded_entry, kRankScript)};
+  return {"/bin/sh", "-c",
+          fmt::format(":; {}; exec /bin/sh ./{}", spec.guarded_entry, kRankScript)};
 }
 
 }  // namespace
@@ -218,9 +220,10 @@ std::vector<std::string> PackedScheduler::launch_on(const NodePool::Placement& p
   write_input(node_file, lines);
   // The command starts in the file's folder, but a script may have left that.
   const bool by_name = !config_.guarded || config_.spec.script;
-  const study::Placeholders values = {{"ranks", std::to_string(all_ranks)},
-                                      {"nodefile", by_name ? node_file : "." / node_file.filename()},
-                                      {"hosts", fmt::format("{}", fmt::join(hosts, ","))}};
+  const study::Placeholders values = {
+      {"ranks", std::to_string(all_ranks)},
+      {"nodefile", by_name ? node_file : "." / node_file.filename()},
+      {"hosts", fmt::format("{}", fmt::join(hosts, ","))}};
   std::vector<std::string> words = launch_;
   for (std::string& word : words) word = study::fill(word, values);
   return words;

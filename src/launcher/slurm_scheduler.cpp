@@ -167,8 +167,7 @@ ToolResult SlurmScheduler::submit(JobId id, const JobSpec& spec,
   command.insert(command.end(),
                  {"--parsable", "--no-requeue", "--job-name=" + job_name_,
                   fmt::format("--comment=run:{}:attempt:{}", id.run, id.attempt),
-                  "--chdir=" + spec.work_dir.string(), "--output=" + log,
-                  "--wrap=" + line});
+                  "--chdir=" + spec.work_dir.string(), "--output=" + log, "--wrap=" + line});
   Environment environment = spec.environment;
   environment.insert(environment_.begin(), environment_.end());
   return run_tool(command, environment, kToolLimit);

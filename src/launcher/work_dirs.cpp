@@ -11,12 +11,12 @@
 
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
+#include "platform/os/held_folder.h"
 #include "platform/os/process.h"
 #include "study/directory/claim.h"
 #include "study/directory/entries.h"
 #include "study/directory/spare.h"
 #include "study/directory/trust.h"
-#include "platform/os/held_folder.h"
 
 namespace quorra::launcher {
 namespace {
@@ -55,7 +55,8 @@ void copy_file_filled(const fs::path& from, const fs::path& to, const study::Pla
   copy.close();  // where NFS reports a spent quota
   if (!copy) throw fs::filesystem_error("cannot write", to, {errno, std::generic_category()});
   const fs::perms by_others = fs::perms::group_write | fs::perms::others_write;
-  fs::permissions(reach(to), (fs::status(reach(from)).permissions() | fs::perms::owner_write) & ~by_others);
+  fs::permissions(reach(to),
+                  (fs::status(reach(from)).permissions() | fs::perms::owner_write) & ~by_others);
 }
 
 // Whether this is a study's directory, or Quorra's own entry in one. A case's folder may hold
@@ -65,7 +66,8 @@ bool belongs_to_a_study(const fs::path& path) {
     const auto has = [&](study::Entry entry) {
       return fs::exists(reach(folder / entry)) || fs::exists(reach(study::spare_of(folder, entry)));
     };
-    return fs::is_directory(reach(folder)) && has(study::Entry::kIdentity) && has(study::Entry::kSecret);
+    return fs::is_directory(reach(folder)) && has(study::Entry::kIdentity) &&
+           has(study::Entry::kSecret);
   };
   const auto names_it = [&](const study::EntryFacts& facts) {
     const bool input = facts.entry == study::Entry::kStudyFile ||
@@ -96,7 +98,8 @@ void set_aside(const fs::path& path) {
   fs::path aside = path;
   while (fs::exists(fs::symlink_status(aside))) aside += ".earlier";
   fs::rename(path, aside);
-  spdlog::warn("{} was there already, and is now called {}", with_ordinary_paths(path), with_ordinary_paths(aside));
+  spdlog::warn("{} was there already, and is now called {}", with_ordinary_paths(path),
+               with_ordinary_paths(aside));
 }
 
 std::vector<std::string> words_in(std::string line) {
@@ -150,7 +153,8 @@ std::string guard(const fs::path& work_dir, const std::string& claim) {
   return fmt::format(
       "cd {0} && [ -O . ] && [ $(command -p stat -c %a .) = {1:o} ] && [ -e {2} ] || "
       "{{ echo {0} is not the work directory that Quorra made. >&2; exit 1; }}",
-      shell_line({work_dir}), static_cast<unsigned>(fs::status(reach(work_dir)).permissions()), mark);
+      shell_line({work_dir}), static_cast<unsigned>(fs::status(reach(work_dir)).permissions()),
+      mark);
 }
 
 }  // namespace
@@ -202,7 +206,8 @@ JobSpec WorkDirs::prepare(JobId id) try {
   if (guarded_) spec.guarded_entry = guard(spec.work_dir, spec.environment["QUORRA_CLAIM"]);
   return spec;
 } catch (const fs::filesystem_error& error) {
-  throw StartRefused(fmt::format("its work directory could not be prepared: {}", with_ordinary_paths(error.what())),
+  throw StartRefused(fmt::format("its work directory could not be prepared: {}",
+                                 with_ordinary_paths(error.what())),
                      !may_pass(error.code().value()));
 } catch (const FileError& error) {
   throw StartRefused(error.what(), !may_pass(error.code()));
@@ -304,7 +309,8 @@ std::string WorkDirs::anchored(const std::string& argument, const fs::path& work
   const bool outside = path.starts_with("../");
   if (!outside && (present(work_dir / path) || is_fed(path, study_.runs.command))) return argument;
   const fs::path target = study_.home / path;
-  if (!is_beside_the_study_file(path) || !(outside || fs::is_regular_file(reach(target)))) return argument;
+  if (!is_beside_the_study_file(path) || !(outside || fs::is_regular_file(reach(target))))
+    return argument;
   return argument.substr(0, start) + (outside ? target : target.lexically_normal()).string();
 }
 

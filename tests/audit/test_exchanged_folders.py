@@ -109,7 +109,9 @@ def test_a_job_is_not_started_in_a_strangers_work_directory(make_cluster, tmp_pa
     assert not mark.exists()
 
 
-def test_a_rank_keeps_no_data_in_a_folder_that_was_exchanged_after_its_check(make_cluster, tmp_path):
+def test_a_rank_keeps_no_data_in_a_folder_that_was_exchanged_after_its_check(
+    make_cluster, tmp_path
+):
     study = make_cluster({"server": {"ranks": 1}})
     data = below_a_common_folder(study) / "data"
     study.dir = study.home / "study"

@@ -17,8 +17,8 @@
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
-#include "study/mesh/study_fingerprint.h"
 #include "platform/os/held_folder.h"
+#include "study/mesh/study_fingerprint.h"
 
 namespace quorra::api {
 namespace {

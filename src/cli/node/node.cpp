@@ -10,10 +10,10 @@
 
 #include "cli/node/stamp.h"
 #include "cluster/supervisor/processes.h"
+#include "platform/os/held_folder.h"
 #include "study/config/study_file.h"
 #include "study/directory/origin.h"
 #include "study/directory/trust.h"
-#include "platform/os/held_folder.h"
 
 namespace quorra::cli {
 namespace {

@@ -18,12 +18,12 @@
 #include "platform/etcd/etcd_store.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
+#include "platform/os/held_folder.h"
 #include "platform/os/os_disk.h"
 #include "rank/rank.h"
 #include "study/descriptors.h"
 #include "study/directory/high_water_mark.h"
 #include "study/sizing/plan.h"
-#include "platform/os/held_folder.h"
 
 namespace quorra::cli {
 namespace {

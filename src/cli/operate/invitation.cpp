@@ -8,10 +8,10 @@
 #include "cli/operate/turn.h"
 #include "cluster/roster/gossip.h"
 #include "platform/os/files.h"
+#include "platform/os/held_folder.h"
 #include "study/directory/origin.h"
 #include "study/directory/spare.h"
 #include "study/directory/trust.h"
-#include "platform/os/held_folder.h"
 
 namespace quorra::cli {
 namespace {

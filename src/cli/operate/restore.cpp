@@ -7,9 +7,9 @@
 #include "cluster/roster/gossip.h"
 #include "cluster/roster/node_lock.h"
 #include "platform/os/files.h"
+#include "platform/os/held_folder.h"
 #include "study/directory/high_water_mark.h"
 #include "study/directory/origin.h"
-#include "platform/os/held_folder.h"
 
 namespace quorra::cli {
 namespace {
@@ -25,7 +25,9 @@ bool leads_to(const fs::path& one, const fs::path& other) try {
   return false;
 }
 
-bool is_shared(const fs::path& lock) { return fs::exists(reach(lock)) && fs::hard_link_count(reach(lock)) > 1; }
+bool is_shared(const fs::path& lock) {
+  return fs::exists(reach(lock)) && fs::hard_link_count(reach(lock)) > 1;
+}
 
 void check_stopped(const study::StudyDirectory& backup, const RestoreOptions& options) {
   cluster::Roster roster(backup, cluster::Roster::Changes::kInMemory);

@@ -8,8 +8,8 @@
 #include "cli/operate/supervisors.h"
 #include "cluster/roster/host_config.h"
 #include "platform/os/files.h"
-#include "platform/os/process.h"
 #include "platform/os/held_folder.h"
+#include "platform/os/process.h"
 
 namespace quorra::cli {
 namespace {

@@ -9,8 +9,8 @@
 #include "platform/etcd/client.h"
 #include "platform/os/certificates.h"
 #include "platform/os/descriptor_limit.h"
-#include "platform/os/os_disk.h"
 #include "platform/os/held_folder.h"
+#include "platform/os/os_disk.h"
 
 namespace quorra::cluster {
 namespace {
@@ -77,7 +77,8 @@ void MemberProcess::start(const JoinTicket& ticket, bool alone) {
   note_alone(alone);
   const Descriptor log(open_file(path(kLog).c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600));
   const Descriptor folder(open_file(directory_.c_str(), O_PATH | O_DIRECTORY));
-  if (!folder) throw DiskError(fmt::format("cannot open {}: {}", directory_.string(), error_text()));
+  if (!folder)
+    throw DiskError(fmt::format("cannot open {}: {}", directory_.string(), error_text()));
   process_.emplace(
       ProcessSpec{.command = command(ticket, alone),
                   // With more, Go spends a third as much again on waking its threads.

@@ -10,8 +10,8 @@
 #include <utility>
 
 #include "platform/os/files.h"
-#include "study/directory/spare.h"
 #include "platform/os/held_folder.h"
+#include "study/directory/spare.h"
 
 namespace quorra::cluster {
 namespace {

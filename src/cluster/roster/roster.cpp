@@ -5,9 +5,9 @@
 
 #include "cluster/roster/node_lock.h"
 #include "platform/os/files.h"
+#include "platform/os/held_folder.h"
 #include "study/config/study_file.h"
 #include "study/directory/spare.h"
-#include "platform/os/held_folder.h"
 
 namespace quorra::protocol {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, run_count, concurrency, max_attempts)

@@ -7,8 +7,8 @@
 
 #include "cluster/roster/assignment.h"
 #include "platform/os/files.h"
-#include "study/config/study_file.h"
 #include "platform/os/held_folder.h"
+#include "study/config/study_file.h"
 
 namespace quorra::cluster {
 namespace {

@@ -112,7 +112,8 @@ Writers writers_of(const std::filesystem::path& path, const struct stat& status)
   // With a list, the group's bits are the most that any of its entries may grant.
   if (!(status.st_mode & S_IWGRP)) return writers;
   std::vector<char> list(kLongestAttribute);
-  list.resize(std::max<ssize_t>(0, lgetxattr(reach(path).c_str(), kAccessList, list.data(), list.size())));
+  list.resize(
+      std::max<ssize_t>(0, lgetxattr(reach(path).c_str(), kAccessList, list.data(), list.size())));
   if (list.empty()) writers.groups.push_back(status.st_gid);
   posix_acl_xattr_entry entry;
   for (size_t at = sizeof(posix_acl_xattr_header); at + sizeof entry <= list.size();

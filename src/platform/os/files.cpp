@@ -30,7 +30,9 @@ namespace fs = std::filesystem;
 }
 
 // Not made absolute: the current folder stays the same when it is renamed, but its path does not.
-fs::path folder_of(const fs::path& path) { return path.has_parent_path() ? path.parent_path() : "."; }
+fs::path folder_of(const fs::path& path) {
+  return path.has_parent_path() ? path.parent_path() : ".";
+}
 
 std::optional<struct stat> status_of(const fs::path& path) {
   struct stat status;
@@ -215,7 +217,8 @@ FileError::FileError(std::string_view action, const fs::path& path, int code)
 static bool is_within_an_opened_folder(fs::path folder) {
   for (; folder.has_relative_path(); folder = folder.parent_path()) {
     struct stat own, note;
-    if (::stat(reach(folder).c_str(), &own) != 0 || (own.st_mode & 07777) != kOpenToGroup) return false;
+    if (::stat(reach(folder).c_str(), &own) != 0 || (own.st_mode & 07777) != kOpenToGroup)
+      return false;
     if (::lstat(reach(folder / kNoteOfOpening).c_str(), &note) == 0 && S_ISREG(note.st_mode) &&
         note.st_uid == own.st_uid &&
         try_read_file(folder / kNoteOfOpening).value_or("").starts_with(kOpeningWords)) {
@@ -230,8 +233,10 @@ bool make_folder(const fs::path& folder) {
   if (may_pass(errno)) return false;
   const fs::path above = folder_of(folder);
   struct stat status;
-  if (above == folder || !make_folder(above) || ::stat(reach(above).c_str(), &status) != 0) return false;
-  const bool shared = (status.st_mode & 07777) == kOpenToGroup && is_within_an_opened_folder(fs::absolute(above));
+  if (above == folder || !make_folder(above) || ::stat(reach(above).c_str(), &status) != 0)
+    return false;
+  const bool shared =
+      (status.st_mode & 07777) == kOpenToGroup && is_within_an_opened_folder(fs::absolute(above));
   if (::mkdir(reach(folder).c_str(), shared ? kOpenToGroup : S_IRWXU) != 0) return errno == EEXIST;
   return sync_name_of(folder);
 }

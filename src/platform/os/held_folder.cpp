@@ -120,8 +120,9 @@ HeldFolder FolderOnTrial::hold() const {
   const Holding before = all.by_name[real_path_];
   HeldFolder held = before.real_path == real_path_.native() ? before.folder.lock() : nullptr;
   if (held && is_new) {  // what lay in the old one is not in this one
-    std::erase_if(all.by_name,
-                  [&](const auto& entry) { return entry.first.starts_with(real_path_.native() + "/"); });
+    std::erase_if(all.by_name, [&](const auto& entry) {
+      return entry.first.starts_with(real_path_.native() + "/");
+    });
   }
   // The number stays the same, since another thread may be about to use it.
   int number = -1;

@@ -13,9 +13,9 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/file_pool.h"
 #include "platform/os/files.h"
+#include "platform/os/held_folder.h"
 #include "platform/os/os_file.h"
 #include "platform/os/process_id.h"
-#include "platform/os/held_folder.h"
 
 namespace quorra::inline platform {
 namespace {

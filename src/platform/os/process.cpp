@@ -21,8 +21,8 @@
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
-#include "platform/os/signals_blocked.h"
 #include "platform/os/held_folder.h"
+#include "platform/os/signals_blocked.h"
 
 namespace quorra::inline platform {
 namespace {
@@ -113,7 +113,8 @@ int execute(const std::vector<std::string>& candidates, char** words, char** var
 
 // If it cannot become the program, it writes the error to `report`.
 [[noreturn]] void become(const ProcessSpec& spec, const std::vector<std::string>& candidates,
-                         char** words, char** variables, const char* work_dir, pid_t parent, int report) {
+                         char** words, char** variables, const char* work_dir, pid_t parent,
+                         int report) {
   if (spec.dies_with_parent) {
     ::prctl(PR_SET_PDEATHSIG, SIGKILL);
     if (::getppid() != parent) ::_exit(1);
@@ -122,7 +123,8 @@ int execute(const std::vector<std::string>& candidates, char** words, char** var
   if (spec.forbid_preallocation) forbid_preallocation();
   if (spec.timer_slack.count() > 0) ::prctl(PR_SET_TIMERSLACK, spec.timer_slack.count());
   reset_signals(spec.default_signals);
-  const bool ready = (!*work_dir || ::chdir(work_dir) == 0) && arrange_descriptors(spec.output, spec.lent_folder, report);
+  const bool ready = (!*work_dir || ::chdir(work_dir) == 0) &&
+                     arrange_descriptors(spec.output, spec.lent_folder, report);
   const int error = ready ? execute(candidates, words, variables) : errno;
   std::ignore = ::write(report, &error, sizeof error);
   ::_exit(127);
@@ -147,7 +149,9 @@ pid_t try_to_start(const ProcessSpec& spec) {
     const Descriptor report(ends[1]);
     const SignalsBlocked blocked;  // so that none of our handlers runs in the child
     child = ::vfork();
-    if (child == 0) become(spec, candidates, words.data(), variables.data(), work_dir.c_str(), parent, report.get());
+    if (child == 0)
+      become(spec, candidates, words.data(), variables.data(), work_dir.c_str(), parent,
+             report.get());
   }
   int error = 0;
   if (child < 0 || TEMP_FAILURE_RETRY(::read(reports.get(), &error, sizeof error)) <= 0) {
@@ -172,7 +176,8 @@ Environment own_environment() {
 
 bool is_executable(const std::filesystem::path& file) {
   std::error_code ignored;
-  return std::filesystem::is_regular_file(reach(file), ignored) && ::access(reach(file).c_str(), X_OK) == 0;
+  return std::filesystem::is_regular_file(reach(file), ignored) &&
+         ::access(reach(file).c_str(), X_OK) == 0;
 }
 
 const std::filesystem::path& own_program() {

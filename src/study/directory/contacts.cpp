@@ -7,8 +7,8 @@
 
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
-#include "study/directory/entries.h"
 #include "platform/os/held_folder.h"
+#include "study/directory/entries.h"
 
 namespace quorra::study {
 namespace {

@@ -4,8 +4,8 @@
 
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
-#include "study/directory/spare.h"
 #include "platform/os/held_folder.h"
+#include "study/directory/spare.h"
 
 namespace quorra::study {
 namespace {
@@ -37,7 +37,8 @@ std::optional<Record> record_in(const std::optional<std::string>& contents) {
 bool renew_copy(const fs::path& file, bool was_ours, const std::string& old_text,
                 const std::string& text) {
   if (text.empty()) return false;
-  if (std::error_code error; fs::symlink_status(reach(file), error).type() != fs::file_type::not_found) {
+  if (std::error_code error;
+      fs::symlink_status(reach(file), error).type() != fs::file_type::not_found) {
     if (!was_ours) return false;
     const std::optional<std::string> present = try_read_file(file);
     if (present != old_text || present == text) return present == text;

@@ -11,11 +11,11 @@
 #include <sstream>
 
 #include "platform/os/files.h"
+#include "platform/os/held_folder.h"
 #include "study/directory/high_water_mark.h"
 #include "study/directory/origin.h"
 #include "study/directory/spare.h"
 #include "study/directory/trust.h"
-#include "platform/os/held_folder.h"
 
 namespace quorra::study {
 namespace {
@@ -156,7 +156,9 @@ void StudyDirectory::check_vacant(const fs::path& path) {
     const fs::path entry = path / facts.entry;
     const bool at_stake = facts.kind == EntryKind::kResult || facts.entry == Entry::kRuns ||
                           (!begun && !may_be_the_users(facts.entry));
-    if (!at_stake || !is_there(entry) || (fs::is_directory(reach(entry)) && fs::is_empty(reach(entry)))) continue;
+    if (!at_stake || !is_there(entry) ||
+        (fs::is_directory(reach(entry)) && fs::is_empty(reach(entry))))
+      continue;
     if (facts.entry == Entry::kSpare && has_only_drafts(entry)) continue;
     throw UserError(
         fmt::format("{} exists already, and a new study needs that name for itself.\n  Nothing was "

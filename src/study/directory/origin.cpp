@@ -15,9 +15,9 @@
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
+#include "platform/os/held_folder.h"
 #include "study/directory/spare.h"
 #include "study/directory/trust.h"
-#include "platform/os/held_folder.h"
 
 namespace quorra::study {
 namespace {
@@ -91,9 +91,10 @@ bool agree_if_known(uint64_t a, uint64_t b) { return a == b || a == 0 || b == 0;
 bool may_be_renumbered(const fs::path& folder, uint64_t birth_of_file) {
   struct statfs about_disk {};
   struct statx about {};
-  return ::statfs(reach(folder).c_str(), &about_disk) == 0 && about_disk.f_type == OVERLAYFS_SUPER_MAGIC &&
-         ::statx(AT_FDCWD, reach(folder).c_str(), 0, STATX_BTIME, &about) == 0 && birth_of(about) != 0 &&
-         birth_of(about) <= birth_of_file;
+  return ::statfs(reach(folder).c_str(), &about_disk) == 0 &&
+         about_disk.f_type == OVERLAYFS_SUPER_MAGIC &&
+         ::statx(AT_FDCWD, reach(folder).c_str(), 0, STATX_BTIME, &about) == 0 &&
+         birth_of(about) != 0 && birth_of(about) <= birth_of_file;
 }
 
 constexpr char kOwnerSuffix[] = ".timeline";

@@ -25,7 +25,8 @@ std::optional<std::string> text_in(Entry entry, const std::optional<std::string>
 int mode_of(const fs::path& study_path, Entry entry) {
   if (entry != Entry::kSecret) return 0644;
   for (const fs::path& file : {study_path / entry, spare_of(study_path, entry)}) {
-    if (is_there(file)) return 0600 | (static_cast<int>(fs::status(reach(file)).permissions()) & 0040);
+    if (is_there(file))
+      return 0600 | (static_cast<int>(fs::status(reach(file)).permissions()) & 0040);
   }
   return 0600;
 }

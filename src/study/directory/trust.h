@@ -37,11 +37,11 @@ class Trust {
   // Whether it would pass, and so can be read without harm.
   bool accepts(const FolderOnTrial& folder) const;
   bool trusts_owner_of(const FolderOnTrial& folder) const;
-  // Like check(), for an entry of a folder that has been checked, and for `levels` of entries within it.
-  // What others cannot reach, because the folder is closed to them, may have any mode.
+  // Like check(), for an entry of a folder that has been checked, and for `levels` of entries
+  // within it. What others cannot reach, because the folder is closed to them, may have any mode.
   void check_entry(const std::filesystem::path& entry, int levels) const;
-  // Creates, checks and holds a study's folder in a --data-dir. That is checked too, but may be like
-  // /tmp. Nothing if it cannot be created, in which case it must not be used; errno says why.
+  // Creates, checks and holds a study's folder in a --data-dir. That is checked too, but may be
+  // like /tmp. Nothing if it cannot be created, in which case it must not be used; errno says why.
   HeldFolder make_data_folder(const std::filesystem::path& folder) const;
   // The same, for a command that only reads. Nothing if the folder is not there.
   HeldFolder hold_data_folder(const std::filesystem::path& folder) const;
