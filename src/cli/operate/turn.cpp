@@ -7,10 +7,10 @@
 #include <thread>
 
 #include "platform/os/files.h"
+#include "platform/os/held_folder.h"
 #include "platform/os/process_id.h"
 #include "study/directory/spare.h"
 #include "study/directory/trust.h"
-#include "platform/os/held_folder.h"
 
 namespace quorra::cli {
 namespace {

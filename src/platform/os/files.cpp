@@ -113,8 +113,7 @@ thread_local std::function<void()> write_guard;
 
 fs::path draft_of(const fs::path& path) {
   return folder_of(path) / fmt::format(".{}.{:x}{}", path.filename().string(),
-                                                        std::random_device()(),
-                                                        write_guard ? kGuardedSuffix : "");
+                                       std::random_device()(), write_guard ? kGuardedSuffix : "");
 }
 
 bool rename_draft(const fs::path& draft, const fs::path& path) {
@@ -251,7 +250,8 @@ bool is_same_file(const fs::path& one, const fs::path& other) {
 bool is_there_now(const fs::path& path) {
   struct statx status {};
   if (look([&] {
-        return ::statx(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC, STATX_NLINK, &status) == 0;
+        return ::statx(AT_FDCWD, reach(path).c_str(), AT_STATX_FORCE_SYNC, STATX_NLINK, &status) ==
+               0;
       })) {
     return status.stx_nlink > 0;
   }
@@ -320,7 +320,8 @@ void create_empty_file(const fs::path& path) {
 }
 
 void remove_file(const fs::path& path) {
-  if (::unlink(reach_name(path).c_str()) != 0 && errno != ENOENT) throw FileError("remove", path, errno);
+  if (::unlink(reach_name(path).c_str()) != 0 && errno != ENOENT)
+    throw FileError("remove", path, errno);
 }
 
 bool overwrite_file(const fs::path& path, std::string_view contents) {
