@@ -8,6 +8,7 @@
 #include "cli/operate/original.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
+#include "cluster/roster/node_lock.h"
 #include "cluster/supervisor/processes.h"
 #include "study/config/study_file.h"
 #include "study/directory/trust.h"
@@ -48,9 +49,10 @@ std::vector<cluster::NodeSpec> named_nodes(const cluster::Roster& roster,
 
 void check_enough_remain(const cluster::Roster& roster, const study::ServerSpec& server,
                          const std::vector<cluster::NodeSpec>& leaving) {
-  const std::map<cluster::Role, size_t> least = {{cluster::Role::kRank, server.replicas},
-                                                 {cluster::Role::kCoordinator, 1},
-                                                 {cluster::Role::kEtcd, server.etcd.empty()}};
+  const std::map<cluster::Role, size_t> least = {
+      {cluster::Role::kRank, study::fewest_replicas(server)},
+      {cluster::Role::kCoordinator, 1},
+      {cluster::Role::kEtcd, server.etcd.empty()}};
   for (const auto& [role, needed] : least) {
     const size_t left =
         std::ranges::count_if(cluster::active(roster, role), [&](const cluster::NodeSpec& spec) {
@@ -62,6 +64,25 @@ void check_enough_remain(const cluster::Roster& roster, const study::ServerSpec&
                     "drained. Add another first, with `quorra server`.",
                     left, cluster::name_of(role), needed));
   }
+}
+
+// Those hosts would lose their servers, though they are more likely to be serving than this one is.
+void check_not_cut_off(const cluster::Roster& roster, const RollCall& roll) {
+  std::set<std::string> running = roll.silent;
+  std::erase_if(running, [&](const std::string& host) {
+    return !roster.is_running(cluster::supervisor_name(host));
+  });
+  if (running.size() <= roll.up.size()) return;
+  // A host that has only just died still seems to hold its lock.
+  const cluster::LockWatch locks(roster.lock_files());
+  std::erase_if(running, [&](const std::string& host) {
+    return !locks.is_held(roster.lock_file(cluster::supervisor_name(host)));
+  });
+  if (running.size() <= roll.up.size()) return;
+  throw UserError(fmt::format(
+      "{} are running, but do not answer, so this machine may be cut off.\n  Nothing was drained. "
+      "Give the command on one of those, or switch them off first.",
+      fmt::join(running, ", ")));
 }
 
 // Or the study would be handed to hosts that are dead.
@@ -84,8 +105,8 @@ void check_some_answer(const cluster::Roster& roster, const std::set<std::string
 
 // Throws if, for as long as `patience`, too few of the other ranks are up to take over the shards.
 void await_live_ranks(const study::StudyDirectory& directory,
-                      const std::vector<cluster::NodeSpec>& leaving, std::chrono::seconds patience,
-                      std::string_view consequence) try {
+                      const std::vector<cluster::NodeSpec>& leaving, uint32_t replicas,
+                      std::chrono::seconds patience, std::string_view consequence) try {
   api::ApiClient api(api::api_access(directory), 0ms);
   for (const auto deadline = std::chrono::steady_clock::now() + patience;;
        std::this_thread::sleep_for(kPoll)) {
@@ -104,7 +125,6 @@ void await_live_ranks(const study::StudyDirectory& directory,
         ++up;
       }
     }
-    const uint32_t replicas = status.at("replicas");
     if (!any_to_move || down.empty() || up >= replicas) return;
     if (std::chrono::steady_clock::now() < deadline) continue;
     throw UserError(
@@ -116,25 +136,16 @@ void await_live_ranks(const study::StudyDirectory& directory,
   if (!error.temporary()) throw;  // otherwise the drain's own requests say what is wrong
 }
 
-// The roster is about to choose coordinators and etcd members afresh. Returns the hosts that
-// answer.
-std::set<std::string> pass_over_silent_hosts(const study::StudyDirectory& directory,
-                                             cluster::Roster& roster,
-                                             const std::vector<cluster::NodeSpec>& leaving) {
-  const bool only_ranks = std::ranges::all_of(
-      leaving, [](const cluster::NodeSpec& spec) { return spec.role == cluster::Role::kRank; });
-  if (only_ranks) return {};
-  const RollCall roll = call_the_roll(directory, roster);
-  for (const std::string& host : roll.silent) {
-    if (roster.absence(host) == cluster::Absence::kNone)
-      cluster::set_absent(roster, host, cluster::Absence::kSilent);
-  }
-  return roll.up;
+bool are_all_ranks(const std::vector<cluster::NodeSpec>& nodes) {
+  return std::ranges::all_of(
+      nodes, [](const cluster::NodeSpec& spec) { return spec.role == cluster::Role::kRank; });
 }
 
-void set_state(cluster::Roster& roster, const std::string& name, cluster::NodeSpec::State state) {
+// Never back, since a rank that has been drained retires by itself.
+void advance(cluster::Roster& roster, const std::string& name, cluster::NodeSpec::State state) {
+  roster.refresh();
   cluster::NodeSpec spec = roster.spec(name).value();
-  spec.state = state;
+  spec.state = std::max(spec.state, state);
   roster.set(spec);
 }
 
@@ -160,29 +171,19 @@ Remaining ask_to_leave(api::ApiClient& api, const std::vector<cluster::NodeSpec>
   return remaining;
 }
 
-// A study that began with one rank may go back to it, and so to one copy. The coordinators restart
-// for that, and would refuse the drain until they had.
-void go_back_to_one_copy(const study::StudyDirectory& directory, cluster::Roster& roster,
-                         std::vector<cluster::NodeSpec> ranks) {
-  std::erase_if(ranks,
-                [](const cluster::NodeSpec& spec) { return spec.role != cluster::Role::kRank; });
-  const auto stays = [&](const cluster::NodeSpec& rank) {
-    return std::ranges::count(ranks, rank.name, &cluster::NodeSpec::name) == 0;
-  };
-  if (ranks.empty() || study::read_study(directory).server.replicas_given ||
-      std::ranges::count_if(cluster::active(roster, cluster::Role::kRank), stays) != 1)
-    return;
-  for (const cluster::NodeSpec& rank : ranks)
-    set_state(roster, rank.name, cluster::NodeSpec::State::kLeaving);
-  cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
-  api::ApiClient api(api::api_access(directory), kTimeout);
-  const auto deadline = std::chrono::steady_clock::now() + kTimeout;
-  while (api.get("/v1/status").at("replicas") != 1 && std::chrono::steady_clock::now() < deadline)
-    std::this_thread::sleep_for(kPoll);
+// So that a drain which cannot go on says why.
+void report_wait(api::ApiClient& api, std::set<std::string>& said) try {
+  const std::string wanted = api.get("/v1/status").at("waiting_for");
+  if (!wanted.empty() && said.insert(wanted).second) fmt::print(stderr, "Waiting for {}\n", wanted);
+} catch (const api::ApiError& error) {
+  if (!error.temporary()) throw;
 }
 
+// The ledger comes first, since it may refuse. Once it has the request, the leader finishes the
+// work, whatever becomes of this command.
 void drain_ranks(const study::StudyDirectory& directory, cluster::Roster& roster,
-                 const std::vector<cluster::NodeSpec>& leaving) {
+                 const std::vector<cluster::NodeSpec>& leaving, uint32_t replicas,
+                 Decided decided) {
   std::vector<cluster::NodeSpec> ranks = leaving;
   std::erase_if(ranks,
                 [](const cluster::NodeSpec& spec) { return spec.role != cluster::Role::kRank; });
@@ -194,19 +195,23 @@ void drain_ranks(const study::StudyDirectory& directory, cluster::Roster& roster
       } catch (const api::ApiError& error) {
         if (!error.temporary() || std::chrono::steady_clock::now() > deadline) throw;
       }
-      pass_over_silent_hosts(directory, roster, leaving);
-      stand_in_for_the_dead(directory, roster, leaving);
+      const RollCall roll = are_all_ranks(leaving) ? call_the_roll(directory, roster)
+                                                   : pass_over_silent_hosts(directory, roster);
+      stand_in_for_the_dead(directory, roster, leaving, roll.up, decided);
     }
   };
   Remaining remaining = ask();
   for (const cluster::NodeSpec& rank : ranks)
-    set_state(roster, rank.name, cluster::NodeSpec::State::kLeaving);
+    advance(roster, rank.name, cluster::NodeSpec::State::kLeaving);
   if (remaining.shards > 0) fmt::print("Moving {} shard copies to other ranks\n", remaining.shards);
   if (remaining.handoffs) fmt::print("Waiting for late shards to catch up\n");
   std::fflush(stdout);
+  std::set<std::string> said;
+  const auto quiet_until = std::chrono::steady_clock::now() + kShortTimeout;
   while (remaining.shards > 0 || remaining.votes || remaining.handoffs) {
     std::this_thread::sleep_for(kPoll);
-    await_live_ranks(directory, ranks, kTimeout, "The drain cannot finish.");
+    await_live_ranks(directory, ranks, replicas, kTimeout, "The drain cannot finish.");
+    if (std::chrono::steady_clock::now() > quiet_until) report_wait(api, said);
     remaining = ask();
   }
   // A takeover asks for their votes until a later entry records that they were given up.
@@ -251,31 +256,38 @@ void warn_of_launcher(const cluster::Roster& roster, const std::vector<cluster::
              launcher->host_config.host);
 }
 
-int drain(const std::string& path, const std::vector<std::string>& names) {
+int drain(const std::string& path, const std::vector<std::string>& names, Decided decided) {
   const study::StudyDirectory directory = open_original(path);
   study::check_owner(path);
   cluster::Roster roster(directory);
-  const std::set<std::string> silent = call_the_roll(directory, roster).silent;
+  const RollCall roll = call_the_roll(directory, roster);
   const std::vector<cluster::NodeSpec> named = named_nodes(roster, names);
   std::vector<cluster::NodeSpec> leaving = named;
   std::erase_if(leaving, [](const cluster::NodeSpec& spec) {
     return spec.state == cluster::NodeSpec::State::kRetired;
   });
-  const study::ServerSpec server = study::read_study(directory).server;
+  const study::ServerSpec server = cluster::last_started(roster).server;
+  const uint32_t replicas = study::fewest_replicas(server);
   check_enough_remain(roster, server, leaving);
-  check_some_answer(roster, silent, leaving);
-  await_live_ranks(directory, leaving, kShortTimeout, "Nothing was drained.");
+  check_some_answer(roster, roll.silent, leaving);
+  check_not_cut_off(roster, roll);
+  await_live_ranks(directory, leaving, replicas, kShortTimeout, "Nothing was drained.");
 
-  // With a host away, one copy would be too few to go on from.
-  if (silent.empty()) go_back_to_one_copy(directory, roster, leaving);
-  drain_ranks(directory, roster, leaving);
+  drain_ranks(directory, roster, leaving, replicas, decided);
   const bool was_serving = !await_service(directory, roster, 0s);
   // With fewer hosts, nodes that were not named may stop being wanted too.
   std::vector<cluster::NodeSpec> watched = roster.wanted_nodes(server);
   watched.insert(watched.end(), named.begin(), named.end());
-  const std::set<std::string> hosts_up = pass_over_silent_hosts(directory, roster, leaving);
+  // The roster is about to choose coordinators and etcd members afresh.
+  std::set<std::string> hosts_up;
+  if (!are_all_ranks(leaving)) hosts_up = pass_over_silent_hosts(directory, roster).up;
+  // Supervisors last, or a command that was killed would leave nodes that no host can run.
+  std::ranges::stable_sort(leaving, {}, &cluster::NodeSpec::role);
   for (const cluster::NodeSpec& spec : leaving)
-    set_state(roster, spec.name, cluster::NodeSpec::State::kRetired);
+    advance(roster, spec.name, cluster::NodeSpec::State::kRetired);
+  for (const cluster::NodeSpec& spec : leaving) {
+    if (spec.role == cluster::Role::kSupervisor) roster.set_joining(spec.host_config.host, {});
+  }
   cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
   cluster::stop_nodes(roster, leaving);
   await_handover(directory, roster, watched, hosts_up, was_serving);
@@ -291,7 +303,11 @@ Command::Action define(CLI::App& app) {
   const auto names = std::make_shared<std::vector<std::string>>();
   app.add_option("names", *names, "Nodes, or whole hosts; they need not be alive")->required();
   const auto path = add_directory_option(app);
-  return [=] { return drain(*path, *names); };
+  const auto unattended = std::make_shared<bool>();
+  app.add_flag("--unattended", *unattended)->group("");  // a supervisor drains a dead batch job
+  return [=] {
+    return drain(*path, *names, *unattended ? Decided::kByItsSilence : Decided::kByAPerson);
+  };
 }
 
 const Command kDrain("drain", "Retire nodes or hosts for good, once the study can do without them",

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "coordinator/coordinator.h"
 #include "protocol/ledger/ledger.h"
 #include "protocol/wire/inbound_channels.h"
@@ -28,6 +30,19 @@ struct LeaderContext {
   // A leader serves once an entry of its own term is published, because that also publishes
   // everything that earlier leaders may have shown.
   bool serving() const { return term != 0 && published_head().term == term; }
+
+  // How many holders each shard should have.
+  uint32_t copies_wanted() const {
+    if (!config.may_keep_one_copy) return config.replicas;
+    const auto& members = appended().members();
+    const auto stays = [](const auto& member) { return !member.second.draining; };
+    return members.size() > 1 && std::ranges::count_if(members, stays) == 1 ? 1 : config.replicas;
+  }
+  // How many must have a run before it counts. One is enough only once the ranks that leave hold
+  // nothing, or a run could be left with one of those alone.
+  uint32_t copies_to_commit() const {
+    return appended().loads().size() == 1 ? copies_wanted() : config.replicas;
+  }
 };
 
 }  // namespace quorra::coordinator

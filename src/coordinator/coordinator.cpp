@@ -142,6 +142,19 @@ class CoordinatorNode : public Coordinator {
 
 }  // namespace
 
+size_t count_heirs(const protocol::LedgerState& ledger, const Health& health,
+                   const RankName& rank) {
+  std::set<RankName> down;
+  if (!ledger.members().at(rank).draining && ledger.loads().contains(rank)) {
+    for (const RankHealth& each : health.ranks) {
+      if (each.state == RankHealth::State::kDown) down.insert(each.card.name);
+    }
+  }
+  return std::ranges::count_if(ledger.members(), [&](const auto& member) {
+    return member.first != rank && !member.second.draining && !down.contains(member.first);
+  });
+}
+
 std::unique_ptr<Coordinator> start_coordinator(Loop& loop, Network& network, MetaStore& store,
                                                HighWaterMark& high_water_mark,
                                                CoordinatorConfig config) {

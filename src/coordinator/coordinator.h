@@ -24,6 +24,9 @@ struct CoordinatorConfig {
   protocol::NodeCard card;
   study::Layout layout;
   uint32_t replicas = 2;
+  // All ranks but one may be drained, and that one then keeps the only copies. The quorums still go
+  // by `replicas`, so the others may be lost at any point on their way out.
+  bool may_keep_one_copy = false;
   protocol::Settings settings;  // at founding; later changes are submitted
   Duration rank_timeout = study::kDefaultRankTimeout;
   Duration least_hedge = study::kLeastHedge;
@@ -55,6 +58,13 @@ struct LateShards {
   Duration duration{};          // for which that rank has kept some shard late
 };
 
+// A voter that cannot be heard, and without which the study waits.
+struct MissingVote {
+  RankName rank;
+  bool replaceable = false;  // the study could go on if those of its host came back empty
+  bool certain = false;      // and that could hide no loss, since the others have forgotten nothing
+};
+
 // One coordinator's opinion at this moment. For display and pacing, never for answers.
 struct Health {
   bool leading = false;
@@ -67,11 +77,13 @@ struct Health {
   Term term = 0;
   Epoch epoch = 0;
   uint32_t committed = 0;
+  uint32_t replicas = 0;  // the copies that it keeps
   bool fully_replicated = false;
   // These two are left to amend_health.
   bool settled = false;  // it is as near to fully replicated as it will get by itself
   std::string weakness;  // why it is not that, though every copy has been made; or empty
   std::vector<RankHealth> ranks;
+  std::vector<MissingVote> missing_votes;
   std::vector<LateShards> late_shards;
   std::map<RunId, uint32_t> slabs_sent;  // of each live attempt
   // Those that are far slower than their peers, with how many times the usual each has taken.
@@ -81,6 +93,10 @@ struct Health {
   Duration hedge{};              // for which a run now waits for a late rank
   double commit_capacity = 0;    // runs a second that commits could sustain; 0 if unknown
 };
+
+// How many other ranks there are to take over this one's shards. Those that are down do not count,
+// unless its drain has begun, which then waits for them.
+size_t count_heirs(const protocol::LedgerState& ledger, const Health& health, const RankName& rank);
 
 // Call it only on its loop.
 class Coordinator {

@@ -6,6 +6,7 @@
 
 #include "coordinator/copies.h"
 #include "coordinator/describe.h"
+#include "coordinator/log/missing_votes.h"
 #include "protocol/wire/routes.h"
 #include "study/timeouts.h"
 
@@ -211,7 +212,7 @@ void Leader::direct_ranks(bool always) {
   const std::vector<Token>& sealed = attempts_.sealed();
   const Epoch published = context_.published().epoch();
   const Epoch replicated = Copies(context_.appended(), sessions_.views())
-                               .replicated(published, context_.config.replicas);
+                               .replicated(published, context_.copies_wanted());
   wire::Directive directive{
       .term = context_.term,
       .sequence = sequence_,
@@ -428,6 +429,7 @@ void Leader::describe(Health& health) const {
   if (health.waiting_for.empty()) health.waiting_for = missing_link();
   health.serving = context_.serving();
   health.term = context_.term;
+  health.replicas = context_.copies_wanted();
   health.published = published_index();
   health.epoch = context_.published().epoch();
   health.committed = context_.published().at(health.epoch).runs;
@@ -439,6 +441,7 @@ void Leader::describe(Health& health) const {
         return sessions_.at(holder.first).up() && sessions_.at(holder.first).channel_id != 0;
       });
   for (const auto& [name, rank] : sessions_.views()) health.ranks.push_back(health_of(name, rank));
+  if (!health.waiting_for.empty()) health.missing_votes = missing_votes(context_, sessions_);
   health.late_shards = stragglers_.late_shards();
   health.slabs_sent = attempts_.slabs_sent();
   health.slow_runs = attempts_.slow_runs();

@@ -168,3 +168,71 @@ def test_hosts_that_bring_only_ranks_outlive_the_first(site):
     assert n01.counts(0) and n01.is_replicated(20), n01.status()["weakness"]
     n01.off()
     assert n02.counts(1), n02.status()["waiting_for"]
+
+
+def lend(site, machine, *options):
+    words = ("server", "--dir", site.dir, "--host", machine.name, "--foreground", *options)
+    return machine.start("quorra", *words, stderr=subprocess.PIPE, text=True)
+
+
+def test_a_batch_job_that_is_killed_is_drained_by_the_host_that_stays(site):
+    n01, n02 = site.add("n01", "n02")
+    n01.must("up", site.file, "--host", "n01")
+    lend(site, n02)
+    wait_until(lambda: len(n01.nodes("rank")) == 3, "its rank")
+    assert n01.is_replicated() and n01.counts(0)
+    n02.off()
+    assert n01.counts(1, timeout=90), n01.status()["waiting_for"]
+    assert n01.manifest() == [0, 1]
+
+
+def test_a_batch_job_that_is_killed_as_it_drains_comes_back_with_its_ranks(site):
+    n01, n02 = site.add("n01", "n02")
+    n01.must("up", site.file, "--host", "n01")
+    job = lend(site, n02, "--ranks", 2)
+    wait_until(lambda: len(n01.nodes("rank")) == 4, "its ranks")
+    assert n01.is_replicated()
+
+    server = only_child(job)
+    os.kill(server, signal.SIGTERM)
+    assert any(line.startswith("Moving") for line in job.stderr)
+    for child in Path(f"/proc/{server}/task/{server}/children").read_text().split():
+        if "drain" in Path("/proc", child, "cmdline").read_text().split("\0"):
+            os.kill(int(child), signal.SIGSTOP)
+    wait_until(
+        lambda: sum(node["role"] == "rank" for node in n01.status()["nodes"]) == 2,
+        "its ranks to retire",
+    )
+    n02.off()
+    n02.on()
+    lend(site, n02, "--ranks", 2)
+
+    def states() -> list[str]:
+        return [rank["state"] for rank in n01.nodes("rank") if rank["host"] == "n02"]
+
+    wait_until(lambda: states() == ["up", "up"] and n01.is_replicated(1), "two ranks again", 40)
+
+
+def test_two_of_three_hosts_that_die_together_can_be_drained(site):
+    n01, n02, n03 = site.three_sharing(ranks=4)
+    assert n01.is_replicated()
+    n02.off()
+    n03.off()
+    n01.must("drain", "n02", "n03", timeout=80)
+    assert n01.counts(2) and n01.manifest() == [0, 1, 2]
+
+
+@pytest.mark.parametrize("directory", ["shared", "apart"])
+def test_a_drain_from_a_host_that_is_cut_off_does_no_lasting_harm(site, directory):
+    n01, n02, n03 = site.three_sharing() if directory == "shared" else site.three_apart()
+    n01.must("server", "--host", "n01", "--ranks", 1)
+    n01.plug("down")
+    assert not n01.accepts("drain", "n02", "n03", timeout=20)
+    n01.plug("up")
+
+    def is_whole() -> bool:
+        hosts = ({node["host"] for node in n01.nodes(role)} for role in ("rank", "etcd"))
+        return all(len(each) == 3 for each in hosts) and n01.is_replicated(1)
+
+    wait_until(is_whole, "each host to have its servers", 40)
+    assert n03.counts(2) and n02.manifest() == [0, 1, 2]

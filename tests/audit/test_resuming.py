@@ -43,7 +43,6 @@ def test_a_study_of_one_rank_that_a_host_joins_has_two_copies(site):
     assert n01.manifest() == [0, 1, 2]
 
 
-@pytest.mark.xfail(reason="a dead host cannot be drained down to one rank", strict=True)
 def test_a_dead_host_that_had_joined_a_study_of_one_rank_can_be_drained(site):
     site.revise(server={"ranks": 1})
     n01, n02 = site.add("n01", "n02")
@@ -53,6 +52,22 @@ def test_a_dead_host_that_had_joined_a_study_of_one_rank_can_be_drained(site):
 
     n02.off()
     n01.must("drain", "n02")
+    assert n01.counts(2) and n01.manifest() == [0, 1, 2]
+
+
+def test_a_study_goes_back_to_one_rank_though_the_host_dies_as_it_is_drained(site):
+    site.dir = site.local / "D"
+    site.revise(server={"ranks": 1})
+    n01, n02 = site.add("n01", "n02")
+    n01.must("up", site.file, "--host", "n01")
+    n01.must("invite", "invitation")
+    n02.must("server", "--invitation", "invitation", "--host", "n02", "--ranks", 2)
+    assert n01.counts(0, 1) and n01.is_replicated()
+
+    drain = n01.start("quorra", "drain", "n02", "--dir", site.dir)
+    wait_until(lambda: n01.status()["replicas"] == 1, "the drain to begin")
+    n02.off()
+    assert drain.wait() == 0
     assert n01.counts(2) and n01.manifest() == [0, 1, 2]
 
 
@@ -242,6 +257,48 @@ def test_a_reader_leaves_the_nodes_where_they_were(site):
     for reader in n01, *site.add("login"):
         reader.must("runs")
         assert hosts_of_nodes(n01) == before
+
+
+def test_a_reader_after_a_power_cut_lets_the_host_boot(site):
+    n01, login = site.add("n01", "login")
+    n01.must("up", site.file, "--host", "n01")
+    n01.off()
+    login.must("runs")
+    assert not login.processes()
+    n01.on()
+    n01.must("boot", "--host", "n01")
+    assert n01.counts(0, timeout=20), n01.status()["waiting_for"]
+
+
+def test_ranks_are_drained_though_the_start_did_not_wait(make_cluster):
+    cluster = make_cluster({"server": {"ranks": 3}}).up()
+    cluster.revise({"server": {"ranks": 2}})
+    cluster.up("--no-wait")
+    wait_until(lambda: len(cluster.nodes("rank")) == 2, "a rank to retire", 30)
+
+
+@pytest.mark.parametrize("fault", ["a failing disk", "a failed call"])
+def test_a_host_that_could_not_look_is_not_taken_to_lack_the_data(site, fault):
+    n01, n02 = site.add("n01", "n02")
+    data = ("--data-dir", site.home / "data")
+    n01.must("up", site.file, "--host", "n01", *data)
+    n01.must("down")
+    *hosts, shell = site.over(n01, n02)
+    script = site.home / "script"
+    if fault == "a failing disk":
+        script.write_text("#!/bin/sh\necho 'touch: Input/output error' >&2; exit 1\n")
+        n02.shell(f"mount --bind {script} $(command -v touch)")
+    else:
+        once = f"mkdir {site.home}/called && exit 255"
+        script.write_text(f'#!/bin/sh\n{once}\n{shell.format(host="n02")} "$1"\n')
+        shell = str(script)
+    script.chmod(0o700)
+
+    done = n01.quorra("up", site.file, *hosts, shell, *data)
+    if fault == "a failing disk":
+        assert done.returncode == 2 and "Input/output error" in done.stderr
+    else:
+        assert hosts_of_nodes(n01)["rank-1"] == "n02"
 
 
 def test_a_misspelt_host_can_be_corrected(site):

@@ -118,6 +118,11 @@ void check_node(const json& node) {
   for (const json& figure : object(node, "stats")) require(figure.is_number(), "stats", "numbers");
 }
 
+void check_missing_vote(const json& vote) {
+  text(vote, "rank");
+  for (const char* name : {"replaceable", "certain"}) flag(vote, name);
+}
+
 void check_late_shards(const json& late) {
   text(late, "rank");
   real(late, "seconds", kHuge);
@@ -138,6 +143,8 @@ void check_status(const json& status) {
   flag(status, "fully_replicated");
   if (status.contains("weakness")) text(status, "weakness");
   std::ranges::for_each(list(status, "nodes"), check_node);
+  if (status.contains("missing_votes"))
+    std::ranges::for_each(list(status, "missing_votes"), check_missing_vote);
   std::ranges::for_each(list(status, "late_shards"), check_late_shards);
   std::ranges::for_each(list(status, "slow_runs"), check_slow_run);
   if (!flag(status, "serving")) {

@@ -85,6 +85,13 @@ Json late_shards_json(const coordinator::Health& health) {
   return all;
 }
 
+Json missing_votes_json(const coordinator::Health& health) {
+  Json all = Json::array();
+  for (const auto& [rank, replaceable, certain] : health.missing_votes)
+    all.push_back({{"rank", rank}, {"replaceable", replaceable}, {"certain", certain}});
+  return all;
+}
+
 // Prometheus's text format.
 class Exposition {
  public:
@@ -183,10 +190,11 @@ Json status_without_ledger(const StudyInfo& study_info, const coordinator::Healt
           {"committed", nullptr},
           {"runs", nullptr},
           {"settings", nullptr},
-          {"replicas", study_info.study.server.replicas},
+          {"replicas", health.replicas ? health.replicas : study_info.study.server.replicas},
           {"fully_replicated", false},
           {"settled", false},
           {"weakness", ""},
+          {"missing_votes", missing_votes_json(health)},
           {"late_shards", late_shards_json(health)},
           {"commit_capacity", health.commit_capacity},
           {"slow_runs", slow_runs_json(health, study_info.layout.sends())},

@@ -2,6 +2,7 @@
 
 #include "api/service/routes.h"
 #include "platform/base/readable.h"
+#include "study/config/study_file.h"
 #include "study/directory/claim.h"
 #include "study/kept_values.h"
 #include "study/sampling/design.h"
@@ -307,17 +308,8 @@ void post_drain(RouteContext& context, const CallPtr& call) {
     if (!ledger.members().contains(drain.rank)) {
       throw http::Error(404, fmt::format("no rank is called '{}'. See the status.", drain.rank));
     }
-    // Ranks that are down cannot take its shards. A drain that has begun waits for them.
-    std::set<RankName> down;
-    if (!ledger.members().at(drain.rank).draining && ledger.loads().contains(drain.rank)) {
-      for (const coordinator::RankHealth& health : context.health().ranks) {
-        if (health.state == coordinator::RankHealth::State::kDown) down.insert(health.card.name);
-      }
-    }
-    const auto staying = std::ranges::count_if(ledger.members(), [&](const auto& member) {
-      return member.first != drain.rank && !member.second.draining && !down.contains(member.first);
-    });
-    const uint32_t replicas = context.study_info.study.server.replicas;
+    const size_t staying = coordinator::count_heirs(ledger, context.health(), drain.rank);
+    const uint32_t replicas = study::fewest_replicas(context.study_info.study.server);
     if (drain.draining && staying < replicas) {
       throw http::Error(400, fmt::format("without {}, {} ranks would have to hold {} replicas. "
                                          "Add a rank first, or bring back one that is down.",

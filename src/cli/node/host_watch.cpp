@@ -44,8 +44,7 @@ void HostWatch::amend(coordinator::Health& health) {
       working.ranks.insert(rank.card.host);
     }
   }
-  const cluster::Weakness weakness =
-      cluster::find_weakness(plan, working, node_.study().server.replicas);
+  const cluster::Weakness weakness = cluster::find_weakness(plan, working, health.replicas);
   health.weakness = weakness.text;
   health.fully_replicated = weakness.text.empty();
   health.settled = !weakness.passing;

@@ -45,8 +45,8 @@ Node::Node(const study::StudyDirectory& directory, const std::string& name)
       stop_requested_(cluster::catch_stop_signals()) {
   hold_data_folder();
   if (spec_.role == cluster::Role::kCoordinator) {  // a host's own copy of the file may trail
-    basis_of_replicas_ = {roster_.study_texts(), roster_.has_several_ranks()};
-    study_.server.replicas = cluster::last_started(roster_).server.replicas;
+    texts_ = roster_.study_texts();
+    study_.server = server_ = cluster::last_started(roster_).server;
   }
   if (spec_.role == cluster::Role::kRank) check_stamp(roster_, spec_);
   take_data_dir();
@@ -245,9 +245,12 @@ bool Node::is_outdated() {
       std::exchange(changes_examined_, changes_seen_) == changes_seen_) {
     return false;
   }
-  const std::pair basis(roster_.study_texts(), roster_.has_several_ranks());
-  if (std::exchange(basis_of_replicas_, basis) == basis ||
-      cluster::last_started(roster_).server.replicas == study_.server.replicas) {
+  if (auto texts = roster_.study_texts(); texts != texts_) {
+    server_ = cluster::last_started(roster_).server;
+    texts_ = std::move(texts);
+  }
+  if (cluster::replicas_now(roster_, server_) == study_.server.replicas &&
+      study::fewest_replicas(server_) == study::fewest_replicas(study_.server)) {
     return false;
   }
   spdlog::info("server.replicas has changed, so it restarts");

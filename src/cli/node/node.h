@@ -73,8 +73,10 @@ class Node {
   cluster::NodeStatus last_status_;
   const std::atomic<bool>& stop_requested_;
   uint64_t changes_seen_ = 0;
-  uint64_t changes_examined_ = 0;                                          // by is_outdated()
-  std::pair<std::optional<cluster::StudyTexts>, bool> basis_of_replicas_;  // as last seen
+  // These three are as is_outdated() last saw them.
+  uint64_t changes_examined_ = 0;
+  std::optional<cluster::StudyTexts> texts_;
+  study::ServerSpec server_;
 
   mutable std::mutex mutex_;
   std::optional<cluster::NodeStatus> node_status_;

@@ -6,6 +6,7 @@
 
 #include "api/client/access.h"
 #include "api/service/service.h"
+#include "cli/node/departures.h"
 #include "cli/node/host_watch.h"
 #include "cli/node/node.h"
 #include "cli/node/stamp.h"
@@ -21,6 +22,7 @@
 #include "platform/os/held_folder.h"
 #include "platform/os/os_disk.h"
 #include "rank/rank.h"
+#include "study/config/study_file.h"
 #include "study/descriptors.h"
 #include "study/directory/high_water_mark.h"
 #include "study/sizing/plan.h"
@@ -159,6 +161,7 @@ void be_coordinator(Node& node) {
       {.card = card,
        .layout = node.directory().layout(),
        .replicas = study.server.replicas,
+       .may_keep_one_copy = study::fewest_replicas(study.server) == 1,
        .settings = {study.runs.count_after(0), study.runs.concurrency, study.runs.max_attempts},
        .rank_timeout = study.server.rank_timeout,
        .silence_timeout = study.runs.silence_timeout,
@@ -167,6 +170,7 @@ void be_coordinator(Node& node) {
        .earlier_timelines = static_cast<uint32_t>(node.directory().earlier_timelines().size()),
        .missing_room = [&node] { return missing_room(node); },
        .amend_health = [&](coordinator::Health& health) { hosts.amend(health); }});
+  const Departures departures(loop, *coordinator, node);
   const auto served = std::move(service);  // so that it is destroyed before the coordinator
   served->serve(loop, *coordinator, [&node](uint32_t runs) {
     cluster::Roster(node.directory()).note_extension(node.spec().name, runs);

@@ -8,6 +8,8 @@
 #include "api/client/access.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
+#include "cluster/supervisor/processes.h"
+#include "platform/os/files.h"
 #include "platform/os/os_network.h"
 #include "protocol/wire/messages.h"
 #include "study/config/study_file.h"
@@ -74,60 +76,108 @@ std::optional<std::string> why_not_serving(const study::StudyDirectory& director
   }
 }
 
-// Those of `leaving` that are down, if the leader asks for them to be replaced, and if that is no
-// more than the loss of one host.
-std::vector<cluster::NodeSpec> ranks_to_replace(const study::StudyDirectory& directory,
-                                                std::vector<cluster::NodeSpec> leaving) try {
+// The leader's list of the votes that it waits for, with each rank's spec.
+struct MissingVote {
+  cluster::NodeSpec rank;
+  bool may_replace = false;
+};
+
+std::vector<MissingVote> missing_votes(const study::StudyDirectory& directory,
+                                       const cluster::Roster& roster, Decided decided) try {
   const nlohmann::json status = api::ApiClient(api::api_access(directory), 0ms).get("/v1/status");
-  const std::string wanted = status.at("waiting_for");
-  std::set<std::string> hosts;  // with any whose ranks were replaced, and have not been enough
-  for (const cluster::NodeSpec& spec : leaving) {
-    if (spec.role == cluster::Role::kRank && wanted.find(spec.name + " (") != std::string::npos)
-      hosts.insert(spec.host_config.host);
+  std::vector<MissingVote> missing;
+  for (const nlohmann::json& vote : status.value("missing_votes", nlohmann::json::array())) {
+    if (const auto rank = roster.spec(vote.at("rank")))
+      missing.push_back(
+          {*rank, vote.at(decided == Decided::kByAPerson ? "replaceable" : "certain")});
   }
-  if (study::read_study(directory).server.replicas == 1 || hosts.size() != 1 ||
-      wanted.find("--replace") == std::string::npos) {
-    return {};
-  }
-  std::erase_if(leaving, [&](const cluster::NodeSpec& spec) {
-    return spec.role != cluster::Role::kRank || !hosts.contains(spec.host_config.host) ||
-           std::ranges::none_of(status.at("nodes"), [&](const nlohmann::json& node) {
-             return node.at("name") == spec.name && node.at("state") == "down";
-           });
-  });
-  return leaving;
+  return missing;
 } catch (const api::ApiError& error) {
   if (!error.temporary()) throw;
   return {};
 }
 
+bool is_among(const cluster::NodeSpec& spec, const std::vector<cluster::NodeSpec>& specs) {
+  return std::ranges::count(specs, spec.name, &cluster::NodeSpec::name) > 0;
+}
+
+// A host that is up and keeps a rank. This machine comes first, since what it can see is known.
+std::optional<cluster::HostConfig> choose_heir(const cluster::Roster& roster,
+                                               const std::set<std::string>& up,
+                                               const std::vector<cluster::NodeSpec>& leaving) {
+  std::optional<cluster::HostConfig> heir;
+  for (const cluster::NodeSpec& rank : cluster::active(roster, cluster::Role::kRank)) {
+    if (!up.contains(rank.host_config.host) || is_among(rank, leaving)) continue;
+    const std::string supervisor = cluster::supervisor_name(rank.host_config.host);
+    heir = roster.spec(supervisor).value().host_config;
+    if (cluster::local_pid(roster, supervisor)) break;
+  }
+  return heir;
+}
+
+// For a rank whose host has stopped.
+bool finds_data(const cluster::Roster& roster, const std::string& heir,
+                const cluster::NodeSpec& rank) {
+  return cluster::uses_this_directory(roster, rank.host_config.host) &&
+         cluster::uses_this_directory(roster, heir) && is_there(roster.data_dir(rank)) &&
+         (rank.host_config.data_dir.empty() ||
+          cluster::local_pid(roster, cluster::supervisor_name(heir)));
+}
+
+// A host that has lost its network, but not the shared directory, would deny that it is absent.
+void retire_servers_that_are_cut_off(cluster::Roster& roster, const std::set<std::string>& up,
+                                     const std::vector<cluster::NodeSpec>& leaving) {
+  for (const cluster::NodeSpec& named : leaving) {
+    cluster::NodeSpec spec = roster.spec(named.name).value();
+    const std::string& host = spec.host_config.host;
+    if ((spec.role != cluster::Role::kCoordinator && spec.role != cluster::Role::kEtcd) ||
+        spec.state == cluster::NodeSpec::State::kRetired || up.contains(host) ||
+        !roster.is_running(cluster::supervisor_name(host))) {
+      continue;
+    }
+    spec.state = cluster::NodeSpec::State::kRetired;
+    roster.set(spec);
+    fmt::print("Retired {} first, since {} does not answer\n", spec.name, host);
+  }
+}
+
 }  // namespace
 
 void stand_in_for_the_dead(const study::StudyDirectory& directory, cluster::Roster& roster,
-                           const std::vector<cluster::NodeSpec>& leaving) {
-  const std::set<std::string> up = cluster::gossip_once(directory, roster).answering;
-  std::optional<cluster::NodeSpec> heir;
-  for (const cluster::NodeSpec& rank : cluster::active(roster, cluster::Role::kRank)) {
-    if (up.contains(rank.host_config.host) &&
-        std::ranges::count(leaving, rank.name, &cluster::NodeSpec::name) == 0) {
-      heir = roster.spec(cluster::supervisor_name(rank.host_config.host));
-    }
-  }
+                           const std::vector<cluster::NodeSpec>& leaving,
+                           const std::set<std::string>& up, Decided decided) {
+  roster.refresh();
+  const std::optional<cluster::HostConfig> heir = choose_heir(roster, up, leaving);
   if (!heir) return;
-  for (cluster::NodeSpec spec : leaving) {
-    if (spec.role != cluster::Role::kCoordinator && spec.role != cluster::Role::kEtcd) continue;
-    if (up.contains(spec.host_config.host) ||
-        roster.spec(spec.name).value().state == cluster::NodeSpec::State::kRetired)
-      continue;
-    spec.state = cluster::NodeSpec::State::kRetired;
-    roster.set(spec);
-    fmt::print("Retired {} first, since {} does not answer\n", spec.name, spec.host_config.host);
+  retire_servers_that_are_cut_off(roster, up, leaving);
+
+  std::vector<MissingVote> missing = missing_votes(directory, roster, decided);
+  std::erase_if(missing, [&](const MissingVote& vote) { return !is_among(vote.rank, leaving); });
+  // No rank is given up while another that stands in is still starting, since that may be enough.
+  bool one_is_starting = false;
+  for (MissingVote& vote : missing) {
+    cluster::NodeSpec& rank = vote.rank;
+    const std::string host = rank.host_config.host;
+    if (!up.contains(host) && !roster.is_running(cluster::supervisor_name(host)) &&
+        finds_data(roster, heir->host, rank)) {
+      rank.state = cluster::NodeSpec::State::kLeaving;
+      cluster::borrow_node(roster, rank, *heir);
+      fmt::print("Started {} on {}, to hand over its vote\n", rank.name, heir->host);
+      rank = roster.spec(rank.name).value();
+    }
+    one_is_starting |= rank.host_config.host == heir->host;
   }
-  for (const cluster::NodeSpec& rank : ranks_to_replace(directory, leaving)) {
-    if (roster.spec(rank.name).value().host_config.host == heir->host_config.host) continue;
-    cluster::replace_rank(roster, rank.name, heir->host_config);
-    fmt::print("Replaced {} on {}, to hand over its vote\n", rank.name, heir->host_config.host);
+  std::optional<std::string> lost;  // one host's at most, or it would be more than a lost disk
+  for (auto& [rank, may_replace] : missing) {
+    if (one_is_starting || !may_replace) continue;
+    if (lost.value_or(rank.host_config.host) != rank.host_config.host) continue;
+    lost = rank.host_config.host;
+    // In one write with the move, so that the rank leaves even if this command is killed.
+    rank.state = cluster::NodeSpec::State::kLeaving;
+    cluster::replace_rank(roster, rank, *heir);
+    fmt::print("Replaced {} on {}, to hand over its vote\n", rank.name, heir->host);
   }
+  std::fflush(stdout);
   cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
 }
 
@@ -145,6 +195,17 @@ RollCall call_the_roll(const study::StudyDirectory& directory, cluster::Roster& 
     }
   }
   return roll.up.empty() ? RollCall() : roll;
+}
+
+RollCall pass_over_silent_hosts(const study::StudyDirectory& directory, cluster::Roster& roster) {
+  const RollCall roll = call_the_roll(directory, roster);
+  for (const std::string& host : roll.silent) {
+    if (roster.absence(host) == cluster::Absence::kNone &&
+        !roster.is_running(cluster::supervisor_name(host))) {
+      cluster::set_absent(roster, host, cluster::Absence::kSilent);
+    }
+  }
+  return roll;
 }
 
 std::vector<std::string> await_departure(const study::StudyDirectory& directory,

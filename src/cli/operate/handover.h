@@ -12,11 +12,16 @@ namespace quorra::cli {
 
 // Each of these calls the other hosts as it waits, so `roster` may change.
 
+// Who has decided that a silent host is gone for good.
+enum class Decided : uint8_t { kByAPerson, kByItsSilence };
+
 // For when the study cannot even record that `leaving` are to go, because it needs some of them,
-// and those are dead. Retires their coordinators and etcd members at once. Starts their ranks again
-// on a host that is up, as `quorra server --replace` does, so that they can hand over their votes.
+// and those are dead. Their ranks are started again on a host that is up, so that they can hand
+// over their votes: with their data if that is in reach, and otherwise empty, as `quorra server
+// --replace` does, if the leader says that this would help. `up` are the hosts that answer.
 void stand_in_for_the_dead(const study::StudyDirectory& directory, cluster::Roster& roster,
-                           const std::vector<cluster::NodeSpec>& leaving);
+                           const std::vector<cluster::NodeSpec>& leaving,
+                           const std::set<std::string>& up, Decided decided);
 
 // Whose supervisors answer, and whose do not, though called again. Neither has a host if none
 // answers, since the study is then stopped, or it is this machine that is cut off.
@@ -25,6 +30,10 @@ struct RollCall {
   std::set<std::string> silent;
 };
 RollCall call_the_roll(const study::StudyDirectory& directory, cluster::Roster& roster);
+
+// Gives the coordinators and etcd members of silent hosts to spares, which those hosts undo by
+// answering again.
+RollCall pass_over_silent_hosts(const study::StudyDirectory& directory, cluster::Roster& roster);
 
 // Waits until none of the coordinators and etcd members among `nodes` answers, except those that
 // the roster still wants. Returns the names of any that still do. On `hosts_up`, one that says

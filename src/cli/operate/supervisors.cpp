@@ -92,11 +92,16 @@ bool Supervisors::is_mine(const json& node) const {
                             &cluster::HostConfig::host);
 }
 
+bool Supervisors::is_yet_to_drain(const json& node) const {
+  const std::optional<cluster::NodeSpec> spec = roster_.spec(node["name"]);
+  return spec && spec->state == cluster::NodeSpec::State::kLeaving && node["state"] == "up";
+}
+
 bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout,
                                    std::function<void()> if_slow) {
   const std::atomic<bool>& stop_requested = cluster::catch_stop_signals();
   StatusReader reader(directory_);
-  const uint32_t replicas = cluster::last_started(roster_).server.replicas;
+  const study::ServerSpec server = cluster::last_started(roster_).server;
   const auto began = Clock::now();
   auto last_progress = began, last_not_serving = began, last_call = began;
   // A node that fails and restarts goes round the same few reasons, which is no progress.
@@ -120,15 +125,16 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout,
         if (node["problem"] == "") readers += fmt::format("\n  {} is reading its disk", name);
       }
       if (!is_mine(node)) continue;
-      all_up &= is_working(node);
+      all_up &= is_working(node) && !is_yet_to_drain(node);
       if (is_working(node) || node["problem"] == "") continue;
       failures += fmt::format("\n  {}: {}", node["name"].get<std::string>(),
                               node["problem"].get<std::string>());
     }
-    // A coordinator that has other replicas is about to restart.
-    const bool serving = status["serving"] == true && status["replicas"] == replicas;
+    const bool serving = status["serving"] == true;
     if (!serving) last_not_serving = now;
-    if (serving && all_up && status["settled"] == true) {
+    // A coordinator that has other replicas is about to restart.
+    if (serving && all_up && status["settled"] == true &&
+        status["replicas"] == cluster::replicas_now(roster_, server)) {
       if (const std::string weakness = status["weakness"]; !weakness.empty())
         fmt::print(stderr, "warning: a host's loss could stop the study: {}.\n", weakness);
       return true;

@@ -38,6 +38,7 @@ class Supervisors {
                         std::function<void()> if_slow = {});
 
  private:
+  bool is_yet_to_drain(const nlohmann::json& node) const;
   bool is_mine(const nlohmann::json& node) const;
 
   const study::StudyDirectory& directory_;

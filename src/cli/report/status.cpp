@@ -73,13 +73,14 @@ json StatusReader::ask_coordinators() {
                  {"leader", nullptr},
                  {"epoch", nullptr},
                  {"committed", nullptr},
-                 {"replicas", study_.server.replicas},
+                 {"replicas", cluster::replicas_now(roster_, study_.server)},
                  {"fully_replicated", false},
                  {"settled", false},
                  {"weakness", ""},
                  {"runs", nullptr},
                  {"settings", nullptr},
                  {"nodes", json::array()},
+                 {"missing_votes", json::array()},
                  {"late_shards", json::array()},
                  {"slow_runs", json::array()}};
   try {

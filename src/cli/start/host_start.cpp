@@ -34,9 +34,7 @@ Observation observe(const study::StudyDirectory& directory, cluster::Roster& ros
                    .origin = study::examine_origin(directory.path()),
                    .host = cluster::local_host_config(roster, request.host_config).host,
                    .mode = roster.mode(),
-                   .replicas = !study.server.replicas_given && roster.has_several_ranks()
-                                   ? study::ServerSpec().replicas
-                                   : study.server.replicas};
+                   .replicas = cluster::replicas_now(roster, study.server)};
   if (const auto run_lock = roster.lock_file(cluster::Roster::kRunLock); locks.is_held(run_lock))
     seen.run_pid = cluster::NodeLock::holder(run_lock).value_or(0);
   const bool has_begun = study::FileHighWaterMark(directory, "").read() != 0;

@@ -69,14 +69,6 @@ std::map<cluster::Role, uint32_t> nodes_to_add(const study::Study& study, const 
     fmt::print("Starting the nodes that {} had. To add more, repeat this once it is serving.\n",
                host_config.host);
   }
-  // A job that was killed while it drained its host: those ranks will go on leaving.
-  if (request.command == Request::Command::kServer &&
-      roster.absence(host_config.host) == cluster::Absence::kLeft) {
-    to_add[cluster::Role::kRank] += std::ranges::count_if(roster.specs(), [&](const auto& spec) {
-      return spec.host_config.host == host_config.host &&
-             spec.state == cluster::NodeSpec::State::kLeaving;
-    });
-  }
   check_room(roster.directory(), roster, study, host_config,
              to_add[cluster::Role::kRank] + arriving(roster, request, start));
   return to_add;
@@ -93,7 +85,7 @@ void join(cluster::Roster roster, const study::Study& study, const Request& requ
   roster.set_joining(host_config.host, counts);
   cluster::configure_host(roster, host_config);
   for (const std::string& name : request.to_replace) {
-    cluster::replace_rank(roster, name, host_config);
+    cluster::replace_rank(roster, roster.spec(name).value(), host_config);
     fmt::print("Replaced {}\n", name);
   }
   for (const auto& [role, count] : to_add) {
@@ -103,8 +95,9 @@ void join(cluster::Roster roster, const study::Study& study, const Request& requ
   }
   if (gets_ranks) cluster::add_last_resorts(roster, host_config);
   roster.set_joining(host_config.host, {});
-  if (request.command == Request::Command::kServer &&
-      (!roster.wants(host_config.host) || roster.mode().reading))
+  const cluster::ServerMode mode = roster.mode();
+  if (request.command == Request::Command::kServer ? !roster.wants(host_config.host) || mode.reading
+                                                   : mode.was_up)
     roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kUp});
 }
 
@@ -124,10 +117,22 @@ void take_leave(cluster::Roster& roster, Supervisors& supervisors, const std::st
   };
   if (cluster::active(roster, cluster::Role::kRank, host).empty() ||
       std::ranges::count_if(cluster::active(roster, cluster::Role::kRank), stays) <
-          study::read_study(directory).server.replicas) {
+          study::fewest_replicas(cluster::last_started(roster).server)) {
     return;
   }
 
+  // The job may be killed at any point from here on, and must then come back as it was.
+  std::map<cluster::Role, uint32_t> counts;
+  for (const cluster::Role role :
+       {cluster::Role::kRank, cluster::Role::kCoordinator, cluster::Role::kEtcd}) {
+    counts[role] = std::ranges::count(cluster::active(roster, role, host), false,
+                                      &cluster::NodeSpec::last_resort);
+  }
+  roster.set_joining(host, counts);
+  for (cluster::NodeSpec rank : cluster::active(roster, cluster::Role::kRank, host)) {
+    rank.state = cluster::NodeSpec::State::kLeaving;
+    roster.set(rank);
+  }
   fmt::print(stderr, "Draining {}, so that the study can go on without it\n", host);
   ChildProcess drain({.command = {own_program(), "drain", host, "--dir", directory.path()},
                       .environment = own_environment(),
@@ -180,6 +185,10 @@ bool start_host(const std::string& path, const std::string& invitation, const Re
     commit_to_start(*start);
     if (!new_host) new_host.emplace(directory, start->roster, start->host_config.host);
     join(cluster::Roster(directory), study, request, *start, to_add);
+    if (wait == Wait::kUntilStopped && request.command == Request::Command::kServer) {
+      cluster::Roster roster(directory);
+      cluster::lend(roster, start->host_config.host);
+    }
   });
   if (!start->decision.why_idle.empty()) {
     fmt::print("Nothing was started, since {}.\n", start->decision.why_idle);

@@ -11,7 +11,8 @@ namespace quorra::cli {
 
 // Finds out what the hosts of a start can see. A path proves nothing, since it may be a local
 // disk's on each, so they are asked to leave a file in a folder that this machine has just made
-// there. They are all asked at once, and only when the first answer is needed. Throws UserError.
+// there. They are all asked at once, and only when the first answer is needed. One that
+// gives none is asked again. Throws UserError, also if a host has looked and could not tell.
 class Scout {
  public:
   Scout(const cluster::Roster& roster, const std::vector<cluster::HostConfig>& host_configs,

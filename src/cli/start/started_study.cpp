@@ -55,6 +55,19 @@ void give_back(const study::StudyDirectory& directory) try {
   // The next start does it.
 }
 
+// A study that had only lost its power is still wanted, so its hosts must be able to boot.
+void end_reading(const study::StudyDirectory& directory, const std::string& host) {
+  cluster::Roster roster(directory);
+  if (roster.mode().was_up) {
+    stop_here(directory, host);
+    roster.refresh();
+    if (roster.mode().was_up) roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kUp});
+  } else {
+    bring_down(directory, Jobs::kLeftAlone);
+  }
+  give_back(directory);
+}
+
 }  // namespace
 
 bool is_running(const study::StudyDirectory& directory) try {
@@ -124,7 +137,9 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   may_borrow_ = !reading_ && !decision.was_up && host_options.hosts.empty() && !awaits_others_;
   if (!decision.was_up) {
     using Kind = cluster::ServerMode::Kind;
-    roster.set(cluster::ServerMode{stays_up ? Kind::kUp : Kind::kRun, host_config_.host, reading_});
+    const cluster::ServerMode before = roster.mode();
+    roster.set(cluster::ServerMode{stays_up ? Kind::kUp : Kind::kRun, host_config_.host, reading_,
+                                   reading_ && (before.kind == Kind::kUp || before.was_up)});
   }
   supervisors_.emplace(*directory_, roster, std::move(assignment.host_configs),
                        host_options.remote_shell, run_lock_.get());
@@ -152,8 +167,11 @@ StartedStudy::~StartedStudy() {
     // The jobs of a launcher that was killed are not a reader's to end: the next will adopt them.
     if (run_lock_ && !reading_) stop_launching(*directory_, *roster_);
     if (stop_at_end_ && !(run_lock_ && was_told_to_stay_up(*directory_))) {
-      bring_down(*directory_, reading_ ? Jobs::kLeftAlone : Jobs::kEnded);
-      if (reading_) give_back(*directory_);
+      if (reading_) {
+        end_reading(*directory_, host_config_.host);
+      } else {
+        bring_down(*directory_, Jobs::kEnded);
+      }
     } else if (run_lock_) {
       roster_->set_runner(host_config_.host, std::nullopt);
     }
@@ -209,17 +227,6 @@ void StartedStudy::apply_changes() {
   if (runs.max_attempts != applied.max_attempts) changes["max_attempts"] = runs.max_attempts;
   if (!changes.empty()) api.post("/v1/settings", changes);
   roster_->set_applied({count, runs.concurrency, runs.max_attempts});
-
-  for (const cluster::NodeSpec& spec : roster_->specs()) {
-    if (spec.role != cluster::Role::kRank || spec.state != cluster::NodeSpec::State::kLeaving)
-      continue;
-    try {
-      api.post("/v1/drain", {{"rank", spec.name}});
-    } catch (const api::ApiError& error) {
-      if (error.status != 400 && error.status != 404) throw;
-      fmt::print(stderr, "warning: {} stays until the next start: {}\n", spec.name, error.what());
-    }
-  }
 }
 
 std::unique_ptr<StartedStudy> start_if_stopped(const study::StudyDirectory& directory) {

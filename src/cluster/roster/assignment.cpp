@@ -139,10 +139,18 @@ void configure_host(Roster& roster, const HostConfig& host_config) {
   for (NodeSpec spec : roster.specs()) {
     if (spec.host_config.host != host_config.host || spec.state == NodeSpec::State::kRetired)
       continue;
-    if (spec.role == Role::kSupervisor)
+    if (spec.role == Role::kSupervisor) {
       spec.host_config.data_dir = host_config.data_dir;  // for new nodes
+      spec.lent = false;
+    }
     move_to(roster, spec, host_config);
   }
+}
+
+void lend(Roster& roster, const std::string& host) {
+  NodeSpec supervisor = roster.spec(supervisor_name(host)).value();
+  supervisor.lent = true;
+  roster.set(supervisor);
 }
 
 std::string add_node(Roster& roster, Role role, const HostConfig& host_config, bool joining) {
@@ -162,11 +170,10 @@ void add_last_resorts(Roster& roster, HostConfig host_config) {
   }
 }
 
-void replace_rank(Roster& roster, const std::string& name, const HostConfig& host_config) {
-  NodeSpec spec = roster.spec(name).value();
-  spec.host_config.data_dir = host_config.data_dir;
-  spec.home.reset();
-  move_to(roster, spec, host_config);
+void replace_rank(Roster& roster, NodeSpec rank, const HostConfig& host_config) {
+  rank.host_config.data_dir = host_config.data_dir;
+  rank.home.reset();
+  move_to(roster, rank, host_config);
 }
 
 void adopt_abandoned_nodes(Roster& roster, const std::vector<HostConfig>& host_configs,
@@ -225,15 +232,19 @@ void spread_nodes(Roster& roster, const std::vector<HostConfig>& host_configs,
   }
 }
 
+void borrow_node(Roster& roster, NodeSpec spec, const HostConfig& borrower) {
+  if (!spec.home) spec.home = {spec.host_config, spec.port};
+  move_to(roster, spec, borrower);
+}
+
 std::set<std::string> borrow_nodes(Roster& roster, const HostConfig& here,
                                    const std::set<std::string>& answering) {
   std::set<std::string> stopped = stopped_hosts(roster, answering), lenders;
   stopped.erase(here.host);
-  for (NodeSpec spec : nodes_on(roster, stopped)) {
+  for (const NodeSpec& spec : nodes_on(roster, stopped)) {
     if (!can_move(roster, spec, here.host, {})) continue;
     lenders.insert(spec.host_config.host);
-    if (!spec.home) spec.home = {spec.host_config, spec.port};
-    move_to(roster, spec, here);
+    borrow_node(roster, spec, here);
   }
   return lenders;
 }

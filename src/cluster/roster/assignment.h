@@ -19,6 +19,8 @@ bool uses_this_directory(const Roster& roster, const std::string& host);
 
 // Gives the host a supervisor, if it has none, and applies the config to its present nodes.
 void configure_host(Roster& roster, const HostConfig& host_config);
+// Notes that the host is only a batch job's, until it is configured again.
+void lend(Roster& roster, const std::string& host);
 // Adds a node, and returns its name. Hosts that add nodes at the same time cannot agree on numbers,
 // so a `joining` node's name has its host in it.
 std::string add_node(Roster& roster, Role role, const HostConfig& host_config, bool joining);
@@ -26,7 +28,7 @@ std::string add_node(Roster& roster, Role role, const HostConfig& host_config, b
 // no other. Their data is kept out of its data folder, which may have room only for the ranks.
 void add_last_resorts(Roster& roster, HostConfig host_config);
 // Moves a rank whose machine is gone to `host_config`, with its name and its vote but not its data.
-void replace_rank(Roster& roster, const std::string& name, const HostConfig& host_config);
+void replace_rank(Roster& roster, NodeSpec rank, const HostConfig& host_config);
 
 // Whether that host would find the data of this rank, which has a data folder. Where this is
 // optional, the hosts are taken to be this machine.
@@ -43,6 +45,8 @@ void spread_nodes(Roster& roster, const std::vector<HostConfig>& host_configs,
                   const std::set<std::string>& answering, const FindsData& finds_data,
                   const std::function<bool(const std::string& host)>& can_start);
 
+// Moves a node with its data, until its own host is back.
+void borrow_node(Roster& roster, NodeSpec spec, const HostConfig& borrower);
 // Like adopt_abandoned_nodes(), for this machine, but the nodes remember where they belong. Returns
 // the hosts that they were taken from.
 std::set<std::string> borrow_nodes(Roster& roster, const HostConfig& here,

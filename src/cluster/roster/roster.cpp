@@ -50,7 +50,7 @@ void from_json(const nlohmann::json& json, HostConfig& config) {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Home, host_config, port)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, url, dir, pid, problem, recovering)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServerMode, kind, host, reading)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServerMode, kind, host, reading, was_up)
 
 // Not by the macro, because on disk the host config is called "site".
 void to_json(nlohmann::json& json, const NodeSpec& spec) {
@@ -58,6 +58,7 @@ void to_json(nlohmann::json& json, const NodeSpec& spec) {
           {"port", spec.port}, {"queue", spec.queue}, {"state", spec.state}};
   if (spec.home) json["home"] = *spec.home;
   if (spec.last_resort) json["last_resort"] = true;
+  if (spec.lent) json["lent"] = true;
 }
 
 void from_json(const nlohmann::json& json, NodeSpec& spec) {
@@ -65,6 +66,7 @@ void from_json(const nlohmann::json& json, NodeSpec& spec) {
           json.at("port"), json.at("queue"), json.at("state")};
   if (json.contains("home")) spec.home = json.at("home").get<Home>();
   spec.last_resort = json.value("last_resort", false);
+  spec.lent = json.value("lent", false);
 }
 
 namespace {
@@ -132,14 +134,22 @@ const char* name_of(Role role) {
 
 std::string supervisor_name(const std::string& host) { return "supervisor-" + host; }
 
+uint32_t replicas_now(const Roster& roster, const study::ServerSpec& server) {
+  const auto is_a_rank = [](const NodeSpec& spec) {
+    return spec.role == Role::kRank && spec.state != NodeSpec::State::kRetired;
+  };
+  return !server.replicas_given && std::ranges::count_if(roster.specs(), is_a_rank) > 1
+             ? study::ServerSpec().replicas
+             : study::fewest_replicas(server);
+}
+
 study::Study last_started(const Roster& roster) {
   const study::StudyDirectory& directory = roster.directory();
   const std::optional<StudyTexts> texts = roster.study_texts();
   study::Study study = texts ? study::parse_study(texts->study, directory.study_file(),
                                                   directory.identity().home, texts->table)
                              : study::read_study(directory);
-  if (!study.server.replicas_given && roster.has_several_ranks())
-    study.server.replicas = study::ServerSpec().replicas;
+  study.server.replicas = replicas_now(roster, study.server);
   return study;
 }
 
@@ -255,12 +265,6 @@ uint64_t Roster::starts(const std::string& rank) const {
 
 void Roster::set_starts(const std::string& rank, uint64_t starts) {
   map_.post(rank + kStartsSuffix, to_text(starts));
-}
-
-bool Roster::has_several_ranks() const {
-  return std::ranges::count_if(specs(), [](const NodeSpec& spec) {
-           return spec.role == Role::kRank && spec.state == NodeSpec::State::kActive;
-         }) > 1;
 }
 
 uint32_t Roster::extended_to() const {

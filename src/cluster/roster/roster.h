@@ -48,6 +48,8 @@ struct NodeSpec {
   // A coordinator or etcd member that nobody asked for. It is chosen only if the others are on too
   // few hosts for the study to outlive the loss of one.
   bool last_resort = false;
+  // The supervisor of a host that a batch job has lent. It will not be back if it falls silent.
+  bool lent = false;
 };
 
 // Why a host is given no coordinator or etcd member to run.
@@ -75,7 +77,8 @@ struct ServerMode {
   Kind kind = Kind::kDown;
   std::string host;  // for kRun: the host of that `quorra run`
   bool reading =
-      false;  // for kRun: it is `view` or `export`, for which a stopped study was started
+      false;            // for kRun: it is `view` or `export`, for which a stopped study was started
+  bool was_up = false;  // for `reading`: the study was not stopped, but had lost its hosts' power
 };
 
 // A study file, and what a host needs of the files that it names.
@@ -111,7 +114,6 @@ class Roster {
 
   // Retired ones too, so that no name is used twice. In queue order.
   std::vector<NodeSpec> specs() const;
-  bool has_several_ranks() const;  // that are not leaving
   std::optional<NodeSpec> spec(const std::string& name) const;
   void set(const NodeSpec& spec);
   NodeStatus node_status(const std::string& name) const;
@@ -189,9 +191,12 @@ constexpr size_t kHostsForQuorum = 3;
 constexpr char kLauncherName[] = "launcher";
 std::string supervisor_name(const std::string& host);
 
-// The roster's copy comes first, because it may have news from other hosts.
-// A study whose file has one rank, and names no `replicas`, has two copies while others have
-// joined.
+// The `replicas` that the servers go by. A study whose file names none has two for as long as it
+// has a second rank, even one that is leaving: under the rules for one, that rank's loss would be
+// fatal.
+uint32_t replicas_now(const Roster& roster, const study::ServerSpec& server);
+
+// The roster's copy comes first, because it may have news from other hosts. It has replicas_now().
 study::Study last_started(const Roster& roster);
 
 }  // namespace quorra::cluster

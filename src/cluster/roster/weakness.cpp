@@ -19,7 +19,7 @@ std::optional<std::string> vital_host(const Hosts& hosts, size_t needed) {
 }
 
 std::string weakness_of_ranks(const Hosts& ranks, uint32_t replicas) {
-  if (replicas == 1) return "each shard has one copy. Raise server.replicas";
+  if (replicas == 1) return "each shard has one copy. Raise server.replicas, or add a second rank";
   const std::set<std::string> hosts(ranks.begin(), ranks.end());
   // Nothing is promised of a loss that leaves fewer ranks than replicas.
   const auto leaves_enough = [&](const std::string& host) {
@@ -48,6 +48,8 @@ HostPlan::HostPlan(const Roster& roster, const study::ServerSpec& server) {
   for (const NodeSpec& spec : roster.wanted_nodes(server)) {
     const std::string& host = spec.host_config.host;
     if (spec.role == Role::kCoordinator) coordinators.insert(host);
+    if (spec.role == Role::kRank && spec.state == NodeSpec::State::kLeaving)
+      leaving.insert(spec.name);
     if (spec.role == Role::kEtcd) members[spec.name] = host;
     if (spec.role != Role::kSupervisor && spec.role != Role::kLauncher) spare_hosts.erase(host);
   }

@@ -17,6 +17,7 @@ struct HostPlan {
   std::multiset<std::string> coordinators;     // their hosts
   std::map<std::string, std::string> members;  // the host of each of etcd's, by name
   std::set<std::string> spare_hosts;           // they run no server, and are not known to be absent
+  std::set<std::string> leaving;               // ranks, by name
 };
 
 // The hosts of the servers that are working, once for each.

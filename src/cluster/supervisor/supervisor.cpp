@@ -1,6 +1,7 @@
 #include "cluster/supervisor/supervisor.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -49,6 +50,7 @@ Supervisor::Supervisor(Loop& loop, Network& network, study::StudyDirectory direc
                      [this] {
                        if (stopping_) return;
                        log_failure([this] { demote_silent_hosts(); });
+                       log_failure([this] { drain_dead_lenders(); });
                        gossip_.call(host_, 1);
                      }),
       log_ticker_(loop, 30s, [this] { trim_logs(); }) {
@@ -151,13 +153,7 @@ void Supervisor::demote_silent_hosts() {
   for (const std::string& host : suspects) gossip_.call_host(host);
   gossip_.call(host_, present_.size() / kSecondsToAskRound);
 
-  const auto heard = [&](const std::string& host) {
-    const auto answer = gossip_.last_answered().find(host);
-    return host == host_ ||
-           (answer != gossip_.last_answered().end() && now - answer->second < kHostSilence / 2);
-  };
-  if (2 * std::ranges::count_if(present_, heard) <= std::ssize(present_))
-    return watched_since_.clear();
+  if (!hears_a_majority()) return watched_since_.clear();
 
   for (const std::string& host : suspects) {
     Time& since = watched_since_.try_emplace(host, now).first->second;
@@ -166,6 +162,55 @@ void Supervisor::demote_silent_hosts() {
     spdlog::warn("{} has gone silent, and gives way to any spares", host);
     set_absent(roster_, host, Absence::kSilent);
   }
+}
+
+bool Supervisor::hears_a_majority() const {
+  const auto heard = [this](const std::string& host) {
+    const auto answer = gossip_.last_answered().find(host);
+    return host == host_ || (answer != gossip_.last_answered().end() &&
+                             loop_.now() - answer->second < kHostSilence / 2);
+  };
+  return 2 * std::ranges::count_if(present_, heard) > std::ssize(present_);
+}
+
+// A batch job drains its host when it is told to stop. If it is killed instead, the first host that
+// is not itself lent does that for it.
+void Supervisor::drain_dead_lenders() {
+  const Time now = loop_.now();
+  if (drain_ && drain_->running()) {
+    next_drain_ = now + kHostSilence;
+    return;
+  }
+  const std::map<std::string, Time>& unanswered = gossip_.unanswered();
+  if (unanswered.empty() || now < next_drain_) return;
+  const std::vector<NodeSpec> hosts = active(roster_, Role::kSupervisor);
+  const auto first = std::ranges::find_if(hosts, [&](const NodeSpec& spec) {
+    const auto since = unanswered.find(spec.host_config.host);
+    return !spec.lent && (spec.host_config.host == host_ || since == unanswered.end() ||
+                          now - since->second < kHostSilence / 2);
+  });
+  if (first == hosts.end() || first->host_config.host != host_) return;
+
+  std::vector<std::string> dead;
+  for (const NodeSpec& spec : hosts) {
+    const std::string& host = spec.host_config.host;
+    if (!spec.lent || !unanswered.contains(host)) continue;
+    gossip_.call_host(host);
+    // Its heartbeat in a shared directory tells whether it is dead, or this host is cut off.
+    const Duration silence = now - unanswered.at(host);
+    if (uses_this_directory(roster_, host)
+            ? silence >= kHostSilence / 3 && !roster_.is_running(spec.name)
+            : silence >= kHostSilence && (hosts.size() == 2 || hears_a_majority())) {
+      dead.push_back(host);
+    }
+  }
+  if (dead.empty()) return;
+  spdlog::warn("draining {}, whose batch job has ended without doing so", fmt::join(dead, ", "));
+  std::vector<std::string> command = {own_program(), "drain", "--unattended", "--dir",
+                                      directory_.path()};
+  command.insert(command.end(), dead.begin(), dead.end());
+  next_drain_ = now + kHostSilence;
+  drain_.emplace(ProcessSpec{command, own_environment(), STDERR_FILENO});
 }
 
 // A smaller etcd would survive no more than one that has a dead member, and takes seconds to found.
@@ -192,6 +237,7 @@ void Supervisor::trim_logs() {
 
 std::future<void> Supervisor::stop_host(Task on_stopped) {
   stopping_ = true;
+  drain_.reset();
   restarter_.await_newborns();
   std::vector<NodeSpec> specs = roster_.specs();
   std::erase_if(specs, [&](const NodeSpec& spec) {

@@ -7,6 +7,7 @@
 
 #include "cluster/roster/gossip.h"
 #include "cluster/supervisor/processes.h"
+#include "platform/os/process.h"
 #include "study/directory/contacts.h"
 
 namespace quorra::cluster {
@@ -30,6 +31,8 @@ class Supervisor {
   void list_coordinators(const std::vector<NodeSpec>& wanted_nodes);
   void demote_silent_hosts();
   bool can_do_without(const std::string& host) const;
+  void drain_dead_lenders();
+  bool hears_a_majority() const;
   void trim_logs();
 
   Loop& loop_;
@@ -47,6 +50,8 @@ class Supervisor {
   std::map<std::string, Time> watched_since_;  // by host
   Time disturbed_;                             // by an exit, or a change of the roster
   Time last_pass_;
+  std::optional<ChildProcess> drain_;
+  Time next_drain_;
   bool stopping_ = false;
   Ticker ticker_;
   Ticker gossip_ticker_;

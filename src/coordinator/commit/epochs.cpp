@@ -44,7 +44,7 @@ void Epochs::give_up(const std::string& why) {
 void Epochs::step() {
   // First, because all that follows takes a proposal to be for the next epoch.
   if (commit_ticket_ != 0 && sequencer_.is_appended(commit_ticket_)) note_appended();
-  rule_.emplace(context_.appended(), sessions_.views(), context_.config.replicas);
+  rule_.emplace(context_.appended(), sessions_.views(), context_.copies_to_commit());
   sound_ = rule_->every_shard_is_sound();
   order_handoffs();
   if (proposal_ && commit_ticket_ == 0) commit_or_give_up();

@@ -165,6 +165,10 @@ Study parse_study(const std::string& text, const std::string& file,
   return study;
 }
 
+uint32_t fewest_replicas(const ServerSpec& server) {
+  return server.replicas_given ? server.replicas : std::min(ServerSpec().replicas, server.ranks);
+}
+
 std::string warnings_about(const Study& study) {
   std::string warnings;
   for (const Field& field : study.fields) {

@@ -18,6 +18,10 @@ Study read_study(const std::filesystem::path& file);
 // The study as it was last started in this directory.
 Study read_study(const StudyDirectory& directory);
 
+// The copies to which a drain may bring the study down: one if its file has one rank and names no
+// `replicas`. More ranks then bring a second copy: see cluster::replicas_now().
+uint32_t fewest_replicas(const ServerSpec& server);
+
 // Lines about what is allowed, but is probably a mistake. Usually empty.
 std::string warnings_about(const Study& study);
 
