@@ -10,4 +10,4 @@ the rank aborted, and did so again after each restart.
 
 **Cost.** Such a study has more shards.
 
-**Test.** `test_no_slab_outgrows_the_4_gibibytes_that_a_checkpoint_can_hold`.
+**Test.** `test_no_slab_outgrows_the_4_gibibytes_that_a_checkpoint_can_hold` weighs real checkpoints of the same series, and scales them to the large study's shards.

@@ -113,17 +113,29 @@ void await_live_ranks(const study::StudyDirectory& directory,
     const nlohmann::json status = api.get("/v1/status");
     std::vector<std::string> down;
     size_t up = 0;
-    bool any_to_move = false;
+    bool any_to_move = false, any_alive = false;
+    uint32_t shards = 0, room = 0;
     for (const nlohmann::json& node : status.at("nodes")) {
       if (node.at("role") != cluster::name_of(cluster::Role::kRank)) continue;
       const std::string name = node.at("name"), state = node.at("state");
       if (std::ranges::count(leaving, name, &cluster::NodeSpec::name)) {
         any_to_move |= node.at("primaries") != 0 || node.at("backups") != 0;
+        any_alive |= state != "down" && node.at("primaries") != 0;
       } else if (state == "down") {
         down.push_back(name);
       } else if (state != "draining" && state != "retired") {
         ++up;
+        room += node.value("most_primaries", 0u);
       }
+      shards += node.at("primaries").get<uint32_t>();
+    }
+    if (any_alive && room < shards) {
+      if (std::chrono::steady_clock::now() < deadline) continue;
+      throw UserError(fmt::format(
+          "the other ranks that are up have memory for only {} of the study's {} shards.\n  {} Add "
+          "a host with `quorra server`, or bring back any that is down, and give this command "
+          "again.",
+          room, shards, consequence));
     }
     if (!any_to_move || down.empty() || up >= replicas) return;
     if (std::chrono::steady_clock::now() < deadline) continue;

@@ -13,13 +13,14 @@
 #include "study/config/study_file.h"
 #include "study/kept_values.h"
 #include "study/sizing/forecast.h"
+#include "study/sizing/memory.h"
 
 namespace quorra::cli {
 namespace {
 
 using nlohmann::json;
 
-constexpr double kAmpleDisk = 1e18;
+constexpr double kAmple = 1e18;
 
 struct Options {
   std::string study_file;
@@ -28,11 +29,12 @@ struct Options {
   bool as_json = false;
 };
 
-std::string why_not_here(const study::Study& study, const study::Needs& needs) {
+std::string why_not_here(const study::Study& study, const study::Needs& needs,
+                         const study::MemoryPlan& memory) {
   const study::Machine machine = study::this_machine(".");
   const study::Share all{study.server.ranks, study.server.ranks};
   try {
-    study::check_memory(study, needs, machine, all);
+    memory.check(machine, all);
     study::check_disk(study, needs, machine, all);
   } catch (const UserError& error) {
     return error.what();
@@ -51,19 +53,25 @@ json plan_of(const study::Study& study, const Options& options) {
   const uint32_t at_once = std::min(study.runs.concurrency, study.runs.count);
   const double runs_per_s = at_once / options.run_time_s;
   const bool unbuffered = needs.run / senders > double(study.runs.client_memory);
-  uint64_t staging = study::buffered_staging_of_rank(study, needs, ranks);
-  if (const auto full = uint64_t(needs.staging / ranks); !study.server.staging_memory) {
-    staging = unbuffered ? full : std::min(staging, full);
-  }
-  const unsigned threads = study::threads_of_rank(study, study::this_machine("."), {ranks, ranks});
-  const auto most_memory = [&](uint32_t among) {
-    return study::memory_of_rank(study, needs, among, staging, threads).process;
+  const study::MemoryPlan memory(study, layout, study.runs.count);
+  const uint32_t primaries = memory.primaries_among(ranks);
+  const auto staging = [&](uint32_t among) {
+    const double pays = memory.buffered_staging(primaries);
+    const double full = memory.slot(memory.primaries_among(among)) * at_once;
+    return study.server.staging_memory ? pays : unbuffered ? full : std::min(pays, full);
   };
-  const study::RankDisk ample = study::disk_of_rank(study, needs, ranks, kAmpleDisk);
+  study::Machine roomy = study::this_machine(".");
+  roomy.memory = kAmple;
+  const unsigned threads = memory.threads(roomy, {ranks, ranks});
+  const auto most_memory = [&](uint32_t among) {
+    return uint64_t(
+        std::ceil(memory.most_if_roomy(memory.primaries_among(among), staging(among), threads)));
+  };
+  const study::RankDisk ample = study::disk_of_rank(study, needs, ranks, kAmple);
   const auto disk = [&](uint32_t among, double log_ratio) {
     return study::shard_files_of_rank(study, needs, among, log_ratio);
   };
-  const uint32_t but_one = std::max(ranks - 1, 1u);
+  const uint32_t but_one = study::left_by_a_rank(ranks);
   const std::vector<uint32_t> flows = study::flows_of_run(layout, solver_ranks);
   json errors = json::array();
   for (const estimator::PercentileAccuracy& one :
@@ -85,12 +93,13 @@ json plan_of(const study::Study& study, const Options& options) {
           {"rank_state_bytes", needs.state / ranks},
           {"rank_moments_bytes", needs.moments_state / ranks},
           {"moments_log_bytes_per_run", needs.moments_log},
-          {"rank_overflow_bytes", needs.overflow / ranks},
-          {"rank_least_memory_bytes", needs.memory / ranks},
+          {"rank_overflow_bytes", memory.overflow(primaries)},
+          {"rank_least_memory_bytes", std::ceil(memory.least(primaries))},
           {"rank_full_staging_bytes", needs.staging / ranks},
-          {"rank_staging_bytes", staging},
+          {"rank_staging_bytes", uint64_t(staging(ranks))},
           {"rank_most_memory_bytes", most_memory(ranks)},
           {"rank_failover_memory_bytes", most_memory(but_one)},
+          {"rank_host_loss_memory_bytes", most_memory(study::left_by_a_host(ranks))},
           {"rank_disk_bytes", disk(ranks, ample.log_ratio)},
           {"rank_failover_disk_bytes", disk(but_one, ample.log_ratio)},
           {"rank_least_disk_bytes", disk(but_one, study::least_log_ratio(study))},
@@ -105,7 +114,7 @@ json plan_of(const study::Study& study, const Options& options) {
           {"stated_error", study::error_statement(layout.estimator)},
           {"kept_values", study::kept_values_statement(layout, study.runs.count)},
           {"stopping", study::stopping_statement(study)},
-          {"why_not_on_this_machine", why_not_here(study, needs)}};
+          {"why_not_on_this_machine", why_not_here(study, needs, memory)}};
 }
 
 void print_sampling_error(const study::Study& study, const json& plan) {
@@ -145,6 +154,7 @@ void print_plan(const study::Study& study, const Options& options, const json& p
                    fmt::format("  most memory, with {} of staging", size("rank_staging_bytes")),
                    "rank_most_memory_bytes"),
                {"  the same, while a rank is out", size("rank_failover_memory_bytes"), ""},
+               {"  the same, without one host of three", size("rank_host_loss_memory_bytes"), ""},
                each_and_all("  disk, with replicas", "rank_disk_bytes"),
                {"  the same, while a rank is out", size("rank_failover_disk_bytes"), ""},
                {"  the same, with the shortest logs", size("rank_least_disk_bytes"), ""},

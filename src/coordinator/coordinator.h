@@ -46,6 +46,7 @@ struct RankHealth {
   std::string problem;
   uint32_t primaries = 0;
   uint32_t backups = 0;
+  uint32_t most_primaries = 0;  // for which it has memory
   // A rank that is not up cannot say, and is taken to keep one while any shard is short of copies.
   uint32_t handoffs = 0;
   wire::RankStats stats;

@@ -347,6 +347,13 @@ std::string Leader::waiting_for() const {
         "the same host or a new one",
         describe_ranks(ledger, full));
   }
+  if (const auto ranks = epochs_.overloaded(); !ranks.empty()) {
+    return fmt::format(
+        "memory for all the shards of {}, before more runs are acknowledged. They are being moved "
+        "if other ranks have any; if not, bring back the ranks that are down, or add a host with "
+        "`quorra server`",
+        describe_ranks(ledger, ranks));
+  }
   if (epochs_.handoffs_full()) {
     return "late shards to catch up, since no rank has room for more handoffs. server.handoff_disk "
            "says how much each may keep";
@@ -405,6 +412,7 @@ RankHealth Leader::health_of(const RankName& name, const RankView& rank) const {
     ++(ledger.holders(holding.shard).front() == name ? health.primaries : health.backups);
     current = current && holding.stored + 1 >= ledger.epoch();
   }
+  health.most_primaries = std::min(rank.report.most_primaries, ledger.shards());
   const bool draining = ledger.members().contains(name) && ledger.members().at(name).draining;
   health.handoffs = rank.up() ? static_cast<uint32_t>(rank.report.handoffs.size())
                               : !placement_.fully_replicated();

@@ -438,7 +438,7 @@ class SlabEstimator final : public Estimator {
 
   void answer(const State& state, const ConfidenceQuestion& question, Bytes& out) const {
     const auto exist = [&](ConfidenceRanks two) {
-      return std::max(two.lower, two.upper) <= state.runs;
+      return std::max(two.lower, two.upper) <= state.runs || state.slab.cells == 0;
     };
     if (question.ranks.size() != spec_.percentiles.size() ||
         !std::ranges::all_of(question.ranks, exist)) {

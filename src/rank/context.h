@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <map>
 #include <string>
@@ -31,10 +32,16 @@ struct RankContext {
   std::map<Lane, size_t> jobs_running;
   DiskSpace space{volume, config};
   Time checkpoints_resume_at;  // after a write that was refused
+  // Residence sets these two. The shards are those that should be loaded and may not; ascending.
+  study::MemoryBudget memory;
+  std::vector<ShardId> without_memory;
 
   const RankName& name() const { return config.card.name; }
   const protocol::LedgerState& appended() const { return ledger.appended(); }
   bool is_primary(ShardId shard) const;
+  bool lacks_memory_for(ShardId shard) const {
+    return std::ranges::binary_search(without_memory, shard);
+  }
   // If so, it checkpoints early and honours no pins: a reader whose pin is lost can ask again.
   bool short_of_disk() const {
     return !space.can_spare(double(config.handoff_bytes) - double(stats.handoff_bytes));

@@ -16,13 +16,16 @@ constexpr Duration kRetryPause = 200ms;
 void HandoffFetcher::reconcile() {
   const std::vector<wire::FetchHandoff>& orders = context_.directive.handoffs;
   std::set<wire::HandoffId> ordered;
-  for (const wire::FetchHandoff& order : orders) ordered.insert(order.id);
+  for (const wire::FetchHandoff& order : orders) {
+    if (!context_.lacks_memory_for(order.id.shard)) ordered.insert(order.id);
+  }
   std::erase_if(fetches_, [&](const auto& fetch) { return !ordered.contains(fetch.first); });
   if (orders.empty()) return;
   const size_t most_outstanding =
       study::handoffs_fetched_at_once(context_.config.layout.run_bytes({0, 1}));
   size_t outstanding = 0;
   for (const wire::FetchHandoff& order : orders) {
+    if (!ordered.contains(order.id)) continue;
     Fetch& fetch = fetches_[order.id];
     if (fetch.arrived) continue;
     if (context_.loop.now() >= fetch.next_ask_at) ask(order, fetch);

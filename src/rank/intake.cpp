@@ -98,11 +98,13 @@ void Intake::shed_senders(size_t most) {
 }
 
 void Intake::reconcile(bool folded, std::vector<ShardId> loading, size_t most_senders) {
-  loading_version_ += loading != loading_;
+  loading_version_ += loading != loading_ || context_.without_memory != without_memory_;
+  without_memory_ = context_.without_memory;
   loading_ = std::move(loading);
   const auto primaries = context_.appended().primary_shards(context_.name());
   follow_ledger();
   shed_senders(most_senders);
+  staging_.set_budget(context_.memory.staging, context_.memory.buffered_staging);
   staging_.allot({primaries.begin(), primaries.end()}, demand(folded));
 
   std::optional<wire::Routes> routes;
@@ -122,18 +124,18 @@ void Intake::reconcile(bool folded, std::vector<ShardId> loading, size_t most_se
 }
 
 // A shard that is loading could fold nothing yet, and its values would only hold up the handoffs
-// that stand in for it. An unbuffered solver would have to stop computing, so it sends regardless.
+// that stand in for it. An unbuffered solver would have to stop computing, so it sends
+// regardless, if there is memory for the shard.
 void Intake::update_grant(protocol::ChannelId channel_id, Sender& sender) {
   const uint64_t slot_id = staging_.slot_id(sender.opening.token);
   const std::pair versions(context_.appended().placement_version(), loading_version_);
   const bool same_slot = std::exchange(sender.slot_id, slot_id) == slot_id;
   if (std::exchange(sender.versions, versions) == versions && same_slot) return;
   wire::Grant grant{staging_.wanted(sender.opening.token, sender.opening.shards)};
-  if (std::ranges::count(unbuffered_, sender.opening.token) == 0) {
-    std::erase_if(grant.shards, [this](const wire::Wanted& wanted) {
-      return std::ranges::binary_search(loading_, wanted.shard);
-    });
-  }
+  const bool buffered = std::ranges::count(unbuffered_, sender.opening.token) == 0;
+  std::erase_if(grant.shards, [&](const wire::Wanted& wanted) {
+    return std::ranges::binary_search(buffered ? loading_ : without_memory_, wanted.shard);
+  });
   std::vector<ShardId> shards;
   for (const wire::Wanted& wanted : grant.shards) shards.push_back(wanted.shard);
   if (shards == sender.granted && (same_slot || shards.empty())) return;

@@ -12,10 +12,7 @@ namespace quorra::rank {
 class Intake {
  public:
   Intake(RankContext& context, protocol::InboundChannels& inbound)
-      : context_(context),
-        inbound_(inbound),
-        staging_(context.config.layout, context.config.staging_bytes,
-                 context.config.buffered_staging_bytes) {}
+      : context_(context), inbound_(inbound), staging_(context.config.layout, 0) {}
 
   void receive(protocol::ChannelId channel_id, const wire::OpenStream& opening);
   void receive(protocol::ChannelId channel_id, const wire::Values& values, const Buffer& payload);
@@ -33,7 +30,7 @@ class Intake {
     Time finishes_at;
     // What its last Grant was based on.
     uint64_t slot_id = 0;
-    std::pair<uint64_t, uint64_t> versions;  // of the placement, and of loading_
+    std::pair<uint64_t, uint64_t> versions;  // of the placement, and of the lists of shards
     std::vector<ShardId> granted;
   };
 
@@ -50,6 +47,7 @@ class Intake {
   std::vector<Token> live_;  // sorted
   std::vector<Token> unbuffered_;
   std::vector<ShardId> loading_;
+  std::vector<ShardId> without_memory_;
   uint64_t loading_version_ = 0;
 };
 

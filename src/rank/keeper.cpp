@@ -230,7 +230,7 @@ bool Keeper::has_disk_for(uint64_t bytes) const {
 
 // Each handoff is given room for all its values at once, so that none waits for another.
 void Keeper::grant(protocol::ChannelId channel_id, Sender& sender) {
-  const uint64_t memory = context_.config.record_bytes / 2;
+  const uint64_t memory = context_.memory.records / 2;
   wire::Grant grant;
   uint64_t newest = 0;
   for (const ShardId shard : sender.opening.handoffs) {

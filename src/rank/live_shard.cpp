@@ -64,11 +64,15 @@ void LiveShard::load(Recipe recipe, Label target, bool urgent, RankContext::Done
                         loading = loading_](size_t part) {
     if (loading->unwanted) return;
     const SlabRebuilder rebuilder(arithmetic, id, base, recipe);
-    for (SlabIndex index = groups[part].first; auto& slab : rebuilder.rebuild(groups[part])) {
-      QUORRA_CHECK(slab.runs() == state->label.runs);
-      state->slabs[index++] = std::move(slab);
-      ++loading->slabs;
+    std::vector<SlabIndex> slabs;
+    for (SlabIndex index = groups[part].first; index < groups[part].end; ++index) {
+      if (arithmetic.has_cells(id, index)) slabs.push_back(index);
     }
+    for (size_t i = 0; auto& slab : rebuilder.rebuild(slabs)) {
+      QUORRA_CHECK(slab.runs() == state->label.runs);
+      state->slabs[slabs[i++]] = std::move(slab);
+    }
+    loading->slabs += groups[part].end - groups[part].first;
   };
   const auto finish = [this, state, done = std::move(done), began = context_.loop.now(),
                        epochs = recipe.records.size()](bool sound) {
@@ -172,7 +176,8 @@ void LiveShard::published(Label label) {
   std::vector<SlabIndex> due;
   for (SlabIndex index = 0; index < last_->slabs.size(); ++index) {
     const estimator::Slab slab = arithmetic.layout().slab(id_, index);
-    if (arithmetic.estimator(index).should_settle(slab, last_->slabs[index])) due.push_back(index);
+    if (slab.cells > 0 && arithmetic.estimator(index).should_settle(slab, last_->slabs[index]))
+      due.push_back(index);
   }
   // Until the next fold, the room that it may need can serve readers who are an epoch behind.
   const double room = former_room_ + doubling_room_;
@@ -180,7 +185,8 @@ void LiveShard::published(Label label) {
 
   // Readers keep the state that they have, so none of them sees a slab change.
   const auto after = std::make_shared<ShardState>(*last_);
-  const size_t share = arithmetic.groups(id_, kRunsOfWork).front().end;
+  const size_t groups = arithmetic.groups(id_, kRunsOfWork).size();
+  const size_t share = (last_->slabs.size() + groups - 1) / groups;
   const auto settle = [&arithmetic, id = id_, after, due, share](size_t part) {
     for (size_t i = part * share; i < std::min((part + 1) * share, due.size()); ++i) {
       const SlabIndex index = due[i];

@@ -9,6 +9,7 @@
 #include "rank/keeper.h"
 #include "rank/ledger_replica.h"
 #include "rank/reads.h"
+#include "rank/residence.h"
 #include "rank/supplier.h"
 #include "rank/upkeep.h"
 #include "study/descriptors.h"
@@ -52,9 +53,9 @@ class RankNode : public Rank {
         leader_(loop, network, contacts,
                 {[this] { greet_leader(); }, std::bind_front(&RankNode::hear_leader, this),
                  [this] { return vote(); }}) {
-    context_.stats.staging_budget = config.staging_bytes;
+    context_.stats.disk_identity = config.disk_identity;
+    context_.stats.threads = config.threads;
     context_.stats.handoff_budget = config.handoff_bytes;
-    context_.stats.overflow_budget = config.overflow_bytes;
     spdlog::info("found {} shards, and a ledger of {} entries that reaches epoch {}",
                  shards_.size(), context_.ledger.head().index, context_.appended().epoch());
     context_.changed();
@@ -186,6 +187,7 @@ class RankNode : public Rank {
   void reconcile() {
     if (problem_.empty()) {
       take_up_and_drop_shards();
+      residence_.reconcile();
       for (auto& [id, shard] : shards_) shard.reconcile();
       intake_.reconcile(has_folded(), loading(), most_senders());
       for (auto& [id, shard] : shards_) shard.foresee(intake_.staging());
@@ -357,8 +359,10 @@ class RankNode : public Rank {
                         .handoffs = keeper_.kept(),
                         .handoffs_shut = keeper_.shut(),
                         .refused = refused_,
-                        .record_budget = context_.config.record_bytes,
+                        .record_budget = context_.memory.records,
                         .most_senders = most_senders(),
+                        .most_primaries = context_.memory.most_loaded,
+                        .without_memory = context_.without_memory,
                         .disk_exhausted = context_.space.exhausted(),
                         .ledger_refused = replica_.refused(),
                         .room_for_copies = fetcher_.room_for_copies(),
@@ -376,7 +380,7 @@ class RankNode : public Rank {
       report.record_bytes_per_run =
           std::max(report.record_bytes_per_run, shard.record_bytes_per_run());
     }
-    report.overflow_spent = context_.stats.overflow_bytes > context_.config.overflow_bytes;
+    report.overflow_spent = context_.stats.overflow_bytes > context_.memory.overflow;
     const std::vector<Token> folded =
         has_folded() ? context_.proposal()->tokens : std::vector<Token>{};
     for (Token token : directive.sealed) {
@@ -397,6 +401,9 @@ class RankNode : public Rank {
 
   wire::RankStats stats() const {
     wire::RankStats stats = context_.stats;
+    stats.memory_budget = context_.memory.whole;
+    stats.staging_budget = context_.memory.staging;
+    stats.overflow_budget = context_.memory.overflow;
     stats.bytes_written = context_.volume.bytes_written;
     stats.free_bytes = uint64_t(std::clamp(context_.space.free(), 0.0, 1e18));
     stats.repairs = context_.volume.damage_found;
@@ -433,6 +440,7 @@ class RankNode : public Rank {
   Shards shards_;
   LedgerReplica replica_;
   protocol::InboundChannels inbound_;
+  Residence residence_{context_, shards_};
   Intake intake_{context_, inbound_};
   Keeper keeper_{context_, inbound_};
   Supplier supplier_{context_, inbound_, shards_};

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "platform/env/disk.h"
@@ -11,6 +12,7 @@
 #include "protocol/wire/leader_link.h"
 #include "study/layout.h"
 #include "study/log_limits.h"
+#include "study/memory_budget.h"
 
 namespace quorra::rank {
 
@@ -18,16 +20,14 @@ struct RankConfig {
   protocol::NodeCard card;
   uint64_t study_id = 0;
   study::Layout layout;
-  uint64_t staging_bytes = 0;  // exceeded only if a single run's share is larger
-  // The most of that for attempts that their solvers could send again.
-  uint64_t buffered_staging_bytes = UINT64_MAX;
-  uint64_t record_bytes = 0;   // for an epoch's records, its own and others'; likewise
+  std::set<RankName> ranks_on_host;  // as it starts; the ledger tells of later ones
+  std::function<study::MemoryBudget(const study::MemoryDemand&)> divide_memory;
+  uint32_t threads = 1;        // that compute
   uint64_t handoff_bytes = 0;  // on disk
-  // For series that outgrow their slots. Once it is spent, the leader proposes no more runs.
-  uint64_t overflow_bytes = UINT64_MAX;
   // A shard is checkpointed when its log has grown to this multiple of its state.
   double checkpoint_log_ratio = study::kUsualLogRatio;
-  uint64_t disk_reserve = 0;  // see DiskSpace
+  uint64_t disk_identity = 0;  // see wire::RankStats
+  uint64_t disk_reserve = 0;   // see DiskSpace
   // If set, the reserve grows to what this gives for the most free bytes that have been seen.
   std::function<double(double free_bytes)> reserve_for;
   uint64_t disk_spare = 0;  // the spare file's size beyond the ledger's; 0 for no such file

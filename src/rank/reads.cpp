@@ -15,6 +15,9 @@ using Status = wire::Answer::Status;
 constexpr size_t kMostQueuedBytes = 512 << 20;
 
 constexpr uint32_t kRowsAtOnce = 32;
+// Small slabs are rebuilt together, since each rebuilding reads the table of every record.
+constexpr uint32_t kCellsAtOnce = 32 << 10;
+constexpr uint32_t kFewestCells = 128;
 
 struct Reply {
   wire::Answer answer;
@@ -41,10 +44,19 @@ void compute(const ShardArithmetic& arithmetic, const wire::Read& read, const St
   thread_local Bytes out;  // keeps its pages from one answer to the next
   out.clear();
   try {
-    for (uint32_t step : read.steps) {
-      const SlabIndex index = layout.slab_index(read.field, step);
+    const uint32_t cells = layout.slab(read.shard, layout.slab_index(read.field, 0)).cells;
+    const size_t at_once = std::max<size_t>(kCellsAtOnce / std::max(cells, kFewestCells), 1);
+    std::vector<estimator::SlabState> rebuilt(at_once);
+    for (size_t i = 0; i < read.steps.size(); ++i) {
+      if (cells > 0 && i % at_once == 0) {
+        std::vector<SlabIndex> next;
+        for (size_t j = i; j < std::min(i + at_once, read.steps.size()); ++j)
+          next.push_back(layout.slab_index(read.field, read.steps[j]));
+        rebuilt = slabs.rebuild(next);
+      }
+      const SlabIndex index = layout.slab_index(read.field, read.steps[i]);
       const size_t start = out.size();
-      const estimator::SlabState slab = slabs.rebuild({index, index + 1}).front();
+      const estimator::SlabState& slab = rebuilt[i % at_once];
       for (uint32_t row = 0; row < read.rows; row += kRowsAtOnce) {
         arithmetic.estimator(index).answer(layout.slab(read.shard, index), slab,
                                            questions_from(read, row), out);

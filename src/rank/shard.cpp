@@ -52,7 +52,8 @@ void Shard::reconcile() {
   }
 
   const wire::Copy* order = context_.copy_order(id_);
-  if (!context_.is_primary(id_) && !(order && order->load)) return live_.unload();
+  const bool wanted = context_.is_primary(id_) || (order && order->load);
+  if (!wanted || context_.lacks_memory_for(id_)) return live_.unload();
   const std::optional<Label> label = loaded(context_.appended());
   if (live_.label() && !label) live_.unload();  // a new leader replaced its epoch
   // Only now, so that a state which is no longer wanted is dropped even while it is being folded.

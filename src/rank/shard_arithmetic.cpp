@@ -8,6 +8,8 @@ namespace quorra::rank {
 namespace {
 
 constexpr uint64_t kValuesPerGroup = 2 << 20;
+// However few cells a slab has, it takes about as much work and scratch as if it had so many.
+constexpr uint32_t kCellsWorthASlab = 128;
 // Records are replayed together until they hold this many runs: nearly a state's size in codes.
 constexpr uint32_t kRunsPerReplay = 200;
 // The codes of so many runs take nearly as much memory as new counts do. So they are added up at
@@ -59,14 +61,15 @@ uint64_t ShardArithmetic::state_bytes(ShardId shard, uint32_t runs) const {
 }
 
 std::vector<SlabGroup> ShardArithmetic::groups(ShardId shard, size_t runs) const {
-  uint64_t cells = 1;
-  for (const study::Field& field : layout_.fields) {
-    cells = std::max(cells, layout_.places[field.place].cells_in({shard, shard + 1}));
-  }
-  const auto size = static_cast<uint32_t>(std::max<uint64_t>(1, kValuesPerGroup / runs / cells));
-  std::vector<SlabGroup> groups;
-  for (SlabIndex first = 0; first < layout_.slabs(); first += size) {
-    groups.push_back({first, std::min(first + size, layout_.slabs())});
+  std::vector<SlabGroup> groups{{}};
+  for (uint64_t values = 0; groups.back().end < layout_.slabs(); ++groups.back().end) {
+    const uint32_t cells = layout_.slab(shard, groups.back().end).cells;
+    const uint64_t more = cells == 0 ? 0 : runs * std::max(cells, kCellsWorthASlab);
+    if (values > 0 && values + more > kValuesPerGroup) {
+      groups.push_back({groups.back().end, groups.back().end});
+      values = 0;
+    }
+    values += more;
   }
   return groups;
 }
@@ -79,6 +82,10 @@ std::vector<Buffer> ShardArithmetic::fold(ShardId shard, SlabGroup group,
                                           std::span<Section> table) const {
   SectionWriter codes(table.subspan(group.first, group.end - group.first), section_scratch());
   for (SlabIndex index = group.first; index < group.end; ++index) {
+    if (!has_cells(shard, index)) {
+      codes.end_section();
+      continue;
+    }
     if (index + 2 < group.end) foresight[index + 2].prefetch_list();
     if (index + 1 < group.end && !runs.empty()) {
       foresight[index + 1].prefetch_codes(runs.front().token());
@@ -110,7 +117,7 @@ void ShardArithmetic::save(ShardId shard, const ShardState& state, std::span<Sec
                            const std::function<void(std::span<const Buffer>)>& write) const {
   SectionWriter sections(table.first(layout_.slabs()), section_scratch());
   for (SlabIndex index = 0; index < layout_.slabs(); ++index) {
-    QUORRA_CHECK(state.slabs[index].runs() == state.label.runs);
+    QUORRA_CHECK(state.slabs[index].runs() == (has_cells(shard, index) ? state.label.runs : 0));
     estimator(index).save(layout_.slab(shard, index), state.slabs[index], sections.out());
     sections.end_section();
     if (const auto pieces = sections.take(kSavedAtOnce); !pieces.empty()) write(pieces);
@@ -122,28 +129,30 @@ SlabRebuilder::SlabRebuilder(const ShardArithmetic& arithmetic, ShardId shard, S
                              Recipe recipe)
     : arithmetic_(arithmetic), shard_(shard), base_(std::move(base)), recipe_(std::move(recipe)) {
   if (recipe_.checkpoint) checkpoint_extents_ = recipe_.checkpoint->extents();
-  for (const SegmentPtr& record : recipe_.records) record_extents_.push_back(record->extents());
 }
 
-std::vector<estimator::SlabState> SlabRebuilder::rebuild(SlabGroup group) const {
+std::vector<estimator::SlabState> SlabRebuilder::rebuild(std::span<const SlabIndex> slabs) const {
   std::vector<estimator::SlabState> states;
-  for (SlabIndex index = group.first; index < group.end; ++index) states.push_back(start(index));
+  for (const SlabIndex index : slabs) states.push_back(start(index));
+  if (slabs.empty()) return states;
   for (size_t next = 0; next < recipe_.records.size();) {
     const size_t first = next;
     std::vector<std::vector<estimator::CodedBatch>> batches(states.size());  // by slab
     for (uint32_t before = states.front().runs(), runs = before;
          next < recipe_.records.size() && runs - before < kRunsPerReplay; ++next) {
       const StoredSegment& record = *recipe_.records[next];
-      const std::span extents =
-          std::span(record_extents_[next]).subspan(group.first, states.size());
-      for (size_t i = 0; Buffer & codes : record.read(extents))
-        batches[i++].push_back({record.label().runs - runs, std::move(codes)});
+      const std::vector<StoredSegment::Extent> extents = record.extents();
+      for (size_t i = 0; i < slabs.size();) {
+        size_t count = 1;
+        while (i + count < slabs.size() && slabs[i + count] == slabs[i] + count) ++count;
+        for (Buffer& codes : record.read(std::span(extents).subspan(slabs[i], count)))
+          batches[i++].push_back({record.label().runs - runs, std::move(codes)});
+      }
       runs = record.label().runs;
     }
-    for (SlabIndex index = group.first; index < group.end; ++index) try {
-        estimator::SlabState& state = states[index - group.first];
-        state = arithmetic_.estimator(index).replay(arithmetic_.layout().slab(shard_, index),
-                                                    std::move(state), batches[index - group.first]);
+    for (size_t i = 0; i < slabs.size(); ++i) try {
+        states[i] = arithmetic_.estimator(slabs[i]).replay(
+            arithmetic_.layout().slab(shard_, slabs[i]), std::move(states[i]), batches[i]);
       } catch (const estimator::CorruptBatch& error) {
         recipe_.records[first + error.index]->set_damaged();
         throw;

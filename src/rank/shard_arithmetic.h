@@ -42,6 +42,10 @@ class ShardArithmetic {
   const estimator::Estimator& estimator(SlabIndex slab) const {
     return *estimators_[layout_.field_of(slab)];
   }
+  // A slab without cells keeps the state of no runs for ever, and its sections are empty.
+  bool has_cells(ShardId shard, SlabIndex slab) const {
+    return layout_.slab(shard, slab).cells > 0;
+  }
   // About what a checkpoint takes, if no cell is constant.
   uint64_t state_bytes(ShardId shard, uint32_t runs) const;
   // For work that takes each series through about so many runs.
@@ -72,8 +76,9 @@ class SlabRebuilder {
  public:
   // Starts from `base` if there is one, and otherwise from the recipe's checkpoint.
   SlabRebuilder(const ShardArithmetic& arithmetic, ShardId shard, StatePtr base, Recipe recipe);
-  // It reads each record once for the whole group, which is not empty.
-  std::vector<estimator::SlabState> rebuild(SlabGroup group) const;
+  // It reads each record once for all of these slabs, which have cells. They should be no more than
+  // a group.
+  std::vector<estimator::SlabState> rebuild(std::span<const SlabIndex> slabs) const;
 
  private:
   estimator::SlabState start(SlabIndex index) const;
@@ -83,7 +88,6 @@ class SlabRebuilder {
   StatePtr base_;
   Recipe recipe_;
   std::vector<StoredSegment::Extent> checkpoint_extents_;
-  std::vector<std::vector<StoredSegment::Extent>> record_extents_;
 };
 
 }  // namespace quorra::rank

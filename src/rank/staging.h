@@ -31,6 +31,10 @@ class Staging {
   // Attempts that are not unbuffered get at most `buffered_budget` of the `budget`.
   Staging(const study::Layout& layout, uint64_t budget, uint64_t buffered_budget = UINT64_MAX)
       : layout_(layout), budget_(budget), buffered_budget_(buffered_budget) {}
+  // From the next allot().
+  void set_budget(uint64_t budget, uint64_t buffered_budget) {
+    budget_ = budget, buffered_budget_ = buffered_budget;
+  }
 
   // Gives out the slots afresh. It drops the values of shards that are not in `primaries`, and
   // evicts attempts that are in no list or whose slots are needed for others.

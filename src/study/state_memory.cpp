@@ -6,17 +6,22 @@
 
 namespace quorra::study {
 
+BeyondSlots beyond_slots(const Layout& layout, const Field& field, uint32_t runs) {
+  if (layout.estimator.kind != estimator::EstimatorKind::kStated) return {};
+  const estimator::stated::Promise promise(layout.spec_of(field));
+  const size_t value_bytes = estimator::value_bytes(field.precision);
+  const size_t first = promise.bytes_per_series(value_bytes, 0);
+  const size_t last = std::max(first, promise.bytes_per_series(value_bytes, runs));
+  const double series = double(layout.places[field.place].cells) * field.steps;
+  return {series * double(last - first),
+          series * double(promise.overflow_per_series(value_bytes, runs))};
+}
+
 BeyondSlots beyond_slots(const Layout& layout, uint32_t runs) {
   BeyondSlots beyond;
-  if (layout.estimator.kind != estimator::EstimatorKind::kStated) return beyond;
   for (const Field& field : layout.fields) {
-    const estimator::stated::Promise promise(layout.spec_of(field));
-    const size_t value_bytes = estimator::value_bytes(field.precision);
-    const size_t first = promise.bytes_per_series(value_bytes, 0);
-    const size_t last = std::max(first, promise.bytes_per_series(value_bytes, runs));
-    const double series = double(layout.places[field.place].cells) * field.steps;
-    beyond.growth += series * double(last - first);
-    beyond.overflow += series * double(promise.overflow_per_series(value_bytes, runs));
+    const auto [growth, overflow] = beyond_slots(layout, field, runs);
+    beyond.growth += growth, beyond.overflow += overflow;
   }
   return beyond;
 }

@@ -27,6 +27,7 @@ struct BeyondSlots {
   double overflow = 0;  // if runs are late or are retried
 };
 BeyondSlots beyond_slots(const Layout& layout, uint32_t runs);
+BeyondSlots beyond_slots(const Layout& layout, const Field& field, uint32_t runs);
 
 // Of a rank's values. A longer epoch would save nothing, and its records are held three times over.
 constexpr double kMostEpochBytes = 650e6;

@@ -234,6 +234,19 @@ def test_an_extension_is_refused_if_its_kept_values_do_not_fit(
         assert study.status()["settings"]["run_count"] == 20
 
 
+def test_an_extension_counts_a_disk_that_hosts_share_only_once(
+    tmp_path: Path, mount: Mount
+) -> None:
+    changes = {"cells": 100_000, "steps": 1, "fields": {"depth": {"keep_values": True}}}
+    hosts = ",".join(map(private_network().__add__, "12"))
+    with Cluster(tmp_path, changes) as study:
+        data = mount(tmp_path / "data", 1200e6)
+        study.up("--data-dir", data, "--hosts", hosts, "--remote-shell", "sh -c")
+        study.quorra("extend", 500)
+        result = study.quorra("extend", 1800, check=False)  # 720 MB for each host
+        assert "disk" in result.stderr and study.status()["settings"]["run_count"] == 500
+
+
 @needs_mounts
 def test_a_study_on_several_hosts_is_refused_if_its_disk_is_too_small(make_cluster, tmp_path):
     """The ranks need over 4 GB of disk between them, and share 200 MB. No run is sent."""

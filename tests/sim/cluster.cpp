@@ -28,25 +28,40 @@ void RankMachine::start() {
     disk_.reopen();
     if (before_recovery) std::exchange(before_recovery, nullptr)();
     try {
-      return rank::start_rank(*node_, *node_, disk_, cluster_.contacts,
-                              {.card = {name_, node_->address(), host_, dir()},
-                               .study_id = kStudyId,
-                               .layout = cluster_.layout,
-                               .staging_bytes = cluster_.shape.staging_bytes(),
-                               .record_bytes = cluster_.shape.record_bytes,
-                               .handoff_bytes = cluster_.shape.handoff_bytes,
-                               .overflow_bytes = overflow_bytes,
-                               .checkpoint_log_ratio = checkpoint_log_ratio.value_or(
-                                   cluster_.shape.checkpoint_log_ratio),
-                               .disk_reserve = disk_reserve.value_or(cluster_.shape.disk_reserve),
-                               .disk_spare = cluster_.shape.disk_spare,
-                               .descriptor_limit = cluster_.shape.rank_descriptors,
-                               .on_exit = [this](const std::string& failure) { stop(failure); }});
+      return rank::start_rank(
+          *node_, *node_, disk_, cluster_.contacts,
+          {.card = {name_, node_->address(), host_, dir()},
+           .study_id = kStudyId,
+           .layout = cluster_.layout,
+           .divide_memory =
+               [this, overflow = overflow_bytes](const study::MemoryDemand& demand) {
+                 return study::MemoryBudget{.most_loaded = most_loaded(demand.ranks_on_host),
+                                            .staging = cluster_.shape.staging_bytes(),
+                                            .records = cluster_.shape.record_bytes,
+                                            .overflow = overflow};
+               },
+           .handoff_bytes = cluster_.shape.handoff_bytes,
+           .checkpoint_log_ratio =
+               checkpoint_log_ratio.value_or(cluster_.shape.checkpoint_log_ratio),
+           .disk_reserve = disk_reserve.value_or(cluster_.shape.disk_reserve),
+           .disk_spare = cluster_.shape.disk_spare,
+           .descriptor_limit = cluster_.shape.rank_descriptors,
+           .on_exit = [this](const std::string& failure) { stop(failure); }});
     } catch (const DiskError& error) {
       stop(error.what());
       return nullptr;
     }
   });
+}
+
+uint32_t RankMachine::most_loaded(uint32_t ranks_on_host) const {
+  const Shape& shape = cluster_.shape;
+  if (!shape.loaded_shards) return UINT32_MAX;
+  uint32_t meant_for = 0;
+  for (size_t index = 0; index < shape.ranks; ++index)
+    meant_for += shape.host_of_rank(index) == host_;
+  const uint32_t of_host = *shape.loaded_shards * (meant_for ? meant_for : shape.ranks_per_host);
+  return std::max(of_host / ranks_on_host, 1u);
 }
 
 void RankMachine::start_elsewhere() {

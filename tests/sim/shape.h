@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "platform/env/loop.h"
 #include "study/layout.h"
 
@@ -34,6 +36,8 @@ struct Shape {
   bool moments = false;      // and the first field's sensitivity to one input
   bool keep_values = false;  // of every field
   uint32_t staged_runs = 8;  // each rank's budget, in runs of its share at the start
+  // A host has memory for so many shards for each rank that it begins with; otherwise for all.
+  std::optional<uint32_t> loaded_shards;
   uint64_t record_bytes = 1 << 30;   // each rank's budget
   uint64_t handoff_bytes = 1 << 30;  // likewise
   uint64_t disk_reserve = 0;

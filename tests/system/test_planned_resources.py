@@ -2,7 +2,6 @@
 
 import contextlib
 import heapq
-import json
 import os
 import shutil
 import signal
@@ -18,7 +17,7 @@ import numpy as np
 import pytest
 
 import quorra
-from support.cluster import QUORRA, Cluster, private_network, send_signal
+from support.cluster import Cluster, private_network, send_signal, wait_until
 from support.given_values import SERVER, lockgate_like
 from support.mounts import needs_mounts
 from support.studies import HOST, plan_of
@@ -98,56 +97,122 @@ def solvers(cluster, ensemble, runs, at_once):
 
 
 @needs_mounts
-@pytest.mark.xfail(reason="the plan's least memory is too little")
-def test_a_study_that_is_accepted_fits_in_its_machine(make_large_cluster):
-    """Needs 3 GB of memory and 6 GB of disk. No fault is needed."""
-    ensemble = Ensemble("normal", cells=40_000, steps=120, seed=3)
-    cluster = make_large_cluster(lockgate_like(ensemble.cells, 2))
+@pytest.mark.parametrize("error", [None, 2])
+def test_a_study_that_is_accepted_fits_in_its_machine(make_large_cluster, error):
+    """No fault is needed. With `error`, the plan's room for overflow hides much else."""
+    ensemble = Ensemble("normal", cells=10_000, steps=120, seed=3)
+    study = {**lockgate_like(ensemble.cells, 2), "error": error}
+    cluster = make_large_cluster({key: value for key, value in study.items() if value})
     memory = 1.02 * 2 * plan_of(cluster)["rank_least_memory_bytes"]
-    if was_refused(start_within(cluster, "up", cluster.study_file, memory=memory)):
-        return
-    pids = [node["pid"] for node in cluster.nodes("rank")]
-    peak, deadline = 0, time.monotonic() + 240
-    with solvers(cluster, ensemble, 300, 4) as playing:
-        while playing.poll() is None and time.monotonic() < deadline:
-            peak = max(peak, sum(map(memory_of, pids)))
-            time.sleep(0.2)
+    up = start_within(cluster, "up", cluster.study_file, memory=memory)
+    assert up.returncode == 0, up.stderr
+
+    assert many_runs(cluster, ensemble, 300, 240, "--concurrency=4")
+
+    peak = sum(memory_of(node["pid"], "VmHWM") for node in cluster.nodes("rank"))
     assert peak <= memory, f"the ranks took {peak / 1e9:.2f} GB, of {memory / 1e9:.2f} GB"
 
 
 @needs_mounts
-@pytest.mark.xfail(reason="failover ignores memory")
 def test_a_pause_of_one_host_does_not_exhaust_the_others_memory(make_large_cluster):
-    """Needs 6 GB of memory and 6 GB of disk. Each of three hosts has the plan's largest figure."""
-    ensemble = Ensemble("normal", cells=44_000, steps=120, seed=3)
-    cluster = make_large_cluster(lockgate_like(ensemble.cells, 12, staging_memory="10 MB"))
-    memory = 4 * plan_of(cluster)["rank_failover_memory_bytes"]
+    """Needs 6 GB of memory. Each of two hosts has two ranks, and just what the plan asks for."""
+    ensemble = Ensemble("normal", cells=4_000_000, steps=4, seed=3)
+    size: dict[str, Any] = {"cells": ensemble.cells, "steps": ensemble.steps}
+    server = {"ranks": 4, "threads": 2}
+    cluster = make_large_cluster({**size, "runs": {"concurrency": 1}, "server": server})
+    memory = 1.02 * 2 * plan_of(cluster)["rank_least_memory_bytes"]
     network = private_network()
-    ours, other = network + "1", network + "3"
-    hosts = ("--hosts", f"{ours},{network}2,{other}", "--remote-shell", "sh -c")
-    if was_refused(start_within(cluster, "up", cluster.study_file, *hosts, memory=memory)):
-        return
+    ours, other = network + "1", network + "2"
+    hosts = ("--hosts", f"{ours},{other}", "--remote-shell", "sh -c")
+    up = start_within(cluster, "up", cluster.study_file, *hosts, memory=memory)
+    assert up.returncode == 0, up.stderr
     ranks = [node for node in cluster.wait_until_healthy()["nodes"] if node["role"] == "rank"]
 
-    def peak_over(seconds, until=lambda: False):
-        peak, deadline = 0, time.monotonic() + seconds
-        while time.monotonic() < deadline and not until():
-            peak = max(peak, sum(memory_of(n["pid"]) for n in ranks if n["host"] == ours))
-            time.sleep(0.1)
-        return peak
+    def peak():
+        return sum(memory_of(node["pid"], "VmHWM") for node in ranks if node["host"] == ours)
 
-    with solvers(cluster, ensemble, 130, 4) as playing:
-        calm = peak_over(300, lambda: playing.poll() is not None)
-    assert cluster.status()["committed"] == 130 and calm <= memory, "the control failed"
+    assert many_runs(cluster, ensemble, 10, 240)
+    calm = peak()
+    assert calm <= memory, "the control failed"
     with contextlib.ExitStack() as pauses:
         for node in ranks:
             if node["host"] == other:
                 pauses.enter_context(cluster.paused(node["name"]))
-        peak = peak_over(25)
-    assert peak <= memory, (
-        f"the ranks of a host with {memory / 1e9:.2f} GB took {calm / 1e9:.2f} GB before the "
-        f"other host paused, and {peak / 1e9:.2f} GB then"
-    )
+        time.sleep(25)
+        assert peak() <= memory, (
+            f"the ranks of a host with {memory / 1e9:.2f} GB took {calm / 1e9:.2f} GB before the "
+            f"other host paused, and {peak() / 1e9:.2f} GB then"
+        )
+    assert many_runs(cluster, ensemble, 11, 240, "--first-run=10")
+    assert peak() <= memory
+
+
+@needs_mounts
+def test_a_study_that_lacks_a_hosts_memory_says_so_and_goes_on_with_another(make_large_cluster):
+    ensemble = Ensemble("normal", cells=300_000, steps=4, seed=3)
+    size: dict[str, Any] = {"cells": ensemble.cells, "steps": ensemble.steps}
+    cluster = make_large_cluster({**size, "server": {"ranks": 3, "threads": 1}})
+    memory = 1.02 * plan_of(cluster)["rank_least_memory_bytes"]
+    network = private_network()
+    hosts = ("--hosts", ",".join(network + last for last in "123"), "--remote-shell", "sh -c")
+    up = start_within(cluster, "up", cluster.study_file, *hosts, memory=memory)
+    assert up.returncode == 0, up.stderr
+    assert many_runs(cluster, ensemble, 3, 120)
+    cluster.wait_until_healthy()
+    before = quorra.open(cluster.dir).depth_max.values
+
+    drain = cluster.quorra("drain", "rank-2", check=False)
+    assert drain.returncode != 0 and "memory" in drain.stderr, drain.stderr
+    with cluster.held_down("rank-2"):
+        cluster.wait_for(lambda status: "memory" in status["waiting_for"], "memory to be named")
+        np.testing.assert_array_equal(quorra.open(cluster.dir).depth_max.values, before)
+        join = start_within(cluster, "server", "--host", network + "4", memory=memory)
+        assert join.returncode == 0, join.stderr
+        assert many_runs(cluster, ensemble, 6, 120, "--first-run=3")
+
+
+@needs_mounts
+def test_an_extension_is_accepted_just_if_a_start_would_be(make_cluster):
+    runs = {"count": 150, "concurrency": 1}
+    cluster = make_cluster({"cells": 200_000, "error": 0, "runs": runs, "server": SERVER})
+    memory = 1.01 * SERVER["ranks"] * plan_of(cluster)["rank_least_memory_bytes"]
+    cluster.revise({"runs": {"count": 5}})
+    assert start_within(cluster, "up", cluster.study_file, memory=memory).returncode == 0
+    cluster.wait_until_healthy()
+
+    for count in range(10, 400, 70):
+        extended = cluster.quorra("extend", count, check=False)
+        if extended.returncode != 0:
+            break
+    assert count > 10 and "memory" in extended.stderr, extended.stderr
+
+    cluster.down()
+    cluster.revise({"runs": {"count": count}})
+    assert was_refused(start_within(cluster, "up", cluster.study_file, memory=memory))
+    cluster.revise({"runs": {"count": count - 70}})
+    assert not was_refused(start_within(cluster, "up", cluster.study_file, memory=memory))
+
+
+@pytest.mark.parametrize(
+    "changes, at_once",
+    [
+        ({}, 4),
+        ({"cells": 100_000, "fields": {"depth": {"keep_values": True}}}, 32),
+        ({"cells": 20_000, "server": {"tls": True}}, 200),
+    ],
+    ids=["tiny", "kept_values", "many_tls_links"],
+)
+def test_a_rank_stays_within_the_plans_most_memory(make_large_cluster, changes, at_once):
+    cluster = make_large_cluster({"runs": {"count": 300, "concurrency": at_once}})
+    cluster.revise({"server": {"threads": 2}})
+    cluster.revise(changes)
+    ensemble = Ensemble("normal", cells=cluster.study["cells"], steps=4, seed=3)
+
+    assert many_runs(cluster.up(), ensemble, 299, 240, f"--concurrency={at_once}")
+    cluster.quorra("export")
+
+    peak = max(memory_of(node["pid"], "VmHWM") for node in cluster.nodes("rank"))
+    assert peak <= plan_of(cluster)["rank_most_memory_bytes"]
 
 
 def many_runs(cluster: Cluster, ensemble: Ensemble, runs: int, seconds: float, *more: str) -> bool:
@@ -188,11 +253,7 @@ def killed_above(cluster: Cluster, limit: int) -> Iterator[list[int]]:
 
 
 @needs_mounts
-@pytest.mark.parametrize(
-    "planned",
-    [pytest.param("least", marks=pytest.mark.xfail(reason="failover ignores memory")), "failover"],
-    ids=["accepted", "control_roomy"],
-)
+@pytest.mark.parametrize("planned", ["least", "failover"], ids=["accepted", "control_roomy"])
 def test_a_rank_does_not_inherit_more_than_its_host_can_hold(make_cluster, tmp_path, planned):
     """Needs 4 GB of memory. Each rank has a host of its own, whose /proc/meminfo tells its size."""
     ensemble = Ensemble("normal", cells=4_000_000, steps=4, seed=5)
@@ -220,7 +281,6 @@ def test_a_rank_does_not_inherit_more_than_its_host_can_hold(make_cluster, tmp_p
     assert not victims, f"rank-0 ran out of memory {len(victims)} times in 25 s"
 
 
-@pytest.mark.xfail(reason="probes with many steps outgrow the plan")
 def test_probes_with_many_steps_stay_within_the_plans_memory(make_large_cluster):
     cells, probes = 200_000, 16
 
@@ -251,17 +311,32 @@ def test_probes_with_many_steps_stay_within_the_plans_memory(make_large_cluster)
     assert peak <= planned, f"a rank took {peak / 1e9:.2f} GB, of {planned / 1e9:.2f} GB planned"
 
 
-def test_no_slab_outgrows_the_4_gibibytes_that_a_checkpoint_can_hold(make_cluster):
-    """It asks the plan, since to see such a slab abort its rank takes 28 GB of memory."""
-    runs = {"count": 550, "concurrency": 2, "order": "any"}
-    changes = {"cells": 16_400_000, "steps": 1, "error": 0.1, "runs": runs}
+def test_no_slab_outgrows_the_4_gibibytes_that_a_checkpoint_can_hold(make_large_cluster):
+    """To see such a slab abort its rank takes 28 GB of memory. So this weighs the real checkpoints
+    of a study with the same series, and scales them to the shards of the large one."""
+    large, small, count = 16_400_000, 2048, 550
+    runs = {"count": count, "concurrency": 2, "order": "any"}
+    changes = {"cells": large, "steps": 1, "error": 0.1, "runs": runs}
     fields = {"depth": {"precision": "float64"}}
-    cluster = make_cluster({**changes, "fields": fields, "server": {"ranks": 1, "threads": 2}})
-    done = subprocess.run([QUORRA, "plan", cluster.study_file, "--json"], capture_output=True)
-    if not done.stdout and b"ranks" in done.stderr:
-        return  # it was refused, with advice
-    plan = json.loads(done.stdout)
-    assert plan["rank_state_bytes"] / plan["shards"] < 2**32  # each shard is one slab
+    server = {"ranks": 1, "threads": 2, "checkpoint_log_ratio": 0.01}
+    cluster = make_large_cluster({**changes, "fields": fields, "server": server})
+    cells_in_shard = large / plan_of(cluster)["shards"]  # each shard is one slab
+    cluster.revise({"cells": small})
+    cells_in_small_shard = small / plan_of(cluster)["shards"]
+    sizes = [0]
+
+    def bytes_per_cell():
+        for file in cluster.dir.glob("nodes/rank-0/*.checkpoint"):
+            with contextlib.suppress(OSError):
+                sizes.append(file.stat().st_size)
+        return max(sizes) / cells_in_small_shard
+
+    with solvers(cluster.up(), Ensemble("normal", cells=small, steps=1), count, 2) as playing:
+        wait_until(lambda: bytes_per_cell() and playing.poll() is not None, "the runs")
+    assert cluster.status()["committed"] == count
+    wait_until(lambda: bytes_per_cell() * large / 16 > 2**32, "a size that 16 shards cannot hold")
+
+    assert bytes_per_cell() * cells_in_shard < 2**32
 
 
 # Finishes runs in the order of a file's rows: eight at a time, and the last few one by one.

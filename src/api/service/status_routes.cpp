@@ -66,8 +66,10 @@ Json nodes_json(const coordinator::Health& health) {
   }
   for (const coordinator::RankHealth& rank : health.ranks) {
     Json node = node_json(rank.card, "rank", kRankStates[static_cast<size_t>(rank.state)]);
-    node.update(
-        {{"problem", rank.problem}, {"primaries", rank.primaries}, {"backups", rank.backups}});
+    node.update({{"problem", rank.problem},
+                 {"primaries", rank.primaries},
+                 {"backups", rank.backups},
+                 {"most_primaries", rank.most_primaries}});
     for (const RankFigure& figure : kRankFigures) {
       node["stats"][figure.name] = rank.stats.*figure.value;
     }

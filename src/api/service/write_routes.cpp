@@ -6,6 +6,7 @@
 #include "study/directory/claim.h"
 #include "study/kept_values.h"
 #include "study/sampling/design.h"
+#include "study/sizing/memory.h"
 #include "study/slab_size.h"
 #include "study/state_memory.h"
 
@@ -121,14 +122,36 @@ protocol::Amend amend_in(const Json& changes) {
   return amend;
 }
 
-// Whoever has chosen a budget for overflow has chosen how much to allow for late runs.
+// The start's own rule, for the ranks that are there now.
+void check_memory(uint32_t count, const protocol::LedgerState& ledger,
+                  const RouteContext& context) {
+  using State = coordinator::RankHealth::State;
+  const study::Study& study = context.study_info.study;
+  const study::MemoryPlan before(study, context.study_info.layout, ledger.settings().run_count),
+      after(study, context.study_info.layout, count);
+  uint64_t room_before = 0, room_after = 0;
+  for (const coordinator::RankHealth& rank : context.health().ranks) {
+    if (rank.state == State::kDown || rank.state == State::kDraining ||
+        rank.state == State::kRetired)
+      continue;
+    room_before += before.most_primaries(double(rank.stats.memory_budget), rank.stats.threads);
+    room_after += after.most_primaries(double(rank.stats.memory_budget), rank.stats.threads);
+  }
+  if (room_after >= std::min<uint64_t>(room_before, ledger.shards())) return;
+  throw http::Error(
+      400,
+      fmt::format("the study cannot grow to {} runs: the ranks that are up would have memory "
+                  "for {} of its {} shards. Ask for fewer, or add a host with `quorra server`.",
+                  count, room_after, ledger.shards()));
+}
+
+// Whoever has chosen a budget for overflow has chosen how far series may outgrow their plan.
 void check_room_for_markers(uint32_t count, const protocol::LedgerState& ledger,
                             const RouteContext& context) {
   const StudyInfo& study_info = context.study_info;
+  if (study_info.study.server.overflow_memory == 0) return;
   const auto of_shard = [&](uint32_t runs) {
-    const auto [growth, overflow] = study::beyond_slots(study_info.layout, runs);
-    return (growth + (study_info.study.server.overflow_memory ? 0 : overflow)) /
-           study_info.layout.shards();
+    return study::beyond_slots(study_info.layout, runs).growth / study_info.layout.shards();
   };
   const double each = of_shard(count);
   if (each <= of_shard(ledger.settings().run_count)) return;
@@ -245,7 +268,7 @@ void post_retries(RouteContext& context, const CallPtr& call) {
                  [=](const protocol::LedgerState&) { call->reply(body); });
 }
 
-// The ranks of one host share a disk if their directories lie side by side.
+// Ranks share a disk if their directories lie side by side, as those of several hosts may.
 void check_room_for_kept_values(uint32_t count, const protocol::LedgerState& ledger,
                                 const RouteContext& context) {
   if (count <= ledger.settings().run_count) return;
@@ -254,7 +277,9 @@ void check_room_for_kept_values(uint32_t count, const protocol::LedgerState& led
   for (const coordinator::RankHealth& rank : context.health().ranks) {
     const protocol::NodeCard& card = rank.card;
     if (!rank.stats.free_bytes || rank.state == coordinator::RankHealth::State::kDown) continue;
-    double& needed = needs[{card.host, card.dir.substr(0, card.dir.rfind('/'))}];
+    const uint64_t disk = rank.stats.disk_identity;
+    double& needed =
+        needs[{disk ? std::to_string(disk) : card.host, card.dir.substr(0, card.dir.rfind('/'))}];
     for (const ShardId shard : ledger.held_shards(card.name))
       needed += runs * double(context.study_info.layout.kept_bytes({shard, shard + 1}));
     if (needed <= double(*rank.stats.free_bytes)) continue;
@@ -282,6 +307,7 @@ void post_settings(RouteContext& context, const CallPtr& call) {
     if (amend.run_count) {
       check_run_count(*amend.run_count, ledger.settings(), context.study_info);
       check_room_for_kept_values(*amend.run_count, ledger, context);
+      check_memory(*amend.run_count, ledger, context);
       check_room_for_markers(*amend.run_count, ledger, context);
       if (!context.study_info.study.design.given.names.empty())
         context.before_extension(*amend.run_count);

@@ -20,18 +20,21 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
+#include "platform/os/memory.h"
 #include "platform/os/os_disk.h"
 #include "rank/rank.h"
 #include "study/config/study_file.h"
 #include "study/descriptors.h"
 #include "study/directory/high_water_mark.h"
-#include "study/sizing/plan.h"
+#include "study/sizing/memory.h"
 
 namespace quorra::cli {
 namespace {
 
 constexpr size_t kTrialBytes = 64 << 10;
 constexpr uint64_t kSpareBytes = 256 << 10;  // some hundreds of entries in the ledger
+constexpr Duration kMemoryCheckPeriod = 1s;
+constexpr double kMemoryKeptIdle = 0.9;  // of its part: beyond this, a rank keeps nothing for reuse
 
 study::RankDisk divide_disk(const Node& node, const study::Needs& needs,
                             const study::Machine& machine, study::Share share) {
@@ -54,16 +57,24 @@ void be_rank(Node& node) {
   const study::Study& study = node.study();
   cluster::Roster roster(node.directory());
   const uint32_t known = cluster::active(roster, cluster::Role::kRank).size();
-  const study::Share share{
-      static_cast<uint32_t>(
-          cluster::active(roster, cluster::Role::kRank, node.spec().host_config.host).size()),
-      std::max(known, study.server.ranks)};
+  std::set<RankName> here;
+  for (const cluster::NodeSpec& spec :
+       cluster::active(roster, cluster::Role::kRank, node.spec().host_config.host)) {
+    here.insert(spec.name);
+  }
+  const study::Share share{static_cast<uint32_t>(here.size()), std::max(known, study.server.ranks)};
   const study::Machine machine = study::this_machine(node.data_dir());
   const study::Needs needs = study::needs_of(study, node.directory().layout());
-  const unsigned threads = study::threads_of_rank(study, machine, share);
-  const uint64_t staging = study::staging_of_rank(study, needs, machine, share);
-  const study::RankMemory memory = study::memory_of_rank(study, needs, share.all, staging, threads);
-  set_buffer_ceiling(memory.buffers);
+  std::optional<study::MemoryPlan> plan(std::in_place, study, node.directory().layout(),
+                                        study.runs.count);
+  const unsigned threads = plan->threads(machine, share);
+  double part = machine.memory;
+  const auto divide_memory = [&](const study::MemoryDemand& demand) {
+    if (demand.runs > plan->runs()) plan.emplace(study, node.directory().layout(), demand.runs);
+    part = machine.memory / demand.ranks_on_host;
+    return plan->divide(part, threads, demand);
+  };
+  set_buffer_ceiling(size_t(machine.memory / std::max(share.here, 1u)));
 
   const size_t open_files = study::most_open_files_of_rank(descriptor_limit(), share.all);
   const auto disk = open_disk(node.data_dir(), open_files);
@@ -72,6 +83,10 @@ void be_rank(Node& node) {
   OsLoop loop({.compute = threads, .query = std::min(threads, LaneSizes().query)});
   const auto network = node.open_network(loop);
   study::FileContacts contacts(node.directory().path());
+  // What one allocator has freed is of no use to the other, nor to a rank that joins this host.
+  const Ticker thrift(loop, kMemoryCheckPeriod, [&] {
+    if (double(resident_memory()) > kMemoryKeptIdle * part) release_idle_memory(size_t(part));
+  });
   std::optional<std::string> ending;
   node.announce_recovery();
   const auto rank = rank::start_rank(
@@ -79,12 +94,12 @@ void be_rank(Node& node) {
       {.card = node.card(*network),
        .study_id = node.directory().identity().study_id,
        .layout = node.directory().layout(),
-       .staging_bytes = staging,
-       .buffered_staging_bytes = study::buffered_staging_of_rank(study, needs, share.all),
-       .record_bytes = memory.records,
+       .ranks_on_host = here,
+       .divide_memory = divide_memory,
+       .threads = threads,
        .handoff_bytes = budget.handoffs,
-       .overflow_bytes = study::overflow_of_rank(study, needs, machine, share),
        .checkpoint_log_ratio = budget.log_ratio,
+       .disk_identity = folder_identity(reach(node.data_dir()) / ".."),
        .disk_reserve = budget.reserve,
        .reserve_for =
            [&](double free_bytes) {

@@ -15,7 +15,7 @@
 #include "study/directory/trust.h"
 #include "study/mesh/mesh.h"
 #include "study/mesh/study_fingerprint.h"
-#include "study/sizing/plan.h"
+#include "study/sizing/memory.h"
 
 namespace quorra::cli {
 namespace {
@@ -113,7 +113,7 @@ void check_room_to_begin(const fs::path& path, const study::Study& study,
     const auto turn = static_cast<uint32_t>(here - hosts.begin());
     share.here = turn == used ? 0 : (share.here + used - 1 - turn) / used;
   }
-  study::check_memory(study, needs, machine, share);
+  study::MemoryPlan(study, layout, study.runs.count).check(machine, share);
   if (!hosts.empty() && data_dir.empty()) share.here = share.all;  // the directory is shared
   study::check_disk(study, needs, machine, share);
   study::check_descriptor_limit(descriptor_limit());
@@ -284,9 +284,8 @@ void check_room(const study::StudyDirectory& directory, const cluster::Roster& r
   const uint32_t here =
       cluster::active(roster, cluster::Role::kRank, host_config.host).size() + more;
   const uint32_t all = cluster::active(roster, cluster::Role::kRank).size() + more;
-  study::check_memory(study, study::needs_of(study, directory.layout()),
-                      study::this_machine(directory.path()),
-                      {here, std::max(all, study.server.ranks)});
+  study::MemoryPlan(study, directory.layout(), study.runs.count)
+      .check(study::this_machine(directory.path()), {here, std::max(all, study.server.ranks)});
   study::check_room_for_kept_values(study, directory.layout(), 0,
                                     machine_of_ranks(directory, host_config),
                                     {more, std::max(all, study.server.ranks)});

@@ -218,13 +218,23 @@ std::vector<RankName> Epochs::short_of_memory() const {
   return names;
 }
 
+std::vector<RankName> Epochs::overloaded() const {
+  std::vector<RankName> names;
+  for (const auto& [name, shards] : context_.appended().primaries()) {
+    const RankView& rank = sessions_.at(name);
+    if (rank.up() && shards.size() > rank.report.most_primaries) names.push_back(name);
+  }
+  return names;
+}
+
 void Epochs::propose_if_ready() {
   const Time now = context_.now();
   seal_counts_.emplace_back(now, attempts_.seals_seen());
   while (now - seal_counts_.front().first > 1s) seal_counts_.pop_front();
   const protocol::LedgerState& ledger = context_.appended();
   if (proposal_ || sequencer_.reshaping() || attempts_.sealed().empty() ||
-      !short_of_memory().empty() || context_.published().epoch() != ledger.epoch()) {
+      !short_of_memory().empty() || !overloaded().empty() ||
+      context_.published().epoch() != ledger.epoch()) {
     return stalled_since_.reset();
   }
   std::vector<Token> batch = choose(attempts_.sealed());

@@ -28,6 +28,9 @@ class Epochs {
   // The primaries that have no memory left for series that overflow. Nothing is proposed while
   // there are any, since the only other way on would be to loosen the stated error.
   std::vector<RankName> short_of_memory() const;
+  // Those that are primary of more shards than they have memory for. Nothing is proposed while
+  // there are any either, since it would leave those shards late, and so unreadable.
+  std::vector<RankName> overloaded() const;
   // Every rank has prepared an epoch, and has nothing to fold until it is published.
   bool ranks_are_waiting() const;
   // For each late primary, the handoffs that it should fetch now.
@@ -39,7 +42,10 @@ class Epochs {
   }
   bool was_passed_over(const RankName& rank) const { return lateness_.was_passed_over(rank); }
   // No run could be committed now, even with handoffs.
-  bool blocked() const { return !sound_ || plan_.short_of_keepers() || !short_of_memory().empty(); }
+  bool blocked() const {
+    return !sound_ || plan_.short_of_keepers() || !short_of_memory().empty() ||
+           !overloaded().empty();
+  }
   // That, or some run has waited for longer than a hedge and its handoffs should take.
   bool held_up() const;
   // The ranks have had the proposed runs' values for that long, so only they can be at fault.

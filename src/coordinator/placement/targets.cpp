@@ -41,6 +41,7 @@ TargetChooser::TargetChooser(const protocol::LedgerState& ledger, const Candidat
     const Id id = candidates_.emplace_back(id_of(name));
     ranks_[id].host = hosts.try_emplace(candidate.host, hosts.size()).first->second;
     ranks_[id].busy = candidate.busy;
+    ranks_[id].memory = candidate.most_primaries - std::ssize(ledger.primary_shards(name));
     room_[id] = candidate.room;
     for (const auto& [shard, epoch] : candidate.copies) {
       if (shard < shards_.size()) shards_[shard].copies[id] = epoch;
@@ -161,7 +162,8 @@ std::vector<protocol::Place> TargetChooser::found() {
 
 std::map<ShardId, Holders> TargetChooser::repair(const std::set<RankName>& keep,
                                                  const std::set<RankName>& failed,
-                                                 const std::set<RankName>& full) {
+                                                 const std::set<RankName>& full,
+                                                 const std::set<RankName>& awake) {
   std::vector<Ids> staying(shards_.size());
   std::vector<bool> urgent(shards_.size());
   for (ShardId shard = 0; shard < shards_.size(); ++shard) {
@@ -185,7 +187,79 @@ std::map<ShardId, Holders> TargetChooser::repair(const std::set<RankName>& keep,
   for (ShardId shard = 0; shard < shards_.size() && !full.empty(); ++shard) {
     if (!moves_.contains(shard)) relieve(shard, full);
   }
+  fit_primaries(awake);
   return moves_;
+}
+
+TargetChooser::Ids TargetChooser::target_of(ShardId shard) const {
+  const auto planned = moves_.find(shard);
+  if (planned == moves_.end()) return shards_[shard].holders;
+  Ids holders;
+  for (const RankName& name : planned->second) holders.push_back(id_of(name));
+  return holders;
+}
+
+void TargetChooser::retarget(ShardId shard, const Ids& holders) {
+  count(shard, target_of(shard), -1);
+  count(shard, holders, 1);
+  moves_[shard] = names_of(holders);
+  if (holders == shards_[shard].holders) moves_.erase(shard);
+}
+
+bool TargetChooser::give_to_rank_with_memory(ShardId shard,
+                                             const std::function<bool(Id)>& eligible) {
+  std::optional<Id> best;
+  const auto cost = [this](Id id) { return std::pair(ranks_[id].busy, ranks_[id].primaries); };
+  for (const Id id : candidates_) {
+    if (ranks_[id].memory > 0 && eligible(id) && (!best || cost(id) < cost(*best))) best = id;
+  }
+  if (!best) return false;
+  const Ids target = target_of(shard);
+  if (!among(*best, target)) take_room(shard, *best);
+  --ranks_[*best].memory;
+  retarget(shard, with_primary(*best, target));
+  return true;
+}
+
+void TargetChooser::fit_primaries(const std::set<RankName>& awake) {
+  std::set<ShardId> homeless;
+  std::vector<int64_t> excess;  // for each rank, of the primaries that it has now
+  for (const Rank& rank : ranks_) excess.push_back(-rank.memory);
+  for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+    if (!moves_.contains(shard)) continue;
+    const Id present = shards_[shard].holders.front(), next = target_of(shard).front();
+    if (next == present) continue;
+    --excess[present];
+    if (ranks_[next].host && --ranks_[next].memory < 0) homeless.insert(shard);
+  }
+  if (homeless.empty() && std::ranges::max(excess) <= 0) return;
+
+  // First to those who need copy least. A later choice then keeps to the copies that this begins.
+  enum Who { kHolders, kWithCopies, kAnyWithDisk };
+  for (const Who who : {kHolders, kWithCopies, kAnyWithDisk}) {
+    for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+      const Ids& present = shards_[shard].holders;
+      const Ids target = target_of(shard);
+      const bool too_many = target.front() == present.front() && excess[present.front()] > 0;
+      const auto eligible = [&](Id id) {
+        return among(id, target) || (who == kWithCopies && shards_[shard].copies.contains(id)) ||
+               (who == kAnyWithDisk && fits(shard, id));
+      };
+      if ((too_many || homeless.contains(shard)) && give_to_rank_with_memory(shard, eligible)) {
+        excess[present.front()] -= too_many;
+        homeless.erase(shard);
+      }
+    }
+  }
+  lacked_memory_ = !homeless.empty() || std::ranges::max(excess) > 0;
+  for (const ShardId shard : homeless) {
+    const Id primary = shards_[shard].holders.front();
+    if (!awake.contains(ranks_[primary].name)) continue;
+    Ids holders = without(target_of(shard), primary);
+    holders.insert(holders.begin(), primary);
+    holders.resize(std::min<size_t>(holders.size(), replicas_));
+    retarget(shard, holders);
+  }
 }
 
 void TargetChooser::relieve(ShardId shard, const std::set<RankName>& full) {
@@ -228,6 +302,7 @@ void TargetChooser::move(ShardId shard, const Ids& holders, Id receiver) {
   count(shard, shards_[shard].holders, -1);
   count(shard, holders, 1);
   ++ranks_[receiver].arriving;
+  ranks_[receiver].memory -= receiver == holders.front();
   take_room(shard, receiver);
   moves_[shard] = names_of(holders);
 }
@@ -249,9 +324,10 @@ TargetChooser::Ids TargetChooser::with_primary(Id receiver, const Ids& present) 
 }
 
 bool TargetChooser::move_a_primary() {
-  const Id receiver = std::ranges::min(
-      candidates_, {}, [this](Id id) { return std::tuple(ranks_[id].busy, ranks_[id].primaries); });
-  if (!has_room(receiver)) return false;
+  const Id receiver = std::ranges::min(candidates_, {}, [this](Id id) {
+    return std::tuple(ranks_[id].busy || ranks_[id].memory <= 0, ranks_[id].primaries);
+  });
+  if (!may_lead_more(receiver)) return false;
   std::optional<ShardId> best;
   std::tuple<std::tuple<bool, int, int>, int, bool> highest;
   for (ShardId shard = 0; shard < shards_.size(); ++shard) {
@@ -277,14 +353,15 @@ bool TargetChooser::gather(ShardId shard, Id receiver, std::span<const ShardId> 
   const auto gain = [this](ShardId moved, Id from, Id to) {
     return share(shards_[moved].home, to) - share(shards_[moved].home, from) + 1;
   };
-  if (receiver == donor || gain(shard, donor, receiver) <= 0 || !has_room(receiver)) return false;
+  if (receiver == donor || gain(shard, donor, receiver) <= 0 || !may_lead_more(receiver))
+    return false;
   if (ranks_[receiver].primaries >= ranks_[donor].primaries) {
     std::optional<ShardId> given;
     for (const ShardId other : receivers_shards) {
       if (moves_.contains(other) || shards_[other].home == shards_[shard].home) continue;
       if (!given || gain(other, receiver, donor) > gain(*given, receiver, donor)) given = other;
     }
-    if (!given || !has_room(donor)) return false;
+    if (!given || !may_lead_more(donor)) return false;
     if (gain(shard, donor, receiver) + gain(*given, receiver, donor) <= 0) return false;
     move(*given, with_primary(donor, shards_[*given].holders), donor);
   }

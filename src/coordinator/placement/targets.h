@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -23,9 +24,10 @@ class TargetChooser {
   // A rank that may be given shards, and may keep those that it has.
   struct Candidate {
     std::string host;
-    std::map<ShardId, Epoch> copies;  // what it already has, and up to which epoch
-    bool busy = false;                // so that it is given a shard only if it must be
-    uint32_t room = UINT32_MAX;       // on its disk, for copies of so many further shards
+    std::map<ShardId, Epoch> copies;       // what it already has, and up to which epoch
+    bool busy = false;                     // so that it is given a shard only if it must be
+    uint32_t room = UINT32_MAX;            // on its disk, for copies of so many further shards
+    uint32_t most_primaries = UINT32_MAX;  // for which it has memory
   };
   using Candidates = std::map<RankName, Candidate>;
 
@@ -38,12 +40,17 @@ class TargetChooser {
   // New holders for the shards that need them. A holder stays if it is a candidate or in `keep`,
   // and the rest are replaced if possible. A shard is short of a copy until its holders in `failed`
   // are replaced, so that copying is spread over as many ranks as possible. Then, as far as others
-  // have room, the remaining shards leave the ranks that are `full`.
+  // have room, the remaining shards leave the ranks that are `full`. Last, primaries go to ranks
+  // that have memory for them. If none has, one that is `awake` stays primary, although it is
+  // leaving.
   std::map<ShardId, Holders> repair(const std::set<RankName>& keep,
                                     const std::set<RankName>& failed,
-                                    const std::set<RankName>& full = {});
+                                    const std::set<RankName>& full = {},
+                                    const std::set<RankName>& awake = {});
   // Whether repair() passed over a candidate for want of room.
   bool lacked_room() const { return lacked_room_; }
+  // Whether it found no rank with memory for some shard.
+  bool lacked_memory() const { return lacked_memory_; }
   // A round of a few moves for each rank. First the primaries are made even, and each block is
   // gathered on as few as may be; then each one's backups are put on other hosts, and spread evenly
   // over the other ranks, which would inherit its shards. Every holder must be a candidate.
@@ -62,6 +69,8 @@ class TargetChooser {
     int backups = 0;
     int arriving = 0;
     int inherited = 0;
+    // For further primaries. Those that are to leave count, since they stay loaded until they have.
+    int64_t memory = 0;
     int rebuilding = 0;                  // its work for the shards that are short of a copy
     std::vector<uint16_t> paired;        // how many of its primaries each rank backs up
     std::vector<uint16_t> paired_hosts;  // and each host
@@ -86,7 +95,12 @@ class TargetChooser {
   bool fits(ShardId shard, Id rank) const;
   void take_room(ShardId shard, Id rank);
   void relieve(ShardId shard, const std::set<RankName>& full);
+  Ids target_of(ShardId shard) const;
+  void retarget(ShardId shard, const Ids& holders);
+  void fit_primaries(const std::set<RankName>& awake);
+  bool give_to_rank_with_memory(ShardId shard, const std::function<bool(Id)>& eligible);
   bool has_room(Id rank) const;
+  bool may_lead_more(Id rank) const { return has_room(rank) && ranks_[rank].memory > 0; }
   Ids with_primary(Id receiver, const Ids& present) const;
   bool move_a_primary();
   bool gather(ShardId shard, Id receiver, std::span<const ShardId> receivers_shards);
@@ -103,6 +117,7 @@ class TargetChooser {
   std::map<ShardId, Holders> moves_;
   std::vector<uint32_t> room_;  // for each rank, what is left of Candidate::room
   bool lacked_room_ = false;
+  bool lacked_memory_ = false;
 };
 
 }  // namespace quorra::coordinator

@@ -179,6 +179,7 @@ class MomentsSupplement final : public Supplement {
 
   void answer(const Slab& slab, const SlabState& state, const MapQuestion& question,
               Bytes& out) const override {
+    if (slab.cells == 0) return;  // its state may have no runs
     check(question, state.runs());
     const auto [first, count] = cells_asked(question, slab);
     if (count == 0) return;

@@ -1,11 +1,15 @@
 #include "platform/os/memory.h"
 
+#include <malloc.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
 #include <limits>
 #include <string>
 #include <vector>
+
+#include "platform/base/bytes.h"
 
 namespace quorra::inline platform {
 namespace {
@@ -65,5 +69,12 @@ uint64_t available_memory() {
 }
 
 uint64_t peak_memory() { return figure_in("/proc/self/status", "VmHWM:") * kKibibyte; }
+
+uint64_t resident_memory() { return figure_in("/proc/self/status", "VmRSS:") * kKibibyte; }
+
+void release_idle_memory(uint64_t ceiling) {
+  set_buffer_ceiling(ceiling);
+  malloc_trim(0);
+}
 
 }  // namespace quorra::inline platform

@@ -11,5 +11,8 @@ uint64_t total_memory();
 uint64_t available_memory();
 // The most that this process has had resident.
 uint64_t peak_memory();
+uint64_t resident_memory();
+// Gives back all that this process has freed, and calls set_buffer_ceiling().
+void release_idle_memory(uint64_t ceiling);
 
 }  // namespace quorra::inline platform

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/statvfs.h>
 
 #include <algorithm>
@@ -250,6 +251,23 @@ std::unique_ptr<Disk> open_disk(const fs::path& directory, size_t most_descripto
   }
   if (!lock_directory(descriptor.get())) refuse_second_writer(path);
   return std::make_unique<OsDisk>(path, std::move(descriptor), most_descriptors);
+}
+
+uint64_t folder_identity(const std::filesystem::path& folder) {
+  struct statx status {};
+  struct statfs system {};
+  if (statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0 ||
+      statfs(folder.c_str(), &system) != 0) {
+    return 0;
+  }
+  // Like machines give their own folders like inodes. NFS, Lustre and GPFS may have no more to
+  // tell.
+  constexpr std::array kNetworkTypes{0x6969L, 0x0bd00bd0L, 0x47504653L};
+  if (std::ranges::count(kNetworkTypes, system.f_type) > 0) return status.stx_ino;
+  if (!(status.stx_mask & STATX_BTIME)) return 0;
+  const uint64_t key[] = {status.stx_ino, uint64_t(status.stx_btime.tv_sec),
+                          status.stx_btime.tv_nsec};
+  return checksum(std::as_bytes(std::span(key)));
 }
 
 }  // namespace quorra::inline platform

@@ -18,4 +18,8 @@ namespace quorra::inline platform {
 std::unique_ptr<Disk> open_disk(const std::filesystem::path& directory,
                                 size_t most_descriptors = SIZE_MAX);
 
+// The same on every machine that has this very folder, and different for another at the same path.
+// 0 if the file system gives no way to tell.
+uint64_t folder_identity(const std::filesystem::path& folder);
+
 }  // namespace quorra::inline platform

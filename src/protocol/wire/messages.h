@@ -332,11 +332,14 @@ struct RankStats {
   uint64_t handoff_budget = 0;
   uint64_t overflow_bytes = 0;
   uint64_t overflow_budget = 0;
+  uint64_t memory_budget = 0;  // its part of its host's
+  uint32_t threads = 0;
   std::optional<uint64_t> free_bytes;  // on its disk, which other ranks may share
+  uint64_t disk_identity = 0;          // of the folder above its own, on any host; 0 if unknown
   QUORRA_FIELDS(values_folded, code_bytes, syncs, sync_ns, bytes_received, bytes_written,
                 checkpoints, evictions, repairs, reads, reads_replayed, staged_bytes,
                 staging_budget, stored_bytes, senders, values_kept, handoff_bytes, handoff_budget,
-                overflow_bytes, overflow_budget, free_bytes)
+                overflow_bytes, overflow_budget, memory_budget, threads, free_bytes, disk_identity)
 };
 
 // All that a rank has to tell the leader.
@@ -360,6 +363,8 @@ struct Report {
   uint64_t record_budget = 0;             // its memory for one epoch's records, of all its shards
   uint64_t record_bytes_per_run = 0;      // the most in any primary shard's last fold; 0 before any
   std::optional<uint64_t> most_senders;   // links from solvers, for which it has descriptors
+  uint32_t most_primaries = UINT32_MAX;   // for which it has memory, with those that it loads ahead
+  std::vector<ShardId> without_memory;    // beyond those, and so not loaded; ascending
   bool overflow_spent = false;            // its states take more than it has room for
   bool disk_exhausted = false;            // it takes no records
   bool ledger_refused = false;            // nor is there room for its ledger
@@ -372,9 +377,9 @@ struct Report {
   bool heartbeat = false;  // it was not asked for, and only its sequence, history and stats are new
   QUORRA_FIELDS(promised, confirmation_round, sequence, head, persisted, promised_while_empty,
                 caught_up, holdings, whole, handoffs, handoffs_shut, folded, prepared, refused,
-                record_budget, record_bytes_per_run, most_senders, overflow_spent, disk_exhausted,
-                ledger_refused, room_for_copies, without_room, unreachable, problem, history, stats,
-                heartbeat)
+                record_budget, record_bytes_per_run, most_senders, most_primaries, without_memory,
+                overflow_spent, disk_exhausted, ledger_refused, room_for_copies, without_room,
+                unreachable, problem, history, stats, heartbeat)
 };
 
 // The rank computes on the test payload, syncs it to its disk, and sends the message back without

@@ -15,7 +15,6 @@
 #include "study/kept_values.h"
 #include "study/log_limits.h"
 #include "study/slab_size.h"
-#include "study/staged_runs.h"
 #include "study/state_memory.h"
 
 namespace quorra::study {
@@ -25,21 +24,6 @@ namespace fs = std::filesystem;
 
 constexpr uint32_t kWarmUpRuns = 33;  // whose values are kept, and so logged, whole
 constexpr double kCodeBytes = 0.5;
-constexpr double kSpareMemoryForStaging = 0.5;  // the rest is for solvers and the file cache
-constexpr double kSpareMemoryForOverflow = 0.25;
-// Of the state, for the byte of room that each gap has, and for the gaps that are followed.
-constexpr double kNotesShare = 0.25;
-
-// Enough, for each replica, for the usual records of a batch that fills the staging.
-constexpr double kRecordsPerStagedByte = 1.0 / 6;
-constexpr double kLeastRecordBytes = 32e6;
-// A value, its code and its share of a header; as much again for moments.
-constexpr double kWorstRecordGrowth = 1.25;
-// A checkpoint, and a settling or a reader, may each hold on to a shard that was replaced.
-constexpr uint32_t kLingeringShards = 2;
-constexpr double kTransferBytes = 16e6;  // parts of checkpoints, scrubbing and answers
-constexpr double kProgramBytes = 48e6;   // code, the ledger, sockets and messages
-constexpr double kThreadBytes = 16e6;    // its stack, and the codes that it is writing
 
 // In runs of a rank's share. While one of three ranks is dead, the others each keep 1.5 for each
 // run.
@@ -51,11 +35,6 @@ constexpr double kLedgerBytes = 64e6;
 constexpr double kCheckpointsUnderWay = 3;    // one that a rank writes, and two that it fetches
 constexpr double kEpochsUntilTruncation = 2;  // one to learn of a checkpoint, and one to fetch it
 
-// The primary also keeps the codes of the runs that it has classified.
-double with_records(const Study& study, double staging) {
-  return staging * (1 + (study.server.replicas + 1) * kRecordsPerStagedByte);
-}
-
 // The runs that are logged whole, and the bytes for each later value.
 std::pair<uint32_t, double> log_of(const estimator::EstimatorSpec& spec) {
   if (spec.kind != estimator::EstimatorKind::kStated) return {kWarmUpRuns, kCodeBytes};
@@ -63,6 +42,8 @@ std::pair<uint32_t, double> log_of(const estimator::EstimatorSpec& spec) {
   // A code, and a bit for the ties and the escapes.
   return {promise.longest_warm_up(), (std::bit_width(promise.slots() - 1) + 1) / 8.0};
 }
+
+}  // namespace
 
 double state_bytes(const Layout& layout, const Field& field, uint32_t runs) {
   const auto estimator = estimator::make_estimator(layout.spec_of(field), field.precision);
@@ -73,8 +54,6 @@ double state_bytes(const Layout& layout, const Field& field, uint32_t runs) {
                estimator->state_bytes(sample, std::min(runs, estimator->max_runs())));
   return static_cast<double>(bytes) / sample.cells * cells * field.steps;
 }
-
-}  // namespace
 
 Needs needs_of(const Study& study, const Layout& layout) {
   const uint32_t runs = study.runs.count;
@@ -88,12 +67,6 @@ Needs needs_of(const Study& study, const Layout& layout) {
         series * double(estimator::moments::bytes_per_series(field.precision, field.inputs.size()));
     needs.moments_log += series * estimator::moments::kLogBytesPerValue;
   }
-  needs.held = layout.home_ranks * memory_for_state(needs.state / layout.home_ranks);
-  const BeyondSlots beyond = beyond_slots(layout, runs);
-  needs.growth = beyond.growth, needs.overflow = beyond.overflow;
-  if (const double chosen = double(study.server.overflow_memory) * layout.home_ranks; chosen > 0)
-    needs.overflow = std::min(needs.overflow, chosen);
-  needs.memory = needs.held + needs.overflow + needs.run;
   needs.kept_of_run = double(layout.kept_bytes({0, layout.shards()}));
   needs.kept = needs.kept_of_run * runs;
   needs.staging = needs.run * std::min(study.runs.concurrency, runs);
@@ -117,58 +90,6 @@ Machine this_machine(const fs::path& data) {
   }
   machine.free_disk = static_cast<double>(fs::space(existing, error).available);
   return machine;
-}
-
-unsigned threads_of_rank(const Study& study, const Machine& machine, Share share) {
-  if (study.server.threads) return study.server.threads;
-  const uint32_t ranks = std::max(share.here, 1u);
-  return (machine.cores + ranks - 1) / ranks;
-}
-
-uint64_t staging_of_rank(const Study& study, const Needs& needs, const Machine& machine,
-                         Share share) {
-  if (study.server.staging_memory) return study.server.staging_memory;
-  const double spare = machine.memory - (needs.held + needs.overflow) * share.fraction();
-  const double budget =
-      kSpareMemoryForStaging * spare / with_records(study, std::max(share.here, 1u));
-  return static_cast<uint64_t>(std::max(budget, needs.run / share.all));
-}
-
-uint64_t buffered_staging_of_rank(const Study& study, const Needs& needs, uint32_t ranks) {
-  if (study.server.staging_memory) return study.server.staging_memory;
-  return staging_that_pays(
-      static_cast<uint64_t>(needs.run * std::ceil(double(needs.shards) / ranks) / needs.shards));
-}
-
-uint64_t overflow_of_rank(const Study& study, const Needs& needs, const Machine& machine,
-                          Share share) {
-  const auto growth = static_cast<uint64_t>(needs.growth / share.all);
-  if (study.server.overflow_memory) return growth + study.server.overflow_memory;
-  const double spare = std::max(machine.memory - needs.memory * share.fraction(), 0.0);
-  return growth + static_cast<uint64_t>(needs.overflow / share.all +
-                                        kSpareMemoryForOverflow * spare / std::max(share.here, 1u));
-}
-
-RankMemory memory_of_rank(const Study& study, const Needs& needs, uint32_t ranks, uint64_t staging,
-                          unsigned threads) {
-  const double primaries = std::ceil(double(needs.shards) / ranks);
-  const double run = needs.run * primaries / needs.shards;
-  const double kept = needs.kept_of_run * primaries / needs.shards;
-  const double staged = std::max(run, double(staging));
-  const double records =
-      std::max({staged * study.server.replicas * kRecordsPerStagedByte, kLeastRecordBytes,
-                study.server.replicas * (kWorstRecordGrowth * run + kept) *
-                    (needs.moments_log > 0 ? 2 : 1)});
-  const double shard = needs.state / needs.shards;
-  const bool stated = study.estimator.kind == estimator::EstimatorKind::kStated;
-  const double states = memory_for_state(primaries * shard) + kLingeringShards * shard +
-                        (stated ? kNotesShare * primaries * shard : 0) +
-                        needs.overflow * primaries / needs.shards;
-  const double classified = records / study.server.replicas;
-  const double buffers = (states + staged + classified + records) * (1 + kBufferRounding) +
-                         kTransferBytes + kLeastBufferSlack;
-  return {uint64_t(records), uint64_t(buffers),
-          uint64_t(buffers + kProgramBytes + threads * kThreadBytes)};
 }
 
 double shard_files_of_rank(const Study& study, const Needs& needs, uint32_t ranks,
@@ -236,17 +157,22 @@ std::vector<uint32_t> flows_of_run(const Layout& layout, uint32_t solver_ranks) 
   return flows;
 }
 
-size_t descriptors_needed(const Study& study, const Layout& layout, uint32_t solver_ranks) {
-  const size_t runs = std::min(study.runs.concurrency, study.runs.count);
-  const size_t ranks = study.server.ranks;
+size_t most_links(const Study& study, const Layout& layout, uint32_t solver_ranks) {
   // A rank that inherits shards may also inherit all of their senders.
   const size_t flows = std::min(2 * std::ranges::max(flows_of_run(layout, solver_ranks)),
                                 layout.senders(solver_ranks));
+  return std::min(study.runs.concurrency, study.runs.count) * flows;
+}
+
+size_t descriptors_needed(const Study& study, const Layout& layout, uint32_t solver_ranks) {
+  const size_t runs = std::min(study.runs.concurrency, study.runs.count);
+  const size_t ranks = study.server.ranks;
+  const size_t links = most_links(study, layout, solver_ranks);
   const size_t shards = std::min<size_t>(
       layout.shards(),
       std::ceil(double(layout.shards()) * study.server.replicas / std::max<size_t>(ranks - 1, 1)));
   size_t limit = kFewestDescriptors;
-  while (most_senders_of_rank(limit, ranks, kFilesPerShard * shards) < runs * flows ||
+  while (most_senders_of_rank(limit, ranks, kFilesPerShard * shards) < links ||
          most_attempts_of_coordinator(limit, ranks) < runs) {
     limit += kSpareDescriptors;
   }
@@ -268,30 +194,6 @@ void check_descriptor_limit(size_t limit) {
       fmt::format("a process may have only {} file descriptors here, and a node needs at least {}."
                   "\n  It was not started. Have `ulimit -Hn` raised; `quorra plan` says how far.",
                   limit, kFewestDescriptors));
-}
-
-void check_memory(const Study& study, const Needs& needs, const Machine& machine, Share share) {
-  const double least = needs.memory * share.fraction();
-  if (least > machine.memory) {
-    const bool fits_without_overflow = least - needs.overflow * share.fraction() < machine.memory;
-    throw UserError(fmt::format(
-        "the study cannot fit: the {} ranks on this machine need {} of memory, and it has {}.\n"
-        "  Spread server.ranks over at least {:.0f} such machines (--hosts), "
-        "or lower cells or steps,\n  or choose a smaller estimator or precision.{}",
-        share.here, readable_bytes(least), readable_bytes(machine.memory),
-        std::ceil(needs.memory / machine.memory),
-        fits_without_overflow ? "\n  Or set a low server.overflow_memory: the study then waits for "
-                                "more if runs are late or are retried."
-                              : ""));
-  }
-  const double staged = std::min<double>(study.server.staging_memory, needs.staging / share.all);
-  const double spare = machine.memory - (needs.held + needs.overflow) * share.fraction();
-  if (with_records(study, staged) * share.here > spare) {
-    throw UserError(fmt::format(
-        "the study cannot fit: server.staging_memory is {} for each of the {} ranks on this "
-        "machine,\n  which has {} to spare for that and their records. Lower it, or leave it out.",
-        readable_bytes(study.server.staging_memory), share.here, readable_bytes(spare)));
-  }
 }
 
 void check_disk(const Study& study, const Needs& needs, const Machine& machine, Share share) {

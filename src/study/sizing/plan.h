@@ -9,15 +9,11 @@ namespace quorra::study {
 
 // In bytes, over all ranks.
 struct Needs {
-  double run = 0;       // one run's values
-  double state = 0;     // the estimators, at their largest
-  double held = 0;      // those, with their backlogs and what readers and rounds keep
-  double growth = 0;    // the part of `state` that is due to an extension
-  double overflow = 0;  // what a stated error takes beyond that, if runs are late or are retried
-  double memory = 0;    // the least that works: `held`, `overflow`, and one run staged
-  double staging = 0;   // enough for every run in flight to be staged whole
-  double log = 0;       // one replica's records of every run
-  double kept = 0;      // one replica's kept values, which are not in `log`
+  double run = 0;      // one run's values
+  double state = 0;    // the estimators, at their largest
+  double staging = 0;  // enough for every run in flight to be staged whole
+  double log = 0;      // one replica's records of every run
+  double kept = 0;     // one replica's kept values, which are not in `log`
   double kept_of_run = 0;
   uint32_t shards = 1;
   // The parts that moments and sensitivity take of `state`, and add to the log for each run.
@@ -25,6 +21,11 @@ struct Needs {
   double moments_log = 0;
 };
 Needs needs_of(const Study& study, const Layout& layout);
+// A field's part of Needs::state, in a study of so many runs.
+double state_bytes(const Layout& layout, const Field& field, uint32_t runs);
+
+// Enough, for each replica, for the usual records of a batch that fills the staging.
+constexpr double kRecordsPerStagedByte = 1.0 / 6;
 
 // What this process may use of the machine that it is on.
 struct Machine {
@@ -41,26 +42,6 @@ struct Share {
   uint32_t all = 1;
   double fraction() const { return static_cast<double>(here) / all; }
 };
-
-// What the study file says, or else an even part of what the machine can spare.
-unsigned threads_of_rank(const Study& study, const Machine& machine, Share share);
-uint64_t staging_of_rank(const Study& study, const Needs& needs, const Machine& machine,
-                         Share share);
-// The most of that for runs that their solvers keep: what the study file says, or else what pays.
-uint64_t buffered_staging_of_rank(const Study& study, const Needs& needs, uint32_t ranks);
-// For series that outgrow their slots: what the study file says, or else the plan's
-// figure and a part of what is spare. An extension's growth comes on top of either.
-uint64_t overflow_of_rank(const Study& study, const Needs& needs, const Machine& machine,
-                          Share share);
-
-// The most that one of `ranks` ranks uses, while the shards are spread evenly among them.
-struct RankMemory {
-  uint64_t records = 0;  // of one epoch, as primary and as backup
-  uint64_t buffers = 0;  // those, the states, the staging and all else that is pooled
-  uint64_t process = 0;  // those, and the program itself
-};
-RankMemory memory_of_rank(const Study& study, const Needs& needs, uint32_t ranks, uint64_t staging,
-                          unsigned threads);
 
 // The most that one of `ranks` ranks keeps in checkpoints and logs, while no epoch is pinned.
 double shard_files_of_rank(const Study& study, const Needs& needs, uint32_t ranks,
@@ -81,6 +62,8 @@ double least_log_ratio(const Study& study);
 uint32_t solver_ranks_in(const std::vector<std::string>& command);
 // How many links one run has to each of the study's first ranks.
 std::vector<uint32_t> flows_of_run(const Layout& layout, uint32_t solver_ranks);
+// The most that all runs have to one rank, even while another is out.
+size_t most_links(const Study& study, const Layout& layout, uint32_t solver_ranks);
 
 // The least `ulimit -n` with which no run waits for descriptors, even while a rank is out.
 size_t descriptors_needed(const Study& study, const Layout& layout, uint32_t solver_ranks);
@@ -88,7 +71,6 @@ size_t descriptors_needed(const Study& study, const Layout& layout, uint32_t sol
 std::string descriptor_warning(size_t needed, size_t limit);
 
 // Each throws a UserError that names the settings to change.
-void check_memory(const Study& study, const Needs& needs, const Machine& machine, Share share);
 void check_disk(const Study& study, const Needs& needs, const Machine& machine, Share share);
 // Logs can be fitted to a disk, but kept values cannot. The ranks have room for `runs_before`
 // runs'.

@@ -1,0 +1,31 @@
+// How a rank divides its part of its host's memory. sizing/memory.h works that out.
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "study/ids.h"
+
+namespace quorra::study {
+
+// What the division depends on. Any of it may change while the rank runs.
+struct MemoryDemand {
+  uint32_t ranks_on_host = 1;  // which have equal parts
+  uint32_t runs = 0;           // the study's count; 0 before it is founded
+  std::vector<ShardId> primaries;
+  std::vector<ShardId> arriving;  // to be loaded, so that it can become their primary
+  bool operator==(const MemoryDemand&) const = default;
+};
+
+struct MemoryBudget {
+  uint64_t whole = 0;                 // its part
+  uint32_t most_loaded = UINT32_MAX;  // shards; at least 1
+  // Of runs' values. It is exceeded only if a single run's share is larger.
+  uint64_t staging = 0;
+  uint64_t buffered_staging = UINT64_MAX;  // the most of that for runs that their solvers keep
+  uint64_t records = 0;                    // for an epoch's, its own and others'; likewise
+  // For series that outgrow their slots. Once it is spent, the leader proposes no more runs.
+  uint64_t overflow = UINT64_MAX;
+};
+
+}  // namespace quorra::study

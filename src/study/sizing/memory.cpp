@@ -1,0 +1,243 @@
+#include "study/sizing/memory.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <ranges>
+
+#include "platform/base/readable.h"
+#include "study/staged_runs.h"
+#include "study/state_memory.h"
+
+namespace quorra::study {
+namespace {
+
+constexpr double kSpareMemoryForStaging = 0.5;  // the rest is for solvers and the file cache
+constexpr double kSpareMemoryForOverflow = 0.25;
+// Of the state, for the byte of room that each gap has, and for the gaps that are followed.
+constexpr double kNotesShare = 0.25;
+
+constexpr double kLeastRecordBytes = 32e6;
+constexpr double kMostRunsInEpoch = 128;
+// A value, its code and its share of a header; as much again for moments.
+constexpr double kWorstRecordGrowth = 1.25;
+constexpr double kHandoffShare = 0.5;  // of the budget for records, for handoffs that are arriving
+// A checkpoint, and a settling or a reader, may each hold on to a shard that was replaced.
+constexpr double kLingeringShards = 2;
+
+// Every slab has a place in a few states and tables, even if it has no cells. One that has cells
+// also has an allocation for each run of its backlog, and for each that was classified ahead.
+constexpr double kPlaceOfSlab = 480;
+constexpr double kBookkeepingOfSlab = 3000;
+constexpr double kBookkeepingOfCodedRun = 160;
+constexpr uint32_t kMostCodedRuns = 128;
+constexpr double kPlaceOfStagedSlab = 16;
+constexpr double kBookkeepingOfStagedSlab = 256;
+
+constexpr double kProgramBytes = 72e6;  // code, the ledger, messages, and the threads for the disk
+constexpr double kLinkBytes = 4e3;
+constexpr double kTlsLinkBytes = 112e3;       // its session, and 64 KiB that it reads ahead
+constexpr double kTlsPeerWriteBytes = 600e3;  // what is being encrypted for another rank
+constexpr double kStackBytes = 1e6;
+// A small study needs no more of either than a few times its state.
+constexpr double kTransferBytes = 16e6;  // parts of checkpoints, scrubbing and answers
+constexpr double kScratchBytes = 15e6;   // the codes that a thread is writing or replaying
+constexpr double kStatesInTransit = 4;
+
+}  // namespace
+
+MemoryPlan::MemoryPlan(const Study& study, const Layout& layout, uint32_t runs)
+    : study_(study), layout_(layout), runs_(runs) {
+  const double planned = beyond_slots(layout, runs).overflow;
+  const double chosen = double(study.server.overflow_memory) * layout.home_ranks;
+  const double allowed = 0 < chosen && chosen < planned ? chosen / planned : 1;
+  for (const Field& field : layout.fields) {
+    const Place& place = layout.places[field.place];
+    const auto cells = double(place.cells);
+    const auto [growth, overflow] = beyond_slots(layout, field, runs);
+    cells_.push_back(
+        {state_bytes(layout, field, runs) / cells, growth / cells, allowed * overflow / cells});
+    widest_slab_ = std::max(widest_slab_, double(place.shard_cells * value_bytes(field.precision)));
+  }
+  const double peers = 2.0 * study.server.ranks;
+  const auto links = peers + double(most_links(study, layout, solver_ranks_in(study.runs.command)));
+  links_ = study.server.tls ? links * kTlsLinkBytes + peers / 2 * kTlsPeerWriteBytes
+                            : links * kLinkBytes;
+}
+
+void MemoryPlan::add(Load& load, ShardRange shards) const {
+  for (size_t index = 0; const Field& field : layout_.fields) {
+    const Place& place = layout_.places[field.place];
+    const auto cells = double(place.cells_in(shards));
+    const OfCell& each = cells_[index++];
+    load.state += cells * each.state;
+    load.growth += cells * each.growth;
+    load.overflow += cells * each.overflow;
+    const double slabs = std::ceil(cells / place.shard_cells) * field.steps;
+    const double coded_runs = std::min(runs_, kMostCodedRuns);
+    load.bookkeeping += slabs * (field.moments ? 2 : 1) *
+                        (kBookkeepingOfSlab + coded_runs * kBookkeepingOfCodedRun);
+    load.slot += slabs * kBookkeepingOfStagedSlab;
+  }
+  const double places = double(shards.end - shards.first) * layout_.slabs();
+  const auto run = double(layout_.run_bytes(shards));
+  load.bookkeeping += places * kPlaceOfSlab;
+  load.run += run;
+  load.kept += double(layout_.kept_bytes(shards));
+  load.slot += run + places * kPlaceOfStagedSlab;
+}
+
+MemoryPlan::Load MemoryPlan::largest(uint32_t shards) const {
+  Load load;
+  add(load, {0, std::min(shards, layout_.shards())});
+  return load;
+}
+
+uint32_t MemoryPlan::primaries_among(uint32_t ranks) const {
+  return (layout_.shards() + ranks - 1) / ranks;
+}
+
+double MemoryPlan::buffered_staging(uint32_t primaries) const {
+  if (study_.server.staging_memory) return double(study_.server.staging_memory);
+  return double(staging_that_pays(uint64_t(std::ceil(slot(primaries)))));
+}
+
+// As primary and as backup.
+double MemoryPlan::worst_records_of_run(const Load& load) const {
+  const bool moments = std::ranges::any_of(layout_.fields, &Field::moments);
+  return study_.server.replicas * (kWorstRecordGrowth * load.slot + load.kept) * (moments ? 2 : 1);
+}
+
+// Of one epoch.
+double MemoryPlan::records(const Load& load, double staging) const {
+  const double usual = study_.server.replicas * (kRecordsPerStagedByte + load.kept / load.slot);
+  const double worst = worst_records_of_run(load);
+  const double buffered = buffered_staging(primaries_among(study_.server.ranks));
+  return std::max({std::min(staging, buffered) * usual, worst,
+                   std::min(kLeastRecordBytes, kMostRunsInEpoch * worst)});
+}
+
+// The primary also keeps the codes of the runs that it has classified.
+double MemoryPlan::with_codes(double records) const {
+  return records * (1 + kHandoffShare + 1.0 / study_.server.replicas);
+}
+
+double MemoryPlan::most(const Load& load, double staging, unsigned threads) const {
+  staging = std::max(staging, load.slot);
+  const bool stated = layout_.estimator.kind == estimator::EstimatorKind::kStated;
+  const double shard = largest(1).state;
+  const double states = memory_for_state(load.state) + kLingeringShards * shard +
+                        (stated ? kNotesShare * load.state : 0) + load.overflow;
+  const double buffers =
+      (states + staging + with_codes(records(load, staging))) * (1 + kBufferRounding);
+  const double in_transit = kStatesInTransit * load.state;
+  // A thread unpacks a slab of each run that it classifies.
+  const double unpacked = std::min<double>(staging / load.slot, kRunsDue) * widest_slab_;
+  const double of_thread =
+      kStackBytes + std::min(kScratchBytes, in_transit) + kWorstRecordGrowth * unpacked;
+  return buffers + std::min<double>(kLeastBufferSlack, buffers / 8) + load.bookkeeping +
+         std::min(kTransferBytes, in_transit) + kProgramBytes + links_ + threads * of_thread;
+}
+
+double MemoryPlan::most(uint32_t primaries, double staging, unsigned threads) const {
+  return most(largest(primaries), staging, threads);
+}
+
+// Its budget for records is that of a full staging, and a few runs' records may take all of it.
+double MemoryPlan::most_if_roomy(uint32_t primaries, double staged, unsigned threads) const {
+  const Load load = largest(primaries);
+  const double worst =
+      std::min(records(load, INFINITY), staged / load.slot * worst_records_of_run(load));
+  return most(load, staged, threads) + std::max(worst - records(load, staged), 0.0);
+}
+
+uint32_t MemoryPlan::most_primaries(double memory, unsigned threads) const {
+  const auto counts = std::views::iota(1u, layout_.shards() + 1);
+  const auto fits = [&](uint32_t primaries) { return most(primaries, 0, threads) <= memory; };
+  return uint32_t(std::ranges::partition_point(counts, fits) - counts.begin());
+}
+
+unsigned MemoryPlan::threads(const Machine& machine, Share share) const {
+  if (study_.server.threads) return study_.server.threads;
+  const uint32_t ranks = std::max(share.here, 1u);
+  const double part = machine.memory / ranks;
+  unsigned threads = (machine.cores + ranks - 1) / ranks;
+  // They never cost it a share that it could take with fewer, even while others are out.
+  for (const uint32_t among : {share.all, left_by_a_rank(share.all), left_by_a_host(share.all)}) {
+    const uint32_t primaries = primaries_among(among);
+    if (among < share.all && least(primaries) > part) break;
+    while (threads > 1 && most(primaries, 0, threads) > part) --threads;
+  }
+  return threads;
+}
+
+double MemoryPlan::staging_within(double memory, const Load& load, double wanted,
+                                  unsigned threads) const {
+  if (most(load, wanted, threads) <= memory) return std::max(wanted, load.slot);
+  double fits = load.slot;
+  while (wanted - fits > load.slot / 16) {
+    const double middle = (fits + wanted) / 2;
+    (most(load, middle, threads) <= memory ? fits : wanted) = middle;
+  }
+  return fits;
+}
+
+MemoryBudget MemoryPlan::divide(double memory, unsigned threads, const MemoryDemand& demand) const {
+  const uint32_t most_loaded = std::max(most_primaries(memory, threads), 1u);
+  Load load;
+  for (const ShardId shard : demand.primaries) add(load, {shard, shard + 1});
+  // Staging is counted in values, and arriving shards have none staged yet.
+  const double values_share = demand.primaries.empty() ? 1 : load.run / load.slot;
+  for (const ShardId shard : demand.arriving) add(load, {shard, shard + 1});
+  const size_t wanted = demand.primaries.size() + demand.arriving.size();
+  if (wanted == 0 || wanted > most_loaded) load = largest(wanted == 0 ? 1 : most_loaded);
+
+  const ServerSpec& server = study_.server;
+  const double needed = most(load, 0, threads), spare = std::max(memory - needed, 0.0);
+  const double staging =
+      server.staging_memory
+          ? staging_within(memory, load, double(server.staging_memory), threads)
+          : staging_within(needed + kSpareMemoryForStaging * spare, load, memory, threads);
+  const double left = std::max(memory - most(load, staging, threads), 0.0);
+  const double overflow = server.overflow_memory
+                              ? double(server.overflow_memory)
+                              : load.overflow + std::min(kSpareMemoryForOverflow * spare, left);
+  const auto of_values = [&](double bytes) { return uint64_t(std::ceil(bytes * values_share)); };
+  return {.whole = uint64_t(memory),
+          .most_loaded = most_loaded,
+          .staging = of_values(staging),
+          .buffered_staging = of_values(buffered_staging(primaries_among(server.ranks))),
+          .records = uint64_t(records(load, staging)),
+          .overflow = uint64_t(load.growth + overflow)};
+}
+
+void MemoryPlan::check(const Machine& machine, Share share) const {
+  const uint32_t primaries = primaries_among(share.all);
+  const double needed = least(primaries);
+  if (needed * share.here > machine.memory) {
+    const std::string spread =
+        needed > machine.memory
+            ? "Raise server.ranks, and spread them over more machines (--hosts)"
+            : fmt::format("Spread server.ranks over at least {:.0f} such machines (--hosts)",
+                          std::ceil(share.all / std::floor(machine.memory / needed)));
+    throw UserError(fmt::format(
+        "the study cannot fit: the {} ranks on this machine need {} of memory, and it has {}.\n"
+        "  {}, or lower cells or steps,\n  or choose a smaller estimator or precision.{}",
+        share.here, readable_bytes(needed * share.here), readable_bytes(machine.memory), spread,
+        (needed - overflow(primaries)) * share.here < machine.memory
+            ? "\n  Or set a low server.overflow_memory: the study then waits for more if runs are "
+              "late or are retried."
+            : ""));
+  }
+  const double staged = std::min(double(study_.server.staging_memory),
+                                 slot(primaries) * std::min(study_.runs.concurrency, runs_));
+  if (most(primaries, staged, fewest_threads()) * share.here > machine.memory) {
+    throw UserError(fmt::format(
+        "the study cannot fit: server.staging_memory is {} for each of the {} ranks on this "
+        "machine,\n  which has {} to spare for that and their records. Lower it, or leave it out.",
+        readable_bytes(double(study_.server.staging_memory)), share.here,
+        readable_bytes(machine.memory - needed * share.here)));
+  }
+}
+
+}  // namespace quorra::study

@@ -1,0 +1,82 @@
+// A rank's memory. The plan, the start, an extension and the ranks all take their figures from
+// here.
+#pragma once
+
+#include "study/memory_budget.h"
+#include "study/sizing/plan.h"
+
+namespace quorra::study {
+
+constexpr uint32_t left_by_a_rank(uint32_t ranks) { return std::max(ranks - 1, 1u); }
+// The largest of three.
+constexpr uint32_t left_by_a_host(uint32_t ranks) { return std::max(2 * ranks / 3, 1u); }
+
+// Figures are bytes, and hold until the study has all its runs. Shards differ, since a small place
+// lies in the first few, so a number of shards stands for the largest that there are.
+class MemoryPlan {
+ public:
+  // `study` and `layout` must outlive it.
+  MemoryPlan(const Study& study, const Layout& layout, uint32_t runs);
+
+  uint32_t runs() const { return runs_; }
+  // The most shards that one of so many ranks is primary of, once they are spread evenly.
+  uint32_t primaries_among(uint32_t ranks) const;
+  // The staging that one run takes.
+  double slot(uint32_t primaries) const { return largest(primaries).slot; }
+  // For runs that their solvers keep: what the study file says, or else what pays.
+  double buffered_staging(uint32_t primaries) const;
+
+  // The most that a rank's process uses.
+  double most(uint32_t primaries, double staging, unsigned threads) const;
+  // The same if it could stage more, but only so many runs are in flight.
+  double most_if_roomy(uint32_t primaries, double staged, unsigned threads) const;
+  // With one run staged, and one thread unless the study file asks for more.
+  double least(uint32_t primaries) const { return most(primaries, 0, fewest_threads()); }
+  // The part of either that is for a stated error, if runs are late or are retried.
+  double overflow(uint32_t primaries) const { return largest(primaries).overflow; }
+
+  // The rest are for a rank that has `memory`. This is 0 if no shard fits.
+  uint32_t most_primaries(double memory, unsigned threads) const;
+  // What the study file says, or else its part of the cores, as far as it has memory for them.
+  unsigned threads(const Machine& machine, Share share) const;
+  MemoryBudget divide(double memory, unsigned threads, const MemoryDemand& demand) const;
+
+  // Throws a UserError that names the settings to change.
+  void check(const Machine& machine, Share share) const;
+
+ private:
+  struct OfCell {  // over all of a field's steps
+    double state = 0;
+    double growth = 0;
+    double overflow = 0;
+  };
+  // Of some shards together.
+  struct Load {
+    double state = 0;
+    double bookkeeping = 0;  // for the slabs, whatever their cells
+    double growth = 0;       // the part of `state` that is due to an extension
+    double overflow = 0;
+    double run = 0;
+    double kept = 0;  // of one run
+    double slot = 0;
+  };
+
+  void add(Load& load, ShardRange shards) const;
+  Load largest(uint32_t shards) const;
+  double worst_records_of_run(const Load& load) const;
+  double records(const Load& load, double staging) const;
+  double with_codes(double records) const;
+  double most(const Load& load, double staging, unsigned threads) const;
+  // Up to `wanted`, but at least one run's.
+  double staging_within(double memory, const Load& load, double wanted, unsigned threads) const;
+  unsigned fewest_threads() const { return std::max(study_.server.threads, 1u); }
+
+  const Study& study_;
+  const Layout& layout_;
+  uint32_t runs_;
+  std::vector<OfCell> cells_;  // by field
+  double widest_slab_ = 0;     // in one run
+  double links_ = 0;
+};
+
+}  // namespace quorra::study

@@ -1,0 +1,100 @@
+// A rank loads no more than its host has memory for, and memory anywhere frees the study.
+#include <gmock/gmock.h>
+
+#include "sim/simulated_study.h"
+
+namespace quorra::simulated {
+namespace {
+
+using testing::Each;
+using testing::Field;
+using testing::HasSubstr;
+using testing::Ne;
+using testing::Not;
+using testing::SizeIs;
+using State = coordinator::RankHealth::State;
+
+void await_memory_named(SimulatedStudy& study) {
+  study.await("memory to be named",
+              [&] { return study.complaint().find("memory for all") != std::string::npos; });
+}
+
+uint32_t primaries_of(SimulatedStudy& study, const RankName& name) {
+  for (const coordinator::RankHealth& rank : study.status().ranks) {
+    if (rank.card.name == name) return rank.primaries;
+  }
+  return 0;
+}
+
+TEST(ShortMemory, StudyThatNoLongerFitsWaitsServesItsMapsAndGoesOnWithANewHost) {
+  SimulatedStudy study({.ranks = 4, .shards = 8, .loaded_shards = 2});
+  study.complete_runs(0, 3);
+  study.ranks[0].destroy();
+  await_memory_named(study);
+  Solver& solver = study.launch(3);
+  study.world.run_for(90s);
+  EXPECT_THAT(study.query().manifest, SizeIs(3));
+  EXPECT_THAT(study.status().ranks, Each(Field(&coordinator::RankHealth::state, Ne(State::kSlow))));
+
+  study.add_rank();
+  EXPECT_TRUE(study.finish(solver).counted);
+  study.complete_runs(4, 8);
+  study.await_rest();
+}
+
+TEST(ShortMemory, ShardsThatWereLateTakeTurnsInMemoryUntilTheyCanBeRead) {
+  SimulatedStudy study({.ranks = 4, .shards = 8, .loaded_shards = 2, .rank_timeout = 20s});
+  study.complete_runs(0, 3);
+  study.ranks[0].node().pause();
+  study.complete_runs(3, 6);
+  await_memory_named(study);
+  EXPECT_THAT(study.query().manifest, SizeIs(6));
+
+  study.ranks[0].node().resume();
+  study.complete_runs(6, 9);
+  study.await_rest();
+}
+
+TEST(ShortMemory, StudyGoesOnIfTheOthersHaveJustEnoughBetweenThem) {
+  for (size_t lost = 0; lost < 3; ++lost) {
+    SimulatedStudy study({.ranks = 6, .ranks_per_host = 2, .shards = 12, .loaded_shards = 3});
+    study.complete_runs(0, 3);
+    study.await_rest();
+    study.ranks[2 * lost].destroy();
+    study.ranks[2 * lost + 1].destroy();
+    study.world.run_for(10s);
+    study.complete_runs(3, 8);
+    EXPECT_THAT(study.complaint(), Not(HasSubstr("memory")));
+    EXPECT_THAT(study.query().manifest, SizeIs(8));
+  }
+}
+
+TEST(ShortMemory, DrainingRankKeepsWhatFitsNowhereElse) {
+  SimulatedStudy study({.ranks = 3, .shards = 9, .loaded_shards = 4});
+  study.complete_runs(0, 3);
+  study.submit({protocol::Drain{"rank-0", true}});
+  study.world.run_for(20s);
+  study.complete_runs(3, 6);
+  EXPECT_EQ(primaries_of(study, "rank-0"), 1);
+
+  study.add_rank();
+  study.await("the drain to end", [&] { return study.ranks[0].retired(); });
+  study.complete_runs(6, 9);
+}
+
+TEST(ShortMemory, RanksThatComeToOneHostShareItsMemory) {
+  SimulatedStudy study({.ranks = 3, .shards = 6, .loaded_shards = 2});
+  study.complete_runs(0, 3);
+  study.ranks[1].start_on(study.ranks[0].host());
+  await_memory_named(study);
+  study.world.run_for(10s);
+  for (const coordinator::RankHealth& rank : study.status().ranks)
+    EXPECT_EQ(rank.most_primaries, rank.card.name == "rank-2" ? 2 : 1);
+  EXPECT_THAT(study.query().manifest, SizeIs(3));
+
+  study.add_rank();
+  study.complete_runs(3, 6);
+}
+
+}  // namespace
+}  // namespace quorra::simulated

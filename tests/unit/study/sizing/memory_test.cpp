@@ -1,0 +1,65 @@
+#include "study/sizing/memory.h"
+
+#include <gtest/gtest.h>
+
+namespace quorra::study {
+namespace {
+
+Study study_of(uint64_t cells, uint32_t steps, uint32_t ranks) {
+  Study study;
+  study.places = {{"mesh", cells}};
+  study.fields.emplace_back().steps = steps;
+  study.estimator.planned_runs = study.runs.count = 4000;
+  study.runs.concurrency = 300;
+  study.server.ranks = ranks;
+  return study;
+}
+
+class Lockgate : public testing::Test {
+ protected:
+  const Study study = study_of(8'000'000, 120, 48);
+  const Layout layout = study.fresh_layout();
+  const MemoryPlan plan{study, layout, study.runs.count};
+};
+
+TEST_F(Lockgate, RankCanLoadItsShareOnJustTheMachinesThatAreAccepted) {
+  const uint32_t share = plan.primaries_among(48);
+  const Machine enough{64, 4 * plan.least(share)}, too_small{64, 0.99 * enough.memory};
+  EXPECT_NO_THROW(plan.check(enough, {4, 48}));
+  EXPECT_THROW(plan.check(too_small, {4, 48}), UserError);
+  EXPECT_EQ(plan.most_primaries(enough.memory / 4, plan.threads(enough, {4, 48})), share);
+  EXPECT_LT(plan.most_primaries(too_small.memory / 4, 1), share);
+}
+
+TEST_F(Lockgate, ThreadsLeaveRoomForThePlannedFailovers) {
+  for (const uint32_t among : {left_by_a_rank(48), left_by_a_host(48)}) {
+    const Machine machine{64, plan.least(plan.primaries_among(among))};
+    EXPECT_EQ(plan.most_primaries(machine.memory, plan.threads(machine, {1, 48})),
+              plan.primaries_among(among));
+  }
+  EXPECT_EQ(plan.threads({64, 256e9}, {4, 48}), 16);
+}
+
+TEST_F(Lockgate, StagingMakesWayForInheritedShards) {
+  constexpr double kMemory = 12e9;
+  MemoryDemand demand;
+  for (ShardId shard = 0; shard < plan.most_primaries(kMemory, 4); ++shard) {
+    demand.primaries.push_back(shard);
+    const MemoryBudget budget = plan.divide(kMemory, 4, demand);
+    EXPECT_LE(plan.most(shard + 1, double(budget.staging), 4), kMemory);
+    EXPECT_GE(budget.staging, layout.run_bytes({0, shard + 1}));
+  }
+}
+
+TEST(MemoryPlan, SmallStudyFitsASmallMachineWithManyCores) {
+  const Study study = study_of(1000, 4, 2);
+  const Layout layout = study.fresh_layout();
+  const MemoryPlan plan(study, layout, study.runs.count);
+  const Machine machine{256, 512e6};
+  EXPECT_NO_THROW(plan.check(machine, {2, 2}));
+  EXPECT_EQ(plan.most_primaries(machine.memory / 2, plan.threads(machine, {2, 2})),
+            layout.shards());
+}
+
+}  // namespace
+}  // namespace quorra::study
