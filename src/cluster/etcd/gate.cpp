@@ -22,6 +22,19 @@ Descriptor bound(const Gate::Way& way) {
 
 }  // namespace
 
+void StepQueue::push(Task step) {
+  steps_.push_back(std::move(step));
+  if (steps_.size() > 2 * kMostStrangers) steps_.pop_front();
+}
+
+Task StepQueue::pop() {
+  QUORRA_CHECK(!empty());
+  took_newest_ = !took_newest_;
+  Task step = std::move(took_newest_ ? steps_.back() : steps_.front());
+  took_newest_ ? steps_.pop_back() : steps_.pop_front();
+  return step;
+}
+
 // One connection through the gate.
 class Gate::Passage : public std::enable_shared_from_this<Passage> {
  public:
@@ -162,16 +175,14 @@ void Gate::open() {
 }
 
 void Gate::take_in_turn(Task step) {
-  steps_.push_front(std::move(step));
-  if (steps_.size() > 2 * kMostStrangers) steps_.pop_back();
+  steps_.push(std::move(step));
   if (!stepping_) take_next_step();
 }
 
 void Gate::take_next_step() {
   stepping_ = !steps_.empty();
   if (!stepping_) return;
-  const Task step = std::move(steps_.front());
-  steps_.pop_front();
+  const Task step = steps_.pop();
   const Time began = loop_.now();
   step();
   loop_.after(std::min(loop_.now() - began, kLongestRest),

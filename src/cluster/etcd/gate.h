@@ -12,6 +12,20 @@
 
 namespace quorra::cluster {
 
+// The steps of handshakes that await their turn. In a flood the oldest are lost anyway, so the
+// newest goes first; but only every other time, or a few busy callers could starve all the rest.
+class StepQueue {
+ public:
+  bool empty() const { return steps_.empty(); }
+  // Forgets the oldest, if there are too many.
+  void push(Task step);
+  Task pop();
+
+ private:
+  std::deque<Task> steps_;
+  bool took_newest_ = false;
+};
+
 // Carries connections between a Unix socket of etcd's and the network, where they are TLS. No byte
 // passes either way until the far end has shown a certificate from the study. etcd cannot be left
 // to check that itself: a stranger's certificate can crash it, and silent callers can shut its
@@ -50,7 +64,7 @@ class Gate {
   const std::optional<Destination> destination_;
   Listener listener_;  // which holds each passage until its far end has proved itself
   std::map<Passage*, std::shared_ptr<Passage>> passages_;
-  std::deque<Task> steps_;  // the newest is first, since in a flood the oldest are lost anyway
+  StepQueue steps_;
   bool stepping_ = false;
   Lifetime lifetime_;
 };
