@@ -18,6 +18,7 @@ import pytest
 
 from audit.rig.stranger import AS_STRANGER, ports_of, stranger_does, stranger_python
 from support.cluster import MakeCluster, wait_until
+from support.mounts import needs_mounts
 from support.viewer import Viewer
 
 pytestmark = pytest.mark.among_strangers
@@ -184,3 +185,53 @@ def test_an_empty_selection_keeps_to_the_memory_limit(make_cluster: MakeCluster)
     status = Path(f"/proc/{leader['pid']}/status").read_text()
     peak_gib = int(status.partition("VmHWM:")[2].split()[0]) / 2**20
     assert peak_gib < 1.5
+
+
+def hold_requests(held, viewer, target, count):
+    request = f"GET /view/{viewer.credentials.token(False)}{target} HTTP/1.1\r\n\r\n"
+    for _ in range(count):
+        held.enter_context(viewer.raw(request))
+        time.sleep(0.002)
+
+
+def test_a_viewer_who_waits_for_news_does_not_shut_other_viewers_out(make_cluster):
+    study = make_cluster().up()
+    viewer = Viewer(study)
+    with contextlib.ExitStack() as held:
+        hold_requests(held, viewer, "/v1/attempts?wait=10", 600)
+        assert viewer.request("/v1/status")[0] == 200
+
+
+def test_a_viewer_who_reads_nothing_does_not_cut_the_owner_off(make_cluster):
+    study = make_cluster({"cells": 400_000}).up()
+    viewer = Viewer(study)
+    owner = viewer.credentials.connection(viewer.address.netloc, study.secret, 60)
+    headers = {"Authorization": f"Bearer {study.secret}"}
+    owner.request("GET", "/v1/maps/depth", headers=headers)
+    answer = owner.getresponse()
+    with contextlib.ExitStack() as held, contextlib.closing(owner):
+        for _ in range(60):
+            hold_requests(held, viewer, "/v1/maps/depth", 10)
+            assert answer.read(1 << 16)
+        assert answer.read()
+
+
+IN_READ_ONLY_FOLDERS = """
+mount --bind "$1" "$1"; cd "$1"
+for folder in $2; do mount --rbind $folder $folder; mount -o remount,bind,ro $folder; done
+shift 2; exec "$@"
+"""
+
+
+@needs_mounts
+@pytest.mark.parametrize("useless", ["/tmp", "/tmp /dev/shm"])
+def test_etcds_sockets_are_private_wherever_they_have_to_be(make_cluster, useless):
+    study = make_cluster()
+    shell = ["unshare", "--mount", "sh", "-ec", IN_READ_ONLY_FOLDERS, "-", study.home, useless]
+    subprocess.run([*shell, *study.command("up", study.study_file)], check=True)
+    pid = etcd_port(study, "client")[0]
+    folder = Path(os.readlink(f"/proc/{pid}/cwd"))
+    assert folder.is_relative_to(study.dir if "shm" in useless else "/dev/shm")
+    assert subprocess.run([*AS_STRANGER, "ls", folder]).returncode != 0
+    study.down()
+    assert not folder.exists()

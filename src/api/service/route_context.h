@@ -57,6 +57,7 @@ class RouteContext {
   std::function<void(uint32_t runs)> before_extension;  // see QueryService::serve()
   const Credentials credentials;
   LongLists long_lists;
+  std::vector<std::weak_ptr<const Call>> waiting_viewers;  // for news of attempts
 
  private:
   void gather(const CallPtr& call, MakeQuery make, Snapshot snapshot);

@@ -2,6 +2,8 @@
 
 #include "api/service/routes.h"
 #include "platform/http/text.h"
+#include "platform/os/descriptor_limit.h"
+#include "study/descriptors.h"
 
 namespace quorra::api {
 namespace {
@@ -169,6 +171,16 @@ void when_ledger_grows(RouteContext& context, const CallPtr& call, uint64_t inde
   });
 }
 
+// Otherwise one viewer's waiting requests could take the places of all other viewers.
+bool may_wait(RouteContext& context, const CallPtr& call) {
+  if (!call->request.from_guest) return true;
+  std::erase_if(context.waiting_viewers, [](const auto& other) { return other.expired(); });
+  if (context.waiting_viewers.size() >= study::most_http_connections(descriptor_limit()) / 4)
+    return false;
+  context.waiting_viewers.push_back(call);
+  return true;
+}
+
 void follow_attempts(RouteContext& context, const CallPtr& call, Time deadline) {
   context.read(call, [=, &context](const protocol::LedgerState& ledger) {
     const size_t cursor = call->number("cursor", ledger.ended().size()).value_or(0);
@@ -244,7 +256,8 @@ void get_runs(RouteContext& context, const CallPtr& call) {
 
 void get_attempts(RouteContext& context, const CallPtr& call) {
   const double wait = parse_real(call->text("wait").value_or("0"), "wait");
-  const std::chrono::duration<double> held(std::clamp<double>(wait, 0, kLongestWaitSeconds));
+  const double longest = wait > 0 && may_wait(context, call) ? kLongestWaitSeconds : 0;
+  const std::chrono::duration<double> held(std::clamp<double>(wait, 0, longest));
   follow_attempts(context, call, call->arrived + std::chrono::duration_cast<Duration>(held));
 }
 

@@ -88,6 +88,7 @@ void Connection::parse() {
       parser_->request().encrypted = socket_->encrypted();
       owner_.admit(parser_->request());
       trusted_ = true;
+      guests_ = parser_->request().from_guest;
     }
   } catch (const Error& error) {
     return respond(error.response());

@@ -37,6 +37,8 @@ class Connection {
   void enforce_deadline();
 
   Phase phase() const { return trusted_ ? phase_ : Phase::kStranger; }
+  // Whether the last request that was admitted was a guest's.
+  bool is_guests() const { return guests_; }
   Time since() const { return since_; }
   // Whether the client reads its response so slowly that the memory is better used for another.
   bool reads_slowly() const;
@@ -61,6 +63,7 @@ class Connection {
   std::unique_ptr<Socket> socket_;
   std::unique_ptr<Socket> upstream_;
   bool trusted_ = false;  // it has had a request admitted
+  bool guests_ = false;
   Phase phase_ = Phase::kReading;
   Time since_;
   Time deadline_;

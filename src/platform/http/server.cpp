@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <ranges>
 #include <thread>
 
 #include "platform/http/connection.h"
@@ -107,15 +108,19 @@ class Server::Listener final : public Connection::Owner {
     });
   }
 
-  // Everyone is a stranger at first, so strangers keep a quarter of the places.
+  // Everyone is a stranger at first, so strangers keep a quarter of the places. Guests keep another
+  // quarter, and beyond it displace only each other.
   void make_room() {
     const auto is_stranger = [](const Connection& one) {
       return one.phase() == Connection::Phase::kStranger;
     };
-    const size_t strangers = std::ranges::count_if(
-        connections_, [&](const auto& one) { return is_stranger(one.second); });
-    const bool crowding = 4 * strangers > connections_.size();
-    drop_first([&](const Connection& one) { return is_stranger(one) == crowding; });
+    if (drop_if_crowding(is_stranger) || drop_if_crowding(&Connection::is_guests)) return;
+    drop_first(std::not_fn(is_stranger));
+  }
+
+  bool drop_if_crowding(const std::function<bool(const Connection&)>& of_the_kind) {
+    const size_t count = std::ranges::count_if(connections_ | std::views::values, of_the_kind);
+    return 4 * count > connections_.size() && drop_first(of_the_kind);
   }
 
   // Drops the least deserving of the connections that are `eligible`. Returns false if none is.
@@ -132,7 +137,8 @@ class Server::Listener final : public Connection::Owner {
   void respond(uint64_t id, Response response) {
     if (!connections_.contains(id)) return;
     while (unsent_text_bytes() + response.text.size() > config_.most_text_bytes &&
-           drop_first([](const Connection& one) { return one.text_bytes() > 0; })) {
+           (drop_first([](const Connection& one) { return one.is_guests() && one.text_bytes(); }) ||
+            drop_first([](const Connection& one) { return one.text_bytes() > 0; }))) {
     }
     connections_.at(id).respond(std::move(response));
   }
