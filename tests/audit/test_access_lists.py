@@ -130,3 +130,40 @@ def test_a_group_that_is_anothers_primary_group_is_not_private(tmp_path):
     command = "unshare", "--mount", "bash", "-c", PRIVATE_GROUP, "bash", tmp_path, BUILD
     done = subprocess.run(command, capture_output=True, text=True, timeout=100, check=True)
     assert "up: 0" not in done.stdout, "a directory that bob can write was accepted"
+
+
+def test_a_copy_of_an_opened_study_is_not_open_to_the_group_that_the_copy_gave_it(make_cluster):
+    """`cp -r` keeps the modes, but gives the files the user's primary group, or the folder's."""
+    study = make_cluster().up("--group", LAB)
+    study.down()
+    copies = study.home / "copies"
+    copies.mkdir()
+    os.chown(copies, 0, DEPARTMENT)
+    copies.chmod(0o2755)
+    subprocess.run(["cp", "-r", study.dir, copies], check=True)
+    study.dir = copies / "study"
+    refusal = study.quorra("restore", check=False)
+    assert refusal.returncode != 0, "the department can read the restored study's secret"
+    subprocess.run(refusal.stderr.partition("Run: ")[2], shell=True, check=True)
+    study.quorra("restore")
+    assert not as_stranger("cat", study.dir / "secret", group=DEPARTMENT).stdout
+    assert as_stranger("cat", study.dir / "secret", group=LAB).stdout
+
+
+@pytest.mark.parametrize("how", ["mode", "access list"])
+def test_a_study_that_was_made_readable_lets_no_stranger_take_its_locks(
+    make_cluster, tmp_path, how
+):
+    """The owner has let others see the results, with `chmod -R` or `setfacl -R`."""
+    study = make_cluster().up("--data-dir", tmp_path)
+    study.down()
+    (data,) = tmp_path.glob("quorra-*")
+    for path in study.dir, data, *study.dir.rglob("*"), *data.rglob("*"):
+        if path.name != "secret" and how == "mode":
+            path.chmod(0o755)
+        elif path.name != "secret":
+            os.setxattr(path, "system.posix_acl_access", access_list(DEPARTMENT, 5))
+    study.up()
+    assert as_stranger("cat", study.dir / "identity", "-v", group=DEPARTMENT).stdout  # the control
+    for locked in study.dir / "locks/setup", study.dir / "locks/rank-0", data / "rank-0":
+        assert as_stranger("test", "-r", locked, group=DEPARTMENT).returncode != 0

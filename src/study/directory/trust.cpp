@@ -21,6 +21,9 @@ namespace fs = std::filesystem;
 static_assert(std::string_view(kEntries[static_cast<size_t>(Entry::kGroup)].name) ==
               kNoteOfOpening);
 
+// What the kernel shows for a group that has no id in this container.
+constexpr gid_t kUnmappedGroup = 65534;
+
 // Nothing if it is not there, or out of this user's reach, and so cannot be used either.
 std::optional<struct stat> status_of(const fs::path& path) {
   struct stat status;
@@ -85,13 +88,11 @@ HeldStudy hold_with_links(const fs::path& path, const FolderOnTrial& folder) {
 
 }  // namespace
 
-Trust::Trust(const fs::path& study_path) {
+Trust::Trust(const fs::path& study_path) : study_path_(study_path) {
   const char* name = std::getenv(kGroupVariable);  // which a container may not know
   if (const auto named = name ? find_group(name) : std::nullopt) groups_.push_back(*named);
-  if (const auto opened = opened_to(study_path)) {
-    groups_.push_back(*opened);
-    opened_ = true;
-  }
+  opened_ = opened_to(study_path);
+  if (opened_) groups_.push_back(*opened_);
 }
 
 bool Trust::trusts_user(uid_t user) const {
@@ -102,6 +103,13 @@ bool Trust::trusts_user(uid_t user) const {
 bool Trust::trusts_group(gid_t group) const {
   return std::ranges::count(groups_, group) > 0 ||
          (::geteuid() != 0 && is_private_group(group, ::geteuid()));
+}
+
+// A copy of an opened study has its modes, but the group of whoever made it, or of its folder. In a
+// rootless container, the group to which the study was opened has no id of its own.
+bool Trust::shares_with(gid_t group) const {
+  return std::ranges::count(groups_, group) > 0 ||
+         (opened_ && (group == 0 || trusts_group(group) || group == kUnmappedGroup));
 }
 
 std::string Trust::who_else_can_change(const fs::path& path, bool common) const {
@@ -180,11 +188,18 @@ bool Trust::check_secret(const fs::path& file) const {
   struct stat status;
   if (!check(file)) return false;
   if (::stat(reach(file).c_str(), &status) != 0) throw FileError("examine", file, errno);
-  // In a rootless container, the group to which the study was opened has no id of its own.
   // With an access list, the group's bits are those of whoever it names.
-  const bool shared =
-      (opened_ || std::ranges::count(groups_, status.st_gid) > 0) && !has_access_list(file);
+  const bool shared = shares_with(status.st_gid) && !has_access_list(file);
   if (!(status.st_mode & (shared ? S_IRWXO : S_IRWXO | S_IRWXG))) return true;
+  if (opened_ && !(status.st_mode & S_IRWXO) && !has_access_list(file) &&
+      file.native().starts_with(study_path_.native())) {
+    throw UserError(fmt::format(
+        "{} can be read by the group {}, but the study was opened to {}.\n  Whoever reads it can "
+        "read and change the study, so it was not used. A copy gets the group of the folder or the "
+        "user that made it.\n  Run: chgrp -R {} {}",
+        file.string(), group_name(status.st_gid), group_name(*opened_), group_name(*opened_),
+        study_path_.string()));
+  }
   throw UserError(fmt::format(
       "{0} is open to other users.\n  Whoever reads it can read and change the study, so it was "
       "not used.\n  {1}Run: chmod 600 {0}",
@@ -217,6 +232,7 @@ HeldFolder Trust::make_data_folder(const fs::path& folder) const {
   if (!make_folder(folder)) return nullptr;
   if (HeldFolder held = hold(folder)) {
     drop_default_access_list(folder);
+    close_to_strangers(folder);
     return held;
   }
   const auto status = status_of(folder);  // of a link to a disk that is not mounted, perhaps
@@ -233,6 +249,16 @@ void Trust::check_data_dir(const fs::path& path) const {
 HeldFolder Trust::hold_data_folder(const fs::path& folder) const {
   check_data_dir(folder.parent_path());
   return hold(folder);
+}
+
+void Trust::close_to_strangers(const fs::path& folder) const {
+  struct stat status;
+  if (::stat(reach(folder).c_str(), &status) != 0 || !S_ISDIR(status.st_mode)) return;
+  const bool shared =
+      (shares_with(status.st_gid) || trusts_group(status.st_gid)) && !has_access_list(folder);
+  const mode_t excess = status.st_mode & (shared ? S_IRWXO : S_IRWXO | S_IRWXG);
+  // It may fail on a read-only disk, where the study must still be able to start.
+  if (excess) ::chmod(reach(folder).c_str(), status.st_mode & 07777 & ~excess);
 }
 
 bool Trust::may_be_planted(const fs::path& entry) const {
@@ -276,7 +302,8 @@ gid_t group_to_open_to(const fs::path& study_path, const std::string& name) {
 }
 
 void open_to_group(const fs::path& study_path, gid_t group) {
-  if (opened_to(study_path) == group) return;
+  const auto status = status_of(study_path / ".");
+  if (opened_to(study_path) == group && status && status->st_gid == group) return;
   let_group_read(study_path, group);
   for (fs::recursive_directory_iterator entry(reach(study_path)), end; entry != end; ++entry) {
     if (entry.depth() == 0 && entry->path().filename() == name_of(Entry::kNodes)) {
@@ -314,7 +341,9 @@ HeldStudy take_directory(const fs::path& path) {
     if (facts.kind != EntryKind::kResult) trust.check_entry(path / facts.entry, 1);
   }
   trust.check_entry(spare_of(path, Entry::kRoster), 1);
-  return hold_with_links(path, folder);
+  HeldStudy held = hold_with_links(path, folder);
+  for (const Entry entry : {Entry::kLocks, Entry::kNodes}) trust.close_to_strangers(path / entry);
+  return held;
 }
 
 void check_study_directory(const fs::path& name, const FolderOnTrial& folder) {

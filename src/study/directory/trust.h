@@ -47,6 +47,9 @@ class Trust {
   HeldFolder hold_data_folder(const std::filesystem::path& folder) const;
   // Only that of the --data-dir.
   void check_data_dir(const std::filesystem::path& path) const;
+  // Whoever can open a file or a folder can lock it, and so keep a node from starting. This takes
+  // that right from all who are not trusted, if `folder` is this user's.
+  void close_to_strangers(const std::filesystem::path& folder) const;
   // Whether this is a stranger's entry in a folder like /tmp, where anyone may take a free name.
   bool may_be_planted(const std::filesystem::path& entry) const;
 
@@ -61,9 +64,12 @@ class Trust {
                                   bool common) const;
   bool trusts_user(uid_t user) const;
   bool trusts_group(gid_t group) const;
+  // Whether the group of a file that has no access list may read it.
+  bool shares_with(gid_t group) const;
 
+  std::filesystem::path study_path_;
   std::vector<gid_t> groups_;
-  bool opened_ = false;
+  std::optional<gid_t> opened_;
 };
 
 // Checks a study's directory, which was opened as `name`, and its entries, before anything in it is
