@@ -14,7 +14,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 from time import sleep
 from urllib.parse import urlsplit
 
-from audit.lab import machines
+from audit.lab import machines, people
 from audit.lab.lab import Broken, merged, now, send
 from support.cluster import to_toml
 
@@ -120,14 +120,14 @@ def solver_freezes_as_leaders_fail(lab):
 
 BAD_INPUT = """
 import sys, numpy as np, quorra
-folder, cells, run = sys.argv[1], int(sys.argv[2]), int(sys.argv[3])
+folder, cells, runs = sys.argv[1], int(sys.argv[2]), map(int, sys.argv[3:])
 ids, values = np.arange(cells), np.full(cells, 1e6)
 for ids, step, bad in [
     (ids[1:], 1, values), (ids // 2, 1, values), (ids + 1, 1, values), (ids, 2, values),
     (ids, 1, values[1:]), (ids, 1, values * np.nan), (ids, 1, values * np.inf),
 ]:
     try:
-        with quorra.attach(ids, dir=folder, run=(run := run - 1)) as attempt:
+        with quorra.attach(ids, dir=folder, run=next(runs)) as attempt:
             attempt.send("depth", 0, values[: len(ids)])
             attempt.send("depth", step, bad)
             sys.exit(f"step {step} was accepted with {ids} and {bad}")
@@ -138,8 +138,10 @@ for ids, step, bad in [
 
 def bad_input(lab):
     """The checker shows that it left no trace."""
-    total = lab.wait(lambda: lab.status().get("runs"), "a status")["total"]
-    require(not python(lab, BAD_INPUT, lab.study["cells"], total).wait(120), "D49: see above")
+    lab.client.quorra("pause")
+    runs = people.runs_in(lab, "waiting")
+    require(not python(lab, BAD_INPUT, lab.study["cells"], *runs).wait(120), "D49: see above")
+    lab.client.quorra("resume")
 
 
 DATASET = """
