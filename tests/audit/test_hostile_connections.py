@@ -18,6 +18,7 @@ import pytest
 
 from audit.rig.stranger import AS_STRANGER, ports_of, stranger_does, stranger_python
 from support.cluster import MakeCluster, wait_until
+from support.given_values import one_run
 from support.mounts import needs_mounts
 from support.viewer import Viewer
 
@@ -235,3 +236,18 @@ def test_etcds_sockets_are_private_wherever_they_have_to_be(make_cluster, useles
     assert subprocess.run([*AS_STRANGER, "ls", folder]).returncode != 0
     study.down()
     assert not folder.exists()
+
+
+@pytest.mark.xfail(reason="solvers that find no leader never call less often")
+def test_a_solver_does_not_heap_calls_on_a_coordinator_that_is_behind(make_cluster: MakeCluster):
+    """Or hundreds of them keep it behind for good, as the lab's study `crowd` shows."""
+    cluster = make_cluster({"server": {"coordinators": 1}}).up()
+    port = cluster.leader()["address"].rpartition(":")[2]
+    with contextlib.ExitStack() as paused:
+        pids = [node["pid"] for node in cluster.nodes() if node["role"] != "etcd"]
+        for pid in pids:  # the ranks too, so that only the solver calls
+            os.kill(pid, signal.SIGSTOP)
+            paused.callback(os.kill, pid, signal.SIGCONT)
+        assert not one_run(cluster, 0, seconds=15)
+        listed = subprocess.check_output(["ss", "-Hltn", f"sport = :{port}"], text=True)
+        assert int(listed.split()[1]) <= 10, "so many connections wait to be accepted"

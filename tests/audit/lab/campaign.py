@@ -52,13 +52,19 @@ STUDIES = {
         bad_sectors:any:anywhere:0.5 bad_sectors:leader:anywhere:1:kill stop_and_resume""",
     "memory": """2,2,2 seconds=3,cells=20000,count=250 allocations_fail killed_for_memory:leader
         allocations_fail:leader:coordinator allocations_fail:any:supervisor""",
+    "shortages": """2,2,2 seconds=3,count=400,worn_disks=1 solvers_short_of_memory
+        launchers_quota_spent replicas_changed:3+leaders_lost:3 replicas_changed:2+storm:10
+        quota_spent:2:rank+leaders_lost:4 bad_sectors_meet_a_copy quota_spent:2+host_drained:2""",
+    "shared-shortages": """1,1,1 seconds=3,count=300,worn_disks=1,shared=1
+        every_quota_spent:1000000+leaders_lost:2 every_quota_spent killed_for_memory:any:0.5
+        allocations_fail:any:coordinator+leaders_lost:3 stop_and_resume""",
     "overflow": "2,1,1 seconds=3,trend=1,count=500,overflow_memory=2000 overflow_is_spent",
     "timings": """2,2,2 seconds=2,cells=60000,bare=1,plain=1,checkpoint_log_ratio=2,count=700
         runs_are_not_stored failovers_are_quick""",
     "readers": "2,1,1 seconds=3 page_in_a_storm servers_go_back_unannounced other_releases",
     "batch": "2,1,1 seconds=3,shared=1,packed=1,count=150 jobs_cancelled",
-    "crowd": """16,16,16 seconds=20,cells=3000,concurrency=300,count=1800
-        one_rank_is_slow leaders_lost:2 power:any:old storm:10""",
+    "crowd": """16,16,16 seconds=30,cells=3000,concurrency=300,count=2400
+        storm:20:y blackout leaders_lost:2 power:any:old one_rank_is_slow""",
 }
 
 
