@@ -24,7 +24,7 @@ import pytest
 
 from audit.lab import clients, faults, machines, people, probes, shortages, timings
 from audit.lab.check import check
-from audit.lab.lab import Broken, Lab
+from audit.lab.lab import Broken, Lab, sh
 from audit.rig.rig import why_not_isolated
 from support.cluster import BUILD, ROOT
 
@@ -85,6 +85,10 @@ def make_lab(home: Path, ranks: str, options: str) -> Lab:
         runs["scheduler"] = "packed"
     if server.pop("plain", False):
         changes |= {"error": None, "thresholds": None}
+    if megabytes := server.pop("host_mb", 0):  # the memory that each host seems to have
+        lines = (f"Mem{kind}: {megabytes * 1000} kB\n" for kind in ("Total", "Available"))
+        (home / "meminfo").write_text("".join(lines))
+        sh("mount", "--bind", home / "meminfo", "/proc/meminfo")
     if limit := server.pop("descriptors", 0):
         resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
     return Lab(home, [int(count) for count in ranks.split(",")], changes, **own)

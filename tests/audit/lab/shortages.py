@@ -183,6 +183,26 @@ def killed_for_memory(lab, who="any", share=0.8, seconds=30):
     lab.say(f"{len(killed)} nodes were killed")
 
 
+def memory_is_kept(lab, seconds=25):
+    """It needs host_mb. While a host is away the study may wait, but no other may run over."""
+    most = int(Path("/proc/meminfo").read_text().split()[1]) * 1024
+    peaks = []
+
+    def measure():
+        peaks.extend(sum(bytes_used(p, "RssAnon") for p in h.pids("rank")) for h in lab.hosts)
+
+    with repeating(measure, 0.2):
+        (host := pick(lab, "any")).power_off()
+        sleep(float(seconds))
+        lab.say(lab.summary())
+        lab.shows_maps(f"{host} lost power")
+        reboot(lab, [host])
+        lab.goes_on("its return", 90)
+        lab.healthy()
+    lab.say(f"a host's ranks used at most {max(peaks) >> 20} of {most >> 20} MiB")
+    require(max(peaks) <= most, f"D15: a host's ranks used {max(peaks)} bytes of {most}")
+
+
 def overflow_is_spent(lab):
     """It needs a tiny overflow_memory. The study must wait, say why, and still show maps."""
     lab.pace(0.2)
