@@ -186,7 +186,7 @@ def killed_for_memory(lab, who="any", share=0.8, seconds=30):
 def memory_is_kept(lab, seconds=25):
     """It needs host_mb. While a host is away the study may wait, but no other may run over."""
     most = int(Path("/proc/meminfo").read_text().split()[1]) * 1024
-    peaks = []
+    peaks: list[int] = []
 
     def measure():
         peaks.extend(sum(bytes_used(p, "RssAnon") for p in h.pids("rank")) for h in lab.hosts)
