@@ -27,6 +27,7 @@ from support import mounts
 from support.cluster import wait_until
 
 SHORT_BYTES = 4 << 20
+MOST_NAMED = 12  # ranks, in a status
 NOTICE_S = 7  # a rank measures its free space every 5 s
 
 
@@ -35,7 +36,7 @@ NOTICE_S = 7  # a rank measures its free space every 5 s
 
 @fault("host", needs_root=True)
 def disk_full(rig: Rig) -> Iterator[None]:
-    with rig.random.choice(rig.hosts).disk.full():
+    with rig.ranks_staying_up(), rig.random.choice(rig.hosts).disk.full():
         yield
         for _ in range(5):
             rig.await_acknowledgment()
@@ -47,34 +48,45 @@ def disk_lost_while_another_is_full(rig: Rig) -> Iterator[None]:
     full, unlucky = rig.random.sample(rig.hosts, 2)
     rank = rig.any("rank", unlucky)
     with full.disk.full():
-        rig.await_acknowledgment()
+        with rig.ranks_staying_up():
+            rig.await_acknowledgment()
         with without_power(rig, [full, unlucky]):
             damage.wipe(rank.dir)
     yield
 
 
 def await_disks_named(rig: Rig) -> None:
-    """Early checkpoints and moves may make room, so whatever is freed is taken too."""
+    """Every one. Early checkpoints and moves may make room, so whatever is freed is taken too."""
+    ranks = rig.nodes("rank")[:MOST_NAMED]
 
     def named() -> bool:
         for host in rig.hosts:
             if shutil.disk_usage(host.disk.path).free > SHORT_BYTES + (1 << 20):
                 with contextlib.suppress(OSError):  # a rank has taken some of it meanwhile
                     mounts.fill(host.disk.path, but=SHORT_BYTES)
-        return "disks of rank" in (rig.clients.status()["waiting_for"] or "")
+        reason = rig.clients.status()["waiting_for"] or ""
+        places = (f"{rank.name} ({rank.host.address}:{rank.dir})" for rank in ranks)
+        return reason.startswith("room on the disks of") and all(p in reason for p in places)
 
     wait_until(named, "the disks to be named", 30)
+
+
+def await_maps(rig: Rig) -> None:
+    """Again and again, for longer than any timer that could take them away."""
+    until = time.monotonic() + 2 * NOTICE_S
+    while time.monotonic() < until:
+        rig.await_map()
 
 
 @fault("several", needs_root=True)
 def every_disk_runs_short(rig: Rig) -> Iterator[None]:
     """Commits wait, but the maps can be read, even of shards that were left late."""
-    term = rig.clients.wait_for(lambda status: True, "a leader")["term"]
-    with together(host.disk.full(but=SHORT_BYTES) for host in rig.hosts):
-        await_disks_named(rig)
-        rig.await_map(term)
-    yield
-    rig.await_map(term)
+    with rig.ranks_staying_up():
+        with together(host.disk.full(but=SHORT_BYTES) for host in rig.hosts):
+            await_disks_named(rig)
+            await_maps(rig)
+        yield
+        rig.await_map()
 
 
 @fault("several", needs_root=True)
@@ -83,13 +95,14 @@ def every_disk_runs_short_between_runs(rig: Rig) -> Iterator[None]:
     rig.clients.quorra("pause")
     time.sleep(NOTICE_S)
     rig.await_runs_under_way()
-    before = rig.clients.wait_for(lambda status: not status["late_shards"], "every shard")
-    with together(host.disk.full(but=SHORT_BYTES) for host in rig.hosts):
-        time.sleep(NOTICE_S)
-        rig.clients.quorra("resume")
-        await_disks_named(rig)
-        rig.await_map(before["term"])
-    yield
+    rig.clients.wait_for(lambda status: not status["late_shards"], "every shard")
+    with rig.ranks_staying_up():
+        with together(host.disk.full(but=SHORT_BYTES) for host in rig.hosts):
+            time.sleep(NOTICE_S)
+            rig.clients.quorra("resume")
+            await_disks_named(rig)
+            await_maps(rig)
+        yield
 
 
 @fault("host", needs_root=True)

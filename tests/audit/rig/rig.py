@@ -30,6 +30,7 @@ STUDY: dict[str, Any] = {
     # Frequent checkpoints, so that faults strike them.
     "server": {"ranks": 6, "replicas": 2, "coordinators": 1, "checkpoint_log_ratio": 0.2},
 }
+MAP_TIMEOUT_S = 30  # enough for a new etcd, a takeover and the loading of every shard
 ALWAYS_ANSWERED = set(SOUND) - {"dies-finishing"}
 
 
@@ -149,15 +150,23 @@ class Rig:
         awaited = set(self._under_way)
         self._await(lambda *_: not awaited & self._under_way, "every run that was under way")
 
-    def await_map(self, term: int) -> None:
-        """The newest, asked for from now on. It is owed only while the leader of `term` lasts."""
+    def await_map(self) -> None:
+        """The newest, with cells of every shard, asked for from now on."""
+        self._await(History.first_map_asked_after, "a map", timeout=MAP_TIMEOUT_S)
 
-        def shown(history: History, since: float) -> Any:
-            if history.first_map_asked_after(since):
-                return True
-            return self.clients.status()["term"] != term
+    @contextlib.contextmanager
+    def ranks_staying_up(self) -> Iterator[None]:
+        """Each must end as the process that it began as."""
 
-        self._await(shown, "a map")
+        def processes() -> dict[str, Any]:
+            nodes = self.clients.wait_for(lambda status: True, "a leader")["nodes"]
+            ranks = (node for node in nodes if node["role"] == "rank")
+            return {rank["name"]: (rank["pid"], rank["running"], rank["problem"]) for rank in ranks}
+
+        before = processes()
+        yield
+        after = processes()
+        assert after == before, f"a rank did not stay up: {before} became {after}"
 
     @contextlib.contextmanager
     def pinned(self) -> Iterator[None]:
@@ -210,7 +219,13 @@ class Rig:
         well = all(node["state"] in ("up", "leader", "standby") for node in nodes)
         return status["serving"] and status["fully_replicated"] and well
 
-    def _await(self, find: Callable[[History, float], Any], what: str, since: float = 0) -> None:
+    def _await(
+        self,
+        find: Callable[[History, float], Any],
+        what: str,
+        since: float = 0,
+        timeout: float = TIMEOUT_S,
+    ) -> None:
         since = since or time.time()
         recent: list[Event] = []
 
@@ -218,7 +233,7 @@ class Rig:
             recent.extend(event for event in self._news() if event["at"] > since)
             return find(History(recent), since) or self.has_stopped()
 
-        wait_until(found, what)
+        wait_until(found, what, timeout)
 
     def _news(self) -> list[Event]:
         events = []
