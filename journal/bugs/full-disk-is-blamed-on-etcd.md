@@ -6,7 +6,6 @@ drain hosts.
 **Cause.** etcd exits on a full disk, and the coordinator knew only that it did not answer.
 
 **Fix.** A coordinator that has lost touch with etcd tries a small write on its own disk, and names the disk if there is no room. That shows
-a quota too. No map is served while most of etcd's members have no room at all, because without a leader nothing shows that a map is
-current.
+a quota too. The maps themselves were [mended later](no-map-on-disk-without-free-block.md).
 
 **Test.** `test_a_full_disk_leaves_maps_or_is_named` in `tests/audit/test_short_disks.py`.

@@ -9,6 +9,6 @@ if no leader listed the rank. A leader lists it as `down`.
 **Fix.** A rank says in the roster that it is reading, so every host sees it. The command waits for as long as that lasts, and says so.
 It does not wait for a rank that has begun more than twice.
 
-**Cost.** The roster has one more member. A start waits, and names the rank, if a disk hangs for good.
+**Cost.** The roster has one more member. A start then waited for ever [for a disk that hung](start-waits-for-ever-for-hung-disk.md).
 
 **Test.** `test_a_restart_waits_for_a_rank_that_is_reading_its_disk`.

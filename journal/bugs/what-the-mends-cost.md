@@ -57,7 +57,7 @@ Sizes are for 4,000 runs with `error = 2`. Lockgate's are from `quorra plan`, an
 | Availability | **A study on two hosts needs both, even to show maps.** On three, a power cut from which one never returns needs `quorra drain`. | [An old disk](one-host-on-old-disk-outvotes-rest.md), [stale answers](replaced-host-gives-stale-answers.md) |
 | | Nothing is acknowledged while `witness/` cannot be written, or served while it cannot be read. An unreadable file in `roster/` keeps its host from starting. | [Unwritten](unwritten-mark-hides-rollback.md) and [unreadable marks](unreadable-mark-hides-rollback.md), [the roster](unreadable-roster-is-taken-for-none.md) |
 | | An absent host keeps its votes for 30 s, in which a reboot of another waits. | [An absent host](absent-host-loses-its-votes-too-soon.md) |
-| | The first start after a reboot waits 3 s. A start waits up to ten minutes for a reader, and without limit for a disk that hangs. | [Dropped locks](dropped-locks-start-each-rank-twice.md), [readers](reader-makes-next-job-fail.md), [slow reading](start-gives-up-on-rank-that-reads-slowly.md) |
+| | The first start after a reboot waits 3 s. A start waits up to ten minutes for a reader, and twice `--timeout` for a disk that hangs. | [Dropped locks](dropped-locks-start-each-rank-twice.md), [readers](reader-makes-next-job-fail.md), [slow reading](start-gives-up-on-rank-that-reads-slowly.md) |
 | | A paused manager cuts off its member of etcd. A burst of callers is let in at half the speed. | [etcd's crash](one-tls-handshake-crashes-etcd.md), [strangers](strangers-handshakes-unseat-leader.md) |
 | | Each new trial of a host that solvers cannot reach holds up runs for some seconds. A leader that makes way may take with it maps that it could still show. | [An unreachable host](host-that-solvers-cannot-reach-stalls-runs.md), [half the voters](leader-with-half-voters-never-yields.md) |
 | Statistics | A study file draws other parameters. For one smooth model, the real error of p99 is twice what it was. With Sobol's points, intervals are about 1.4 times as wide. | [Drawn parameters](drawn-parameters-follow-tables-pattern.md), [intervals](default-design-breaks-confidence-intervals.md) |

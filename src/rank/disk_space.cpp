@@ -1,5 +1,7 @@
 #include "rank/disk_space.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace quorra::rank {
@@ -21,8 +23,8 @@ void DiskSpace::measure() {
 
 void DiskSpace::give_up_spare() {
   const std::lock_guard lock(spare_mutex_);
-  volume_.disk.remove(kTrialFile);
-  volume_.disk.remove(kSpareFile);
+  volume_.discard(kTrialFile);
+  volume_.discard(kSpareFile);
   spare_bytes_ = 0;
 }
 
@@ -39,7 +41,11 @@ void DiskSpace::renew_spare() {
       refused_ ? std::clamp<double>(reserve_, kLeastTrialBytes, kMostTrialBytes) : 0;
   if (free() < double(wanted) + trial) return;
   if (spare_bytes_ + config_.disk_spare / 2 < wanted) {
-    write_filler(kSpareFile, wanted);
+    try {
+      write_filler(kSpareFile, wanted);
+    } catch (const DiskFault& fault) {  // nothing that counts is in it
+      spdlog::warn(fault.what());
+    }
     spare_bytes_ = wanted;
   }
   if (trial == 0) return;

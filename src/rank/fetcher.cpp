@@ -404,7 +404,7 @@ void Fetcher::end_download(Fetch& fetch) {
 void Fetcher::discard(const std::shared_ptr<ShardStore::Draft>& draft) {
   if (!draft->file) return;
   context_.run(
-      Lane::kBackground, [&disk = context_.volume.disk, draft] { disk.remove(draft->name); },
+      Lane::kBackground, [&volume = context_.volume, draft] { volume.discard(draft->name); },
       nullptr);
 }
 

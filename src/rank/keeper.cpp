@@ -129,7 +129,12 @@ void Keeper::read(Lane lane, wire::HandoffId id, std::function<void(const Buffer
           spdlog::warn("a handoff of shard {} is damaged here", id.shard);
           ++context_.volume.damage_found;
           kept_.erase(found);
-          if (*unreadable) unreadable_[file].reset();
+          if (*unreadable) {
+            const auto [entry, is_new] = unreadable_.try_emplace(file);
+            auto& [last_epoch, handoffs] = entry->second;
+            last_epoch.reset();
+            if (is_new || !handoffs.empty()) handoffs.push_back(id);
+          }
           remove_if_unused(file);
         }
         done(*segment);
@@ -137,9 +142,9 @@ void Keeper::read(Lane lane, wire::HandoffId id, std::function<void(const Buffer
 }
 
 void Keeper::remove(std::set<std::string> names) {
-  const auto work = [&disk = context_.volume.disk, names = std::move(names)] {
-    for (const std::string& name : names) disk.remove(name);
-    disk.sync_names();
+  const auto work = [&volume = context_.volume, names = std::move(names)] {
+    for (const std::string& name : names) volume.discard(name);
+    volume.disk.sync_names();
   };
   context_.run(Lane::kBackground, work, nullptr);
 }
@@ -150,14 +155,25 @@ void Keeper::remove_if_unused(const std::string& file) {
 }
 
 // The failure may pass, and may have struck the other keepers too. So a file is given up only when
-// every epoch that could have counted on it has all its copies.
+// it would be if it could be read, or every epoch that could have counted on it has all its copies.
+bool Keeper::is_needless(UnreadableFile& file, bool caught_up) const {
+  if (!caught_up) return false;
+  const protocol::LedgerState& ledger = context_.appended();
+  const Epoch replicated = context_.directive.replicated;
+  if (!file.last_epoch) file.last_epoch = ledger.epoch() + Volume::kMostEpochsAhead;
+  if (*file.last_epoch <= replicated) return true;
+  if (!file.handoffs.empty())
+    return std::ranges::all_of(file.handoffs, [this](auto id) { return spent(id, true); });
+  return context_.ledger.published().index() == ledger.index() && ledger.running().empty() &&
+         ledger.epoch() <= replicated;
+}
+
 void Keeper::retry_unreadable(bool caught_up) {
   if (unreadable_.empty() || context_.loop.now() < retry_at_) return;
   auto next = unreadable_.upper_bound(last_retried_);
-  auto& [file, last_epoch] = *(next == unreadable_.end() ? unreadable_.begin() : next);
-  if (!last_epoch && caught_up) last_epoch = context_.appended().epoch() + Volume::kMostEpochsAhead;
-  const bool needless = last_epoch && *last_epoch <= context_.directive.replicated;
-  last_retried_ = file;
+  if (next == unreadable_.end()) next = unreadable_.begin();
+  const bool needless = is_needless(next->second, caught_up);
+  last_retried_ = next->first;
   retry_at_ = Time::max();
   const auto found = std::make_shared<FoundHandoffs>();
   context_.run(
@@ -196,6 +212,7 @@ void Keeper::delete_spent(bool caught_up) {
     if (!spent(id, caught_up)) names.erase(extent.file);  // they may share it
   }
   std::erase_if(kept_, [&](const auto& handoff) { return names.contains(handoff.second.file); });
+  std::erase_if(names, [this](const std::string& name) { return unreadable_.contains(name); });
   if (!names.empty()) remove(std::move(names));
 }
 

@@ -50,6 +50,11 @@ class Keeper {
     bool writing = false;
   };
 
+  struct UnreadableFile {
+    std::optional<Epoch> last_epoch;        // that may have been committed on its word
+    std::vector<wire::HandoffId> handoffs;  // none, if it has never been read to its end
+  };
+
   using Runs = std::map<wire::HandoffId, std::shared_ptr<StagedRun>>;
 
   uint64_t most_bytes(ShardId shard) const;
@@ -67,13 +72,13 @@ class Keeper {
   void remove(std::set<std::string> names);
   void remove_if_unused(const std::string& file);
   void scrub_next();
+  bool is_needless(UnreadableFile& file, bool caught_up) const;
   void retry_unreadable(bool caught_up);
 
   RankContext& context_;
   protocol::InboundChannels& inbound_;
   HandoffExtents kept_;
-  // Files that could not be read, with the last epoch that may have been committed on their word.
-  std::map<std::string, std::optional<Epoch>> unreadable_;
+  std::map<std::string, UnreadableFile> unreadable_;
   std::string last_retried_;
   Time retry_at_;
   std::map<protocol::ChannelId, Sender> senders_;

@@ -9,6 +9,27 @@ namespace {
 
 constexpr size_t kBytesAtOnce = 4 << 20;
 
+class FileInMemory final : public File {
+ public:
+  explicit FileInMemory(std::span<const Buffer> pieces) {
+    for (const Buffer& piece : pieces)
+      contents_.insert(contents_.end(), piece.view().begin(), piece.view().end());
+  }
+
+  uint64_t size() const override { return contents_.size(); }
+  void read(uint64_t offset, MutableBytes out) const override {
+    QUORRA_CHECK(offset + out.size() <= size());
+    std::ranges::copy(ByteView(contents_).subspan(offset, out.size()), out.begin());
+  }
+  void append(std::span<const ByteView>) override { QUORRA_CHECK(false); }
+  void overwrite(uint64_t, ByteView) override { QUORRA_CHECK(false); }
+  void sync() override { QUORRA_CHECK(false); }
+  void drop_cache() override {}
+
+ private:
+  Bytes contents_;
+};
+
 // Of one step of one field.
 size_t kept_slab_bytes(const study::Layout& layout, ShardId shard, const study::Field& field) {
   if (!field.keep_values) return 0;
@@ -91,12 +112,21 @@ void archive_kept_values(const study::Layout& layout, uint64_t study_id,
   }
 }
 
+SegmentPtr record_in_memory(uint64_t study_id, std::span<const Buffer> pieces) {
+  return std::make_shared<StoredSegment>(std::make_shared<FileInMemory>(pieces), "", 0,
+                                         parse_header(study_id, pieces[0].view()), study_id);
+}
+
 std::optional<std::vector<SegmentPtr>> find_kept_values(const ShardStore& store,
+                                                        std::span<const SegmentPtr> unlogged,
                                                         const protocol::LedgerState& ledger,
                                                         const wire::KeptRange& range) {
   const Epoch archived = store.archived(ledger);
   std::vector<SegmentPtr> segments = store.archives(ledger, range.first_run);
   std::ranges::move(store.records(ledger, archived, ledger.epoch()), std::back_inserter(segments));
+  std::ranges::copy_if(unlogged, std::back_inserter(segments), [&](const SegmentPtr& record) {
+    return ledger.appended(record->label().epoch, record->label().proposal);
+  });
   std::vector<SegmentPtr> found;
   uint32_t next = range.first_run;
   for (const SegmentPtr& segment : segments) {

@@ -20,8 +20,13 @@ std::vector<Buffer> kept_sections(const study::Layout& layout, ShardId shard,
 void archive_kept_values(const study::Layout& layout, uint64_t study_id,
                          std::span<const SegmentPtr> records, ShardStore& store);
 
-// The archives and records with these runs' values, or nothing if one is missing. Never blocks.
+// A record for which the disk has no room, to be read like any other.
+SegmentPtr record_in_memory(uint64_t study_id, std::span<const Buffer> pieces);
+
+// The archives and records with these runs' values, or nothing if one is missing. `unlogged` may
+// continue the store's log. Never blocks.
 std::optional<std::vector<SegmentPtr>> find_kept_values(const ShardStore& store,
+                                                        std::span<const SegmentPtr> unlogged,
                                                         const protocol::LedgerState& ledger,
                                                         const wire::KeptRange& range);
 

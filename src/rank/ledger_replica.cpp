@@ -12,7 +12,8 @@ constexpr Duration kRetryPause = 200ms;
 
 LedgerReplica::LedgerReplica(RankContext& context)
     : context_(context),
-      file_(context.volume.disk, context.config.study_id, context.name(), context.ledger),
+      file_(context.volume.disk, context.config.study_id, context.name(), context.ledger,
+            context.config.ledger_room),
       promised_(std::max(file_.recovered_promise(), context.ledger.head().term)),
       synced_promise_(promised_),
       early_promises_(file_.recovered_promises()),
@@ -57,6 +58,7 @@ void LedgerReplica::check_disk() {
       Lane::kCommitDisk,
       [this, scrub = ++checks_ % kChecksPerScrub == 0] {
         file_.check_present();
+        file_.keep_room();
         if (scrub) file_.scrub();
       },
       [this](bool) {

@@ -30,7 +30,8 @@ struct RankConfig {
   uint64_t disk_reserve = 0;   // see DiskSpace
   // If set, the reserve grows to what this gives for the most free bytes that have been seen.
   std::function<double(double free_bytes)> reserve_for;
-  uint64_t disk_spare = 0;  // the spare file's size beyond the ledger's; 0 for no such file
+  uint64_t disk_spare = 0;   // the spare file's size beyond the ledger's; 0 for no such file
+  uint64_t ledger_room = 0;  // set aside in the ledger file itself
   size_t descriptor_limit = SIZE_MAX;
   size_t most_open_files = SIZE_MAX;  // the descriptors that the disk's files share
   // Called once, when the rank has nothing more to do and its process should end. `failure` is

@@ -117,7 +117,7 @@ void answer_read(RankContext& context, protocol::InboundChannels& inbound, const
     if (!asks_for_kept_values(read, layout, ledger.at(read.epoch).runs)) {
       return refuse(Status::kBadQuestion, "no such kept values");
     }
-    const auto segments = find_kept_values(*shard.store(), ledger, *read.values);
+    const auto segments = find_kept_values(*shard.store(), shard.unlogged(), ledger, *read.values);
     if (!segments) return refuse(Status::kUnavailable, "its copy is still catching up");
     work = [&layout, read = std::move(read), segments, reply] {
       read_kept_values(layout, read, *segments, *reply);

@@ -44,6 +44,9 @@ void Shard::reread_if_wanted_again() {
 void Shard::reconcile() {
   reread_if_wanted_again();
   stored_ = store_->stored(context_.appended());
+  std::erase_if(unlogged_, [this](const SegmentPtr& record) {
+    return record->label().epoch <= stored_ || !live_.label();
+  });
   if (fresh_record_.proposal != 0 && !context_.proposal()) fresh_record_ = {};
   // The runs' values may be gone by now, so it could not be folded again.
   if (refused_ != 0 && !context_.space.exhausted() &&
@@ -109,7 +112,8 @@ void Shard::prepare(const protocol::Commit& proposal, const std::vector<RunValue
   live_.fold(next, runs, count > 1 ? most_record_bytes : UINT64_MAX,
              [this, next, count, logs = !context_.space.exhausted()](LiveShard::Folded folded) {
                record_bytes_per_run_ = folded.code_bytes / count + 1;
-               if (!logs && next.epoch <= context_.appended().epoch()) return;
+               if (!logs && next.epoch <= context_.appended().epoch())
+                 return hold_unlogged(folded.record);
                if (!folded.record.empty()) return log(next.proposal, std::move(folded.record));
                overflowed_ = next.proposal;
              });
@@ -126,13 +130,30 @@ void Shard::log(ProposalId proposal, std::vector<Buffer> record) {
   ++logging_;
   context_.run(
       Lane::kCommitDisk,
-      [store = store_, header, record = std::move(record), limit = log_file_limit()] {
+      [store = store_, header, record, limit = log_file_limit()] {
         store->append({&header, 1}, record, limit);
       },
-      lifetime_.guard([this, proposal](bool sound) {
+      lifetime_.guard([this, proposal, record](bool sound) {
         --logging_;
-        if (!sound) refused_ = proposal;
+        if (sound) return;
+        refused_ = proposal;
+        hold_unlogged(record);
       }));
+}
+
+// Kept values are in no state, so readers need the record itself. A rank without room takes no new
+// records, and so has their budget to spare.
+void Shard::hold_unlogged(std::span<const Buffer> record) {
+  if (record.empty() || id_ >= context_.volume.keeping_shards || !context_.is_primary(id_)) return;
+  const SegmentHeader header = parse_header(context_.config.study_id, record[0].view());
+  std::erase_if(unlogged_,
+                [&](const SegmentPtr& held) { return held->label().epoch == header.label.epoch; });
+  uint64_t bytes = 0;
+  for (const SegmentPtr& held : unlogged_) bytes += held->bytes();
+  const size_t primaries = context_.appended().primaries().at(context_.name()).size();
+  if (bytes > context_.memory.records / primaries) return;
+  unlogged_.push_back(record_in_memory(context_.config.study_id, record));
+  std::ranges::sort(unlogged_, {}, [](const SegmentPtr& held) { return held->label().epoch; });
 }
 
 void Shard::append(SegmentKind kind, Buffer segments, Lane lane, RankContext::Done done) {
@@ -243,8 +264,8 @@ void Shard::truncate(std::span<const Epoch> pins) {
   ++deletions_;
   context_.run(
       Lane::kBackground,
-      [&disk = context_.volume.disk, &space = context_.space, names] {
-        for (const std::string& name : names) disk.remove(name);
+      [&volume = context_.volume, &space = context_.space, names] {
+        for (const std::string& name : names) volume.discard(name);
         space.measure();
       },
       lifetime_.guard([this](bool) { --deletions_; }));

@@ -75,6 +75,8 @@ class Shard {
   StatePtr in_memory(Epoch epoch, ProposalId proposal) const {
     return live_.snapshot(epoch, proposal);
   }
+  // The records with kept values that have been folded, but for which the disk had no room.
+  const std::vector<SegmentPtr>& unlogged() const { return unlogged_; }
   const FreshRecord& fresh_record() const { return fresh_record_; }
 
  private:
@@ -85,6 +87,7 @@ class Shard {
   bool must_fold_again(Epoch in_memory) const;
   void load(bool urgent);
   void log(ProposalId proposal, std::vector<Buffer> record);
+  void hold_unlogged(std::span<const Buffer> record);
   uint64_t log_file_limit() const;
   bool log_long_enough() const;  // for a checkpoint
   // The records whose kept values must be archived before a checkpoint of this epoch can count, or
@@ -104,6 +107,7 @@ class Shard {
   bool arriving_ = false;  // this rank is a target of the shard, and not yet a holder
   size_t rereadings_ = 0;  // jobs that reread_if_wanted_again() has begun
   FreshRecord fresh_record_;
+  std::vector<SegmentPtr> unlogged_;
   size_t logging_ = 0;      // jobs that log() has begun
   ProposalId refused_ = 0;  // there was no room for its record
   ProposalId overflowed_ = 0;

@@ -21,7 +21,7 @@ Shard& next_after(Shards& shards, ShardId& last) {
 }  // namespace
 
 Upkeep::Upkeep(RankContext& context, Shards& shards) : context_(context), shards_(shards) {
-  context.volume.disk.remove(kSpeedTestFile);  // left by a crash
+  context.volume.discard(kSpeedTestFile);  // left by a crash
 }
 
 void Upkeep::reconcile() {

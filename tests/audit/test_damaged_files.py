@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import time
 from errno import EIO, ESTALE
 from pathlib import Path
@@ -9,7 +10,7 @@ from pathlib import Path
 import pytest
 import xarray
 
-from support.cluster import ROOT, Cluster, send_signal, wait_until, within
+from support.cluster import ROOT, Cluster, merged, send_signal, wait_until, within
 from support.given_values import one_run
 from support.preload import preload
 from support.studies import check_live, play, synthetic_study
@@ -208,6 +209,86 @@ def test_one_unreadable_block_is_repaired_like_any_other_damage(make_cluster, tm
     counted = one_run(cluster, 3, seconds=45)
     assert counted, f"rank-1 has started {starts(cluster, 'rank-1')} times, and no run can count"
     assert check_live(cluster) == [0, 1, 2, 3]
+
+
+def test_a_file_that_cannot_even_be_opened_or_synced_is_rebuilt(make_faulty_cluster, faults):
+    """Two ranks, so that no run counts without the one that is struck."""
+    cluster = make_faulty_cluster(synthetic_study(8)).up()
+    play(cluster, [0])
+    folder = cluster.dir / "nodes" / "rank-1"
+    cases = [(f"{call},unlink", "") for call in ("open", "stat", "sync")]
+    for run, (calls, name) in enumerate([*cases, ("rename", "marks"), ("sync", "marks.new")], 1):
+        with faults.during(calls, EIO, "node_rank", name or str(min(folder.glob("shard-*")))):
+            before = starts(cluster, "rank-1")
+            cluster.kill("rank-1")
+            assert one_run(cluster, run, seconds=30), f"{calls} {name}"
+            assert faults.struck() and starts(cluster, "rank-1") == before + 1
+    assert check_live(cluster) == list(range(6))
+
+
+def test_a_listing_that_fails_ends_no_running_rank(make_faulty_cluster, faults):
+    cluster = make_faulty_cluster(synthetic_study(8)).up()
+    play(cluster, [0])
+    with faults.during("readdir", EIO, "node_rank", "nodes/rank-1"):
+        wait_until(lambda: faults.struck() > 12 or starts(cluster, "rank-1") > 1, "the scrubber")
+        assert starts(cluster, "rank-1") == 1
+
+
+@pytest.mark.parametrize("calls,path", [("sync", "rank-1/shard-"), ("readdir", "rank-1")])
+def test_a_rank_whose_disk_keeps_failing_is_named_and_done_without(
+    make_faulty_cluster, faults, calls, path
+):
+    cluster = make_faulty_cluster(merged(synthetic_study(8), {"server": {"ranks": 3}})).up()
+    play(cluster, [0])
+    with faults.during(calls, EIO, "node_rank", "nodes/" + path):
+        cluster.kill("rank-1")
+        play(cluster, range(1, 4))
+        for _ in range(2):
+            wait_until(
+                lambda: "Input/output error" in cluster.node("rank-1")["problem"], "its name", 20
+            )
+            time.sleep(3)
+        play(cluster, range(4, 8))
+        assert check_live(cluster) == list(range(8))
+
+
+CRAWLING_DISK = r"""
+#include <dlfcn.h>
+#include <time.h>
+#include <unistd.h>
+/* Each read of a rank's files takes two seconds, for the first thirty of a process. */
+static time_t began;
+__attribute__((constructor)) static void start(void) { began = time(0); }
+ssize_t pread(int file, void* out, size_t size, off_t offset) {
+  ssize_t (*real)(int, void*, size_t, off_t) = dlsym(RTLD_NEXT, "pread");
+  if (size != 1 && size != 256 && time(0) - began < 30) sleep(2); /* those are of locks */
+  return real(file, out, size, offset);
+}
+"""
+
+
+def test_a_start_waits_for_a_slow_disk_on_a_host_with_its_own_directory(site, tmp_path):
+    n01, n02, n03 = site.three_apart()
+    n01.must("down")
+    library = preload(CRAWLING_DISK, site.home / "slow.so")["LD_PRELOAD"]
+    n01.must("up", site.file, "--no-wait")
+    n02.must("boot", "--host", "n02", LD_PRELOAD=library)
+    n03.must("boot", "--host", "n03")
+    done = n01.quorra("up", site.file, "--timeout", 10, timeout=100)
+    assert done.returncode == 0 and "is reading its disk" in done.stderr
+    assert n01.manifest() == [0, 1]
+
+
+def test_an_unreadable_ledger_in_a_restored_study_is_fetched_again(make_faulty_cluster, faults):
+    original, copy = (make_faulty_cluster(synthetic_study(8)) for _ in range(2))
+    play(original.up(), [0])
+    original.down()
+    subprocess.run(["cp", "-a", original.dir, copy.dir], check=True)
+    copy.quorra("restore")
+    with faults.during("read", EIO, "node_rank", "rank-1/marks"):
+        play(copy.up(), [1])
+        assert faults.struck()
+    assert check_live(copy) == [0, 1]
 
 
 def test_one_unreadable_file_is_rebuilt(make_faulty_cluster, faults):

@@ -523,10 +523,7 @@ def test_a_study_whose_own_directory_is_full_can_be_stopped_and_resumed(
             study.down()
             assert not study.processes()
             fill_again()  # a file that was being replaced just then has freed a block
-            command = study.command("up", study.study_file)
-            up = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
-            assert up.stderr and any("No space left" in line for line in up.stderr)
-        up.communicate(timeout=TIMEOUT_S)
+            assert check_live(study.up()) == [0, 1]
         assert_holds(study, [0, 1])
 
 

@@ -1,6 +1,7 @@
 """While disks are short of room, maps can be read, and the study goes on once there is some."""
 
 import shutil
+import signal
 import subprocess
 import time
 from errno import EDQUOT
@@ -10,11 +11,11 @@ from typing import Any, Mapping
 import pytest
 
 from audit.lab.scenario import assert_promises_hold
-from support.cluster import QUORRA, Cluster, merged, private_network, within
+from support.cluster import QUORRA, Cluster, merged, private_network, send_signal, within
 from support.given_values import lockgate_like
-from support.mounts import Mount, fill, needs_mounts
+from support.mounts import Mount, fill, kept_full, needs_mounts
 from support.preload import preload
-from support.studies import HOST, plan_of, play, synthetic_study
+from support.studies import HOST, check_live, plan_of, play, synthetic_study
 from support.synthetic import Ensemble
 from support.viewer import Viewer
 
@@ -218,9 +219,27 @@ def test_a_full_disk_leaves_maps_or_is_named(tmp_path):
     assert_promises_hold(tmp_path, "2", "shared=1", "maps_on_full_disks")
 
 
-@pytest.mark.xfail(reason="no map is served while etcd has no room at all")
 def test_maps_can_be_read_on_a_disk_without_a_free_block(tmp_path):
     assert_promises_hold(tmp_path, "2", "shared=1", "maps_on_full_disks:0:only_maps")
+
+
+@pytest.mark.parametrize("quota", [False, True], ids=["full", "quota"])
+def test_maps_can_be_read_after_restarts_without_a_free_block(tmp_path, mount, quota):
+    disk = mount(tmp_path / "disk", 400e6)
+    with Cluster(disk / "home", synthetic_study(8)) as study:
+        if quota:
+            study.environment |= preload(AS_UNDER_A_QUOTA, tmp_path / "quota.so")
+        play(study.up(), range(3))
+        with kept_full(disk):
+            for name in ("etcd-0", "rank-0", "rank-1", "coordinator-0"):
+                for pid in study.processes(name):
+                    send_signal(pid, signal.SIGKILL)
+                assert within(30, lambda: map_status(study) == 200, pause=1), study.status()
+            for stop in (study.kill_everything, study.down):
+                stop()
+                assert check_live(study.up()) == [0, 1, 2]
+        play(study, [3])
+        assert check_live(study) == [0, 1, 2, 3]
 
 
 def test_an_extension_is_refused_if_its_kept_values_do_not_fit(

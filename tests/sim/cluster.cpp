@@ -45,6 +45,7 @@ void RankMachine::start() {
                checkpoint_log_ratio.value_or(cluster_.shape.checkpoint_log_ratio),
            .disk_reserve = disk_reserve.value_or(cluster_.shape.disk_reserve),
            .disk_spare = cluster_.shape.disk_spare,
+           .ledger_room = cluster_.shape.disk_spare,
            .descriptor_limit = cluster_.shape.rank_descriptors,
            .on_exit = [this](const std::string& failure) { stop(failure); }});
     } catch (const DiskError& error) {

@@ -11,9 +11,13 @@ class SimulatedDisk::Handle final : public File {
   Handle(SimulatedDisk& disk, std::shared_ptr<Inode> inode)
       : disk_(disk), inode_(std::move(inode)) {}
 
-  uint64_t size() const override { return inode_->data.size(); }
+  uint64_t size() const override {
+    if (disk_.broken_.contains(inode_)) throw DiskFault("input/output error");
+    return inode_->data.size();
+  }
 
   void read(uint64_t offset, MutableBytes out) const override {
+    if (disk_.broken_.contains(inode_)) throw Unreadable("input/output error");
     if (offset > size() || out.size() > size() - offset) throw CorruptData("a file ends too soon");
     if (disk_.unreadable_.contains(inode_)) throw Unreadable("input/output error");
     std::copy_n(inode_->data.begin() + offset, out.size(), out.begin());
@@ -22,14 +26,17 @@ class SimulatedDisk::Handle final : public File {
   void append(std::span<const ByteView> pieces) override {
     Bytes joined;
     for (const ByteView piece : pieces) joined.insert(joined.end(), piece.begin(), piece.end());
-    const uint64_t room =
-        std::min(disk_.free_bytes(), disk_.quota - std::min(disk_.quota, disk_.used_bytes()));
-    const auto end = joined.begin() + std::min<uint64_t>(joined.size(), room);
+    const auto end = joined.begin() + std::min<uint64_t>(joined.size(), room());
     const auto middle = joined.begin() + (end - joined.begin()) / 2;
     inode_->data.insert(inode_->data.end(), joined.begin(), middle);
     disk_.count_change();
     inode_->data.insert(inode_->data.end(), middle, end);
     if (end != joined.end()) throw DiskFull("no space left on device");
+  }
+
+  void reserve(uint64_t bytes) override {
+    if (bytes > room()) throw DiskFull("no space left on device");
+    inode_->reserved = std::max(inode_->reserved, size() + bytes);
   }
 
   void overwrite(uint64_t offset, ByteView bytes) override {
@@ -42,18 +49,26 @@ class SimulatedDisk::Handle final : public File {
 
   void sync() override {
     disk_.count_change();
-    failed_ |= disk_.failing_syncs;
+    refused_ |= disk_.full_at_sync && inode_->synced < size();
+    failed_ |= disk_.failing_syncs || refused_;
     if (failed_) inode_->never_stored.emplace_back(inode_->synced, size());
     inode_->synced = size();
-    if (failed_) throw DiskError("input/output error");
+    if (refused_) throw DiskFull("no space left on device");
+    if (failed_) throw DiskFault("input/output error");
   }
 
   void drop_cache() override { inode_->drop_cache(); }
 
  private:
+  uint64_t room() const {
+    const uint64_t own = inode_->reserved - std::min(inode_->reserved, size());
+    return own + std::min(disk_.room(), UINT64_MAX - own);
+  }
+
   SimulatedDisk& disk_;
   std::shared_ptr<Inode> inode_;
   bool failed_ = false;
+  bool refused_ = false;
 };
 
 void SimulatedDisk::Inode::drop_cache() {
@@ -127,8 +142,13 @@ bool SimulatedDisk::flip_bit(const std::string& name) {
 
 uint64_t SimulatedDisk::used_bytes() const {
   uint64_t total = 0;
-  for (const auto& [name, inode] : state_.names) total += inode->data.size();
+  for (const auto& [name, inode] : state_.names)
+    total += std::max(inode->data.size(), inode->reserved);
   return total;
+}
+
+uint64_t SimulatedDisk::room() const {
+  return std::min(free_bytes(), quota - std::min(quota, used_bytes()));
 }
 
 void SimulatedDisk::crash_after(uint32_t changes, Task crash) {
@@ -172,6 +192,7 @@ std::vector<std::string> SimulatedDisk::list() const {
 std::shared_ptr<File> SimulatedDisk::open(const std::string& name) {
   const auto found = state_.names.find(name);
   if (found == state_.names.end()) throw CorruptData("there is no file " + name);
+  check_inode(name);
   return std::make_shared<Handle>(*this, found->second);
 }
 
@@ -186,11 +207,20 @@ void SimulatedDisk::rename(const std::string& from, const std::string& to) {
   change_names({{to, found->second}, {from, nullptr}});
 }
 
-void SimulatedDisk::remove(const std::string& name) { change_names({{name, nullptr}}); }
+void SimulatedDisk::remove(const std::string& name) {
+  check_inode(name);
+  change_names({{name, nullptr}});
+}
+
+void SimulatedDisk::check_inode(const std::string& name) const {
+  const auto found = state_.names.find(name);
+  if (found != state_.names.end() && broken_.contains(found->second))
+    throw DiskFault("input/output error");
+}
 
 void SimulatedDisk::sync_names() {
   count_change();
-  if (failing_syncs) throw DiskError("input/output error");
+  if (failing_syncs) throw DiskFault("input/output error");
   state_.durable_names = state_.names;
   state_.unsynced.clear();
 }

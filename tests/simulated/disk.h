@@ -38,7 +38,14 @@ class SimulatedDisk final : public Disk {
   bool failing_syncs = false;
   // Reads of the file that now has this name fail, until heal().
   void make_unreadable(const std::string& name) { unreadable_.insert(state_.names.at(name)); }
-  void heal() { unreadable_.clear(); }
+  // It cannot even be opened, examined, synced or removed, until heal().
+  void break_inode(const std::string& name) { broken_.insert(state_.names.at(name)); }
+  void heal() {
+    unreadable_.clear();
+    broken_.clear();
+  }
+  // While set, syncs of a file with new contents fail as failing_syncs does, for lack of room.
+  bool full_at_sync = false;
 
   // Calls `crash` after `changes` more changes, halfway through the next. It should end the
   // process. Whatever is then still done to the disk is undone by reopen() or cut_power().
@@ -59,6 +66,7 @@ class SimulatedDisk final : public Disk {
   struct Inode {
     Bytes data;
     size_t synced = 0;
+    size_t reserved = 0;  // the size that it can reach without more room
     std::vector<std::pair<size_t, size_t>> never_stored;  // ranges whose sync failed
     void drop_cache();
   };
@@ -69,6 +77,8 @@ class SimulatedDisk final : public Disk {
     std::vector<Names> unsynced;  // each one atomic; a null inode removes the name
   };
 
+  uint64_t room() const;
+  void check_inode(const std::string& name) const;
   static void apply(const Names& change, Names& names);
   void change_names(Names change);
   void count_change();
@@ -78,6 +88,7 @@ class SimulatedDisk final : public Disk {
   World& world_;
   State state_;
   std::set<std::shared_ptr<Inode>> unreadable_;
+  std::set<std::shared_ptr<Inode>> broken_;
   std::optional<State> at_crash_;
   uint32_t changes_left_ = 0;
   Task crash_;

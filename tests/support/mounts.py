@@ -5,10 +5,13 @@ import functools
 import os
 import shutil
 import subprocess
+import threading
 from pathlib import Path
 from typing import Callable, Iterator
 
 import pytest
+
+from support.cluster import wait_until
 
 
 def fill(disk: Path, but: float) -> Path:
@@ -17,6 +20,27 @@ def fill(disk: Path, but: float) -> Path:
         size = file.tell() + shutil.disk_usage(disk).free - int(but)
         os.posix_fallocate(file.fileno(), 0, size)
     return disk / "filler"
+
+
+@contextlib.contextmanager
+def kept_full(disk: Path) -> Iterator[None]:
+    """Somebody else takes every block, and at once whatever is freed."""
+    done = threading.Event()
+
+    def take() -> None:
+        while not done.wait(0.002):
+            with contextlib.suppress(OSError):  # the study was quicker
+                fill(disk, but=0)
+
+    thread = threading.Thread(target=take)
+    thread.start()
+    try:
+        wait_until(lambda: shutil.disk_usage(disk).free == 0, "the disk to fill")
+        yield
+    finally:
+        done.set()
+        thread.join()
+        (disk / "filler").unlink()
 
 
 @contextlib.contextmanager

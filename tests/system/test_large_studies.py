@@ -46,6 +46,17 @@ def test_a_restart_waits_for_a_rank_that_is_reading_its_disk(make_cluster, tmp_p
     assert done.returncode == 0, done.stderr[-600:]
 
 
+def test_a_start_gives_up_on_a_disk_that_hangs(make_cluster, tmp_path):
+    cluster = make_cluster().up()
+    play(cluster, range(3))
+    cluster.down()
+    hang = {"SLOW_FILES": "rank-1/shard-", "SLOW_SECONDS": "3600"}
+    cluster.environment |= preload(SLOW_DISK, tmp_path / "slow.so") | hang
+    done = cluster.quorra("up", cluster.study_file, "--timeout", 2, check=False, timeout=90)
+    assert done.returncode != 0
+    assert "rank-1 is reading its disk, which does not answer" in done.stderr
+
+
 @pytest.mark.parametrize(
     "every",
     [

@@ -11,6 +11,7 @@
 #include "cli/node/stamp.h"
 #include "cluster/supervisor/processes.h"
 #include "platform/os/held_folder.h"
+#include "platform/os/os_file.h"
 #include "study/config/study_file.h"
 #include "study/directory/origin.h"
 #include "study/directory/trust.h"
@@ -144,6 +145,11 @@ void Node::announce_recovery() {
   disturbance_.notify_one();
 }
 
+void Node::note_progress_of_recovery() {
+  const std::lock_guard lock(mutex_);
+  if (node_status_ && node_status_->recovering) node_status_->bytes_read = bytes_read_from_files();
+}
+
 std::map<std::string, cluster::NodeStatus> Node::etcd_members() const {
   const std::lock_guard lock(mutex_);
   return etcd_members_;
@@ -189,6 +195,7 @@ void Node::keep_house(const std::stop_token& stop) {
       }
       if (now < next_check || stop_requested_) continue;
       next_check = now + kCheckPeriod;
+      note_progress_of_recovery();
       if (abandoned()) {
         ::kill(::getpid(), SIGTERM);
         continue;

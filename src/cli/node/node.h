@@ -55,6 +55,7 @@ class Node {
 
  private:
   static uint16_t port_of(const std::string& address);
+  void note_progress_of_recovery();
   void keep_house(const std::stop_token& stop);
   void await_round(const std::stop_token& stop);
   void exchange_with_roster();

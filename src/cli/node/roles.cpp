@@ -35,6 +35,7 @@ constexpr size_t kTrialBytes = 64 << 10;
 constexpr uint64_t kSpareBytes = 256 << 10;  // some hundreds of entries in the ledger
 constexpr Duration kMemoryCheckPeriod = 1s;
 constexpr double kMemoryKeptIdle = 0.9;  // of its part: beyond this, a rank keeps nothing for reuse
+constexpr uint64_t kLedgerRoom = 1 << 20;
 
 study::RankDisk divide_disk(const Node& node, const study::Needs& needs,
                             const study::Machine& machine, study::Share share) {
@@ -107,6 +108,7 @@ void be_rank(Node& node) {
              return double(study::disk_of_rank(study, needs, share.all, room).reserve);
            },
        .disk_spare = kSpareBytes,
+       .ledger_room = kLedgerRoom,
        .descriptor_limit = descriptor_limit(),
        .most_open_files = open_files,
        .on_exit =
@@ -150,7 +152,7 @@ std::string missing_room(const Node& node) {
     replace_hint(trial, std::string(kTrialBytes, '.'));
     std::filesystem::remove(reach(trial), ignored);
   } catch (const FileError& error) {
-    if (error.code() == ENOSPC || error.code() == EDQUOT) {
+    if (lacks_room(error.code())) {
       return fmt::format("room for {}: {}. Free some, and the study goes on", disk.string(),
                          std::generic_category().message(error.code()));
     }

@@ -28,7 +28,23 @@ std::optional<Stamp> stamp_in(const std::filesystem::path& folder) try {
   std::istringstream(*text) >> stamp.timeline >> stamp.starts;
   return stamp;
 } catch (const FileError& error) {
-  if (error.code() != EIO) throw;
+  if (!means_damage(error.code())) throw;
+  return std::nullopt;
+}
+
+// Nothing if it cannot be read, and so may hold anything.
+std::optional<protocol::Ledger> ledger_in(const std::filesystem::path& folder,
+                                          const study::StudyDirectory& directory,
+                                          const std::string& rank) try {
+  protocol::Ledger ledger(directory.layout().shards());
+  for (const char* name : {rank::LedgerFile::kName, rank::LedgerFile::kAsideName}) {
+    if (ledger.head().index > 0) break;
+    rank::LedgerFile::read(bytes_of(read_file(folder / name).value_or("")),
+                           directory.identity().study_id, rank, ledger);
+  }
+  return ledger;
+} catch (const FileError& error) {
+  if (!means_damage(error.code())) throw;
   return std::nullopt;
 }
 
@@ -46,10 +62,8 @@ void check_stamp(const cluster::Roster& roster, const cluster::NodeSpec& rank) {
   if (!stamp || stamp->timeline == directory.timeline() ||
       roster.starts(rank.name) == cluster::Roster::kAnyStarts)
     return;
-  protocol::Ledger ledger(directory.layout().shards());
-  rank::LedgerFile::read(bytes_of(read_file(folder / rank::LedgerFile::kName).value_or("")),
-                         directory.identity().study_id, rank.name, ledger);
-  if (ledger.head().index == 0) return;
+  const std::optional<protocol::Ledger> ledger = ledger_in(folder, directory, rank.name);
+  if (ledger && ledger->head().index == 0) return;
   if (!std::ranges::count(directory.earlier_timelines(), stamp->timeline)) {
     throw UserError(
         fmt::format("{} belongs to another copy of this study, which was restored apart from this "
@@ -58,15 +72,14 @@ void check_stamp(const cluster::Roster& roster, const cluster::NodeSpec& rank) {
                     folder.string()));
   }
   // The mark alone would not do, since it trails the ledger if the study was not stopped cleanly.
-  if (stamp->starts <= roster.starts(rank.name) ||
-      !counts_a_run_after(ledger, study::FileHighWaterMark(directory, "").read().value_or(0))) {
-    return;
-  }
+  if (stamp->starts <= roster.starts(rank.name)) return;
+  const uint64_t mark = study::FileHighWaterMark(directory, "").read().value_or(0);
+  if (ledger && !counts_a_run_after(*ledger, mark)) return;
   throw UserError(fmt::format(
-      "{} has runs that were counted after the backup that the study was restored from, so it was "
+      "{} {} runs that were counted after the backup that the study was restored from, so it was "
       "left alone.\n  Put its backup in place, or empty it so that it is rebuilt. To keep those "
       "runs instead, put back no rank's data, and give `quorra down` and `quorra restore --force`.",
-      folder.string()));
+      folder.string(), ledger ? "has" : "has a ledger that cannot be read, and may have"));
 }
 
 void renew_stamp(cluster::Roster& roster, const cluster::NodeSpec& rank) try {

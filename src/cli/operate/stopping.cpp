@@ -144,7 +144,7 @@ std::set<std::string> bring_down(const study::StudyDirectory& directory, Jobs jo
   try {
     roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kDown});
     if (study::examine_origin(directory.path()) == study::Origin::kInPlace)
-      study::record_origin(directory.path());
+      study::renew_origin(directory.path());
   } catch (const UserError& error) {
     fmt::print(stderr, "warning: other hosts could not be told to stop: {}\n", error.what());
   }

@@ -23,6 +23,24 @@ constexpr auto kTimeoutWithFailure = 10s;
 constexpr auto kBetweenCalls = 8s;
 constexpr size_t kMostRecoveries = 2;  // a rank that begins more often is getting nowhere
 
+// One rank's reading of its disk, as a start sees it.
+class Recovery {
+ public:
+  // Returns for how long it has read nothing.
+  Clock::duration note(const json& node, Clock::time_point now) {
+    const json bytes_read = node.value("bytes_read", json());
+    const bool is_new = processes_.insert(node["pid"]).second;
+    if (std::exchange(bytes_read_, bytes_read) != bytes_read || is_new) last_read_ = now;
+    return now - last_read_;
+  }
+  bool goes_round() const { return processes_.size() > kMostRecoveries; }
+
+ private:
+  std::set<json> processes_;
+  json bytes_read_;
+  Clock::time_point last_read_;
+};
+
 }  // namespace
 
 std::vector<std::string> remote_command(const std::string& remote_shell, const std::string& host) {
@@ -106,7 +124,10 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout,
   auto last_progress = began, last_not_serving = began, last_call = began;
   // A node that fails and restarts goes round the same few reasons, which is no progress.
   std::set<std::string> reasons_seen, reasons_said;
-  std::map<std::string, std::set<json>> recoveries;  // each rank's processes
+  std::map<std::string, Recovery> recoveries;
+  // A single read may be slow, and news of another host is not asked for often.
+  const Clock::duration hung_after =
+      std::max<Clock::duration>(timeout.value_or(60s), 2 * kBetweenCalls);
   for (; !stop_requested; std::this_thread::sleep_for(kPoll)) {
     keep();
     if (last_not_serving - last_call > kBetweenCalls) {  // their ranks may be recovering
@@ -120,9 +141,12 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout,
     for (const json& node : status["nodes"]) {
       if (node["state"] == "recovering") {
         const std::string name = node["name"];
-        recoveries[name].insert(node["pid"]);
-        recovering |= recoveries[name].size() <= kMostRecoveries;
-        if (node["problem"] == "") readers += fmt::format("\n  {} is reading its disk", name);
+        const bool hung = recoveries[name].note(node, now) > hung_after;
+        recovering |= !hung && !recoveries[name].goes_round();
+        if (node["problem"] == "") {
+          readers += fmt::format("\n  {} is reading its disk{}", name,
+                                 hung ? ", which does not answer" : "");
+        }
       }
       if (!is_mine(node)) continue;
       all_up &= is_working(node) && !is_yet_to_drain(node);

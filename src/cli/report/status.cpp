@@ -125,6 +125,7 @@ json StatusReader::describe(const cluster::NodeSpec& spec, const json* reported)
   if (!running) {
     node["state"] = "down";
   } else if (recovering) {
+    node["bytes_read"] = node_status.bytes_read;
     node["state"] = "recovering";
   } else if (!reported && spec.role == cluster::Role::kRank) {
     const bool announced = pid == node_status.pid;

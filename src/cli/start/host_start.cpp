@@ -118,8 +118,11 @@ void commit_to_start(const HostStart& start) {
   cluster::Roster stored(directory);
   stored.store(start.roster);
   stored.map().mend(start.decision.running.empty());
-  if (!start.decision.running.contains(here.host) || start.origin != study::Origin::kInPlace)
+  if (start.origin != study::Origin::kInPlace) {
     study::record_origin(directory.path());
+  } else if (!start.decision.running.contains(here.host)) {
+    study::renew_origin(directory.path());
+  }
   if (start.group) study::open_to_group(directory.path(), *start.group);
 }
 

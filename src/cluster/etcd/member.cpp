@@ -3,12 +3,14 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <netdb.h>
+#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
 #include "platform/etcd/client.h"
 #include "platform/os/certificates.h"
 #include "platform/os/descriptor_limit.h"
+#include "platform/os/files.h"
 #include "platform/os/held_folder.h"
 #include "platform/os/os_disk.h"
 
@@ -19,7 +21,10 @@ constexpr char kAloneFile[] = "alone";
 constexpr char kServedFile[] = "served";
 constexpr char kData[] = "data";
 constexpr char kLog[] = "etcd.log";
+constexpr char kTrial[] = "trial";
 constexpr uintmax_t kMaxLogBytes = 4 << 20;
+// Enough for a small study's ledger. A member that outgrows it fails, and is wiped.
+constexpr size_t kLeastRoom = 1 << 20;
 
 // etcd takes a socket's name only in the form of an address, and relative to its work directory.
 constexpr char kClientSocket[] = "client:0";
@@ -74,11 +79,13 @@ std::string MemberProcess::peer_url() const { return "unix://" + socket_for(peer
 
 void MemberProcess::start(const JoinTicket& ticket, bool alone) {
   stop();
+  if (is_out_of_room() && !is_there(path(kData))) move_to_memory();
   note_alone(alone);
   const Descriptor log(open_file(path(kLog).c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600));
-  const Descriptor folder(open_file(directory_.c_str(), O_PATH | O_DIRECTORY));
+  const std::filesystem::path home = memory_ ? memory_->path_through_descriptor() : directory_;
+  const Descriptor folder(open_file(home.c_str(), O_PATH | O_DIRECTORY));
   if (!folder)
-    throw DiskError(fmt::format("cannot open {}: {}", directory_.string(), error_text()));
+    throw DiskError(fmt::format("cannot open {}: {}", data_folder().string(), error_text()));
   process_.emplace(
       ProcessSpec{.command = command(ticket, alone),
                   // With more, Go spends a third as much again on waking its threads.
@@ -94,6 +101,25 @@ void MemberProcess::start(const JoinTicket& ticket, bool alone) {
                   .timer_slack = 50ms});
 }
 
+// Only a write shows a spent quota.
+bool MemberProcess::is_out_of_room() const try {
+  if (memory_) return false;
+  replace_hint(path(kTrial), std::string(kLeastRoom, '.'));
+  disk_->remove(kTrial);
+  return disk_->free_bytes() < kLeastRoom;
+} catch (const FileError& error) {
+  return lacks_room(error.code());
+}
+
+void MemberProcess::move_to_memory() try {
+  note_alone(false);
+  memory_.emplace(SocketFolder::InMemory{});
+  spdlog::warn("{} has no room, so etcd's data is kept in {}", directory_.string(),
+               memory_->path().string());
+} catch (const UserError& error) {
+  spdlog::warn("{} has no room for etcd, and it {}", directory_.string(), error.what());
+}
+
 void MemberProcess::stop() {
   process_.reset();
   sockets_.remove(kClientSocket);
@@ -103,6 +129,7 @@ void MemberProcess::stop() {
 void MemberProcess::wipe() {
   stop();
   note_alone(false);
+  memory_.reset();
   disk_->remove(kServedFile);
   std::error_code error;
   std::filesystem::remove_all(reach(path(kData)), error);
@@ -128,7 +155,9 @@ void MemberProcess::check_sockets() const {
     throw DiskError(sockets_.path().string() + ", which held etcd's sockets, has been emptied");
 }
 
-void MemberProcess::note_served() { disk_->create(kServedFile); }
+void MemberProcess::note_served() {
+  if (!memory_) disk_->create(kServedFile);
+}
 
 bool MemberProcess::data_has_served() const {
   return std::ranges::count(disk_->list(), kServedFile);
@@ -165,15 +194,18 @@ MutualTls MemberProcess::tls_as(const std::vector<std::string>& names) const {
 
 void MemberProcess::note_alone(bool alone) {
   if (alone == was_alone_) return;
-  alone ? void(disk_->create(kAloneFile)) : disk_->remove(kAloneFile);
-  disk_->sync_names();
+  if (!memory_) {
+    alone ? void(disk_->create(kAloneFile)) : disk_->remove(kAloneFile);
+    disk_->sync_names();
+  }
   was_alone_ = alone;
 }
 
 std::vector<std::string> MemberProcess::command(const JoinTicket& ticket, bool alone) const {
   return {program_, "--name=" + name_,
           // The first is for `ps` to show. The second counts, and no renaming can redirect it.
-          "--data-dir=" + path(kData), fmt::format("--data-dir={}/{}", kLentFolder, kData),
+          "--data-dir=" + (data_folder() / kData).string(),
+          fmt::format("--data-dir={}/{}", kLentFolder, kData),
           fmt::format("--listen-client-urls=unix://{}", kClientSocket),
           "--advertise-client-urls=" + client_url(),
           fmt::format("--listen-peer-urls=unix://{}", kPeerSocket),

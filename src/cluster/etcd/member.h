@@ -14,6 +14,10 @@ namespace quorra::cluster {
 
 // One etcd member: its directory, its process, and the gates through which all its traffic passes.
 // etcd itself has only Unix sockets. Throws UserError or DiskError.
+//
+// No map can be shown without etcd, and etcd cannot run without writing. So a member that begins
+// without data on a full disk keeps its data in memory, until it is wiped or its manager ends. That
+// is no more than the forgetting which the protocol allows for.
 class MemberProcess {
  public:
   MemberProcess(OsLoop& loop, const ManagerOptions& options);
@@ -33,6 +37,8 @@ class MemberProcess {
   void note_served();
   // Whether note_served() was called for this data, by this process or an earlier one.
   bool data_has_served() const;
+  // Whether its data is on a disk that has no room left for it.
+  bool is_out_of_room() const;
   // Stops it, deletes its data, and gives it a new peer URL unless its ports are fixed.
   void wipe();
   // Lets etcd dial another member, in place of any earlier one of that name.
@@ -54,7 +60,9 @@ class MemberProcess {
   MutualTls tls_as(const std::vector<std::string>& names) const;
   void stop();
   std::string path(std::string_view name) const { return directory_ / name; }
+  std::filesystem::path data_folder() const { return memory_ ? memory_->path() : directory_; }
   void note_alone(bool alone);
+  void move_to_memory();
   std::vector<std::string> command(const JoinTicket& ticket, bool alone) const;
 
   OsLoop& loop_;
@@ -68,6 +76,7 @@ class MemberProcess {
   const std::unique_ptr<Disk> disk_;
   bool was_alone_;
   const SocketFolder sockets_;
+  std::optional<SocketFolder> memory_;  // with its data, if that is not on disk
   const Port client_port_;
   Port peer_port_;
   std::map<std::string, Port> ways_out_;  // by member

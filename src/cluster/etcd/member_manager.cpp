@@ -106,7 +106,8 @@ class MemberManager::Impl {
     if (exited || view.should_give_up(waited_)) {
       // Killed during its first start, etcd can leave data on which it never elects a leader.
       const bool keep_data = member_.was_alone() && peers_.size() == 1 &&
-                             (exited || member_.data_has_served()) && ++failures_ < kTries;
+                             (exited || member_.data_has_served()) && ++failures_ < kTries &&
+                             !member_.is_out_of_room();
       if (keep_data) return start(taken_);
       if (!has_served_) rest_until_ = loop_.now() + kRest;
       return wipe(exited ? "it has exited (see etcd.log)" : "its generation has no use for it");

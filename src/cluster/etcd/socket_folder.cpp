@@ -19,6 +19,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr char kMemory[] = "/dev/shm";
 // A datagram socket, which is bound for as long as the folder's owner lives.
 constexpr char kSignOfLife[] = "alive";
 // A younger folder may be about to get that socket.
@@ -57,7 +58,10 @@ void for_each_in(const fs::path& folder, const auto& visit) {
 }
 
 void remove_folder(const Descriptor& folder, const fs::path& path) {
-  for_each_in(short_path(folder), [](const fs::path& socket) { ::unlink(socket.c_str()); });
+  for_each_in(short_path(folder), [](const fs::path& entry) {
+    std::error_code ignored;
+    fs::remove_all(entry, ignored);
+  });
   ::rmdir(reach(path).c_str());
 }
 
@@ -77,10 +81,22 @@ void remove_if_abandoned(const fs::path& path) {
   if (dead && std::time(nullptr) - status.st_mtime > kSettlingSeconds) remove_folder(folder, path);
 }
 
+void remove_abandoned_in(const fs::path& parent) {
+  const std::string prefix = prefix_of_this_machine();
+  for_each_in(reach(parent), [&](const fs::path& other) {
+    if (other.filename().string().starts_with(prefix)) remove_if_abandoned(other);
+  });
+}
+
 }  // namespace
 
+SocketFolder::SocketFolder(InMemory) {
+  if (!settle_in(kMemory)) throw UserError(fmt::format("cannot make a folder in {}.", kMemory));
+}
+
 SocketFolder::SocketFolder(const fs::path& last_resort) {
-  if (settle_in("/tmp") || settle_in("/dev/shm") || settle_in(last_resort)) return;
+  remove_abandoned_in(kMemory);
+  if (settle_in("/tmp") || settle_in(kMemory) || settle_in(last_resort)) return;
   throw UserError(
       fmt::format("cannot make a Unix socket in /tmp, /dev/shm or {}.\n  etcd cannot start without "
                   "one.\n  Make room in one of those, or give --data-dir a local folder.",
@@ -90,11 +106,8 @@ SocketFolder::SocketFolder(const fs::path& last_resort) {
 SocketFolder::~SocketFolder() { remove_folder(folder_, path_); }
 
 bool SocketFolder::settle_in(const fs::path& parent) {
-  const std::string prefix = prefix_of_this_machine();
-  for_each_in(reach(parent), [&](const fs::path& other) {
-    if (other.filename().string().starts_with(prefix)) remove_if_abandoned(other);
-  });
-  std::string name = reach(parent) / (prefix + "XXXXXX");
+  remove_abandoned_in(parent);
+  std::string name = reach(parent) / (prefix_of_this_machine() + "XXXXXX");
   if (!::mkdtemp(name.data())) return false;
   struct stat status {};
   path_ = parent / fs::path(name).filename();

@@ -7,14 +7,17 @@
 
 namespace quorra::cluster {
 
-// A private folder for Unix sockets, which is removed with this object. It is kept out of the
-// study's directory if it can be: that may be unable to hold sockets, and programs that copy it
-// would stumble on them.
+// A private folder for Unix sockets, which is removed with this object, whatever it holds. It is
+// kept out of the study's directory if it can be: that may be unable to hold sockets, and programs
+// that copy it would stumble on them.
 class SocketFolder {
  public:
   // Takes the first of /tmp, /dev/shm and `last_resort` that will do. It also removes the folders
   // that killed processes have left there. Throws UserError.
   explicit SocketFolder(const std::filesystem::path& last_resort);
+  // Likewise, only in /dev/shm.
+  struct InMemory {};
+  explicit SocketFolder(InMemory);
   SocketFolder(const SocketFolder&) = delete;
   ~SocketFolder();
 

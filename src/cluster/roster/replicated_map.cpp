@@ -172,11 +172,21 @@ void ReplicatedMap::store(const MapItem& item) {
 
 void ReplicatedMap::write(const MapItem& item) const {
   const std::string contents = contents_of(item);
-  replace_file(folder_ / item.key, contents);
+  // Nodes that restart on a full disk must still find each other. Whoever sees half of the new
+  // contents reads the spare, which is why that is written second.
+  const auto overwrite = [&](const std::filesystem::path& folder, const FileError& error) {
+    return lacks_room(error.code()) && contents.size() <= kDiskBlock &&
+           overwrite_file(folder / item.key, contents);
+  };
+  try {
+    replace_file(folder_ / item.key, contents);
+  } catch (const FileError& error) {
+    if (!overwrite(folder_, error)) throw;
+  }
   try {
     replace_hint(spares_ / item.key, contents);
-  } catch (const FileError&) {
-    // The item is stored all the same, and the next start renews its spare.
+  } catch (const FileError& error) {
+    overwrite(spares_, error);  // if not, the item is stored all the same, until the next start
   }
 }
 

@@ -49,7 +49,8 @@ void from_json(const nlohmann::json& json, HostConfig& config) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Home, host_config, port)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, url, dir, pid, problem, recovering)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, url, dir, pid, problem, recovering,
+                                   bytes_read)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServerMode, kind, host, reading, was_up)
 
 // Not by the macro, because on disk the host config is called "site".

@@ -67,6 +67,7 @@ struct NodeStatus {
   int pid = 0;              // for an etcd member, that of etcd itself
   std::string problem;      // why it ended, if it failed
   bool recovering = false;  // a rank is reading its disk, and the rest is from its last process
+  uint64_t bytes_read = 0;  // so far, while it is
   bool operator==(const NodeStatus&) const = default;
 };
 

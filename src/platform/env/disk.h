@@ -21,6 +21,11 @@ class DiskFull : public DiskError {
   using DiskError::DiskError;
 };
 
+// An I/O error. It may be confined to one file, so whoever can do without that file need not stop.
+class DiskFault : public DiskError {
+  using DiskError::DiskError;
+};
+
 // The medium did not give up some bytes. That is damage, to be repaired from another copy. But it
 // may also pass, and strike every copy at once, so the file is kept for as long as it could matter.
 class Unreadable : public CorruptData {
@@ -37,6 +42,9 @@ class File {
   // Throws CorruptData if the file ends too soon, and Unreadable.
   virtual void read(uint64_t offset, MutableBytes out) const = 0;
   virtual void append(std::span<const ByteView> pieces) = 0;
+  // Sets room aside for so many more bytes, if the file system can, so that nobody else can take
+  // it. The file's size does not change. Throws DiskFull.
+  virtual void reserve(uint64_t /*bytes*/) {}
   // Replaces bytes that have been appended, and never synced.
   virtual void overwrite(uint64_t offset, ByteView bytes) = 0;
   // Makes the contents survive a power cut. Once it has failed, it always fails.

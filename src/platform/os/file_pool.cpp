@@ -14,7 +14,12 @@ class FilePool::Handle final : public File {
   uint64_t ticket() const { return ticket_; }
 
   uint64_t size() const override { return present()->size(); }
-  void read(uint64_t offset, MutableBytes out) const override { opened()->read(offset, out); }
+  void read(uint64_t offset, MutableBytes out) const override try {
+    opened()->read(offset, out);
+  } catch (const DiskFault& fault) {
+    throw Unreadable(fault.what());
+  }
+  void reserve(uint64_t bytes) override { present()->reserve(bytes); }
   void append(std::span<const ByteView> pieces) override { for_writing()->append(pieces); }
   void overwrite(uint64_t offset, ByteView bytes) override {
     for_writing()->overwrite(offset, bytes);
@@ -29,6 +34,8 @@ class FilePool::Handle final : public File {
 
   void drop_cache() override try { opened()->drop_cache(); } catch (const CorruptData&) {
     // It is gone, as the next read will say.
+  } catch (const DiskFault&) {
+    // Or it cannot be opened.
   }
 
   void keep_open() try {
@@ -36,6 +43,8 @@ class FilePool::Handle final : public File {
     const std::lock_guard lock(mutex_);
     nameless_ = std::move(file);
   } catch (const CorruptData&) {
+    // Likewise.
+  } catch (const DiskFault&) {
     // Likewise.
   }
 

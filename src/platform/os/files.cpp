@@ -325,9 +325,15 @@ void remove_file(const fs::path& path) {
 }
 
 bool overwrite_file(const fs::path& path, std::string_view contents) {
+  WriteGuard::check();
   const Descriptor file(open_file(path.c_str(), O_WRONLY | O_NOFOLLOW));
-  return file && write_all(file.get(), contents) && ::fdatasync(file.get()) == 0;
+  return file && write_all(file.get(), contents) &&
+         ::ftruncate(file.get(), std::ssize(contents)) == 0 && ::fdatasync(file.get()) == 0;
 }
+
+bool lacks_room(int error) { return error == ENOSPC || error == EDQUOT; }
+
+bool means_damage(int error) { return error == EIO || error == EBADMSG || error == EUCLEAN; }
 
 void replace_hint(const fs::path& path, std::string_view contents) {
   replace(

@@ -98,9 +98,14 @@ class WriteGuard {
 void create_empty_file(const std::filesystem::path& path);
 void remove_file(const std::filesystem::path& path);
 
-// Writes over a file that is there, and no longer than `contents`, and syncs it. That needs no room
-// on most file systems, but a reader may see a mixture. False if it fails.
+// Writes over a file that is there, and syncs it. Within one block that needs no room on most file
+// systems, but a reader may see a mixture. False if it fails.
 bool overwrite_file(const std::filesystem::path& path, std::string_view contents);
+
+// What an errno says: that the disk is full or the quota spent; and that a sector is bad, or fails
+// the file system's own checksum.
+bool lacks_room(int error);
+bool means_damage(int error);
 
 // Returns once all that any program has written on this folder's file system is on its disk.
 void sync_file_system(const std::filesystem::path& folder);

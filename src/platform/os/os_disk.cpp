@@ -48,9 +48,11 @@ std::vector<std::string> files_in(const fs::path& path) {
   for (fs::directory_iterator entry = open_folder(path, error), end; entry != end;
        entry.increment(error)) {
     std::error_code unseen;
-    if (entry->is_regular_file(unseen)) names.push_back(entry->path().filename());
-    if (unseen && may_pass(unseen.value()))
+    if (entry->is_regular_file(unseen) || means_damage(unseen.value())) {
+      names.push_back(entry->path().filename());
+    } else if (unseen && may_pass(unseen.value())) {
       throw_disk_error("examine", path / entry->path().filename(), unseen.value());
+    }
   }
   if (error) throw_disk_error("list", path, error.value());
   std::ranges::sort(names);
@@ -131,6 +133,8 @@ class FencedFile final : public File {
     permit_->check();
     file_->append(pieces);
   }
+
+  void reserve(uint64_t bytes) override { file_->reserve(bytes); }
 
   void overwrite(uint64_t offset, ByteView bytes) override {
     permit_->check();

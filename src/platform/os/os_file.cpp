@@ -6,12 +6,14 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <atomic>
 #include <climits>
 #include <mutex>
 #include <ranges>
 
 #include "platform/base/errors.h"
 #include "platform/os/descriptor_limit.h"
+#include "platform/os/files.h"
 
 namespace quorra::inline platform {
 namespace {
@@ -20,6 +22,8 @@ namespace {
 // dirty pages would hold up small syncs (journal/disk-path.md). They go in whole blocks.
 constexpr size_t kDirectReadFrom = 64 << 10;
 constexpr size_t kDirectWriteFrom = 128 << 10;
+
+std::atomic<uint64_t> bytes_read = 0;
 
 // Aligned memory for this thread's transfers.
 MutableBytes transfer_room() {
@@ -30,9 +34,6 @@ MutableBytes transfer_room() {
 bool is_aligned(const std::byte* memory) {
   return reinterpret_cast<uintptr_t>(memory) % kDiskBlock == 0;
 }
-
-// A bad sector, or a failure of the file system's own checksums.
-bool means_damage(int error) { return error == EIO || error == EBADMSG || error == EUCLEAN; }
 
 // Copies pieces out as one stream.
 class PieceReader {
@@ -108,6 +109,7 @@ class OsFile final : public File {
       if (count > 0) {
         out = out.subspan(count);
         offset += count;
+        bytes_read.fetch_add(count, std::memory_order_relaxed);
       } else if (count == 0) {
         throw CorruptData(path_.string() + " ends too soon");
       } else if (errno != EINTR && !std::exchange(direct, Descriptor())) {
@@ -132,6 +134,11 @@ class OsFile final : public File {
       }
     }
     while (source.left() > 0) write_cached(source.take(SIZE_MAX), end);
+  }
+
+  void reserve(uint64_t bytes) override {
+    if (fallocate(file_.get(), FALLOC_FL_KEEP_SIZE, size(), bytes) != 0 && lacks_room(errno))
+      throw_disk_error("set room aside for", path_, errno);
   }
 
   void overwrite(uint64_t offset, ByteView bytes) override { write_cached(bytes, offset); }
@@ -199,11 +206,14 @@ std::shared_ptr<File> make_os_file(Descriptor file, std::filesystem::path path) 
   return std::make_shared<OsFile>(std::move(file), std::move(path));
 }
 
+uint64_t bytes_read_from_files() { return bytes_read; }
+
 void throw_disk_error(std::string_view action, const std::filesystem::path& path, int code) {
   const char* remedy = lacks_descriptors(code) ? ". The disk may be sound: raise `ulimit -Hn`" : "";
   const std::string what =
       fmt::format("cannot {} {}: {}{}", action, path.string(), error_text(code), remedy);
-  if (code == ENOSPC || code == EDQUOT) throw DiskFull(what);
+  if (lacks_room(code)) throw DiskFull(what);
+  if (means_damage(code)) throw DiskFault(what);
   throw DiskError(what);
 }
 

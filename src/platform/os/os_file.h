@@ -11,6 +11,9 @@ namespace quorra::inline platform {
 // `file` is open for reading and writing. `path` is only for messages.
 std::shared_ptr<File> make_os_file(Descriptor file, std::filesystem::path path);
 
+// By all such files of this process. It shows whether a slow disk is getting anywhere.
+uint64_t bytes_read_from_files();
+
 [[noreturn]] void throw_disk_error(std::string_view action, const std::filesystem::path& path,
                                    int code);
 

@@ -17,13 +17,12 @@ wire::HandoffId id_of(const Volume& volume, const SegmentHeader& header) {
 }
 
 // Adds the file's sound handoffs, as far as its headers can be followed.
-void recover_file(Volume& volume, const std::string& name, FoundHandoffs& found) {
-  const std::shared_ptr<File> file = volume.disk.open(name);
-  file->sync();  // the last process may have died before its own sync
-  file->drop_cache();
-  bool damaged = file->size() == 0;
-  for (HandoffExtent next{name}; next.offset < file->size(); next.offset += next.bytes) {
-    const uint64_t left = file->size() - next.offset;
+void recover_file(Volume& volume, const std::string& name, FoundHandoffs& found) try {
+  const std::shared_ptr<File> file = volume.open_as_stored(name);
+  const uint64_t size = file->size();
+  bool damaged = size == 0;
+  for (HandoffExtent next{name}; next.offset < size; next.offset += next.bytes) {
+    const uint64_t left = size - next.offset;
     next.bytes = left;
     try {
       std::byte start[SegmentHeader::kBytes];
@@ -39,6 +38,10 @@ void recover_file(Volume& volume, const std::string& name, FoundHandoffs& found)
     }
   }
   volume.damage_found += damaged;
+} catch (const Unreadable&) {
+  found.unreadable_files.insert(name);
+} catch (const DiskFault&) {
+  found.unreadable_files.insert(name);
 }
 
 }  // namespace
@@ -60,7 +63,7 @@ FoundHandoffs recover_handoffs(Volume& volume) {
     if (!found.unreadable_files.contains(name)) unused.insert(name);
   }
   for (const auto& [id, extent] : found.sound) unused.erase(extent.file);
-  for (const std::string& name : unused) volume.disk.remove(name);
+  for (const std::string& name : unused) volume.discard(name);
   volume.disk.sync_names();
   return found;
 }
@@ -81,18 +84,25 @@ HandoffExtents write_handoffs(Volume& volume, const HandoffSlabs& handoffs) {
     extents[id] = next;
   }
   const std::shared_ptr<File> file = write_new_file(volume.disk, next.file, pieces);
-  volume.disk.sync_names();
-  volume.bytes_written += file->size();
+  try {
+    volume.disk.sync_names();
+  } catch (const DiskFull&) {
+    volume.discard(next.file);
+    throw;
+  }
+  volume.bytes_written += next.offset + next.bytes;
   return extents;
 }
 
-Buffer read_handoff(Volume& volume, const HandoffExtent& extent) {
+Buffer read_handoff(Volume& volume, const HandoffExtent& extent) try {
   const std::shared_ptr<File> file = volume.disk.open(extent.file);
   file->drop_cache();
   Buffer segment = Buffer::allocate(extent.bytes);
   file->read(extent.offset, segment.writable());
   verify_segment(volume.study_id, segment.view());
   return segment;
+} catch (const DiskFault& fault) {
+  throw Unreadable(fault.what());
 }
 
 std::vector<ByteView> parse_handoff(const Volume& volume, wire::HandoffId id, ByteView segment) {

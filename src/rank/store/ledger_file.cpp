@@ -10,7 +10,6 @@ namespace quorra::rank {
 namespace {
 
 const std::string kDraftName = "marks.new";
-const std::string kAsideName = "marks.unreadable";
 
 struct Owner {
   uint64_t study_id = 0;
@@ -60,8 +59,34 @@ std::optional<Bytes> contents_of(Disk& disk, const std::string& name) try {
   return contents_of(*disk.open(name));
 } catch (const Unreadable&) {
   return std::nullopt;
+} catch (const DiskFault&) {
+  return std::nullopt;
 } catch (const CorruptData&) {
   return Bytes();
+}
+
+bool has_only_sound_frames(ByteView contents) try {
+  for (Decoder decoder(contents); !decoder.rest().empty();) next_frame(decoder);
+  return true;
+} catch (const CorruptData&) {
+  return false;
+}
+
+// Returns whether all of the file was used. If it is missing, torn or damaged, that is no harm: no
+// new process is trusted to remember until it has caught up.
+bool replay(ByteView contents, uint64_t study_id, const RankName& rank, protocol::Ledger& ledger,
+            std::vector<Term>& promises) try {
+  Decoder decoder(contents);
+  skip_owner(decoder, study_id, rank);
+  while (!decoder.rest().empty()) {
+    const auto update = decode<LedgerFile::Update>(next_frame(decoder));
+    if (update.promised > (promises.empty() ? 0 : promises.back()))
+      promises.push_back(update.promised);
+    if (!ledger.merge(update.excerpt)) return false;
+  }
+  return true;
+} catch (const CorruptData&) {
+  return false;
 }
 
 // A disk that can read nothing has no damage that could be repaired, and must not count as a copy.
@@ -77,10 +102,11 @@ void check_that_reads_work(Disk& disk) {
 }  // namespace
 
 LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
-                       protocol::Ledger& ledger)
-    : disk_(disk) {
+                       protocol::Ledger& ledger, uint64_t room)
+    : disk_(disk), room_(room) {
   const std::optional<Bytes> contents = contents_of(disk, kName);
-  recovered_promises_ = read(contents.value_or(Bytes()), study_id, rank, ledger);
+  const bool whole =
+      replay(contents.value_or(Bytes()), study_id, rank, ledger, recovered_promises_);
   set_aside_ = std::ranges::count(disk.list(), kAsideName) > 0;
   bool taken_back = false;
   if (set_aside_ && ledger.head().index == 0) {
@@ -103,27 +129,61 @@ LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
     for (const Term term : recovered_promises_) append_frame(to_rewrite_, Update{.promised = term});
   }
   append_frame(to_rewrite_, Update{recovered_promise(), ledger.excerpt_after({})});
+  const bool may_go_on = whole && !set_aside_ && !disk.may_get_late_writes();
+  std::shared_ptr<File> fresh;
   try {
-    rewrite({});
-  } catch (const DiskFull&) {
-    if (set_aside_ || contents->empty()) throw;
-    // The last process may have died before its sync, or after one that failed.
-    const std::shared_ptr<File> old = disk.open(kName);
-    old->sync();
-    old->drop_cache();
-    disk.sync_names();
-    if (contents_of(disk, kName) != contents) throw;
+    fresh =
+        put_in_place({}, may_go_on ? room_ : 0);  // the old file's room is not given up for less
+  } catch (const DiskError&) {
+    const std::shared_ptr<File> old =
+        set_aside_ || contents->empty() ? nullptr : confirm_old_file(*contents);
+    if (!old) throw;
+    if (may_go_on) adopt(old);
   }
+  if (fresh) adopt(fresh);
+  keep_room();
   if (taken_back || ledger.head().index > 0) remove_aside();
 }
 
-void LedgerFile::rewrite(ByteView more) {
-  const ByteView pieces[] = {to_rewrite_, more};
-  const std::shared_ptr<File> draft = write_new_file(disk_, kDraftName, pieces);
-  disk_.rename(kDraftName, kName);
+// The last process may have died before its sync, or after one that failed. Null unless these
+// contents are on the medium.
+std::shared_ptr<File> LedgerFile::confirm_old_file(const Bytes& contents) {
+  if (contents_of(disk_, kName) != contents) return nullptr;
+  const std::shared_ptr<File> old = disk_.open(kName);
+  old->sync();
+  old->drop_cache();
   disk_.sync_names();
-  file_ = draft;
-  bytes_ = std::exchange(to_rewrite_, {}).size() + more.size();
+  return contents_of(disk_, kName) == contents ? old : nullptr;
+}
+
+void LedgerFile::rewrite(ByteView more) { adopt(put_in_place(more, 0)); }
+
+std::shared_ptr<File> LedgerFile::put_in_place(ByteView more, uint64_t room) {
+  const ByteView pieces[] = {to_rewrite_, more};
+  std::shared_ptr<File> draft = write_new_file(disk_, kDraftName, pieces);
+  try {
+    if (room > 0) draft->reserve(room);
+  } catch (const DiskFull&) {
+    disk_.remove(kDraftName);
+    throw;
+  }
+  disk_.rename(kDraftName, kName);
+  return draft;
+}
+
+void LedgerFile::adopt(std::shared_ptr<File> file) {
+  disk_.sync_names();
+  bytes_ = room_ends_at_ = file->size();
+  file_ = std::move(file);
+  to_rewrite_ = {};
+}
+
+void LedgerFile::keep_room() try {
+  if (!file_ || bytes_ + room_ / 2 <= room_ends_at_ || room_ == 0) return;
+  file_->reserve(room_);
+  room_ends_at_ = bytes_ + room_;
+} catch (const DiskFull&) {
+  // What is left of it must do.
 }
 
 void LedgerFile::remove_aside() {
@@ -143,18 +203,7 @@ void LedgerFile::check_owner(Disk& disk, uint64_t study_id, const RankName& rank
 std::vector<Term> LedgerFile::read(ByteView contents, uint64_t study_id, const RankName& rank,
                                    protocol::Ledger& ledger) {
   std::vector<Term> promises;
-  try {
-    Decoder decoder(contents);
-    skip_owner(decoder, study_id, rank);
-    while (!decoder.rest().empty()) {
-      const auto update = decode<Update>(next_frame(decoder));
-      if (update.promised > (promises.empty() ? 0 : promises.back()))
-        promises.push_back(update.promised);
-      if (!ledger.merge(update.excerpt)) break;
-    }
-  } catch (const CorruptData&) {
-    // Missing, torn or damaged. No new process is trusted to remember until it has caught up.
-  }
+  replay(contents, study_id, rank, ledger, promises);
   return promises;
 }
 
@@ -172,8 +221,10 @@ void LedgerFile::append(ByteView frame) try {
 } catch (const DiskFull&) {
   // Whatever followed a torn frame would be lost.
   to_rewrite_ = contents_of(disk_, kName).value_or(Bytes());
-  if (to_rewrite_.size() < bytes_) throw DiskError("its copy of the ledger cannot be read back");
+  const bool is_short = to_rewrite_.size() < bytes_;
   to_rewrite_.resize(bytes_);
+  if (is_short || !has_only_sound_frames(to_rewrite_))
+    throw DiskError("its copy of the ledger cannot be read back");
   file_.reset();
   throw;
 }
@@ -194,11 +245,11 @@ void LedgerFile::scrub() const {
   if (!file_) return;
   try {
     file_->drop_cache();
-    const Bytes contents = contents_of(*file_);
-    for (Decoder decoder(contents); !decoder.rest().empty();) next_frame(decoder);
+    if (has_only_sound_frames(contents_of(*file_))) return;
   } catch (const CorruptData&) {
-    throw DiskError("its copy of the ledger is damaged, and will be fetched again on a restart");
+    // It cannot be read.
   }
+  throw DiskError("its copy of the ledger is damaged, and will be fetched again on a restart");
 }
 
 }  // namespace quorra::rank

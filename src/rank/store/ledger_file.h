@@ -24,8 +24,12 @@ class LedgerFile {
   // or damaged frame is lost, as on an old disk. A file that cannot be read is set aside, and is
   // used after all if it can be before the rank has been given any entries. Throws UserError if the
   // disk is someone else's.
-  // If there is no room, the old file stands, and the rewriting is left to write().
-  LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank, protocol::Ledger& ledger);
+  // If it cannot be rewritten, the old file stands. That is appended to if it is sound throughout,
+  // and otherwise the rewriting is left to write().
+  //
+  // `room` is kept set aside at the file's end, so that the rank can vote on a full disk.
+  LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank, protocol::Ledger& ledger,
+             uint64_t room = 0);
 
   // Throws that UserError too, and writes nothing.
   static void check_owner(Disk& disk, uint64_t study_id, const RankName& rank);
@@ -33,6 +37,7 @@ class LedgerFile {
   static std::vector<Term> read(ByteView contents, uint64_t study_id, const RankName& rank,
                                 protocol::Ledger& ledger);
   static constexpr char kName[] = "marks";
+  static constexpr char kAsideName[] = "marks.unreadable";
 
   const std::vector<Term>& recovered_promises() const { return recovered_promises_; }  // ascending
   Term recovered_promise() const {
@@ -40,6 +45,8 @@ class LedgerFile {
   }
   // Appends and syncs. After DiskFull it may be called again, with all that has not been written.
   void write(const Update& update);
+  // Renews the room that is set aside, if half is used and there is more.
+  void keep_room();
   uint64_t bytes() const { return bytes_; }
   // Throws DiskError if the file has been removed or replaced under the running rank, or if
   // one that was set aside can be read now, so that the rank should start again.
@@ -49,10 +56,16 @@ class LedgerFile {
 
  private:
   void rewrite(ByteView more);
+  // Its two halves. Until the first has ended, the old file is unharmed.
+  std::shared_ptr<File> put_in_place(ByteView more, uint64_t room);
+  void adopt(std::shared_ptr<File> file);
+  std::shared_ptr<File> confirm_old_file(const Bytes& contents);
   void append(ByteView frame);
   void remove_aside();
 
   Disk& disk_;
+  const uint64_t room_;
+  uint64_t room_ends_at_ = 0;
   std::shared_ptr<File> file_;  // null while it must be rewritten,
   Bytes to_rewrite_;            // with this
   uint64_t bytes_ = 0;          // that are synced

@@ -39,11 +39,10 @@ std::optional<SegmentHeader> header_at(const File& file, uint64_t offset, uint64
 
 // The first offset from this one on at which a record or an archive might begin, or else the file's
 // size.
-uint64_t find_magic(const File& file, uint64_t offset, bool& read_all) {
+uint64_t find_magic(const File& file, uint64_t size, uint64_t offset, bool& read_all) {
   const Bytes magic = encode(SegmentKind::kRecord), other = encode(SegmentKind::kArchive);
-  for (Bytes chunk; offset + magic.size() <= file.size();
-       offset += chunk.size() - magic.size() + 1) {
-    chunk.resize(std::min<uint64_t>(1 << 16, file.size() - offset));
+  for (Bytes chunk; offset + magic.size() <= size; offset += chunk.size() - magic.size() + 1) {
+    chunk.resize(std::min<uint64_t>(1 << 16, size - offset));
     try {
       file.read(offset, chunk);
     } catch (const Unreadable&) {
@@ -54,10 +53,29 @@ uint64_t find_magic(const File& file, uint64_t offset, bool& read_all) {
         std::min(text_of(chunk).find(text_of(magic)), text_of(chunk).find(text_of(other)));
     if (found != std::string_view::npos) return offset + found;
   }
-  return file.size();
+  return size;
 }
 
 }  // namespace
+
+void Volume::discard(const std::string& name) const try {
+  disk.remove(name);
+} catch (const DiskFault& fault) {
+  spdlog::warn(fault.what());
+} catch (const DiskFull& refusal) {  // on a file system that copies what it changes
+  spdlog::warn(refusal.what());
+}
+
+std::shared_ptr<File> Volume::open_as_stored(const std::string& name) const try {
+  const std::shared_ptr<File> file = disk.open(name);
+  file->sync();
+  file->drop_cache();
+  return file;
+} catch (const DiskFault& fault) {
+  throw Unreadable(fault.what());
+} catch (const DiskFull& refusal) {
+  throw Unreadable(refusal.what());
+}
 
 bool Volume::fits(const SegmentHeader& header, ShardId shard) const {
   const bool keeps = shard < keeping_shards;
@@ -84,28 +102,36 @@ std::map<ShardId, std::shared_ptr<ShardStore>> ShardStore::recover(Volume& volum
     volume.next_file = std::max(volume.next_file.load(), serial + 1);
     auto& store = stores[shard];
     if (!store) store = std::make_shared<ShardStore>(volume, shard);
-    // The last process may have died before its sync, or after one that failed.
-    const std::shared_ptr<File> file = volume.disk.open(name);
-    file->sync();
-    file->drop_cache();
-    if (const Scan scan = store->scan(name, file); !scan.read_all) {
-      spdlog::warn("part of {} cannot be read", name);
-      ++volume.damage_found;
-      StoredFile& stored = store->files_[name];
-      stored.file = file;
-      stored.partly_unscanned = true;
-    } else if (!scan.found_any) {
-      volume.disk.remove(name);
-    } else if (const StoredFile& stored = store->files_.at(name);
-               stored.segments[0]->label().kind == SegmentKind::kArchive &&
-               stored.bytes == file->size() && !volume.disk.may_get_late_writes()) {
-      // It is sound throughout. Archives are never removed, so each restart would add a file.
-      store->archive_.file = file;
-      store->archive_.name = name;
-    }
+    store->recover_file(name);
   }
   volume.disk.sync_names();
   return stores;
+}
+
+void ShardStore::recover_file(const std::string& name) {
+  std::shared_ptr<File> file;
+  Scan found{.read_all = false};
+  try {
+    file = volume_.open_as_stored(name);
+    found = scan(name, file);
+  } catch (const Unreadable& error) {
+    spdlog::warn(error.what());
+  }
+  if (!found.read_all) {
+    spdlog::warn("part of {} cannot be read", name);
+    ++volume_.damage_found;
+    StoredFile& stored = files_[name];
+    stored.file = file;
+    stored.partly_unscanned = true;
+  } else if (!found.found_any) {
+    volume_.discard(name);
+  } else if (const StoredFile& stored = files_.at(name);
+             stored.segments[0]->label().kind == SegmentKind::kArchive &&
+             stored.bytes == found.file_bytes && !volume_.disk.may_get_late_writes()) {
+    // It is sound throughout. Archives are never removed, so each restart would add a file.
+    archive_.file = file;
+    archive_.name = name;
+  }
 }
 
 bool ShardStore::StoredFile::unreadable() const {
@@ -115,16 +141,21 @@ bool ShardStore::StoredFile::unreadable() const {
 ShardStore::Scan ShardStore::scan(const std::string& name, const std::shared_ptr<File>& file,
                                   std::span<const SegmentPtr> known) {
   Scan scan;
+  try {
+    scan.file_bytes = file->size();
+  } catch (const DiskFault&) {
+    return {.read_all = false};
+  }
   std::set<uint64_t> known_offsets;
   for (const SegmentPtr& segment : known) known_offsets.insert(segment->offset());
-  for (uint64_t offset = 0; offset < file->size();) {
+  for (uint64_t offset = 0; offset < scan.file_bytes;) {
     const std::optional<SegmentHeader> header =
         header_at(*file, offset, volume_.study_id, scan.read_all);
     if (!header) {  // torn or damaged; later records may still be sound
-      offset = find_magic(*file, offset + 1, scan.read_all);
+      offset = find_magic(*file, scan.file_bytes, offset + 1, scan.read_all);
       continue;
     }
-    if (header->total_bytes() > file->size() - offset) break;
+    if (header->total_bytes() > scan.file_bytes - offset) break;
     auto segment = std::make_shared<StoredSegment>(file, name, offset, *header, volume_.study_id);
     offset += segment->bytes();
     if (known_offsets.contains(segment->offset())) continue;
@@ -357,7 +388,12 @@ void ShardStore::append_to(Tail& tail, std::span<const SegmentHeader> headers,
   if (!log) {
     const std::string name = new_file_name(tail.suffix);
     log = volume_.disk.create(name);
-    volume_.disk.sync_names();
+    try {
+      volume_.disk.sync_names();
+    } catch (const DiskFull&) {
+      volume_.discard(name);
+      throw;
+    }
     const std::lock_guard lock(mutex_);
     tail.name = name;
   }
@@ -366,7 +402,7 @@ void ShardStore::append_to(Tail& tail, std::span<const SegmentHeader> headers,
     log->append(views_of(pieces));
     log->sync();
   } catch (const DiskFull&) {
-    if (offset == 0) volume_.disk.remove(tail.name);
+    if (offset == 0) volume_.discard(tail.name);
     const std::lock_guard lock(mutex_);
     tail.name.clear();
     throw;
@@ -393,7 +429,7 @@ void ShardStore::extend(const Draft& draft, std::span<const Buffer> pieces) {
   try {
     draft.file->append(views_of(pieces));
   } catch (const DiskError&) {
-    volume_.disk.remove(draft.name);  // the room is better used for the ledger
+    volume_.discard(draft.name);  // the room is better used for the ledger
     throw;
   }
   for (const Buffer& piece : pieces) volume_.bytes_written += piece.size();
@@ -404,13 +440,13 @@ bool ShardStore::adopt(const Draft& draft) {
     draft.file->sync();
     volume_.disk.sync_names();
   } catch (const DiskFull&) {
-    volume_.disk.remove(draft.name);
+    volume_.discard(draft.name);
     throw;
   }
   bool adopted = scan(draft.name, draft.file).found_any;
   const std::lock_guard writing(log_.writing);
   adopted = adopted && !destroyed_;
-  if (!adopted) volume_.disk.remove(draft.name);
+  if (!adopted) volume_.discard(draft.name);
   return adopted;
 }
 
@@ -420,15 +456,20 @@ void ShardStore::scrub() {
     const std::lock_guard lock(mutex_);
     files = files_;
   }
-  const std::vector<std::string> listed = volume_.disk.list();
+  std::optional<std::vector<std::string>> listed;
+  try {
+    listed = volume_.disk.list();
+  } catch (const DiskFault&) {
+    // The files themselves may be sound.
+  }
   for (const auto& [name, stored] : files) {
-    const bool vanished = std::ranges::find(listed, name) == listed.end();
+    const bool vanished = listed && std::ranges::count(*listed, name) == 0;
     for (Tail* tail : {&log_, &archive_}) {
       if (!vanished) break;
       const std::lock_guard writing(tail->writing);
       if (name == tail->name) tail->file.reset();
     }
-    stored.file->drop_cache();
+    if (stored.file) stored.file->drop_cache();
     for (const SegmentPtr& segment : stored.segments) {
       if (vanished) {
         segment->set_damaged();
@@ -439,11 +480,17 @@ void ShardStore::scrub() {
         ++volume_.damage_found;
       }
     }
-    if (stored.partly_unscanned && !vanished && scan(name, stored.file, stored.segments).read_all) {
-      const std::lock_guard lock(mutex_);
-      if (files_.contains(name)) files_.at(name).partly_unscanned = false;
-    }
+    if (stored.partly_unscanned && !vanished) scan_again(name, stored);
   }
+}
+
+void ShardStore::scan_again(const std::string& name, StoredFile stored) try {
+  if (!stored.file) stored.file = volume_.open_as_stored(name);
+  if (!scan(name, stored.file, stored.segments).read_all) return;
+  const std::lock_guard lock(mutex_);
+  if (files_.contains(name)) files_.at(name).partly_unscanned = false;
+} catch (const CorruptData&) {
+  // It still cannot be opened, or has been removed meanwhile.
 }
 
 void ShardStore::destroy() {
@@ -465,7 +512,7 @@ void ShardStore::destroy() {
   }
   for (auto& [name, stored] : files) {
     stored = {};  // first, since a file that is removed while in use must be kept open
-    volume_.disk.remove(name);
+    volume_.discard(name);
   }
   volume_.disk.sync_names();
 }

@@ -28,6 +28,12 @@ struct Volume {
   // much later: one more may have been appended, and another proposed.
   static constexpr Epoch kMostEpochsAhead = 2;
 
+  // Removes a file that would do no harm if it stayed. So it does stay, until the next start, if
+  // the disk will not part with it.
+  void discard(const std::string& name) const;
+  // Opens a file that an earlier process wrote. That may have died before its sync, or after one
+  // that failed, so reads come from the medium. Throws Unreadable if that cannot be arranged.
+  std::shared_ptr<File> open_as_stored(const std::string& name) const;
   // Whether a segment with this header could be in that shard's files.
   bool fits(const SegmentHeader& header, ShardId shard) const;
 };
@@ -96,7 +102,7 @@ class ShardStore {
 
  private:
   struct StoredFile {
-    std::shared_ptr<File> file;
+    std::shared_ptr<File> file;  // null if it has never been opened and synced
     std::vector<SegmentPtr> segments;
     uint64_t bytes = 0;
     bool partly_unscanned = false;  // it may have more segments, where it could not be read
@@ -107,6 +113,7 @@ class ShardStore {
   struct Scan {
     bool found_any = false;
     bool read_all = true;
+    uint64_t file_bytes = 0;
   };
 
   // An epoch that the files rebuild, unless damage has been reported since.
@@ -135,6 +142,8 @@ class ShardStore {
   // Indexes the sound segments in a synced file, other than those that are `known`.
   Scan scan(const std::string& name, const std::shared_ptr<File>& file,
             std::span<const SegmentPtr> known = {});
+  void recover_file(const std::string& name);
+  void scan_again(const std::string& name, StoredFile stored);
   void index(const std::shared_ptr<File>& file, SegmentPtr segment);
 
   Volume& volume_;

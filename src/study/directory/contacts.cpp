@@ -49,7 +49,11 @@ void FileContacts::learn(const std::vector<Address>& coordinators) {
 void FileContacts::announce(const std::string& name, const Address& address,
                             const std::string& url) {
   const std::string line = fmt::format("{} {}\n", address, url);
-  if (try_read_file(folder_ / name) != line) replace_file(folder_ / name, line);
+  try {
+    if (try_read_file(folder_ / name) != line) replace_file(folder_ / name, line);
+  } catch (const FileError& error) {
+    if (!lacks_room(error.code()) || !overwrite_file(folder_ / name, line)) throw;
+  }
 }
 
 void FileContacts::withdraw(const std::string& name) {

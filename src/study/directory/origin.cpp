@@ -136,6 +136,12 @@ void record_origin(const fs::path& study_path) {
   });
 }
 
+void renew_origin(const fs::path& study_path) try {
+  record_origin(study_path);
+} catch (const FileError& error) {
+  if (!lacks_room(error.code())) throw;
+}
+
 Origin examine_origin(const fs::path& study_path) {
   std::error_code missing;
   const char* vouched_for = std::getenv(kOriginalVariable);

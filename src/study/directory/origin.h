@@ -25,6 +25,8 @@ Origin examine_origin(const std::filesystem::path& study_path);
 // Makes this directory an original. Done again, it also exposes any earlier copy that is later
 // written over these very files.
 void record_origin(const std::filesystem::path& study_path);
+// The same for a directory that is in place, which can do without it if the disk is full.
+void renew_origin(const std::filesystem::path& study_path);
 
 // The directory that this one was copied from, if it is still there and has the same secret.
 std::optional<std::filesystem::path> original_of(const std::filesystem::path& study_path);

@@ -1,6 +1,7 @@
 // A rank that is short of disk stays up and serves its maps, and room anywhere frees the study.
 #include <gmock/gmock.h>
 
+#include "sim/known_issue.h"
 #include "sim/simulated_study.h"
 
 namespace quorra::simulated {
@@ -58,6 +59,86 @@ TEST(ShortDisks, RanksStartWithoutAByteToSpareAndAreNamed) {
   EXPECT_THAT(study.query().manifest, SizeIs(10));
 }
 
+// Somebody else takes every byte, and whatever is freed.
+TEST(ShortDisks, NewLeadersShowMapsOnWhollyFullDisks) {
+  SimulatedStudy study({.ranks = 3, .disk_reserve = 20'000, .disk_spare = 20'000});
+  study.complete_runs(0, 3);
+  for (RankMachine& rank : study.ranks) rank.disk().quota = 0;
+  Solver& solver = study.launch(3);
+  await_disks_named(study);
+  expect_ranks_stay_up(study);
+  for (int round = 0; round < 3; ++round) {
+    study.cut_all_power();
+    study.start_all();
+    EXPECT_THAT(study.query().manifest, SizeIs(3));
+    study.world.run_for(100s);
+  }
+
+  for (RankMachine& rank : study.ranks) rank.disk().quota = UINT64_MAX;
+  study.finish(solver);
+  study.complete_runs(4, 10);
+  study.await_rest();
+}
+
+TEST(ShortDisks, NewLeadersShowMapsWhereNoRoomCanBeSetAside) {
+  known_issue("a takeover must write to most ranks' ledgers", [] {
+    SimulatedStudy study({.ranks = 3});
+    study.complete_runs(0, 3);
+    for (RankMachine& rank : study.ranks) rank.disk().quota = 0;
+    study.leader()->start();
+    study.query();
+  });
+}
+
+// The ranks go on in a file of which a part was never stored.
+TEST(ShortDisks, RoomThatIsRefusedOnlyAtTheSyncLosesNothing) {
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    SimulatedStudy study({.seed = seed, .keep_values = seed % 2 == 0, .disk_spare = 4000});
+    study.complete_runs(0, 3);
+    for (RunId run = 3; run < 9; ++run) {
+      Solver& solver = study.launch(run);
+      study.world.run_for(study.world.below(100) * 1ms);
+      for (RankMachine& rank : study.ranks) rank.disk().full_at_sync = study.world.chance(0.7);
+      study.world.run_for(study.world.below(8000) * 1ms);
+      for (RankMachine& rank : study.ranks) ASSERT_TRUE(rank.node().running()) << "seed " << seed;
+      if (run % 2 == 0) {
+        for (RankMachine& rank : study.ranks) rank.cut_power();
+      }
+      for (RankMachine& rank : study.ranks) rank.disk().full_at_sync = false;
+      study.start_all();
+      study.finish(solver);
+    }
+    const Snapshot before = study.query();
+    study.cut_all_power();
+    study.start_all();
+    EXPECT_EQ(study.query().maps, before.maps) << "seed " << seed;
+  }
+}
+
+TEST(ShortDisks, LateShardLeavesHoldersThatAreWhollyFull) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    SimulatedStudy study({.seed = seed,
+                          .keep_values = seed % 2 == 0,
+                          .disk_reserve = 20'000,
+                          .disk_spare = 20'000,
+                          .rank_timeout = 20s});
+    study.complete_runs(0, 3);
+    study.ranks[0].node().pause();
+    study.complete_runs(3, 6);
+    for (RankMachine& rank : study.ranks) {
+      rank.disk().capacity = 0;
+      rank.node().kill();
+      rank.start();
+    }
+    EXPECT_THAT(study.query().manifest, SizeIs(6));
+
+    study.add_rank();
+    study.add_rank();
+    study.complete_runs(6, 10);
+    EXPECT_THAT(study.query().manifest, SizeIs(10)) << "seed " << seed;
+  }
+}
+
 TEST(ShortDisks, ShardsThatAreSeveralEpochsLateCanBeRead) {
   constexpr uint64_t kReserve = 20'000;
   SimulatedStudy study({.ranks = 3, .disk_reserve = kReserve, .rank_timeout = 20s});
@@ -74,6 +155,92 @@ TEST(ShortDisks, ShardsThatAreSeveralEpochsLateCanBeRead) {
   for (RankMachine& rank : study.ranks) rank.disk().capacity = UINT64_MAX;
   study.complete_runs(6, 10);
   study.await_rest();
+}
+
+// Leaves each disk little room or none, visibly or under a quota.
+void tighten_disks(SimulatedStudy& study) {
+  for (RankMachine& rank : study.ranks) {
+    SimulatedDisk& disk = rank.disk();
+    disk.capacity = disk.quota = UINT64_MAX;
+    const uint64_t limit = disk.used_bytes() + study.world.below(4 * study.shape.disk_reserve);
+    (study.world.chance(0.3) ? disk.quota : disk.capacity) = study.world.chance(0.2) ? 0 : limit;
+  }
+}
+
+void free_disks(SimulatedStudy& study) {
+  for (RankMachine& rank : study.ranks) rank.disk().capacity = rank.disk().quota = UINT64_MAX;
+}
+
+Shape tight_shape(uint64_t seed) {
+  return {.seed = seed,
+          .ranks = uint32_t(3 + seed % 3),
+          .runs = 40,
+          .keep_values = seed % 2 == 0,
+          .disk_reserve = 10'000,
+          .disk_spare = 20'000};
+}
+
+void launch_in_turn(SimulatedStudy& study, RunId first, RunId end) {
+  for (RunId run = first; run < end; ++run) {
+    study.launch(run);
+    study.world.run_for(study.world.below(1500) * 1ms);
+  }
+}
+
+// A study that waits adds next to nothing to its ledger, for which there may be little room.
+TEST(ShortDisks, MovesEndAndMapsStayOnTightDisks) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedStudy study(tight_shape(seed));
+    study.complete_runs(0, 6);
+    tighten_disks(study);
+    launch_in_turn(study, 6, 24);
+    const auto entries = [&] {
+      study.query();
+      return study.status().published;
+    };
+    study.world.run_for(120s);
+    const uint64_t settled = entries();
+    study.world.run_for(200s);
+    EXPECT_LE(entries(), settled + 4);  // one more disk may fill, with proposals that failed
+
+    free_disks(study);
+    study.complete_runs(24, 26);
+  }
+}
+
+// Former copies and handoffs then go shard by shard.
+TEST(ShortDisks, NothingIsLostWithADiskWhileShardsMoveOnTightOnes) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedStudy study(tight_shape(seed));
+    study.complete_runs(0, 6);
+    tighten_disks(study);
+    if (study.world.chance(0.5)) study.add_rank();
+    RankMachine& paused = study.world.pick(study.ranks);
+    paused.node().pause();
+    launch_in_turn(study, 6, 10);
+    paused.node().resume();
+    const auto end = RunId(10 + study.world.below(14));
+    launch_in_turn(study, 10, end);
+
+    RankMachine& victim = study.world.pick(study.ranks);
+    study.checker.harm(victim);
+    if (study.world.chance(0.5)) {
+      victim.swap_disk({});
+    } else {
+      for (const std::string& name : victim.disk().list()) {
+        if (study.world.chance(0.5)) victim.disk().make_unreadable(name);
+      }
+    }
+    if (study.world.chance(0.3)) study.cut_all_power();
+    study.start_all();
+    study.world.run_for(30s);
+    free_disks(study);
+    study.world.run_for(30s);
+    study.complete_runs(24, 40);
+    study.query();
+  }
 }
 
 TEST(ShortDisks, NewRanksFreeTheStudy) {
