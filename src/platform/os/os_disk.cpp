@@ -260,8 +260,8 @@ std::unique_ptr<Disk> open_disk(const fs::path& directory, size_t most_descripto
 uint64_t folder_identity(const std::filesystem::path& folder) {
   struct statx status {};
   struct statfs system {};
-  if (statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0 ||
-      statfs(folder.c_str(), &system) != 0) {
+  if (statx(AT_FDCWD, reach(folder).c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0 ||
+      statfs(reach(folder).c_str(), &system) != 0) {
     return 0;
   }
   // Like machines give their own folders like inodes. NFS, Lustre and GPFS may have no more to
