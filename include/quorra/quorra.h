@@ -141,7 +141,10 @@ QUORRA_API quorra_status quorra_finish(quorra_run* run);
 
 /* Gives the attempt up, leaving no trace, and tells the launcher why. Any one rank may call it; the
  * others get QUORRA_ABANDONED from their next call. Waits a few seconds at most. Does nothing if
- * the attempt is already over. */
+ * the attempt is already over.
+ *
+ * If a signal handler or an exit calls this, or quorra_detach, while another call is under way, it
+ * returns at once. That call then stops waiting and fails, and the handle is not freed. */
 QUORRA_API void quorra_abandon(quorra_run* run, const char* reason);
 
 /* Frees the handle, which may be NULL, first abandoning the attempt unless it is over. */

@@ -21,7 +21,7 @@ thread_local const char* last_error = "";
 
 struct Free {
   void operator()(quorra_run* run) const {
-    if (run && !run->inherited()) delete run;
+    if (run && !run->inherited() && !run->in_call()) delete run;
   }
 };
 

@@ -20,6 +20,25 @@ constexpr size_t kLongestReason = 2000;
 constexpr char kInherited[] =
     "this process is a forked child of the one that attached. Send and finish in the parent";
 
+constexpr char kNested[] =
+    "it made a call while another was under way. A signal handler may only abandon or detach";
+constexpr char kAskedInACall[] = "it abandoned or detached while another call was under way";
+
+// Holds the flag, unless it was set already.
+class Turn {
+ public:
+  explicit Turn(std::atomic<bool>& flag) : flag_(flag), taken_(!flag.exchange(true)) {}
+  Turn(const Turn&) = delete;
+  ~Turn() {
+    if (taken_) flag_ = false;
+  }
+  explicit operator bool() const { return taken_; }
+
+ private:
+  std::atomic<bool>& flag_;
+  const bool taken_;
+};
+
 int64_t call_of(Send send) { return int64_t{send.source} << 32 | send.step; }
 
 }  // namespace
@@ -27,14 +46,23 @@ int64_t call_of(Send send) { return int64_t{send.source} << 32 | send.step; }
 template <class Call>
 RunWriter::Result RunWriter::guarded(Call call) {
   if (inherited()) return Failure{QUORRA_BAD_INPUT, kInherited};
+  const Turn turn(in_call_);
+  if (!turn) return Failure{QUORRA_BAD_INPUT, kNested};
   if (ended_) return ended_;
+  end_if_it_fails(call);
+  if (inherited()) return Failure{QUORRA_BAD_INPUT, kInherited};  // forked by a signal handler
+  if (asked_to_abandon_) give_up(kAskedInACall);
+  return epoch_ != 0 ? std::nullopt : ended_;
+}
+
+template <class Call>
+void RunWriter::end_if_it_fails(Call call) {
   try {
     const Time called = Clock::now();
     call();
     in_calls_ += Clock::now() - called;
-    return std::nullopt;
   } catch (const SharedFailure& failure) {
-    if (inherited()) return Failure{QUORRA_BAD_INPUT, kInherited};  // forked by a signal handler
+    if (inherited()) return;
     // The ranks stay until the leader knows, because one that returns may well abort them all.
     if (failure.status == QUORRA_BAD_INPUT || failure.status == QUORRA_FAILED) {
       if (first()) report(failure.reason, failure.status == QUORRA_BAD_INPUT);
@@ -46,7 +74,6 @@ RunWriter::Result RunWriter::guarded(Call call) {
     report(failure.reason);
     end(failure);
   }
-  return ended_;
 }
 
 RunWriter::Result RunWriter::attach(const int64_t* cell_ids, size_t count) {
@@ -142,10 +169,11 @@ void RunWriter::get_admitted() {
   group_.agree(failure_of([&] {
     if (!first()) return;
     transport_->attach({config_.attempt, layout().senders(group_.size())});
-    Waiter(*transport_, config_, options_).until([&](const AsyncTransport::News& news) {
-      if (news.admitted) admitted = *news.admitted;
-      return news.admitted.has_value();
-    });
+    Waiter(*transport_, config_, options_, asked_to_abandon_)
+        .until([&](const AsyncTransport::News& news) {
+          if (news.admitted) admitted = *news.admitted;
+          return news.admitted.has_value();
+        });
   }));
   group_.broadcast(admitted);
   attempt_ = admitted.attempt;
@@ -240,7 +268,7 @@ SolverGroup::Agreement RunWriter::agree(const Result& failure, int64_t call, boo
 void RunWriter::wait_for_room() {
   if (!config_.attempt.unbuffered) return;
   std::optional<Waiter> waiter;
-  if (first()) waiter.emplace(*transport_, config_, options_);
+  if (first()) waiter.emplace(*transport_, config_, options_, asked_to_abandon_);
   const auto has_room = [this](const AsyncTransport::News& news) {
     return store_->has_room(news.dropped_bytes);
   };
@@ -339,7 +367,7 @@ void RunWriter::give_notice() {
 // The other ranks sleep in the reduction, which the first joins whenever it has something to say.
 Epoch RunWriter::wait_for_outcome() {
   std::optional<Waiter> waiter;
-  if (first()) waiter.emplace(*transport_, config_, options_);
+  if (first()) waiter.emplace(*transport_, config_, options_, asked_to_abandon_);
   Epoch epoch = 0;
   while (epoch == 0) {
     const Result failure = failure_of([&] {
@@ -355,7 +383,14 @@ Epoch RunWriter::wait_for_outcome() {
 }
 
 void RunWriter::abandon(std::string_view reason) {
-  if (ended_ || inherited()) return;
+  if (inherited()) return;
+  const Turn turn(in_call_);
+  if (turn) return give_up(reason);
+  asked_to_abandon_ = true;
+}
+
+void RunWriter::give_up(std::string_view reason) {
+  if (ended_) return;
   const std::string text(reason.substr(0, kLongestReason));
   report(group_.size() == 1 ? "the solver gave it up: " + text
                             : fmt::format("rank {} gave it up: {}", group_.rank(), text));

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <unistd.h>
+#include <atomic>
 
 #include "client/derived.h"
 #include "client/shuffle.h"
@@ -26,8 +27,11 @@ class RunWriter {
   Result send(const char* field, int64_t step, const Value* values, size_t count);
   Result refuse_send(std::string_view reason);
   Result finish();
+  // During another call, as from a signal handler, it only asks that call to do so.
   void abandon(std::string_view reason);
 
+  // A signal handler, or an exit on another thread, may find it so. It must not be destroyed then.
+  bool in_call() const { return in_call_; }
   // This is a forked child's copy. Its calls do nothing, and it must never be destroyed: its thread
   // and its group are the parent's.
   bool inherited() const { return getpid() != process_; }
@@ -56,6 +60,9 @@ class RunWriter {
 
   template <class Call>
   Result guarded(Call call);
+  template <class Call>
+  void end_if_it_fails(Call call);
+  void give_up(std::string_view reason);
   void agree_on_config();
   // Returns the fingerprint of the centres in `options`, if any, on the first rank.
   std::optional<study::MeshFingerprint> plan_shuffle(uint32_t place,
@@ -96,6 +103,8 @@ class RunWriter {
   std::vector<uint32_t> rounded_fields_;  // this and the next are as in wire::Progress
   std::vector<protocol::PlaceMesh> place_meshes_;
   Result ended_;
+  std::atomic<bool> in_call_ = false;
+  std::atomic<bool> asked_to_abandon_ = false;
   std::optional<Blocks> blocks_;
   std::optional<StepOrder> step_order_;
   std::map<uint32_t, Shuffle> shuffles_;  // by place

@@ -22,7 +22,7 @@ void check_not_refused(AsyncTransport& transport) {
 
 void Waiter::check() {
   check_not_refused(transport_);
-  if (options_.interrupted && options_.interrupted(options_.interrupted_context)) {
+  if (given_up_ || (options_.interrupted && options_.interrupted(options_.interrupted_context))) {
     throw Failure{QUORRA_UNKNOWN, "it was interrupted while it waited for the study"};
   }
   if (transport_.wait({}, [](const AsyncTransport::News& news) { return news.study_gone; })) {

@@ -10,9 +10,10 @@ namespace quorra::client {
 // time limit for as long as a leader answers.
 class Waiter {
  public:
-  // All three must outlive this object.
-  Waiter(AsyncTransport& transport, const AttachConfig& config, const quorra_options& options)
-      : transport_(transport), config_(config), options_(options) {}
+  // All four must outlive this object.
+  Waiter(AsyncTransport& transport, const AttachConfig& config, const quorra_options& options,
+         const std::atomic<bool>& given_up)
+      : transport_(transport), config_(config), options_(options), given_up_(given_up) {}
 
   // Throws Failure if the attempt has been refused, the study has been silent for too long, or the
   // solver has been interrupted.
@@ -26,6 +27,7 @@ class Waiter {
   AsyncTransport& transport_;
   const AttachConfig& config_;
   const quorra_options& options_;
+  const std::atomic<bool>& given_up_;
   Time last_contact_ = Clock::now();
   bool mentioned_ = false;
 };

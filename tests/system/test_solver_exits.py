@@ -40,6 +40,49 @@ def test_a_solver_may_exit_while_its_attempt_is_open(make_cluster: MakeCluster) 
     assert [ending_of(cluster, run, solver, 30) for run in range(5, 20)] == [7] * 15
 
 
+def test_a_signal_handler_may_give_the_run_up_during_any_call(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(ONE_RANK).up()
+    (cluster.home / "solver.c").write_text(
+        """
+        #include <quorra/quorra.h>
+        #include <signal.h>
+        #include <stdlib.h>
+        #include <unistd.h>
+        static quorra_run* run;
+        static char action;
+        static void detach(void) { quorra_detach(run); }
+        static void stop(int number) {
+          if (action == 'a') quorra_abandon(run, "out of time");
+          if (action == 'd') detach();
+          if (action == 'f' && quorra_finish(run) != QUORRA_OK) quorra_abandon(run, "out of time");
+          if (action == 'e' && !atexit(detach)) exit(7);
+        }
+        int main(int count, char** words) {
+          static int64_t ids[1000];
+          static double values[1000];
+          for (int cell = 0; cell < 1000; ++cell) ids[cell] = cell;
+          if (quorra_attach(NULL, NULL, ids, 1000, &run)) return 1;
+          kill(atoi(words[1]), SIGSTOP);  // so that finish has to wait
+          for (int step = 0; step < 4; ++step) quorra_send_f64(run, "depth", step, values, 1000);
+          action = words[2][0];
+          signal(SIGALRM, stop);
+          ualarm(300000, 0);
+          return quorra_finish(run) == QUORRA_OK ? 2 : 7;
+        }
+        """
+    )
+    flags = [f"-I{ROOT}/include", f"-L{BUILD}/lib", "-lquorra", f"-Wl,-rpath,{BUILD}/lib"]
+    subprocess.run(["cc", "solver.c", *flags, "-o", "solver"], cwd=cluster.home, check=True)
+    rank = cluster.nodes("rank")[0]["pid"]
+    for run, action in enumerate(["abandon", "detach", "finish", "exit"]):
+        solver = ["prlimit", "--core=0", cluster.home / "solver", str(rank), action]
+        try:
+            assert ending_of(cluster, run, solver, 20) == 7, action
+        finally:
+            os.kill(rank, signal.SIGCONT)
+        cluster.wait_until_healthy()
+
+
 def python(source: str) -> list[str]:
     """The alarm ends a solver that nothing else has."""
     return [sys.executable, "-c", "import signal; signal.alarm(100)\n" + textwrap.dedent(source)]
