@@ -48,7 +48,7 @@ Rehearsals on 3 or 4 ranks came first, and found two things that one machine nev
   then, its machine counted 5,448 retransmission timeouts in a like trial, and a throttled link had shown pauses
   doubled six times. The rank's heartbeats still arrive, so the flow looks healthy. The pause is now capped at
   2 s, on Linux 6.15 and later. One repeat had no such run (longest wait 28 s, for the rebuild), but its
-  congestion was milder, so the cause is inferred and not proved. No test covers it.
+  congestion was milder, so the cause is inferred and not proved. [Older kernels now redial](bugs/stalled-link-waits-a-minute-on-older-kernels.md).
 
 What the study itself showed, none of it mended:
 

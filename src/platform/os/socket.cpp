@@ -105,9 +105,8 @@ Socket::Socket(OsLoop& loop, Descriptor socket)
   set_option(number_, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(number_, IPPROTO_TCP, TCP_KEEPIDLE, 30);
   set_option(number_, IPPROTO_TCP, TCP_KEEPINTVL, 5);
-  set_option(number_, IPPROTO_TCP, TCP_USER_TIMEOUT, 60'000);
-  // When every solver resends at once, a few flows lose packet after packet. Their pauses would
-  // double until they outlasted the congestion by a minute. Kernels before 6.15 ignore this.
+  set_patience(1min);
+  // So that a flow that loses packet after packet still tries often. Kernels before 6.15 refuse it.
   set_option(number_, IPPROTO_TCP, kTcpRtoMaxMs, 2000);
   // A run's link is too short-lived for the kernel to tune its window, and a small one makes every
   // read send an update. A large low-water mark widens it for good; SO_RCVBUF would be capped, and
@@ -126,6 +125,10 @@ size_t Socket::read(std::span<const iovec> parts) {
 size_t Socket::write(std::span<const iovec> parts) {
   const msghdr message = message_of(parts);
   return bytes_moved(sendmsg(number_, &message, MSG_NOSIGNAL));
+}
+
+void Socket::set_patience(Duration patience) {
+  set_option(number_, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(patience / 1ms));
 }
 
 void Socket::set_low_water(size_t bytes) {

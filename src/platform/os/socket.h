@@ -45,6 +45,8 @@ class Socket final : public Stream {
   void when_readable(Task ready) { wait(Waitable::wait_read, std::move(ready)); }
   void when_writable(Task ready) { wait(Waitable::wait_write, std::move(ready)); }
 
+  // The connection fails if what was written goes unacknowledged for this long. At first, a minute.
+  void set_patience(Duration patience);
   // Makes the socket readable only once so many bytes have arrived.
   void set_low_water(size_t bytes);
   size_t unread_bytes() const;

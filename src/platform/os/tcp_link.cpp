@@ -6,6 +6,10 @@ namespace quorra::inline platform {
 namespace {
 
 constexpr Duration kOpeningDeadline = 10s;
+// When every solver resends at once, a few flows lose packet after packet. Their pauses would
+// double until they outlasted the congestion by a minute, while the peer's heartbeats still
+// arrived. A new link starts afresh, and any message may be sent again on it.
+constexpr Duration kStallDeadline = 10s;
 // One turn on the loop moves about this many bytes, in at most this many reads.
 constexpr size_t kTurnBytes = 1 << 20;
 constexpr size_t kTurnReads = 4;
@@ -128,6 +132,7 @@ void TcpLink::open_tls() {
 void TcpLink::finish_opening() {
   stage_ = Stage::kOpen;
   handshake_.reset();
+  socket_->set_patience(kStallDeadline);
   last_heard_ = loop_.now();
   if (handlers_) loop_.after({}, task(&TcpLink::receive));
   transmitting_ = outgoing_.bytes() > 0;

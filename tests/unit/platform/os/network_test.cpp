@@ -1,6 +1,9 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <netinet/tcp.h>
 #include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include <list>
 #include <random>
@@ -9,6 +12,14 @@
 #include "platform/os/os_network.h"
 #include "platform/os/tcp_link.h"
 #include "unit/platform/os/harness.h"
+
+// These tests see a kernel from before Linux 6.15, which has no TCP_RTO_MAX_MS.
+extern "C" int setsockopt(int socket, int level, int name, const void* value,
+                          socklen_t size) noexcept {
+  constexpr int kTcpRtoMaxMs = 44, kUnknown = 9999;
+  if (level == IPPROTO_TCP && name == kTcpRtoMaxMs) name = kUnknown;
+  return static_cast<int>(syscall(SYS_setsockopt, socket, level, name, value, size));
+}
 
 namespace quorra::inline platform {
 namespace {
@@ -269,6 +280,24 @@ TEST_F(RealNetwork, ATrickleOfPayloadCountsAsBeingHeard) {
   const Time last = accepted.back().link->last_heard();
   run_for(loop, 10ms);
   EXPECT_EQ(accepted.back().link->last_heard(), last);
+}
+
+TEST_F(RealNetwork, ALinkWhosePacketsAreLostIsGivenUpThoughItsPeerIsHeard) {
+  End& end = dial();
+  end.link->send(Bytes(1), {});
+  ASSERT_TRUE(run_until(loop, [&] { return !accepted.empty() && accepted.back().frames.size(); }));
+  sock_filter drop_if_long[] = {BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0),
+                                BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, 1400, 0, 1),
+                                BPF_STMT(BPF_RET | BPF_K, 0), BPF_STMT(BPF_RET | BPF_K, ~0u)};
+  const sock_fprog filter{std::size(drop_if_long), drop_if_long};
+  for (const int socket : loop.sockets())
+    ASSERT_EQ(setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter), 0);
+
+  end.link->send(Bytes(100'000), {});
+  const Ticker heartbeat(loop, 1s, [&] { accepted.back().link->send(Bytes(1), {}); });
+  EXPECT_TRUE(run_until(
+      loop, [&] { return !end.closed.empty(); }, 40s));
+  EXPECT_THAT(end.frames, testing::Not(testing::IsEmpty()));
 }
 
 TEST_F(RealNetwork, StrangersAreFewAndCannotKeepMembersOut) {
