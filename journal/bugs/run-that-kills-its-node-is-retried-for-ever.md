@@ -8,5 +8,4 @@ ending.
 **Fix.** It does once that run has lost ten.
 
 **Test.** The unit test `Launcher.ARunThatKillsEveryNodeIsGivenUpButOneThatIsUnluckyIsNot`.
-
-**Left.** The count is in the launcher's memory, so a run that takes its launcher down too is never given up.
+The count has since [moved to the ledger](run-is-excused-without-limit.md).

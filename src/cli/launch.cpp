@@ -81,7 +81,8 @@ void check_packs(const study::Study& study, const launcher::Allocation& allocati
 int launch(const Options& options) {
   const std::atomic<bool>& stop = cluster::catch_stop_signals();
   spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %L %v");
-  launcher::Site site = {options.host, "0.0.0.0", launcher::present_allocation()};
+  launcher::Site site = {options.host, "0.0.0.0", launcher::present_allocation(),
+                         cluster::stop_may_be_a_jobs};
   if (site.host.empty()) site.host = site.allocation.this_node;
   const std::string& name = site.allocation.name;
   const std::chrono::seconds patience(options.patience_s);

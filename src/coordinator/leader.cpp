@@ -80,8 +80,10 @@ void Leader::receive(protocol::ChannelId channel_id, wire::Message& message) {
           [&](const wire::Abandon& abandon) { attempts_.receive(channel_id, abandon); },
           [&](const wire::GetRoutes& request) {
             if (!takeover_.complete() || !founded()) return context_.inbound.dismiss(channel_id);
-            if (attempts_.waits_for_ranks(request.token))
-              reach_.hear_complaint(request.unreachable);
+            if (attempts_.waits_for_ranks(request.token) && !request.unreachable.empty()) {
+              attempts_.hear_complaint(request.token);
+              reach_.hear_complaint(request);
+            }
             context_.inbound.send(channel_id, protocol::routes_of(context_.appended()));
           },
           [&](const wire::Hello& hello) { sessions_.receive(channel_id, hello); },
@@ -130,7 +132,7 @@ void Leader::tick() {
     attempts_.exclude_lateness(elapsed);
   }
   if (context_.serving()) attempts_.fence_the_dead();
-  if (takeover_.complete() && founded()) stragglers_.tick(reach_.worth_shedding());
+  if (takeover_.complete() && founded()) stragglers_.tick(reach_);
   if (++ticks_ % (study::kLeaderHeartbeat / study::kLeaderTick) == 0) send_heartbeats();
   if (was_paused) last_with_quorum_ = context_.now();
   yield_if_isolated();

@@ -28,8 +28,7 @@ constexpr auto kTimeForLastWords = 2s;
 constexpr LauncherClock::duration kShortestBackoff = 1s;
 constexpr LauncherClock::duration kLongestBackoff = 2min;
 constexpr char kAllocationEnded[] = "its allocation ended";
-// A run that loses more than this is taken to be what kills them.
-constexpr size_t kNodesLostByChance = 10;
+constexpr uint32_t kDoubtsOfASuspect = protocol::kMostDoubtfulExcuses - 2;
 constexpr size_t kRunLengthsKept = 20;
 constexpr size_t kLogLinesInReason = 4;
 constexpr size_t kLogLinesInEnding = 25;
@@ -116,15 +115,26 @@ LauncherClock::duration Launcher::pause() const {
   return std::clamp<LauncherClock::duration>(ages / jobs / 250, kShortestPause, kLongestPause);
 }
 
-bool Launcher::stop() {
+protocol::Fence Launcher::excused(JobId id, std::string reason, Excuse excuse) {
+  return {.run = id.run,
+          .attempt = id.attempt,
+          .reason = std::move(reason),
+          .counts = false,
+          .doubtful = excuse == Excuse::kDoubtful};
+}
+
+bool Launcher::stop(bool doubtful) {
   try {
     book_.follow(servers_);
     std::vector<protocol::Fence> fences;
     for (const auto& [run, attempt] : book_.open()) {
       if (is_first() ? !attempt.owner.starts_with(kFirstOwner) : attempt.owner != config_.owner)
         continue;
-      fences.push_back(
-          {run, attempt.number, is_first() ? "the study was stopped" : kAllocationEnded, false});
+      const JobId id = {run, attempt.number};
+      const char* const reason = is_first() ? "the study was stopped" : kAllocationEnded;
+      fences.push_back(doubtful && watched_.contains(id)
+                           ? excused(id, "its launcher was told to end", Excuse::kDoubtful)
+                           : excused(id, reason, Excuse::kSure));
     }
     if (!fences.empty()) servers_.fence(fences);
   } catch (const api::ApiError& error) {
@@ -151,8 +161,8 @@ std::string Launcher::wait_reason() const {
     const auto open = book_.open().find(run);
     if (open != book_.open().end()) {
       return fmt::format(
-          "run {} was claimed by \"{}\", and is taken over unless its solver attaches within "
-          "runs.step_timeout",
+          "run {} was claimed by \"{}\", and is taken over unless its solver attaches, or the "
+          "claim is renewed, within runs.step_timeout",
           run, open->second.owner);
     }
   }
@@ -184,6 +194,7 @@ void Launcher::follow_the_ledger() {
   if (std::exchange(in_outage_, false)) {
     spdlog::info("the servers are answering");
     last_outage_ = now_;
+    others_claims_.clear();  // they could not be renewed
     for (auto& [id, seen] : watched_) {
       if (seen.running) seen.outages += now_ - std::max(last_answer_, *seen.running);
     }
@@ -238,7 +249,7 @@ std::optional<protocol::Fence> Launcher::fence_for(const protocol::Attempt& atte
   const JobId id = {attempt.run, attempt.number};
   const auto job = jobs.find(id);
   if (job == jobs.end()) {
-    return protocol::Fence{id.run, id.attempt, "its job was lost while Quorra was down", false};
+    return excused(id, "its job was lost while Quorra was down", Excuse::kDoubtful);
   }
   const Watch& seen = watched_.at(id);
   const bool attached = attempt.state == protocol::Attempt::State::kLive;
@@ -252,8 +263,10 @@ std::optional<protocol::Fence> Launcher::fence_for(const protocol::Attempt& atte
   } else {
     return std::nullopt;
   }
-  return protocol::Fence{id.run, id.attempt, reason + workspace_.quote_log(id, kLogLinesInReason),
-                         to_blame(id, job->second)};
+  reason += workspace_.quote_log(id, kLogLinesInReason);
+  if (const auto excuse = excuse_for(id, job->second)) return excused(id, reason, *excuse);
+  if (met_an_outage(seen)) return excused(id, reason, Excuse::kDoubtful);
+  return protocol::Fence{id.run, id.attempt, reason};
 }
 
 // No solver can attach during an outage, nor in the first moments after one.
@@ -264,27 +277,26 @@ bool Launcher::late_to_attach(const Watch& seen) const {
   return now_ - *seen.running - seen.outages > config_.runs.step_timeout;
 }
 
-// It ended while it waited for the servers, or they used up a good part of its time.
-bool Launcher::is_blameless(JobId id, const JobStatus& status) const {
+std::optional<Launcher::Excuse> Launcher::excuse_for(JobId id, const JobStatus& status) const {
   const Watch& seen = watched_.at(id);
-  if (status.lost_a_node && nodes_lost_.count(id.run) >= kNodesLostByChance) return false;
-  return status.blameless || seen.waited_as ||
-         (status.out_of_time && 10 * seen.outages > status.ran_for);
+  // It ended while it waited for the servers, or they used up a good part of its time.
+  if (seen.waited_as || (status.out_of_time && 10 * seen.outages > status.ran_for))
+    return Excuse::kSure;
+  if (!status.blameless) return std::nullopt;
+  return status.lost_a_node || status.cancelled ? Excuse::kDoubtful : Excuse::kSure;
 }
 
-bool Launcher::to_blame(JobId id, const JobStatus& status) const {
-  const Watch& seen = watched_.at(id);
-  const bool met_an_outage = last_outage_ && *last_outage_ > seen.running.value_or(seen.known);
-  return !is_blameless(id, status) && !met_an_outage;
+bool Launcher::met_an_outage(const Watch& seen) const {
+  return last_outage_ && *last_outage_ > seen.running.value_or(seen.known);
 }
 
 // The servers may have fenced an attempt before we learnt why its job had ended.
 void Launcher::reset_blameless_failures(const Jobs& jobs) {
   std::vector<protocol::Fence> resets;
   for (const auto& [id, status] : jobs) {
-    if (status.state == State::kEnded && is_blameless(id, status) && book_.just_failed(id)) {
-      resets.push_back({id.run, id.attempt, "the solver " + status.how, false});
-    }
+    if (status.state != State::kEnded || !book_.just_failed(id)) continue;
+    if (const auto excuse = excuse_for(id, status))
+      resets.push_back(excused(id, "the solver " + status.how, *excuse));
   }
   if (resets.empty()) return;
   servers_.fence(resets);
@@ -296,7 +308,7 @@ void Launcher::reset_blameless_failures(const Jobs& jobs) {
 void Launcher::excuse_the_departed() {
   std::vector<protocol::Fence> fences;
   const auto excuse = [&](JobId id) {
-    fences.push_back({id.run, id.attempt, kAllocationEnded, false});
+    fences.push_back(excused(id, kAllocationEnded, Excuse::kDoubtful));
   };
   for (const auto& [run, attempt] : book_.open()) {
     if (attempt.state == protocol::Attempt::State::kClaimed &&
@@ -319,12 +331,12 @@ void Launcher::excuse_the_departed() {
   victims_.clear();
 }
 
-// Nothing else ends the claim of a launcher that has gone. If its solver does come after all, it is
-// turned away.
+// Nothing else ends the claim of a launcher that has gone, and such claims may hold every place. If
+// its solver does come after all, it is turned away.
 void Launcher::take_over_lapsed_claims() {
   std::map<JobId, TimePoint> claims;
   std::vector<protocol::Fence> fences;
-  const bool idle = is_first() && watched_.empty() && book_.waiting().empty();
+  const bool idle = is_first() && watched_.empty();
   for (const auto& [run, attempt] : book_.open()) {
     const bool is_minded = attempt.owner.starts_with(kFirstOwner) && peers_.present > 0;
     if (!idle || is_minded || attempt.state != protocol::Attempt::State::kClaimed ||
@@ -332,7 +344,8 @@ void Launcher::take_over_lapsed_claims() {
       continue;
     const JobId id = {run, attempt.number};
     claims[id] = others_claims_.try_emplace(id, now_).first->second;
-    if (now_ - claims[id] > config_.runs.step_timeout)
+    if (now_ - claims[id] > config_.runs.step_timeout &&
+        !book_.was_renewed_within(run, config_.runs.step_timeout))
       fences.push_back({run, attempt.number, "its launcher never started it", false});
   }
   others_claims_ = std::move(claims);
@@ -353,11 +366,13 @@ void Launcher::end_jobs_without_attempts(const Jobs& jobs) {
       } else {
         spdlog::info("run {}, attempt {}: the solver {}", id.run, id.attempt, jobs.at(id).how);
       }
-      if (book_.committed(id) || book_.just_failed(id)) {
+      // If its values did not reach the servers, it may be its node that cannot.
+      const bool is_unexplained =
+          book_.was_doubtful(id) && !jobs.at(id).blameless && !met_an_outage(seen);
+      if (book_.committed(id) || book_.just_failed(id) || is_unexplained) {
         for (const JobId victim : scheduler_.learn_from(id, book_.committed(id)))
           victims_.insert(victim);
       }
-      if (jobs.at(id).lost_a_node) nodes_lost_.insert(id.run);
       scheduler_.forget(id);
       entry = watched_.erase(entry);
     } else {
@@ -465,6 +480,13 @@ void Launcher::start_runs() {
   start(granted);
 }
 
+// A run that brings down its node or its launcher takes its neighbours along, and they are all
+// tried again together. So those that have few excuses left go one at a time, which shows the
+// culprit.
+bool Launcher::is_suspect(RunId run) const {
+  return book_[run].doubtful_attempts >= kDoubtsOfASuspect;
+}
+
 // Every launcher takes the runs in the same order, and an old view of the ledger only shows fewer
 // of them as done. So together they keep to the window, with no agreement but the ledger's.
 std::vector<protocol::Claim> Launcher::choose_runs() {
@@ -479,6 +501,8 @@ std::vector<protocol::Claim> Launcher::choose_runs() {
   const std::vector<RunId>& failing_runs = streak_.failing_runs();
   std::vector<protocol::Claim> claims;
   uint32_t outstanding = book_.outstanding_runs() + book_.failed_runs() - settled_failures_;
+  bool has_suspect = std::ranges::any_of(
+      book_.open(), [this](const auto& open) { return is_suspect(open.first); });
   for (const RunBook::Turn& turn : book_.waiting()) {
     if (claims.size() == wanted || (!failing_runs.empty() && turn.untroubled)) break;
     if (!failing_runs.empty() && std::ranges::find(failing_runs, turn.run) == failing_runs.end())
@@ -486,6 +510,7 @@ std::vector<protocol::Claim> Launcher::choose_runs() {
     if (turn.unlaunched && config_.window != 0 && outstanding++ >= config_.window) break;
     const JobId last = {turn.run, book_[turn.run].attempts};
     if (watched_.contains(last) || scheduler_.room_for(turn.run) <= claims.size()) continue;
+    if (is_suspect(turn.run) && std::exchange(has_suspect, true)) continue;
     claims.push_back({turn.run, last.attempt + 1, config_.owner});
   }
   return claims;

@@ -51,8 +51,8 @@ class Launcher {
   // How long to wait before the next step, unless a notice comes or a job ends.
   LauncherClock::duration pause() const;
   // Gives up the open attempts, at no cost to their runs, and ends every job. False if some jobs
-  // may be left.
-  bool stop();
+  // may be left. `doubtful`: one of the jobs may have asked for it.
+  bool stop(bool doubtful = false);
   // Why runs are not starting, if that is not plain; or empty.
   std::string wait_reason() const;
 
@@ -72,6 +72,9 @@ class Launcher {
     std::optional<protocol::Attempt::State> waited_as;
   };
   using Jobs = std::map<JobId, JobStatus>;
+  enum class Excuse : uint8_t { kSure, kDoubtful };  // see protocol::Fence
+
+  static protocol::Fence excused(JobId id, std::string reason, Excuse excuse);
 
   bool is_first() const { return config_.owner == kFirstOwner; }
   void watch(const Jobs& jobs);
@@ -82,8 +85,8 @@ class Launcher {
   std::optional<protocol::Fence> fence_for(const protocol::Attempt& attempt,
                                            const Jobs& jobs) const;
   bool late_to_attach(const Watch& seen) const;
-  bool is_blameless(JobId id, const JobStatus& status) const;
-  bool to_blame(JobId id, const JobStatus& status) const;
+  std::optional<Excuse> excuse_for(JobId id, const JobStatus& status) const;
+  bool met_an_outage(const Watch& seen) const;
   void reset_blameless_failures(const Jobs& jobs);
   void excuse_the_departed();
   void take_over_lapsed_claims();
@@ -96,6 +99,7 @@ class Launcher {
   Ending out_of_time() const;
   void settle_failures();
   void start_runs();
+  bool is_suspect(RunId run) const;
   std::vector<protocol::Claim> choose_runs();
   void start(const std::vector<protocol::Attempt>& granted);
   const char* how_it_gives_up() const;
@@ -116,7 +120,6 @@ class Launcher {
   CoreTime core_time_;
   PeerNews peers_;
   std::set<JobId> inherited_;                 // the predecessor's jobs that were gone when we came
-  std::multiset<RunId> nodes_lost_;           // once for each attempt that lost one
   std::set<JobId> victims_;                   // of sick nodes, until they have been excused
   std::map<JobId, TimePoint> others_claims_;  // since when each has been all that we wait for
   std::deque<LauncherClock::duration> run_lengths_;  // of the last few that were counted

@@ -1,6 +1,7 @@
 #include "launcher/node.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include "api/client/access.h"
 #include "launcher/doorbell.h"
@@ -27,6 +28,7 @@ class Shift {
       : directory_(directory),
         further_(further),
         stop_(stop),
+        stop_is_doubtful_(site.stop_is_doubtful),
         servers_(servers_over_http(api::api_access(directory), [&stop] { return stop.load(); })),
         work_dirs_(study, directory.path(), directory.credentials(),
                    directory.layout().estimator.planned_runs),
@@ -54,7 +56,7 @@ class Shift {
       }
     }
     post(true);  // first, or further launchers would take up the runs that we give up
-    if (!ending) has_left_jobs_ = !launcher_.stop();
+    if (!ending) has_left_jobs_ = !launcher_.stop(stop_is_doubtful_());
     return ending;
   }
   bool has_left_jobs() const { return has_left_jobs_; }
@@ -104,6 +106,7 @@ class Shift {
   const study::StudyDirectory& directory_;
   const bool further_;
   const std::atomic<bool>& stop_;
+  const std::function<bool()> stop_is_doubtful_;
   std::unique_ptr<Servers> servers_;
   WorkDirs work_dirs_;
   std::unique_ptr<Scheduler> scheduler_;
@@ -141,6 +144,12 @@ std::optional<Ending> run_further_launcher(const study::StudyDirectory& director
         if (std::exchange(said, reason) != reason && !reason.empty()) spdlog::info(reason);
         return !peers.first_has_left() && peers.silence_of_first(LauncherClock::now()) < patience;
       });
+}
+
+double launching_since(const study::StudyDirectory& directory) {
+  struct stat status = {};
+  ::stat(jobs_flag_file(directory).c_str(), &status);
+  return double(status.st_mtim.tv_sec) + 1e-9 * double(status.st_mtim.tv_nsec);
 }
 
 void end_orphaned_jobs(const study::StudyDirectory& directory, const study::Study& study) {

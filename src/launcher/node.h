@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 
 #include "launcher/allocation.h"
 #include "launcher/ending.h"
@@ -15,6 +16,8 @@ struct Site {
   std::string host;       // as solvers reach this machine; if empty, they send no notices
   std::string listen;     // the address to bind, if that is not `host`
   Allocation allocation;  // what it may pack runs into
+  // Whether the signal to stop may have come from a job.
+  std::function<bool()> stop_is_doubtful = [] { return false; };
 };
 
 // The first launcher, of which a study may have only one at a time. Returns when the study has
@@ -31,6 +34,9 @@ std::optional<Ending> run_further_launcher(const study::StudyDirectory& director
                                            const study::Study& study, const Site& site,
                                            std::chrono::seconds patience,
                                            const std::atomic<bool>& stop);
+
+// When the present first launcher began, in seconds by the clock of the study's disk; or else 0.
+double launching_since(const study::StudyDirectory& directory);
 
 // For a stop that comes when the first launcher has been killed: does what it would have done. Call
 // it once that is not running. It does nothing if the last one ended in good order.

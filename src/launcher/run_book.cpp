@@ -35,6 +35,10 @@ void RunBook::claimed(const protocol::Attempt& attempt) {
   open_[attempt.run] = attempt;
 }
 
+bool RunBook::was_renewed_within(RunId run, LauncherClock::duration span) const {
+  return renewed_s_ago_.contains(run) && renewed_s_ago_.at(run) <= seconds(span);
+}
+
 const protocol::Attempt* RunBook::open_attempt(JobId id) const {
   const auto found = open_.find(id.run);
   return found != open_.end() && found->second.number == id.attempt ? &found->second : nullptr;
@@ -47,6 +51,10 @@ bool RunBook::committed(JobId id) const {
 bool RunBook::just_failed(JobId id) const {
   return id.run < runs_.size() && runs_[id.run].last_failed_attempt == id.attempt &&
          !runs_[id.run].given_up;
+}
+
+bool RunBook::was_doubtful(JobId id) const {
+  return id.run < runs_.size() && runs_[id.run].last_doubtful_attempt == id.attempt;
 }
 
 bool RunBook::failed(RunId run) const {
@@ -81,6 +89,7 @@ void RunBook::apply(const AttemptNews& news) {
   cursor_ = news.cursor;
   commit_capacity_ = news.commit_capacity;
   kept_waiting_ = news.kept_waiting;
+  renewed_s_ago_ = news.renewed_s_ago;
   change_settings(news.settings);
   for (const protocol::Attempt& attempt : news.ended) record_end(attempt);
   for (const protocol::Attempt& attempt : news.open) claimed(attempt);
@@ -104,13 +113,15 @@ void RunBook::record_end(const protocol::Attempt& attempt) {
   note_attempt(attempt);
   open_.erase(attempt.run);
   Run& run = runs_[attempt.run];
+  run.doubtful_attempts += attempt.doubtful;
+  if (attempt.doubtful) run.last_doubtful_attempt = attempt.number;
   if (attempt.state == protocol::Attempt::State::kCommitted) {
     run.committed = true;
     ++committed_;
     most_failed_attempts_survived_ = std::max(most_failed_attempts_survived_, run.failed_attempts);
   } else if (attempt.counts) {
     ++run.failed_attempts;
-    run.last_failed_attempt = attempt.number;
+    if (!attempt.doubtful) run.last_failed_attempt = attempt.number;
     run.last_reason = attempt.reason;
   }
   enqueue_if_waiting(attempt.run);

@@ -14,12 +14,14 @@ class RunBook {
  public:
   struct Run {
     uint32_t attempts = 0;
-    uint32_t failed_attempts = 0;  // attempts that count against max_attempts
+    uint32_t failed_attempts = 0;    // attempts that count against max_attempts
+    uint32_t doubtful_attempts = 0;  // see protocol::Fence
+    uint32_t last_doubtful_attempt = 0;
     bool committed = false;
     bool given_up = false;             // its last attempt was final
     bool cancelled = false;            // and that was the user's wish
-    uint32_t last_failed_attempt = 0;  // the last such attempt
-    std::string last_reason;           // why that one was lost
+    uint32_t last_failed_attempt = 0;  // the last that counts, and could yet be excused
+    std::string last_reason;           // why the last that counts was lost
     uint32_t position = 0;             // in the launch order
   };
   // A waiting run's place in the queue. Runs that have lost an attempt come first, so that a
@@ -49,11 +51,14 @@ class RunBook {
   const std::set<Turn>& waiting() const { return waiting_; }
   const std::map<RunId, protocol::Attempt>& open() const { return open_; }
   bool is_kept_waiting(RunId run) const { return kept_waiting_.contains(run); }
+  // Whether the owner of the run's claim has been heard from within this time.
+  bool was_renewed_within(RunId run, LauncherClock::duration span) const;
   // The job's attempt if it is open, or null.
   const protocol::Attempt* open_attempt(JobId id) const;
   bool committed(JobId id) const;
-  // Whether the job's attempt has just been counted against its run.
+  // Whether the job's attempt has just been counted against its run, and could yet be excused.
   bool just_failed(JobId id) const;
+  bool was_doubtful(JobId id) const;
   bool failed(RunId run) const;
   uint32_t committed_runs() const { return committed_; }
   uint32_t failed_runs() const;
@@ -82,6 +87,7 @@ class RunBook {
   std::set<Turn> waiting_;
   std::map<RunId, protocol::Attempt> open_;
   std::set<RunId> kept_waiting_;
+  std::map<RunId, double> renewed_s_ago_;
   uint64_t claims_ = 0;
   uint32_t launched_ = 0;
   uint32_t committed_ = 0;

@@ -43,6 +43,7 @@ struct JobStatus {
   std::chrono::seconds ran_for{};  // from a scheduler that queues
   bool lost_a_node = false;
   bool out_of_time = false;  // it reached its time limit
+  bool cancelled = false;    // by someone else, who may be the job itself
 };
 
 // A job was not started. If `lasting`, trying again will not help until the user acts.
@@ -88,8 +89,8 @@ class Scheduler {
   // For a job that has ended, though its run has not been counted. Returns whether its status now
   // says who was to blame. Cheap to repeat.
   virtual bool look_into(JobId /*id*/) { return true; }
-  // For a job that has ended, and whose run was counted, or else was blamed. Returns the jobs whose
-  // failures now appear to have been their nodes'.
+  // For a job that has ended, and whose run was counted, or else may have been to blame. Returns
+  // the jobs whose failures now appear to have been their nodes'.
   virtual std::vector<JobId> learn_from(JobId /*id*/, bool /*counted*/) { return {}; }
   // Begins to end a job and all that it started. Cheap to repeat.
   virtual void cancel(JobId id) = 0;

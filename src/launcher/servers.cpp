@@ -24,7 +24,8 @@ std::vector<protocol::Attempt> attempts_in(const json& list) {
                         .state = kStates.at(item.at("state")),
                         .reason = item.value("reason", ""),
                         .counts = item.value("counts", false),
-                        .final = item.value("final", false)});
+                        .final = item.value("final", false),
+                        .doubtful = item.value("doubtful", false)});
   }
   return attempts;
 }
@@ -37,8 +38,11 @@ class HttpServers : public Servers {
     const json answer = call_("/v1/attempts?cursor=" + std::to_string(cursor), nullptr);
     const json& settings = answer.at("settings");
     std::set<RunId> kept_waiting;
+    std::map<RunId, double> renewed_s_ago;
     for (const json& attempt : answer.at("open")) {
       if (attempt.contains("kept_waiting")) kept_waiting.insert(attempt.at("run").get<RunId>());
+      if (attempt.contains("renewed_s_ago"))
+        renewed_s_ago[attempt.at("run")] = attempt.at("renewed_s_ago");
     }
     return {.cursor = answer.at("cursor"),
             .ended = attempts_in(answer.at("ended")),
@@ -49,7 +53,8 @@ class HttpServers : public Servers {
                          .paused = settings.at("paused")},
             .waiting = answer.at("runs").at("waiting"),
             .commit_capacity = answer.at("commit_capacity"),
-            .kept_waiting = std::move(kept_waiting)};
+            .kept_waiting = std::move(kept_waiting),
+            .renewed_s_ago = std::move(renewed_s_ago)};
   }
 
   std::vector<protocol::Attempt> claim(const std::vector<protocol::Claim>& claims) override {
@@ -76,7 +81,8 @@ class HttpServers : public Servers {
       list.push_back({{"run", fence.run},
                       {"attempt", fence.attempt},
                       {"reason", fence.reason},
-                      {"counts", fence.counts}});
+                      {"counts", fence.counts},
+                      {"doubtful", fence.doubtful}});
     }
     post_in_parts("/v1/fences", "fences", list);
   }

@@ -2,6 +2,7 @@
 // nothing else.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <set>
 #include <stdexcept>
@@ -20,6 +21,8 @@ struct AttemptNews {
   uint32_t waiting = 0;  // runs
   double commit_capacity = 0;
   std::set<RunId> kept_waiting;  // those of the open ones whose solvers wait for the servers
+  // For claimed attempts: how long ago their owners were heard from, if this leader knows.
+  std::map<RunId, double> renewed_s_ago;
 };
 
 struct ToleranceVerdict {

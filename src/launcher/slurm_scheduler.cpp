@@ -133,6 +133,7 @@ JobStatus slurm_job_status(const std::string& slurm_id, const std::string& state
   }
   status.lost_a_node = state == "NODE_FAIL";
   status.out_of_time = state == "TIMEOUT";
+  status.cancelled = state == "CANCELLED";
   status.how += fmt::format(" (Slurm job {})", slurm_id);
   return status;
 }
@@ -318,14 +319,17 @@ void SlurmScheduler::list_jobs() {
     return;
   }
   obstacle_.reset();
-  listed_ = true;
+  const bool is_first_list = !std::exchange(listed_, true);
   std::set<JobId> seen;
   for (const auto& [id, slurm_id, state, wait_status, ran_for, preempted, nodes, reason] :
        read_squeue(result.output)) {
     JobStatus status = slurm_job_status(slurm_id, state, wait_status);
     status.ran_for = ran_for;
     if (cancelled_.contains(id)) status.blameless = false;  // its attempt had failed already
-    // Slurm lists ended jobs for some minutes: those that we do not know are history.
+    // Slurm lists ended jobs for some minutes: those that we do not know are history. But the
+    // servers have blamed any that were struck down while there was no launcher.
+    const bool was_struck = preempted || state == "PREEMPTED" || status.lost_a_node;
+    if (is_first_list && was_struck) jobs_.try_emplace(id);
     if (status.state == State::kEnded && !jobs_.contains(id)) continue;
     if (state == "COMPLETING") unwanted_.erase(id);  // it is ending for a reason of its own
     if (preempted || state == "SUSPENDED") excuses_[id] = preempted ? "pre-empted" : kSuspended;
@@ -333,6 +337,7 @@ void SlurmScheduler::list_jobs() {
     if (status.state == State::kEnded && excuses_.contains(id)) {
       status.how = fmt::format("was {} (Slurm job {})", excuses_[id], slurm_id);
       status.blameless = true;
+      status.cancelled = false;
     }
     if (status.state == State::kEnded && jobs_.at(id).state == State::kEnded) status = jobs_.at(id);
     if (state == "PENDING") examine_wait(id, slurm_id, reason);

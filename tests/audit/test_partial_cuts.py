@@ -19,6 +19,10 @@ def test_runs_count_when_solvers_cannot_reach_one_host(tmp_path, ranks, options,
     assert_promises_hold(tmp_path, ranks, options, fault)
 
 
+def test_runs_count_when_full_packets_from_solvers_reach_only_one_host(tmp_path):
+    assert_promises_hold(tmp_path, "2,2,2", "", "narrow_path:2:3")
+
+
 def test_a_leader_whose_host_drops_full_packets_makes_way(tmp_path):
     assert_promises_hold(tmp_path, "2,2,2", "", "lossy:leader:big:10")
 

@@ -278,3 +278,22 @@ def test_a_solver_that_only_computes_is_not_silent(make_cluster, timeout):
         "silence_timeout" in result.stderr and "was silent" not in result.stdout + result.stderr
     )
     assert result.returncode == 0 or refused, result.stderr
+
+
+def test_an_attempt_that_ends_its_launcher_is_in_doubt_and_one_that_is_stopped_is_not(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster({"runs": {"count": 1, "max_attempts": 1}})
+    lines = """
+if attempt < 3:
+    os.kill(os.getppid(), [signal.SIGTERM, signal.SIGKILL][attempt - 1])
+    time.sleep(30) if attempt == 1 else os._exit(1)
+hold()"""
+    script_solver(cluster, lines)
+    running = cluster.start_run()
+    wait_until_holding(cluster, 1)
+    running.send_signal(signal.SIGINT)
+    running.wait(60)
+    attempts = runs_of(cluster.up())[0]["attempts"]
+    assert [one.get("doubtful", False) for one in attempts] == [True, True, False]
+    assert not any(one["counts"] for one in attempts)

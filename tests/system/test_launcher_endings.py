@@ -62,6 +62,23 @@ def test_a_dead_launchers_claim_does_not_hold_the_study_for_ever(
     assert ended_or_told, said(cluster)
 
 
+def test_a_queued_jobs_claim_is_kept_while_its_launcher_calls(make_cluster: MakeCluster) -> None:
+    runs = {"count": 2, "step_timeout": "4s", "command": studies.solver()}
+    cluster = make_cluster({"runs": runs}).up()
+    viewer = Viewer(cluster)
+    run = viewer.json("/v1/claims", {"count": 1, "owner": "my script"})["granted"][0]["run"]
+    running = cluster.start_run()
+
+    def renew() -> bool:
+        viewer.json("/v1/claims", {"count": 0, "owner": "my script"})
+        return "my script" in said(cluster)
+
+    wait_until(renew, "the launcher to wait for the claim")
+    within(7, lambda: not renew())
+    assert [one["state"] for one in viewer.json(f"/v1/runs/{run}")["attempts"]] == ["claimed"]
+    assert running.wait(60) == 0
+
+
 def test_reading_a_killed_study_leaves_its_jobs_alone(make_cluster: MakeCluster) -> None:
     cluster = make_cluster({"runs": {"count": 2}})
     script_solver(cluster, "hold()")

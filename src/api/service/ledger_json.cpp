@@ -27,6 +27,7 @@ Json attempt_json(const protocol::Attempt& attempt, const coordinator::Health& h
     json["reason"] = attempt.reason;
     json["counts"] = attempt.counts;
     json["final"] = attempt.final;
+    if (attempt.doubtful) json["doubtful"] = true;
   }
   return json;
 }

@@ -58,6 +58,7 @@ class RouteContext {
   const Credentials credentials;
   LongLists long_lists;
   std::vector<std::weak_ptr<const Call>> waiting_viewers;  // for news of attempts
+  std::map<RunId, Time> claim_renewals;  // when the owner of each run's last claim last called
 
  private:
   void gather(const CallPtr& call, MakeQuery make, Snapshot snapshot);

@@ -139,7 +139,13 @@ void show_attempts(RouteContext& context, const CallPtr& call, const protocol::L
     ended->emplace_back(ledger.attempts_at(run)[number - 1], ledger.state_of(run));
   }
   std::vector<protocol::Attempt> open;
-  for (const RunId run : ledger.running()) open.push_back(ledger.attempts_at(run).back());
+  std::map<RunId, double> renewed_s_ago;
+  for (const RunId run : ledger.running()) {
+    open.push_back(ledger.attempts_at(run).back());
+    const auto renewal = context.claim_renewals.find(run);
+    if (open.back().token == 0 && renewal != context.claim_renewals.end())
+      renewed_s_ago[run] = seconds(std::chrono::steady_clock::now() - renewal->second);
+  }
   Json page = {{"cursor", ledger.ended().size()},
                {"bookmark", context.bookmark(ledger)},
                {"epoch", ledger.epoch()},
@@ -148,9 +154,11 @@ void show_attempts(RouteContext& context, const CallPtr& call, const protocol::L
                {"settings", settings_json(ledger.settings())},
                {"open", Json::array()}};
   const uint32_t slabs = context.study_info.layout.sends();
-  context.offload(call, [call, slabs, page, ended, open]() mutable {
-    for (const protocol::Attempt& one : open)
-      page["open"].push_back(attempt_json(one, call->health, slabs));
+  context.offload(call, [call, slabs, page, ended, open, renewed_s_ago]() mutable {
+    for (const protocol::Attempt& one : open) {
+      Json& attempt = page["open"].emplace_back(attempt_json(one, call->health, slabs));
+      if (renewed_s_ago.contains(one.run)) attempt["renewed_s_ago"] = renewed_s_ago.at(one.run);
+    }
     call->reply(with_list(page, "ended", *ended, [&](const Ended& one) {
       Json attempt = attempt_json(one.first, call->health, slabs);
       attempt["run_state"] = kRunStates[static_cast<size_t>(one.second)];

@@ -74,6 +74,7 @@ void submit_claims(RouteContext& context, const CallPtr& call,
         for (const protocol::Claim& claim : claims) {
           const protocol::Attempt* attempt = find_attempt(ledger, claim.run, claim.attempt);
           if (attempt && attempt->open() && attempt->owner == claim.owner) {
+            context.claim_renewals[claim.run] = call->arrived;
             answer["granted"].push_back(
                 attempt_json(*attempt, call->health, study_info.layout.sends()));
             answer["granted"].back()["claim"] =
@@ -203,6 +204,10 @@ void post_claims(RouteContext& context, const CallPtr& call) {
   if (!body.contains("claims")) {
     const auto choose = [&context, call, count = whole_member(body, "count"),
                          owner = owner_in(body)](const protocol::LedgerState& ledger) {
+      for (const RunId run : ledger.running()) {
+        if (ledger.attempts_at(run).back().owner == owner)
+          context.claim_renewals[run] = call->arrived;
+      }
       submit_claims(context, call, choose_claims(ledger, context.study_info, count, owner));
     };
     return context.read(call, choose);
@@ -220,15 +225,16 @@ void post_fences(RouteContext& context, const CallPtr& call) {
   const Json body = call->body({"fences"});
   std::vector<protocol::Fence> fences;
   for (const Json& one : list_member(body, "fences")) {
-    check_members(one, {"run", "attempt", "reason", "counts"});
+    check_members(one, {"run", "attempt", "reason", "counts", "doubtful"});
     fences.push_back({whole_member(one, "run"), whole_member(one, "attempt", 1),
                       one.value("reason", "its launcher ended it").substr(0, kMostReasonBytes),
-                      one.value("counts", true)});
+                      one.value("counts", true), false, one.value("doubtful", false)});
   }
   std::vector<protocol::Operation> operations(fences.begin(), fences.end());
   for (const protocol::Fence& fence : fences) {
     // The leader may have ended it first, knowing less about why.
-    if (!fence.counts) operations.push_back(protocol::ResetFailures{fence.run, fence.attempt});
+    if (!fence.counts)
+      operations.push_back(protocol::ResetFailures{fence.run, fence.attempt, fence.doubtful});
   }
   context.submit(call, operations, [=, &context](const protocol::LedgerState& ledger) {
     Json attempts = Json::array();

@@ -261,9 +261,10 @@ void be_launcher(Node& node) {
   node.announce(
       {.dir = node.directory().path() / study::Entry::kLauncher, .pid = uint32_t(::getpid())});
   const cluster::HostConfig here = node.spec().host_config;
-  launcher::run_launcher(node.directory(), node.study(),
-                         {here.host, here.listen, cores_for_runs(node)},
-                         cluster::catch_stop_signals());
+  launcher::run_launcher(
+      node.directory(), node.study(),
+      {here.host, here.listen, cores_for_runs(node), cluster::stop_may_be_a_jobs},
+      cluster::catch_stop_signals());
 }
 
 }  // namespace

@@ -41,7 +41,9 @@ void RankStream::dial() {
       network_.connect(rank_),
       protocol::Channel::Handlers{[this](wire::Message& message, Buffer) { receive(message); },
                                   [this](const std::string&) { hang_up(); }, [this] { pump(); }});
-  channel_->send(handlers_.make_opening());
+  wire::OpenStream opening = handlers_.make_opening();
+  opening.filler.resize(wire::kLargestPacket);
+  channel_->send(opening);
 }
 
 void RankStream::hang_up() {
@@ -56,6 +58,7 @@ void RankStream::hang_up() {
 void RankStream::receive(wire::Message& message) {
   if (const auto* grant = std::get_if<wire::Grant>(&message)) accept(*grant);
   failures_ = 0;
+  has_spoken_ = true;
   if (const auto* routes = std::get_if<wire::Routes>(&message)) {
     const auto on_routes = handlers_.on_routes;  // a copy, because it may destroy this object
     on_routes(*routes);

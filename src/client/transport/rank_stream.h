@@ -35,6 +35,9 @@ class RankStream {
 
   // The rank has spoken lately on the present link, or the first link is still young.
   bool healthy() const;
+  // The first of those.
+  bool answers() const { return has_spoken_ && healthy(); }
+  const Address& rank() const { return rank_; }
   size_t granted_shards() const { return cursors_.size(); }
 
  private:
@@ -58,6 +61,7 @@ class RankStream {
   std::optional<protocol::Channel> channel_;
   std::vector<Cursor> cursors_;  // by shard
   uint32_t failures_ = 0;        // since the rank last spoke
+  bool has_spoken_ = false;
   Lifetime lifetime_;
 };
 

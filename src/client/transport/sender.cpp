@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "study/timeouts.h"
+
 namespace quorra::client {
 namespace {
 
@@ -75,6 +77,7 @@ void Sender::route(const wire::Routes& routes) {
 }
 
 void Sender::open_streams() {
+  if (scout_ && (!due_ || primaries_.contains(scout_->rank()))) scout_.reset();
   if (!due_) return streams_.clear();
   doubt_routes_at_ = loop_.now() + jittered(loop_, kDoubtRoutesAfter);
   std::erase_if(streams_, [&](const auto& stream) { return !primaries_.contains(stream.first); });
@@ -132,6 +135,13 @@ void Sender::check_streams() {
     granted += stream.granted_shards();
   }
   for (auto& [keeper, stream] : handoffs_) stream.check_pulse();
+  const auto answers = [](const auto& stream) { return stream.second.answers(); };
+  if (streams_.empty() || std::ranges::any_of(streams_, answers)) {
+    scout_.reset();
+    scout_after_ = Time::max();
+  } else {
+    scout_after_ = std::min(scout_after_, loop_.now() + study::kRankRedialAfter);
+  }
   if (granted >= flushed_.size()) doubt_routes_at_ = loop_.now() + kDoubtRoutesAfter;
   if (!healthy || loop_.now() > doubt_routes_at_) ask_for_routes();
 }
@@ -142,14 +152,32 @@ void Sender::ask_for_routes() {
     wire::GetRoutes request{.token = options_.token};
     for (const auto& [primary, stream] : streams_) {
       if (!stream.healthy()) request.unreachable.push_back(primary);
+      if (stream.answers()) request.reached.push_back(primary);
     }
+    if (scout_ && scout_->answers()) request.reached.push_back(scout_->rank());
     routes_request_.emplace(loop_, network_, contacts_, std::move(request),
                             [this](const wire::Routes& routes) {
                               asking_ = false;
                               route(routes);
+                              send_scout(routes);
                               routes_request_.reset();
                             });
   }));
+}
+
+// The leader moves shards off several hosts only for a sender that is known to reach some other.
+void Sender::send_scout(const wire::Routes& routes) {
+  if (loop_.now() < scout_after_ || (scout_ && scout_->healthy())) return;
+  std::set<Address> others;
+  for (const wire::Route& route : routes.routes) {
+    if (!route.primary.empty() && !primaries_.contains(route.primary)) others.insert(route.primary);
+  }
+  if (others.empty()) return scout_.reset();
+  const auto next = others.upper_bound(scout_ ? scout_->rank() : Address());
+  const wire::OpenStream opening{options_.token, options_.block, routes_version_};
+  scout_.emplace(loop_, network_, next == others.end() ? *others.begin() : *next, retention_,
+                 options_.keep_bytes.has_value(),
+                 RankStream::Handlers{.make_opening = [opening] { return opening; }});
 }
 
 void Sender::note_flushed(ShardId shard, uint32_t sequence) {

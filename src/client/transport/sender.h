@@ -47,6 +47,7 @@ class Sender {
   RankStream::Handlers primary_handlers();
   void check_streams();
   void ask_for_routes();
+  void send_scout(const wire::Routes& routes);
   void note_flushed(ShardId shard, uint32_t sequence);
   void drop_surplus();
   void give_up();
@@ -70,6 +71,8 @@ class Sender {
   size_t routed_shards_ = 0;
   std::map<Address, RankStream> streams_;  // to primaries, while due
   std::map<std::pair<Address, std::vector<ShardId>>, RankStream> handoffs_;  // by keeper and shards
+  std::optional<RankStream> scout_;  // to a rank that it does not need
+  Time scout_after_ = Time::max();   // if none of its primaries has answered by then
   Time doubt_routes_at_;
   bool asking_ = false;
   std::optional<LeaderRequest<wire::Routes>> routes_request_;

@@ -32,8 +32,10 @@ constexpr auto kGraceOfLauncher = 20s;
 constexpr auto kGraceOfOverseers = 45s;
 
 std::atomic<bool> stop_requested;
+std::atomic<pid_t> stop_requester;  // 0 for the kernel
 
-void request_stop(int number) {
+void request_stop(int number, siginfo_t* signal, void* /*context*/) {
+  if (!stop_requested) stop_requester = signal->si_pid;
   stop_requested = true;
   eventfd_write(stop_event(), 1);
   if (number == SIGINT) std::signal(SIGINT, SIG_DFL);
@@ -113,9 +115,21 @@ int stop_event() {
 
 const std::atomic<bool>& catch_stop_signals() {
   QUORRA_CHECK(stop_event() >= 0);  // made now, since a handler must not
-  for (const int number : {SIGINT, SIGTERM}) std::signal(number, request_stop);
-  if (std::signal(SIGHUP, request_stop) == SIG_IGN) std::signal(SIGHUP, SIG_IGN);  // under nohup
+  struct sigaction action = {}, before = {};
+  action.sa_sigaction = request_stop;
+  action.sa_flags = SA_SIGINFO | SA_RESTART;
+  for (const int number : {SIGINT, SIGTERM, SIGHUP}) ::sigaction(number, &action, &before);
+  if (before.sa_handler == SIG_IGN) std::signal(SIGHUP, SIG_IGN);  // under nohup
   return stop_requested;
+}
+
+bool stop_may_be_a_jobs() {
+  const pid_t sender = stop_requester;
+  if (sender == 0) return false;
+  if (::kill(sender, 0) != 0) return errno == ESRCH;
+  const auto environment = try_read_file(fmt::format("/proc/{}/environ", sender));
+  return command_line_of(sender).empty() ||  // a zombie
+         environment.value_or("").find("QUORRA_JOB=") != std::string::npos;
 }
 
 std::optional<int> local_pid(const Roster& roster, const std::string& name) {

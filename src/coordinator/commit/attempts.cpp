@@ -120,6 +120,7 @@ void Attempts::receive(protocol::ChannelId channel_id, const wire::Progress& pro
   watch.last_heard = watch.silent_since = context_.now();
   if (progress.slabs_sent > watch.slabs_sent) {
     watch.slabs_sent = progress.slabs_sent;
+    watch.complaints.reset();
     watch.last_progress = context_.now();
   }
   if (!watch.sealed_at && progress.slabs_sent == watch.slabs_sent) {
@@ -184,6 +185,25 @@ void Attempts::forget(protocol::ChannelId channel_id) {
   if (found == watches_.end()) return;
   Time& silent_since = found->second.silent_since;
   silent_since = std::min(silent_since, context_.now());  // the rest of a rest is not owed
+}
+
+void Attempts::hear_complaint(Token token) {
+  Watch& watch = watches_.at(token);
+  if (!is_cut_off(watch))
+    watch.complaints = {.first = context_.now(), .epoch = context_.appended().epoch()};
+  watch.complaints->last = context_.now();
+}
+
+bool Attempts::is_cut_off(const Watch& watch) const {
+  return watch.complaints && context_.now() - watch.complaints->last < study::kRankRedialAfter;
+}
+
+// Others are cut off too, and no run gets through, so the fault is not this one's.
+bool Attempts::shares_a_cut(const Watch& watch) const {
+  return is_cut_off(watch) && watch.complaints->epoch == context_.appended().epoch() &&
+         std::ranges::any_of(watches_, [&](const auto& other) {
+           return &other.second != &watch && is_cut_off(other.second);
+         });
 }
 
 bool Attempts::in_touch(Token token) const {
@@ -279,7 +299,9 @@ bool Attempts::serve(protocol::ChannelId channel_id, Caller& caller) {
                                                      context_.appended().settings().concurrency});
   }
   if (auto abandon = std::exchange(caller.abandon, std::nullopt)) {
-    fence(caller.token, std::move(abandon->reason), abandon->counts, abandon->bad_input);
+    fence(caller.token, {.reason = std::move(abandon->reason),
+                         .counts = abandon->counts,
+                         .bad_input = abandon->bad_input});
   }
   return false;
 }
@@ -319,10 +341,12 @@ void Attempts::fit_unbuffered_to_staging() {
   const std::optional<uint32_t> slots = sessions_.staging_slots();
   if (!slots || tokens.size() < *slots) return;
   for (Token token : std::span(tokens).subspan(*slots)) {
-    fence(token,
-          "the servers no longer have room for a run that is too big for its solver to keep. It "
-          "will be run again; raise runs.client_memory or server.staging_memory",
-          false);
+    fence(
+        token,
+        {.reason =
+             "the servers no longer have room for a run that is too big for its solver to keep. It "
+             "will be run again; raise runs.client_memory or server.staging_memory",
+         .counts = false});
   }
   // No slot is left for the finished attempts, so their lack of progress is not their fault.
   for (Token token : sealed_) {
@@ -342,7 +366,7 @@ std::string Attempts::why_wait(const Caller& caller) {
       rival->second.last_heard <= caller.first_asked) {
     if (!callers_.contains(rival->second.channel_id) && in_order_for(study::kSolverSilence) &&
         context_.now() - rival->second.silent_since > study::kSolverSilence) {
-      fence(rival->first, "its solver went away, and another has taken up the run", true);
+      fence(rival->first, {.reason = "its solver went away, and another has taken up the run"});
     }
     return "an earlier attempt at this run may still be alive";
   }
@@ -360,13 +384,14 @@ std::string Attempts::why_wait(const Caller& caller) {
   return {};
 }
 
-void Attempts::fence(Token token, std::string reason, bool counts, bool bad_input) {
+void Attempts::fence(Token token, protocol::Fence how) {
   if (std::exchange(watches_.at(token).fencing, true)) return;
   const protocol::Attempt& attempt = *context_.appended().find(token);
-  reason.resize(std::min(reason.size(), kLongestReason));
-  spdlog::info("fencing attempt {} at run {}: {}", attempt.number, attempt.run, reason);
-  sequencer_.submit(
-      protocol::Fence{attempt.run, attempt.number, std::move(reason), counts, bad_input});
+  how.run = attempt.run;
+  how.attempt = attempt.number;
+  how.reason.resize(std::min(how.reason.size(), kLongestReason));
+  spdlog::info("fencing attempt {} at run {}: {}", attempt.number, attempt.run, how.reason);
+  sequencer_.submit(std::move(how));
 }
 
 void Attempts::fence_the_dead() {
@@ -401,23 +426,32 @@ Time Attempts::fence_if_overdue(Token token, const Watch& watch) {
   // A sealed attempt is waiting on the servers, so it gets longer.
   const Duration stall =
       std::max(config.step_timeout, watch.sealed_at ? 10 * config.silence_timeout : Duration{});
+  const bool stalled = context_.now() - watch.last_progress > stall;
   if (context_.now() - watch.silent_since > config.silence_timeout) {
     // One that this leader has never heard may have died of the outage that brought it to power.
-    fence(token,
-          fmt::format("its solver was silent for {:g} s, after {} of {} sends",
-                      seconds(config.silence_timeout), watch.slabs_sent, config.layout.sends()),
-          watch.last_heard && !watch.outlived_its_seal());
-  } else if (watch.sealed_at && context_.now() - watch.last_progress > stall) {
-    fence(token,
-          fmt::format("it had finished, but its values did not reach the servers in {:g} s",
+    fence(token, {.reason = fmt::format("its solver was silent for {:g} s, after {} of {} sends",
+                                        seconds(config.silence_timeout), watch.slabs_sent,
+                                        config.layout.sends()),
+                  .counts = watch.last_heard && !watch.outlived_its_seal(),
+                  .doubtful = !watch.last_heard});
+  } else if (watch.sealed_at && stalled) {
+    fence(token, {.reason = fmt::format(
+                      "it had finished, but its values did not reach the servers in {:g} s",
                       seconds(stall)),
-          false);
-  } else if (watch.last_heard && context_.now() - watch.last_progress > stall) {
-    fence(token,
-          fmt::format("its solver made no progress for {:g} s, after {} of {} sends. If steps "
+                  .counts = false,
+                  .doubtful = !shares_a_cut(watch)});
+  } else if (is_cut_off(watch) && (stalled || context_.now() - watch.complaints->first >
+                                                  std::max(stall, 10 * config.silence_timeout))) {
+    fence(token, {.reason = fmt::format(
+                      "its solver could not reach the server ranks, after {} of {} sends",
+                      watch.slabs_sent, config.layout.sends()),
+                  .counts = false,
+                  .doubtful = !shares_a_cut(watch)});
+  } else if (watch.last_heard && stalled) {
+    fence(token, {.reason = fmt::format(
+                      "its solver made no progress for {:g} s, after {} of {} sends. If steps "
                       "take that long, raise the step timeout",
-                      seconds(stall), watch.slabs_sent, config.layout.sends()),
-          true);
+                      seconds(stall), watch.slabs_sent, config.layout.sends())});
   }
   return std::min(watch.silent_since + config.silence_timeout, watch.last_progress + stall);
 }
@@ -449,9 +483,11 @@ void Attempts::record_silences() {
 }
 
 void Attempts::exclude_outage(Duration outage) {
+  if (in_order_for(kTimerPeriod)) out_of_order_since_ = context_.now();
   const Time now = in_order_since_ = context_.now();
   for (auto& [token, watch] : watches_) {
     if (watch.silent_since < now) watch.silent_since = std::min(now, watch.silent_since + outage);
+    watch.complaints.reset();
     excuse_progress(watch, outage);
   }
 }
@@ -465,6 +501,7 @@ void Attempts::exclude_lateness(Duration lateness) {
 
 void Attempts::exclude_hold_up(Duration span) {
   exclude_lateness(span);
+  for (auto& [token, watch] : watches_) watch.complaints.reset();
   for (const Token token : sealed_) excuse_progress(watches_.at(token), span);
 }
 
@@ -521,6 +558,12 @@ std::set<RunId> Attempts::kept_waiting() const {
   for (const auto& [run, when] : turned_away_) runs.insert(run);
   for (const Token token : sealed_) {
     if (watches_.at(token).outlived_its_seal()) runs.insert(context_.appended().find(token)->run);
+  }
+  // These cannot compute on while the servers take nothing, and their jobs' time runs out.
+  for (const Token token : unbuffered_) {
+    if (context_.now() - in_order_since_ < kTimerPeriod &&
+        in_order_since_ - out_of_order_since_ > study::kTimeToReconnect)
+      runs.insert(context_.appended().find(token)->run);
   }
   return runs;
 }

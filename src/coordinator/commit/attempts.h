@@ -22,6 +22,8 @@ class Attempts {
   void receive(protocol::ChannelId channel_id, const wire::Progress& progress);
   void receive(protocol::ChannelId channel_id, const wire::Abandon& abandon);
   void forget(protocol::ChannelId channel_id);
+  // The attempt waits_for_ranks(), and some of them do not answer it.
+  void hear_complaint(Token token);
 
   // Only while serving.
   void step();
@@ -71,6 +73,12 @@ class Attempts {
     Time at;
     uint32_t slabs_sent = 0;
   };
+  // An unbroken series of them, with neither progress nor an outage between.
+  struct Complaints {
+    Time first;
+    Time last;
+    Epoch epoch = 0;  // at the first
+  };
   // One live attempt.
   struct Watch {
     protocol::ChannelId channel_id = 0;
@@ -87,6 +95,7 @@ class Attempts {
     wire::HandOff order;          // likewise
     std::optional<Time> sealed_at;
     std::vector<uint32_t> rounded_fields;
+    std::optional<Complaints> complaints;
     bool fencing = false;
 
     // Its solver was still there, well after it had done its part.
@@ -117,7 +126,10 @@ class Attempts {
   void offer_rest(Token token, Watch& watch);
   void send_step_timer(const Watch& watch);
   void record_silences();
-  void fence(Token token, std::string reason, bool counts, bool bad_input = false);
+  bool is_cut_off(const Watch& watch) const;
+  bool shares_a_cut(const Watch& watch) const;
+  // It fills in the run and the attempt.
+  void fence(Token token, protocol::Fence how);
 
   LeaderContext& context_;
   const RankSessions& sessions_;
@@ -133,7 +145,8 @@ class Attempts {
   Time last_unbuffered_at_;  // when an unbuffered attempt was last seen to be live
   const Time began_ = context_.now();
   Time in_order_since_ = began_;
-  Time next_look_;  // for attempts that are overdue
+  Time out_of_order_since_ = began_;  // the last time
+  Time next_look_;                    // for attempts that are overdue
   Time timers_saved_at_;
   Sequencer::Ticket timers_ticket_ = 0;
   std::optional<LinkRoom> link_room_;  // in this step

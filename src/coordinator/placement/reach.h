@@ -1,7 +1,7 @@
 #pragma once
 
 #include <map>
-#include <span>
+#include <set>
 #include <vector>
 
 #include "coordinator/commit/epochs.h"
@@ -15,14 +15,18 @@ class Reach {
   Reach(const LeaderContext& context, const RankSessions& sessions, const Epochs& epochs)
       : context_(context), sessions_(sessions), epochs_(epochs) {}
 
-  // From a solver that can get no further without these primaries.
-  void hear_complaint(std::span<const Address> unreachable);
+  // From a solver that can get no further without the primaries that it names.
+  void hear_complaint(const wire::GetRoutes& complaint);
   void tick();
 
   // Those that solvers have tried in vain for longer than going round them should take.
   std::vector<RankName> out_of_reach() const;
-  // The same, unless there are complaints about several hosts, however new they are.
+  // The same, if there are complaints about only one host, however new they are; or if
+  // reaches_some().
   std::vector<RankName> worth_shedding() const;
+  // Whether a solver that complains is answered by a host of which nobody does. Its own network is
+  // then not all that is at fault, and there is somewhere for the shards to go.
+  bool reaches_some() const;
 
  private:
   // An unbroken series.
@@ -31,11 +35,14 @@ class Reach {
     Time last;
   };
 
+  std::set<std::string_view> hosts_complained_of() const;
+
   const LeaderContext& context_;
   const RankSessions& sessions_;
   const Epochs& epochs_;
   Epoch epoch_ = 0;
   std::map<RankName, Complaints> complaints_;
+  std::map<RankName, Time> reached_;  // when a solver that complained last said so
 };
 
 }  // namespace quorra::coordinator

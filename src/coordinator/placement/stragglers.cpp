@@ -30,13 +30,14 @@ std::string example(const RankName& rank, std::span<const Delay> delays,
 
 }  // namespace
 
-void Stragglers::tick(std::span<const RankName> out_of_reach) {
+void Stragglers::tick(const Reach& reach) {
   if (context_.now() - speed_tested_at_ >= kSpeedTestPeriod) {
     judge_speed_tests();
     send_speed_tests();
   }
   Observation seen = observer_.observe();
-  for (const RankName& name : out_of_reach) seen.ranks.at(name).out_of_reach = true;
+  for (const RankName& name : reach.worth_shedding()) seen.ranks.at(name).out_of_reach = true;
+  seen.solvers_reach_some = reach.reaches_some();
   const std::vector<RankName> causes = shedder_.observe(context_.now(), seen);
   note_late_shards(seen.delays, causes);
   for (auto& [name, rank] : sessions_.views()) {

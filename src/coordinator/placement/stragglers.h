@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "coordinator/placement/observer.h"
+#include "coordinator/placement/reach.h"
 
 namespace quorra::coordinator {
 
@@ -21,8 +22,7 @@ class Stragglers {
         observer_(context, sessions, epochs, placement),
         shedder_(context.config.replicas) {}
 
-  // `out_of_reach` are the ranks that solvers cannot reach.
-  void tick(std::span<const RankName> out_of_reach);
+  void tick(const Reach& reach);
   void receive(protocol::ChannelId channel_id, const wire::SpeedTest& speed_test);
 
   // Leaves out those that have been late for only a moment.

@@ -92,6 +92,8 @@ struct ComparePlaces {
   QUORRA_FIELDS(token, places)
 };
 
+constexpr uint32_t kMostDoubtfulExcuses = 10;
+
 // Ends an open attempt, so that it can never be committed.
 struct Fence {
   RunId run = 0;
@@ -101,7 +103,10 @@ struct Fence {
   // The library refused what the solver gave it. If it does so twice for the same reason, more
   // attempts would fare no better, and the run is given up.
   bool bad_input = false;
-  QUORRA_FIELDS(run, attempt, reason, counts, bad_input)
+  // If it does not count: the run may yet have been the cause, as when its node died under it. Only
+  // kMostDoubtfulExcuses of a run's attempts are excused so, or it might be tried for ever.
+  bool doubtful = false;
+  QUORRA_FIELDS(run, attempt, reason, counts, bad_input, doubtful)
 };
 
 // Gives up a run that is waiting or running, as if it had failed on every attempt.
@@ -124,8 +129,9 @@ struct Commit {
 // Stops a fenced attempt from counting against max_attempts, so that its run can be tried again.
 struct ResetFailures {
   RunId run = 0;
-  uint32_t attempt = 0;  // 0 for all that the run has had so far, even a final one
-  QUORRA_FIELDS(run, attempt)
+  uint32_t attempt = 0;   // 0 for all that the run has had so far, even a final one
+  bool doubtful = false;  // for one attempt: see Fence
+  QUORRA_FIELDS(run, attempt, doubtful)
 };
 
 // Changes only the settings that it names, so that two changes at once cannot undo each other.

@@ -217,7 +217,8 @@ void LedgerState::apply(const Fence& fence) {
         return earlier.counts && earlier.reason == fence.reason;
       });
   attempt.reason = fence.reason;
-  attempt.counts = fence.counts;
+  attempt.counts = true;
+  if (!fence.counts) excuse(attempt, fence.doubtful);
   for (auto& [place, shared] : meshes_) shared.runs.erase(fence.run);
   end(attempt, Attempt::State::kFenced);
 }
@@ -272,9 +273,20 @@ std::set<uint32_t> LedgerState::rounded_fields(Epoch epoch) const {
 void LedgerState::apply(const ResetFailures& reset) {
   if (!attempts_.contains(reset.run)) return;
   for (Attempt& attempt : attempts_[reset.run]) {
-    if (reset.attempt == 0 || (reset.attempt == attempt.number && !attempt.final))
-      attempt.counts = attempt.final = false;
+    if (reset.attempt == 0) attempt.counts = attempt.final = attempt.doubtful = false;
+    if (reset.attempt == attempt.number && attempt.counts && !attempt.final && !attempt.doubtful)
+      excuse(attempt, reset.doubtful);
   }
+}
+
+void LedgerState::excuse(Attempt& attempt, bool doubtful) {
+  const auto earlier = std::ranges::count_if(attempts_[attempt.run], &Attempt::doubtful);
+  attempt.doubtful = doubtful;
+  attempt.counts = doubtful && earlier >= kMostDoubtfulExcuses;
+  if (!attempt.counts) return;
+  attempt.reason += fmt::format(
+      "\n  The run had lost {} attempts in such ways already, so it is taken to be the cause.",
+      earlier);
 }
 
 void LedgerState::apply(const Appoint& appoint) {

@@ -19,10 +19,11 @@ struct Attempt {
   std::string owner;    // from the Claim, if there was one
   State state = State::kClaimed;
   bool unbuffered = false;
-  Epoch epoch = 0;      // when committed
-  std::string reason;   // when fenced
-  bool counts = false;  // when fenced: against max_attempts
-  bool final = false;   // when fenced: its run was given up, whatever attempts it had left
+  Epoch epoch = 0;        // when committed
+  std::string reason;     // when fenced
+  bool counts = false;    // when fenced: against max_attempts
+  bool final = false;     // when fenced: its run was given up, whatever attempts it had left
+  bool doubtful = false;  // when fenced: see Fence
 
   bool open() const { return state == State::kClaimed || state == State::kLive; }
 };
@@ -133,6 +134,7 @@ class LedgerState {
   std::string why_refused(const Admit& admit) const;
   void hold_to_one_mesh(const Attempt& attempt, const PlaceMesh& given);
   Attempt& open_attempt(RunId run);
+  void excuse(Attempt& attempt, bool doubtful);
   void end(Attempt& attempt, Attempt::State state);
 
   uint64_t index_ = 0;

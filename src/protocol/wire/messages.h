@@ -46,6 +46,8 @@ struct Coordinators {
 // The leader greets a rank, and keeps in touch, with so much filler. A path that loses full-size
 // packets, as with a wrong MTU, then counts as cut, although short messages would get through.
 constexpr size_t kFullPacket = 1500;
+// A sender opens each link with so much, since its values will fill even a jumbo frame.
+constexpr size_t kLargestPacket = 9000;
 
 // The leader's ledger lacks an entry that the caller has seen published. It has been deposed, or
 // every disk of the study has been rolled back.
@@ -158,7 +160,8 @@ struct Outcome {
 struct GetRoutes {
   Token token = 0;
   std::vector<Address> unreachable;  // the primaries that are not answering this sender
-  QUORRA_FIELDS(token, unreachable)
+  std::vector<Address> reached;      // and ranks that are, whether it needs them or not
+  QUORRA_FIELDS(token, unreachable, reached)
 };
 
 // ---- A sender and a primary or keeper ----
@@ -173,7 +176,8 @@ struct OpenStream {
   std::vector<ShardId> handoffs;
   // The run's predicted finish. The message is repeated if that proves wrong.
   uint32_t finishes_in_ms = 0;
-  QUORRA_FIELDS(token, shards, routes_version, handoffs, finishes_in_ms)
+  Bytes filler;  // in the first on a link: see kLargestPacket
+  QUORRA_FIELDS(token, shards, routes_version, handoffs, finishes_in_ms, filler)
 };
 
 struct Wanted {

@@ -83,6 +83,23 @@ def lossy(lab, who="any", rule="30", seconds=30):
     lab.heal()
 
 
+def narrow_path(lab, *whom):
+    """Full packets are lost between the solvers and these hosts, and nowhere else."""
+    hosts = [pick(lab, who) for who in whom]
+    for host in hosts:
+        rule = f"ip saddr {lab.client.ip} tcp dport {{ {ports_of_ranks(lab, host)} }}"
+        chain = f"type filter hook input priority 0; {rule} meta length > 1400 drop;"
+        host.shell(f"nft 'table inet narrow {{ chain input {{ {chain} }}; }}'")
+    keeps_going(lab, f"the path to {hosts} became narrow", 10)
+    for host in hosts:
+        host.shell("nft delete table inet narrow")
+
+
+def ports_of_ranks(lab, host):
+    ranks = [one for one in lab.status()["nodes"] if one["name"].startswith("rank")]
+    return ",".join(one["address"].rpartition(":")[2] for one in ranks if one["host"] == host.ip)
+
+
 def shows_nothing_old(lab, host, seconds):
     """That host's status may say that the study waits, but must not count too few runs."""
     end, owed = now() + seconds, len(lab.acknowledged())

@@ -92,8 +92,38 @@ TEST(MakingWay, CoordinatorsKeepTheirPostsWhileEtcdLosesRenewals) {
   study.complete_runs(2, 4);
 }
 
-Solver& launch_cut_off(SimulatedStudy& study, RunId run, const std::vector<size_t>& ranks) {
-  Solver& solver = study.launch(run);
+TEST(MakingWay, LeasesAreReplacedThoughEtcdAlsoPausesAndForgets) {
+  for (uint64_t seed = 0; seed < 30; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedStudy study({.seed = seed, .coordinators = 3});
+    begin(study);
+    World& world = study.world;
+    for (int fault = 0; fault < 12; ++fault) {
+      study.etcd.serves_renewals = world.chance(0.2);
+      study.etcd.unknown_chance = world.chance(0.3) ? 0.3 : 0;
+      study.etcd.set_available(world.chance(0.7));
+      if (world.chance(0.4)) study.etcd.forget(1 + world.below(8));
+      if (world.chance(0.1)) study.etcd.forget_everything();
+      Node& node = study.coordinators[world.below(3)].node();
+      if (world.chance(0.3)) node.pause();
+      world.run_for(world.around(2s));
+      node.resume();
+    }
+    study.etcd.serves_renewals = seed % 2;
+    study.etcd.unknown_chance = 0;
+    study.etcd.set_available(true);
+    study.complete_runs(2, 4);
+    world.run_for(30s);
+    const Term term = study.status().term;
+    world.run_for(30s);
+    EXPECT_EQ(study.status().term, term);
+    EXPECT_THAT(study.status().coordinators, testing::SizeIs(3));
+  }
+}
+
+Solver& launch_cut_off(SimulatedStudy& study, RunId run, const std::vector<size_t>& ranks,
+                       bool unbuffered = false) {
+  Solver& solver = study.launch(run, {.unbuffered = unbuffered});
   for (const size_t rank : ranks) cut(study, solver.node(), study.ranks[rank].node());
   return solver;
 }
@@ -115,6 +145,56 @@ TEST(OutOfReach, RunsGoRoundAHostThatSolversCannotReach) {
     study.await(
         "all to be well again", [&] { return study.status().fully_replicated; }, 15min);
   }
+}
+
+TEST(OutOfReach, RunsGoRoundSeveralHostsIfSolversReachAnother) {
+  const std::pair<Shape, std::vector<size_t>> cases[] = {
+      {{.ranks = 3}, {0, 1}},
+      {{.ranks = 3, .replicas = 3}, {0, 2}},
+      {{.ranks = 4}, {0, 1}},  // all that one sender needs, and none that the other does
+      {{.ranks = 6, .ranks_per_host = 2}, {2, 3, 4, 5}}};
+  for (const auto& [shape, ranks] : cases) {
+    for (const bool unbuffered : {false, true}) {
+      SimulatedStudy study(shape);
+      begin(study);
+      for (RunId run = 2; run < 6; ++run) {
+        int attempts = 1;  // an unbuffered one is lost if shards move that it has sent values to
+        while (!study.finish(launch_cut_off(study, run, ranks, unbuffered)).counted)
+          ASSERT_TRUE(unbuffered && ++attempts < 5);
+        study.world.run_for(7s);
+      }
+    }
+  }
+}
+
+TEST(OutOfReach, RunWhoseValuesNeverArriveIsGivenUpAtLast) {
+  for (const bool unbuffered : {false, true}) {
+    SimulatedStudy study({.step_timeout = 1min});
+    begin(study);
+    study.submit({protocol::Amend{.max_attempts = 1}});
+    for (uint32_t attempt = 0; attempt <= protocol::kMostDoubtfulExcuses; ++attempt) {
+      ASSERT_EQ(study.state_of(2), protocol::RunState::kWaiting);
+      Solver& solver = launch_cut_off(study, 2, {0, 1, 2}, unbuffered);
+      study.checker.excuse(solver.token());
+      study.await(
+          "its end", [&] { return solver.outcome().has_value(); }, 30min);
+    }
+    EXPECT_EQ(study.state_of(2), protocol::RunState::kFailed);
+  }
+}
+
+TEST(OutOfReach, RunsAreNeverBlamedForACutThatTheyShare) {
+  SimulatedStudy study({.step_timeout = 1min});
+  begin(study);
+  study.submit({protocol::Amend{.max_attempts = 1}});
+  for (uint32_t attempt = 0; attempt < protocol::kMostDoubtfulExcuses + 2; ++attempt) {
+    Solver& one = launch_cut_off(study, 2, {0, 1, 2});
+    Solver& other = launch_cut_off(study, 3, {0, 1, 2});
+    for (const Solver* solver : {&one, &other}) study.checker.excuse(solver->token());
+    study.await(
+        "their ends", [&] { return one.outcome() && other.outcome(); }, 30min);
+  }
+  for (const RunId run : {2, 3}) EXPECT_EQ(study.state_of(run), protocol::RunState::kWaiting);
 }
 
 TEST(OutOfReach, SolverThatReachesNoHostIsNamedAndMovesNoShard) {
@@ -151,6 +231,17 @@ TEST(OutOfReach, RankThatKeepsCallingButHearsNothingLosesItsShards) {
   study.submit({}, [&](const protocol::LedgerState& ledger) {
     EXPECT_FALSE(ledger.loads().contains(study.ranks[1].name()));
   });
+}
+
+TEST(KeptWaiting, UnbufferedAttemptIsWhileNothingCanBeCommitted) {
+  SimulatedStudy study({.ranks = 4});
+  begin(study);
+  study.start_run(2, 1, {.unbuffered = true});
+  study.world.run_for(5s);
+  EXPECT_THAT(study.status().kept_waiting, testing::IsEmpty());
+  for (const size_t rank : {0, 1}) study.ranks[rank].node().pause();
+  study.world.run_for(20s);
+  EXPECT_THAT(study.status().kept_waiting, testing::ElementsAre(2));
 }
 
 TEST(OutOfReach, TwoRanksThatNeedEachOtherAreNamed) {

@@ -137,6 +137,57 @@ TEST(Launcher, ARunThatKillsEveryNodeIsGivenUpButOneThatIsUnluckyIsNot) {
   EXPECT_EQ(study.committed(), 2);
 }
 
+TEST(Launcher, LostNodesAreRememberedByLaterLaunchersUntilTheRunIsRetried) {
+  ModelStudy study({2, 2, 1});
+  study.fate = [](JobId id) { return Fate{id.run == 0 ? Fate::kKillsItsNode : Fate::kFinishes}; };
+  for (int life = 0; life < 20 && !study.run_for(25s); ++life) study.restart_launcher();
+  EXPECT_EQ(study.ledger.state_of(0), protocol::RunState::kFailed);
+  EXPECT_EQ(study.ledger.attempts_at(0).size(), 11);
+  EXPECT_THAT(study.ledger.attempts_at(0).back().reason, HasSubstr("taken to be the cause"));
+
+  study.submit(protocol::ResetFailures{0});
+  study.fate = [](JobId id) {
+    return Fate{id.attempt < 22 ? Fate::kKillsItsNode : Fate::kFinishes};
+  };
+  study.restart_launcher();
+  EXPECT_EQ(outcome_of(study), Outcome::kComplete);
+}
+
+TEST(Launcher, ARunThatKillsItsLauncherIsGivenUpAndTheRunsThatDieWithItAreNot) {
+  for (const bool politely : {false, true}) {
+    ModelStudy study({6, 4, 1});
+    int lives = 0;
+    for (; lives < 200 && !study.run_for(2s); ++lives) {
+      if (!study.has_job_of(2)) continue;
+      politely ? void(study.launcher().stop(true)) : study.lose_all_jobs();
+      study.restart_launcher();
+    }
+    EXPECT_LT(lives, 200);
+    EXPECT_EQ(study.ledger.state_of(2), protocol::RunState::kFailed);
+    EXPECT_EQ(study.committed(), 5);
+  }
+}
+
+TEST(Launcher, ANodeIsDoubtedIfValuesFromItDoNotReachTheServers) {
+  ModelStudy study({1, 1, 1});
+  study.run_for(1s);
+  study.submit(protocol::Fence{.run = 0, .attempt = 1, .counts = false, .doubtful = true});
+  EXPECT_EQ(outcome_of(study), Outcome::kComplete);
+  EXPECT_THAT(study.nodes_doubted_for, ::testing::ElementsAre(JobId{0, 1}));
+}
+
+TEST(Launcher, NoNumberOfStopsOrPreemptionsCountsAgainstARun) {
+  ModelStudy study({1, 1, 1});
+  for (int round = 0; round < 30; ++round) {
+    study.run_for(2s);
+    study.preempt(study.started.back());
+    study.run_for(2s);
+    study.stop();
+    study.restart_launcher();
+  }
+  EXPECT_EQ(outcome_of(study), Outcome::kComplete);
+}
+
 TEST(Launcher, HungSolversAreEndedBeforeAttachingAndAfterFinishing) {
   ModelStudy study({3, 2, 2});
   study.fate = [](JobId id) {
@@ -195,6 +246,23 @@ TEST(Launcher, NamesAndThenTakesOverAClaimWhoseSolverNeverAttaches) {
   EXPECT_TRUE(study.run_for(2h));
   EXPECT_EQ(study.committed(), 5);
   EXPECT_EQ(study.failed_attempts(), 0);
+}
+
+TEST(Launcher, LeavesAQueuedJobsClaimAloneWhileItsOwnerRenewsIt) {
+  ModelStudy study({5, 2, 1});
+  study.submit(protocol::Claim{3, 1, "the lab's own"});
+  study.renewed_s_ago[3] = 60;
+  EXPECT_FALSE(study.run_for(5h));
+  EXPECT_TRUE(study.ledger.attempts_at(3)[0].open());
+  study.renewed_s_ago[3] = 2 * 3600;
+  EXPECT_TRUE(study.run_for(1min));
+}
+
+TEST(Launcher, TakesOverLapsedClaimsThatHoldEveryPlace) {
+  ModelStudy study({5, 2, 1});
+  for (const RunId run : {1, 3}) study.submit(protocol::Claim{run, 1, "the lab's own"});
+  EXPECT_TRUE(study.run_for(2h));
+  EXPECT_EQ(study.committed(), 5);
 }
 
 TEST(Launcher, BacksOffWhileStartsAreRefusedAndStopsIfThatWillLast) {

@@ -59,6 +59,9 @@ class ModelStudy : Servers, Scheduler, Workspace {
     ledger.apply({.operations = {std::move(operation)}});
   }
 
+  bool has_job_of(RunId run) const {
+    return std::ranges::any_of(jobs_, [&](const auto& job) { return job.first.run == run; });
+  }
   size_t jobs() const { return jobs_.size(); }
   size_t committed() const { return ledger.manifest(ledger.epoch()).size(); }
   double seconds() const { return std::chrono::duration<double>(now_ - kStart).count(); }
@@ -77,11 +80,13 @@ class ModelStudy : Servers, Scheduler, Workspace {
   std::optional<size_t> allocation;            // its slots
   bool loses_next_claim_answer = false;
   std::optional<StartRefused> refusal;
+  std::map<RunId, double> renewed_s_ago;
   size_t enough_runs = SIZE_MAX;  // to meet the tolerances
 
   protocol::LedgerState own_ledger{1};
   protocol::LedgerState& ledger = own_ledger;
   std::vector<JobId> started;
+  std::vector<JobId> nodes_doubted_for;
   std::vector<size_t> judged;  // the run counts
   size_t refused = 0;
   size_t most_jobs = 0;
@@ -146,6 +151,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
     for (RunId run = 0; run < news.settings.run_count; ++run) {
       news.waiting += ledger.state_of(run) == protocol::RunState::kWaiting;
     }
+    news.renewed_s_ago = renewed_s_ago;
     news.commit_capacity = committed() > 0 ? capacity : 0;
     return news;
   }
@@ -164,7 +170,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
     require_servers();
     for (const protocol::Fence& fence : fences) {
       submit(fence);
-      if (!fence.counts) submit(protocol::ResetFailures{fence.run, fence.attempt});
+      if (!fence.counts) submit(protocol::ResetFailures{fence.run, fence.attempt, fence.doubtful});
     }
   }
   void reset_failures(const std::vector<RunId>& runs) override {
@@ -202,6 +208,10 @@ class ModelStudy : Servers, Scheduler, Workspace {
       submit(protocol::Admit{id.run, token_of(id), id.attempt});
   }
   const std::map<JobId, JobStatus>* poll() override { return &jobs_; }
+  std::vector<JobId> learn_from(JobId id, bool counted) override {
+    if (!counted) nodes_doubted_for.push_back(id);
+    return {};
+  }
   void cancel(JobId id) override {
     if (jobs_.contains(id)) jobs_[id] = {JobStatus::State::kEnded, "exited with code 0"};
   }
