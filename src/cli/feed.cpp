@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
+#include "launcher/node.h"
 #include "launcher/work_dirs.h"
 #include "platform/base/errors.h"
 #include "platform/os/descriptor.h"
@@ -34,6 +36,7 @@ assert importlib.util.find_spec("numpy"))";
 
 using Seconds = std::chrono::duration<double>;
 
+constexpr RunId kMostRuns = 1 << 20;  // whose parameters are worth drawing to find one's own
 constexpr Seconds kLeastStartTimeout = std::chrono::seconds(30);
 // For a process that the solver has left behind, with one of its files open.
 constexpr Seconds kMostTimeToClose = std::chrono::seconds(30);
@@ -44,6 +47,7 @@ struct FeedOptions {
   std::string ids;
   bool remove = false;
   bool any_mesh = false;
+  bool own_files = false;
   std::optional<double> start_timeout;
 };
 
@@ -83,7 +87,13 @@ nlohmann::json describe_source(size_t index, const study::Study& study) {
 }
 
 // The values of this run's parameters that no other run has, and that may thus name its files.
-std::vector<std::string> own_values(RunId run, const study::Study& study, uint32_t planned_runs) {
+std::vector<std::string> own_values(const study::Study& study, uint32_t planned_runs) {
+  const std::string_view text = std::getenv("QUORRA_RUN") ? std::getenv("QUORRA_RUN") : "";
+  RunId run = kMostRuns;
+  std::from_chars(text.begin(), text.end(), run);
+  const study::ParameterTable& given = study.design.given;
+  if (run >= (given.names.empty() ? kMostRuns : given.rows.size()))
+    return {};  // attaching says why
   const study::ParameterTable table =
       study::draw_parameters(study.design, planned_runs, std::max(study.runs.count, run + 1));
   std::vector<std::string> values;
@@ -97,7 +107,8 @@ std::vector<std::string> own_values(RunId run, const study::Study& study, uint32
 
 // Which folders are this attempt's own, and which all runs share.
 nlohmann::json describe_launch(const fs::path& work_dir, const study::Study& study,
-                               uint32_t planned_runs) {
+                               const study::StudyDirectory& directory,
+                               const nlohmann::json& own_values) {
   const RunId run = std::stoul(work_dir.parent_path().filename());
   std::vector<std::string> links;
   for (const std::string& link : study.runs.links) {
@@ -106,7 +117,11 @@ nlohmann::json describe_launch(const fs::path& work_dir, const study::Study& stu
   }
   return {{"work_dir", work_dir},
           {"run", run},
-          {"own_values", own_values(run, study, planned_runs)},
+          {"own_values", own_values},
+          {"since", launcher::launching_since(directory)},
+          {"concurrent", std::min(study.runs.concurrency, study.runs.count) > 1},
+          {"on_one_machine",
+           !study::kSchedulers[static_cast<size_t>(study.runs.scheduler)].uses_other_machines},
           {"line", fmt::to_string(fmt::join(study.runs.command, " "))},
           {"home", study.home},
           {"links", links}};
@@ -121,6 +136,8 @@ int feed(const std::string& path, const FeedOptions& options) {
       {"command", options.command},
       {"ids", options.ids},
       {"delete", options.remove},
+      {"own_files", options.own_files},
+      {"own_values", own_values(study, directory.layout().estimator.planned_runs)},
       {"check_mesh", !options.any_mesh},
       {"own_place", {{"name", study.places[0].name}, {"cells", study.places[0].cells}}}};
   job["start_timeout"] = options.start_timeout.value_or(usual_start_timeout(study).count());
@@ -128,7 +145,7 @@ int feed(const std::string& path, const FeedOptions& options) {
   for (size_t index = 0; index < study.sources.size(); ++index)
     job["fields"][study.sources[index].name] = describe_source(index, study);
   if (const auto work_dir = launcher::announce_late_attach(directory.path()))
-    job["launch"] = describe_launch(*work_dir, study, directory.layout().estimator.planned_runs);
+    job["launch"] = describe_launch(*work_dir, study, directory, job["own_values"]);
   const std::string python = choose_python();
   const fs::path prefix = own_program().parent_path().parent_path();
   ::execlp(python.c_str(), python.c_str(), "-c", kProgram, prefix.c_str(), job.dump().c_str(),
@@ -148,6 +165,8 @@ Command::Action define(CLI::App& app) {
   app.add_flag("--delete", options->remove, "Delete each file once it has been sent");
   app.add_option("--ids", options->ids, "The array of a VTK or XDMF file that has the cells' ids");
   app.add_flag("--any-mesh", options->any_mesh, "Do not check the files' mesh against the study's");
+  app.add_flag("--own-files", options->own_files,
+               "No other run can have written the files, though their paths do not show that");
   app.add_option("--start-timeout", options->start_timeout,
                  "Give up if no step is whole after this many seconds (default: runs.step_timeout "
                  "for each step, and two more; 0: never)");

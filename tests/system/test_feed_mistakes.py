@@ -457,7 +457,6 @@ def test_a_raster_follows_a_mesh_that_is_read_from_a_file(make_cluster: MakeClus
         assert_control(cluster, run, TRUE[:, cells])
 
 
-@pytest.mark.xfail(reason="solvers that the feed did not start can share a file", strict=True)
 def test_two_runs_do_not_feed_one_file_that_both_their_solvers_wrote(
     make_cluster: MakeCluster, tmp_path: Path
 ) -> None:
@@ -466,4 +465,77 @@ def test_two_runs_do_not_feed_one_file_that_both_their_solvers_wrote(
         subprocess.run([sys.executable, "-c", WRITER, tmp_path / "out.h5", str(run)], check=True)
     for run in range(2):
         feed(cluster, run, f"--field=depth={tmp_path}/out.h5")
+        assert_right_or_refused(cluster, run, np.full((3, 20), run))
+
+
+def run_script(cluster: Cluster, script: str) -> Any:
+    """`solve RUN FILE` and `feed RUN FILE` are its commands."""
+    (cluster.home / "writer.py").write_text(WRITER)
+    (cluster.home / "job.sh").write_text(
+        f'solve() {{ {sys.executable} {cluster.home}/writer.py "$2" "$1"; }}\n'
+        f"feed() {{ QUORRA_RUN=$1 {QUORRA} feed --field depth=$2 $3; }}\n" + textwrap.dedent(script)
+    )
+    settings = environment_of(cluster, 0)
+    del settings["QUORRA_RUN"]
+    return subprocess.run(
+        ["sh", "job.sh"], cwd=cluster.home, env=settings, capture_output=True, text=True, timeout=90
+    )
+
+
+@pytest.mark.ordinary
+def test_files_that_only_one_run_can_have_written_are_fed_afterwards(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster(KEPT | {"runs": {"count": 9}}).up()
+    script = """
+        set -e
+        for run in 0 1; do solve $run out.h5; feed $run out.h5; done
+        in_scratch() { at=$(mktemp -d -p .); cd $at; solve $1 out.h5; feed $1 out.h5; }
+        in_scratch 2 & in_scratch 3 & wait
+        for run in 4 5; do (solve $run out-$run.h5; feed $run out-$run.h5) & done; wait
+        export SLURM_JOB_ID=81234
+        mkdir job81234 elsewhere; cd elsewhere
+        for run in 6 7; do solve $run ../job81234/out.h5; feed $run ../job81234/out.h5; done
+        solve 8 ../out.h5; feed 8 ../out.h5 --own-files
+    """
+    done = run_script(cluster, script)
+    assert sorted(counted_runs(cluster)) == list(range(9)), done.stderr
+    for run in range(9):
+        assert_control(cluster, run, np.full((3, 20), run))
+
+
+@pytest.mark.ordinary
+def test_runs_that_share_the_current_folder_do_not_feed_each_others_files(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster(KEPT).up()
+    script = """
+        after() { until [ -e $1 ]; do sleep 0.1; done; }
+        solve 0 out.h5; feed 0 out.h5
+        feed 1 out.h5  # its solver wrote nothing
+        (solve 2 out.h5; touch a; after c; feed 2 out.h5; true) &
+        (after a; solve 3 out.h5; feed 3 out.h5; true) &
+        wait $!; touch c; wait
+    """
+    done = run_script(cluster, script)
+    assert counted_runs(cluster) == [0]
+    assert done.stderr.count("--own-files") == 3, done.stderr
+
+
+@pytest.mark.parametrize(
+    "file, concurrency, counts",
+    [("{out}", 1, True), ("$(mktemp -d -p {folder})/out.h5", 2, True), ("{out}", 2, False)],
+)
+def test_launched_runs_feed_a_file_outside_the_study_only_if_it_is_their_own(
+    make_cluster: MakeCluster, tmp_path: Path, file: str, concurrency: int, counts: bool
+) -> None:
+    file = file.format(out=tmp_path / "out.h5", folder=tmp_path)
+    line = f"at={file}; {sys.executable} writer.py $at {{run}} && {QUORRA} feed --field depth=$at"
+    runs = {"count": 3, "concurrency": concurrency, "max_attempts": 1}
+    cluster = make_cluster(KEPT | {"runs": runs | {"command": ["sh", "-c", line]}})
+    cluster.environment["QUORRA_PYTHON"] = sys.executable
+    (cluster.home / "writer.py").write_text(WRITER)
+    cluster.up().run(check=False)
+    assert len(counted_runs(cluster)) == 3 * counts
+    for run in range(3):
         assert_right_or_refused(cluster, run, np.full((3, 20), run))

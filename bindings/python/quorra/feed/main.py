@@ -18,6 +18,7 @@ from quorra.errors import BadInput, QuorraError
 from quorra.feed.agreement import are_ordered_unlike
 from quorra.feed.array_files import HDF5_SUFFIXES, NETCDF_SUFFIXES
 from quorra.feed.child import STOP_SIGNALS, Child, SolverFailed
+from quorra.feed.provenance import Provenance
 from quorra.feed.series import Series, time_on_disk
 from quorra.feed.sharing import Sharing, reserve
 from quorra.feed.source import Source
@@ -206,10 +207,17 @@ def _check_solver_is_over(job: dict[str, Any], all_series: list[Series], child: 
         )
 
 
+def _sharing(job: dict[str, Any]) -> Sharing:
+    if job["own_files"]:
+        return Sharing(None)
+    return Sharing(job.get("launch")) if job["command"] else Provenance(job)
+
+
 def _feed(job: dict[str, Any], sender: Sender) -> None:
     all_sources = _read_sources(job)
     since = time_on_disk() if job["command"] else 0
-    options = {"delete": job["delete"], "ids": job["ids"], "sharing": Sharing(job.get("launch"))}
+    sharing = _sharing(job)
+    options = {"delete": job["delete"], "ids": job["ids"], "sharing": sharing}
     sources = {}
     for pattern in dict.fromkeys(source.files for source in all_sources):
         its_own = [source for source in all_sources if source.files == pattern]
@@ -237,6 +245,7 @@ def _feed(job: dict[str, Any], sender: Sender) -> None:
         series.check_unchanged()
         if not job["command"] and any(one.only_last for one in sources[series]):
             series.check_last_is_newest()
+    sharing.note_sent()
     sender.finish(all_sources)
     # Files that were there already may be the only copy of a run, so they stay until it counts.
     for series in sources:

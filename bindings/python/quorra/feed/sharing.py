@@ -18,7 +18,7 @@ _FLOCK = struct.Struct("hhqqi4x")
 _RUNS_APART = 2**16
 
 
-def _machine_and_device(device: int) -> str:
+def machine_and_device(device: int) -> str:
     """Nothing for a network file system, whose inodes are the same on every machine."""
     for line in Path("/proc/self/mountinfo").read_text(errors="replace").splitlines():
         is_its = line.split()[2] == f"{os.major(device)}:{os.minor(device)}"
@@ -37,7 +37,7 @@ def reserve(pattern: str, study_dir: str, run: int) -> None:
         path = Path(os.path.realpath(pattern))
         folder = next(one for one in path.parents if one.is_dir())
         status = folder.stat()
-        name = f"{_machine_and_device(status.st_dev)} {status.st_ino} {path.relative_to(folder)}"
+        name = f"{machine_and_device(status.st_dev)} {status.st_ino} {path.relative_to(folder)}"
         first = int.from_bytes(hashlib.sha256(os.fsencode(name)).digest()[:5], "big") * _RUNS_APART
         own, file = first + run % _RUNS_APART, os.open(Path(study_dir, "secret"), os.O_RDONLY)
 
@@ -54,12 +54,21 @@ def reserve(pattern: str, study_dir: str, run: int) -> None:
                 )
 
 
+def names_run(path: Path, run: int, own_values: list[str]) -> bool:
+    """By its number, or by a parameter's value that no other run has."""
+    text = str(path).removesuffix(path.suffix)
+    values = (rf"(?<![\d.]){re.escape(value)}(?![^\W_]|\.\d)" for value in own_values)
+    numbers = map(int, re.findall(r"\d+(?![^\W_])", text))
+    return run in numbers or any(re.search(value, text) for value in values)
+
+
 class Sharing:
     """`launch` is what src/cli/feed.cpp says of this attempt, or None if no launcher started it."""
 
     def __init__(self, launch: dict[str, Any] | None) -> None:
         self._shared: list[Path] = []
         self._work_dir: Path | None = None
+        self._same_for_all: set[str] = set()
         if not launch:
             return
         self._run = int(launch["run"])
@@ -81,19 +90,19 @@ class Sharing:
         folder = next((one for one in self._shared if real.is_relative_to(one)), None)
         if not folder or self.is_in_work_dir(real) or real.stat().st_mtime < self._began:
             return
-        if not self._names_this_run(real.relative_to(folder)):
+        if not names_run(self.unspelt(real.relative_to(folder)), self._run, self._own_values):
             raise BadInput(
                 f"{file} is really {real}, which all the runs share, so it may hold another run's "
                 "values.\n  Let the solver write in its work directory, under a name that nothing "
                 "beside the study file has. Or put {run} in the path."
             )
 
-    def _names_this_run(self, path: Path) -> bool:
-        """By its number, or by a parameter's value that no other run has."""
+    def unspelt(self, path: Path) -> Path:
+        """Without the names that the command spells out, which are the same for every run."""
         names = list(path.parts)
         for name in self._same_for_all.intersection(names):
             names.remove(name)
-        text = "/".join(names).removesuffix(path.suffix)
-        values = (rf"(?<![\d.]){re.escape(value)}(?![^\W_]|\.\d)" for value in self._own_values)
-        numbers = map(int, re.findall(r"\d+(?![^\W_])", text))
-        return self._run in numbers or any(re.search(value, text) for value in values)
+        return Path(*names)
+
+    def note_sent(self) -> None:
+        """Call once the files are known not to have changed, before the run is finished."""
