@@ -173,23 +173,22 @@ def test_a_study_that_lacks_a_hosts_memory_says_so_and_goes_on_with_another(make
 
 @needs_mounts
 def test_an_extension_is_accepted_just_if_a_start_would_be(make_cluster):
-    runs = {"count": 150, "concurrency": 1}
-    cluster = make_cluster({"cells": 200_000, "error": 0, "runs": runs, "server": SERVER})
-    memory = 1.01 * SERVER["ranks"] * plan_of(cluster)["rank_least_memory_bytes"]
-    cluster.revise({"runs": {"count": 5}})
+    runs = {"count": 20, "concurrency": 1}
+    cluster = make_cluster({"cells": 200_000, "error": 0.5, "runs": runs, "server": SERVER})
+    memory = 2 * SERVER["ranks"] * plan_of(cluster)["rank_least_memory_bytes"]
     assert start_within(cluster, "up", cluster.study_file, memory=memory).returncode == 0
     cluster.wait_until_healthy()
 
-    for count in range(10, 400, 70):
+    for count in range(25, 400, 5):
         extended = cluster.quorra("extend", count, check=False)
         if extended.returncode != 0:
             break
-    assert count > 10 and "memory" in extended.stderr, extended.stderr
+    assert count > 25 and "memory" in extended.stderr, extended.stderr
 
     cluster.down()
     cluster.revise({"runs": {"count": count}})
     assert was_refused(start_within(cluster, "up", cluster.study_file, memory=memory))
-    cluster.revise({"runs": {"count": count - 70}})
+    cluster.revise({"runs": {"count": count - 5}})
     assert not was_refused(start_within(cluster, "up", cluster.study_file, memory=memory))
 
 
