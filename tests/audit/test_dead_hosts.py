@@ -1,5 +1,6 @@
 """Hosts join, die and are drained, and those that are left go on."""
 
+import contextlib
 import os
 import signal
 import subprocess
@@ -175,6 +176,17 @@ def lend(site, machine, *options):
     return machine.start("quorra", *words, stderr=subprocess.PIPE, text=True)
 
 
+def stop_drain(job):
+    """Freezes the `quorra drain` that the job has started, if there is one."""
+    server = only_child(job)
+    for child in Path(f"/proc/{server}/task/{server}/children").read_text().split():
+        with contextlib.suppress(OSError):
+            if "drain" in Path("/proc", child, "cmdline").read_text().split("\0"):
+                os.kill(int(child), signal.SIGSTOP)
+                return True
+    return False
+
+
 def test_a_batch_job_that_is_killed_is_drained_by_the_host_that_stays(site):
     n01, n02 = site.add("n01", "n02")
     n01.must("up", site.file, "--host", "n01")
@@ -193,12 +205,9 @@ def test_a_batch_job_that_is_killed_as_it_drains_comes_back_with_its_ranks(site)
     wait_until(lambda: len(n01.nodes("rank")) == 4, "its ranks")
     assert n01.is_replicated()
 
-    server = only_child(job)
-    os.kill(server, signal.SIGTERM)
+    os.kill(only_child(job), signal.SIGTERM)
     assert any(line.startswith("Moving") for line in job.stderr)
-    for child in Path(f"/proc/{server}/task/{server}/children").read_text().split():
-        if "drain" in Path("/proc", child, "cmdline").read_text().split("\0"):
-            os.kill(int(child), signal.SIGSTOP)
+    stop_drain(job)
     wait_until(
         lambda: sum(node["role"] == "rank" for node in n01.status()["nodes"]) == 2,
         "its ranks to retire",
@@ -213,12 +222,28 @@ def test_a_batch_job_that_is_killed_as_it_drains_comes_back_with_its_ranks(site)
     wait_until(lambda: states() == ["up", "up"] and n01.is_replicated(1), "two ranks again", 40)
 
 
+def test_a_batch_job_stops_draining_when_its_heirs_leave_too(site):
+    site.revise(server={"ranks": 3})
+    n01, *lenders = site.add("n01", "n02", "n03", "n04")
+    n01.must("up", site.file, "--host", "n01", "--ranks", 0, "--no-wait")
+    first, *others = [lend(site, lender) for lender in lenders]
+    assert n01.counts(0) and n01.is_replicated()
+
+    os.kill(only_child(first), signal.SIGTERM)
+    assert any(line.startswith("Draining") for line in first.stderr)
+    wait_until(lambda: stop_drain(first), "its drain to start")
+    for job in others:
+        os.kill(only_child(job), signal.SIGTERM)
+    first.wait(45)
+
+
 def test_two_of_three_hosts_that_die_together_can_be_drained(site):
     n01, n02, n03 = site.three_sharing(ranks=4)
     assert n01.is_replicated()
     n02.off()
     n03.off()
-    n01.must("drain", "n02", "n03", timeout=80)
+    for host in "n02", "n03":
+        n01.must("drain", host, timeout=80)
     assert n01.counts(2) and n01.manifest() == [0, 1, 2]
 
 

@@ -152,7 +152,6 @@ void stand_in_for_the_dead(const study::StudyDirectory& directory, cluster::Rost
   retire_servers_that_are_cut_off(roster, up, leaving);
 
   std::vector<MissingVote> missing = missing_votes(directory, roster, decided);
-  std::erase_if(missing, [&](const MissingVote& vote) { return !is_among(vote.rank, leaving); });
   // No rank is given up while another that stands in is still starting, since that may be enough.
   bool one_is_starting = false;
   for (MissingVote& vote : missing) {
@@ -160,16 +159,16 @@ void stand_in_for_the_dead(const study::StudyDirectory& directory, cluster::Rost
     const std::string host = rank.host_config.host;
     if (!up.contains(host) && !roster.is_running(cluster::supervisor_name(host)) &&
         finds_data(roster, heir->host, rank)) {
-      rank.state = cluster::NodeSpec::State::kLeaving;
+      if (is_among(rank, leaving)) rank.state = cluster::NodeSpec::State::kLeaving;
       cluster::borrow_node(roster, rank, *heir);
-      fmt::print("Started {} on {}, to hand over its vote\n", rank.name, heir->host);
+      fmt::print("Started {} on {}, since its vote is needed\n", rank.name, heir->host);
       rank = roster.spec(rank.name).value();
     }
-    one_is_starting |= rank.host_config.host == heir->host;
+    one_is_starting |= rank.host_config.host == heir->host && (rank.home || is_among(rank, leaving));
   }
   std::optional<std::string> lost;  // one host's at most, or it would be more than a lost disk
   for (auto& [rank, may_replace] : missing) {
-    if (one_is_starting || !may_replace) continue;
+    if (one_is_starting || !may_replace || !is_among(rank, leaving)) continue;
     if (lost.value_or(rank.host_config.host) != rank.host_config.host) continue;
     lost = rank.host_config.host;
     // In one write with the move, so that the rank leaves even if this command is killed.

@@ -115,11 +115,11 @@ void take_leave(cluster::Roster& roster, Supervisors& supervisors, const std::st
     const std::string& its_host = rank.host_config.host;
     return up.contains(its_host) && roster.absence(its_host) == cluster::Absence::kNone;
   };
-  if (cluster::active(roster, cluster::Role::kRank, host).empty() ||
-      std::ranges::count_if(cluster::active(roster, cluster::Role::kRank), stays) <
-          study::fewest_replicas(cluster::last_started(roster).server)) {
-    return;
-  }
+  const uint32_t replicas = study::fewest_replicas(cluster::last_started(roster).server);
+  const auto enough_stay = [&] {
+    return std::ranges::count_if(cluster::active(roster, cluster::Role::kRank), stays) >= replicas;
+  };
+  if (cluster::active(roster, cluster::Role::kRank, host).empty() || !enough_stay()) return;
 
   // The job may be killed at any point from here on, and must then come back as it was.
   std::map<cluster::Role, uint32_t> counts;
@@ -137,7 +137,7 @@ void take_leave(cluster::Roster& roster, Supervisors& supervisors, const std::st
   ChildProcess drain({.command = {own_program(), "drain", host, "--dir", directory.path()},
                       .environment = own_environment(),
                       .output = STDERR_FILENO});
-  for (; drain.running(); roster.refresh()) {
+  for (; drain.running() && enough_stay(); roster.refresh()) {
     supervisors.restart();  // a batch system signals every process of the job
     std::this_thread::sleep_for(200ms);
   }
