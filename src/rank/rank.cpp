@@ -52,7 +52,8 @@ class RankNode : public Rank {
                            }}),
         leader_(loop, network, contacts,
                 {[this] { greet_leader(); }, std::bind_front(&RankNode::hear_leader, this),
-                 [this] { return vote(); }}) {
+                 [this] { return vote(); }},
+                protocol::LeaderLink::Caller::kRank) {
     context_.stats.disk_identity = config.disk_identity;
     context_.stats.threads = config.threads;
     context_.stats.handoff_budget = config.handoff_bytes;

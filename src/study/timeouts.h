@@ -72,6 +72,14 @@ constexpr Duration kVoteAfter = 2s;
 // After this long they hang up, and dial the next coordinator.
 constexpr Duration kLeaderSilence = 2500ms;
 constexpr Duration kLongestLeaderRedialPause = 200ms;
+// Solvers are so many that their calls could keep a coordinator from ever hearing its ranks. So
+// once their trouble has outlasted an ordinary failover they pause for longer, up to these times:
+// on an attempt's own link or between two requests for routes, and within one request.
+constexpr Duration kLongestSolverPause = 2s;
+constexpr Duration kLongestRequestPause = 8s;
+constexpr Duration pause_in_trouble(Duration so_far, Duration longest) {
+  return std::clamp<Duration>((so_far - 3s) / 3, 0s, longest);
+}
 
 static_assert(kLeaderSearchAfter % kLeaderLinkTick == 0s && kVoteAfter % kLeaderLinkTick == 0s,
               "The waits are counted in ticks.");
@@ -162,7 +170,7 @@ constexpr Duration kTimeToReconnect = 5s;
 static_assert(2 * kSolverHeartbeat < kSolverSilence,
               "One late heartbeat must not cost a solver its run.");
 static_assert(
-    kLeaderSilence + kLeaderLinkTick + kLongestLeaderRedialPause < kTimeToReconnect,
+    kLeaderSilence + kLeaderLinkTick + kLongestSolverPause < kTimeToReconnect,
     "A solver may lose this long on a coordinator that has gone, before it tries the next.");
 static_assert(std::max(kSolverSilence, kTimeToReconnect) < kDefaultSilenceTimeout,
               "Fencing throws a solver's work away, so it must be the last resort.");

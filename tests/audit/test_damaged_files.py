@@ -307,7 +307,6 @@ def test_one_unreadable_file_is_rebuilt(make_faulty_cluster, faults):
     assert check_live(cluster) == [0, 1, 2]
 
 
-@pytest.mark.xfail(reason="one unreadable file in roster/ or witness/ stops the study")
 @pytest.mark.parametrize("file", ["roster/rank-0.duty", "witness/coordinator-*"])
 def test_a_bad_sector_in_a_small_file_is_survived_like_other_damage(make_cluster, tmp_path, file):
     source = ROOT / "tests/audit/lab/worn_disks.c"

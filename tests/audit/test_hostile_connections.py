@@ -238,7 +238,6 @@ def test_etcds_sockets_are_private_wherever_they_have_to_be(make_cluster, useles
     assert not folder.exists()
 
 
-@pytest.mark.xfail(reason="solvers that find no leader never call less often")
 def test_a_solver_does_not_heap_calls_on_a_coordinator_that_is_behind(make_cluster: MakeCluster):
     """Or hundreds of them keep it behind for good, as the lab's study `crowd` shows."""
     cluster = make_cluster({"server": {"coordinators": 1}}).up()

@@ -24,7 +24,7 @@ void AttemptLink::call() {
       loop_, network_, contacts_,
       protocol::LeaderLink::Handlers{[this] { introduce(); },
                                      [this](wire::Message& message) { receive(message); }},
-      protocol::LeaderLink::IfUnreachable::kComplain);
+      protocol::LeaderLink::Caller::kAttempt);
 }
 
 void AttemptLink::advance(uint32_t slabs_sent) {

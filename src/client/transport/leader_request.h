@@ -15,7 +15,8 @@ class LeaderRequest {
                 {[this, request = std::move(request)] { leader_.send(request); },
                  [on_answer = std::move(on_answer)](wire::Message& message) {
                    if (const auto* answer = std::get_if<Answer>(&message)) on_answer(*answer);
-                 }}) {}
+                 }},
+                protocol::LeaderLink::Caller::kRequest) {}
 
  private:
   protocol::LeaderLink leader_;

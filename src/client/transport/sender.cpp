@@ -14,6 +14,9 @@ constexpr Duration kAskWithin = 300ms;
 // since replaced, and have a version so high that no rank corrects them.
 constexpr Duration kDoubtRoutesAfter = 30s;
 
+static_assert(kCheckEvery + study::kLongestSolverPause < study::kRankSilence,
+              "The leader forgets a complaint about a rank unless it is repeated.");
+
 }  // namespace
 
 Sender::Sender(Loop& loop, Network& network, Contacts& contacts, const study::Layout& layout,
@@ -143,12 +146,14 @@ void Sender::check_streams() {
     scout_after_ = std::min(scout_after_, loop_.now() + study::kRankRedialAfter);
   }
   if (granted >= flushed_.size()) doubt_routes_at_ = loop_.now() + kDoubtRoutesAfter;
+  troubled_for_ = healthy ? Duration{} : troubled_for_ + kCheckEvery;
   if (!healthy || loop_.now() > doubt_routes_at_) ask_for_routes();
 }
 
 void Sender::ask_for_routes() {
   if (gave_up_ || std::exchange(asking_, true)) return;
-  loop_.after(jittered(loop_, kAskWithin), lifetime_.guard([this] {
+  const Duration pause = study::pause_in_trouble(troubled_for_, study::kLongestSolverPause);
+  loop_.after(jittered(loop_, std::max(kAskWithin, pause)), lifetime_.guard([this] {
     wire::GetRoutes request{.token = options_.token};
     for (const auto& [primary, stream] : streams_) {
       if (!stream.healthy()) request.unreachable.push_back(primary);

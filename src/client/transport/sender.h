@@ -75,6 +75,7 @@ class Sender {
   Time scout_after_ = Time::max();   // if none of its primaries has answered by then
   Time doubt_routes_at_;
   bool asking_ = false;
+  Duration troubled_for_{};
   std::optional<LeaderRequest<wire::Routes>> routes_request_;
   bool gave_up_ = false;
   std::optional<LeaderRequest<wire::Outcome>> abandon_request_;

@@ -71,6 +71,12 @@ void ReplicatedMap::read_spares() {
   }
 }
 
+std::map<std::string, std::string> ReplicatedMap::read_files() const {
+  return read_folder(folder_, [this](const std::string& key) {
+    return item_in(key, try_read_file(spares_ / key).value_or("")).has_value();
+  });
+}
+
 void ReplicatedMap::refresh() {
   try {
     read();
@@ -93,7 +99,7 @@ void ReplicatedMap::read() {
                : std::max<std::chrono::milliseconds>(kLongestUnread, kUnreadPerItem * items);
   if (!disturbed && !unreadable_ && now < last_read_ + rest) return;
   last_read_ = now;
-  for (const auto& [key, contents] : read_folder(folder_)) take_in(key, contents);
+  for (const auto& [key, contents] : read_files()) take_in(key, contents);
 }
 
 void ReplicatedMap::refresh(const std::string& key) {
@@ -109,8 +115,7 @@ void ReplicatedMap::take_in(const std::string& key, const std::string& contents)
 
 void ReplicatedMap::mend(bool renew) try {
   if (!may_store_()) return;
-  std::map<std::string, std::string> files = read_folder(folder_),
-                                     spares = try_read_folder(spares_);
+  std::map<std::string, std::string> files = read_files(), spares = try_read_folder(spares_);
   for (const auto& [key, known] : items_) {
     const std::optional<MapItem> stored = item_in(key, files[key]);
     if (!stored) {

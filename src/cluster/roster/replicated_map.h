@@ -56,6 +56,7 @@ class ReplicatedMap {
   void mend(bool renew);
 
  private:
+  std::map<std::string, std::string> read_files() const;
   void read();
   void read_spares();
   void take_in(const std::string& key, const std::string& contents);

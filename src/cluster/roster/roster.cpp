@@ -165,7 +165,7 @@ void Roster::forget_processes(const study::StudyDirectory& directory) {
   for (const std::filesystem::path& folder :
        {study::spare_of(directory.path(), study::Entry::kRoster),
         directory.path() / study::Entry::kRoster}) {
-    for (const auto& [key, text] : read_folder(folder)) {
+    for (const auto& [key, text] : read_folder(folder, [](const std::string&) { return true; })) {
       if (key.ends_with(kNodeStatusSuffix) || key.ends_with(kAbsenceSuffix) || key == kModeKey)
         std::filesystem::remove(reach(folder / key));
     }

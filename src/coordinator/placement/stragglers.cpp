@@ -13,7 +13,12 @@ constexpr Duration kLateWorthShowing = 1s;
 constexpr Duration kSpeedTestPeriod = 2s;
 constexpr uint64_t kMostTestPayload = 4 << 20;
 constexpr uint32_t kSpeedTestsToPass = 3;
-constexpr size_t kHealthySpeedTestsRemembered = 8;
+constexpr size_t kSpeedTestsRemembered = 8;
+
+void remember(std::deque<Duration>& times, Duration taken) {
+  times.push_back(taken);
+  if (times.size() > kSpeedTestsRemembered) times.pop_front();
+}
 
 // The oldest delay that the rank causes now.
 std::string example(const RankName& rank, std::span<const Delay> delays,
@@ -110,21 +115,29 @@ void Stragglers::receive(protocol::ChannelId channel_id, const wire::SpeedTest& 
   if (!rank || speed_test.id != speed_test_round_) return;
   const Duration taken = context_.now() - speed_tested_at_;
   if (rank->shed) {
-    trials_.at(rank->hello.card.name).taken = taken;
-    return;
+    Trial& trial = trials_.at(rank->hello.card.name);
+    trial.taken = taken;
+    remember(trial.times, taken);
+  } else {
+    remember(healthy_speed_test_times_, taken);
   }
-  healthy_speed_test_times_.push_back(taken);
-  if (healthy_speed_test_times_.size() > kHealthySpeedTestsRemembered) {
-    healthy_speed_test_times_.pop_front();
-  }
+}
+
+// On busy machines only some of any rank's tests are quick, so like is compared with like: its best
+// time with the healthy ranks' best, and its latest with their usual one.
+bool Stragglers::is_as_quick(const Trial& trial) const {
+  if (!trial.taken || healthy_speed_test_times_.empty()) return false;
+  std::deque<Duration> healthy = healthy_speed_test_times_;
+  std::ranges::sort(healthy);
+  const auto near = [](Duration own, Duration theirs) { return own <= 2 * theirs + 10ms; };
+  return near(std::ranges::min(trial.times), healthy.front()) &&
+         near(*trial.taken, healthy[(healthy.size() - 1) / 2]);
 }
 
 void Stragglers::judge_speed_tests() {
   for (auto& [name, trial] : trials_) {
-    const std::optional<Duration> taken = std::exchange(trial.taken, std::nullopt);
-    // The healthy ranks are busy, so their best time is the fair one to compare with.
-    const bool passed = taken && !healthy_speed_test_times_.empty() &&
-                        *taken <= 2 * std::ranges::min(healthy_speed_test_times_) + 10ms;
+    const bool passed = is_as_quick(trial);
+    trial.taken.reset();
     trial.passed = passed ? trial.passed + 1 : 0;
     if (trial.passed >= kSpeedTestsToPass) shedder_.forgive(context_.now(), name);
   }

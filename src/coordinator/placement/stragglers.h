@@ -32,8 +32,10 @@ class Stragglers {
   struct Trial {
     uint32_t passed = 0;            // in a row
     std::optional<Duration> taken;  // in the present round
+    std::deque<Duration> times;     // the latest
   };
 
+  bool is_as_quick(const Trial& trial) const;
   void note_late_shards(std::span<const Delay> delays, std::span<const RankName> causes);
   void send_speed_tests();
   void judge_speed_tests();

@@ -285,6 +285,19 @@ std::map<std::string, std::string> read_folder(const fs::path& folder) {
   return read_each(folder, [](const fs::path& path) { throw FileError("read", path, errno); });
 }
 
+std::map<std::string, std::string> read_folder(
+    const fs::path& folder, const std::function<bool(const std::string&)>& has_a_copy) {
+  std::map<std::string, std::string> damaged;
+  auto files = read_each(folder, [&](const fs::path& path) {
+    const int error = errno;
+    if (path == folder || !means_damage(error) || !has_a_copy(path.filename()))
+      throw FileError("read", path, error);
+    damaged.try_emplace(path.filename());
+  });
+  files.merge(damaged);
+  return files;
+}
+
 std::map<std::string, std::string> try_read_folder(const fs::path& folder) {
   return read_each(folder, [](const fs::path&) {});
 }

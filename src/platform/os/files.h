@@ -64,6 +64,11 @@ std::optional<std::string> read_file(const std::filesystem::path& path);
 // Empty if there is no such folder.
 std::map<std::string, std::string> read_folder(const std::filesystem::path& folder);
 
+// As read_folder(), but a file with a bad sector reads as empty if `has_a_copy` says so of its
+// name.
+std::map<std::string, std::string> read_folder(
+    const std::filesystem::path& folder, const std::function<bool(const std::string&)>& has_a_copy);
+
 // These never throw, and leave out whatever cannot be read. They are for hints, and for callers
 // that report errno themselves. Nothing may be concluded from what they do not return.
 std::optional<std::string> try_read_file(const std::filesystem::path& path);

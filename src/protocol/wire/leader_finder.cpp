@@ -4,30 +4,41 @@ namespace quorra::protocol {
 namespace {
 
 // These count questions and not time, so that a pause of this process accuses nobody.
-constexpr uint32_t kMostUnanswered = 4;
+constexpr uint32_t kMostUnanswered = 4, kMostDoublings = 3;
 constexpr uint32_t kRoundsBetweenListings = 4;  // of the candidates, which reads files
 // By then a new link to the leader has had its chance too.
 constexpr uint32_t kNamingsBeforeComplaint = 10;
 
 }  // namespace
 
-void LeaderFinder::ask(const std::function<std::vector<Address>()>& candidates, bool complain,
-                       const std::optional<wire::WhoLeads::Vote>& vote) {
-  if (rounds_++ % kRoundsBetweenListings == 0) {
-    std::erase_if(asked_, [](const auto& entry) {
-      return !entry.second.channel || entry.second.unanswered >= kMostUnanswered;
+void LeaderFinder::dial(const std::function<std::vector<Address>()>& candidates) {
+  if (rounds_ >= next_listing_) {
+    next_listing_ = rounds_ + kRoundsBetweenListings;
+    std::erase_if(asked_, [this](const auto& entry) {
+      const auto& [address, asked] = entry;
+      if (!asked.channel) return true;
+      uint32_t& doublings = doublings_[address];
+      if (asked.unanswered < kMostUnanswered << doublings) return false;
+      doublings += is_patient_ && doublings < kMostDoublings;
+      return true;
     });
     for (const Address& address : candidates()) asked_.try_emplace(address);
   }
   for (auto& [address, asked] : asked_) {
     // One that has just been elected hangs up on everybody, and is the very one to call again.
-    if (!asked.channel) {
-      asked.channel.emplace(
-          network_.connect(address),
-          Channel::Handlers{
-              [this, from = address](wire::Message& message, Buffer) { receive(from, message); },
-              [&channel = asked.channel](const std::string&) { channel.reset(); }});
-    }
+    if (asked.channel) continue;
+    asked.channel.emplace(
+        network_.connect(address),
+        Channel::Handlers{
+            [this, from = address](wire::Message& message, Buffer) { receive(from, message); },
+            [&channel = asked.channel](const std::string&) { channel.reset(); }});
+  }
+}
+
+void LeaderFinder::ask(bool complain, const std::optional<wire::WhoLeads::Vote>& vote) {
+  ++rounds_;
+  for (auto& [address, asked] : asked_) {
+    if (!asked.channel) continue;
     ++asked.unanswered;
     const bool unreachable = complain && asked.times_named >= kNamingsBeforeComplaint;
     asked.channel->send(wire::WhoLeads{unreachable ? asked.named : Address(), vote});
@@ -39,6 +50,7 @@ void LeaderFinder::receive(const Address& from, const wire::Message& message) {
   if (!answer) return;
   Asked& asked = asked_.at(from);
   asked.unanswered = 0;
+  doublings_.erase(from);
   if (std::exchange(asked.named, answer->leader) != answer->leader) asked.times_named = 0;
   if (asked.named.empty()) return;
   ++asked.times_named;

@@ -15,14 +15,15 @@ class LeaderFinder {
   // `first_hand`: the leader itself said so. Must not destroy the finder.
   using Handler = std::function<void(const Address& leader, bool first_hand)>;
 
-  LeaderFinder(Network& network, Handler on_named)
-      : network_(network), on_named_(std::move(on_named)) {}
+  // `is_patient`: each new link to a coordinator that has not answered gets twice as long.
+  LeaderFinder(Network& network, Handler on_named, bool is_patient)
+      : network_(network), on_named_(std::move(on_named)), is_patient_(is_patient) {}
 
-  // Call it a few times a second. It asks all of `candidates` at once, since any of them may be the
-  // next leader. With `complain`, it also tells them when they have long named a leader that this
-  // node cannot reach.
-  void ask(const std::function<std::vector<Address>()>& candidates, bool complain,
-           const std::optional<wire::WhoLeads::Vote>& vote);
+  // Opens a link to each of `candidates` that lacks one, since any of them may be the next leader.
+  void dial(const std::function<std::vector<Address>()>& candidates);
+  // Call it a few times a second. With `complain`, it also tells them when they have long named a
+  // leader that this node cannot reach.
+  void ask(bool complain, const std::optional<wire::WhoLeads::Vote>& vote);
 
  private:
   struct Asked {
@@ -36,8 +37,10 @@ class LeaderFinder {
 
   Network& network_;
   Handler on_named_;
+  const bool is_patient_;
   std::map<Address, Asked> asked_;
-  uint64_t rounds_ = 0;
+  std::map<Address, uint32_t> doublings_;
+  uint64_t rounds_ = 0, next_listing_ = 0;
 };
 
 }  // namespace quorra::protocol

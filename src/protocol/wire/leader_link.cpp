@@ -12,12 +12,12 @@ constexpr Duration kFirstPause = 10ms;
 }  // namespace
 
 LeaderLink::LeaderLink(Loop& loop, Network& network, Contacts& contacts, Handlers handlers,
-                       IfUnreachable if_unreachable)
+                       Caller caller)
     : loop_(loop),
       network_(network),
       contacts_(contacts),
       handlers_(std::move(handlers)),
-      if_unreachable_(if_unreachable),
+      caller_(caller),
       watchdog_(loop, study::kLeaderLinkTick, [this] { watch(); }) {
   loop_.after({}, lifetime_.guard([this] { dial(); }));
 }
@@ -34,7 +34,13 @@ void LeaderLink::watch() {
     hang_up("no answer");
   }
   if (++ticks_without_leader_ < study::kLeaderSearchAfter / study::kLeaderLinkTick) return;
-  if (!finder_) finder_.emplace(network_, std::bind_front(&LeaderLink::hear_of, this));
+  const bool may_dial = loop_.now() >= finder_may_dial_at_;
+  if (may_dial) finder_may_dial_at_ = loop_.now() + courtesy();
+  if (!may_dial && caller_ == Caller::kRequest) return;
+  if (!finder_) {
+    finder_.emplace(network_, std::bind_front(&LeaderLink::hear_of, this),
+                    /*is_patient=*/caller_ != Caller::kRank);
+  }
   const auto others = [this] {
     std::vector<Address> known = contacts_.coordinators();
     if (trouble_.empty()) std::erase(known, address_);
@@ -42,11 +48,21 @@ void LeaderLink::watch() {
   };
   const bool votes =
       handlers_.vote && ticks_without_leader_ >= study::kVoteAfter / study::kLeaderLinkTick;
-  finder_->ask(others, if_unreachable_ == IfUnreachable::kComplain,
-               votes ? handlers_.vote() : std::nullopt);
+  if (may_dial) finder_->dial(others);
+  finder_->ask(caller_ == Caller::kAttempt, votes ? handlers_.vote() : std::nullopt);
+}
+
+// The least pause between two calls.
+Duration LeaderLink::courtesy() {
+  if (caller_ == Caller::kRank) return {};
+  const Duration pause = study::pause_in_trouble(
+      ticks_without_leader_ * study::kLeaderLinkTick,
+      caller_ == Caller::kAttempt ? study::kLongestSolverPause : study::kLongestRequestPause);
+  return pause > study::kLongestLeaderRedialPause ? jittered(loop_, pause) : Duration{};
 }
 
 void LeaderLink::hear_of(const Address& leader, bool first_hand) {
+  if (!channel_ && first_hand) suggested_ = leader;  // for when the pause is over
   // A standby's word may be old, so it is no reason to leave a leader that has spoken.
   if (!channel_ || leader == address_ || (trouble_.empty() && !first_hand)) return;
   suggested_ = leader;
@@ -102,7 +118,8 @@ void LeaderLink::hang_up(const std::string& reason) {
   const Duration pause =
       std::min(study::kLongestLeaderRedialPause, kFirstPause * (1 << std::min(failures_++, 10u)));
   const bool follow_at_once = !suggested_.empty() && failures_ == 1;
-  loop_.after(follow_at_once ? Duration{} : pause, lifetime_.guard([this] { dial(); }));
+  loop_.after(follow_at_once ? Duration{} : std::max(pause, courtesy()),
+              lifetime_.guard([this] { dial(); }));
 }
 
 }  // namespace quorra::protocol

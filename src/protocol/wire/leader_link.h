@@ -20,12 +20,13 @@ class LeaderLink {
     std::function<std::optional<wire::WhoLeads::Vote>()> vote;
   };
 
-  // What to do if the standbys keep naming a leader that cannot be reached from here. To complain
-  // is to ask them to take its place.
-  enum class IfUnreachable { kWait, kComplain };
+  enum class Caller {
+    kRank,     // it never calls less often, since the study waits for it
+    kAttempt,  // it asks the standbys to replace a leader that cannot be reached from here
+    kRequest,  // every process of every solver may have one, so it calls least
+  };
 
-  LeaderLink(Loop& loop, Network& network, Contacts& contacts, Handlers handlers,
-             IfUnreachable if_unreachable = IfUnreachable::kWait);
+  LeaderLink(Loop& loop, Network& network, Contacts& contacts, Handlers handlers, Caller caller);
 
   // Dropped if there is no channel at the moment. It ends any rest.
   void send(const wire::Message& message);
@@ -41,6 +42,7 @@ class LeaderLink {
   void watch();
   void hear_of(const Address& leader, bool first_hand);
   void note(const Head& published);
+  Duration courtesy();
   void dial();
   void receive(wire::Message& message);
   void hang_up(const std::string& reason);
@@ -49,7 +51,7 @@ class LeaderLink {
   Network& network_;
   Contacts& contacts_;
   Handlers handlers_;
-  const IfUnreachable if_unreachable_;
+  const Caller caller_;
   std::optional<Channel> channel_;
   Address address_;
   Address suggested_;
@@ -57,6 +59,7 @@ class LeaderLink {
   Time rested_until_;
   uint32_t ticks_without_leader_ = 0;
   std::optional<LeaderFinder> finder_;
+  Time finder_may_dial_at_;
   std::vector<Address> learnt_;
   Head seen_;
   uint64_t turn_ = 0;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <sstream>
 
@@ -16,6 +17,8 @@ namespace {
 
 const std::string kCreated = "created";
 const std::string kFounders = "founders-";
+// Each file has a twin, or a bad sector could not be passed over without hiding a rollback.
+const std::string kTwin = ".twin";
 
 std::string with_checksum(std::string_view line) {
   return fmt::format("{}\n{:016x}\n", line, checksum(bytes_of(line)));
@@ -38,6 +41,25 @@ uint64_t index_in(const std::string& text) {
   return index;
 }
 
+std::string twin_of(const std::string& name) {
+  return name.ends_with(kTwin) ? name.substr(0, name.size() - kTwin.size()) : name + kTwin;
+}
+
+std::array<std::filesystem::path, 2> twins(const std::filesystem::path& file) {
+  return {file, twin_of(file)};
+}
+
+// Less any that is damaged, and whose twin is sound.
+std::map<std::string, std::string> read_marks(const std::filesystem::path& folder) {
+  const auto has_a_twin = [&](const std::string& name) {
+    return line_in(try_read_file(folder / twin_of(name)).value_or("")).has_value();
+  };
+  std::map<std::string, std::string> files = read_folder(folder, has_a_twin);
+  std::erase_if(files,
+                [&](const auto& file) { return !line_in(file.second) && has_a_twin(file.first); });
+  return files;
+}
+
 }  // namespace
 
 FileHighWaterMark::FileHighWaterMark(const StudyDirectory& directory,
@@ -45,7 +67,8 @@ FileHighWaterMark::FileHighWaterMark(const StudyDirectory& directory,
     : directory_(directory), file_(directory.path() / Entry::kWitness / coordinator) {}
 
 void FileHighWaterMark::begin(const std::filesystem::path& study_path) {
-  replace_file(study_path / Entry::kWitness / kCreated, mark_of(0));
+  for (const auto& file : twins(study_path / Entry::kWitness / kCreated))
+    replace_file(file, mark_of(0));
 }
 
 void FileHighWaterMark::lower(const StudyDirectory& directory) {
@@ -53,14 +76,15 @@ void FileHighWaterMark::lower(const StudyDirectory& directory) {
   if (lowest.read().value_or(0) == 0) return;
   lowest.raise(1);
   const std::filesystem::path folder = lowest.file_.parent_path();
-  for (const auto& [name, text] : read_folder(folder)) {
-    if (folder / name != lowest.file_) std::filesystem::remove(reach(folder / name));
+  for (const auto& [name, text] : read_folder(folder, [](const std::string&) { return true; })) {
+    if (std::ranges::count(twins(lowest.file_), folder / name) == 0)
+      std::filesystem::remove(reach(folder / name));
   }
 }
 
 std::optional<uint64_t> FileHighWaterMark::read() {
   std::optional<uint64_t> highest;
-  for (const auto& [name, text] : read_folder(file_.parent_path())) {
+  for (const auto& [name, text] : read_marks(file_.parent_path())) {
     if (name.starts_with(kFounders) && line_in(text)) continue;
     highest = std::max(highest.value_or(0), index_in(text));
   }
@@ -69,20 +93,29 @@ std::optional<uint64_t> FileHighWaterMark::read() {
 
 void FileHighWaterMark::raise(uint64_t index) {
   const std::lock_guard lock(raising_);
-  if (index <= index_in(read_file(file_).value_or(mark_of(0))) || directory_.is_replaced()) return;
-  try {
-    replace_file(file_, mark_of(index));
-  } catch (const UserError&) {
-    // The ranks may have other disks than this one, and go on when it is full.
-    if (!overwrite_file(file_, mark_of(index))) throw;
+  const std::optional<std::string> own = try_read_file(file_), twin = try_read_file(twin_of(file_));
+  const uint64_t first = own ? index_in(*own) : 0, second = twin ? index_in(*twin) : 0;
+  if (std::max(first, second) <= 1) {  // unless one is sound, neither may be passed over
+    for (const auto& file : twins(file_)) read_file(file);
+  }
+  index = std::max({index, first, second});
+  if (index == std::min(first, second) || directory_.is_replaced()) return;
+  for (const auto& file : twins(file_)) {
+    try {
+      replace_file(file, mark_of(index));
+    } catch (const UserError&) {
+      // The ranks may have other disks than this one, and go on when it is full.
+      if (!overwrite_file(file, mark_of(index))) throw;
+    }
   }
   std::error_code ignored;
-  std::filesystem::remove(reach(file_.parent_path() / kCreated), ignored);
+  for (const auto& file : twins(file_.parent_path() / kCreated))
+    std::filesystem::remove(reach(file), ignored);
 }
 
 std::set<std::string> FileHighWaterMark::founders() {
   std::set<std::string> ranks;
-  for (const auto& [name, text] : read_folder(file_.parent_path())) {
+  for (const auto& [name, text] : read_marks(file_.parent_path())) {
     if (!name.starts_with(kFounders)) continue;
     std::istringstream names(line_in(text).value_or(""));
     for (std::string rank; names >> rank;) ranks.insert(rank);
@@ -94,8 +127,8 @@ void FileHighWaterMark::add_founders(const std::set<std::string>& ranks) {
   std::set<std::string> all = founders();
   if (std::ranges::includes(all, ranks)) return;
   all.insert(ranks.begin(), ranks.end());
-  replace_file(file_.parent_path() / (kFounders + file_.filename().string()),
-               with_checksum(fmt::format("{}", fmt::join(all, " "))));
+  for (const auto& file : twins(file_.parent_path() / (kFounders + file_.filename().string())))
+    replace_file(file, with_checksum(fmt::format("{}", fmt::join(all, " "))));
 }
 
 }  // namespace quorra::study

@@ -131,7 +131,7 @@ TEST(ShedRank, ReturnsOnceItIsAsQuickAsItsBusyPeers) {
     for (RankMachine& rank : study.ranks) rank.node().work_time = tenth / 20 % 5 ? 60ms : 1ms;
     study.world.run_for(100ms);
   }
-  if (is_slow(study, shed)) GTEST_SKIP() << "Known issue: it is compared with its peers' best time";
+  EXPECT_FALSE(is_slow(study, shed));
 }
 
 TEST(JoiningRank, IsNotCalledSlowForTheWorkOfTakingOnShards) {
