@@ -9,8 +9,7 @@ nobody's to stop. `--host` was not checked.
 **Fix.** `down` also tries the port of each node of such a host, and goes on until all are closed. A node stops once the
 roster gives it to another host. `--host` must name a host of the study, which must be found stopped afterwards.
 
-A node whose heartbeat has stopped counts as running while its port accepts connections. If its lock is free too, and its
-machine cannot be reached, nothing tells it from one that is switched off. It then stops when it wakes.
+A node whose heartbeat has stopped counts as running while its port accepts connections.
 
 **Cost.** If some other program has taken a stopped node's port on a host with its own directory, and says nothing,
 `down` exits with 1 after 30 s.
@@ -19,5 +18,4 @@ machine cannot be reached, nothing tells it from one that is switched off. It th
 
 **Deleted locks.** `down` still succeeded while another host was frozen, if its locks' files had been deleted. It now calls
 the nodes of a silent host that have no such file, as `test_down_fails_while_another_host_is_frozen_though_its_lock_files_are_gone`
-shows. A frozen machine that also holds no lock and accepts no call cannot be told from one that is off. Its nodes read the order
-to stop when they wake.
+shows. [A machine that accepts no call](down-takes-frozen-host-for-one-that-is-off.md) came later.

@@ -11,7 +11,7 @@ mark alone would refuse a sound backup that was made after a crash. To keep the 
 restore --force` on the restored directory.
 
 **Cost.** Two more synced writes when a rank starts or stops. Restoring only the directory, to keep newer data, takes a second
-command. A copy of a running study, whose ranks have not stopped cleanly or restarted since, is not protected in this way.
+command. A copy of a running study [took more](missed-restore-of-live-backup-goes-unnoticed.md).
 
 **Test.** `test_a_host_that_missed_the_restore_can_be_put_right`,
 `test_data_that_is_newer_than_the_backup_is_taken_only_on_request`, and

@@ -6,8 +6,7 @@ exported. It took the original's ranks, and the original could no longer start.
 **Cause.** The original was looked for only at the path in the backup's `origin`.
 
 **Fix.** `NAME.timeline`, beside the data, records where the study was when the node last started, and `quorra restore`
-looks there too. An original that has not been started since it was renamed is one that was set aside, as the guide says
-to. Even then a copy [does not take runs that it lacks](host-that-missed-restore-ruins-it.md).
+looks there too. One that has not been started since it was renamed [took more](copy-takes-data-of-original-it-cannot-find.md).
 etcd's data has no owner any more, or a copy whose ranks were refused would still have taken that. If a copy has taken the
 data and was then deleted, `quorra restore --force` takes it back.
 

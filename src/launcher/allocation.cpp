@@ -6,13 +6,13 @@
 
 #include <algorithm>
 #include <array>
-#include <climits>
 #include <cstring>
 #include <regex>
 #include <sstream>
 
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
+#include "platform/os/process_id.h"
 
 namespace quorra::launcher {
 namespace {
@@ -143,12 +143,6 @@ const std::vector<BatchSystem>& batch_systems() {
        "",
        {}}};
   return kSystems;
-}
-
-std::string host_name() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  ::gethostname(name.data(), name.size() - 1);
-  return name.data();
 }
 
 // Node files have names with their domain or without it, whichever the machine itself uses.

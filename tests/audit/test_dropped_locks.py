@@ -207,7 +207,24 @@ def test_down_fails_while_another_machine_is_frozen_though_its_locks_are_free(si
     assert not second.accepts("down", "--host", first.name)
 
     first.off()
+    first.on()  # so that it can say that nothing listens there
     second.must("down")
+
+
+@pytest.mark.parametrize("host", ["login1", "127.0.0.1"])
+def test_down_fails_while_another_machine_is_frozen_and_out_of_reach(site, host):
+    first, second = sharing_with_local_locks(site)
+    first.must("up", site.file, "--host", host)
+    first.shell(f"kill -STOP {' '.join(first.processes().values())}")
+    first.plug("down")
+
+    for _ in range(2):
+        assert f"may still be running on {host}" in second.quorra("down").stderr
+
+    first.off()
+    first.on()
+    first.shell(f"bindfs {site.root}/files {site.dir.parent}")
+    first.must("down")
 
 
 def test_down_finds_a_stopped_node_that_no_file_names(make_cluster):
@@ -230,6 +247,7 @@ def test_down_fails_while_another_host_is_frozen_though_its_lock_files_are_gone(
     assert not n01.accepts("down", timeout=80)
 
     n03.off()
+    n03.on()
     n01.must("down")
 
 

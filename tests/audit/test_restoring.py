@@ -6,6 +6,8 @@ import shutil
 import subprocess
 import sys
 
+import pytest
+
 from support.cluster import ROOT, private_network, wait_until
 from support.preload import HOLD
 from support.studies import check_live, play, synthetic_study
@@ -100,8 +102,33 @@ def test_a_copy_leaves_the_newer_data_of_an_original_that_it_cannot_find(make_cl
     assert check_live(original.up()) == [0, 1]
 
 
+@pytest.mark.parametrize("lost", ["nothing", "*.timeline"])
+def test_a_copy_leaves_the_data_of_an_original_that_was_renamed_and_not_started(make_cluster, lost):
+    original, copy = renamed_after(make_cluster, [])
+    for file in copy.home.parent.glob(f"*/data/*/{lost}"):
+        file.unlink()
+    assert "belongs to another copy" in copy.quorra("export", check=False).stderr
+    original.quorra("restore")  # which may be given in the original, under its new name
+    assert check_live(original.up()) == [0]
+
+
+def test_a_copy_leaves_the_data_of_a_running_original_whose_locks_were_dropped(
+    make_faulty_cluster, faults
+):
+    original, copy = renamed_after(make_faulty_cluster, [])
+    copy.quorra("restore", "--force")  # in the belief that the original is gone
+    original.up()
+    faults.drop_locks()
+
+    refusal = copy.quorra("export", check=False).stderr
+    play(original, [1])
+    original.down()
+    assert check_live(original.up()) == [0, 1] and "is in use by another copy" in refusal
+
+
 def test_data_that_a_copy_took_can_be_taken_back_once_the_copy_is_deleted(make_cluster):
     original, copy = renamed_after(make_cluster, [])
+    copy.quorra("restore", "--force")
     copy.quorra("export")
     assert str(copy.dir) in original.quorra("restore", "--force", check=False).stderr
     shutil.rmtree(copy.dir)
@@ -109,12 +136,21 @@ def test_data_that_a_copy_took_can_be_taken_back_once_the_copy_is_deleted(make_c
     assert check_live(original.up()) == [0]
 
 
-def test_a_rank_that_went_on_after_a_live_snapshot_is_left_out(make_cluster):
+def highest_mark(cluster) -> int:
+    marks = cluster.dir.glob("witness/coordinator-*")
+    return max((int(mark.read_text().split()[0]) for mark in marks), default=0)
+
+
+@pytest.mark.parametrize("then", ["stopped", "killed", "stopped, and lost its stamp"])
+def test_a_rank_that_went_on_after_a_live_snapshot_is_left_out(make_cluster, then):
     cluster = make_cluster(synthetic_study(8))
     play(cluster.up("--data-dir", cluster.home / "data"), [0])
+    wait_until(lambda: highest_mark(cluster) > 1, "the mark to rise")
     subprocess.run(["cp", "-a", cluster.dir, cluster.home / "backup"])  # files may vanish
     play(cluster, [1])
-    cluster.down()
+    cluster.kill_everything() if then == "killed" else cluster.down()
+    for stamp in cluster.home.glob("data/*/*/stamp") if "stamp" in then else ():
+        stamp.unlink()
     shutil.rmtree(cluster.dir)
     subprocess.run(["cp", "-a", cluster.home / "backup", cluster.dir], check=True)
     cluster.quorra("restore", "--force")

@@ -253,6 +253,10 @@ def test_of_two_directories_that_name_one_data_dir_only_one_can_use_it(make_clus
     hidden.up()
     assert "is in use by another copy" in second.run(check=False).stderr
     hidden.down()
+    assert "belongs to another copy" in second.run(check=False).stderr
+    hidden.dir.rename(first.dir)  # out of sight again
+    second.quorra("restore", "--force")
+    first.dir.rename(hidden.dir)
     stopped_after(second, [1])
     assert "belongs to another copy" in hidden.run(check=False).stderr
     assert check_live(second.up()) == [0, 1]
@@ -517,7 +521,9 @@ def test_a_backup_from_after_a_crash_is_restored_though_its_mark_trails(make_clu
     cluster.kill_everything()
     copy(cluster.dir, cluster.home / "backup")
     copy(cluster.home / "witness", cluster.home / "backup" / "witness")
+    copy(cluster.home / "data", cluster.home / "backup of data")
     put_back(cluster.home / "backup", cluster.dir)
+    put_back(cluster.home / "backup of data", cluster.home / "data")
     cluster.quorra("restore", "--force")
     assert check_live(cluster.up()) == [0, 1]
 

@@ -34,6 +34,13 @@ cluster::NodeSpec spec_of(const cluster::Roster& roster, const std::string& name
   throw UserError(fmt::format("the study has no node called {}.", name));
 }
 
+// A restored study inherits its original's data only if that data is a copy too, or if it has the
+// original's place. Otherwise the original may merely have been renamed.
+bool inherits(const study::DataOwner& us, const study::DataOwner& original) {
+  return !us.data.is(original.data) || us.study.path == original.study.path ||
+         us.study.has_numbers_of(original.study);
+}
+
 }  // namespace
 
 Node::Node(const study::StudyDirectory& directory, const std::string& name)
@@ -82,24 +89,31 @@ void Node::take_data_dir() {
   if (std::error_code error; std::filesystem::is_symlink(reach(data_dir_), error))
     trust.hold(data_dir_);
   const std::string place = linked.value_or(data_dir_);
-  std::optional<FileLock> lock = FileLock::try_take(place + ".lock");
-  const study::DataOwner us{directory_.timeline(), directory_.path()};
-  const std::optional<study::DataOwner> owner = study::owner_of(place);
+  data_lock_ = cluster::NodeLock::try_take(directory_, place + ".lock", [] {
+    spdlog::warn("another process has taken this node's data");
+    ::kill(::getpid(), SIGTERM);
+  });
+  make_folder(data_dir_);
+  const study::DataOwner us{directory_.timeline(), study::Folder::at(directory_.path()),
+                            study::Folder::at(place)};
+  const std::optional<study::DataOwner> recorded = study::owner_of(place);
+  const std::optional<study::DataOwner> owner = recorded ? recorded : stamped_owner(place);
   const bool ours = owner && owner->timeline == us.timeline;
   // etcd keeps each timeline's keys apart, and may forget them, so its data needs no owner.
-  const bool may_take = spec_.role == cluster::Role::kEtcd || !owner || ours ||
-                        std::ranges::count(directory_.earlier_timelines(), owner->timeline) ||
-                        roster_.starts(spec_.name) == cluster::Roster::kAnyStarts;
-  if (!lock || !may_take) {
+  const bool may_take =
+      spec_.role == cluster::Role::kEtcd || !owner || ours ||
+      (std::ranges::count(directory_.earlier_timelines(), owner->timeline) && inherits(us, *owner)) ||
+      roster_.starts(spec_.name) == cluster::Roster::kAnyStarts;
+  if (!data_lock_ || !may_take) {
     throw UserError(fmt::format(
         "{} {} another copy of this study, so it was left alone.\n  Stop that copy, and put this "
         "one's own data there. Only if that copy has been deleted, `quorra restore --force` takes "
         "the data as it is.",
-        data_dir_.string(), lock ? "belongs to" : "is in use by"));
+        data_dir_.string(), data_lock_ ? "belongs to" : "is in use by"));
   }
-  std::move(*lock).hold_until_exit();
+  data_lock_->hold_until_exit();
   try {
-    if (spec_.role == cluster::Role::kRank && owner != us) study::record_owner(place, us);
+    if (spec_.role == cluster::Role::kRank && recorded != us) study::record_owner(place, us);
   } catch (const FileError&) {
     if (!ours) throw;  // a study that was only renamed must be able to start on a full disk
   }

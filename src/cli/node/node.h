@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "cluster/roster/node_lock.h"
 #include "cluster/roster/weakness.h"
 #include "platform/os/files.h"
 #include "platform/os/os_network.h"
@@ -71,6 +72,7 @@ class Node {
   cluster::Roster roster_;
   cluster::NodeSpec spec_;
   std::filesystem::path data_dir_;
+  std::unique_ptr<cluster::NodeLock> data_lock_;  // if that is outside the study's directory
   cluster::NodeStatus last_status_;
   const std::atomic<bool>& stop_requested_;
   uint64_t changes_seen_ = 0;

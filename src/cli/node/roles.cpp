@@ -116,11 +116,11 @@ void be_rank(Node& node) {
              ending = failure;
              loop.stop();
            }});
-  renew_stamp(roster, node.spec());  // now that the folder has proved to be this rank's
+  renew_stamp(roster, node.spec(), Occasion::kStart);  // now that the folder is known to be its own
   node.announce(node.card(*network));
   node.run(loop);
 
-  if (!ending) return renew_stamp(roster, node.spec());  // it has gone on since any live snapshot
+  if (!ending) return renew_stamp(roster, node.spec(), Occasion::kStop);
   if (!ending->empty()) throw UserError(*ending);
   spdlog::info("drained, and retiring");
   cluster::NodeSpec spec = node.spec();

@@ -5,6 +5,7 @@
 
 #include <sstream>
 
+#include "coordinator/log/rivals.h"
 #include "platform/os/files.h"
 #include "rank/store/ledger_file.h"
 #include "study/directory/high_water_mark.h"
@@ -16,8 +17,9 @@ namespace {
 constexpr char kStampName[] = "stamp";
 
 struct Stamp {
-  std::string timeline;
+  study::DataOwner owner;
   uint64_t starts = 0;
+  bool stopped = false;  // so that the count is of all that the folder holds
 };
 
 // Nothing if it is missing or damaged. A bad sector is damage too.
@@ -25,7 +27,7 @@ std::optional<Stamp> stamp_in(const std::filesystem::path& folder) try {
   const auto text = study::unsealed(kStampName, read_file(folder / kStampName).value_or(""));
   if (!text) return std::nullopt;
   Stamp stamp;
-  std::istringstream(*text) >> stamp.timeline >> stamp.starts;
+  std::istringstream(*text) >> stamp.owner >> stamp.starts >> stamp.stopped;
   return stamp;
 } catch (const FileError& error) {
   if (!means_damage(error.code())) throw;
@@ -53,28 +55,43 @@ bool counts_a_run_after(const protocol::Ledger& ledger, uint64_t index) {
   return state.epoch() > 0 && state.at(state.epoch()).index > index;
 }
 
+// The mark alone cannot tell, since it trails the ledger if the study was not stopped cleanly.
+bool went_on_after_the_backup(const cluster::Roster& roster, const cluster::NodeSpec& rank,
+                              const std::optional<Stamp>& stamp, const std::optional<protocol::Ledger>& ledger) {
+  const study::StudyDirectory& directory = roster.directory();
+  const std::filesystem::path folder = roster.data_dir(rank);
+  const uint64_t mark = study::FileHighWaterMark(directory, "").read().value_or(0);
+  if (ledger && !counts_a_run_after(*ledger, mark)) return false;
+  if (stamp && stamp->starts > roster.starts(rank.name)) return true;
+  // What lies in the directory came with it. A mark of 1 says only that the study was founded.
+  if (!directory.place_outside(folder) || mark <= 1) return false;
+  // A backup that was made while the rank ran has the same count as the folder that then went on.
+  return !stamp || (!stamp->stopped && stamp->owner.data.is(study::Folder::at(folder)));
+}
+
 }  // namespace
 
 void check_stamp(const cluster::Roster& roster, const cluster::NodeSpec& rank) {
   const study::StudyDirectory& directory = roster.directory();
   const std::filesystem::path folder = roster.data_dir(rank);
   const std::optional<Stamp> stamp = stamp_in(folder);
-  if (!stamp || stamp->timeline == directory.timeline() ||
-      roster.starts(rank.name) == cluster::Roster::kAnyStarts)
+  const std::vector<std::string> earlier = directory.earlier_timelines();
+  if ((stamp ? stamp->owner.timeline == directory.timeline() : earlier.empty()) ||
+      roster.starts(rank.name) == cluster::Roster::kAnyStarts) {
     return;
+  }
   const std::optional<protocol::Ledger> ledger = ledger_in(folder, directory, rank.name);
   if (ledger && ledger->head().index == 0) return;
-  if (!std::ranges::count(directory.earlier_timelines(), stamp->timeline)) {
+  if (stamp && !std::ranges::count(earlier, stamp->owner.timeline)) {
     throw UserError(
         fmt::format("{} belongs to another copy of this study, which was restored apart from this "
                     "one, so it was left alone.\n  Put this one's own data there. Only if that "
                     "copy has been deleted, `quorra restore --force` takes the data as it is.",
                     folder.string()));
   }
-  // The mark alone would not do, since it trails the ledger if the study was not stopped cleanly.
-  if (stamp->starts <= roster.starts(rank.name)) return;
-  const uint64_t mark = study::FileHighWaterMark(directory, "").read().value_or(0);
-  if (ledger && !counts_a_run_after(*ledger, mark)) return;
+  const bool is_of_this_timeline =
+      !stamp && ledger && ledger->head().term / coordinator::kTermsPerTimeline >= earlier.size();
+  if (is_of_this_timeline || !went_on_after_the_backup(roster, rank, stamp, ledger)) return;
   throw UserError(fmt::format(
       "{} {} runs that were counted after the backup that the study was restored from, so it was "
       "left alone.\n  Put its backup in place, or empty it so that it is rebuilt. To keep those "
@@ -82,16 +99,25 @@ void check_stamp(const cluster::Roster& roster, const cluster::NodeSpec& rank) {
       folder.string(), ledger ? "has" : "has a ledger that cannot be read, and may have"));
 }
 
-void renew_stamp(cluster::Roster& roster, const cluster::NodeSpec& rank) try {
+std::optional<study::DataOwner> stamped_owner(const std::filesystem::path& folder) {
+  const std::optional<Stamp> stamp = stamp_in(folder);
+  return stamp ? std::optional(stamp->owner) : std::nullopt;
+}
+
+void renew_stamp(cluster::Roster& roster, const cluster::NodeSpec& rank, Occasion occasion) try {
+  const study::StudyDirectory& directory = roster.directory();
   const std::filesystem::path folder = roster.data_dir(rank);
   const uint64_t recorded = roster.starts(rank.name);
   const uint64_t starts = 1 + std::max(stamp_in(folder).value_or(Stamp()).starts,
                                        recorded == cluster::Roster::kAnyStarts ? 0 : recorded);
   // The roster first, so that no backup has a stamp that is ahead of it.
   roster.set_starts(rank.name, starts);
-  if (roster.directory().is_replaced()) return;
-  const std::string text = fmt::format("{} {}\n", roster.directory().timeline(), starts);
-  replace_file(folder / kStampName, study::sealed(kStampName, text), 0600);
+  if (directory.is_replaced()) return;
+  std::ostringstream text;
+  text << study::DataOwner{directory.timeline(), study::Folder::at(directory.path()),
+                           study::Folder::at(folder)}
+       << ' ' << starts << ' ' << (occasion == Occasion::kStop) << '\n';
+  replace_file(folder / kStampName, study::sealed(kStampName, text.str()), 0600);
 } catch (const FileError& error) {
   spdlog::warn(error.what());
 }

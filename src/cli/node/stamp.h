@@ -1,17 +1,22 @@
-// A rank's folder has a *stamp*: the timeline in which the rank last started, and how often it has
-// started or stopped. The roster has that count too. So a restored study can tell a folder that was
-// put back with it from one that went on after the backup, whose longer ledger it would otherwise
-// adopt.
+// A rank's folder has a *stamp*: its owner, and how often the rank has started or stopped. The
+// roster has that count too. So a restored study can tell a folder that was put back with it from
+// one that went on after the backup, whose longer ledger it would otherwise adopt.
 #pragma once
 
 #include "cluster/roster/roster.h"
+#include "study/directory/origin.h"
 
 namespace quorra::cli {
 
 // Throws UserError if the folder holds a history that this timeline does not descend from.
 void check_stamp(const cluster::Roster& roster, const cluster::NodeSpec& rank);
 
+// Nothing if the stamp is missing or damaged.
+std::optional<study::DataOwner> stamped_owner(const std::filesystem::path& folder);
+
+enum class Occasion : uint8_t { kStart, kStop };
+
 // For the process that has opened the folder. On a full disk the old stamp stays.
-void renew_stamp(cluster::Roster& roster, const cluster::NodeSpec& rank);
+void renew_stamp(cluster::Roster& roster, const cluster::NodeSpec& rank, Occasion occasion);
 
 }  // namespace quorra::cli

@@ -63,7 +63,7 @@ void check_stopped(const study::StudyDirectory& backup, const RestoreOptions& op
 }
 
 bool is_still_there(const study::DataOwner& owner) try {
-  return study::StudyDirectory(owner.study_path).timeline() == owner.timeline;
+  return study::StudyDirectory(owner.study.path).timeline() == owner.timeline;
 } catch (const FileError& error) {
   return may_pass(error.code());
 } catch (const UserError&) {
@@ -89,8 +89,8 @@ std::optional<fs::path> find_original(const study::StudyDirectory& backup,
       continue;
     const fs::path data = roster.data_dir(spec);
     const auto owner = study::owner_of(backup.place_outside(data).value_or(data));
-    if (owner && !is_same_file(owner->study_path, backup.path()) && is_still_there(*owner))
-      return owner->study_path;
+    if (owner && !is_same_file(owner->study.path, backup.path()) && is_still_there(*owner))
+      return owner->study.path;
   }
   return std::nullopt;
 }

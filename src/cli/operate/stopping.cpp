@@ -68,6 +68,15 @@ std::set<std::string> hosts_that_accept(const cluster::Roster& roster,
   return hosts;
 }
 
+// Of a host that shares the directory, and whose supervisor shows no sign of life. It has stopped
+// only if that let go of its lock, or its machine says so. One that is off cannot.
+bool may_be_frozen(const std::string& host, const std::filesystem::path& lock,
+                   const cluster::LockWatch& locks, const cluster::Replies& replies) {
+  if (cluster::is_loopback(host)) return locks.fell_silent_elsewhere(lock);
+  return replies.silent.contains(host) &&
+         (locks.fell_silent_elsewhere(lock) || (!is_there(lock) && !cluster::is_this_machine(host)));
+}
+
 // A host that is in neither set has stopped.
 struct Survey {
   std::set<std::string> running;
@@ -82,11 +91,11 @@ Survey survey(const study::StudyDirectory& directory, cluster::Roster& roster, c
     const std::filesystem::path lock = roster.lock_file(spec.name);
     // Only a frozen node leaves its lock's file deleted.
     if (replies.silent.contains(spec.host_config.host) && !is_there(lock)) return false;
-    return !locks.is_silent(lock) ||
+    return !(locks.is_silent(lock) || locks.fell_silent_elsewhere(lock)) ||
            cluster::is_loopback(spec.host_config.host);  // the call would not reach its machine
   });
   Survey found{.running = hosts_that_accept(roster, unheard)};
-  if (found.running.empty()) locks.forget_the_silent();
+  locks.forget_the_silent();
   for (const cluster::NodeSpec& spec : roster.specs()) {
     if (locks.is_held_by_a_node(roster.lock_file(spec.name)))
       found.running.insert(spec.host_config.host);
@@ -98,6 +107,8 @@ Survey survey(const study::StudyDirectory& directory, cluster::Roster& roster, c
       found.running.insert(host);
     } else if (!cluster::uses_this_directory(roster, host)) {
       (replies.silent.contains(host) ? found.silent : unsupervised).insert(host);
+    } else if (may_be_frozen(host, roster.lock_file(spec.name), locks, replies)) {
+      found.silent.insert(host);
     }
   }
   found.running.merge(cluster::hosts_with_open_ports(directory, roster, unsupervised));

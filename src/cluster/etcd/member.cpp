@@ -19,7 +19,6 @@ namespace {
 
 constexpr char kAloneFile[] = "alone";
 constexpr char kServedFile[] = "served";
-constexpr char kData[] = "data";
 constexpr char kLog[] = "etcd.log";
 constexpr char kTrial[] = "trial";
 constexpr uintmax_t kMaxLogBytes = 4 << 20;
@@ -70,6 +69,7 @@ MemberProcess::MemberProcess(OsLoop& loop, const ManagerOptions& options)
       first_port_(options.first_port),
       credentials_(options.credentials),
       disk_(open_disk(directory_)),
+      data_(directory_),
       was_alone_(std::ranges::count(disk_->list(), kAloneFile)),
       sockets_(directory_),
       client_port_(open_client_port()),
@@ -79,15 +79,17 @@ std::string MemberProcess::peer_url() const { return "unix://" + socket_for(peer
 
 void MemberProcess::start(const JoinTicket& ticket, bool alone) {
   stop();
-  if (is_out_of_room() && !is_there(path(kData))) move_to_memory();
+  if (is_out_of_room() && !is_there(path(MemberData::kName))) move_to_memory();
   note_alone(alone);
+  const std::string data = memory_ ? MemberData::kName : data_.open();
+  if (!memory_) disk_->sync_names();  // which throws if a successor may have missed that link
   const Descriptor log(open_file(path(kLog).c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600));
   const std::filesystem::path home = memory_ ? memory_->path_through_descriptor() : directory_;
   const Descriptor folder(open_file(home.c_str(), O_PATH | O_DIRECTORY));
   if (!folder)
     throw DiskError(fmt::format("cannot open {}: {}", data_folder().string(), error_text()));
   process_.emplace(
-      ProcessSpec{.command = command(ticket, alone),
+      ProcessSpec{.command = command(ticket, alone, data),
                   // With more, Go spends a third as much again on waking its threads.
                   .environment = {{"GOMAXPROCS", "1"}, {"GOGC", "300"}},
                   .output = log.get(),
@@ -131,9 +133,7 @@ void MemberProcess::wipe() {
   note_alone(false);
   memory_.reset();
   disk_->remove(kServedFile);
-  std::error_code error;
-  std::filesystem::remove_all(reach(path(kData)), error);
-  if (error) throw DiskError(fmt::format("cannot remove {}: {}", path(kData), error.message()));
+  data_.wipe();
   if (first_port_ == 0) peer_port_ = open_peer_port();
 }
 
@@ -201,11 +201,11 @@ void MemberProcess::note_alone(bool alone) {
   was_alone_ = alone;
 }
 
-std::vector<std::string> MemberProcess::command(const JoinTicket& ticket, bool alone) const {
+std::vector<std::string> MemberProcess::command(const JoinTicket& ticket, bool alone, const std::string& data) const {
   return {program_, "--name=" + name_,
           // The first is for `ps` to show. The second counts, and no renaming can redirect it.
-          "--data-dir=" + (data_folder() / kData).string(),
-          fmt::format("--data-dir={}/{}", kLentFolder, kData),
+          "--data-dir=" + (data_folder() / data).string(),
+          fmt::format("--data-dir={}/{}", kLentFolder, data),
           fmt::format("--listen-client-urls=unix://{}", kClientSocket),
           "--advertise-client-urls=" + client_url(),
           fmt::format("--listen-peer-urls=unix://{}", kPeerSocket),

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "cluster/etcd/gate.h"
+#include "cluster/etcd/member_data.h"
 #include "cluster/etcd/member_manager.h"
 #include "platform/env/disk.h"
 #include "platform/os/address.h"
@@ -63,7 +64,7 @@ class MemberProcess {
   std::filesystem::path data_folder() const { return memory_ ? memory_->path() : directory_; }
   void note_alone(bool alone);
   void move_to_memory();
-  std::vector<std::string> command(const JoinTicket& ticket, bool alone) const;
+  std::vector<std::string> command(const JoinTicket& ticket, bool alone, const std::string& data) const;
 
   OsLoop& loop_;
   const std::string name_;
@@ -74,6 +75,7 @@ class MemberProcess {
   const uint16_t first_port_;
   const Credentials credentials_;
   const std::unique_ptr<Disk> disk_;
+  const MemberData data_;
   bool was_alone_;
   const SocketFolder sockets_;
   std::optional<SocketFolder> memory_;  // with its data, if that is not on disk

@@ -21,6 +21,19 @@ constexpr int kMostRefusals = 3;
 // Each note covers the last, so the file needs no more room once it has had one.
 constexpr size_t kNoteWidth = 127;
 
+// In place of the holder, once a watch has found that silent.
+constexpr std::string_view kSilent = "silent";
+
+// The last word of every note.
+std::string machine_here() { return fmt::format("{:016x}", checksum(bytes_of(host_name()))); }
+
+std::string machine_in(const std::string& note) {
+  std::istringstream words(note);
+  std::string last;
+  for (std::string word; words >> word;) last = word;
+  return last;
+}
+
 std::chrono::milliseconds time_of_day() {
   return std::chrono::duration_cast<std::chrono::milliseconds>(
       std::chrono::system_clock::now().time_since_epoch());
@@ -136,8 +149,8 @@ bool NodeLock::renew() {
 }
 
 void NodeLock::beat(const FileLock::Facts& facts) const {
-  write_note(file_, fmt::format("{} {} {} {}", self_.text(), facts.device, facts.inode,
-                                time_of_day().count()));
+  write_note(file_, fmt::format("{} {} {} {} {}", self_.text(), facts.device, facts.inode,
+                                time_of_day().count(), machine_here()));
 }
 
 LockWatch::LockWatch(const std::vector<fs::path>& files) {
@@ -172,9 +185,15 @@ bool LockWatch::is_held_by_a_node(const fs::path& file) const try {
   return true;
 }
 
+bool LockWatch::fell_silent_elsewhere(const fs::path& file) const {
+  const std::string note = FileLock::examine(file).note;
+  return (is_silent(file) || note.starts_with(kSilent)) && !machine_in(note).empty() &&
+         machine_in(note) != machine_here();
+}
+
 void LockWatch::forget_the_silent() const {
   for (const auto& [file, note] : silent_) {
-    if (FileLock::examine(file).note == note) write_note(file, "");
+    if (FileLock::examine(file).note == note) write_note(file, fmt::format("{} {}", kSilent, machine_in(note)));
   }
 }
 

@@ -17,15 +17,13 @@ namespace quorra::inline platform {
 namespace {
 
 uint64_t identify_machine() {
-  char host[256] = {};
-  ::gethostname(host, sizeof host - 1);
   std::error_code error;
   const std::string pids = std::filesystem::read_symlink("/proc/self/ns/pid", error);
   const std::string self = std::filesystem::read_symlink("/proc/self", error);
   const std::optional<std::string> boot = try_read_file("/proc/sys/kernel/random/boot_id");
   // Where /proc does not show this process's own world, every other process is as good as remote.
   if (!boot || self != std::to_string(::getpid())) return std::random_device()();
-  return checksum(bytes_of(host + *boot + pids));
+  return checksum(bytes_of(host_name() + *boot + pids));
 }
 
 uint64_t this_machine() {
@@ -34,6 +32,12 @@ uint64_t this_machine() {
 }
 
 }  // namespace
+
+std::string host_name() {
+  char name[256] = {};
+  ::gethostname(name, sizeof name - 1);
+  return name;
+}
 
 ProcessId ProcessId::own() {
   return of(::getpid()).value_or(ProcessId{this_machine(), ::getpid()});

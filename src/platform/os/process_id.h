@@ -6,6 +6,9 @@
 
 namespace quorra::inline platform {
 
+// This machine's. It outlasts a reboot.
+std::string host_name();
+
 // Names one process, of all that any machine has ever run. A pid alone does not: it is used again,
 // and means another process on another machine.
 struct ProcessId {

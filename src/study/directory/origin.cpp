@@ -113,17 +113,47 @@ bool are_twins(const fs::path& first_path, const fs::path& ours) try {
 
 }  // namespace
 
+Folder Folder::at(const fs::path& path) {
+  std::error_code error;
+  Folder folder{fs::weakly_canonical(path, error)};
+  if (error && may_pass(error.value())) throw FileError("examine", path, error.value());
+  struct statx about {};
+  if (::statx(AT_FDCWD, reach(path).c_str(), 0, STATX_INO | STATX_BTIME, &about) != 0 && may_pass(errno))
+    throw FileError("examine", path, errno);
+  folder.inode = about.stx_ino;
+  folder.birth_ns = birth_of(about);
+  return folder;
+}
+
+bool Folder::has_numbers_of(const Folder& other) const {
+  return inode != 0 && inode == other.inode && agree_if_known(birth_ns, other.birth_ns);
+}
+
+std::ostream& operator<<(std::ostream& out, const DataOwner& owner) {
+  out << owner.timeline;
+  for (const Folder& folder : {owner.study, owner.data})
+    out << ' ' << folder.path << ' ' << folder.inode << ' ' << folder.birth_ns;
+  return out;
+}
+
+std::istream& operator>>(std::istream& in, DataOwner& owner) {
+  in >> owner.timeline;
+  for (Folder* folder : {&owner.study, &owner.data})
+    in >> folder->path >> folder->inode >> folder->birth_ns;
+  return in;
+}
+
 std::optional<DataOwner> owner_of(const fs::path& data) {
   const auto text = unsealed(kOwnerSuffix, read_file(data.string() + kOwnerSuffix).value_or(""));
   if (!text) return std::nullopt;
   DataOwner owner;
-  std::istringstream(*text) >> owner.timeline >> owner.study_path;
+  std::istringstream(*text) >> owner;
   return owner;
 }
 
 void record_owner(const fs::path& data, const DataOwner& owner) {
   std::ostringstream text;
-  text << owner.timeline << ' ' << owner.study_path << '\n';
+  text << owner << '\n';
   replace_file(data.string() + kOwnerSuffix, sealed(kOwnerSuffix, text.str()));
 }
 

@@ -4,7 +4,9 @@
 // Everything here throws UserError.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
+#include <iosfwd>
 #include <optional>
 #include <string>
 
@@ -31,13 +33,30 @@ void renew_origin(const std::filesystem::path& study_path);
 // The directory that this one was copied from, if it is still there and has the same secret.
 std::optional<std::filesystem::path> original_of(const std::filesystem::path& study_path);
 
+// What tells a folder from a copy of it. Its numbers are 0 if they cannot be told.
+struct Folder {
+  static Folder at(const std::filesystem::path& path);
+  // Renaming keeps those, but so does a snapshot.
+  bool has_numbers_of(const Folder& other) const;
+  bool is(const Folder& other) const { return path == other.path && has_numbers_of(other); }
+  bool operator==(const Folder&) const = default;
+
+  std::filesystem::path path;  // with its links followed
+  uint64_t inode = 0;
+  uint64_t birth_ns = 0;
+};
+
 // Data outside a study's directory is named by every copy of that, so a file beside it says whose
-// it is.
+// it is, as of when its node last started.
 struct DataOwner {
   std::string timeline;
-  std::filesystem::path study_path;  // when the node last started
+  Folder study;
+  Folder data;
   bool operator==(const DataOwner&) const = default;
 };
+
+std::ostream& operator<<(std::ostream& out, const DataOwner& owner);
+std::istream& operator>>(std::istream& in, DataOwner& owner);
 
 // Nothing if that file is missing or damaged.
 std::optional<DataOwner> owner_of(const std::filesystem::path& data);

@@ -51,6 +51,25 @@ TEST_F(SoleManager, RestartsOnItsDataUnlessThatIsDamaged) {
   EXPECT_EQ(everything(), Values{});
 }
 
+TEST_F(SoleManager, KeepsItsDataFromAMemberOnAMachineThatWasOnlyFrozen) {
+  start("a");
+  put("k", "v");
+  nodes.clear();
+  const fs::path its_way_in = scratch.path / "a" / "data-of-0000000000000001-2-3";
+  fs::create_symlink("data", its_way_in);
+  std::vector<std::fstream> its_files;
+  for (const auto& file : fs::recursive_directory_iterator(its_way_in)) {
+    if (file.is_regular_file()) its_files.emplace_back(file.path());
+  }
+
+  start("a");
+  EXPECT_EQ(everything(), (Values{{"k", "v"}}));
+  EXPECT_FALSE(fs::exists(its_way_in));
+  for (std::fstream& file : its_files) file << std::string(50'000, 'x') << std::flush;
+  start("a");
+  EXPECT_EQ(everything(), (Values{{"k", "v"}}));
+}
+
 TEST_F(SoleManager, GrowsToThreeAndOutlivesItself) {
   start("a");
   put("k", "v");
