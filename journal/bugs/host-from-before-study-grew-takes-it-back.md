@@ -19,7 +19,4 @@ study.
 `Hosts.TwoHistoriesThatNothingDecidesBetweenStopTheStudyUntilOneIsEmptied`, and
 `test_a_host_from_before_the_study_grew_gives_way_or_stops_the_study`, which follows the remedy.
 
-**Still open.** If the host's `witness/` goes back too, and it hears no other host, it serves and can acknowledge runs. Its
-disks and its messages are then exactly those of a study that never grew, and has had a power cut. That study must resume
-with no person, so any design does the same in both. Nor can two histories be merged, since the runs' values are not kept.
-`Hosts.OneThatGoesBackWithItsMarkToWhenItWasAloneDoesNotServe` shows it, as a known issue.
+[Another page](host-that-was-alone-serves-before-it-listens.md) has the case in which the host's `witness/` goes back too.

@@ -149,6 +149,7 @@ void Leader::step() {
   if (takeover_.needs_founder() && election_.coordinators().size() > 1) {
     resign("every rank is empty, and the study was not created on this host", study::kAbstention);
   }
+  if (rivals_.is_behind_a_solver(context_.ledger)) attempts_.turn_away_those_ahead();
   if (takeover_.complete()) step_after_takeover();
   if (resigned_) return;
   const bool proving = readers_.step(++sequence_);
@@ -170,6 +171,12 @@ void Leader::step_after_takeover() {
     // must hold it back.
     sequencer_.publish_if_persisted();
     if (context_.serving()) attempts_.step();
+    if (const auto& seen = attempts_.seen_elsewhere();
+        seen && !context_.ledger.history().spans_hosts) {
+      rivals_.note_solver(*seen);
+      witness_.note(seen->index);  // for other coordinators, and for after a restart
+      return resign("a solver has seen entries published that this ledger lacks");
+    }
     epochs_.step();
     placement_.step(!attempts_.sealed().empty());
     voters_.step();

@@ -11,7 +11,7 @@
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
-#include "study/directory/entries.h"
+#include "study/directory/spare.h"
 
 namespace quorra::launcher {
 
@@ -29,8 +29,13 @@ constexpr char kFirstName[] = "first";
 constexpr auto kInterval = 1s;
 constexpr double kLongestSeconds = 1e9;
 
+constexpr char kSealName[] = "post";
+
+// A post is written in place, so the end of a longer one may follow its seal.
 std::optional<Post> parse(const std::string& text) try {
-  return nlohmann::json::parse(text.substr(0, text.find('\n'))).get<Post>();
+  const size_t end = text.find('\n', text.find('\n') + 1) + 1;
+  const std::string line = study::unsealed(kSealName, text.substr(0, end)).value_or("");
+  return nlohmann::json::parse(line).get<Post>();
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;
 }
@@ -147,8 +152,9 @@ PeerNews Peers::news_for_further() const {
 // hide a new file of the same name for a minute. What follows the first line is left over.
 void Peers::write(const std::string& name, const Post& post) const {
   make_folder(folder_);
-  const std::string line =
-      nlohmann::json(post).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
+  const std::string line = study::sealed(
+      kSealName,
+      nlohmann::json(post).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n");
   const Descriptor file(open_file((folder_ / name).c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW, 0644));
   std::ignore = ::write(file.get(), line.data(), line.size());
 }

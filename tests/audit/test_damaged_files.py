@@ -2,6 +2,7 @@
 
 import os
 import signal
+import ssl
 import subprocess
 import time
 from errno import EIO, ESTALE
@@ -108,7 +109,7 @@ DAMAGE = {
 
 
 def small_files(folder: Path) -> list[Path]:
-    names = "secret identity restored-from definition fingerprint".split()
+    names = "secret identity restored-from definition fingerprint origin".split()
     return [*(folder / name for name in names), *folder.glob("roster/[!.]*")]
 
 
@@ -134,7 +135,7 @@ def test_every_small_file_is_rebuilt_from_its_spare_and_the_spare_from_it(make_c
     cluster.down()
     damage_each([*small_files(cluster.dir), *cluster.home.glob("data/*/rank-*/stamp")], how)
     warnings = cluster.quorra("export").stderr
-    for name in "secret", "identity", "definition", "fingerprint", "roster/rank-0.duty":
+    for name in "secret", "identity", "definition", "fingerprint", "origin", "roster/rank-0.duty":
         assert f"{cluster.dir / name} was lost or damaged" in warnings
     play(cluster.up(), [3])
 
@@ -143,6 +144,31 @@ def test_every_small_file_is_rebuilt_from_its_spare_and_the_spare_from_it(make_c
     time.sleep(2)
     assert check_live(cluster) == [0, 1, 2, 3]
     assert (cluster.secret, sorted(cluster.processes())) == (secret, pids)
+
+
+@pytest.mark.parametrize("how", ["deleted", "flipped"])
+def test_a_study_stays_open_to_its_group_until_it_is_closed(make_cluster, how):
+    cluster = make_cluster(synthetic_study(8)).up("--group", os.getgid())
+    cluster.down()
+    note = cluster.dir / "group"
+    sound = note.read_bytes()
+    damage_each([note], how)
+    assert f"{note} was lost or damaged" in cluster.quorra("down").stderr
+    assert note.read_bytes() == sound
+
+    note.unlink()
+    subprocess.run(["chmod", "-R", "go=", cluster.dir], check=True)
+    cluster.up()
+    assert not [*cluster.dir.rglob("group")]
+
+
+def test_a_damaged_authority_is_written_again(make_cluster):
+    cluster = make_cluster().up()
+    authority = cluster.dir / "authority.pem"
+    certificate = ssl.PEM_cert_to_DER_cert(authority.read_text())
+    authority.write_text(ssl.DER_cert_to_PEM_cert(certificate.replace(b"99991231", b"19991231")))
+    cluster.quorra("status")
+    assert b"99991231" in ssl.PEM_cert_to_DER_cert(authority.read_text())
 
 
 def test_a_damaged_invitation_is_refused(make_cluster):

@@ -8,6 +8,8 @@ from errno import EIO
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 from audit.lab.scenario import assert_promises_hold
 from support.cluster import Cluster, private_network, wait_until, within
 from support.given_values import served_manifest
@@ -37,6 +39,40 @@ def test_an_unreadable_mark_does_not_hide_a_rollback(make_faulty_cluster, faults
 
 def test_a_host_from_before_the_study_grew_does_not_take_it_back(tmp_path):
     assert_promises_hold(tmp_path, "2", "", "back_to_when_it_was_alone")
+
+
+@pytest.mark.parametrize("others", ["n02", "n02 n03, which drained it"])
+def test_a_host_that_goes_back_to_when_it_was_alone_hears_of_the_others_first(site, others):
+    site.dir = site.local / "D"
+    n01, *joining = site.add("n01", *others.split(",")[0].split())
+    n01.must("up", site.file, "--host", "n01")
+    assert n01.counts(0)
+    n01.shell(f"kill -STOP {' '.join(n01.processes().values())}; cp -a {site.dir} snapshot")
+    n01.shell(f"kill -CONT {' '.join(n01.processes().values())}")
+    n01.must("invite", "invitation")
+    for machine in joining:
+        machine.must("server", "--invitation", "invitation", "--host", machine.name)
+    assert n01.counts(1)
+    if "drained" in others:
+        joining[0].must("drain", "n01")
+    time.sleep(2)  # the others' marks are raised once a second
+    n01.off()
+    n01.on()
+
+    # Their ranks are slow to call, and a solver is waiting already.
+    ranks = {each: each.processes()[f"rank-{each.name}-0"] for each in joining}
+    for machine, pid in ranks.items():
+        machine.shell(f"kill -STOP {pid}")
+    n01.shell(f"rm -r {site.dir}; cp -a snapshot {site.dir}; rm {site.dir}/locks/*")
+    n01.must("boot", "--host", "n01", QUORRA_ORIGINAL=str(site.dir))
+    counted = n01.counts(2, timeout=8)
+    for machine, pid in ranks.items():
+        machine.shell(f"kill -CONT {pid}")
+
+    assert within(40, lambda: joining[0].status().get("serving")), joining[0].status()[
+        "waiting_for"
+    ]
+    assert set(joining[0].manifest()) >= {0, 1, *[2] * counted}
 
 
 HANG_AT_THE_MARK = """

@@ -36,6 +36,7 @@ def text(data):
 
 def exchange(link, *items):
     head = struct.pack("<I", 64) + bytes(8 * 64) + struct.pack("<I", len(items)) + b"".join(items)
+    head += bytes(9)  # it wants no high-water mark, and has none
     link.sendall(struct.pack("<II", len(head), 0) + head)
     return take(link, sum(struct.unpack("<II", take(link, 8))))
 

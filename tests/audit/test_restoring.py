@@ -102,12 +102,11 @@ def test_a_copy_leaves_the_newer_data_of_an_original_that_it_cannot_find(make_cl
     assert check_live(original.up()) == [0, 1]
 
 
-@pytest.mark.parametrize("lost", ["nothing", "*.timeline"])
-def test_a_copy_leaves_the_data_of_an_original_that_was_renamed_and_not_started(make_cluster, lost):
+def test_a_copy_leaves_the_data_of_an_original_that_was_renamed_and_not_started(make_cluster):
     original, copy = renamed_after(make_cluster, [])
-    for file in copy.home.parent.glob(f"*/data/*/{lost}"):
-        file.unlink()
-    assert "belongs to another copy" in copy.quorra("export", check=False).stderr
+    next(copy.home.parent.glob("*/data/*/rank-1.timeline")).unlink()  # its stamp must do
+    refusal = copy.quorra("export", check=False).stderr
+    assert all(f"/{rank} belongs to another copy" in refusal for rank in ("rank-0", "rank-1"))
     original.quorra("restore")  # which may be given in the original, under its new name
     assert check_live(original.up()) == [0]
 
@@ -141,7 +140,7 @@ def highest_mark(cluster) -> int:
     return max((int(mark.read_text().split()[0]) for mark in marks), default=0)
 
 
-@pytest.mark.parametrize("then", ["stopped", "killed", "stopped, and lost its stamp"])
+@pytest.mark.parametrize("then", ["stopped", "killed"])
 def test_a_rank_that_went_on_after_a_live_snapshot_is_left_out(make_cluster, then):
     cluster = make_cluster(synthetic_study(8))
     play(cluster.up("--data-dir", cluster.home / "data"), [0])
@@ -149,12 +148,13 @@ def test_a_rank_that_went_on_after_a_live_snapshot_is_left_out(make_cluster, the
     subprocess.run(["cp", "-a", cluster.dir, cluster.home / "backup"])  # files may vanish
     play(cluster, [1])
     cluster.kill_everything() if then == "killed" else cluster.down()
-    for stamp in cluster.home.glob("data/*/*/stamp") if "stamp" in then else ():
-        stamp.unlink()
+    next(cluster.home.glob("data/*/rank-1/stamp")).unlink()
     shutil.rmtree(cluster.dir)
     subprocess.run(["cp", "-a", cluster.home / "backup", cluster.dir], check=True)
     cluster.quorra("restore", "--force")
-    assert "counted after the backup" in cluster.quorra("export", check=False).stderr
+    refusal = cluster.quorra("export", check=False).stderr
+    for rank in "rank-0", "rank-1":
+        assert f"/{rank} has runs that were counted after the backup" in refusal
 
 
 def test_restore_keeps_the_invitation_that_it_is_given(site):

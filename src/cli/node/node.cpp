@@ -100,10 +100,10 @@ void Node::take_data_dir() {
   const std::optional<study::DataOwner> owner = recorded ? recorded : stamped_owner(place);
   const bool ours = owner && owner->timeline == us.timeline;
   // etcd keeps each timeline's keys apart, and may forget them, so its data needs no owner.
-  const bool may_take =
-      spec_.role == cluster::Role::kEtcd || !owner || ours ||
-      (std::ranges::count(directory_.earlier_timelines(), owner->timeline) && inherits(us, *owner)) ||
-      roster_.starts(spec_.name) == cluster::Roster::kAnyStarts;
+  const bool may_take = spec_.role == cluster::Role::kEtcd || !owner || ours ||
+                        (std::ranges::count(directory_.earlier_timelines(), owner->timeline) &&
+                         inherits(us, *owner)) ||
+                        roster_.starts(spec_.name) == cluster::Roster::kAnyStarts;
   if (!data_lock_ || !may_take) {
     throw UserError(fmt::format(
         "{} {} another copy of this study, so it was left alone.\n  Stop that copy, and put this "

@@ -73,8 +73,8 @@ std::set<std::string> hosts_that_accept(const cluster::Roster& roster,
 bool may_be_frozen(const std::string& host, const std::filesystem::path& lock,
                    const cluster::LockWatch& locks, const cluster::Replies& replies) {
   if (cluster::is_loopback(host)) return locks.fell_silent_elsewhere(lock);
-  return replies.silent.contains(host) &&
-         (locks.fell_silent_elsewhere(lock) || (!is_there(lock) && !cluster::is_this_machine(host)));
+  return replies.silent.contains(host) && (locks.fell_silent_elsewhere(lock) ||
+                                           (!is_there(lock) && !cluster::is_this_machine(host)));
 }
 
 // A host that is in neither set has stopped.

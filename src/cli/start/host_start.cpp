@@ -28,8 +28,10 @@ bool is_absent(const std::filesystem::path& path) {
 
 Observation observe(const study::StudyDirectory& directory, cluster::Roster& roster,
                     const study::Study& study, const Request& request,
-                    const cluster::LockWatch& locks) {
-  const std::set<std::string> answering = cluster::gossip_once(directory, roster).answering;
+                    const cluster::LockWatch& locks, uint64_t& others_mark) {
+  const cluster::Replies replies = cluster::gossip_once(directory, roster);
+  const std::set<std::string>& answering = replies.answering;
+  others_mark = std::max(others_mark, replies.highest_mark);
   Observation seen{.path = directory.path(),
                    .origin = study::examine_origin(directory.path()),
                    .host = cluster::local_host_config(roster, request.host_config).host,
@@ -86,15 +88,16 @@ HostStart prepare_start(const study::StudyDirectory& directory, const study::Stu
   known.map().merge(heard);
   const auto deadline = std::chrono::steady_clock::now() + kWaitForOwnSupervisor;
   cluster::LockWatch locks(known.lock_files());
-  Observation seen = observe(directory, known, study, request, locks);
+  uint64_t others_mark = 0;
+  Observation seen = observe(directory, known, study, request, locks, others_mark);
   while (is_unsettled(seen) && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(100ms);
     locks = cluster::LockWatch(known.lock_files());
-    seen = observe(directory, known, study, request, locks);
+    seen = observe(directory, known, study, request, locks, others_mark);
   }
 
   HostStart start{cluster::local_host_config(known, request.host_config), decide(request, seen),
-                  known, seen.origin};
+                  known, seen.origin, others_mark};
   if (!start.decision.why_idle.empty()) return start;
   if (!request.group.empty())
     start.group = study::group_to_open_to(directory.path(), request.group);
@@ -116,6 +119,7 @@ void commit_to_start(const HostStart& start) {
   mend(directory);
   directory.renew_spares();
   cluster::Roster stored(directory);
+  stored.heed_mark(start.roster.map().list(), start.others_mark);
   stored.store(start.roster);
   stored.map().mend(start.decision.running.empty());
   if (start.origin != study::Origin::kInPlace) {

@@ -12,6 +12,7 @@ struct HostStart {
   Decision decision;
   cluster::Roster roster;  // in memory, with what the other hosts have said
   study::Origin origin = study::Origin::kInPlace;
+  uint64_t others_mark = 0;    // the highest of the other hosts' high-water marks
   std::optional<gid_t> group;  // to open the directory to
 };
 

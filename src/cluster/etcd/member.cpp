@@ -201,7 +201,8 @@ void MemberProcess::note_alone(bool alone) {
   was_alone_ = alone;
 }
 
-std::vector<std::string> MemberProcess::command(const JoinTicket& ticket, bool alone, const std::string& data) const {
+std::vector<std::string> MemberProcess::command(const JoinTicket& ticket, bool alone,
+                                                const std::string& data) const {
   return {program_, "--name=" + name_,
           // The first is for `ps` to show. The second counts, and no renaming can redirect it.
           "--data-dir=" + (data_folder() / data).string(),

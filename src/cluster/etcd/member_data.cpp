@@ -24,7 +24,8 @@ constexpr char kFenced[] = "data.old";
 constexpr std::string_view kLinkPrefix = "data-of-";
 
 void check(const std::error_code& error, std::string_view action, const fs::path& path) {
-  if (error) throw DiskError(fmt::format("cannot {} {}: {}", action, path.string(), error.message()));
+  if (error)
+    throw DiskError(fmt::format("cannot {} {}: {}", action, path.string(), error.message()));
 }
 
 void remove_tree(const fs::path& path) {
@@ -61,8 +62,9 @@ MemberData::MemberData(fs::path directory)
     : directory_(std::move(directory)),
       link_(directory_ / fmt::format("{}{}", kLinkPrefix, ProcessId::own().text())) {
   std::vector<fs::path> links = list_folder(directory_);
-  std::erase_if(links,
-                [](const fs::path& link) { return !link.filename().string().starts_with(kLinkPrefix); });
+  std::erase_if(links, [](const fs::path& link) {
+    return !link.filename().string().starts_with(kLinkPrefix);
+  });
   const bool may_wake = std::ranges::any_of(links, [](const fs::path& link) {
     const auto owner = ProcessId::parse(link.filename().string().substr(kLinkPrefix.size()));
     return !owner || !owner->has_ended();
@@ -92,7 +94,8 @@ void MemberData::replace_by_copies() const {
     spdlog::warn("etcd begins afresh, and is refilled from the ranks: {}", error.what());
   }
   std::error_code left_for_next_time;
-  for (const char* name : {kCopy, kFenced}) fs::remove_all(reach(directory_ / name), left_for_next_time);
+  for (const char* name : {kCopy, kFenced})
+    fs::remove_all(reach(directory_ / name), left_for_next_time);
 }
 
 std::string MemberData::open() const {

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "platform/os/os_network.h"
+#include "study/directory/high_water_mark.h"
 
 namespace quorra::cluster {
 namespace {
@@ -17,6 +18,12 @@ bool shows_that_nobody_listens(const std::string& reason_for_closing) {
          reason_for_closing.starts_with(kHandshakeRefused);
 }
 
+uint64_t mark_of(const Roster& roster) try {
+  return study::FileHighWaterMark(roster.directory(), "").read().value_or(0);
+} catch (const UserError&) {
+  return 0;  // the host must still be heard
+}
+
 size_t bucket_of(const std::string& key) { return checksum(bytes_of(key)) % kBuckets; }
 
 }  // namespace
@@ -25,14 +32,16 @@ size_t bucket_of(const std::string& key) { return checksum(bytes_of(key)) % kBuc
 struct RosterGossip::Offer {
   std::vector<uint64_t> digests;
   std::vector<MapItem> items;
-  QUORRA_FIELDS(digests, items)
+  bool wants_mark = false;
+  uint64_t mark = 0;  // if the other side wanted it
+  QUORRA_FIELDS(digests, items, wants_mark, mark)
 };
 
 RosterGossip::RosterGossip(Loop& loop, Network& network, Roster& roster)
     : loop_(loop), network_(network), roster_(roster), turn_(loop.random() % UINT32_MAX) {}
 
 void RosterGossip::listen() {
-  network_.listen([this](std::unique_ptr<Link> link) { begin(std::move(link), {}); });
+  network_.listen([this](std::unique_ptr<Link> link) { begin(std::move(link), false); });
 }
 
 void RosterGossip::follow_roster() {
@@ -41,6 +50,7 @@ void RosterGossip::follow_roster() {
   for (const auto& [key, item] : roster_.map().items()) {
     digests_[bucket_of(key)] += checksum(encode(item));
   }
+  alone_ = roster_.is_alone();
   hosts_.clear();
   for (const NodeSpec& spec : roster_.specs()) {
     if (spec.role != Role::kSupervisor || spec.state == NodeSpec::State::kRetired) continue;
@@ -58,7 +68,7 @@ void RosterGossip::call(const std::string& own_host, size_t most) {
   for (size_t left = hosts_.size(); left > 0 && most > 0; --left) {
     const auto& [host, address] = hosts_[turn_++ % hosts_.size()];
     if (host == own_host) continue;
-    begin(network_.connect(address), host);
+    begin(network_.connect(address), true, host);
     --most;
   }
 }
@@ -66,18 +76,27 @@ void RosterGossip::call(const std::string& own_host, size_t most) {
 void RosterGossip::call_host(const std::string& host) {
   follow_roster();
   const Address address = roster_.node_status(supervisor_name(host)).address;
-  if (!address.empty()) begin(network_.connect(address), host);
+  if (!address.empty()) begin(network_.connect(address), true, host);
 }
 
-void RosterGossip::begin(std::unique_ptr<Link> link, const std::string& called) {
+void RosterGossip::call_address(const Address& address) {
+  follow_roster();
+  begin(network_.connect(address), true);
+}
+
+RosterGossip::Offer RosterGossip::bare_offer() const {
+  return {.digests = digests_, .wants_mark = asks_for_marks_ || alone_};
+}
+
+void RosterGossip::begin(std::unique_ptr<Link> link, bool calling, const std::string& called) {
   const auto exchange = exchanges_.emplace(exchanges_.end());
   exchange->link = std::move(link);
   loop_.after(kLongestExchange,
               exchange->lifetime.guard([=, this] { exchanges_.erase(exchange); }));
   const auto on_frame = [=, this](ByteView head, Buffer) {
     try {
-      if (!hear(*exchange, !called.empty(), decode<Offer>(head))) return;
-      last_answered_[called] = loop_.now();
+      if (!hear(*exchange, calling, decode<Offer>(head))) return;
+      if (!called.empty()) last_answered_[called] = loop_.now();
       unanswered_.erase(called);
       silent_.erase(called);
     } catch (const std::runtime_error&) {
@@ -90,18 +109,21 @@ void RosterGossip::begin(std::unique_ptr<Link> link, const std::string& called) 
     exchanges_.erase(exchange);
   };
   exchange->link->start({on_frame, on_closed});
+  if (calling) exchange->link->send(encode(bare_offer()), {});
   if (called.empty()) return;
   unanswered_.try_emplace(called, loop_.now());
   silent_.insert(called);
-  exchange->link->send(encode(Offer{digests_}), {});
 }
 
 // A caller that sends items waits for one more answer, and so knows that they have been stored.
 bool RosterGossip::hear(Exchange& exchange, bool calling, const Offer& theirs) {
   if (theirs.digests.size() != kBuckets) throw CorruptData("not a roster's digests");
+  highest_mark_ = std::max(highest_mark_, theirs.mark);
+  roster_.heed_mark(theirs.items, theirs.mark);
   roster_.map().merge(theirs.items);
   follow_roster();
-  Offer ours{digests_};
+  Offer ours = bare_offer();
+  if (theirs.wants_mark) ours.mark = mark_of(roster_);
   if (theirs.digests != digests_) {
     for (const auto& [key, item] : roster_.map().items()) {
       const size_t bucket = bucket_of(key);
@@ -125,13 +147,14 @@ Replies gossip_once(const study::StudyDirectory& directory, Roster& roster, Tell
   const std::vector<std::string_view> endings[] = {
       {}, {Roster::kSpecSuffix, Roster::kAbsenceSuffix}, {Roster::kModeKey}};
   gossip.tell_only(endings[static_cast<size_t>(tell)]);
+  if (tell == Tell::kNothing) gossip.ask_for_marks();
   gossip.call({}, SIZE_MAX);
   const Ticker watch(loop, 5ms, [&] {
     if (!gossip.busy()) loop.stop();
   });
   loop.run();
   const auto hosts = std::views::keys(gossip.last_answered());
-  return {{hosts.begin(), hosts.end()}, gossip.silent()};
+  return {{hosts.begin(), hosts.end()}, gossip.silent(), gossip.highest_mark()};
 }
 
 std::set<std::string> hosts_with_open_ports(const study::StudyDirectory& directory,

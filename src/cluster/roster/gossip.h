@@ -25,6 +25,11 @@ class RosterGossip {
   void call(const std::string& own_host, size_t most);
   // Calls that host, out of its turn.
   void call_host(const std::string& host);
+  // Calls whoever listens there. No host is judged by whether it answers.
+  void call_address(const Address& address);
+  // From now on, asks for the other side's high-water mark, as it does while its host is alone.
+  void ask_for_marks() { asks_for_marks_ = true; }
+  uint64_t highest_mark() const { return highest_mark_; }
   // Whether an exchange has yet to end.
   bool busy() const { return !exchanges_.empty(); }
   // When each host last answered a call.
@@ -42,8 +47,9 @@ class RosterGossip {
   };
   struct Offer;
 
-  // `called` is empty if the other side called.
-  void begin(std::unique_ptr<Link> link, const std::string& called);
+  // `called` is the host that is to be judged, if any.
+  void begin(std::unique_ptr<Link> link, bool calling, const std::string& called = {});
+  Offer bare_offer() const;
   // Returns whether the caller's part is over.
   bool hear(Exchange& exchange, bool calling, const Offer& theirs);
   void follow_roster();
@@ -56,9 +62,12 @@ class RosterGossip {
   std::map<std::string, Time> unanswered_;
   std::set<std::string> silent_;
   std::vector<std::string_view> endings_ = {""};
+  bool asks_for_marks_ = false;
+  uint64_t highest_mark_ = 0;
   uint64_t turn_;
-  uint64_t changes_followed_ = UINT64_MAX;  // by the next two
-  std::vector<uint64_t> digests_;           // by bucket
+  uint64_t changes_followed_ = UINT64_MAX;  // by the next three
+  bool alone_ = false;
+  std::vector<uint64_t> digests_;  // by bucket
   std::vector<std::pair<std::string, Address>> hosts_;
 };
 
@@ -66,6 +75,7 @@ class RosterGossip {
 struct Replies {
   std::set<std::string> answering;
   std::set<std::string> silent;
+  uint64_t highest_mark = 0;  // of the high-water marks of those that answered
 };
 
 // What a command passes on. Never more than it has changed itself, because a stopped host's roster

@@ -193,7 +193,8 @@ bool LockWatch::fell_silent_elsewhere(const fs::path& file) const {
 
 void LockWatch::forget_the_silent() const {
   for (const auto& [file, note] : silent_) {
-    if (FileLock::examine(file).note == note) write_note(file, fmt::format("{} {}", kSilent, machine_in(note)));
+    if (FileLock::examine(file).note == note)
+      write_note(file, fmt::format("{} {}", kSilent, machine_in(note)));
   }
 }
 

@@ -77,7 +77,8 @@ class LockWatch {
   bool is_held_by_a_node(const std::filesystem::path& file) const;
   // Whether its holder has neither let go nor shown a sign of life. It is dead, or frozen.
   bool is_silent(const std::filesystem::path& file) const { return silent_.contains(file); }
-  // Whether this or any earlier watch found it so, on a machine that has another name than this one.
+  // Whether this or any earlier watch found it so, on a machine that has another name than this
+  // one.
   bool fell_silent_elsewhere(const std::filesystem::path& file) const;
   // Spares later watches the wait.
   void forget_the_silent() const;

@@ -54,6 +54,8 @@ class ReplicatedMap {
   // `renew`, which is for when no other process uses the folder, it writes every spare afresh as
   // well.
   void mend(bool renew);
+  // Whether a merge would take it in.
+  bool is_news(const MapItem& item) const;
 
  private:
   std::map<std::string, std::string> read_files() const;
@@ -61,7 +63,6 @@ class ReplicatedMap {
   void read_spares();
   void take_in(const std::string& key, const std::string& contents);
   void write(const MapItem& item) const;
-  bool is_news(const MapItem& item) const;
   void remember(const MapItem& item);
   void store(const MapItem& item);
 

@@ -7,6 +7,7 @@
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
 #include "study/config/study_file.h"
+#include "study/directory/high_water_mark.h"
 #include "study/directory/spare.h"
 
 namespace quorra::protocol {
@@ -80,6 +81,8 @@ constexpr char kNodeStatusSuffix[] = ".presence";
 constexpr char kSharingPrefix[] = ".used-by-";
 
 std::string runner_key(const std::string& host) { return "run-" + host + kNodeStatusSuffix; }
+
+std::string alone_key(const std::string& host) { return "alone-" + host + kNodeStatusSuffix; }
 
 std::string to_text(const nlohmann::json& value) {
   return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";
@@ -278,6 +281,34 @@ uint32_t Roster::extended_to() const {
 
 void Roster::note_extension(const std::string& coordinator, uint32_t runs) {
   if (runs > extended_to()) map_.post(coordinator + kExtensionSuffix, to_text(runs));
+}
+
+bool Roster::is_alone() const {
+  return std::ranges::count_if(specs(), [](const NodeSpec& spec) {
+           return spec.role == Role::kSupervisor && spec.state != NodeSpec::State::kRetired;
+         }) == 1;
+}
+
+std::vector<Address> Roster::addresses_when_alone(const std::string& host) const {
+  return read<std::vector<Address>>(alone_key(host)).value_or(std::vector<Address>());
+}
+
+void Roster::add_address_when_alone(const std::string& host, const Address& address) {
+  std::vector<Address> addresses = addresses_when_alone(host);
+  if (std::ranges::count(addresses, address)) return;
+  addresses.push_back(address);
+  map_.post(alone_key(host), to_text(addresses));
+}
+
+// Not from just any host: one that has served an old ledger alone may have the higher mark.
+void Roster::heed_mark(const std::vector<MapItem>& theirs, uint64_t their_mark) {
+  if (their_mark == 0 || changes_ != Changes::kStored || !is_alone()) return;
+  const auto is_news_of_a_host = [&](const MapItem& item) {
+    return item.key.starts_with(supervisor_name("")) && item.key.ends_with(kSpecSuffix) &&
+           map_.is_news(item);
+  };
+  if (std::ranges::any_of(theirs, is_news_of_a_host))
+    study::FileHighWaterMark(directory_, "heard").raise(their_mark);
 }
 
 std::vector<NodeSpec> Roster::wanted_nodes(const study::ServerSpec& server,

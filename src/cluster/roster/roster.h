@@ -111,6 +111,7 @@ class Roster {
 
   const study::StudyDirectory& directory() const { return directory_; }
   ReplicatedMap& map() { return map_; }
+  const ReplicatedMap& map() const { return map_; }
   void refresh() { map_.refresh(); }
 
   // Retired ones too, so that no name is used twice. In queue order.
@@ -145,6 +146,17 @@ class Roster {
   // taken.
   uint32_t extended_to() const;
   void note_extension(const std::string& coordinator, uint32_t runs);
+
+  // Whether the study has only one host, as far as this roster knows.
+  bool is_alone() const;
+  // Where a host's supervisor has listened while that was so. If its disk goes back to that time,
+  // it knows of nobody to call, so others call it there.
+  std::vector<Address> addresses_when_alone(const std::string& host) const;
+  void add_address_when_alone(const std::string& host, const Address& address);
+  // Call it before merging another host's items. If they show that this directory is from before
+  // the study grew, its high-water mark is raised to that host's, so that its old ledger is not
+  // served.
+  void heed_mark(const std::vector<MapItem>& theirs, uint64_t their_mark);
 
   // The nodes that should be running. Every host has a spec for a coordinator and for an etcd
   // member, but only a few are chosen, on as many hosts as possible; the rest are spares. So are

@@ -7,6 +7,7 @@
 #include <csignal>
 
 #include "cluster/roster/assignment.h"
+#include "cluster/roster/host_config.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
 #include "study/config/study_file.h"
@@ -22,6 +23,9 @@ constexpr Duration kCalmAfter = 10s;
 constexpr Duration kHostSilence = 30s;
 constexpr Duration kSuspectAfter = 500ms;
 constexpr size_t kSecondsToAskRound = 8;
+// A host that is alone may only have gone back to when it was, so it first listens for the others.
+constexpr Duration kWarningPeriod = 500ms;
+constexpr Duration kTimeToBeWarned = 4 * kWarningPeriod;
 constexpr uintmax_t kLongestLog = 64 << 20;
 
 // A full disk or process table must not stop the supervisor's other work.
@@ -53,7 +57,14 @@ Supervisor::Supervisor(Loop& loop, Network& network, study::StudyDirectory direc
                        log_failure([this] { drain_dead_lenders(); });
                        gossip_.call(host_, 1);
                      }),
+      warning_ticker_(loop, kWarningPeriod,
+                      [this] {
+                        if (stopping_) return;
+                        for (const Address& address : to_warn_) gossip_.call_address(address);
+                      }),
       log_ticker_(loop, 30s, [this] { trim_logs(); }) {
+  if (roster_.is_alone() && !roster_.addresses_when_alone(host_).empty())
+    listen_until_ = loop_.now() + kTimeToBeWarned;
   gossip_.listen();
   tick();
 }
@@ -81,7 +92,10 @@ void Supervisor::tick() {
       ::kill(*pid, SIGCONT);
     }
   }
-  for (const NodeSpec& spec : to_run_) log_failure([&] { restarter_.keep(spec); });
+  for (const NodeSpec& spec : to_run_) {
+    if (spec.role != Role::kCoordinator || now >= listen_until_)
+      log_failure([&] { restarter_.keep(spec); });
+  }
 }
 
 void Supervisor::follow_roster() {
@@ -113,6 +127,26 @@ void Supervisor::follow_roster() {
   changes_followed_ = roster_.map().changes();
   gossip_.call(host_, kHostsToldOfNews);
   list_coordinators(wanted_nodes);
+  follow_hosts_that_were_alone();
+}
+
+// A drained host is called too, since it would not know of that either. A few callers are enough.
+void Supervisor::follow_hosts_that_were_alone() {
+  to_warn_.clear();
+  size_t earlier_callers = 0;
+  for (const std::string& host : present_) earlier_callers += host < host_;
+  for (const NodeSpec& spec : roster_.specs()) {
+    const std::string& host = spec.host_config.host;
+    if (spec.role != Role::kSupervisor || host == host_ || earlier_callers >= kHostsToldOfNews)
+      continue;
+    const std::vector<Address> addresses = roster_.addresses_when_alone(host);
+    if (!addresses.empty() && !uses_this_directory(roster_, host))
+      to_warn_.insert(to_warn_.end(), addresses.begin(), addresses.end());
+  }
+  // No other machine can have joined one on loopback.
+  const Address own = roster_.node_status(supervisor_name(host_)).address;
+  if (roster_.is_alone() && !is_loopback(host_) && !own.empty())
+    roster_.add_address_when_alone(host_, own);
 }
 
 void Supervisor::list_coordinators(const std::vector<NodeSpec>& wanted_nodes) {

@@ -29,6 +29,7 @@ class Supervisor {
   void tick();
   void follow_roster();
   void list_coordinators(const std::vector<NodeSpec>& wanted_nodes);
+  void follow_hosts_that_were_alone();
   void demote_silent_hosts();
   bool can_do_without(const std::string& host) const;
   void drain_dead_lenders();
@@ -45,6 +46,8 @@ class Supervisor {
   RosterGossip gossip_;
   uint64_t changes_followed_ = 0;
   std::set<std::string> present_;  // the hosts that are neither drained nor absent
+  std::vector<Address> to_warn_;   // where a host would be if it had gone back to when it was alone
+  Time listen_until_;              // for such a warning, before any coordinator is started
   std::vector<NodeSpec> to_run_;
   std::vector<std::string> to_stop_;
   std::map<std::string, Time> watched_since_;  // by host
@@ -55,6 +58,7 @@ class Supervisor {
   bool stopping_ = false;
   Ticker ticker_;
   Ticker gossip_ticker_;
+  Ticker warning_ticker_;
   Ticker log_ticker_;
 };
 

@@ -243,6 +243,7 @@ void Attempts::step() {
   // Only a caller's request, or the ledger, gives serve() anything to do.
   const std::pair indices(context_.appended().index(), context_.published().index());
   if (std::exchange(served_at_, indices) != indices) {
+    turn_away_those_ahead();
     for (auto it = callers_.begin(); it != callers_.end();) {
       it = serve(it->first, it->second) ? callers_.erase(it) : std::next(it);
     }
@@ -268,11 +269,17 @@ void Attempts::send_new_routes() {
   }
 }
 
-bool Attempts::serve(protocol::ChannelId channel_id, Caller& caller) {
-  if (!context_.ledger.extends(caller.seen)) {
+void Attempts::turn_away_those_ahead() {
+  std::erase_if(callers_, [this](const auto& each) {
+    const auto& [channel_id, caller] = each;
+    if (context_.ledger.extends(caller.seen)) return false;
     context_.inbound.send(channel_id, wire::Behind{});
+    seen_elsewhere_ = caller.seen;
     return true;
-  }
+  });
+}
+
+bool Attempts::serve(protocol::ChannelId channel_id, Caller& caller) {
   const auto watch = watches_.find(caller.token);
   if (watch == watches_.end()) {
     const protocol::Attempt* ended = context_.published().find(caller.token);

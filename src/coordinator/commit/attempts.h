@@ -25,6 +25,9 @@ class Attempts {
   // The attempt waits_for_ranks(), and some of them do not answer it.
   void hear_complaint(Token token);
 
+  // Tells the solvers that have seen more than this ledger has to look for another leader.
+  void turn_away_those_ahead();
+
   // Only while serving.
   void step();
   void fence_the_dead();
@@ -51,6 +54,8 @@ class Attempts {
   bool in_touch(Token token) const;
   // It is live, and can get no further until the ranks take its values.
   bool waits_for_ranks(Token token) const;
+  // A head that a solver has seen published, and that this ledger lacks.
+  const std::optional<protocol::Head>& seen_elsewhere() const { return seen_elsewhere_; }
   uint64_t seals_seen() const { return seals_seen_; }
   size_t live() const { return watches_.size(); }
   std::map<RunId, uint32_t> slabs_sent() const;
@@ -139,6 +144,7 @@ class Attempts {
   std::map<Token, protocol::Admit> admitting_;
   std::map<RunId, Time> turned_away_;  // when each was last told to call again
   std::vector<Token> sealed_;
+  std::optional<protocol::Head> seen_elsewhere_;
   RunTimes run_times_;
   std::vector<Token> unbuffered_;  // the live ones, in the order in which ranks give them slots
   std::optional<wire::Coordinators> heartbeat_;  // the last

@@ -20,6 +20,10 @@ std::map<RankName, Rivals::Rival> Rivals::of(const LeaderContext& context) const
   return found;
 }
 
+bool Rivals::is_behind_a_solver(const protocol::Ledger& ledger) const {
+  return !ledger.extends(seen_by_a_solver_) && !ledger.history().spans_hosts;
+}
+
 uint64_t Rivals::longest_superseded_by(const protocol::Ledger& ledger) const {
   uint64_t longest = 0;
   for (const auto& [name, rival] : rivals_) {

@@ -29,7 +29,13 @@ class Rivals {
   // followed that, so the leader makes its own as long.
   uint64_t longest_superseded_by(const protocol::Ledger& ledger) const;
 
+  // A solver has been told that this head was published. Only a ledger on one host must yield to
+  // that: one that spans hosts may have superseded what the solver saw.
+  void note_solver(const protocol::Head& seen) { seen_by_a_solver_ = seen; }
+  bool is_behind_a_solver(const protocol::Ledger& ledger) const;
+
  private:
+  protocol::Head seen_by_a_solver_;
   std::map<RankName, Rival> rivals_;
 };
 

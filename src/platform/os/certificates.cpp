@@ -99,7 +99,7 @@ bool same_key(const std::string& one, const std::string& other) {
                                  X509_free);
   };
   const auto first = read(one), second = read(other);
-  return first && second &&
+  return first && second && X509_verify(first.get(), X509_get0_pubkey(second.get())) == 1 &&
          X509_PUBKEY_eq(X509_get_X509_PUBKEY(first.get()), X509_get_X509_PUBKEY(second.get())) == 1;
 }
 

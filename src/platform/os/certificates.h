@@ -21,8 +21,8 @@ struct Certificate {
 Certificate issue_certificate(const Credentials& credentials, std::string_view purpose,
                               const std::vector<std::string>& hosts);
 
-// Whether both are certificates, in PEM, of one key. Two of one authority differ in their
-// signatures.
+// Whether both are certificates, in PEM, of one key, which has signed the first. Two of one
+// authority differ in their signatures.
 bool same_key(const std::string& one, const std::string& other);
 
 }  // namespace quorra::inline platform

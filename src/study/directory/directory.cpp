@@ -26,8 +26,9 @@ namespace fs = std::filesystem;
 // take an older study's files for damaged ones.
 constexpr std::string_view kIdentityHeading = "quorra identity, format 6\n";
 constexpr size_t kShortestSecret = 32;
-constexpr Entry kSpared[] = {Entry::kSecret, Entry::kIdentity, Entry::kEarlierTimelines,
-                             Entry::kDefinition, Entry::kFingerprint};
+constexpr Entry kSpared[] = {Entry::kSecret,     Entry::kIdentity,    Entry::kEarlierTimelines,
+                             Entry::kDefinition, Entry::kFingerprint, Entry::kGroup,
+                             Entry::kOrigin};
 
 template <class T>
 T unguessable() {
@@ -195,7 +196,9 @@ std::vector<fs::path> StudyDirectory::mend() const {
   std::vector<fs::path> mended;
   for (const Entry entry : kSpared) {
     try {
-      if (is_owner(path_) && mend_from_spare(path_, entry)) mended.push_back(path_ / entry);
+      if (!is_owner(path_) || (entry == Entry::kGroup && !is_open_to_a_group(path_))) continue;
+      if (entry == Entry::kOrigin ? mend_origin(path_) : mend_from_spare(path_, entry))
+        mended.push_back(path_ / entry);
     } catch (const FileError&) {
       // The disk is full or read-only, and the spare will do meanwhile.
     }
@@ -206,7 +209,13 @@ std::vector<fs::path> StudyDirectory::mend() const {
 void StudyDirectory::renew_spares() const {
   for (const Entry entry : kSpared) {
     try {
-      if (entry != Entry::kDefinition || has_definition(path_)) renew_spare(path_, entry);
+      if (entry == Entry::kOrigin || (entry == Entry::kDefinition && !has_definition(path_)))
+        continue;  // record_origin() and revise() write those
+      if (entry == Entry::kGroup && !is_open_to_a_group(path_)) {
+        remove_file(spare_of(path_, entry));
+      } else {
+        renew_spare(path_, entry);
+      }
     } catch (const FileError&) {
       // A study must be able to start on a full disk.
     }
@@ -274,7 +283,7 @@ std::string StudyDirectory::new_secret() {
 
 // If this is cut short, the directory is still a copy.
 void StudyDirectory::begin_timeline(const Lineage& lineage) const {
-  replace_file(path_ / Entry::kOrigin, "");
+  erase_origin(path_);
   fs::remove(reach(path_ / Entry::kAuthority));
   sync_file_system(path_);  // whatever made the copy has not waited for the disk
   write_lineage(path_, lineage);

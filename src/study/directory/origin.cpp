@@ -62,10 +62,14 @@ std::optional<Place> observe(int file, const fs::path& study_path) {
                fs::weakly_canonical(fs::absolute(study_path))};
 }
 
-// What the file says, and what is so. Nothing if it is missing or damaged.
-std::optional<std::pair<Place, Place>> recorded_and_observed(const fs::path& study_path) {
+// What a file says of itself, and what is so.
+using Record = std::optional<std::pair<Place, Place>>;
+
+// Nothing if it is missing or damaged.
+Record read_record(const fs::path& study_path, bool spare) {
+  const fs::path path = spare ? spare_of(study_path, Entry::kOrigin) : study_path / Entry::kOrigin;
   for (int tries = 1;; ++tries) {
-    const Descriptor file(open_file((study_path / Entry::kOrigin).c_str(), O_RDONLY));
+    const Descriptor file(open_file(path.c_str(), O_RDONLY));
     char text[2 * PATH_MAX];
     const std::optional<Place> observed = file ? observe(file.get(), study_path) : std::nullopt;
     const ssize_t size = observed ? TEMP_FAILURE_RETRY(::read(file.get(), text, sizeof text)) : -1;
@@ -73,10 +77,12 @@ std::optional<std::pair<Place, Place>> recorded_and_observed(const fs::path& stu
       std::this_thread::sleep_for(kPauseBetweenTries);
       continue;
     }
-    if (size < 0 && errno == ENOENT) return std::nullopt;
+    if (size < 0 && (errno == ENOENT || spare)) return std::nullopt;
     if (size < 0) fail(study_path, errno);
+    const std::string contents(text, size);
     Place recorded;
-    std::istringstream words(std::string(text, size));
+    std::istringstream words(spare ? unsealed(name_of(Entry::kOrigin), contents).value_or("")
+                                   : contents);
     words >> recorded.inode >> recorded.birth_ns >> recorded.folder_inode >> recorded.file_system >>
         recorded.path;
     if (!words) return std::nullopt;
@@ -111,6 +117,22 @@ bool are_twins(const fs::path& first_path, const fs::path& ours) try {
   return may_pass(error.code());
 }
 
+Origin judge(const Record& record, const fs::path& study_path) {
+  if (!record) return Origin::kUnknown;
+  const auto& [then, now] = *record;
+  if (then.inode != now.inode ||
+      (then.folder_inode != now.folder_inode && !may_be_renumbered(study_path, now.birth_ns)) ||
+      !agree_if_known(then.birth_ns, now.birth_ns)) {
+    return Origin::kMaybeCopy;
+  }
+  if (then.path == now.path) return Origin::kInPlace;
+  // A snapshot keeps all of those, but is mounted elsewhere. The file system's id is not compared
+  // otherwise, because some change theirs at each boot.
+  const bool same =
+      agree_if_known(then.file_system, now.file_system) && !are_twins(then.path, now.path);
+  return same ? Origin::kMoved : Origin::kMaybeCopy;
+}
+
 }  // namespace
 
 Folder Folder::at(const fs::path& path) {
@@ -118,7 +140,8 @@ Folder Folder::at(const fs::path& path) {
   Folder folder{fs::weakly_canonical(path, error)};
   if (error && may_pass(error.value())) throw FileError("examine", path, error.value());
   struct statx about {};
-  if (::statx(AT_FDCWD, reach(path).c_str(), 0, STATX_INO | STATX_BTIME, &about) != 0 && may_pass(errno))
+  if (::statx(AT_FDCWD, reach(path).c_str(), 0, STATX_INO | STATX_BTIME, &about) != 0 &&
+      may_pass(errno))
     throw FileError("examine", path, errno);
   folder.inode = about.stx_ino;
   folder.birth_ns = birth_of(about);
@@ -158,12 +181,30 @@ void record_owner(const fs::path& data, const DataOwner& owner) {
 }
 
 void record_origin(const fs::path& study_path) {
-  replace_file(study_path / Entry::kOrigin, [&](int file) {
+  const auto describe = [&](int file) {
     const std::optional<Place> origin = observe(file, study_path);
     if (!origin) fail(study_path, errno);
     return fmt::format("{} {} {} {} {}\n", origin->inode, origin->birth_ns, origin->folder_inode,
                        origin->file_system, (std::ostringstream() << origin->path).str());
-  });
+  };
+  replace_file(spare_of(study_path, Entry::kOrigin),
+               [&](int file) { return sealed(name_of(Entry::kOrigin), describe(file)); });
+  replace_file(study_path / Entry::kOrigin, describe);
+}
+
+void erase_origin(const fs::path& study_path) {
+  replace_file(spare_of(study_path, Entry::kOrigin), "");  // first, or it could mend the other
+  replace_file(study_path / Entry::kOrigin, "");
+}
+
+bool mend_origin(const fs::path& study_path) {
+  if (judge(read_record(study_path, true), study_path) != Origin::kInPlace) return false;
+  if (try_read_file(study_path / Entry::kOrigin) &&
+      judge(read_record(study_path, false), study_path) == Origin::kInPlace) {
+    return false;
+  }
+  record_origin(study_path);
+  return true;
 }
 
 void renew_origin(const fs::path& study_path) try {
@@ -176,24 +217,18 @@ Origin examine_origin(const fs::path& study_path) {
   std::error_code missing;
   const char* vouched_for = std::getenv(kOriginalVariable);
   if (vouched_for && fs::equivalent(vouched_for, reach(study_path), missing)) return Origin::kMoved;
-  const auto found = recorded_and_observed(study_path);
-  if (!found) return is_there(study_path / Entry::kOrigin) ? Origin::kMaybeCopy : Origin::kUnknown;
-  const auto& [then, now] = *found;
-  if (then.inode != now.inode ||
-      (then.folder_inode != now.folder_inode && !may_be_renumbered(study_path, now.birth_ns)) ||
-      !agree_if_known(then.birth_ns, now.birth_ns)) {
-    return Origin::kMaybeCopy;
-  }
-  if (then.path == now.path) return Origin::kInPlace;
-  // A snapshot keeps all of those, but is mounted elsewhere. The file system's id is not compared
-  // otherwise, because some change theirs at each boot.
-  const bool same =
-      agree_if_known(then.file_system, now.file_system) && !are_twins(then.path, now.path);
-  return same ? Origin::kMoved : Origin::kMaybeCopy;
+  const Origin by_spare = judge(read_record(study_path, true), study_path);
+  if (by_spare == Origin::kInPlace || by_spare == Origin::kMoved) return by_spare;
+  const Origin by_entry = judge(read_record(study_path, false), study_path);
+  // The spare may have been put back from a backup.
+  if (by_spare == Origin::kMaybeCopy && by_entry != Origin::kInPlace) return by_spare;
+  const bool is_damaged = by_entry == Origin::kUnknown && is_there(study_path / Entry::kOrigin);
+  return is_damaged ? Origin::kMaybeCopy : by_entry;
 }
 
 std::optional<fs::path> original_of(const fs::path& study_path) {
-  const auto found = recorded_and_observed(study_path);
+  Record found = read_record(study_path, true);
+  if (!found) found = read_record(study_path, false);
   if (!found || !are_twins(found->first.path, study_path)) return std::nullopt;
   return found->first.path;
 }

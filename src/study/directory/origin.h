@@ -18,7 +18,7 @@ constexpr char kOriginalVariable[] = "QUORRA_ORIGINAL";
 enum class Origin {
   kInPlace,
   kMoved,    // renamed, mounted at another path, or vouched for by kOriginalVariable
-  kUnknown,  // the file is gone, as when scratch is cleaned of old files
+  kUnknown,  // the file and its spare are gone, as when scratch is cleaned of old files
   kMaybeCopy,
 };
 
@@ -29,6 +29,13 @@ Origin examine_origin(const std::filesystem::path& study_path);
 void record_origin(const std::filesystem::path& study_path);
 // The same for a directory that is in place, which can do without it if the disk is full.
 void renew_origin(const std::filesystem::path& study_path);
+
+// Makes it a possible copy.
+void erase_origin(const std::filesystem::path& study_path);
+
+// Writes the file again if it is lost or damaged, and its spare shows the directory to be in place.
+// Says whether it did.
+bool mend_origin(const std::filesystem::path& study_path);
 
 // The directory that this one was copied from, if it is still there and has the same secret.
 std::optional<std::filesystem::path> original_of(const std::filesystem::path& study_path);

@@ -33,18 +33,31 @@ std::optional<struct stat> status_of(const fs::path& path) {
 }
 
 // Only this user's own word counts: anyone can make a directory that claims to be open to a group.
-std::optional<gid_t> opened_to(const fs::path& study_path) try {
-  const FolderOnTrial folder(study_path / ".");  // which is the one that is held, if any is
-  if (!folder) return std::nullopt;
-  const fs::path file = study_path / "." / Entry::kGroup;
+bool is_own_word(const fs::path& file) {
   const auto status = status_of(file);
-  if (!status || !S_ISREG(status->st_mode) || (status->st_mode & (S_IWGRP | S_IWOTH)) ||
-      status->st_uid != ::geteuid() || !is_owner(study_path)) {
-    return std::nullopt;
-  }
-  const std::string text = read_file(file).value_or("");
+  return status && S_ISREG(status->st_mode) && !(status->st_mode & (S_IWGRP | S_IWOTH)) &&
+         status->st_uid == ::geteuid();
+}
+
+std::optional<gid_t> group_in(const std::string& text) {
   if (!text.starts_with(kOpeningWords)) return std::nullopt;
   return find_group(text.substr(kOpeningWords.size(), text.find('\n') - kOpeningWords.size()));
+}
+
+std::optional<gid_t> opened_to(const fs::path& study_path) try {
+  const fs::path path = study_path / ".";
+  const FolderOnTrial on_trial(path);  // which is the one that is held, if any is
+  if (!on_trial || !is_owner(study_path)) return std::nullopt;
+  if (const fs::path spare = spare_of(path, Entry::kGroup); is_own_word(spare)) {
+    const auto group =
+        group_in(unsealed(name_of(Entry::kGroup), try_read_file(spare).value_or("")).value_or(""));
+    // Not once the user has closed the study again.
+    const auto folder = status_of(path);
+    if (folder && group == folder->st_gid && (folder->st_mode & 07777) == kOpenToGroup)
+      return group;
+  }
+  const fs::path file = path / Entry::kGroup;
+  return is_own_word(file) ? group_in(read_file(file).value_or("")) : std::nullopt;
 } catch (const FileError& error) {
   if (may_pass(error.code())) throw;
   return std::nullopt;
@@ -312,9 +325,12 @@ void open_to_group(const fs::path& study_path, gid_t group) {
       let_group_read(entry->path(), group);
     }
   }
-  replace_file(study_path / Entry::kGroup, fmt::format("{}{}\n", kOpeningWords, group_name(group)));
+  store_with_spare(study_path, Entry::kGroup,
+                   fmt::format("{}{}\n", kOpeningWords, group_name(group)));
   set_umask_for(study_path);
 }
+
+bool is_open_to_a_group(const fs::path& study_path) { return opened_to(study_path).has_value(); }
 
 HeldStudy take_directory(const fs::path& path) {
   const int error = make_folder(path) ? ENOENT : errno;

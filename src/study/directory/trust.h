@@ -98,6 +98,9 @@ gid_t group_to_open_to(const std::filesystem::path& study_path, const std::strin
 // Lets the group's members read a directory that has been checked, and all that will be put in it.
 void open_to_group(const std::filesystem::path& study_path, gid_t group);
 
+// By this user.
+bool is_open_to_a_group(const std::filesystem::path& study_path);
+
 // Only its owner starts and stops a study's servers.
 bool is_owner(const std::filesystem::path& study_path);
 // Refuses if this user is not.

@@ -79,7 +79,8 @@ TEST_F(Directory, NoDamageToOneFileChangesWhatIsRead) {
 }
 
 TEST_F(Directory, ADamagedFileNamesNoOwnerOfData) {
-  const DataOwner owner{created_.timeline(), {scratch_.path / "a \"new\"\nname"}, Folder::at(path_)};
+  const DataOwner owner{
+      created_.timeline(), {scratch_.path / "a \"new\"\nname"}, Folder::at(path_)};
   record_owner(scratch_.path / "rank-0", owner);
   EXPECT_EQ(owner_of(scratch_.path / "rank-0"), owner);
   for_each_damage(scratch_.path / "rank-0.timeline",
