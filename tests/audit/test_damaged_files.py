@@ -171,6 +171,22 @@ def test_a_damaged_authority_is_written_again(make_cluster):
     assert b"99991231" in ssl.PEM_cert_to_DER_cert(authority.read_text())
 
 
+def test_damaged_maps_are_never_read_as_other_numbers(make_cluster):
+    cluster = make_cluster(synthetic_study(8)).up()
+    play(cluster, [0, 1])
+    cluster.quorra("export")
+    cluster.down()
+    file = cluster.dir / "maps.nc"
+    sound = xarray.load_dataset(file)["depth"].values
+    some = sound.ravel()[:8].tobytes()
+    file.write_bytes(file.read_bytes().replace(some, bytes([some[0] ^ 1]) + some[1:]))
+
+    with pytest.raises(RuntimeError, match="NetCDF"):
+        xarray.load_dataset(file)
+    cluster.quorra("export")
+    assert (xarray.load_dataset(file)["depth"].values == sound).all()
+
+
 def test_a_damaged_invitation_is_refused(make_cluster):
     first, second = make_cluster().up("--host", "127.0.0.1"), make_cluster()
     invitation = first.home / "invitation"

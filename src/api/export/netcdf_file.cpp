@@ -10,7 +10,7 @@ namespace {
 
 class NetcdfFile final : public NetcdfWriter {
  public:
-  explicit NetcdfFile(const std::filesystem::path& path) : NetcdfWriter(path) {}
+  explicit NetcdfFile(const std::filesystem::path& path) : NetcdfWriter(path, Checksums::kWith) {}
 
   void describe(const Contents& contents) {
     put_provenance(contents, "CF-1.9");
@@ -118,7 +118,6 @@ class NetcdfFile final : public NetcdfWriter {
           define(name, type_of(field), dimensions,
                  fmt::format(fmt::runtime(variable.meaning), field.name), variable.units(field));
       maps_[name] = {map, has_steps};
-      check(nc_def_var_chunking(id(), map, NC_CONTIGUOUS, nullptr));
       put_text(map, "coordinates", fmt::to_string(fmt::join(coordinates, " ")));
     }
     if (field.keep_values) {
@@ -127,9 +126,6 @@ class NetcdfFile final : public NetcdfWriter {
       const int values = define(field.name + "_values", type_of(field), dimensions,
                                 field.name + " in each run", field.units);
       maps_[field.name + "_values"] = {values, has_steps};
-      // An axis of no runs is an unlimited one.
-      if (!contents.manifest.empty())
-        check(nc_def_var_chunking(id(), values, NC_CONTIGUOUS, nullptr));
       put_text(values, "coordinates", fmt::to_string(fmt::join(coordinates, " ")));
     }
     const int estimate = maps_[field.name].id;

@@ -7,10 +7,12 @@
 namespace quorra::api {
 
 constexpr size_t kCoordinatesAtOnce = 1 << 20;
+constexpr size_t kValuesPerChunk = 4096;
 
 // NetCDF crashes if HDF5 fails to close its file, as when NFS reports a spent quota only then. So
 // we hold a reference of our own, and close the file ourselves once NetCDF has let go of it.
-NetcdfWriter::NetcdfWriter(const std::filesystem::path& path) {
+NetcdfWriter::NetcdfWriter(const std::filesystem::path& path, Checksums checksums)
+    : checksums_(checksums) {
   check(nc_create(path.c_str(), NC_NETCDF4 | NC_CLOBBER, &id_));
   std::vector<hid_t> files(std::max<ssize_t>(0, H5Fget_obj_count(H5F_OBJ_ALL, H5F_OBJ_FILE)));
   H5Fget_obj_ids(H5F_OBJ_ALL, H5F_OBJ_FILE, files.size(), files.data());
@@ -52,9 +54,27 @@ int NetcdfWriter::define(const std::string& name, nc_type type,
   }
   int variable = 0;
   check(nc_def_var(id_, name.c_str(), type, ids.size(), ids.data(), &variable));
+  if (checksums_ == Checksums::kWith && type != NC_STRING && !ids.empty())
+    add_checksums(variable, ids);
   put_text(variable, "long_name", meaning);
   put_text(variable, "units", units);
   return variable;
+}
+
+// Each chunk has one. Chunks are small, since all of one is read to get any value in it; and they
+// divide each axis evenly, since the last takes as much room as the others.
+void NetcdfWriter::add_checksums(int variable, const std::vector<int>& dimensions) {
+  std::vector<size_t> chunk(dimensions.size());
+  size_t room = kValuesPerChunk;
+  for (size_t axis = chunk.size(); axis-- > 0; room /= chunk[axis]) {
+    size_t size = 0;
+    check(nc_inq_dimlen(id_, dimensions[axis], &size));
+    const size_t pieces = (size + room - 1) / room;
+    chunk[axis] = size == 0 ? 1 : (size + pieces - 1) / pieces;
+  }
+  check(nc_def_var_chunking(id_, variable, NC_CHUNKED, chunk.data()));
+  check(nc_def_var_fletcher32(id_, variable, NC_FLETCHER32));
+  check(nc_set_var_chunk_cache(id_, variable, 4 * kValuesPerChunk * sizeof(double), 31, 1));
 }
 
 int NetcdfWriter::define_axis(const std::string& name, size_t size, nc_type type,

@@ -13,7 +13,9 @@ class NetcdfWriter : public MapFile {
   void close() override;
 
  protected:
-  explicit NetcdfWriter(const std::filesystem::path& path);
+  // With checksums, a reader gets an error instead of numbers that have been damaged.
+  enum class Checksums : uint8_t { kWithout, kWith };
+  NetcdfWriter(const std::filesystem::path& path, Checksums checksums);
 
   static void check(int status);
   static nc_type type_of(const study::FieldSpec& field) {
@@ -38,10 +40,12 @@ class NetcdfWriter : public MapFile {
                   const std::string& steps);
 
  private:
+  void add_checksums(int variable, const std::vector<int>& dimensions);
   void put_identity(const Contents& contents);
   void put_runs(const std::string& prefix, const char* meaning, const char* noun,
                 const std::vector<RunId>& ids, const study::ParameterTable& table);
 
+  const Checksums checksums_;
   int id_ = -1;
   int64_t hdf5_file_ = -1;
 };
