@@ -8,6 +8,19 @@ namespace {
 constexpr uint64_t kChecksPerScrub = 30;
 constexpr Duration kRetryPause = 200ms;
 
+// A keepsake holds this, and then its checksum, since the process may be killed as it writes.
+struct Synced {
+  Term promise = 0;
+  protocol::Head head;
+  QUORRA_FIELDS(promise, head)
+};
+
+Bytes with_checksum(const Synced& synced) {
+  Bytes bytes = encode(synced);
+  Encoder(bytes).put(checksum(bytes));
+  return bytes;
+}
+
 }  // namespace
 
 LedgerReplica::LedgerReplica(RankContext& context)
@@ -18,6 +31,7 @@ LedgerReplica::LedgerReplica(RankContext& context)
       synced_promise_(promised_),
       early_promises_(file_.recovered_promises()),
       persisted_(context.ledger.head()) {
+  update_keepsake();
   // Before any record can take its room.
   context.space.note_ledger_bytes(file_.bytes());
   try {
@@ -25,6 +39,29 @@ LedgerReplica::LedgerReplica(RankContext& context)
   } catch (const DiskFull&) {
     context.space.note_refusal();
   }
+}
+
+bool LedgerReplica::has_all_in_keepsake() const {
+  const ByteView keepsake = context_.config.keepsake;
+  if (keepsake.empty()) return false;
+  const auto synced = Decoder(keepsake).next<Synced>();
+  const Bytes sound = with_checksum(synced);
+  return std::ranges::equal(sound, keepsake.first(sound.size())) &&
+         synced.promise <= synced_promise_ && context_.ledger.extends(synced.head);
+}
+
+// A process that is not sure leaves nothing, since it may go on to make promises of its own.
+void LedgerReplica::update_keepsake() const {
+  const MutableBytes keepsake = context_.config.keepsake;
+  std::ranges::fill(keepsake, std::byte{0});
+  if (!remembers_ || keepsake.empty()) return;
+  const Bytes bytes = with_checksum({synced_promise_, persisted_});
+  QUORRA_CHECK(bytes.size() <= keepsake.size());
+  std::ranges::copy(bytes, keepsake.begin());
+}
+
+void LedgerReplica::note_caught_up() {
+  if (!std::exchange(remembers_, true)) update_keepsake();
 }
 
 void LedgerReplica::promise(Term term) {
@@ -89,6 +126,7 @@ void LedgerReplica::write_if_behind() {
         if (head.index == 0) early_promises_.push_back(promised);
         synced_promise_ = promised;
         persisted_ = head;
+        update_keepsake();
         write_if_behind();
       });
 }

@@ -7,6 +7,9 @@ namespace quorra::rank {
 
 // The rank's part as a voter. It keeps a copy of the ledger, and its promise to follow no term
 // below a given one. Both change in memory at once, and are synced to the LedgerFile soon after.
+//
+// A disk cannot show that it is not an old one, but memory can. So what has been synced is noted in
+// the rank's keepsake before anyone is told, and the next process compares its disk with that.
 class LedgerReplica {
  public:
   // Recovers the context's ledger from the disk.
@@ -19,6 +22,11 @@ class LedgerReplica {
   // Checks, in the background, that the ledger file is still there and undamaged.
   void check_disk();
 
+  // The rank is sure that it has forgotten no promise and no entry that it ever reported: this
+  // process has caught up, or has found on its disk all that the last one had, which was sure too.
+  bool remembers() const { return remembers_; }
+  void note_caught_up();
+
   Term synced_promise() const { return synced_promise_; }
   // All that it has synced, as long as its ledger is empty; and none afterwards.
   std::vector<Term> promises_while_empty() const {
@@ -30,6 +38,8 @@ class LedgerReplica {
 
  private:
   void write_if_behind();
+  bool has_all_in_keepsake() const;
+  void update_keepsake() const;
 
   RankContext& context_;
   LedgerFile file_;
@@ -37,6 +47,7 @@ class LedgerReplica {
   Term synced_promise_;
   std::vector<Term> early_promises_;
   protocol::Head persisted_;
+  bool remembers_ = has_all_in_keepsake();
   bool busy_ = false;
   uint64_t refusals_ = 0;  // in a row
   Time retry_at_;

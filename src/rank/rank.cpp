@@ -350,13 +350,14 @@ class RankNode : public Rank {
 
   void report() {
     const wire::Directive& directive = context_.directive;
+    if (is_caught_up()) replica_.note_caught_up();
     wire::Report report{.promised = replica_.synced_promise(),
                         .confirmation_round =
                             lead_.term == replica_.synced_promise() ? lead_.confirmation_round : 0,
                         .head = context_.ledger.head(),
                         .persisted = replica_.persisted(),
                         .promised_while_empty = replica_.promises_while_empty(),
-                        .caught_up = is_caught_up(),
+                        .caught_up = replica_.remembers(),
                         .handoffs = keeper_.kept(),
                         .handoffs_shut = keeper_.shut(),
                         .refused = refused_,

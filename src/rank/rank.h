@@ -34,6 +34,9 @@ struct RankConfig {
   uint64_t ledger_room = 0;  // set aside in the ledger file itself
   size_t descriptor_limit = SIZE_MAX;
   size_t most_open_files = SIZE_MAX;  // the descriptors that the disk's files share
+  // Memory that outlives the process, but not its host's power, and that no other rank uses. It is
+  // all zeros at first. If there is none, each new process is doubted until it has caught up.
+  MutableBytes keepsake;
   // Called once, when the rank has nothing more to do and its process should end. `failure` is
   // empty if the rank has been drained; otherwise the process should be started again later.
   std::function<void(const std::string& failure)> on_exit;

@@ -26,6 +26,5 @@ def test_the_study_goes_on_as_one_host_returns_and_another_leaves(tmp_path):
     assert_promises_hold(tmp_path, "2,2,2", "", "one_returns_as_another_leaves")
 
 
-@pytest.mark.xfail(reason="a restart during a loss needs a person")
 def test_three_ranks_go_on_when_one_is_lost_as_another_restarts(tmp_path):
     assert_promises_hold(tmp_path, "1,1,1", "", "gone_as_another_restarts")

@@ -27,6 +27,7 @@ void RankMachine::start() {
   node_->start([this]() -> std::shared_ptr<void> {
     disk_.reopen();
     if (before_recovery) std::exchange(before_recovery, nullptr)();
+    if (!keepsake_) keepsake_ = std::make_shared<Bytes>(128);
     try {
       return rank::start_rank(
           *node_, *node_, disk_, cluster_.contacts,
@@ -47,7 +48,8 @@ void RankMachine::start() {
            .disk_spare = cluster_.shape.disk_spare,
            .ledger_room = cluster_.shape.disk_spare,
            .descriptor_limit = cluster_.shape.rank_descriptors,
-           .on_exit = [this](const std::string& failure) { stop(failure); }});
+           .keepsake = *keepsake_,
+           .on_exit = [this, in_use = keepsake_](const std::string& failure) { stop(failure); }});
     } catch (const DiskError& error) {
       stop(error.what());
       return nullptr;
@@ -90,7 +92,10 @@ bool RankMachine::keeps_handoffs() const {
 void RankMachine::cut_power() {
   node_->cut_power();
   disk_.cut_power();
+  lose_supervisor();
 }
+
+void RankMachine::lose_supervisor() { keepsake_.reset(); }
 
 void RankMachine::swap_disk(const SimulatedDisk::Image& image) {
   kill();

@@ -20,6 +20,7 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
+#include "platform/os/keepsake.h"
 #include "platform/os/memory.h"
 #include "platform/os/os_disk.h"
 #include "rank/rank.h"
@@ -111,6 +112,7 @@ void be_rank(Node& node) {
        .ledger_room = kLedgerRoom,
        .descriptor_limit = descriptor_limit(),
        .most_open_files = open_files,
+       .keepsake = inherited_keepsake(),
        .on_exit =
            [&](const std::string& failure) {
              ending = failure;

@@ -15,6 +15,7 @@
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
+#include "platform/os/keepsake.h"
 #include "platform/os/process.h"
 #include "study/directory/trust.h"
 
@@ -42,7 +43,8 @@ void request_stop(int number, siginfo_t* signal, void* /*context*/) {
 }
 
 // Returns the pid. Throws UserError.
-int start_detached(const std::vector<std::string>& words, const std::filesystem::path& log) {
+int start_detached(const std::vector<std::string>& words, const std::filesystem::path& log,
+                   const Descriptor& input) {
   make_folder(log.parent_path());
   // If the log cannot be opened the output is discarded, so that a full disk stops no node.
   const Descriptor output(open_file(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW, 0644));
@@ -50,6 +52,7 @@ int start_detached(const std::vector<std::string>& words, const std::filesystem:
     return start_process({.command = words,
                           .environment = own_environment(),
                           .output = output.get(),
+                          .input = input.get(),
                           .own_session = true});
   } catch (const std::system_error& error) {
     throw UserError(fmt::format("cannot start {}.", error.what()));
@@ -190,7 +193,11 @@ Restarter::Restarter(const study::StudyDirectory& directory, const Roster& roste
 void Restarter::keep(const NodeSpec& spec, const std::vector<std::string>& remote_shell) {
   Child& child = children_[spec.name];
   if (child.pid || Clock::now() < child.next_start) return;
-  if (roster_.is_running(spec.name)) return;
+  if (roster_.is_running(spec.name)) {
+    child.keepsake = Descriptor();
+    return;
+  }
+  if (spec.role == Role::kRank && !child.keepsake) child.keepsake = make_keepsake();
 
   std::vector<std::string> words = {own_program(), "node",  name_of(spec.role), "--name",
                                     spec.name,     "--dir", directory_.path()};
@@ -204,7 +211,13 @@ void Restarter::keep(const NodeSpec& spec, const std::vector<std::string>& remot
   }
   child.started = Clock::now();
   child.next_start = child.started + kLongestPause;  // stands only if it cannot be started
-  child.pid = start_detached(words, directory_.log_file(spec.name));
+  child.pid = start_detached(words, directory_.log_file(spec.name), child.keepsake);
+}
+
+void Restarter::disown_all_but(const std::vector<NodeSpec>& specs) {
+  for (auto& [name, child] : children_) {
+    if (!std::ranges::count(specs, name, &NodeSpec::name)) child.keepsake = Descriptor();
+  }
 }
 
 void Restarter::await_newborns() {

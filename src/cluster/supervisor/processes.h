@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "cluster/roster/roster.h"
+#include "platform/os/descriptor.h"
 
 namespace quorra::cluster {
 
@@ -43,7 +44,8 @@ void stop_processes(const Roster& roster, const std::vector<std::string>& names)
 void stop_nodes(const Roster& roster, const std::vector<NodeSpec>& specs);
 
 // Keeps nodes running, with a growing pause before it restarts one that keeps failing. Each gets a
-// session of its own and writes to its log. They outlive the Restarter.
+// session of its own and writes to its log. They outlive the Restarter. The processes of one rank
+// share a keepsake, for as long as no other process can have stood in for that rank.
 class Restarter {
  public:
   Restarter(const study::StudyDirectory& directory, const Roster& roster);
@@ -52,6 +54,8 @@ class Restarter {
   // Starts the node, unless it is running or its pause is not over. Call it a few times a second.
   // With a `remote_shell`, such as {"ssh", "n02"}, that is given the command line to run.
   void keep(const NodeSpec& spec, const std::vector<std::string>& remote_shell = {});
+  // Call it with all that are still to be kept, whenever some may have been given to another host.
+  void disown_all_but(const std::vector<NodeSpec>& specs);
   // Collects the children that have ended, and says how each did.
   std::vector<std::string> reap();
   // Returns once each child holds its lock or has ended. Until then, a stop would overlook it.
@@ -64,6 +68,7 @@ class Restarter {
     Clock::time_point started;
     Clock::duration pause{};
     Clock::time_point next_start;
+    Descriptor keepsake;
   };
 
   const study::StudyDirectory& directory_;

@@ -124,6 +124,7 @@ void Supervisor::follow_roster() {
       to_stop_.push_back(spec.name);
     }
   }
+  restarter_.disown_all_but(to_run_);
   changes_followed_ = roster_.map().changes();
   gossip_.call(host_, kHostsToldOfNews);
   list_coordinators(wanted_nodes);

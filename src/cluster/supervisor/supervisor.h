@@ -13,7 +13,7 @@
 namespace quorra::cluster {
 
 // Makes one host match the roster: keeps its nodes running, stops those that are not wanted, and
-// keeps its own study directory up to date. It holds nothing that it cannot read back,
+// keeps its own study directory up to date. It holds nothing that the nodes cannot do without,
 // so it may be killed and replaced while the nodes run on.
 class Supervisor {
  public:

@@ -79,8 +79,8 @@ void reset_signals(bool even_ignored) {
 
 // Leaves open only the three standard streams, `lent` and `report`, which get the next numbers. Any
 // argument may have a standard stream's number, if our own was closed.
-bool arrange_descriptors(int output, int lent, int& report) {
-  for (int* low : {&lent, &report}) {
+bool arrange_descriptors(int input, int output, int lent, int& report) {
+  for (int* low : {&input, &lent, &report}) {
     if (*low >= 0 && *low < kFirstFreeDescriptor)
       *low = ::fcntl(*low, F_DUPFD_CLOEXEC, kFirstFreeDescriptor);
   }
@@ -93,6 +93,7 @@ bool arrange_descriptors(int output, int lent, int& report) {
   if (output < 0 && !(place(STDIN_FILENO, STDOUT_FILENO) && place(STDIN_FILENO, STDERR_FILENO))) {
     return false;
   }
+  if (input >= 0 && !place(input, STDIN_FILENO)) return false;
   ::close(kLentDescriptor);
   if (lent >= 0 && !place(lent, kLentDescriptor)) return false;
   if (report != kFirstFreeDescriptor) report = ::dup3(report, kFirstFreeDescriptor, O_CLOEXEC);
@@ -124,7 +125,7 @@ int execute(const std::vector<std::string>& candidates, char** words, char** var
   if (spec.timer_slack.count() > 0) ::prctl(PR_SET_TIMERSLACK, spec.timer_slack.count());
   reset_signals(spec.default_signals);
   const bool ready = (!*work_dir || ::chdir(work_dir) == 0) &&
-                     arrange_descriptors(spec.output, spec.lent_folder, report);
+                     arrange_descriptors(spec.input, spec.output, spec.lent_folder, report);
   const int error = ready ? execute(candidates, words, variables) : errno;
   std::ignore = ::write(report, &error, sizeof error);
   ::_exit(127);

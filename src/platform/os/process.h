@@ -31,6 +31,7 @@ struct ProcessSpec {
   std::vector<std::string> command;  // a bare name is looked up in this process's PATH
   Environment environment;           // the whole of it
   int output = -1;                   // receives both streams; if negative, they are discarded
+  int input = -1;                    // if not negative, it is read in place of /dev/null
   std::filesystem::path work_dir;    // if empty, this process's
   int lent_folder = -1;              // it has this descriptor, whose path there is kLentFolder
 
@@ -41,7 +42,7 @@ struct ProcessSpec {
   std::chrono::nanoseconds timer_slack{};  // how late its timers may be; if 0, as late as ours
 };
 
-// Returns once the program is running, and the caller must reap it. It reads from /dev/null, has
+// Returns once the program is running, and the caller must reap it. It has
 // no signal blocked, and inherits our resource limits but none of our other descriptors.
 // Throws std::system_error, which names the program.
 pid_t start_process(const ProcessSpec& spec);

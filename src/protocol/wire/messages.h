@@ -354,7 +354,7 @@ struct Report {
   Head head;                               // its ledger in memory, to which the rest refers
   Head persisted;                          // its ledger on disk
   std::vector<Term> promised_while_empty;  // every synced promise, if `head` has no entry
-  bool caught_up = false;  // this process has persisted a published ledger that registers it
+  bool caught_up = false;  // it has forgotten nothing: see LedgerReplica::remembers()
   std::vector<Holding> holdings;
   // The sealed attempts that all its primary shards have staged whole, or have folded, leaving out
   // any shards that are behind the ledger; ascending.
