@@ -367,6 +367,12 @@ std::string Leader::waiting_for() const {
     return "late shards to catch up, since no rank has room for more handoffs. server.handoff_disk "
            "says how much each may keep";
   }
+  if (const auto& ranks = placement_.drain_awaits(); !ranks.empty()) {
+    return fmt::format(
+        "{}, before the drain can finish, since some shards would otherwise be on one host. Bring "
+        "it back, or make room on its disk. Or drain it too, to go on with one host",
+        describe_ranks(ledger, std::vector(ranks.begin(), ranks.end())));
+  }
   if (const auto& shards = placement_.short_of_copies(); !shards.empty() && epochs_.blocked()) {
     return fmt::format(
         "{} copies of shards {}, before more runs are acknowledged. They are being rebuilt if "

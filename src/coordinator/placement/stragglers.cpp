@@ -12,13 +12,9 @@ namespace {
 constexpr Duration kLateWorthShowing = 1s;
 constexpr Duration kSpeedTestPeriod = 2s;
 constexpr uint64_t kMostTestPayload = 4 << 20;
-constexpr uint32_t kSpeedTestsToPass = 3;
-constexpr size_t kSpeedTestsRemembered = 8;
-
-void remember(std::deque<Duration>& times, Duration taken) {
-  times.push_back(taken);
-  if (times.size() > kSpeedTestsRemembered) times.pop_front();
-}
+constexpr size_t kBusyLink = 64 << 10;  // more than the directives of this same tick
+constexpr size_t kSpeedTestsToPass = 3;
+constexpr size_t kHealthySpeedTestsRemembered = 8;
 
 // The oldest delay that the rank causes now.
 std::string example(const RankName& rank, std::span<const Delay> delays,
@@ -97,49 +93,50 @@ std::vector<LateShards> Stragglers::late_shards() const {
 
 void Stragglers::send_speed_tests() {
   speed_tested_at_ = context_.now();
-  std::vector<protocol::ChannelId> tested, healthy;
+  std::vector<const RankView*> tested, healthy;
   for (const auto& [name, rank] : sessions_.views()) {
-    if (rank.up()) (rank.shed ? tested : healthy).push_back(rank.channel_id);
+    if (!rank.up() && rank.shed) trials_.at(name) = {};
+    // A link that is busy just now says nothing about the rank, which only sits this round out.
+    if (rank.up() && context_.inbound.queued_bytes(rank.channel_id) < kBusyLink)
+      (rank.shed ? tested : healthy).push_back(&rank);
   }
   if (tested.empty() || healthy.empty()) return;
   tested.push_back(healthy[++speed_test_round_ % healthy.size()]);
   const study::Layout& layout = context_.config.layout;
   const wire::SpeedTest speed_test{
       speed_test_round_, Bytes(std::min(kMostTestPayload, layout.run_bytes({0, layout.shards()})))};
-  for (protocol::ChannelId channel_id : tested)
-    context_.inbound.send_if_idle(channel_id, speed_test);
+  round_began_ = context_.now();
+  for (const RankView* rank : tested) {
+    context_.inbound.send(rank->channel_id, speed_test);
+    if (rank->shed) trials_.at(rank->name()).awaited = true;
+  }
 }
 
 void Stragglers::receive(protocol::ChannelId channel_id, const wire::SpeedTest& speed_test) {
   const RankView* rank = sessions_.rank_on(channel_id);
   if (!rank || speed_test.id != speed_test_round_) return;
-  const Duration taken = context_.now() - speed_tested_at_;
-  if (rank->shed) {
-    Trial& trial = trials_.at(rank->hello.card.name);
-    trial.taken = taken;
-    remember(trial.times, taken);
-  } else {
-    remember(healthy_speed_test_times_, taken);
-  }
+  const auto remember = [this](std::deque<Duration>& times, size_t most) {
+    times.push_back(context_.now() - round_began_);
+    if (times.size() > most) times.pop_front();
+  };
+  if (!rank->shed) return remember(healthy_speed_test_times_, kHealthySpeedTestsRemembered);
+  Trial& trial = trials_.at(rank->name());
+  if (std::exchange(trial.awaited, false)) remember(trial.times, kSpeedTestsToPass);
 }
 
-// On busy machines only some of any rank's tests are quick, so like is compared with like: its best
-// time with the healthy ranks' best, and its latest with their usual one.
-bool Stragglers::is_as_quick(const Trial& trial) const {
-  if (!trial.taken || healthy_speed_test_times_.empty()) return false;
-  std::deque<Duration> healthy = healthy_speed_test_times_;
-  std::ranges::sort(healthy);
-  const auto near = [](Duration own, Duration theirs) { return own <= 2 * theirs + 10ms; };
-  return near(std::ranges::min(trial.times), healthy.front()) &&
-         near(*trial.taken, healthy[(healthy.size() - 1) / 2]);
+// Like is compared with like, or on an uneven network no rank at all would pass. The best times
+// show its speed, however busy the healthy ranks are. The worst show whether it stalls.
+bool Stragglers::passes(const Trial& trial) const {
+  if (trial.times.size() < kSpeedTestsToPass || healthy_speed_test_times_.empty()) return false;
+  const auto [best, worst] = std::ranges::minmax(trial.times);
+  const auto [healthy_best, healthy_worst] = std::ranges::minmax(healthy_speed_test_times_);
+  return best <= 2 * healthy_best + 10ms && worst <= 2 * healthy_worst + 10ms;
 }
 
 void Stragglers::judge_speed_tests() {
   for (auto& [name, trial] : trials_) {
-    const bool passed = is_as_quick(trial);
-    trial.taken.reset();
-    trial.passed = passed ? trial.passed + 1 : 0;
-    if (trial.passed >= kSpeedTestsToPass) shedder_.forgive(context_.now(), name);
+    if (trial.awaited) trial = {};
+    if (passes(trial)) shedder_.forgive(context_.now(), name);
   }
 }
 

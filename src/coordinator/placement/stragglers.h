@@ -30,15 +30,14 @@ class Stragglers {
 
  private:
   struct Trial {
-    uint32_t passed = 0;            // in a row
-    std::optional<Duration> taken;  // in the present round
-    std::deque<Duration> times;     // the latest
+    bool awaited = false;        // in the present round
+    std::deque<Duration> times;  // of its last few tests, since it last left one unanswered
   };
 
-  bool is_as_quick(const Trial& trial) const;
   void note_late_shards(std::span<const Delay> delays, std::span<const RankName> causes);
   void send_speed_tests();
   void judge_speed_tests();
+  bool passes(const Trial& trial) const;
 
   LeaderContext& context_;
   RankSessions& sessions_;
@@ -48,7 +47,8 @@ class Stragglers {
   std::map<RankName, LateShards> late_;
   std::map<RankName, Trial> trials_;  // of the shed ranks
   uint64_t speed_test_round_ = 0;
-  Time speed_tested_at_;
+  Time round_began_;
+  Time speed_tested_at_;  // or when there was last nobody to test
   std::deque<Duration> healthy_speed_test_times_;
 };
 
