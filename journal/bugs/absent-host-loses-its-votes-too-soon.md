@@ -11,7 +11,12 @@ on when B leaves, then A and B may not go on after A reboots, since that looks j
 forgotten what it did with C. Any later power cut would then need a person. So after a longer absence the study still
 waits for the second host, and names it.
 
+Nothing that the hosts remember can get round this. Compare two pasts. In one, C is dead, and A and B have a power cut. In the other, B is
+cut off, A and C acknowledge runs, the power fails, and A returns on an old disk and C not at all. A's and B's disks are the same in both, and their memories,
+[keepsakes](restart-during-a-loss-needs-a-person.md) and etcd are empty. The first study must resume, and the second must not. So the second past must never
+arise while the first is allowed for. The wait needs two hosts out of touch at one moment, since a host that returns is appointed as soon as it answers.
+
 **Cost.** For those 30 s, a reboot of one of the other two hosts waits for the third, or for a person.
 
 **Test.** `Hosts.OneThatWasCutOffReturnsAsAnotherLeaves`, and `Hosts.StudyThatHasLostOneOfThreeSurvivesALaterPowerCut`
-for the other side.
+for the other side. `Hosts.OneThatWasLongAwayCannotStandInForAnotherUntilThatIsReplaced` follows the remedy.

@@ -6,4 +6,4 @@
 
 **Fix.** It also goes when it would if it could be read. If its contents were never known, that is when no attempt is open and every epoch has all its copies.
 
-**Test.** `Durability.UnreadableHandoffIsFreedThoughNoRunFollows`.
+**Test.** `Durability.UnreadableHandoffIsFreedThoughNoRunFollows` and `Keeper.DeletesHandoffsThatCanNeverBeReadThoughNoFurtherRunComes`.

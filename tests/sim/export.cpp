@@ -34,8 +34,11 @@ void Export::read(const protocol::LedgerState& ledger, coordinator::Coordinator&
   for (auto& [shard, holders] : unread_) {
     holders.insert(ledger.holders(shard).begin(), ledger.holders(shard).end());
     for (const RankName& holder : holders) {
+      const RankMachine* rank = &*std::ranges::find(study_.ranks, holder, &RankMachine::name);
       study_.viewer.read(*view_, shard, 0, ledger.members().at(holder).card.address,
-                         [this, id = shard](wire::Answer::Status status, ByteView) {
+                         [this, rank, id = shard](wire::Answer::Status status, ByteView) {
+                           gave_up_ |= status == wire::Answer::Status::kGone &&
+                                       rank->has_been_short_of_disk && unread_.contains(id);
                            if (status == wire::Answer::Status::kOk) unread_.erase(id);
                          });
     }

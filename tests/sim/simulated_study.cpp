@@ -56,7 +56,10 @@ std::optional<Bytes> SimulatedStudy::try_read(const View& view, ShardId shard, u
     };
     viewer.read(view, shard, field, holder, take, kept_from);
   }
-  world.run_until([&] { return *waiting == 0; }, 500ms);
+  // An answer has several numbers for each value of a run, and some links are slow.
+  const double transfer =
+      16.0 * double(layout.run_bytes({shard, shard + 1})) / fabric.bytes_per_second;
+  world.run_until([&] { return *waiting == 0; }, 500ms + Duration(int64_t(transfer * 1e9)));
   return *maps;
 }
 

@@ -25,6 +25,7 @@ struct Printer {
     text += number >> 32 ? fmt::format("#{:04x} ", number & 0xffff) : fmt::format("{} ", number);
   }
   void print(const std::string& value) { text += "'" + value + "' "; }
+  void print(const Bytes& bytes) { text += fmt::format("<{} bytes> ", bytes.size()); }
   void print(const wire::RankStats&) {}
   void print(const protocol::NodeCard& card) { print(card.address); }
   void print(const Tied auto& value) {

@@ -19,7 +19,9 @@ class SimulatedDisk::Handle final : public File {
   void read(uint64_t offset, MutableBytes out) const override {
     if (disk_.broken_.contains(inode_)) throw Unreadable("input/output error");
     if (offset > size() || out.size() > size() - offset) throw CorruptData("a file ends too soon");
-    if (disk_.unreadable_.contains(inode_)) throw Unreadable("input/output error");
+    const auto [first, end] = disk_.unreadable_part(*inode_);
+    if (offset < end && (first < offset + out.size() || end == SIZE_MAX))
+      throw Unreadable("input/output error");
     std::copy_n(inode_->data.begin() + offset, out.size(), out.begin());
   }
 
@@ -108,7 +110,7 @@ void SimulatedDisk::tear(Inode& inode) {
 SimulatedDisk::Image SimulatedDisk::image() const {
   Image image;
   for (const auto& [name, inode] : (at_crash_ ? *at_crash_ : state_).names)
-    image[name] = inode->data;
+    image[name] = readable(*inode);
   return image;
 }
 
@@ -118,7 +120,7 @@ SimulatedDisk::Image SimulatedDisk::durable_image() const {
     Inode stored = *inode;
     stored.drop_cache();
     stored.data.resize(stored.synced);
-    image[name] = std::move(stored.data);
+    image[name] = readable(stored);
   }
   return image;
 }
@@ -138,6 +140,35 @@ bool SimulatedDisk::flip_bit(const std::string& name) {
   const auto bit = static_cast<std::byte>(1 << world_.below(8));
   world_.pick(found->second->data) ^= bit;
   return true;
+}
+
+void SimulatedDisk::make_unreadable(const std::string& name, size_t first, size_t end) {
+  Inode& inode = *state_.names.at(name);
+  inode.unreadable = {first, end};
+  inode.spoilt_after = healings_;
+}
+
+void SimulatedDisk::spoil_a_block(const std::string& name) {
+  const size_t size = state_.names.at(name)->data.size();
+  if (size == 0) return;
+  const size_t first = world_.below(size);
+  make_unreadable(name, first, std::min(size, first + 16));
+}
+
+bool SimulatedDisk::is_readable(const std::string& name) const {
+  const auto found = state_.names.find(name);
+  return found == state_.names.end() || unreadable_part(*found->second).second == 0;
+}
+
+std::pair<size_t, size_t> SimulatedDisk::unreadable_part(const Inode& inode) const {
+  return inode.spoilt_after == healings_ ? inode.unreadable : std::pair<size_t, size_t>();
+}
+
+Bytes SimulatedDisk::readable(const Inode& inode) const {
+  Bytes bytes = inode.data;
+  const auto [first, end] = unreadable_part(inode);
+  for (size_t i = first; i < std::min(end, bytes.size()); ++i) bytes[i] = ~bytes[i];
+  return bytes;
 }
 
 uint64_t SimulatedDisk::used_bytes() const {

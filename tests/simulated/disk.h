@@ -20,7 +20,7 @@ class SimulatedDisk final : public Disk {
   // Each unsynced creation, rename and removal may or may not have happened. The unsynced end of
   // each file is kept, dropped, cut short or left with a hole.
   void cut_power();
-  // What a reader would see now.
+  // What a reader would see now. In both images, bytes that cannot be read are wrong ones.
   Image image() const;
   // What is certain to survive a power cut.
   Image durable_image() const;
@@ -37,11 +37,14 @@ class SimulatedDisk final : public Disk {
   // power cut, even if a later sync through another handle succeeds.
   bool failing_syncs = false;
   // Reads of the file that now has this name fail, until heal().
-  void make_unreadable(const std::string& name) { unreadable_.insert(state_.names.at(name)); }
+  void make_unreadable(const std::string& name) { make_unreadable(name, 0, SIZE_MAX); }
+  // Likewise, but only those that touch a few of its present bytes.
+  void spoil_a_block(const std::string& name);
+  bool is_readable(const std::string& name) const;
   // It cannot even be opened, examined, synced or removed, until heal().
   void break_inode(const std::string& name) { broken_.insert(state_.names.at(name)); }
   void heal() {
-    unreadable_.clear();
+    ++healings_;
     broken_.clear();
   }
   // While set, syncs of a file with new contents fail as failing_syncs does, for lack of room.
@@ -68,6 +71,8 @@ class SimulatedDisk final : public Disk {
     size_t synced = 0;
     size_t reserved = 0;  // the size that it can reach without more room
     std::vector<std::pair<size_t, size_t>> never_stored;  // ranges whose sync failed
+    std::pair<size_t, size_t> unreadable;
+    uint64_t spoilt_after = 0;  // this many healings
     void drop_cache();
   };
   using Names = std::map<std::string, std::shared_ptr<Inode>>;
@@ -79,6 +84,9 @@ class SimulatedDisk final : public Disk {
 
   uint64_t room() const;
   void check_inode(const std::string& name) const;
+  void make_unreadable(const std::string& name, size_t first, size_t end);
+  std::pair<size_t, size_t> unreadable_part(const Inode& inode) const;
+  Bytes readable(const Inode& inode) const;
   static void apply(const Names& change, Names& names);
   void change_names(Names change);
   void count_change();
@@ -87,7 +95,7 @@ class SimulatedDisk final : public Disk {
 
   World& world_;
   State state_;
-  std::set<std::shared_ptr<Inode>> unreadable_;
+  uint64_t healings_ = 0;
   std::set<std::shared_ptr<Inode>> broken_;
   std::optional<State> at_crash_;
   uint32_t changes_left_ = 0;

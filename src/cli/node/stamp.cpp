@@ -57,7 +57,8 @@ bool counts_a_run_after(const protocol::Ledger& ledger, uint64_t index) {
 
 // The mark alone cannot tell, since it trails the ledger if the study was not stopped cleanly.
 bool went_on_after_the_backup(const cluster::Roster& roster, const cluster::NodeSpec& rank,
-                              const std::optional<Stamp>& stamp, const std::optional<protocol::Ledger>& ledger) {
+                              const std::optional<Stamp>& stamp,
+                              const std::optional<protocol::Ledger>& ledger) {
   const study::StudyDirectory& directory = roster.directory();
   const std::filesystem::path folder = roster.data_dir(rank);
   const uint64_t mark = study::FileHighWaterMark(directory, "").read().value_or(0);

@@ -164,7 +164,8 @@ void stand_in_for_the_dead(const study::StudyDirectory& directory, cluster::Rost
       fmt::print("Started {} on {}, since its vote is needed\n", rank.name, heir->host);
       rank = roster.spec(rank.name).value();
     }
-    one_is_starting |= rank.host_config.host == heir->host && (rank.home || is_among(rank, leaving));
+    one_is_starting |=
+        rank.host_config.host == heir->host && (rank.home || is_among(rank, leaving));
   }
   std::optional<std::string> lost;  // one host's at most, or it would be more than a lost disk
   for (auto& [rank, may_replace] : missing) {

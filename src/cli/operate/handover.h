@@ -15,10 +15,10 @@ namespace quorra::cli {
 // Who has decided that a silent host is gone for good.
 enum class Decided : uint8_t { kByAPerson, kByItsSilence };
 
-// For when the study cannot even record that `leaving` are to go, because it needs dead ranks' votes.
-// Those whose data is in reach are borrowed by one of the hosts that are `up`. Otherwise those that
-// are leaving start there empty, as with `quorra server --replace`, if the leader says that this
-// would help.
+// For when the study cannot even record that `leaving` are to go, because it needs dead ranks'
+// votes. Those whose data is in reach are borrowed by one of the hosts that are `up`. Otherwise
+// those that are leaving start there empty, as with `quorra server --replace`, if the leader says
+// that this would help.
 void stand_in_for_the_dead(const study::StudyDirectory& directory, cluster::Roster& roster,
                            const std::vector<cluster::NodeSpec>& leaving,
                            const std::set<std::string>& up, Decided decided);

@@ -64,7 +64,8 @@ class MemberProcess {
   std::filesystem::path data_folder() const { return memory_ ? memory_->path() : directory_; }
   void note_alone(bool alone);
   void move_to_memory();
-  std::vector<std::string> command(const JoinTicket& ticket, bool alone, const std::string& data) const;
+  std::vector<std::string> command(const JoinTicket& ticket, bool alone,
+                                   const std::string& data) const;
 
   OsLoop& loop_;
   const std::string name_;

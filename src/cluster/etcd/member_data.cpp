@@ -99,7 +99,8 @@ void MemberData::replace_by_copies() const {
 }
 
 std::string MemberData::open() const {
-  if (!make_folder(directory_ / kName) || (::symlink(kName, reach(link_).c_str()) != 0 && errno != EEXIST))
+  if (!make_folder(directory_ / kName) ||
+      (::symlink(kName, reach(link_).c_str()) != 0 && errno != EEXIST))
     check({errno, std::generic_category()}, "write in", directory_);
   return link_.filename();
 }

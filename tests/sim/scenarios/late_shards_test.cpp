@@ -468,6 +468,20 @@ TEST(Keeper, KeepsHandoffsThatCannotBeReadForAWhile) {
   study.expect_recovery();
 }
 
+TEST(Keeper, DeletesHandoffsThatCanNeverBeReadThoughNoFurtherRunComes) {
+  LateStudy study({.ranks = 3});
+  study.make_shards_late();
+  RankMachine& keeper = *study.keepers().front();
+  study.checker.harm(keeper);
+  for (const std::string& name : keeper.disk().list()) {
+    if (name.starts_with("handoff")) keeper.disk().make_unreadable(name);
+  }
+  keeper.start();
+  study.slow_loads(0s);
+  study.start_all();
+  study.await_rest();
+}
+
 // The new rank joins while shards are short of copies, and is given none that it must pass on.
 RankMachine& join_while_shards_are_late(LateStudy& study) {
   study.slow_loads(40s);

@@ -94,8 +94,15 @@ TEST_F(Moving, PinnedEpochCanStillBeReadWhereItWas) {
   study.await_rest();
 }
 
+// No further checkpoint falls due, since commits do wait for those that are long overdue.
 TEST_F(Moving, CommitsGoOnWhileASlowRanksBackupsLoad) {
-  for (RankMachine& rank : study.ranks) rank.node().background_delay = 20s;
+  for (RankMachine& rank : study.ranks) {
+    rank.checkpoint_log_ratio = 1e6;
+    rank.start();
+  }
+  study.world.run_for(5s);
+  ASSERT_TRUE(study.status().fully_replicated);
+  for (RankMachine& rank : study.ranks) rank.node().background_delay = rank.node().load_delay = 20s;
   study.ranks[2].node().work_time = 100ms;
   RunId run = kRuns;
   for (; !is_slow(study, study.ranks[2]); ++run) study.complete_runs(run, run + 1);

@@ -87,7 +87,12 @@ TEST_P(RestingRuns, OutliveAnOutage) {
   EXPECT_GE(stalest_news(), 4u);
   GetParam().inflict(study);
   study.world.run_for(5min);
-  for (Solver& solver : study.solvers) EXPECT_TRUE(study.finish(solver).counted);
+  for (Solver& solver : study.solvers) {
+    // Its steps take a random time, which no server can shorten.
+    study.await(
+        "it to be computed", [&] { return solver.sealed() || solver.outcome(); }, 2h);
+    EXPECT_TRUE(study.finish(solver).counted);
+  }
 }
 
 TEST_P(RestingRuns, OneThatVanishesIsGivenUpWithinARestOfItsTimeout) {
