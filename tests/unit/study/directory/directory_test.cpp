@@ -153,8 +153,12 @@ TEST_F(Directory, HighWaterMarkNeverAllowsASecondFounding) {
   FileHighWaterMark high_water_mark(created_, "a");
   high_water_mark.raise(10);
   replace_file(path_ / "witness" / "a", "");
+  EXPECT_EQ(high_water_mark.read(), 10);
+  replace_file(path_ / "witness" / "a.twin", "");
   EXPECT_EQ(high_water_mark.read(), 1);
   fs::remove(path_ / "witness" / "a");
+  EXPECT_EQ(high_water_mark.read(), 1);
+  fs::remove(path_ / "witness" / "a.twin");
   EXPECT_EQ(high_water_mark.read(), std::nullopt);
 }
 
@@ -166,7 +170,10 @@ TEST_F(Directory, ADamagedHighWaterMarkNeitherRaisesNorHidesTheOthers) {
   for (size_t at = 0; at < sound.size(); ++at) {
     std::string damaged = sound;
     damaged[at] ^= 8;
+    replace_file(path_ / "witness" / "a.twin", sound);
     replace_file(path_ / "witness" / "a", damaged);
+    EXPECT_EQ(second.read(), 10);
+    replace_file(path_ / "witness" / "a.twin", damaged);
     EXPECT_EQ(second.read(), 9);
   }
   first.raise(10);
@@ -186,6 +193,9 @@ TEST_F(Directory, FoundersAddUpAndADamagedListForbidsAFounding) {
   EXPECT_EQ(first.founders(), (std::set<std::string>{"rank-0", "rank-1", "rank-2"}));
   EXPECT_EQ(first.read(), 0);
   replace_file(path_ / "witness" / "founders-b", "rank-2\n");
+  EXPECT_EQ(first.founders(), (std::set<std::string>{"rank-0", "rank-1", "rank-2"}));
+  EXPECT_EQ(first.read(), 0);
+  replace_file(path_ / "witness" / "founders-b.twin", "rank-2\n");
   EXPECT_EQ(first.read(), 1);
 }
 
