@@ -2,6 +2,8 @@
 
 **How it showed.** A handler abandoned or detached while `quorra_finish` waited, and the solver crashed or hung.
 
+**Found by.** Not recorded.
+
 **Cause.** The handler freed what the outer call was using. Only Python [had been mended](abandon-in-signal-handler-crashes-python.md).
 
 **Fix.** The handle knows when a call is under way. Abandoning then only asks that call to end, detaching frees nothing, and any other call is refused.

@@ -3,6 +3,8 @@
 **How it showed.** A viewer asked for `/v1/attempts?wait=10` with a body of 1 MiB, and hung up, 235 times a second. The
 leader grew to 2.9 GB.
 
+**Found by.** The independent review of 0.3.0, in its review of security.
+
 **Cause.** A request lives on when its connection is dropped, so the limit on connections did not bound requests. Each
 kept its body, though a `GET` has no use for one.
 

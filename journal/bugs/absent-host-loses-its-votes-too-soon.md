@@ -3,6 +3,8 @@
 **How it showed.** One of three hosts was cut off for some seconds, and came back as a second was cut off. Two were well
 at every moment, but nothing was acknowledged until the second was back.
 
+**Found by.** The independent review of 0.3.0, in its review of the promises.
+
 **Cause.** The absent host lost its votes once its shards had moved. Its ranks could not be appointed again without a
 quorum.
 

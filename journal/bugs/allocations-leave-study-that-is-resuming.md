@@ -2,6 +2,8 @@
 
 **How it showed.** They printed "The study has ended" while its servers were still starting.
 
+**Found by.** The independent review of 0.3.0, in its review of results and the launcher.
+
 **Cause.** They believed the last ending, which `quorra run` removed only once the servers were ready.
 
 **Fix.** It removes that as soon as it has its lock, and a new allocation waits 10 s before it believes one.

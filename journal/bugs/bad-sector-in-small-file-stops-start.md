@@ -2,6 +2,8 @@
 
 **How it showed.** `quorra boot` and `quorra up` failed for good with "Input/output error", although the item had a sound spare.
 
+**Found by.** Not recorded.
+
 **Cause.** A file that could not be read was [never passed over](unreadable-mark-hides-rollback.md), even if another copy could stand in for it.
 
 **Fix.** A roster's item that meets a bad sector is read from its spare, and written again. Each file in `witness/` now has a twin, which is written with it.

@@ -2,6 +2,8 @@
 
 **How it showed.** With no `error`, 200 runs left cells up to 11.5 points off. `maps.nc` had no statement.
 
+**Found by.** The independent review of 0.3.0, in its review of the statistics.
+
 **Cause.** Only a study that chose its error had one.
 
 **Fix.** Every study has a statement. Without `error`, it gives the worst certified bound at each percentile, rounded

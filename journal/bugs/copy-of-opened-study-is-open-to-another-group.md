@@ -3,6 +3,8 @@
 **How it showed.** A study was opened with `--group lab`, and copied with `cp -r`. The copy kept its modes, but got the group of its folder, or the
 user's primary group, which on many clusters is everybody's. `quorra restore` accepted it, and wrote a new secret that all of that group could read.
 
+**Found by.** Not recorded.
+
 **Cause.** If the file `group` said that the study had been opened, the secret could be readable by any group. That was meant for rootless
 containers, where the lab's group has no id.
 

@@ -3,6 +3,8 @@
 **How it showed.** A study with `--data-dir` was backed up and renamed. A copy of the backup was restored elsewhere, and took the
 original's ranks. It did so even while the original ran, if that had lost its locks.
 
+**Found by.** Not recorded.
+
 **Cause.** A restored study inherited whatever its earlier timelines had owned. Only `NAME.lock` showed that the data was in use,
 and that was a plain lock.
 

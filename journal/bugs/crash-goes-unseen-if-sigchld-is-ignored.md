@@ -3,6 +3,8 @@
 **How it showed.** A launcher of the user's own ignored the signal. The solver died of SIGSEGV, and the feed saw the
 exit code 0.
 
+**Found by.** The independent review of 0.3.0, in its review of the solver's side.
+
 **Cause.** The setting is inherited, and the kernel then discards every child's exit status.
 
 **Fix.** `quorra` restores the default when it starts, for all its commands.

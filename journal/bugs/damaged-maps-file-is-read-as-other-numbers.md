@@ -2,6 +2,8 @@
 
 **How it showed.** One bit was changed in a map. `quorra.open` took the file for current, and returned the wrong value.
 
+**Found by.** Not recorded.
+
 **Cause.** HDF5 has checksums for its own structures, but for the values only if they are stored in chunks.
 
 **Fix.** Every numeric variable is stored in chunks of up to 4,096 values, each with a Fletcher checksum, which any NetCDF-4 reader

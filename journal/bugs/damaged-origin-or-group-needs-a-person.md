@@ -4,6 +4,8 @@
 way every command was refused. An `authority.pem` with a sound key and a damaged date was kept. By reading, a launcher believed
 whatever run length its last post had.
 
+**Found by.** Not recorded.
+
 **Cause.** None of them had a checksum or a second copy.
 
 **Fix.** `origin` and `group` have spares, from which they are written again. That of `origin` describes itself. That of `group` is believed

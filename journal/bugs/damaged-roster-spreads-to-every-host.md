@@ -3,6 +3,8 @@
 **How it showed.** `max = 2` became `max = 3` in one host's `roster/study`. Within seconds every host had that text, and
 exports gave wrong parameters.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** Items had no checksum, and at equal versions the greater text wins.
 
 **Fix.** Each item is sealed with a checksum that covers its key. One that fails is read from its spare, or else is

@@ -2,6 +2,8 @@
 
 **How it showed.** The option was accepted, and the study did not start.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** The roster keeps it in JSON, which replaced the offending bytes, so the nodes were given another path.
 
 **Fix.** A path that is not ASCII is stored as a list of its bytes.

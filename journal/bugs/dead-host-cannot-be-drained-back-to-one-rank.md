@@ -3,6 +3,8 @@
 **How it showed.** A study began with one rank, and a second host joined. `quorra drain` of that host failed if it was
 dead, and the study stopped if it died during the drain.
 
+**Found by.** Not recorded.
+
 **Cause.** The drain lowered `replicas` to 1 first, and the rules for one replica allow for the loss of nothing. Also,
 four places worked out `replicas` for themselves, and two took the figure in the file.
 

@@ -3,6 +3,8 @@
 **How it showed.** With two of three hosts dead, the guide says to drain them. `quorra drain n02 n03` waited for a minute,
 failed with "the study is waiting for etcd", and retired nothing.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** The ranks were drained first, which needs a leader, and so etcd.
 
 **Fix.** If no leader answers for 5 s, the drain retires the dead hosts' members and coordinators first. Other silent hosts

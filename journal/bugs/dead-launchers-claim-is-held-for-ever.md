@@ -2,6 +2,8 @@
 
 **How it showed.** A script claimed a run and died. `quorra run` counted all the others, and then showed "1 running".
 
+**Found by.** The independent review of 0.3.0, in its review of results and the launcher.
+
 **Cause.** The leader times only attempts that have attached, and each launcher only its own.
 
 **Fix.** Once it has nothing else to wait for, the launcher names the claim's owner. After `step_timeout` it takes the

@@ -2,6 +2,8 @@
 
 **How it showed.** With 20 parameters and 200 runs, a cell's value was the sum of two of them. The interval of p5 missed the true percentile for 8 seeds of 8.
 
+**Found by.** The independent review of 0.3.0, in its review of the statistics.
+
 **Cause.** The interval's ranks assume a binomial count. Some pairs of Sobol's higher dimensions are far less even than random points.
 
 **Fix.** The default is the Latin hypercube, and Sobol's points are [drawn in pairs](default-design-gives-unused-input-share.md). We then asked how much more variance

@@ -2,6 +2,8 @@
 
 **How it showed.** With 15 parameters and 1,000 runs, a cell's value was the product of two inputs. A third was named the main input, with a share of 0.44 ± 0.08.
 
+**Found by.** The independent review of 0.3.0, in its review of the statistics.
+
 **Cause.** In Sobol's points of many dimensions, the leading digits of two coordinates can fix a digit of a third, and scrambling keeps that.
 The margins had been measured only with independent draws.
 

@@ -3,6 +3,8 @@
 **How it showed.** In one seed, with three replicas, a spare was destroyed just after it had answered, and was then appointed. The leader
 appointed it again 0.4 s later, and dismissed a live voter to balance the hosts. Two seconds on, a whole host was damaged, and the study waited for the spare.
 
+**Found by.** The simulation.
+
 **Cause.** A silent voter was as good as any other until `rank_timeout` had passed. And the ranks of the damaged host were doubted when they restarted, though their
 ledgers were sound.
 

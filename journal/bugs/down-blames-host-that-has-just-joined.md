@@ -3,6 +3,8 @@
 **How it showed.** A host had just joined. `down` learnt its address, told it to stop, and gave up when it fell silent
 while it stopped its nodes.
 
+**Found by.** The independent review of 0.3.0, in its review of failing calls and races.
+
 **Cause.** It waited only for the hosts that had answered its very first call.
 
 **Fix.** It waits for every host that it has found running in any round. That alone still failed, since a host may hear the

@@ -3,6 +3,8 @@
 **How it showed.** It exited with 0 if a host had just lost its supervisor, if a rank had been replaced while its host
 was cut off, and if `--host` named another machine.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** A supervisor's closed port was taken for a stopped host. A node that had been given to another host was
 nobody's to stop. `--host` was not checked.
 

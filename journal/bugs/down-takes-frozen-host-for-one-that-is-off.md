@@ -3,6 +3,8 @@
 **How it showed.** A host that shared the directory was frozen and out of reach, and its locks could not be seen. `down` said that the
 study was stopped.
 
+**Found by.** Not recorded.
+
 **Cause.** A heartbeat that had ceased was taken for a stop, unless a port accepted a call.
 
 **Fix.** Nothing tells the two apart, so `down` no longer guesses, as it never did for a host with its own directory. A host has

@@ -3,6 +3,8 @@
 **How it showed.** One of three ranks was dead, and another was drained. The command said "Moving 11 shard copies", and
 never returned.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** Both the command and the API counted dead ranks among those that stay, and the wait had no end.
 
 **Fix.** Both count only ranks that are not down. The command gives a rank 10 s to return before it refuses. If ranks

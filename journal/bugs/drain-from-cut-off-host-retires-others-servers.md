@@ -3,6 +3,8 @@
 **How it showed.** The drain failed, as it should. But once the network was mended, the other two hosts had lost their
 coordinators and etcd members for good.
 
+**Found by.** Not recorded.
+
 **Cause.** It retired those first, to get an etcd that could record the drain.
 
 **Fix.** It only marks silent hosts as absent, which they deny when they are heard again. A rank is replaced only if the

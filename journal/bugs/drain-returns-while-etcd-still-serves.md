@@ -2,6 +2,8 @@
 
 **How it showed.** Now and then the study had no leader just after a drain of etcd's member had returned.
 
+**Found by.** The independent review of 0.3.0, in its review of failing calls and races.
+
 **Cause.** The member's manager hung up on its callers before it ended etcd, and the drain took that, or 2 s of silence,
 for the member's departure. The old etcd then confirmed that the study was serving.
 

@@ -4,6 +4,8 @@
 beside its first process, read the files while that went on writing, and then deleted a log that had grown. Acknowledged
 runs were lost on both replicas.
 
+**Found by.** The independent review of 0.3.0, in its review of failing calls and races.
+
 **Cause.** A free lock was taken for a stopped process, and nothing kept a replaced process from writing.
 
 **Fix.** There are two layers, since no sign of life can be certain. A `NodeLock` writes its holder and a heartbeat in

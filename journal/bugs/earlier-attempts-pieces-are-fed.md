@@ -2,6 +2,8 @@
 
 **How it showed.** A slow rank's old pieces were still in the folder, and were sent before it had replaced them.
 
+**Found by.** The independent review of 0.3.0, in its review of the solver's side.
+
 **Cause.** Any file that was older than the solver was taken for an input, and was neither awaited nor stamped.
 
 **Fix.** A piece is never an input, nor is an array that is to be sent, unless several steps show it. The feed waits for

@@ -3,6 +3,8 @@
 **How it showed.** With `cells=0:0&format=json`, 128 statistics, six planes and 50,000 steps, one request took the
 leader from 27 MB to 2 GB.
 
+**Found by.** The independent review of 0.3.0, in its review of results and the launcher.
+
 **Cause.** The answer's size was reckoned by its values, of which it had none. But it had an empty list for each
 statistic, plane and step.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** A stranger sent headers without end, and took a coordinator from 27 MB to 4 GB in 10 s.
 
+**Found by.** The independent review of 0.3.0, in its review of security.
+
 **Cause.** Beast applies its limit on headers to each call of its parser, not to their sum. Our own check counted only
 the input that was left unused.
 

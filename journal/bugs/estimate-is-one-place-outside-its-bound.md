@@ -2,6 +2,8 @@
 
 **How it showed.** With 200 runs, 384 of 4,000 medians lay one place beyond their `rank_error`, even where that was 0.
 
+**Found by.** The independent review of 0.3.0, in its review of the promises.
+
 **Cause.** The bound was measured from *pn*, by shares. The value after the target has exactly *pn* below it, if that is
 whole.
 

@@ -4,6 +4,8 @@
 members, one of them on the first job's host. When the second job ended, the study stopped for good. A drain could
 likewise hand the only member to a dead host.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** Every host that had never been drained was counted, both in choosing members and in the majority that may
 demote a host.
 

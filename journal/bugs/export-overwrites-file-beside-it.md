@@ -2,6 +2,8 @@
 
 **How it showed.** `quorra export dam.xmf` replaced `dam.h5`, the solver's model, which the command had never named.
 
+**Found by.** Not recorded.
+
 **Cause.** The arrays' name is derived from the one that is given, and whatever had it was replaced.
 
 **Fix.** The export is refused unless that file has the datasets of an earlier export.

@@ -2,6 +2,8 @@
 
 **How it showed.** A study with kept values, on a disk of 300 MB, was extended to need 4 GB. The count can never shrink again.
 
+**Found by.** The independent review of 0.3.0, in its review of recorded defects.
+
 **Cause.** The route knew nothing of the disks.
 
 **Fix.** Ranks report their free bytes. An extension is refused if the kept values of the runs that remain would not fit on some host's

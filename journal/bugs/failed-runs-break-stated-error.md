@@ -3,6 +3,8 @@
 **How it showed.** With `error = 2` and 40 of 400 runs failed, a median was 2.22 points off. With 35% of 4,000 failed,
 bounds reached 3 points.
 
+**Found by.** The independent review of 0.3.0, in its reviews of recorded defects and of the statistics.
+
 **Cause.** A gap's limit was a fixed number of ranks among the planned runs, and a gap was let go once the planned runs'
 answer could not be in it.
 

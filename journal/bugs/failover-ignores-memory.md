@@ -2,6 +2,8 @@
 
 **How it showed.** With each rank held to the plan's largest figure, one pause of a host caused 12 kills, which went on for minutes after it was back.
 
+**Found by.** The independent review of 0.3.0, in its reviews of the protocol and of large studies.
+
 **Cause.** Placement knew nothing of memory, and a rank loaded whatever it was given. So did shedding, draining and balancing.
 
 **Fix.** A host's ranks have equal parts of its memory, counted from the ledger, so the parts follow joins and moves. Each rank loads only the shards that its part

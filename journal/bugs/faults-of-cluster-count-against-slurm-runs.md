@@ -2,6 +2,8 @@
 
 **How it showed.** A dead node, a suspension, and a pre-emption with a grace time each cost the run an attempt.
 
+**Found by.** The independent review of 0.3.0, in its review of results and the launcher.
+
 **Cause.** The servers give up long before Slurm notices. The launcher then cancelled the job, and blamed every job that
 it had cancelled.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Without `--start-timeout`, the study waited for it without limit.
 
+**Found by.** The first finder was not recorded. The independent review of 0.3.0 listed it among the known defects.
+
 **Cause.** The feed lifts the launcher's limit on the time to attach, and had no default of its own.
 
 **Fix.** A solver with one file for all its steps shows nothing until it ends. So the default is what a linked solver

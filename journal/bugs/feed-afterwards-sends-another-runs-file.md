@@ -2,6 +2,8 @@
 
 **How it showed.** Two runs' solvers wrote `/tmp/out.h5`, and each then called `quorra feed`. The first counted with the second's values.
 
+**Found by.** Not recorded.
+
 **Cause.** The feed locks a path only for a solver that it starts. Outside the study file's folder, it asked nothing about the others.
 
 **Fix.** A file does not say who wrote it, so the feed now sends only those that no other run can be seen to share:

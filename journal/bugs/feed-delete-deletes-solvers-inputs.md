@@ -3,6 +3,8 @@
 **How it showed.** Each step's XDMF file also showed the bed, from a folder that all the runs shared. Fed afterwards
 with `--delete`, the first run deleted the only copy of the terrain.
 
+**Found by.** The independent review of 0.3.0, in its review of the solver's side.
+
 **Cause.** An input was told from an output only by being older than the solver. Without a command there is no such
 time, so everything was an output.
 

@@ -3,6 +3,8 @@
 **How it showed.** EIO from `open`, `fstat` or `fsync` of one shard's file, or from renaming the new ledger file, stopped the rank each time that it started. With two ranks no run counted again.
 A failed listing ended a running rank. After a restore, so did a ledger file that could not be read.
 
+**Found by.** Not recorded.
+
 **Cause.** Only a failed read [counted as damage](unreadable-block-is-never-repaired.md).
 
 **Fix.** These errors are now a `DiskFault`, and whoever can do without the file carries on. A file that recovery cannot open or sync is unreadable: it counts for nothing, is kept, and is tried again. A

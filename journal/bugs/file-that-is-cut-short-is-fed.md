@@ -3,6 +3,8 @@
 **How it showed.** A solver filled its disk, and exited with 0. The end of a classic NetCDF file was read as zeros, and
 that of a `.vti` as whatever was in memory.
 
+**Found by.** The independent review of 0.3.0, in its review of the solver's side.
+
 **Cause.** The feed trusted the readers to notice.
 
 **Fix.** A classic NetCDF file must be as long as its header implies. Every XML file and piece of VTK's must close its

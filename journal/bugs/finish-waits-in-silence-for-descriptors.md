@@ -2,6 +2,8 @@
 
 **How it showed.** A solver near its limit of open files could not dial every server rank, and redialled without end.
 
+**Found by.** The independent review of 0.3.0, in its review of the solver's side.
+
 **Cause.** The reason for a failure to dial was dropped. And the library's thread slept for up to 30 s at a time, waiting for
 a descriptor with which to read the coordinators' addresses.
 

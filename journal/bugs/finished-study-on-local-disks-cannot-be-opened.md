@@ -3,6 +3,8 @@
 **How it showed.** `quorra.open` waited for a minute, and said that the study could not serve, although `maps.nc` was
 complete.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** The file counted as current only if the ranks' ledgers could be read. Otherwise the owner's command started
 the servers.
 

@@ -3,6 +3,8 @@
 **How it showed.** By reading. A sole member restarts on its own data. If its machine had only been frozen, and the locks were local,
 the old etcd woke with the same log and database open.
 
+**Found by.** Someone reading the code. Who it was is not recorded.
+
 **Cause.** The fence covered what Quorra writes, and etcd writes for itself.
 
 **Fix.** etcd is given a link to its folder, which is named after its manager. A successor removes every such link. If the owner of one

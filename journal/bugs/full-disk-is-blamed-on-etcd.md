@@ -3,6 +3,8 @@
 **How it showed.** Someone filled the file system to its last block. `/v1/status` said that it waited for etcd, whose remedy is to start or
 drain hosts.
 
+**Found by.** The independent review of 0.3.0, in its review of the promises.
+
 **Cause.** etcd exits on a full disk, and the coordinator knew only that it did not answer.
 
 **Fix.** A coordinator that has lost touch with etcd tries a small write on its own disk, and names the disk if there is no room. That shows

@@ -3,6 +3,8 @@
 **How it showed.** In half of its variations, a scenario saw a second host in the status, and "fully replicated". It had a run acknowledged, and rolled
 back the first host. The run was lost.
 
+**Found by.** The simulation.
+
 **Cause.** The status shows a rank as soon as it calls, but only those in the ledger counted as a second host. Nor did the voters have to span hosts,
 while the newcomer had yet to catch up.
 

@@ -3,6 +3,8 @@
 **How it showed.** One of four hosts failed, and within ten seconds the flag was true again. A second host was switched
 off, and the study stopped for good, since the first one's etcd member had not yet been replaced.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** The flag covered only shards and voters.
 
 **Fix.** Each coordinator listens to etcd's member managers. With three or more hosts up, the flag also needs a majority

@@ -3,6 +3,8 @@
 **How it showed.** The flag promises that any one of three hosts may be lost. With `replicas = 1` it was true, though
 each host had the only copy of some shards.
 
+**Found by.** The independent review of 0.3.0, in its review of the promises.
+
 **Cause.** The flag compared the copies with `replicas`, and not with what it promises.
 
 **Fix.** It is false there, and `weakness` says why. So it is where three hosts are up, but the ranks are on too few of

@@ -2,6 +2,8 @@
 
 **How it showed.** A `.pvti` with ghost cells was said to have too few values.
 
+**Found by.** Not recorded.
+
 **Cause.** VTK lays each piece over those before it, so a halo hid its owner's cells, which were then left out.
 
 **Fix.** The feed lays each piece's own cells over the result again.

@@ -3,6 +3,8 @@
 **How it showed.** The guide said `mv /local/data /local/data.old`. Other studies in that `--data-dir` lost their data,
 even while they ran.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** It named the whole `--data-dir`, and nothing told the user which folder in it was this study's.
 
 **Fix.** `quorra down` names the study's own folders, and the guide copies and moves only those.

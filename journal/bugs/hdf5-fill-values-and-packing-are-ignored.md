@@ -2,6 +2,8 @@
 
 **How it showed.** One file gave the right depths as `out.nc`, and -999 or raw integers as `out.h5`.
 
+**Found by.** The independent review of 0.3.0, in its review of the solver's side.
+
 **Cause.** Only the netCDF4 package applied a variable's attributes. meshio dropped them from XDMF's arrays too.
 
 **Fix.** `decoding.py` masks and unpacks for NetCDF, HDF5 and XDMF alike. XDMF is no longer read through meshio, which

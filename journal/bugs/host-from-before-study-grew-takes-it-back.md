@@ -4,6 +4,8 @@
 served alone under ever higher terms. When the network healed it won. The study served 6 runs, and the four ranks with
 the true history were told to empty their directories.
 
+**Found by.** The independent review of 0.3.0, in its review of the promises.
+
 **Cause.** A takeover chose between ledgers by their terms, even where both had been published, and a leader never
 learnt that a rank had seen more published than it had.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** One failed call, or an I/O error, made a start leave ranks with their old host, which might be gone.
 
+**Found by.** Not recorded.
+
 **Cause.** A host proves that it sees a folder by leaving a file there, and any failure looked like a folder that it
 does not see.
 

@@ -3,6 +3,8 @@
 **How it showed.** One host's `--data-dir` was not put back. Its longer ledger was adopted at the first start, and
 copied to the restored ranks.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** Nothing told a folder of the backup from one that had gone on, until a restored leader had added an entry.
 
 **Fix.** Each rank counts its starts and stops, in the roster and then in a `stamp` in its folder. In a new timeline it refuses a

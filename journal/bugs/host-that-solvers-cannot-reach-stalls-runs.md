@@ -3,6 +3,8 @@
 **How it showed.** The solvers lost their route to one host, which the other servers still reached. No run was acknowledged, and
 the status showed nothing wrong. It was as silent when two ranks that needed each other had no link.
 
+**Found by.** The independent review of 0.3.0, in its review of the promises.
+
 **Cause.** Such a rank was shed only after runs had been handed off round it. None can be if the host has most of the ranks, if
 there are no more hosts than replicas, or if the runs are unbuffered.
 

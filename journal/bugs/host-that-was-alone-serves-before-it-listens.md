@@ -4,6 +4,8 @@
 while the other hosts were up and in reach. If it had been drained, nobody ever called it. A solver that had seen more was turned
 away, and others were served.
 
+**Found by.** Not recorded.
+
 **Cause.** We had argued that no design can tell such a host from one that never grew. That is true of its disk, but not of what it
 can hear.
 

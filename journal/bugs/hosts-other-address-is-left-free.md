@@ -4,6 +4,8 @@
 second, which curl and browsers try first. The stranger got the page's link, and Quorra's own clients reached no
 coordinator.
 
+**Found by.** The independent review of 0.3.0, in its review of security.
+
 **Cause.** A node bound only the name's first address, but published the name.
 
 **Fix.** A node that goes by a name holds each of its ports on the name's other addresses too, and on every IPv6

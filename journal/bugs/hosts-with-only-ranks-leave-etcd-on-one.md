@@ -3,6 +3,8 @@
 **How it showed.** Three hosts joined a study with `--coordinators 0 --etcd 0`, each with a rank. The study was never fully
 replicated, and stopped with its first host. The suite had hidden that, by taking "etcd has no majority" for healthy.
 
+**Found by.** Not recorded.
+
 **Cause.** Only a host that offered a coordinator or a member could be given one, and these had declined.
 
 **Fix.** A host that gets ranks always offers both. If it asked for none, they are marked as a last resort, and are chosen only

@@ -3,6 +3,8 @@
 **How it showed.** With `identity` or `secret` deleted, no command could open a study whose ranks were all whole. The
 error said to copy the file from another host, but hosts that share a directory have no other.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** Each existed once. `secret`, `restored-from` and `fingerprint` had no checksum either, so a changed bit was
 believed.
 

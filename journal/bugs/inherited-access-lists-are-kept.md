@@ -3,6 +3,8 @@
 **How it showed.** In a folder with a default list for a department, `--group lab` let that department read the secret.
 Another list let it write `maps.nc`.
 
+**Found by.** The independent review of 0.3.0, in its review of security.
+
 **Cause.** Lists were dropped only from an empty directory, and a `chmod` for the group widened their masks.
 
 **Fix.** A study's directory and data folder always lose their default list, and each file loses its list when it is

@@ -3,6 +3,8 @@
 **How it showed.** Three jobs of `quorra server --foreground` held all the ranks, and were stopped 1.5 s apart. One took
 a minute to end.
 
+**Found by.** Not recorded.
+
 **Cause.** A job counted the ranks that stay only once, before its drain.
 
 **Fix.** It counts them for as long as it drains, and stops when they are too few.

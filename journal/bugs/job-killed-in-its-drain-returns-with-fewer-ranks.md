@@ -3,6 +3,8 @@
 **How it showed.** `quorra server --foreground` was killed after its ranks had retired, but before its host had. Started
 again, it ran no rank.
 
+**Found by.** Not recorded.
+
 **Cause.** A returning host made up only for ranks that were still leaving.
 
 **Fix.** Before it drains, the host notes its counts as a join that is yet to be finished, which the next start does. A

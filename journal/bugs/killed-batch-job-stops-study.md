@@ -3,6 +3,8 @@
 **How it showed.** A second host had joined by `quorra server --foreground`. Its job was killed without warning, and the
 study waited for a person.
 
+**Found by.** Not recorded.
+
 **Cause.** Only the job itself drained its host.
 
 **Fix.** The roster notes that the host is lent. When it falls silent, the supervisor of the first host that is not lent

@@ -3,6 +3,8 @@
 **How it showed.** `quorra server` was killed between two of its writes to the roster. Given again, it started the host
 with no rank, and said "is serving".
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** A host with a supervisor in the roster counts as one that has joined, and only gets its own nodes back.
 
 **Fix.** The command first records how many nodes the host is to have, in `HOST.joining`, and clears that when all are

@@ -2,6 +2,8 @@
 
 **How it showed.** It had started its host, but written no invitation. Given again, it said that the study was running.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** Nothing recorded that the restore was unfinished.
 
 **Fix.** The file `restoring` names the new timeline until the command ends, or the study is stopped. While it is there,

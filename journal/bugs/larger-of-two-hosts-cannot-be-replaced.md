@@ -3,6 +3,8 @@
 **How it showed.** Two ranks were on one host and one on another. The first died for good. The survivor had every shard,
 but the study waited for ever, even after `--replace`.
 
+**Found by.** The independent review of 0.3.0, in its review of the promises.
+
 **Cause.** The larger host was a quorum by itself. So with its ranks empty, no leader could be sure of what had been
 acknowledged.
 

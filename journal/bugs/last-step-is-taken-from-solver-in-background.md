@@ -2,6 +2,8 @@
 
 **How it showed.** A script started its solver with `&` and exited with 0. The run counted with whichever step was then the last.
 
+**Found by.** Not recorded.
+
 **Cause.** Any step may be the last, so no count showed that some were missing.
 
 **Fix.** With `@last`, the feed waits for the script's process group. It refuses the run if files appear or change meanwhile, or

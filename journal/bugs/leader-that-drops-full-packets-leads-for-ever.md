@@ -3,6 +3,8 @@
 **How it showed.** The leader's host lost every packet of over 1,400 bytes, as with a wrong MTU. No map or status came from any
 coordinator, though two healthy hosts stood by.
 
+**Found by.** The independent review of 0.3.0, in its review of the promises.
+
 **Cause.** A voter counted as heard if it had a connection. Small messages kept those, and the lease, alive.
 And if etcd's own leader was on that host, no standby could renew its lease: etcd passes renewals on over new connections, whose
 handshakes were lost, although short writes still succeeded.

@@ -3,6 +3,8 @@
 **How it showed.** On one host of three, `witness/` became read-only. Its leader resigned, won the next election 50 ms
 later, and acknowledged nothing, since it makes way only once in ten minutes.
 
+**Found by.** Not recorded.
+
 **Cause.** It resigned with a pause. Its next step found the lease gone, and resigned again with none, which replaced the first.
 
 **Fix.** A resignation never shortens a pause.

@@ -3,6 +3,8 @@
 **How it showed.** The link between two of three hosts failed, and the votes moved to the first and the third. The second was then
 elected. It heard two of four voters, so it could neither serve nor be voted out.
 
+**Found by.** The independent review of 0.3.0, in its review of the promises.
+
 **Cause.** A leader was content with half of the voters, and a standby needed more than half against it.
 
 **Fix.** A leader resigns if its entries reach no quorum for 8 s, a quorum is alive, and another host has a coordinator. Standbys

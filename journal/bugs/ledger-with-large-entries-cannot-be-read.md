@@ -3,6 +3,8 @@
 **How it showed.** A launcher posted very many fences with long reasons, and then the leader changed. No new leader could read the ledger
 from etcd before its request timed out, so each resigned.
 
+**Found by.** The independent review of 0.3.0, in its review of the protocol.
+
 **Cause.** The ledger is read a thousand keys at a time, and a key may hold 600 kB.
 
 **Fix.** An excerpt of over 8 kB is kept under a key of its own, and is read by itself. No read has more than 8 MB, whatever was written.

@@ -3,6 +3,8 @@
 **How it showed.** Another user left a `libz.so.1` in a shared folder. Any `quorra` command typed there, even
 `--version`, ran its code.
 
+**Found by.** The independent review of 0.3.0, in its review of security.
+
 **Cause.** CMake pads the search path of a target that will be installed with empty entries, and an empty entry means
 the current folder. There were two more cases. `quorra feed` looked for NumPy with `python3 -c`, which imports from the
 current folder first. And the Python package looked for the program in `bin` of three folders above itself, of which the

@@ -3,6 +3,8 @@
 **How it showed.** A study that had all its runs was 7.5 points off. `quorra.open` and the page gave the statement, and
 no verdict.
 
+**Found by.** The independent review of 0.3.0, in its review of the statistics.
+
 **Cause.** Only an export judged the maps.
 
 **Fix.** `/v1/accuracy` gives the verdict. Files, the report, live datasets and the page all take it from there, the

@@ -3,6 +3,8 @@
 **How it showed.** A study ran on one login node, and `quorra runs` was given on another. It started a second set of
 ranks on the same files.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** A free lock and a silent port were taken for a stopped host.
 
 **Fix.** Each start first watches [the heartbeats](dropped-locks-start-each-rank-twice.md) of holders on other machines.

@@ -3,6 +3,8 @@
 **How it showed.** With 99 percentiles and 18 counts in `stop_at`, each new leader lost its lease, and `quorra up`
 failed.
 
+**Found by.** The independent review of 0.3.0, in its review of the statistics.
+
 **Cause.** A leader builds an estimator for each field. Working out the corridors' slots took 3 s, since it was
 quadratic in percentiles times counts.
 

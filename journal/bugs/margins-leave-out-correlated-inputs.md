@@ -3,6 +3,8 @@
 **How it showed.** A table of 200 runs had two columns with a correlation of 0.4, and the value was their sum. Each share was 0.50 ± 0.03, for a first-order index of 0.70
 and a total one of 0.30. An unused input that followed an unlisted column got 0.96 ± 0.05.
 
+**Found by.** The independent review of 0.3.0, in its review of the statistics.
+
 **Cause.** The one test of dependence summed 36 squared correlations, among which a plain one was lost. It saw only listed inputs, and the margin ignored whatever it let pass.
 
 **Fix.** The ranks' own correlation is tested too, and each input from a table is tested against the unlisted columns. What passes is added to the margin.

@@ -2,6 +2,8 @@
 
 **How it showed.** An `extreme-value` inflow with `shape = 0.3` and a normal roughness mattered equally. With 200 runs, the margins held in 19 of 40 trials.
 
+**Found by.** The independent review of 0.3.0, in its review of the statistics.
+
 **Cause.** The margin shrank with the unexplained share, and left out the variance that lies beyond the largest run. Trying about 60 models in NumPy showed a second hole:
 an input's upper limit is what the others leave, but its margin had only its own noise. That failed wherever inputs act together, with no long tail at all.
 

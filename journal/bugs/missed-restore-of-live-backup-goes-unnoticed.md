@@ -3,6 +3,8 @@
 **How it showed.** The directory was restored from a copy that was made while the study ran. A rank's data was not put back, and
 its longer ledger was adopted.
 
+**Found by.** Not recorded.
+
 **Cause.** The rank had neither started nor stopped since, so its [count](host-that-missed-restore-ruins-it.md) was the backup's. A
 folder with no stamp was not examined at all.
 

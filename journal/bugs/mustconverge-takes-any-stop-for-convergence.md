@@ -2,6 +2,8 @@
 
 **How it showed.** Runs that a guard against divergence or the `abort` function object had stopped counted, unconverged.
 
+**Found by.** The independent review of 0.3.0, in its review of the solver's side.
+
 **Cause.** It asked only whether `endTime` had been brought forward, which every orderly stop does.
 
 **Fix.** It compares the last iteration's residuals with `residualControl`, as the SIMPLE loop does.

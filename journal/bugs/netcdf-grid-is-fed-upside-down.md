@@ -3,6 +3,8 @@
 **How it showed.** A raster whose y descends counted mirrored if it had a layer, CF's names for its axes, or was in a
 group, although the study had a `[mesh]`.
 
+**Found by.** The independent review of 0.3.0, in its review of the solver's side.
+
 **Cause.** The feed turned only grids whose axes were all plainly x, y and z. It sent any other as it lay, with no
 centres.
 

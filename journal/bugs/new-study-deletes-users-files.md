@@ -3,6 +3,8 @@
 **How it showed.** With `--dir` on a folder in use, each `runs/N/1` was deleted, and `design.csv`, `report.txt` and
 `maps.nc` were overwritten.
 
+**Found by.** The independent review of 0.3.0, in its review of results and the launcher.
+
 **Cause.** Creation looked for only three of the directory's names, and the launcher took whatever had a work
 directory's name for an earlier study's.
 

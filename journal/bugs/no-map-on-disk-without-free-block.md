@@ -2,6 +2,8 @@
 
 **How it showed.** Someone took every block of the study's disk, and whatever was freed. No map could be read until there was room, and a stopped study could not be started to read one.
 
+**Found by.** The independent review of 0.3.0, in its review of the promises.
+
 **Cause.** Only a leader shows maps, and it needs etcd, which exits when it cannot write. The next leader needs a promise and an entry on most ranks' disks, and the spare
 file's room was taken as soon as it was given up. A node that restarted could not post its new address, and a start insisted on writing `origin` again.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** Every run counted with its steps reversed. `case1.10.vtu` also came before `case1.9.vtu`.
 
+**Found by.** The independent review of 0.3.0, in its review of the solver's side.
+
 **Cause.** Digits were read in one way only, by which `2d-0001` is the Fortran number 0.2.
 
 **Fix.** `order.py` reads the names as reals, as decimals and as counts, and drops a reading that no format could have

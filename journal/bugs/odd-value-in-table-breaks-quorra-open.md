@@ -3,6 +3,8 @@
 **How it showed.** With `inf` in the table, `quorra.open` called the answer malformed. With a name in Windows-1252, it
 could not read `maps.nc`.
 
+**Found by.** The independent review of 0.3.0, in its reviews of results and the launcher, and of the statistics.
+
 **Cause.** JSON has no infinity, so it was sent as null. Bytes that are not UTF-8 were written as NetCDF strings.
 
 **Fix.** Numbers that are not finite travel as text, and are numbers again in the dataset. A NaN is ranked last. A table

@@ -2,6 +2,8 @@
 
 **How it showed.** A single ESTALE or EIO, at a moment when no job was running, made `quorra run` stop with exit code 1.
 
+**Found by.** The independent review of 0.3.0, in its review of failing calls and races.
+
 **Cause.** Every error but two was taken to be lasting.
 
 **Fix.** The lasting errors are listed instead, such as a missing file or a lack of permission. After any other, the

@@ -3,6 +3,8 @@
 **How it showed.** A study had three ranks on one host and one on another. The first came back from a snapshot of its
 disk, and the study served 6 of its 12 acknowledged runs. On three hosts it also took one that had been off meanwhile.
 
+**Found by.** The independent review of 0.3.0, in its review of the promises.
+
 **Cause.** Quorums counted ranks, and doubted `replicas` - 1 of them. But a host's ranks share a disk, and go back
 together. The shards had a like hole: while the other hosts were down or shed, both copies went to one host, and runs
 were acknowledged on them. The simulation and the model only ever struck single ranks.

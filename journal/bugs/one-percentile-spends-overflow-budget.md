@@ -2,6 +2,8 @@
 
 **How it showed.** With `percentiles = [95]` and 6,000 runs in random order, a study stopped for good near run 3,130.
 
+**Found by.** The independent review of 0.3.0, in its review of the statistics.
+
 **Cause.** A wide gap outside every corridor was watched, so most values escaped for up to 224 runs. The budget ran out
 before the round that would have freed them.
 

@@ -3,6 +3,8 @@
 **How it showed.** A stranger offered two self-made certificates of one name, the second with an Ed448 key, and etcd
 panicked. One such handshake a second all but stopped a study.
 
+**Found by.** The independent review of 0.3.0, in its review of security.
+
 **Cause.** Strangers' bytes reached Go's parser of certificates, which has this fault (CVE-2024-24783) in the Go that
 built Debian 12's etcd. They could also reach it from a dead member's port, when etcd dialled that.
 

@@ -3,6 +3,8 @@
 **How it showed.** A field whose cells were in the partition's order was refused if it was the first `--field`, and
 counted, misplaced, if it was the second.
 
+**Found by.** The independent review of 0.3.0, in its review of the solver's side.
+
 **Cause.** Centres are given only on attaching, once for each place.
 
 **Fix.** The new call `quorra_check_centres` checks each field's first step against the study's mesh, and the feed

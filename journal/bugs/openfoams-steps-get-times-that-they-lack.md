@@ -3,6 +3,8 @@
 **How it showed.** A field with the times 0.05 and 0.1 was sent at 0.1 and 0.2. A run with another `writeInterval`, or
 that had restarted, counted with its steps shifted.
 
+**Found by.** The independent review of 0.3.0, in its review of the solver's side.
+
 **Cause.** The library did not know the study's times, so the function object never compared its own with them.
 
 **Fix.** The study's directory records them, and the new call `quorra_field_times` gives them. Each field is sent at its

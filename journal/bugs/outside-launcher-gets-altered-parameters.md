@@ -3,6 +3,8 @@
 **How it showed.** The row `0042,5,9007199254740993` reached the solver as `42.0`, `5.0` and `9007199254740992.0`.
 `maps.nc` rounded the seed too.
 
+**Found by.** The independent review of 0.3.0, in its review of results and the launcher.
+
 **Cause.** Whatever parsed as a double became one.
 
 **Fix.** JSON has a number only where that prints back as the table's text. Each column has one type, the narrowest that

@@ -3,6 +3,8 @@
 **How it showed.** Four ranks had the least disk that the plan asks for. One died. When another paused for 8 s, the rest copied its shards
 until they were full, and nothing was acknowledged again.
 
+**Found by.** The independent review of 0.3.0, in its review of recorded defects.
+
 **Cause.** Placement knew nothing of disks, and no rank dropped a former copy until every shard was settled.
 
 **Fix.** Each rank reports how many more copies it has room for, and is given no more. While room limits the choice, the leader chooses

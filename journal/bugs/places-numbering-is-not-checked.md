@@ -2,6 +2,8 @@
 
 **How it showed.** Two runs gave centres for a place without a mesh file, one of them backwards. Both counted.
 
+**Found by.** The independent review of 0.3.0, in its review of recorded defects.
+
 **Cause.** The place's fingerprint was worked out, and thrown away.
 
 **Fix.** It goes to the leader with the seal. The leader puts it in the ledger before any commit of that attempt, and

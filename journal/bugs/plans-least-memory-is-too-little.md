@@ -2,6 +2,8 @@
 
 **How it showed.** Two ranks on a machine just above the least memory took 16% more than it had, with no fault.
 
+**Found by.** The independent review of 0.3.0, in its review of large studies.
+
 **Cause.** There were three sums: one for the least memory and the start, one for the most memory, and one for `quorra extend`. The first left out records, lingering shards and the program.
 All left out TLS links, arriving handoffs and the records of kept values. On a large machine a rank also gave its records a far larger budget than the plan showed.
 

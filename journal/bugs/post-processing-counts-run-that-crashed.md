@@ -3,6 +3,8 @@
 **How it showed.** A script ran `simpleFoam -postProcess` after the solver had diverged. The run counted with its
 initial conditions. `potentialFoam` could likewise count in the solver's stead.
 
+**Found by.** The independent review of 0.3.0, in its review of the solver's side.
+
 **Cause.** Every program that reads `controlDict` loads the function object, which sent whatever it found when that
 program ended.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** With `units = "sec"`, the step at 3,600 s was shown at 3,600 hours.
 
+**Found by.** The independent review of 0.3.0, in its review of results and the launcher.
+
 **Cause.** The export knew eight spellings, and passed on any other without a date.
 
 **Fix.** It knows the usual spellings from nanoseconds to years, with or without a date, and converts to seconds those

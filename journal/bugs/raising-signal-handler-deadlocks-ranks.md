@@ -2,6 +2,8 @@
 
 **How it showed.** One rank's handler of SIGXCPU called `sys.exit` during `send`, and the job hung.
 
+**Found by.** The independent review of 0.3.0, in its review of the solver's side.
+
 **Cause.** Only five signals' exceptions were carried through the library. Any other was dropped, and the reduction with
 it.
 

@@ -3,6 +3,8 @@
 **How it showed.** A rank restarted while other files filled its disk. They were deleted. When the disk next ran short, it wrote records
 until nothing was left.
 
+**Found by.** The independent review of 0.3.0, in its review of recorded defects.
+
 **Cause.** The reserve was a share of what was free at the start.
 
 **Fix.** It is never less than one checkpoint, and grows whenever the rank sees more free space. The ledger's room is in the spare file. We

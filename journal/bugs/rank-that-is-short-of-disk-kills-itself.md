@@ -3,6 +3,8 @@
 **How it showed.** Other files left 1 MB on each disk of an idle study. Every rank began early checkpoints, met ENOSPC and left, again and
 again. Soon no map could be read.
 
+**Found by.** The independent review of 0.3.0, in its review of recorded defects.
+
 **Cause.** Checkpoints and downloads began without asking whether they fitted. Any failed write ended the rank, and a start had to rewrite
 the ledger file.
 

@@ -4,6 +4,8 @@
 started empty on the other hosts, and it could not serve. In the other direction, a new study's rank stayed for good on
 a host whose name was misspelt.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** The folder was looked for on the commanding machine, and the rank was sent to another.
 
 **Fix.** The start makes a folder beside the data, and asks each host to leave a file in it. A rank moves only to a host

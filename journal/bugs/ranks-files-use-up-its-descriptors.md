@@ -3,6 +3,8 @@
 **How it showed.** With 256 descriptors and three replicas, a study stuck at 32 runs: every rank ran out, restarted, and opened the same files
 again. Under the plan's own limit, a reader that pinned epochs was enough to leave no descriptor for a solver.
 
+**Found by.** The independent review of 0.3.0, in its review of the protocol.
+
 **Cause.** A rank kept every log and checkpoint open, and nothing bounded their number.
 
 **Fix.** A rank's files share at most half of its unreserved descriptors ([`file_pool.h`](../../src/platform/os/file_pool.h)). Beyond that,

@@ -2,6 +2,8 @@
 
 **How it showed.** `quorra up --no-wait` marked a rank as leaving, but it kept its shards until some later start waited.
 
+**Found by.** Not recorded.
+
 **Cause.** The command asked for the drain, after it had waited for the servers.
 
 **Fix.** The leader drains whatever the roster says is leaving, as soon as other ranks can take its shards. The command

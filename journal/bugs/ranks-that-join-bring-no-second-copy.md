@@ -3,6 +3,8 @@
 **How it showed.** The audit joined a second host to a study with `ranks = 1`. It said "fully replicated", and lost
 every run with the first host's disk.
 
+**Found by.** The audit.
+
 **Cause.** The default of `replicas` followed the study's file, and not the ranks that there were.
 
 **Fix.** It follows the roster. Draining back to one rank goes back to one copy.

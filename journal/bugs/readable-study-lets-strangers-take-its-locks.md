@@ -3,6 +3,8 @@
 **How it showed.** The owner let others see a study's results, with `chmod -R` or `setfacl -R`, and closed the secret again as Quorra asks. Anyone
 could then open the files in `locks/` and the ranks' folders. That is all it takes to lock them, and so to keep every command and node from starting.
 
+**Found by.** Not recorded.
+
 **Cause.** Only the right to write was checked.
 
 **Fix.** Each start takes away the access of all who are not trusted to `locks/`, `nodes/` and the study's folder in a `--data-dir`.

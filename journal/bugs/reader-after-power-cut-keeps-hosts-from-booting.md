@@ -3,6 +3,8 @@
 **How it showed.** `quorra runs` was given while every host was off. `quorra boot` then said that the study had been
 stopped.
 
+**Found by.** Not recorded.
+
 **Cause.** A reader that had started servers ended as `quorra down` does.
 
 **Fix.** The mode records that the study was up. Such a reader stops only its own host and puts the mode back. So does a

@@ -3,6 +3,8 @@
 **How it showed.** Between two batch jobs, the user looked at the study with `quorra view`. The next job found it in
 use, and lost its place in the queue.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** A reader that starts the servers holds the same lock as `quorra run`.
 
 **Fix.** `quorra run` and `up` wait for a reader, and hold `locks/waiting` meanwhile. `quorra view` sees that and ends.

@@ -3,6 +3,8 @@
 **How it showed.** `ranks` was raised from 2 to 8, refused for memory, and set back. Every start was then refused for
 "the 8 ranks on this machine". A new study that was refused for too few hosts was refused with more too.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** The roster was written before the room was checked. With `--hosts` the directory was also made first, which
 fixed the very sizes that the refusal asks to lower.
 

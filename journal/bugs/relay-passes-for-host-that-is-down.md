@@ -3,6 +3,8 @@
 **How it showed.** With TLS on, a stranger listened on a dead supervisor's port, and passed the bytes on to another
 host's. `quorra boot` then refused to start the dead host, which seemed to be running.
 
+**Found by.** The independent review of 0.3.0, in its review of security.
+
 **Cause.** With TLS, the handshake did not compare addresses, so that address translation would work. Any node of the
 study could thus answer for any other.
 

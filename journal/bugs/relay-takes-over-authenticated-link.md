@@ -5,6 +5,8 @@ passed its handshake on to the node when that came back to the same port. The li
 new study file, whose command the launcher ran. Relaying `127.0.0.1` from one login node to another did the same, with
 no restart.
 
+**Found by.** The independent review of 0.3.0, in its review of security.
+
 **Cause.** Only the listener's address bound the proofs to a connection, and nothing after the handshake was
 authenticated.
 

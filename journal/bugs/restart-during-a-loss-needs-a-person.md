@@ -3,6 +3,8 @@
 **How it showed.** One of three hosts died. A rank on another was killed, and restarted at once with its disk intact. Nothing was
 acknowledged until someone gave `quorra server --replace`.
 
+**Found by.** The independent review of 0.3.0, in its review of the promises.
+
 **Cause.** Every new process was doubted, since a disk cannot show that it is not an old one. With one voter absent and one doubted, no
 quorum is safe, so the doubt could never be lifted.
 

@@ -3,6 +3,8 @@
 **How it showed.** The `--data-dir` went back to a snapshot. `quorra restore` succeeded, but every start asked for the
 present directories, which were gone.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** The high-water mark stayed where it was.
 
 **Fix.** A restore of the study's own directory, in place, lowers the mark to say only that the study was founded. A

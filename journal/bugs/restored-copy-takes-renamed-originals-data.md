@@ -3,6 +3,8 @@
 **How it showed.** A study with `--data-dir` was backed up and then renamed. A copy of the backup was restored and
 exported. It took the original's ranks, and the original could no longer start.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** The original was looked for only at the path in the backup's `origin`.
 
 **Fix.** `NAME.timeline`, beside the data, records where the study was when the node last started, and `quorra restore`

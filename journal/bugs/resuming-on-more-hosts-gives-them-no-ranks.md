@@ -3,6 +3,8 @@
 **How it showed.** A study that was tried on n01 and resumed with `--hosts n01,n02,n03` kept every rank on n01, and said
 "fully replicated". It stopped when n01 failed.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** Only the nodes of hosts that were not listed were moved.
 
 **Fix.** `spread_nodes` evens out each role over the listed hosts. Where a rank cannot move, because its data is local

@@ -2,6 +2,8 @@
 
 **How it showed.** A writer laid out its frames and filled them in later. The run counted with zeros.
 
+**Found by.** The independent review of 0.3.0, in its review of the solver's side.
+
 **Cause.** Nothing recorded what had been read from a growing file.
 
 **Fix.** The feed keeps a digest of each record that it read early, and compares them all once the file is whole.

@@ -3,6 +3,8 @@
 **How it showed.** A float32 variable had that attribute as a double. Both `run.send` and the feed counted 1e20 as a
 depth.
 
+**Found by.** The independent review of 0.3.0, in its review of the solver's side.
+
 **Cause.** netCDF4 does not mask a value that it would have to round. Quorra trusted its mask, and otherwise compared
 doubles.
 

@@ -2,6 +2,9 @@
 
 **How it showed.** Runs that had inflows of 3 and 4 were listed in `maps.nc` with 300 and 400.
 
+**Found by.** The independent review of 0.3.0, in its reviews of operations, of results and the launcher, and of the
+statistics.
+
 **Cause.** A start compared only as many rows as the study file's `runs.count`. The larger count was in the ledger
 alone, which a stopped study cannot read.
 

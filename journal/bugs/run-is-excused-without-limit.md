@@ -3,6 +3,8 @@
 **How it showed.** By reading, and then in the simulation. A study never ended if one run's values never reached the ranks, or if that run killed its
 launcher, cancelled its own job, or brought down the launcher's node. An unbuffered attempt that reached no rank was never even fenced.
 
+**Found by.** Someone reading the code. Who it was is not recorded.
+
 **Cause.** None of those losses counted. Only lost nodes had a limit, in the launcher's memory, which `quorra retry` did not clear.
 
 **Fix.** A loss that the run may have caused is *doubtful*, and the ledger excuses ten for each run, until it is retried. Stops, pre-emptions and waits

@@ -3,6 +3,8 @@
 **How it showed.** By reading: a solver that always brings its node down, as by exhausting it, kept the study from
 ending.
 
+**Found by.** Someone reading the code. Who it was is not recorded.
+
 **Cause.** A lost node never counted against a run.
 
 **Fix.** It does once that run has lost ten.

@@ -3,6 +3,8 @@
 **How it showed.** Spare rows were edited while the servers were up. The solvers got the new values, and the API showed
 the old.
 
+**Found by.** The independent review of 0.3.0, in its reviews of operations, and of results and the launcher.
+
 **Cause.** A coordinator keeps the table that it started with.
 
 **Fix.** A changed row is refused until the servers have been stopped. They cannot safely take it up while they run:

@@ -2,6 +2,8 @@
 
 **How it showed.** With the disks short, each finished run was fenced for making no progress, and failed for good.
 
+**Found by.** The independent review of 0.3.0, in its review of the protocol.
+
 **Cause.** The leader saw no outage, since every rank was up.
 
 **Fix.** A sealed attempt's clock stands still while the status names any wait, or a proposal is stuck. If it is given up all the same, that

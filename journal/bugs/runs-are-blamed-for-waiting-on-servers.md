@@ -3,6 +3,8 @@
 **How it showed.** While a shard was away, 30 of 200 healthy runs failed for good. So did runs that queued for room, and
 Slurm jobs whose time ran out in `finish`.
 
+**Found by.** The independent review of 0.3.0, in its review of results and the launcher.
+
 **Cause.** The launcher knew of an outage only if its own requests failed.
 
 **Fix.** The leader marks each open attempt whose solver it keeps waiting. The launcher stops that attempt's clock, and

@@ -3,6 +3,8 @@
 **How it showed.** After a trial by hand, `out.h5` lay beside the study file. All the runs then wrote that one file, and
 run 0 counted with run 1's values.
 
+**Found by.** The independent review of 0.3.0, in its review of the solver's side.
+
 **Cause.** The launcher links every file that the command names into the work directory, even one that `--field` names.
 The feed never asked where a file really was.
 

@@ -3,6 +3,8 @@
 **How it showed.** The hosts had directories of their own, and the servers were up. Both launchers started every
 attempt, and one solver's exit ended the other's.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** The second command could not see the first one's lock, and knew of it only if it had started the servers too.
 
 **Fix.** `quorra run` names itself in the roster, and its host's supervisor withdraws that when it has ended. A second

@@ -3,6 +3,8 @@
 **How it showed.** Found by reading. A script that sent the secret over plain HTTP worked, until a coordinator stopped
 and another user took its port. The script then gave that user control of the study.
 
+**Found by.** The first finder was not recorded. The independent review of 0.3.0 listed it among the known defects.
+
 **Cause.** The documents advised HTTPS, but nothing required it, and the status gives a URL that begins with `http:`.
 
 **Fix.** The secret gets 403 over plain HTTP, with the remedy. So such a script fails at its first try, and is mended

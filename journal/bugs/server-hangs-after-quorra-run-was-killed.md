@@ -2,6 +2,8 @@
 
 **How it showed.** It started a supervisor every five seconds, and each stopped at once.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** The roster still said that the servers should last as long as that `quorra run`. `quorra server` overruled
 only an order to stop.
 

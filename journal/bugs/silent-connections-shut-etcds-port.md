@@ -3,6 +3,8 @@
 **How it showed.** With a limit of 1,024 descriptors, a stranger opened 1,100 connections and sent nothing. Once the
 coordinators had restarted, the study waited for etcd until the stranger left.
 
+**Found by.** The independent review of 0.3.0, in its review of security.
+
 **Cause.** etcd has no deadline for a client's handshake, and no limit on how many may be waiting.
 
 **Fix.** [The member manager holds the port](one-tls-handshake-crashes-etcd.md), with the same `Listener` as a link's.

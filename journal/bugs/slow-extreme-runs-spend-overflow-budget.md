@@ -3,6 +3,8 @@
 **How it showed.** With Lockgate's settings, and the largest twentieth of the floods slow, a study stopped near run
 3,890.
 
+**Found by.** The independent review of 0.3.0, in its review of the statistics.
+
 **Cause.** Each late flood escaped in every cell, and waited up to 224 runs for a round. The least budget was half of
 the state, and no plan counted even that. The benchmark hid the peak, by giving each series an order of its own.
 

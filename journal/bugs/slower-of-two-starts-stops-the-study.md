@@ -4,6 +4,8 @@
 could not reach the servers, gave up, and stopped them. If the study was new, it could also replace the other's `identity`
 after runs had been acknowledged.
 
+**Found by.** Not recorded.
+
 **Cause.** Only a lock, `locks/setup`, kept two starts apart. It was also released before the supervisor had shown that it ran,
 and an invitation was accepted without it.
 

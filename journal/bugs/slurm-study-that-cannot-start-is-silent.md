@@ -2,6 +2,8 @@
 
 **How it showed.** Without `squeue`, or with a time beyond the partition's limit, it showed "0 running" for ever.
 
+**Found by.** The independent review of 0.3.0, in its review of results and the launcher.
+
 **Cause.** A failed `squeue` was only logged, and no job's reason for waiting was read.
 
 **Fix.** Both are obstacles, which `quorra run` shows. A missing program, or a limit that no job of the study can meet,

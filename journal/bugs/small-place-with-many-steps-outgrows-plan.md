@@ -2,6 +2,8 @@
 
 **How it showed.** With 16 probes of 20,000 steps beside a mesh, a rank took 1.9 GB, where the plan said 0.36.
 
+**Found by.** The independent review of 0.3.0, in its review of large studies.
+
 **Cause.** Every shard has every slab, and one without cells had a state, a backlog and foresight like any other. The plan counted only series, and took all shards for equal.
 Each job of a load also kept the whole table of every record in the log.
 

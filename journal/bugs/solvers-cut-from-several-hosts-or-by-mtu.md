@@ -3,6 +3,8 @@
 **How it showed.** With a wrong MTU between the solvers and a host, no run was acknowledged and the status showed nothing wrong. With two hosts out of
 the solvers' reach, the status named them, and the study waited although a third could have served.
 
+**Found by.** Not recorded.
+
 **Cause.** A link's opening and the rank's heartbeats are short, so they got through. And only one host was ever shed, lest a solver with a bad network
 drive the shards before it.
 

@@ -3,6 +3,8 @@
 **How it showed.** A random tenth of the values came first and the rest in order, as when a study is extended along a sorted table. With the median
 alone, a series took 2.6 times its plan at 4,000 runs, and 19 times at 30,000. The error held, but a study would have waited for memory.
 
+**Found by.** Not recorded.
+
 **Cause.** Beyond its reserve, a series widened the gap ahead of the sweep right up to its limit. Away from the answer a limit follows the values on one
 side, so it can stand still for thousands of runs. Each value was then born a marker with no room, and none could be dropped.
 

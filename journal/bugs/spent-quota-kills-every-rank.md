@@ -3,6 +3,8 @@
 **How it showed.** The ranks wrote until the quota was spent, left, and could not start again. Every map gave 503, and the status blamed the
 election.
 
+**Found by.** The independent review of 0.3.0, in its review of recorded defects.
+
 **Cause.** A rank knew only what `fstatvfs` says, and EDQUOT ended it.
 
 **Fix.** EDQUOT is [treated like ENOSPC](rank-that-is-short-of-disk-kills-itself.md). The rank stays exhausted until it has written its

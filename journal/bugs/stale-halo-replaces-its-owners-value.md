@@ -3,6 +3,8 @@
 **How it showed.** Pieces held unmarked halo cells with old values. The run counted with those along the partitions'
 edges.
 
+**Found by.** The independent review of 0.3.0, in its review of the solver's side.
+
 **Cause.** The first row with each id was kept.
 
 **Fix.** Rows that share an id must agree to six digits. `--ids` was also ignored by the other formats: XDMF now honours

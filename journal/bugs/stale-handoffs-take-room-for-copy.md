@@ -3,6 +3,8 @@
 **How it showed.** On tight disks, with one rank dead, a shard's new holder lacked room for its copy, and waited for ever. It kept handoffs
 of shards that had caught up.
 
+**Found by.** The independent review of 0.3.0, in its review of recorded defects.
+
 **Cause.** Handoffs were freed by one epoch for all shards, which stayed at 0 while the dead rank held any. And another rank that had room
 was not chosen.
 

@@ -3,6 +3,8 @@
 **How it showed.** A rank checks all its files before it speaks, which takes minutes in a large study. If a rank that was needed took a minute
 longer than the rest, the command failed with "the study cannot serve" and stopped every server. The next try began the reading again.
 
+**Found by.** The independent review of 0.3.0, in its review of large studies.
+
 **Cause.** The command did wait for ranks that were `recovering`. But that state was a guess, made only on the rank's own machine, and only
 if no leader listed the rank. A leader lists it as `down`.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** One read of a rank's files never returned, and `quorra up --timeout 2` never ended.
 
+**Found by.** Not recorded.
+
 **Cause.** A rank that said that it was [reading its disk](start-gives-up-on-rank-that-reads-slowly.md) counted as progress, however far it got.
 
 **Fix.** It also says how many bytes it has read. If that stays the same for `--timeout`, and for at least 16 s, the start names the disk, and its usual timeout begins.

@@ -2,6 +2,8 @@
 
 **How it showed.** Slurm did not answer at Ctrl-C. The jobs stayed, and a later `quorra down` cancelled nothing.
 
+**Found by.** The independent review of 0.3.0, in its review of results and the launcher.
+
 **Cause.** The note that jobs may exist was removed whether or not `scancel` had worked.
 
 **Fix.** The note stays, the user is told, and the next `quorra down` tries again.

@@ -2,6 +2,8 @@
 
 **How it showed.** A dataset that had been closed gave a newer `maps.nc`'s values under its old manifest.
 
+**Found by.** The independent review of 0.3.0, in its review of results and the launcher.
+
 **Cause.** xarray opens its path again whenever it has no handle.
 
 **Fix.** It opens the file through a function that compares the epoch, the source and the labels with those that it

@@ -3,6 +3,8 @@
 **How it showed.** A study was renamed. Another user made a folder at its old path, with a link called `secret` to the study's own. The study was
 then refused as a copy. A pipe of that name made every command hang.
 
+**Found by.** Not recorded.
+
 **Cause.** To tell a renamed study from a snapshot, Quorra reads the secret at the old path, and it did so whoever owned that. `quorra restore`
 likewise read the notes in the old `--data-dir`.
 

@@ -3,6 +3,8 @@
 **How it showed.** The study's file lay in a folder like `/tmp`. A stranger made a file there with the solver's name,
 and it ran as the owner.
 
+**Found by.** The independent review of 0.3.0, in its review of security.
+
 **Cause.** Any word of the command that named a file beside the study's file became that file's path.
 
 **Fix.** In a sticky folder, a stranger's entry is not taken for such a file.

@@ -3,6 +3,8 @@
 **How it showed.** With `--data-dir /tmp`, a folder that came and went passed the check. And `quorra.open` read a
 stranger's pipe there.
 
+**Found by.** The independent review of 0.3.0, in its review of security.
+
 **Cause.** A path that vanished between two looks was trusted, the check's result was ignored, and the reader made no
 check.
 

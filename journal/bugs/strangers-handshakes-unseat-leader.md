@@ -3,6 +3,8 @@
 **How it showed.** Another user opened 1,000 connections to each of a member manager's ports, and began TLS on all at once.
 The leader's lease ran out.
 
+**Found by.** Not recorded.
+
 **Cause.** The gate did every handshake that was due, at a millisecond or more each, before it carried another byte for the
 connections that were open.
 

@@ -3,6 +3,8 @@
 **How it showed.** `ranks` was raised from 1 to 3 while the study was up. It said "fully replicated", but no shard had a
 backup, so one lost directory lost runs. The reverse edit ended in an error.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** The default of `replicas` follows `ranks`, and a coordinator read it only when it started.
 
 **Fix.** A coordinator takes `replicas` from the roster, and restarts when that changes. The start waits for a leader

@@ -3,6 +3,8 @@
 **How it showed.** Two machines, whose locks were local, were told to start the same new study. The slower replaced its
 secret and identity after the faster had acknowledged runs.
 
+**Found by.** Not recorded.
+
 **Cause.** The directory was found to be vacant before the meshes were read, which can take minutes, and only a lock kept
 others out meanwhile.
 

@@ -5,6 +5,8 @@ above it, put a directory of their own in its place between the two. `quorra sta
 their work directory, a rank kept its data in their folder, and `quorra.open` read their maps. A job that waited in Slurm's queue needed no
 timing at all.
 
+**Found by.** The first finder was not recorded. The independent review of 0.3.0 listed it among the known defects.
+
 **Cause.** A name was taken to mean the same folder twice.
 
 **Fix.** A folder is opened once, checked through that descriptor, and *held*: [`held_folder.h`](../../src/platform/os/held_folder.h). Code goes

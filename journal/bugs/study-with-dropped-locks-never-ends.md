@@ -3,6 +3,8 @@
 **How it showed.** `quorra run` looked dead, so each new launcher ended all its jobs after a second. `quorra down` found
 no node, and exited with 0.
 
+**Found by.** The independent review of 0.3.0, in its review of failing calls and races.
+
 **Cause.** Processes were found only by their locks, which were set again only if their files had been deleted.
 
 **Fix.** [The lock's file names its holder](dropped-locks-start-each-rank-twice.md). A stop also looks through the

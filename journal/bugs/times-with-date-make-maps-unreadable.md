@@ -3,6 +3,8 @@
 **How it showed.** With `units = "hours since 2020-01-01"`, a finished study with an arrival time raised `ValueError`,
 and a duration came back as a date.
 
+**Found by.** The independent review of 0.3.0, in its review of results and the launcher.
+
 **Cause.** Derived times took the clock's units whole. xarray then converted them, which fails for a time that never
 comes.
 

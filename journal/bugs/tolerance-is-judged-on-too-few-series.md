@@ -2,6 +2,8 @@
 
 **How it showed.** A field of 2,100 series was judged on 1,050, where at least 2,048 were promised. And one sampled series that varied was enough for a verdict.
 
+**Found by.** The independent review of 0.3.0, in its review of the statistics.
+
 **Cause.** The sample's period was rounded up. The share of the sample that met the tolerance was taken for that of the field.
 
 **Fix.** The period is rounded down, for each step by itself. Unless every series is judged, the sample must show with confidence that 95% of the field meets the

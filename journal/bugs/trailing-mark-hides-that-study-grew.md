@@ -4,6 +4,8 @@
 within a second. The first host's ranks came back on disks from just before. They served alone, without that run, although
 the loss of one host is tolerated.
 
+**Found by.** Not recorded.
+
 **Cause.** Voters that are all on one host, or fewer than `replicas`, know of no others when they go back. Only the mark can
 stop them, and it was raised once a second.
 

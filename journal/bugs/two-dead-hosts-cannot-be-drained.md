@@ -2,6 +2,8 @@
 
 **How it showed.** The drain failed after a minute, though all their data was in the shared directory.
 
+**Found by.** Not recorded.
+
 **Cause.** A drain knew only how to replace ranks empty, which is safe for one host. It chose them by searching the
 status's text for names and for `--replace`.
 

@@ -3,6 +3,8 @@
 **How it showed.** By reading. A rank's folder that was carried from one restored copy to another could bring its ledger
 with it.
 
+**Found by.** The first finder was not recorded. The independent review of 0.3.0 listed it among the known defects.
+
 **Cause.** Terms tell only how many restores there have been, and not which.
 
 **Fix.** The [stamp](host-that-missed-restore-ruins-it.md) in a rank's folder names its timeline, and a rank refuses one

@@ -2,6 +2,8 @@
 
 **How it showed.** A study of 200 runs was extended to 250. Its p5 was 1.8 points off, for 1.
 
+**Found by.** The independent review of 0.3.0, in its review of the statistics.
+
 **Cause.** Beyond the declared counts, no gap had a limit.
 
 **Fix.** The limits do not depend on the planned count: see [failed runs](failed-runs-break-stated-error.md). So every

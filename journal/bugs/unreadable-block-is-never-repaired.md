@@ -3,6 +3,8 @@
 **How it showed.** One block of a shard's file gave EIO, which is how a bad sector shows. The rank left the study, and failed on the same
 block at every restart. With two ranks no run counted again, although the other copy was sound.
 
+**Found by.** The independent review of 0.3.0, in its reviews of the protocol, and of failing calls and races.
+
 **Cause.** Only wrong bytes counted as damage. A failed read was a `DiskError`, which ends the rank.
 
 **Fix.** EIO, EBADMSG and EUCLEAN from a read are `Unreadable`, a kind of `CorruptData`, so the usual repairs follow. But such an

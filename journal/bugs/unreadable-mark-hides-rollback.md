@@ -3,6 +3,8 @@
 **How it showed.** The ranks' folders were set back to old copies, and the leader's one attempt to list `witness/` gave
 EIO. The study served, without three acknowledged runs.
 
+**Found by.** The independent review of 0.3.0, in its review of failing calls and races.
+
 **Cause.** `read_folder` returned what it could read, and no error. `read_file`, and many tests of whether a file exists,
 likewise gave one answer for "it is not there" and "I could not look".
 

@@ -3,6 +3,8 @@
 **How it showed.** A supervisor restarted while `roster/tenure` gave ESTALE. It found no mode, took that for "down", and
 stopped its host. `quorra up`, unable to read `roster/study`, took the study for new and retired the ranks that had joined.
 
+**Found by.** The independent review of 0.3.0, in its review of failing calls and races.
+
 **Cause.** [The same habit](unreadable-mark-hides-rollback.md): an item that could not be read was left out.
 
 **Fix.** A roster is opened only if it can be read whole. A process that has one open keeps what it last read whole, logs

@@ -4,6 +4,8 @@
 back, and the study served without three acknowledged runs. With no full disk, the runs of the last second before
 `quorra down` were lost in the same way.
 
+**Found by.** The independent review of 0.3.0, in its review of recorded defects.
+
 **Cause.** Raising the mark swallowed its errors, and was done only once a second.
 
 **Fix.** If its file cannot be replaced, it is overwritten, which needs no room. If that fails too, or hangs for 20 s,

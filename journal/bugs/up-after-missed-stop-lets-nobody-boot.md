@@ -2,6 +2,8 @@
 
 **How it showed.** The other hosts' boot lines went on saying that the study had been stopped.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** That host's roster still said "up", and an unchanged item was not posted again. So the stop stayed the newer
 order.
 

@@ -4,6 +4,8 @@
 said that they had been drained. With a `--data-dir` only etcd and the coordinators moved, and the study said "fully
 replicated". `quorra runs` did the same.
 
+**Found by.** The independent review of 0.3.0, in its review of operations.
+
 **Cause.** Without `--hosts`, this host alone counted as the new list of hosts.
 
 **Fix.** Nodes move for good only with `--hosts`, `--allocation` or a new host. Simply to leave them would have broken

@@ -2,6 +2,8 @@
 
 **How it showed.** With `fill_value = -9999`, dry cells that were fed as `|U|` counted with a speed of 14,140.7.
 
+**Found by.** The independent review of 0.3.0, in its review of the solver's side.
+
 **Cause.** The feed took the length first, and did not know the field's fill value.
 
 **Fix.** It is told of the value, and a length is missing wherever a component is.

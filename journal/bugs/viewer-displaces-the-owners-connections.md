@@ -2,6 +2,8 @@
 
 **How it showed.** A viewer asked for a large map on 600 connections, and read nothing. The owner's download, which had begun earlier, was cut off.
 
+**Found by.** Not recorded.
+
 **Cause.** When the server was full, it closed the oldest connection of those that had shown any credential.
 
 **Fix.** While viewers have over a quarter of the places, only theirs make way. Theirs also go first when too much text is unsent.

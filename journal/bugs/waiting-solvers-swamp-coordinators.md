@@ -3,6 +3,8 @@
 **How it showed.** 48 ranks with 300 runs in flight all lost power, on a machine that gave each coordinator half a core. The study never recovered: the solvers made 3,500 calls a
 second, and leader after leader resigned because it could not hear its ranks.
 
+**Found by.** The audit.
+
 **Cause.** Every process of every solver asked for routes, and looked for the leader, several times a second, each time on a new link. Nothing slowed them. Once the
 queue was longer than their patience, coordinators only greeted callers that had gone.
 

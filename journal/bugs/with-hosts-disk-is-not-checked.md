@@ -2,6 +2,8 @@
 
 **How it showed.** A study that needed gigabytes started on a disk of 200 MB. On one host it was refused.
 
+**Found by.** The independent review of 0.3.0, in its review of large studies.
+
 **Cause.** The check was skipped whenever hosts were named.
 
 **Fix.** It is always made: for every rank if they share the study's directory, and for this host's ranks if there is a `--data-dir`.
