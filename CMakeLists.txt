@@ -17,9 +17,15 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 
 include(CMakeDependentOption)
+# Builds without the servers' dependencies; the time saved was not measured. Off because there is
+# then no `quorra` program. Turn it on where a solver's system is too old for the bundle's library.
+# No journal entry is about this option; journal/installing.md is about that library's dependencies.
 option(QUORRA_LIBRARY_ONLY "Build only the solver's library, which has few dependencies" OFF)
 cmake_dependent_option(QUORRA_TESTS "Build the tests, benchmarks and experiments" ON
                        "NOT QUORRA_LIBRARY_ONLY" OFF)
+# Finds memory errors and races. Off because a simulated seed took 0.8 s for 60 ms, before 0.4.0.
+# Turn it on, by the presets asan and tsan, after changing threads or ownership. See
+# journal/simulation.md.
 set(QUORRA_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 
 include(GNUInstallDirs)

@@ -96,6 +96,8 @@ contains
 
   ! `comm` is an integer handle: with mpi_f08, pass comm%MPI_VAL. Without it, the run has one rank.
   ! `centres(:, i)` holds the one to three coordinates of `cell_ids(i)`.
+  ! Give them whenever the solver knows them: quorra.h has the gain, and why they are optional. See
+  ! journal/mesh-fingerprint.md.
   subroutine attach_64(self, cell_ids, comm, dir, run, status, centres)
     class(quorra_run), intent(inout) :: self
     integer(c_int64_t), intent(in) :: cell_ids(:)

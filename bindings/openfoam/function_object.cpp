@@ -260,6 +260,10 @@ class QuorraStream : public fvMeshFunctionObject {
 
   // An early end proves nothing: a guard against divergence or a limit on the clock brings one too.
   void check_converged() const {
+    // mustConverge keeps unconverged runs out of the maps; the gain was not measured. Off because
+    // it refuses every run of a case that has no residualControl, or stops by a rule of its own.
+    // Turn it on for a steady case that has one. See
+    // journal/bugs/mustconverge-takes-any-stop-for-convergence.md.
     if (!settings_.lookupOrDefault("mustConverge", false) || has_converged(mesh_)) return;
     if (time_.value() < end_time_ - time_.deltaTValue() / 2) {
       throw Mistake("it was stopped at " + time_.timeName() +
@@ -394,6 +398,9 @@ class QuorraStream : public fvMeshFunctionObject {
   }
 
   const dictionary settings_;
+  // Sends the fields once, when the run ends, after however many iterations; there is no gain to
+  // measure. Off because a transient run has many steps. Turn it on for a steady solver. No journal
+  // entry is about this key; journal/openfoam.md is about the function object.
   const bool steady_ = settings_.lookupOrDefault("steady", false);
   const double end_time_ = time_.endTime().value();
   // The mesh may move before the run attaches.

@@ -89,13 +89,17 @@ typedef struct quorra_options {
    * runs.client_memory. A run that needs more still works, but its sends may wait, and a server
    * fault may cost the attempt. */
   uint64_t memory_bytes;
-  /* Optional. Polled during long waits; a nonzero result ends the wait with QUORRA_UNKNOWN. */
+  /* Optional. Polled during long waits; a nonzero result ends the wait with QUORRA_UNKNOWN.
+   * It has no gain to measure, and is off because only the solver knows when to give up. Set it if
+   * the solver catches signals. No journal entry is about it. */
   int (*interrupted)(void* context);
   void* interrupted_context;
   /* Optional, and advised. Where this rank's cells are: `axes` coordinates, 1 to 3, for each of
    * `cell_ids` in turn, x first. The attempt is refused if the same ids lie elsewhere in the
    * study's [mesh], or in another run that gave its centres. Those of ghost cells are never looked
-   * at. */
+   * at. In a trial, this kept out all 13 misnumbered runs of 80, and 8 million centres took 0.5 to
+   * 0.6 s. It is off only because Quorra cannot know them: give them whenever the solver does.
+   * See journal/mesh-fingerprint.md. */
   const double* centres;
   size_t axes;
 } quorra_options;

@@ -316,6 +316,9 @@ Command::Action define(CLI::App& app) {
   app.add_option("names", *names, "Nodes, or whole hosts; they need not be alive")->required();
   const auto path = add_directory_option(app);
   const auto unattended = std::make_shared<bool>();
+  // Lets a study go on with no person after a lent host is killed; there is no gain to measure. It
+  // replaces a rank only where that can hide no loss. Off because a person may know more. Only a
+  // supervisor turns it on. See journal/bugs/killed-batch-job-stops-study.md.
   app.add_flag("--unattended", *unattended)->group("");  // a supervisor drains a dead batch job
   return [=] {
     return drain(*path, *names, *unattended ? Decided::kByItsSilence : Decided::kByAPerson);

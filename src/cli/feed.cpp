@@ -162,9 +162,19 @@ Command::Action define(CLI::App& app) {
       ->type_name("FIELD=FILES[:ARRAY][@STEPS]")
       ->allow_extra_args(false)
       ->required();
+  // Keeps only about two steps of each run on disk. Off because the files are the user's, and
+  // cannot be had back. Turn it on if the runs' output would fill the disk. See journal/feed.md and
+  // journal/bugs/feed-delete-deletes-solvers-inputs.md.
   app.add_flag("--delete", options->remove, "Delete each file once it has been sent");
   app.add_option("--ids", options->ids, "The array of a VTK or XDMF file that has the cells' ids");
+  // A .vtu of a million cells then took 0.45 s a step for 1.1, on a busy machine. Off because
+  // misplaced values would count unnoticed. Turn it on only if the check refuses files that you
+  // know to be in the study's order. See
+  // journal/bugs/only-one-fields-files-are-checked-for-mesh.md.
   app.add_flag("--any-mesh", options->any_mesh, "Do not check the files' mesh against the study's");
+  // Lifts a refusal, and has no gain to measure. Off because a run could count with another's
+  // values. Turn it on if no two runs can write the same path at once, as in a loop by hand. See
+  // journal/bugs/feed-afterwards-sends-another-runs-file.md.
   app.add_flag("--own-files", options->own_files,
                "No other run can have written the files, though their paths do not show that");
   app.add_option("--start-timeout", options->start_timeout,

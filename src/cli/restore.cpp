@@ -95,6 +95,9 @@ Command::Action define(CLI::App& app) {
                      "From the host that was restored first, if each has a directory of its own"),
       app.add_option("--host", *host,
                      "This machine's name, if each host has a directory of its own")};
+  // Restores several hosts' ranks from one directory; there is no gain to measure. Off because
+  // stale folders in nodes/ would be taken for the data, which once dropped a run. Turn it on when
+  // you have copied every rank's folder there. See journal/guesses.md.
   CLI::Option* const gathered = app.add_flag(
       "--gathered", options->gathered, "Use the ranks' folders that you have copied into nodes/");
   for (CLI::Option* option : separately) gathered->excludes(option);

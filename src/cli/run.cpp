@@ -167,6 +167,9 @@ int run(const StartOptions& options, bool retry_failed) {
 Command::Action define(CLI::App& app) {
   const auto options = add_start_options(app);
   const auto retry_failed = std::make_shared<bool>();
+  // Fills the gaps that failed runs leave in the maps; the gain was not measured. Off because a run
+  // that really diverges only fails again. Turn it on once the cause is mended. See
+  // journal/bugs/retried-runs-that-fail-again-block-rest.md.
   app.add_flag("--retry-failed", *retry_failed,
                "Give the runs that have failed their attempts anew");
   return [=] { return run(*options, *retry_failed); };

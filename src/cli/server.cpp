@@ -19,6 +19,9 @@ std::shared_ptr<Options> add_options(CLI::App& app, Request::Command command) {
   app.add_option("--invitation", options->invitation,
                  "From `quorra invite`, if --dir is not the study's own, shared directory");
   add_host_options(app, options->request.host_config);
+  // Ties this host's nodes to the command, and drains them when it is stopped; there is no gain to
+  // measure. Off because servers should outlive a terminal. Turn it on in a batch job that lends
+  // its nodes. See journal/bugs/etcds-members-are-put-on-dead-hosts.md.
   app.add_flag("--foreground", options->foreground, "Stay until stopped, and then stop this host");
   return options;
 }

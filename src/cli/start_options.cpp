@@ -27,11 +27,17 @@ void add_host_options(CLI::App& app, cluster::HostConfig& host_config) {
                  "The address to bind, if not the host's, as 0.0.0.0");
   app.add_option("--base-port", host_config.base_port, "Use fixed ports, from this one up")
       ->check(CLI::Range(1024, 65000));
+  // Takes the nodes' writing off a shared file system; the gain was not measured. Off because the
+  // study's directory then no longer holds all of it, which backups must allow for. Give it if the
+  // hosts have local disks that outlast the job. No journal entry is about it.
   app.add_option("--data-dir", host_config.data_dir,
                  "Keep new nodes' data here, as on a local disk");
 }
 
 void add_group_option(CLI::App& app, std::string& group) {
+  // Lets colleagues use the study; there is no gain to measure. Off because they can then read the
+  // secret, and so run commands as its owner. Give it only for a group that you trust that far. See
+  // journal/directories.md.
   app.add_option("--group", group, "Open the study to this group, whose members you trust fully")
       ->each([](const std::string& name) {
         study::group_called(name);
@@ -46,6 +52,10 @@ std::shared_ptr<StartOptions> add_start_options(CLI::App& app) {
   options->directory = add_directory_option(app);
   add_host_options(app, host_options.host_config);
   add_group_option(app, host_options.group);
+  // This and --allocation give the servers more memory and disks, and with three hosts any one may
+  // be lost; the gain was not measured against one host. Both are off because they need a shared
+  // --dir and a remote shell. Give one if the study outgrows a machine, or must outlive one. See
+  // journal/supervision.md.
   app.add_option("--hosts", host_options.hosts, "Spread the servers over these, which share --dir")
       ->delimiter(',');
   app.add_flag_callback(

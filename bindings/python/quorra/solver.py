@@ -235,6 +235,8 @@ def attach(
     dir: str | os.PathLike[str] | None = None,
     run: int | None = None,
     *,
+    # Give these whenever the solver knows them: quorra.h has the gain, and why they are optional.
+    # See journal/mesh-fingerprint.md.
     centres: npt.ArrayLike | None = None,
     claim: int | None = None,
     patience: float | None = None,

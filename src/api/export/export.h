@@ -13,12 +13,16 @@ namespace quorra::api {
 struct ExportOptions {
   // Its ending gives the format. XDMF has an .h5 file beside it.
   std::filesystem::path file;
+  // --gis lets GDAL and QGIS read the maps, in about the same time: 2.5 s for 2.2. Off because
+  // scripts select by `cell`. Turn it on for a GIS. See journal/gis-files.md.
   bool for_gis = false;             // lays a NetCDF file out as a raster, or as UGRID
   std::optional<uint32_t> step;     // empty: all
   std::vector<std::string> fields;  // empty: all
   std::vector<double> percentiles;  // empty: the study's
   std::vector<double>
       thresholds;  // for maps of the probability of exceeding each, besides the study's
+  // --sampling-error: study::FieldSpec::sampling_error has its gain, and why it is off. Turn it on
+  // if one export needs the intervals. See journal/sampling-error.md.
   bool sampling_error = false;  // for every field, and not only those that ask for it
   bool without_values = false;  // leaves out those of keep_values
   // Gets the share that is done, from one thread at a time. May throw, to give the export up.

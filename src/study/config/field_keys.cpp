@@ -157,6 +157,9 @@ FieldSpec read_sent(const std::string& name, TomlTable table, Study& study) {
   const Source source{name, field.place, field.steps, read_number(table, "missing"),
                       read_number(table, "fill_value")};
   bool keep = true;
+  // `keep = false` maps only what is derived from the field: for Lockgate's peak and arrival time,
+  // `quorra plan` gave 4.16 GB of state for 250, before 0.4.0. It is not the default because the
+  // field's own maps are then lost. Set it if you need none of them. See journal/fields.md.
   table.get("keep", keep);
   read_precision(table, field);
   read_options(table, study, field);

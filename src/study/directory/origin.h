@@ -13,6 +13,9 @@
 namespace quorra::study {
 
 // Names a directory that is not a copy, whatever it looks like.
+// It lifts a false refusal, and has no gain to measure. Unset by default, because a real copy could
+// then act on its original's data. Set it for one start, after moving a stopped study to another
+// file system. See journal/guesses.md.
 constexpr char kOriginalVariable[] = "QUORRA_ORIGINAL";
 
 enum class Origin {

@@ -14,6 +14,9 @@
 namespace quorra::study {
 
 // Names a group whose members the user trusts.
+// It lets the user work with that group's files and studies, and has no gain to measure. Unset by
+// default, because whoever can write those can run commands as the user. Set it only for a group
+// that you trust that far. See journal/directories.md.
 constexpr char kGroupVariable[] = "QUORRA_GROUP";
 
 // Who may change one study's files: this user, root, the group that kGroupVariable names, and the
