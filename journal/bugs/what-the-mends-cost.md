@@ -4,43 +4,36 @@ Release 0.4.0 keeps every mend, whatever it cost. This page gathers the larger c
 
 ## Speed
 
-**In a small trial, the servers took in about 30% fewer values for each CPU-second, and the solvers' library needed three times the CPU time for a value.**
-[TLS on every link](relay-takes-over-authenticated-link.md) is the likely cause. Nothing was profiled or tuned. 0.4.0 has not been timed at full size on an idle machine.
+**At full speed the servers take in 45% fewer values for each CPU-second, and the solvers' library needs 2.7 times the CPU time for a value.**
+At a study's own pace the servers take in 31% fewer. [TLS on every link](relay-takes-over-authenticated-link.md) is the likely cause, but nothing was profiled or tuned.
 
-The trial compared 0.3.0 with `43ccd4c` on a *busy* machine of 32 cores, at load averages of 30 to 60. Every answer was right.
+The trial compared 0.3.0 with 0.4.0 as it was at `0eed4bd`, before the limits on memory and the later mends. They ran alternately, on an idle AMD EPYC
+of 32 cores. Each figure is the median and range of three runs, except that `tail` ran once for each. Every answer was right, and no run was lost in `tail`.
 
 | Benchmark | Figure | 0.3.0 | 0.4.0 |
 |---|---|---|---|
-| `throughput`: the median and range of three runs each, in turn | Million values a server CPU-second | 93 (89-101) | 64 (63-66) |
-| | Million values a client CPU-second | 583 (551-599) | 182 (176-183) |
-| | `ack_p99_s` | 0.70 (0.66-1.26) | 0.59 (0.55-0.99) |
-| | The servers' peak memory, GB | 1.72 (1.72-1.74) | 1.74 (1.73-1.74) |
-| `paced`: one run each, side by side | Million values a server CPU-second | 34 | 28 |
-| | `ack_p99_s`; a rank's peak, GB | 0.11; 1.1 | 0.15; 1.1 |
-| `paced --error 2`, likewise | Million values a server CPU-second | 17 | 26 |
-| | `ack_p99_s`; a rank's peak, GB | 0.25; 1.9 | 0.21; 1.8 |
+| `throughput`, at full size | Million values a server CPU-second | 130 (119-136) | 72 (71-74) |
+| | Million values a CPU-second of the solvers' library | 288 (259-299) | 105 (101-107) |
+| | The wait for an acknowledgment, p99, s | 2.7 (2.6-2.8) | 5.3 (5.2-5.5) |
+| | The servers' peak memory, GB | 5.3 (5.0-5.4) | 5.4 (5.1-5.5) |
+| `paced`, shortened | Million values a server CPU-second | 96 (91-97) | 66 (63-72) |
+| | The wait for an acknowledgment, p99, s | 0.11 (0.10-0.11) | 0.13 |
+| | A rank's peak memory, GB | 3.1 | 3.1 |
+| `tail`, shortened: 13 faults, and 4% of a Lockgate rank's share | The wait for an acknowledgment, p99, s | 1.14 | 1.17 |
+| | The longest wait after a rank's fault, s | 1.14 | 1.17 |
+| | The longest wait after the leader's, s | 2.1 | 1.9 |
+| | The longest outage of reads, s | 9.2 | 4.0 |
+| | Short of copies, s | 11.7 | 12.0 |
+| | CPU time, s | 432 | 569 |
 
 ```sh
-scripts/bench throughput --runs 600 --ranks 2 --threads 2 --concurrency 8 --checked-pairs 500
-scripts/bench paced --cells 60000 --concurrency 30 --windows '' --window-s 40 --no-pin --no-sink
+scripts/bench throughput
+scripts/bench paced --cells 167000 --concurrency 100 --windows 400 --window-s 20 --no-sink
+scripts/bench tail --cells 56000 --earlier-runs 150 --hold-s 10 --rest-s 2 --calm-s 20
 ```
 
-These `paced` runs cover only a study's first 80 runs, so **they do not show what a stated error costs later.** Over 4,000 runs, its fold alone takes
-[15 ns a value for 5.8](failed-runs-break-stated-error.md).
-
-### A larger trial, which 0.4.0 did not finish
-
-On an idle Zen 3 of 32 cores, each round ran `throughput` at full size, and then both forms of `paced` side by side, with
-`--cells 167000 --concurrency 100 --windows 400 --window-s 20 --no-sink`. 0.3.0 took 220 to 229 s for a round. **All three rounds of `da65665` were cut off
-at the limit of 300 s, and left no figures.** By then each had used 1,740 to 1,870 CPU-seconds, against 1,000 to 1,120 for a whole round of 0.3.0.
-Played once each on the busy machine, all three finished with right answers: `throughput` in 53 s, at 85 million values a server CPU-second, 126 million
-a client's and an `ack_p99_s` of 7.4; `paced` in 187 s, and 220 s with `--error 2`. So it was probably slow, and not stuck. These are 0.3.0's medians and ranges, for whoever repeats it.
-
-| 0.3.0 | Million values a server CPU-second | A client CPU-second | `ack_p99_s` | Peak memory, GB |
-|---|---|---|---|---|
-| `throughput` | 121 (109-126) | 273 (244-286) | 3.6 (3.2-3.9) | 5.5 (5.3-5.9), for all servers |
-| `paced` | 92 (88-95) | | 0.28 (0.18-0.38) | 3.1 (3.1-3.2), for a rank |
-| `paced --error 2` | 55 (50-55) | | 0.44 (0.35-0.64) | 4.6 (4.5-4.6), for a rank |
+None of these has a stated error, **which costs more again.** Over 4,000 runs, its fold alone takes
+[15 ns a value for 5.8](failed-runs-break-stated-error.md). 0.4.0 has not been timed beside Melissa, or on several machines.
 
 ## Other costs
 
@@ -49,21 +42,41 @@ Sizes are for 4,000 runs with `error = 2`. Lockgate's are from `quorra plan`, an
 | Kind | Cost | For |
 |---|---|---|
 | Memory | A series takes 482 bytes for 258, and 578 for 309 at its peak. With retries the peak fell, from 3,878 to 924. | [Failed runs](failed-runs-break-stated-error.md) |
-| | Lockgate's least memory is 1.48 TB for 394 GB, since the plan now counts overflow too. So a machine accepts a study of about a quarter the size, unless `overflow_memory` is lowered. | [Slow extreme runs](slow-extreme-runs-spend-overflow-budget.md) |
+| | Lockgate's least memory is 1.74 TB for 394 GB. It rose to 1.48 TB when the plan began to count overflow, and then by what else the plan had left out. So a machine accepts a study of under a quarter the size, unless `overflow_memory` is lowered. | [Slow extreme runs](slow-extreme-runs-spend-overflow-budget.md), [the least memory](plans-least-memory-is-too-little.md) |
 | | A link holds 64 KiB in the middle of a record, which the plan leaves out. | [TLS](relay-takes-over-authenticated-link.md) |
 | | A field with a tolerance keeps the values of up to twice as many series. | [Too few series](tolerance-is-judged-on-too-few-series.md) |
+| | Every rank is planned as if it had the first shards, where the small places lie. | [Small places](small-place-with-many-steps-outgrows-plan.md) |
+| | On a disk without a free block, a member of etcd holds up to three logs of 64 MB in memory. | [No free block](no-map-on-disk-without-free-block.md) |
 | Disk | The log takes 1.05 bytes a value for 0.87. Lockgate's most disk is 2.4 TB for 1.3. | [Failed runs](failed-runs-break-stated-error.md) |
 | | Each rank keeps a reserve of 256 kB more than its ledger. An unreadable file stays until the next checkpoint. | [Short of disk](rank-that-is-short-of-disk-kills-itself.md), [unreadable blocks](unreadable-block-is-never-repaired.md) |
+| | Each rank sets 1 MB aside for its ledger. A file that cannot be removed keeps its room. | [No free block](no-map-on-disk-without-free-block.md), [files that cannot be opened](file-that-cannot-be-opened-ends-rank.md) |
+| | `witness/` has twice the files, and each coordinator makes up to one more synced write a second. | [Bad sectors](bad-sector-in-small-file-stops-start.md) |
+| | `maps.nc` is a little larger, and a slice of it reads whole chunks. | [Damaged maps](damaged-maps-file-is-read-as-other-numbers.md) |
 | Availability | **A study on two hosts needs both, even to show maps.** On three, a power cut from which one never returns needs `quorra drain`. | [An old disk](one-host-on-old-disk-outvotes-rest.md), [stale answers](replaced-host-gives-stale-answers.md) |
 | | Nothing is acknowledged while `witness/` cannot be written, or served while it cannot be read. An unreadable file in `roster/` keeps its host from starting. | [Unwritten](unwritten-mark-hides-rollback.md) and [unreadable marks](unreadable-mark-hides-rollback.md), [the roster](unreadable-roster-is-taken-for-none.md) |
 | | An absent host keeps its votes for 30 s, in which a reboot of another waits. | [An absent host](absent-host-loses-its-votes-too-soon.md) |
 | | The first start after a reboot waits 3 s. A start waits up to ten minutes for a reader, and twice `--timeout` for a disk that hangs. | [Dropped locks](dropped-locks-start-each-rank-twice.md), [readers](reader-makes-next-job-fail.md), [slow reading](start-gives-up-on-rank-that-reads-slowly.md) |
 | | A paused manager cuts off its member of etcd. A burst of callers is let in at half the speed. | [etcd's crash](one-tls-handshake-crashes-etcd.md), [strangers](strangers-handshakes-unseat-leader.md) |
 | | Each new trial of a host that solvers cannot reach holds up runs for some seconds. A leader that makes way may take with it maps that it could still show. | [An unreachable host](host-that-solvers-cannot-reach-stalls-runs.md), [half the voters](leader-with-half-voters-never-yields.md) |
+| | **Hosts that have no memory to spare for a failover now wait,** even if dry cells would have let them squeeze by. | [Failover](failover-ignores-memory.md) |
+| | A host that solvers could not reach may stay shed for as long again as the cut lasted. An unbuffered attempt whose link stalls for 10 s is run again. | [Several hosts](solvers-cut-from-several-hosts-or-by-mtu.md), [stalled links](stalled-link-waits-a-minute-on-older-kernels.md) |
+| | After a long outage, a solver may take 2 s more to find the leader. A spare that pauses for 2 s may cause a change of voters. | [Waiting solvers](waiting-solvers-swamp-coordinators.md), [spares](destroyed-spare-keeps-its-vote.md) |
+| | A full rank always keeps its shards for 5 s. In a flood of costly hellos, up to half of etcd's handshakes go to callers that may have given up. | [Tight disks](shards-go-to-and-fro-on-tight-disks.md), [handshakes](trickling-handshakes-starve-callers-of-etcd.md) |
+| | A study on one named host resumes up to 2 s later. A start waits 10 s after one whose machine died, and 60 s, not 30, for a listed host that hangs. | [A lone host](host-that-was-alone-serves-before-it-listens.md), [two starts](slower-of-two-starts-stops-the-study.md), [failed looks](host-that-could-not-look-is-taken-to-lack-data.md) |
+| | After a power cut, a node with a `--data-dir` starts 3 s later, and a member of etcd copies its files once. | [Copies](copy-takes-data-of-original-it-cannot-find.md), [a frozen etcd](frozen-etcd-writes-in-successors-files.md) |
+| | A drain waits rather than leave every copy on one host. Acknowledgments pause during a drain back to one rank. | [The last host](drain-leaves-every-copy-on-one-host.md), [one rank](dead-host-cannot-be-drained-back-to-one-rank.md) |
+| Operation | After a host has lost power, `quorra down` exits with 1 until it is back or drained, or its nodes run elsewhere. | [A frozen host](down-takes-frozen-host-for-one-that-is-off.md) |
+| | A lent host is drained once it has been cut off for 30 s, or dead for 10 s if it shares the directory. A host with ranks may run a coordinator and a member of etcd that it did not offer. | [Killed jobs](killed-batch-job-stops-study.md), [hosts with only ranks](hosts-with-only-ranks-leave-etcd-on-one.md) |
+| | Restoring only the directory can take a second command, `quorra restore --force`, although no run is newer. | [Copies](copy-takes-data-of-original-it-cannot-find.md), [live backups](missed-restore-of-live-backup-goes-unnoticed.md) |
+| | A sound run that is lost eleven times, in ways that it might have caused, is charged for it. | [Excuses](run-is-excused-without-limit.md) |
+| | The solver's library needs `/proc`. Below a folder that others can write, Slurm's own remarks no longer reach `solver.log`. | [An exchanged study](study-is-exchanged-after-its-check.md) |
 | Statistics | A study file draws other parameters. For one smooth model, the real error of p99 is twice what it was. With Sobol's points, intervals are about 1.4 times as wide. | [Drawn parameters](drawn-parameters-follow-tables-pattern.md), [intervals](default-design-breaks-confidence-intervals.md) |
 | | Sensitivity's margins are several times wider for skewed responses. | [Heavy tails](margins-leave-out-heavy-tails.md) |
 | Feeding | A `.vtu` of a million cells took 1.1 s a step for 0.45, on a busy machine. Files with doubtful axes or times are refused. | [Meshes](only-one-fields-files-are-checked-for-mesh.md), [axes](netcdf-grid-is-fed-upside-down.md), [times](numbered-files-are-fed-in-reverse.md) |
+| | Feeding files afterwards needs `--own-files` wherever another run might have written them. | [Another run's file](feed-afterwards-sends-another-runs-file.md) |
 | Formats | **An earlier release's study is refused.** The directory, the roster, `witness/`, the locks, etcd's keys and a stated error's state have all changed. The roster can no longer be edited by hand. | [The directory](edits-in-studys-directory-go-unchecked.md), [the roster](damaged-roster-spreads-to-every-host.md), [the mark](damaged-high-water-mark.md), [the ledger](ledger-with-large-entries-cannot-be-read.md) |
+| | So have a rank's `stamp`, `NAME.timeline`, the launchers' posts, the ledger's fences and the nodes' specs. | [Copies](copy-takes-data-of-original-it-cannot-find.md), [posts](damaged-origin-or-group-needs-a-person.md), [excuses](run-is-excused-without-limit.md), [killed jobs](killed-batch-job-stops-study.md) |
 | Protocol | Every link uses TLS, and opens with one more round trip. The hello, reports, directives and routes have changed, so solvers need this release's library. | [TLS](relay-takes-over-authenticated-link.md) |
+| | Each link from a solver opens with 9 kB of filler. The roster's messages have 9 more bytes, and three hosts each make two more calls a second. | [A wrong MTU](solvers-cut-from-several-hosts-or-by-mtu.md), [a lone host](host-that-was-alone-serves-before-it-listens.md) |
 | | **The secret is accepted only over HTTPS.** | [Plain HTTP](secret-is-accepted-over-plain-http.md) |
 | | `fully_replicated` is false in more cases. A script that waits for it with one replica must wait for `settled`. | [One replica](fully-replicated-with-one-replica.md), [etcd's members](fully-replicated-does-not-look-at-etcd.md) |
