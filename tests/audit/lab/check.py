@@ -87,6 +87,8 @@ class Checker:
             )
             self.counts[f"http_{code}"] += 1
             kind, _, field = urlsplit(route).path.partition("/")
+            if code == 200 and kind == "attempts":
+                shown.append((began, json.loads(text)["epoch"], f"{route} from {url} at {began}"))
             if code != 200 or kind not in ("maps", "gauges", "values", "snapshot"):
                 continue
             query = {key: value[0] for key, value in parse_qs(urlsplit(route).query).items()}
@@ -108,6 +110,10 @@ class Checker:
                 "B12 manifests only grow",
                 what,
             )
+            due = {run for run, at in self.epochs.items() if at <= epoch}
+            self.need(due == self.epochs.keys() & runs, "D1 counted from its epoch", what)
+            if kind == "maps":
+                self.check_form(field, query, head, array, what)
             if "epoch" in query:
                 self.need(int(query["epoch"]) == epoch, "D9 pinned epoch", what)
             else:
@@ -127,7 +133,18 @@ class Checker:
             self.check_page(lengths, *page)
         self.check_concurrency()
         self.check_logs()
+        self.need(self.counts["maps"] or not self.finished, "B2 maps are shown", "none was checked")
         return self.broken
+
+    def check_form(self, field, query, head, array, what):
+        """An answer that left something out would pass every check of its values."""
+        spec, names = self.study["fields"][field], query["statistics"].split(",")
+        count = 1 if "derive" in spec else spec.get("steps", self.study["steps"])
+        steps = [int(query["steps"])] if "steps" in query else list(range(count))
+        shape = len(names), 4, len(steps), len(self.cells(query))
+        asked = (head["statistics"], head["steps"], array.shape) == (names, steps, shape)
+        self.need(asked, "D11 answers are complete", what)
+        self.need(head["runs"] > 0 or np.isnan(array), "D31 no runs gives NaN", what)
 
     def check_page(self, lengths, caption, listed, figures):
         """It shows step 1 of the gauge in cell 3, from the highest percentile down."""
@@ -182,6 +199,7 @@ class Checker:
             "D2 counted once",
             "two attempts",
         )
+        self.epochs = {run: a["epoch"] for run, a in counted.items()}
         manifest = json.loads(self.good("snapshot")[-1][5])["manifest"]
         self.need(
             len(set(manifest)) == len(manifest), "D2 counted once", "a run is in the manifest twice"
@@ -218,7 +236,8 @@ class Checker:
                     meant = e["nonce"] in self.frozen or ended["reason"] == "it was cancelled"
                     fair = meant or not ended["counts"]
                     self.need(fair or not self.finished, "D52 a sound attempt was blamed", ended)
-        self.counts["attempts admitted twice"] = sum(n > 1 for n in admitted.values())
+        twice = [attempt for attempt, solvers in admitted.items() if solvers > 1]
+        self.need(not twice, "D5 one solver", twice)
         for e in outcomes.values():
             if not e["status"]:
                 self.counts["acknowledged"] += 1
@@ -311,6 +330,9 @@ class Checker:
     def check_statistics(self, names, array, values, what):
         runs, ordered, stated = len(values), np.sort(values, 0), self.study.get("error")
         self.counts["series"] += values[0].size
+        levels = sorted((int(name[1:]), i) for i, name in enumerate(names) if name[0] == "p")
+        rising = np.stack([ordered[0], *(array[i, 0] for _, i in levels), ordered[-1]])
+        self.need(rising[:-1] <= rising[1:], "D31 percentiles keep their order", what)
         for name, (estimate, lower, upper, bound) in zip(names, array.astype(float)):
             label = f"{name} of {what}"
             if name in ("min", "max"):

@@ -217,7 +217,8 @@ class Host:
         os.replace(f"{self.image}.new", self.image)
 
     def fill(self, but=0):
-        with open(self.home / "filler", "ab") as file:
+        # Another fault may have cut its power.
+        with contextlib.suppress(OSError), open(self.home / "filler", "ab") as file:
             piece = 1 << 28
             while piece >= 4096:
                 try:
@@ -228,7 +229,8 @@ class Host:
                     piece //= 2
 
     def unfill(self):
-        (self.home / "filler").unlink(missing_ok=True)
+        with contextlib.suppress(OSError):
+            (self.home / "filler").unlink()
 
     def ignore(self, others):
         self.deaf_to = set(others) - {self}

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from time import sleep
 
-from audit.lab.faults import keeps_going, pick, reboot, rest
+from audit.lab.faults import keeps_going, pick, reboot, rest, shows_nothing_old
 from audit.lab.lab import now, send, sh
 
 # The network
@@ -194,6 +194,33 @@ def power(lab, who="any", disk="same", tolerated="yes"):
     if disk != "same":
         host.roll_back() if disk == "old" else host.format()
     reboot(lab, [host])
+
+
+def ranks_go_back(lab, meanwhile="cut"):
+    """One host's ranks restart on old folders, under a supervisor that lives on.
+
+    Of the other two hosts, one was left behind, and the other is then cut off.
+    """
+    behind, forgetful, *knowing = random.sample(lab.hosts, len(lab.hosts))
+    folders = [rank["dir"] for rank in lab.ranks(forgetful)]
+    forgetful.signal(SIGSTOP, "rank")
+    for number, folder in enumerate(folders):
+        sh("cp", "-aT", folder, lab.home / f"old-{number}")
+    forgetful.signal(SIGCONT, "rank")
+    lab.cut([behind])
+    lab.goes_on(f"cutting {behind}", runs=12)
+    forgetful.signal(SIGSTOP, "rank")
+    for number, folder in enumerate(folders):
+        sh("find", folder, "-mindepth", 1, "-delete")
+        sh("cp", "-aT", lab.home / f"old-{number}", folder)
+        shutil.rmtree(lab.home / f"old-{number}")
+    lab.heal()
+    lab.cut(knowing)
+    if meanwhile == "etcd":
+        etcd_forgets(lab)
+    forgetful.signal(SIGKILL, "rank")
+    shows_nothing_old(lab, forgetful, 25)
+    lab.heal()
 
 
 def power_all_off(lab):

@@ -14,7 +14,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 from time import sleep
 from urllib.parse import urlsplit
 
-from audit.lab import machines, people
+from audit.lab import faults, machines, people
 from audit.lab.lab import Broken, merged, now, send
 from support.cluster import to_toml
 
@@ -49,6 +49,24 @@ def budgets_are_kept(lab):
             require(stats["handoff_bytes"] <= stats["handoff_budget"], f"D15: {stats}")
         sleep(0.2)
     send(pids, SIGCONT)
+
+
+def pin_outlasts_moves(lab):
+    """It needs a large checkpoint_log_ratio. A host joins, and another is drained of its ranks."""
+    term, epoch = lab.status()["term"], json.loads(lab.insist("snapshot"))["epoch"]
+    ranks = [rank["name"] for rank in lab.ranks(lab.hosts[0])]
+
+    def read():
+        for url in lab.urls():
+            code, text = lab.ask(url, lab.question(epoch))
+            require(code != 410 or lab.status()["term"] != term, f"D9: {text[:300]!r}")
+
+    faults.host_joins(lab)
+    read()
+    lab.client.quorra("drain", ranks[0])
+    for _ in range(8):
+        read()
+        sleep(5)
 
 
 def one_of_two_ranks_serves(lab):

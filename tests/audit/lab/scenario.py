@@ -89,6 +89,8 @@ def make_lab(home: Path, ranks: str, options: str) -> Lab:
         lines = (f"Mem{kind}: {megabytes * 1000} kB\n" for kind in ("Total", "Available"))
         (home / "meminfo").write_text("".join(lines))
         sh("mount", "--bind", home / "meminfo", "/proc/meminfo")
+    if server.pop("no_reserve", False):  # with worn_disks=1
+        os.environ["NO_RESERVE"] = "1"
     if limit := server.pop("descriptors", 0):
         resource.setrlimit(resource.RLIMIT_NOFILE, (limit, limit))
     return Lab(home, [int(count) for count in ranks.split(",")], changes, **own)
@@ -131,6 +133,7 @@ def strike(lab: Lab, names: str) -> None:
 
 def play(home: Path, ranks: str, options: str, names: str) -> int:
     home.mkdir()
+    sh("mount", "-t", "tmpfs", "none", "/dev/shm")  # or a killed etcd's data would stay there
     lab = make_lab(home, ranks, options)
     broken: list[str] = []
     counts: dict[str, Any] = {}

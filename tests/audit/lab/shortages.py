@@ -14,7 +14,7 @@ from time import sleep
 
 from audit.lab import machines, people
 from audit.lab.faults import keeps_going, pick, reboot
-from audit.lab.lab import now, send
+from audit.lab.lab import now, send, sh
 from audit.lab.probes import require
 
 
@@ -68,6 +68,21 @@ def every_quota_spent(lab, but=0):
         sleep(15)
 
 
+def leaders_lost_on_full_disks(lab, times=3):
+    """Each new leader must show a map, though others take every block."""
+    disks = [lab.client] if lab.shared else lab.hosts
+    with repeating(lambda: [host.fill() for host in disks], 0.05):
+        sleep(10)
+        for _ in range(int(times)):
+            lab.shows_maps("D37: the disks were filled")
+            for host in lab.hosts:
+                host.signal(SIGKILL, "coordinator")
+            sleep(1)
+        lab.shows_maps("D37: leaders were lost on full disks")
+    for host in disks:
+        host.unfill()
+
+
 def launchers_quota_spent(lab, but=0, seconds=25):
     """The study may wait, but must lose no attempt for it, and go on by itself."""
     with quotas_spent(lab, [lab.client], but):
@@ -104,6 +119,19 @@ def bad_sectors(lab, who="any", where="ranks", share=1, then="reboot"):
     elif then == "kill":
         host.signal(SIGKILL, "rank"), host.signal(SIGKILL, "coordinator")
     keeps_going(lab, f"sectors of {host} went bad", 10)
+
+
+def bad_sector_after_a_power_cut(lab, first="nothing"):
+    """In one item of the last host's roster. With `sync`, its spare was surely on the disk."""
+    host = lab.hosts[-1]
+    if first == "sync":
+        sh("sync", "-f", host.home)
+    host.power_off()
+    host.power_on()
+    item = f"roster/{host.ip}.joining"
+    lab.say(sh("wc", "-c", host.dir / item, host.dir / "spare" / item, check=False).stdout)
+    os.setxattr(host.dir / item, "user.bad_sector", b"0")
+    reboot(lab, [host], 20)
 
 
 def bad_sectors_meet_a_copy(lab):

@@ -1,12 +1,14 @@
-/* Preloaded into every process of a lab, for two faults that the kernel cannot be asked for.
+/* Preloaded into every process of a lab, for faults that the kernel cannot be asked for.
  *
  * A file's attribute user.bad_sector holds an offset, and reads of the sector there fail. So the
  * fault follows the file through renames and reboots, and ends with it.
  * While $UNDER_QUOTA exists, file systems say that they have plenty of room, however full they are.
+ * With $NO_RESERVE, they cannot set room aside beyond a file's end, like NFS.
  */
 #define _GNU_SOURCE 1
 #include <dlfcn.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <stdlib.h>
 #include <sys/statvfs.h>
 #include <sys/xattr.h>
@@ -38,6 +40,10 @@ ssize_t pread(int fd, void* to, size_t count, off_t at) {
 }
 
 ssize_t pread64(int fd, void* to, size_t count, off_t at) { return pread(fd, to, count, at); }
+
+int fallocate(int fd, int mode, off_t at, off_t count) {
+  return getenv("NO_RESERVE") ? (errno = EOPNOTSUPP, -1) : NEXT(fallocate)(fd, mode, at, count);
+}
 
 static int with_room(int result, struct statvfs* status) {
   const char* sign = getenv("UNDER_QUOTA");
