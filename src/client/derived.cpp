@@ -14,8 +14,14 @@ double before_any_step(const study::Field& field) {
 }
 
 // A step stands for half of the time to each of its neighbours.
-double duration_of(std::span<const double> times, size_t step) {
-  return (times[std::min(step + 1, times.size() - 1)] - times[step == 0 ? 0 : step - 1]) / 2;
+double duration_of(std::span<const double> times, size_t step, const study::DecimalScale& scale) {
+  const double next = times[std::min(step + 1, times.size() - 1)];
+  return (scale.count(next) - scale.count(times[step == 0 ? 0 : step - 1])) / 2;
+}
+
+study::DecimalScale scale_of(std::span<const double> times) {
+  const DefaultArithmetic arithmetic;
+  return study::DecimalScale(times);
 }
 
 }  // namespace
@@ -24,6 +30,7 @@ Derived::Derived(const study::Layout& layout, uint32_t field, size_t count)
     : field_(field),
       how_(layout.fields[field].derived.value()),
       times_(layout.sources[how_.source].times),
+      scale_(scale_of(times_)),
       result_(count, before_any_step(layout.fields[field])) {
   if (how_.kind == Kind::kTimeOfPeak) peak_.assign(count, how_.above.value_or(-INFINITY));
 }
@@ -45,9 +52,12 @@ void Derived::add(uint32_t step, const Value* values) {
       return update(
           [=](double time, double value) { return std::min(time, value > above ? now : time); });
     case Kind::kTimeAbove:
-      return update([above, duration = duration_of(times_, step)](double sum, double value) {
+      update([above, duration = duration_of(times_, step, scale_)](double sum, double value) {
         return sum + (value > above ? duration : 0);
       });
+      if (step + 1 == times_.size())
+        update([this](double sum, double) { return scale_.number(sum); });
+      return;
     case Kind::kTimeOfPeak:
       for (size_t i = 0; i < result_.size(); ++i) {
         const double value = values[i], peak = peak_[i], time = result_[i];

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "study/decimal_scale.h"
 #include "study/layout.h"
 
 namespace quorra::client {
@@ -26,6 +27,7 @@ class Derived {
   uint32_t field_;
   study::Derivation how_;
   std::span<const double> times_;
+  study::DecimalScale scale_;  // in which durations are summed
   std::vector<double> result_;
   std::vector<double> peak_;  // for the time of the peak
 };

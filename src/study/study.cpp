@@ -1,8 +1,17 @@
 #include "study/study.h"
 
+#include <array>
 #include <charconv>
 
+#include "study/decimal_scale.h"
+
 namespace quorra::study {
+
+double TimeSpec::at(uint32_t index) const {
+  if (!times.empty()) return times[index];
+  const DecimalScale scale(std::array{start, step});
+  return scale.number(scale.count(start) + index * scale.count(step));
+}
 
 std::vector<uint64_t> MeshSpec::value_shape() const {
   std::vector<uint64_t> counts = shape;

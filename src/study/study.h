@@ -172,7 +172,7 @@ struct TimeSpec {
   std::string units = "s";
 
   bool operator==(const TimeSpec&) const = default;
-  double at(uint32_t index) const { return times.empty() ? start + index * step : times[index]; }
+  double at(uint32_t index) const;
   QUORRA_FIELDS(start, step, times, units)
 };
 

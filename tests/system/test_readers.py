@@ -58,6 +58,30 @@ def test_a_study_whose_times_have_a_date_can_be_read_after_it_stops(
     assert quorra.open(cluster.dir).when[:, 0].values.tolist() == live
 
 
+@pytest.mark.parametrize("step, last, half", [(0.1, 0.3, 0.05), (0.3, 0.9, 0.15)])
+def test_a_time_does_not_exceed_itself(
+    make_cluster: MakeCluster, step: float, last: float, half: float
+) -> None:
+    wet: dict = {"from": "depth", "above": 0.5}
+    fields = {
+        "depth": {},
+        "arrival": {"derive": "arrival_time", "thresholds": [last], **wet},
+        "lasting": {"derive": "time_above", "thresholds": [half, last], **wet},
+    }
+    study = {"cells": 5, "steps": 4, "error": 2, "time": {"step": step}, "fields": fields}
+    cluster = make_cluster(study).up()
+    for run in range(5):
+        with quorra.attach(np.arange(5), dir=cluster.dir, run=run) as attempt:
+            for index in range(4):  # the water reaches cell n at step n, and cell 4 never
+                attempt.send("depth", index, 1.0 * (np.arange(5) <= index))
+    for stop in cluster.down, lambda: None:
+        maps = quorra.open(cluster.dir)
+        assert maps.time[-1] == last
+        assert maps.arrival_exceedance.values.ravel().tolist() == [0, 0, 0, 0, 1]
+        assert maps.lasting_exceedance.values.ravel().tolist() == [1, 1, 1, 0, 0] + [0] * 5
+        stop()
+
+
 def test_the_page_draws_the_chance_for_a_field_that_is_never_positive(
     make_cluster: MakeCluster, tmp_path: Path
 ) -> None:

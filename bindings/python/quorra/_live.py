@@ -300,15 +300,23 @@ def _prefix(place: str) -> str:
     return "" if place == "mesh" else f"{place}_"
 
 
+def _even_times(clock: Any, steps: Any) -> Any:
+    """As the study has them, by src/study/decimal_scale.h: three steps of 0.1 make 0.3."""
+    given = np.array([clock["start"], clock["step"]], float)
+    for scale in (float(10**places) for places in range(23)):
+        start, step = counts = np.round(given * scale)
+        if (abs(given * scale) < 2**51).all() and (counts / scale == given).all():
+            return (start + steps * step) / scale
+    return given[0] + steps * given[1]
+
+
 def _steps(owner: Any, step: str, time: str) -> dict[str, Any]:
     """The axis of the study or of a field, and its times, under these names."""
     steps = np.arange(owner["steps"])
     axes = {step: (step, steps, _labels("timestep"))}
     if clock := owner["time"]:
         uneven = clock["step"] is None
-        times = (
-            np.array(clock["times"], float) if uneven else clock["start"] + steps * clock["step"]
-        )
+        times = np.array(clock["times"], float) if uneven else _even_times(clock, steps)
         axes[time] = (step, times, _labels("simulated time", clock["units"]))
     return axes
 
