@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 import xarray
 
+from audit.lab.scenario import assert_promises_hold
 from support.cluster import ROOT, Cluster, merged, send_signal, wait_until, within
 from support.given_values import one_run
 from support.preload import preload
@@ -362,3 +363,7 @@ def test_a_bad_sector_in_a_small_file_is_survived_like_other_damage(make_cluster
     cluster.quorra("up", cluster.study_file, "--timeout", 20)
     play(cluster, [2])
     assert check_live(cluster) == [0, 1, 2]
+
+
+def test_a_bad_sector_in_the_roster_is_survived_after_a_power_cut(tmp_path):
+    assert_promises_hold(tmp_path, "1,1,1", "worn_disks=1", "bad_sector_after_a_power_cut")

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from audit.rig.site import TIMED_OUT, only_child
-from support.cluster import private_network, wait_until
+from support.cluster import private_network, wait_until, within
 from support.preload import HOLD
 from support.studies import synthetic_study
 
@@ -261,3 +261,23 @@ def test_a_drain_from_a_host_that_is_cut_off_does_no_lasting_harm(site, director
 
     wait_until(is_whole, "each host to have its servers", 40)
     assert n03.counts(2) and n02.manifest() == [0, 1, 2]
+
+
+def test_two_hosts_that_are_cut_apart_do_not_both_go_on(site):
+    site.dir = site.local / "D"
+    n01, n02 = site.add("n01", "n02")
+    n01.must("up", site.file, "--host", "n01")
+    n01.must("invite", "invitation")
+    words = ("server", "--invitation", "invitation", "--host", "n02", "--ranks", 2)
+    n02.start("quorra", *words, "--dir", site.dir, "--foreground")
+    wait_until(lambda: len(n01.nodes("rank")) == 4, "its ranks")
+    assert n01.is_replicated() and n01.counts(0)
+
+    n01.plug("down")  # it looks dead, so the operator does what operations.md says
+    n02.quorra("drain", "n01", timeout=90)
+    counted = [0] + [1] * n02.counts(1, timeout=20) + [2] * n01.counts(2, timeout=60)
+    n01.plug("up")
+    time.sleep(10)
+
+    assert within(30, lambda: n02.status().get("serving")), n02.status()["waiting_for"]
+    assert n02.manifest() == counted

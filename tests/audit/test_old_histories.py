@@ -217,3 +217,27 @@ def test_restore_makes_a_study_start_after_its_data_was_rolled_back(site):
     if n01.accepts("restore") or n01.accepts("restore", "--force"):
         n01.must("up", site.file, "--timeout", 8)
         assert n01.manifest() == [0, 1]
+
+
+@pytest.mark.parametrize("command", ["up, once drained", "export"])
+def test_a_host_that_goes_back_to_when_it_was_alone_does_not_stop_the_study(site, command):
+    site.dir = site.local / "D"
+    n01, n02, n03 = site.add("n01", "n02", "n03")
+    n01.must("up", site.file, "--host", "n01")
+    assert n01.counts(0)
+    n01.must("down")
+    n01.shell(f"cp -a {site.dir} snapshot")
+    n01.must("up", site.file)
+    n01.must("invite", "invitation")
+    for machine in n02, n03:
+        machine.must("server", "--invitation", "invitation", "--host", machine.name)
+    assert n01.is_replicated() and n01.counts(1)
+    time.sleep(2)
+    n01.off()
+    n01.on()
+    if "drained" in command:
+        n02.must("drain", "n01", timeout=80)
+    n01.shell(f"rm -r {site.dir}; cp -a snapshot {site.dir}; rm {site.dir}/locks/*")
+    words = ("export",) if command == "export" else ("up", site.file, "--timeout", 10)
+    n01.quorra(*words, QUORRA_ORIGINAL=str(site.dir))
+    assert n02.counts(2, timeout=20), n02.status()["waiting_for"]

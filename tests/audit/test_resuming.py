@@ -349,3 +349,41 @@ def test_a_first_start_that_is_refused_creates_no_study(site):
     for mistake in ("--host", "192.0.2.1"), ("--data-dir", "open"):
         assert not n01.accepts("up", site.file, *mistake)
         assert [path.name for path in site.dir.iterdir()] == ["locks"]
+
+
+@pytest.mark.parametrize("first", ["up", "export"])
+def test_a_start_that_fails_on_a_host_that_is_cut_off_does_not_stop_the_study(site, first):
+    n01, n02, n03 = site.three_apart()
+    n01.off()
+    n01.on()
+    n01.plug("down")  # it has rebooted, and its network is not back yet
+    assert n02.counts(2)
+    if first == "up":
+        assert not n01.accepts("up", site.file, "--timeout", 5)
+    else:
+        n01.quorra("export", timeout=15)
+    n01.plug("up")
+    time.sleep(3)
+    n01.quorra("boot", "--host", "n01")
+    time.sleep(5)
+    assert n02.counts(3, timeout=20), n02.status()["waiting_for"]
+    assert n01.processes(), "boot does not start the host"
+
+
+def test_a_start_that_fails_on_a_host_that_is_cut_off_does_not_stop_anothers_run(site):
+    n01, n02, n03 = site.three_apart()
+    n01.must("down")
+    site.revise(runs={"command": ["sleep", "600"]})
+    run = n02.start("quorra", "run", site.file, "--dir", site.dir, "--host", "n02")
+    time.sleep(3)
+    for machine in n01, n03:
+        machine.must("server", "--host", machine.name, "--no-wait")
+    assert n02.is_replicated()
+    n01.off()
+    n01.on()
+    n01.plug("down")
+    assert not n01.accepts("up", site.file, "--timeout", 5)
+    n01.plug("up")
+    n01.must("boot", "--host", "n01")
+    time.sleep(5)
+    assert n01.processes() and run.poll() is None and n02.is_replicated()

@@ -4,6 +4,7 @@ import contextlib
 import json
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -151,3 +152,25 @@ def test_other_programs_read_the_times(make_cluster: MakeCluster, units, in_gis,
         assert (maps.when_min[0].item(), maps.when_max[0].item()) == (0, np.inf)
     with xarray.open_dataset(cluster.home / "gis.nc", decode_times=False) as maps:
         assert (maps.time.units, maps.time[1].item()) == (in_gis, 2 * factor)
+
+
+def test_a_dataset_keeps_its_epoch_when_ranks_join(make_cluster: MakeCluster) -> None:
+    values = np.random.default_rng(1).normal(size=(800, 4096)).astype("f4")
+    study = {"cells": 4096, "steps": 1, "runs": {"count": 800, "concurrency": 8}}
+    cluster = make_cluster(study | {"server": {"ranks": 2, "threads": 1}}).up()
+
+    def send(run: int) -> None:
+        with quorra.attach(np.arange(4096), dir=cluster.dir, run=run) as attempt:
+            attempt.send("depth", 0, values[run])
+
+    def has_spread(status: dict) -> bool:
+        primaries = [node for node in status["nodes"] if node.get("primaries")]
+        return status["fully_replicated"] and len(primaries) == 6
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(send, range(150)))
+        maps = quorra.open(cluster.dir)
+        list(pool.map(send, range(150, 800)))  # every shard gets a checkpoint
+    cluster.quorra("server", "--ranks", 4)
+    cluster.wait_for(has_spread, "the new ranks to have shards")
+    assert np.array_equal(maps.depth_max.values.ravel(), values[:150].max(axis=0))

@@ -86,6 +86,8 @@ Snapshot RouteContext::snapshot(const Call& call, const protocol::LedgerState& l
         404, fmt::format("there is no epoch {} yet: the newest is {}.", epoch, ledger.epoch()));
   }
   coordinator_.pin(epoch, pin_lifetime);
+  // These holders keep the epoch for this pin, even once their shards have moved.
+  if (!ledger.holders(0).empty()) share_placement(ledger);
   const std::span<const RunId> manifest = ledger.manifest(epoch);
   return {epoch,
           ledger.at(epoch).proposal,

@@ -182,11 +182,11 @@ Decision decide(const Request& request, const Observation& seen) {
       runs_here |= host.runs_here;
     }
   }
-  // After a power cut, a reader's order to stop would keep every other host from booting.
-  const bool others_will_boot =
-      request.command == Command::kRead &&
+  // Those may be serving out of this host's hearing, or be about to boot.
+  decision.has_unseen_hosts =
       any_other_host(seen, [](const HostState& host) { return !host.uses_this_directory; });
-  decision.was_up = seen.mode.kind == Mode::kUp && (!decision.running.empty() || others_will_boot);
+  decision.was_up =
+      seen.mode.kind == Mode::kUp && (!decision.running.empty() || decision.has_unseen_hosts);
   if (whole_study && runs_here && !own.runs_here && !request.host_config.host.empty()) {
     throw UserError(
         fmt::format("the study is up already, but not at {}.\n  Nothing was changed. Use `quorra "

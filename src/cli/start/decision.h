@@ -63,6 +63,7 @@ struct Observation {
 struct Decision {
   std::string why_idle;  // for kBoot: why nothing is to be started; or empty
   bool was_up = false;   // the servers are running or are meant to be, and outlive the command
+  bool has_unseen_hosts = false;  // with directories of their own
   std::set<std::string> to_stop;  // hosts whose nodes on this machine go first
   std::set<std::string> running;  // the others that run, and so keep their nodes
   std::map<cluster::Role, uint32_t> to_add;

@@ -111,6 +111,7 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
                                  Request::Command command) {
   supervisors_.reset();  // these two are left by a turn that was cut short
   run_lock_.reset();
+  began_ = std::chrono::system_clock::now();
   directory_ = open_or_create(path, study_, host_options);
   reading_ = command == Request::Command::kRead;
   if (!reading_) await_reader(*directory_);
@@ -118,6 +119,8 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
       *directory_, study_, {command, asked_host_config(study_, host_options), host_options.group});
   const Decision& decision = start.decision;
   host_config_ = start.host_config;
+  hosts_at_first_ =
+      start.roster.hosts_recorded_before(std::chrono::system_clock::time_point::max());
   // Again, now that the other hosts have been heard.
   if (!reading_) check_same_study(*directory_, start.roster, study_, !decision.running.empty());
   Assignment assignment = assign_nodes(study_, host_options, command, start);
@@ -134,10 +137,13 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   if (run_lock_) roster.set_runner(host_config_.host, ProcessId::own());
   if (decision.was_up && !new_host_) new_host_.emplace(*directory_, roster, host_config_.host);
   store_study(*directory_, roster, study_, std::move(assignment.roster));
-  may_borrow_ = !reading_ && !decision.was_up && host_options.hosts.empty() && !awaits_others_;
+  may_borrow_ = !reading_ && (!decision.was_up || decision.running.empty()) &&
+                host_options.hosts.empty() && !awaits_others_;
   if (!decision.was_up) {
     using Kind = cluster::ServerMode::Kind;
     const cluster::ServerMode before = roster.mode();
+    if (before.kind == Kind::kRun && before.host != host_config_.host && decision.has_unseen_hosts)
+      displaced_mode_ = before;
     roster.set(cluster::ServerMode{stays_up ? Kind::kUp : Kind::kRun, host_config_.host, reading_,
                                    reading_ && (before.kind == Kind::kUp || before.was_up)});
   }
@@ -167,7 +173,11 @@ StartedStudy::~StartedStudy() {
     // The jobs of a launcher that was killed are not a reader's to end: the next will adopt them.
     if (run_lock_ && !reading_) stop_launching(*directory_, *roster_);
     if (stop_at_end_ && !(run_lock_ && was_told_to_stay_up(*directory_))) {
-      if (reading_) {
+      if (const std::optional<cluster::ServerMode> mode = mode_of_the_others()) {
+        roster_->set(*mode);
+        cluster::gossip_once(*directory_, *roster_, cluster::Tell::kMode);
+        stop_here(*directory_, host_config_.host);
+      } else if (reading_) {
         end_reading(*directory_, host_config_.host);
       } else {
         bring_down(*directory_, Jobs::kEnded);
@@ -180,11 +190,22 @@ StartedStudy::~StartedStudy() {
   }
 }
 
+// If the study may have been running elsewhere when this command took it for stopped. A host whose
+// disk has gone back in time learns of the others only when they call it.
+std::optional<cluster::ServerMode> StartedStudy::mode_of_the_others() {
+  roster_->refresh();
+  if (roster_->mode().kind == cluster::ServerMode::Kind::kDown) return std::nullopt;
+  if (!std::ranges::includes(hosts_at_first_, roster_->hosts_recorded_before(began_)))
+    return cluster::ServerMode{cluster::ServerMode::Kind::kUp};
+  return displaced_mode_;
+}
+
 bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {
   if (!supervisors_->wait_until_ready(awaits_others_ ? std::nullopt : std::optional(timeout),
                                       [this] { borrow_from_absent_hosts(); })) {
     return false;
   }
+  displaced_mode_.reset();
   if (new_host_) new_host_->dismiss();
   apply_changes();
   return true;

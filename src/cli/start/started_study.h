@@ -39,6 +39,7 @@ class StartedStudy {
   void take_run_lock(const cluster::Roster& roster);
   void borrow_from_absent_hosts();
   void apply_changes();
+  std::optional<cluster::ServerMode> mode_of_the_others();
 
   study::Study study_;
   bool awaits_others_;
@@ -48,6 +49,10 @@ class StartedStudy {
   cluster::HostConfig host_config_;
   std::optional<NewHostGuard> new_host_;  // only if the study was up already
   std::optional<Supervisors> supervisors_;
+  std::chrono::system_clock::time_point began_;
+  std::set<std::string> hosts_at_first_;
+  // That of another host's `quorra run`, which may only be cut off from here.
+  std::optional<cluster::ServerMode> displaced_mode_;
   bool stop_at_end_ = false;
   bool may_borrow_ = false;
   bool reading_ = false;

@@ -122,8 +122,8 @@ void ReplicatedMap::mend(bool renew) try {
       write(known);
       fmt::print(stderr, "warning: {} was lost or damaged, and has been written again.\n",
                  (folder_ / key).string());
-    } else if (renew || !item_in(key, spares[key])) {
-      replace_hint(spares_ / key, contents_of(*stored));
+    } else if (renew ? spares[key] != files[key] : !item_in(key, spares[key])) {
+      replace_file(spares_ / key, contents_of(*stored));
     }
   }
 } catch (const FileError&) {
@@ -189,7 +189,7 @@ void ReplicatedMap::write(const MapItem& item) const {
     if (!overwrite(folder_, error)) throw;
   }
   try {
-    replace_hint(spares_ / item.key, contents);
+    replace_file(spares_ / item.key, contents);
   } catch (const FileError& error) {
     overwrite(spares_, error);  // if not, the item is stored all the same, until the next start
   }

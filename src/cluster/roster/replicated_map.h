@@ -51,8 +51,8 @@ class ReplicatedMap {
   // Takes in another host's items. Throws UserError, and CorruptData for an impossible key.
   void merge(const std::vector<MapItem>& items);
   // Writes again each file that is missing or damaged, and names it on standard error. With
-  // `renew`, which is for when no other process uses the folder, it writes every spare afresh as
-  // well.
+  // `renew`, which is for when no other process uses the folder, it brings every spare up to date
+  // as well.
   void mend(bool renew);
   // Whether a merge would take it in.
   bool is_news(const MapItem& item) const;

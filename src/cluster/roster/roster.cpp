@@ -283,6 +283,18 @@ void Roster::note_extension(const std::string& coordinator, uint32_t runs) {
   if (runs > extended_to()) map_.post(coordinator + kExtensionSuffix, to_text(runs));
 }
 
+std::set<std::string> Roster::hosts_recorded_before(
+    std::chrono::system_clock::time_point time) const {
+  const uint64_t version = time.time_since_epoch() / std::chrono::microseconds(1);
+  std::set<std::string> hosts;
+  for (const NodeSpec& spec : specs()) {
+    if (spec.role == Role::kSupervisor &&
+        map_.items().at(spec.name + kSpecSuffix).version < version)
+      hosts.insert(spec.host_config.host);
+  }
+  return hosts;
+}
+
 bool Roster::is_alone() const {
   return std::ranges::count_if(specs(), [](const NodeSpec& spec) {
            return spec.role == Role::kSupervisor && spec.state != NodeSpec::State::kRetired;

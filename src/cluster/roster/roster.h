@@ -147,6 +147,8 @@ class Roster {
   uint32_t extended_to() const;
   void note_extension(const std::string& coordinator, uint32_t runs);
 
+  // The hosts whose supervisors' specs were written by then, by the writer's clock.
+  std::set<std::string> hosts_recorded_before(std::chrono::system_clock::time_point time) const;
   // Whether the study has only one host, as far as this roster knows.
   bool is_alone() const;
   // Where a host's supervisor has listened while that was so. If its disk goes back to that time,

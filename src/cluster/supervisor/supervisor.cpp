@@ -232,10 +232,11 @@ void Supervisor::drain_dead_lenders() {
     if (!spec.lent || !unanswered.contains(host)) continue;
     gossip_.call_host(host);
     // Its heartbeat in a shared directory tells whether it is dead, or this host is cut off.
+    // Otherwise only a majority can, or the other side might be draining this one meanwhile.
     const Duration silence = now - unanswered.at(host);
     if (uses_this_directory(roster_, host)
             ? silence >= kHostSilence / 3 && !roster_.is_running(spec.name)
-            : silence >= kHostSilence && (hosts.size() == 2 || hears_a_majority())) {
+            : silence >= kHostSilence && hears_a_majority()) {
       dead.push_back(host);
     }
   }
