@@ -22,14 +22,15 @@ constexpr auto kWaitBeforeStandingIn = 5s;
 // For a study that was not serving to begin with, and may need more than this drain.
 constexpr auto kShortTimeout = 10s;
 
-// A name is a node's, or a host's, which stands for all of its nodes.
+// A name is a node's, or a host's, which stands for all of its nodes, even those that another
+// host has borrowed.
 std::vector<cluster::NodeSpec> named_nodes(const cluster::Roster& roster,
                                            const std::vector<std::string>& names) {
   std::vector<cluster::NodeSpec> nodes = roster.specs();
   std::erase_if(
       nodes, [](const cluster::NodeSpec& spec) { return spec.role == cluster::Role::kLauncher; });
   const auto is_called = [](const cluster::NodeSpec& spec, const std::string& name) {
-    return spec.host_config.host == name ||
+    return spec.host_config.host == name || (spec.home && spec.home->host_config.host == name) ||
            (spec.name == name && spec.role != cluster::Role::kSupervisor);
   };
   for (const std::string& name : names) {

@@ -67,6 +67,8 @@ void RunWriter::end_if_it_fails(Call call) {
     if (failure.status == QUORRA_BAD_INPUT || failure.status == QUORRA_FAILED) {
       if (first()) report(failure.reason, failure.status == QUORRA_BAD_INPUT);
       failure_of([this] { group_.agree({}); });
+    } else if (asked_to_abandon_ && first() && transport_) {
+      report(std::string("the solver gave it up: ") + kAskedInACall);
     }
     end(failure);
   } catch (...) {

@@ -367,3 +367,26 @@ def test_a_bad_sector_in_a_small_file_is_survived_like_other_damage(make_cluster
 
 def test_a_bad_sector_in_the_roster_is_survived_after_a_power_cut(tmp_path):
     assert_promises_hold(tmp_path, "1,1,1", "worn_disks=1", "bad_sector_after_a_power_cut")
+
+
+@pytest.mark.parametrize(
+    "file",
+    [
+        "study/locks/etcd-0",
+        "study/locks/rank-0",
+        "study/locks/supervisor-*",
+        "data/*/rank-0.lock",
+        "data/*/rank-0.timeline",
+    ],
+)
+def test_a_bad_sector_in_a_lock_or_an_owners_note_is_survived(make_cluster, tmp_path, file):
+    cluster = make_cluster(synthetic_study(8))
+    cluster.environment |= preload(
+        (ROOT / "tests/audit/lab/worn_disks.c").read_text(), tmp_path / "w.so"
+    )
+    play(cluster.up("--data-dir", cluster.home / "data"), [0])
+    cluster.down()
+    os.setxattr(next(cluster.home.glob(file)), "user.bad_sector", b"0")
+    play(cluster.up("--timeout", 15), [1])
+    assert check_live(cluster) == [0, 1]
+    cluster.down()

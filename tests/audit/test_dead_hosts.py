@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -237,13 +238,14 @@ def test_a_batch_job_stops_draining_when_its_heirs_leave_too(site):
     first.wait(45)
 
 
-def test_two_of_three_hosts_that_die_together_can_be_drained(site):
+@pytest.mark.parametrize("commands", [["n02 n03"], ["n02", "n03"]], ids=["at once", "in turn"])
+def test_two_of_three_hosts_that_die_together_can_be_drained(site, commands):
     n01, n02, n03 = site.three_sharing(ranks=4)
     assert n01.is_replicated()
     n02.off()
     n03.off()
-    for host in "n02", "n03":
-        n01.must("drain", host, timeout=80)
+    for hosts in commands:
+        n01.must("drain", *hosts.split(), timeout=80)
     assert n01.counts(2) and n01.manifest() == [0, 1, 2]
 
 
@@ -281,3 +283,20 @@ def test_two_hosts_that_are_cut_apart_do_not_both_go_on(site):
 
     assert within(30, lambda: n02.status().get("serving")), n02.status()["waiting_for"]
     assert n02.manifest() == counted
+
+
+def test_the_nodes_of_drained_hosts_can_be_deleted_though_another_had_borrowed_them(site):
+    site.revise(server={"ranks": 6})
+    n01, n02, n03 = site.three_sharing(ranks=6)
+    assert n01.is_replicated()
+    theirs = [node["dir"] for node in n01.nodes("rank") if node["host"] != "n01"]
+    for machine in n01, n02, n03:  # a power cut, from which only n01 returns
+        machine.off()
+    n01.on()
+    n01.must("up", site.file, timeout=90)
+    n01.must("drain", "n02", "n03", timeout=120)
+    n01.quorra("down")
+    for folder in theirs:
+        shutil.rmtree(folder)
+    n01.must("up", site.file, "--timeout", 20, timeout=60)
+    assert n01.manifest() == [0, 1]

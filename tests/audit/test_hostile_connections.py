@@ -250,3 +250,22 @@ def test_a_solver_does_not_heap_calls_on_a_coordinator_that_is_behind(make_clust
         assert not one_run(cluster, 0, seconds=15)
         listed = subprocess.check_output(["ss", "-Hltn", f"sport = :{port}"], text=True)
         assert int(listed.split()[1]) <= 10, "so many connections wait to be accepted"
+
+
+def test_a_viewer_does_not_cut_off_an_owner_who_asks_a_standby(make_cluster):
+    study = make_cluster({"cells": 800_000}).up()
+    study.wait_until_healthy()
+    credentials = Viewer(study).credentials
+    urls = {node["state"]: urlsplit(node["url"]) for node in study.nodes("coordinator")}
+    leader = urls["leader"].hostname, urls["leader"].port
+    owner = credentials.connection(urls["standby"].netloc, study.secret, 60)
+    owner.request("GET", "/v1/maps/depth", headers={"Authorization": f"Bearer {study.secret}"})
+    answer = owner.getresponse()
+    request = f"GET /view/{credentials.token(False)}/v1/maps/depth HTTP/1.1\r\n\r\n".encode()
+    with contextlib.ExitStack() as held, contextlib.closing(owner):
+        for _ in range(60):
+            for _ in range(10):
+                held.enter_context(socket.create_connection(leader)).sendall(request)
+                time.sleep(0.002)
+            assert answer.read(1 << 16)
+        assert answer.read()

@@ -211,3 +211,17 @@ def test_a_data_dir_need_not_be_named_in_utf8(make_cluster):
     play(cluster.up("--data-dir", data), [0])
     cluster.down()
     assert check_live(cluster.up()) == [0] and len([*data.glob("*/rank-*/marks")]) == 2
+
+
+@pytest.mark.ordinary
+def test_a_backup_from_after_a_crash_can_be_put_back_into_the_ranks_folders(make_cluster):
+    cluster = make_cluster(synthetic_study(8))
+    play(cluster.up("--data-dir", cluster.home / "data"), [0, 1])
+    cluster.kill_everything()
+    cluster.down()
+    subprocess.run("mkdir b; cp -a study data b/", shell=True, cwd=cluster.home, check=True)
+    # As `rsync -a --delete` does, which keeps the folders.
+    put_back = "rm -rf study data/*/rank-?/*; cp -a b/study b/data ."
+    subprocess.run(put_back, shell=True, cwd=cluster.home, check=True)
+    cluster.quorra("restore")
+    assert check_live(cluster.up("--timeout", 10)) == [0, 1]

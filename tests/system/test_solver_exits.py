@@ -6,10 +6,12 @@ import subprocess
 import sys
 import textwrap
 
+import pytest
 
-from support.cluster import BUILD, ROOT, MakeCluster
-from support.given_values import ONE_RANK
+from support.cluster import BUILD, ROOT, MakeCluster, wait_until
+from support.given_values import ONE_RANK, counted_runs
 from support.solver_processes import ending_of
+from support.viewer import Viewer
 
 
 def test_a_solver_may_exit_while_its_attempt_is_open(make_cluster: MakeCluster) -> None:
@@ -175,3 +177,57 @@ def test_finish_does_not_wait_in_silence_for_descriptors(
     """
     assert ending_of(cluster, 0, [*python(solver), "20"], 40) == 0, "the control"
     assert ending_of(cluster, 1, [*python(solver), "6"], 60) is not None, "it is still in finish"
+
+
+def test_an_attempt_that_a_handler_abandons_during_finish_is_ended(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster(ONE_RANK).up()
+    rank = cluster.nodes("rank")[0]["pid"]
+    solver = """
+        import os, sys, numpy, quorra
+        run = quorra.attach(numpy.arange(1000))
+        os.kill(int(sys.argv[1]), signal.SIGSTOP)  # so that finish has to wait
+        for step in range(4):
+            run.send("depth", step, numpy.ones(1000))
+        def stop(*_):
+            os.system(f"(sleep 1; kill -CONT {sys.argv[1]}) &")
+            run.abandon("out of time")
+        signal.signal(signal.SIGALRM, stop)
+        signal.setitimer(signal.ITIMER_REAL, 0.3)
+        try:
+            run.finish()
+        except quorra.OutcomeUnknown:
+            sys.exit(7)
+    """
+    try:
+        assert ending_of(cluster, 0, [*python(solver), str(rank)], 45) == 7
+    finally:
+        os.kill(rank, signal.SIGCONT)
+    wait_until(lambda: not Viewer(cluster).json("/v1/attempts")["open"], "the attempt to end", 10)
+    assert counted_runs(cluster) == []
+
+
+@pytest.mark.parametrize(
+    "setup",
+    [
+        "import faulthandler; faulthandler.register(number := signal.SIGINT)",  # a handler in C
+        "signal.signal(number := signal.SIGUSR1, print); signal.siginterrupt(number, False)",
+    ],
+    ids=["handler", "restart"],
+)
+def test_python_leaves_signals_as_they_were(make_cluster: MakeCluster, setup: str) -> None:
+    solver = """
+        import ctypes, sys, numpy, quorra
+        def action():  # its handler and flags
+            found = ctypes.create_string_buffer(152)
+            ctypes.CDLL(None).sigaction(number, None, found)
+            return found.raw[:8], found.raw[136:140]
+        exec(sys.argv[1])
+        before = action()
+        with quorra.attach(numpy.arange(1000)) as run:
+            for step in range(4):
+                run.send("depth", step, numpy.zeros(1000))
+        sys.exit(action() != before)
+    """
+    assert ending_of(make_cluster(ONE_RANK).up(), 0, [*python(solver), setup], 45) == 0

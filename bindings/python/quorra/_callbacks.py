@@ -1,6 +1,7 @@
 """Carries exceptions from Python code that libquorra calls back, which cannot raise through it."""
 
 import contextlib
+import ctypes
 import functools
 import signal
 import threading
@@ -9,6 +10,17 @@ from typing import Any, Callable, Iterator
 # signal.getsignal makes an enum of each answer, which would cost every send 0.1 ms.
 _handler_of = getattr(signal, "_signal", signal).getsignal
 _SIGNALS = sorted(map(int, signal.valid_signals()))
+_sigaction = ctypes.CDLL(None).sigaction
+
+
+def _swap(number: int, handler: Any) -> None:
+    """Changes Python's own table only. The kernel may have compiled code's handler, or flags."""
+    action = ctypes.create_string_buffer(256)  # more than any struct sigaction
+    _sigaction(number, None, action)
+    try:
+        signal.signal(number, handler)
+    finally:
+        _sigaction(number, action, None)
 
 
 class Relay:
@@ -49,14 +61,14 @@ class Relay:
         wrapped = {number: self.catching(handler) for number, handler in handlers.items()}
         try:
             for number, handler in wrapped.items():
-                signal.signal(number, handler)
+                _swap(number, handler)
             self.in_call = True
             yield
         finally:
             self.in_call = False
             for number, handler in handlers.items():
                 if _handler_of(number) is wrapped[number]:  # unless it has replaced itself
-                    signal.signal(number, handler)
+                    _swap(number, handler)
         raised, self._raised = self._raised, None
         if raised:
             raise raised

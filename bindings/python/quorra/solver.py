@@ -15,7 +15,7 @@ import numpy.typing as npt
 from quorra import _native
 from quorra._arrays import Cells
 from quorra._callbacks import Relay
-from quorra.errors import BadInput, QuorraError
+from quorra.errors import BadInput, OutcomeUnknown, QuorraError
 
 
 class _Source:
@@ -55,6 +55,7 @@ class Run:
         self._library = library = _native.library()
         self._relay = relay = Relay()
         self._deferred_reason: str | None = None
+        self._finishing = False
         options.interrupted = _native.Interrupted(relay.interrupted)
         callbacks = None
         if comm is not None:
@@ -133,7 +134,11 @@ class Run:
     def finish(self) -> int:
         """Waits for the acknowledgment, and returns the epoch from which the run counts."""
         if self.epoch is None:
-            self._call(self._library.quorra_finish, self._live_handle())
+            self._finishing = True
+            try:
+                self._call(self._library.quorra_finish, self._live_handle())
+            finally:
+                self._finishing = False
             self.epoch = int(self._library.quorra_epoch(self._handle))
         return self.epoch
 
@@ -146,7 +151,11 @@ class Run:
             return
         if self._relay.in_call:  # which is using the handle
             self._deferred_reason = reason
-            return self._relay.interrupt(QuorraError(f"the solver gave its run up: {reason}"))
+            failure = QuorraError
+            if self._finishing:  # libquorra then tells the study, unless the run counts first
+                self._library.quorra_abandon(self._handle, reason.encode(errors="replace"))
+                failure = OutcomeUnknown
+            return self._relay.interrupt(failure(f"the solver gave its run up: {reason}"))
         with self._relay.call():
             self._library.quorra_abandon(self._handle, reason.encode(errors="replace"))
             self._detach()

@@ -211,7 +211,7 @@ class QueryService::Router {
                                   : unavailable(health).response();
     if (call.request.may_relay) {
       response.upstream = {health.leader->url,
-                           route.method == "GET" ? viewer_token_ : credentials_.secret,
+                           call.request.from_guest ? viewer_token_ : credentials_.secret,
                            is_status ? study::kRelayedStatusTimeout : study::kRelayTimeout,
                            fmt::format("{}={}", kStandbysParameter, health.published)};
     }

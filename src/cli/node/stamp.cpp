@@ -20,6 +20,7 @@ struct Stamp {
   study::DataOwner owner;
   uint64_t starts = 0;
   bool stopped = false;  // so that the count is of all that the folder holds
+  study::Folder file;    // the stamp's own numbers, which a copy of it does not have
 };
 
 // Nothing if it is missing or damaged. A bad sector is damage too.
@@ -27,7 +28,8 @@ std::optional<Stamp> stamp_in(const std::filesystem::path& folder) try {
   const auto text = study::unsealed(kStampName, read_file(folder / kStampName).value_or(""));
   if (!text) return std::nullopt;
   Stamp stamp;
-  std::istringstream(*text) >> stamp.owner >> stamp.starts >> stamp.stopped;
+  std::istringstream(*text) >> stamp.owner >> stamp.starts >> stamp.stopped >> stamp.file.inode >>
+      stamp.file.birth_ns;
   return stamp;
 } catch (const FileError& error) {
   if (!means_damage(error.code())) throw;
@@ -67,7 +69,8 @@ bool went_on_after_the_backup(const cluster::Roster& roster, const cluster::Node
   // What lies in the directory came with it. A mark of 1 says only that the study was founded.
   if (!directory.place_outside(folder) || mark <= 1) return false;
   // A backup that was made while the rank ran has the same count as the folder that then went on.
-  return !stamp || (!stamp->stopped && stamp->owner.data.is(study::Folder::at(folder)));
+  return !stamp ||
+         (!stamp->stopped && stamp->file.has_numbers_of(study::Folder::at(folder / kStampName)));
 }
 
 }  // namespace
@@ -114,11 +117,16 @@ void renew_stamp(cluster::Roster& roster, const cluster::NodeSpec& rank, Occasio
   // The roster first, so that no backup has a stamp that is ahead of it.
   roster.set_starts(rank.name, starts);
   if (directory.is_replaced()) return;
-  std::ostringstream text;
-  text << study::DataOwner{directory.timeline(), study::Folder::at(directory.path()),
-                           study::Folder::at(folder)}
-       << ' ' << starts << ' ' << (occasion == Occasion::kStop) << '\n';
-  replace_file(folder / kStampName, study::sealed(kStampName, text.str()), 0600);
+  const study::DataOwner owner{directory.timeline(), study::Folder::at(directory.path()),
+                               study::Folder::at(folder)};
+  const auto describe = [&](int descriptor) {
+    const auto file = study::Folder::at(fmt::format("/proc/self/fd/{}", descriptor));
+    std::ostringstream text;
+    text << owner << ' ' << starts << ' ' << (occasion == Occasion::kStop) << ' ' << file.inode
+         << ' ' << file.birth_ns << '\n';
+    return study::sealed(kStampName, text.str());
+  };
+  replace_file(folder / kStampName, describe, 0600);
 } catch (const FileError& error) {
   spdlog::warn(error.what());
 }

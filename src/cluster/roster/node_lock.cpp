@@ -1,9 +1,13 @@
 #include "cluster/roster/node_lock.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
+#include <algorithm>
 #include <condition_variable>
 #include <sstream>
+
+#include "platform/os/held_folder.h"
 
 namespace quorra::cluster {
 namespace {
@@ -65,13 +69,23 @@ std::optional<Claim> claim_in(const FileLock::Facts& facts) {
 
 std::optional<Claim> claim_on(const fs::path& file) { return claim_in(FileLock::examine(file)); }
 
+// Deletes it if it has a bad sector, and no holder is to be seen.
+bool discard_if_damaged(const fs::path& file) try {
+  claim_on(file);
+  return false;
+} catch (const FileError& error) {
+  return means_damage(error.code()) && !FileLock::holder(file) &&
+         ::unlink(reach_name(file).c_str()) == 0;
+}
+
 }  // namespace
 
 std::unique_ptr<NodeLock> NodeLock::try_take(const study::StudyDirectory& directory,
                                              const fs::path& file,
                                              std::function<void()> on_displaced) {
+  const LockWatch watch({file});
   FileLock::examine(file);  // so that a file which cannot be read is named, and not taken for held
-  if (const LockWatch watch({file}); watch.is_held_by_a_node(file)) return nullptr;
+  if (watch.is_held_by_a_node(file)) return nullptr;
   std::optional<FileLock> lock = FileLock::try_take(file);
   if (!lock) return nullptr;
   return std::unique_ptr<NodeLock>(
@@ -154,6 +168,9 @@ void NodeLock::beat(const FileLock::Facts& facts) const {
 }
 
 LockWatch::LockWatch(const std::vector<fs::path>& files) {
+  // A holder that could not be seen makes a new file in that time.
+  if (std::ranges::count_if(files, discard_if_damaged) > 0)
+    std::this_thread::sleep_for(kLongestSilence);
   // Whether there is no more need to watch it. One that cannot be examined counts as held anyway.
   const auto is_settled = [this](const fs::path& file) {
     try {

@@ -307,8 +307,8 @@ void replace_file(const fs::path& path, std::string_view contents, int mode) {
       path, [=](int) { return contents; }, mode, true);
 }
 
-void replace_file(const fs::path& path, const std::function<std::string(int)>& contents) {
-  replace(path, contents, 0644, true);
+void replace_file(const fs::path& path, const std::function<std::string(int)>& contents, int mode) {
+  replace(path, contents, mode, true);
 }
 
 WriteGuard::WriteGuard(std::function<void()> check) {

@@ -79,7 +79,7 @@ void replace_file(const std::filesystem::path& path, std::string_view contents, 
 
 // The same, for contents that describe the file that they go into.
 void replace_file(const std::filesystem::path& path,
-                  const std::function<std::string(int descriptor)>& contents);
+                  const std::function<std::string(int descriptor)>& contents, int mode = 0644);
 
 // The same, but without waiting for the disk: a power cut may leave the file empty.
 void replace_hint(const std::filesystem::path& path, std::string_view contents);

@@ -166,12 +166,15 @@ std::istream& operator>>(std::istream& in, DataOwner& owner) {
   return in;
 }
 
-std::optional<DataOwner> owner_of(const fs::path& data) {
+std::optional<DataOwner> owner_of(const fs::path& data) try {
   const auto text = unsealed(kOwnerSuffix, read_file(data.string() + kOwnerSuffix).value_or(""));
   if (!text) return std::nullopt;
   DataOwner owner;
   std::istringstream(*text) >> owner;
   return owner;
+} catch (const FileError& error) {
+  if (!means_damage(error.code())) throw;
+  return std::nullopt;
 }
 
 void record_owner(const fs::path& data, const DataOwner& owner) {
