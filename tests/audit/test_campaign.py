@@ -33,6 +33,33 @@ def with_a_lost_run(events, answers):
     events.append({**acknowledgment, "nonce": 1, "run": 999})
 
 
+def with_other_maps(events, answers):
+    answers[:] = [a for a in answers if not a[3].startswith(("values", "gauges"))]
+    with_other_values(events, answers)
+
+
+def with_a_second_solver(events, answers):
+    events.append({**next(e for e in events if e["kind"] == "attached"), "nonce": 1})
+
+
+def with_an_abandoned_run(events, answers):
+    next(e for e in events if e["kind"] == "outcome" and not e["status"])["status"] = 3
+
+
+def with_a_run_shown_early(events, answers):
+    for place, (*asked, route, code, text) in enumerate(answers):
+        if code == 200 and route.startswith("attempts"):
+            answer = json.loads(text)
+            for attempt in answer["ended"]:
+                attempt["epoch"] = attempt.get("epoch", 0) + 1
+            answers[place] = *asked, route, code, json.dumps(answer)
+
+
+def with_a_statistic_left_out(events, answers):
+    *asked, route, code, text = next(a for a in answers if a[4] == 200 and "maps" in a[3])
+    answers.append((*asked, route.replace("statistics=", "statistics=p2,"), code, text))
+
+
 def test_a_restored_study_keeps_its_promises_and_a_false_record_does_not(tmp_path):
     if why_not_isolated():
         pytest.skip(why_not_isolated())
@@ -41,9 +68,11 @@ def test_a_restored_study_keeps_its_promises_and_a_false_record_does_not(tmp_pat
     assert play_apart(home, "2,1,1", options, faults, timeout=280).returncode == 0
 
     falsehoods = {"D34": with_other_values, "D8": with_a_stale_answer, "B9": with_a_lost_run}
+    falsehoods |= {"B13": with_other_maps, "D5": with_a_second_solver, "D3": with_an_abandoned_run}
+    falsehoods |= {"D1": with_a_run_shown_early, "D11": with_a_statistic_left_out}
     for row, falsify in falsehoods.items():
         record, false = Checker(home), shutil.copytree(home, tmp_path / row)
         falsify(record.events, record.answers)
         (false / "solvers.jsonl").write_text("".join(f"{json.dumps(e)}\n" for e in record.events))
         (false / "answers.pickle").write_bytes(b"".join(map(pickle.dumps, record.answers)))
-        assert any(violation.startswith(row) for violation in check(false)[0]), row
+        assert any(violation.startswith(f"{row} ") for violation in check(false)[0]), row
