@@ -134,6 +134,17 @@ def bad_sector_after_a_power_cut(lab, first="nothing"):
     reboot(lab, [host], 20)
 
 
+def item_and_spare_damaged(lab, how="sector"):
+    """Both copies of one item of one host's roster, by bad sectors or else by other contents."""
+    host = lab.hosts[-1]
+    host.power_off()
+    host.power_on()
+    for folder in host.dir, host.dir / "spare":
+        file = folder / f"roster/{host.ip}.joining"
+        os.setxattr(file, "user.bad_sector", b"0") if how == "sector" else file.write_text("?")
+    reboot(lab, [host], 20)
+
+
 def bad_sectors_meet_a_copy(lab):
     """Nobody knows of them until a host joins, and shards are copied to it."""
     spoil(lab, [rank["dir"] for rank in lab.ranks(pick(lab, "any"))], 1)
