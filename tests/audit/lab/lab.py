@@ -217,8 +217,10 @@ class Host:
         os.replace(f"{self.image}.new", self.image)
 
     def fill(self, but=0):
-        # Another fault may have cut its power.
+        # Another fault may have cut its power, or have unmounted its disk from the machine's own.
         with contextlib.suppress(OSError), open(self.home / "filler", "ab") as file:
+            if os.fstat(file.fileno()).st_dev == self.lab.home.stat().st_dev:
+                return
             piece = 1 << 28
             while piece >= 4096:
                 try:
