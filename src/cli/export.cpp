@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "api/export/file_seal.h"
 #include "cli/command.h"
 #include "cli/operate/original.h"
 #include "cli/operate/results.h"
@@ -48,6 +49,13 @@ bool keeps_maps_file(const study::StudyDirectory& directory) {
   const std::filesystem::path file = api::maps_file(directory);
   const std::string why = is_there(file) ? why_maps_cannot_be_written(directory) : "";
   if (why.empty()) return false;
+  if (!api::has_sound_seal(file)) {
+    throw UserError(
+        fmt::format("{} is damaged or has been changed, and cannot be written again, since {}.\n  "
+                    "Put it back from a "
+                    "backup, or let the study's owner give `quorra export` where the study ran.",
+                    file.string(), why));
+  }
   fmt::print(stderr,
              "warning: {} may lack the study's newest runs. It was left as it is, since {}.\n",
              file.string(), why);

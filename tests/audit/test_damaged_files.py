@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 import xarray
 
+import quorra
 from audit.lab.scenario import assert_promises_hold
 from support.cluster import ROOT, Cluster, merged, send_signal, wait_until, within
 from support.given_values import one_run
@@ -186,6 +187,26 @@ def test_damaged_maps_are_never_read_as_other_numbers(make_cluster):
         xarray.load_dataset(file)
     cluster.quorra("export")
     assert (xarray.load_dataset(file)["depth"].values == sound).all()
+
+
+@pytest.mark.parametrize("damage", ["index", "zeros", "label"])
+def test_damage_that_netcdf_does_not_see_is_mended(make_cluster, damage):
+    cluster = make_cluster(synthetic_study(8))
+    (cluster.home / "t.csv").write_text("gate\n" + "gate_0\ngate_1\n" * 4)
+    cluster.revise({"design": {"table": "t.csv"}})
+    cluster.run()
+    file = cluster.dir / "maps.nc"
+    sound, data = xarray.load_dataset(file), bytearray(file.read_bytes())
+    if damage == "index":  # a node of a B-tree loses one of its five entries
+        data[data.index(b"TREE\x01\x00\x05\x00") + 6] ^= 1
+    elif damage == "zeros":
+        start = data.index(sound["depth"].values.ravel()[:8].tobytes()) // 4096 * 4096 + 4096
+        data[start : start + 65536] = bytes(65536)
+    else:
+        data[data.index(b"gate_0", data.index(b"GCOL")) + 5] ^= 1
+    file.write_bytes(data)
+    with quorra.open(cluster.dir) as maps:
+        assert maps.equals(sound)
 
 
 def test_a_damaged_invitation_is_refused(make_cluster):

@@ -199,16 +199,18 @@ def test_a_batch_job_that_is_killed_is_drained_by_the_host_that_stays(site):
     assert n01.manifest() == [0, 1]
 
 
-def test_a_batch_job_that_is_killed_as_it_drains_comes_back_with_its_ranks(site):
+def test_a_batch_job_that_is_killed_as_it_drains_comes_back_with_its_ranks(site, faults):
+    site.environment |= faults.environment
     n01, n02 = site.add("n01", "n02")
     n01.must("up", site.file, "--host", "n01")
     job = lend(site, n02, "--ranks", 2)
     wait_until(lambda: len(n01.nodes("rank")) == 4, "its ranks")
     assert n01.is_replicated()
 
-    os.kill(only_child(job), signal.SIGTERM)
-    assert any(line.startswith("Moving") for line in job.stderr)
-    stop_drain(job)
+    with faults.during("rename", HOLD, "quorra_drain", ".duty"):  # before it retires anything
+        os.kill(only_child(job), signal.SIGTERM)
+        wait_until(faults.struck, "its drain")
+        assert stop_drain(job)
     wait_until(
         lambda: sum(node["role"] == "rank" for node in n01.status()["nodes"]) == 2,
         "its ranks to retire",

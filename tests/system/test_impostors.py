@@ -92,6 +92,7 @@ def test_stranger_who_passes_bytes_on_is_not_taken_for_a_coordinator(
         (tmp_path / "coordinators" / "dead").write_text(f"127.0.0.1:1 {url}\n")
         for name in ("secret", "authority.pem"):
             (tmp_path / name).write_bytes((study.dir / name).read_bytes())
+        (tmp_path / "secret").chmod(0o600)
         with pytest.raises(quorra.Unavailable, match="passes connections on"):
             Api.of_directory(tmp_path, patience=0).json("/v1/status")
 

@@ -146,3 +146,20 @@ def test_jobs_that_a_stop_could_not_cancel_are_not_forgotten(
 
     cluster.down()
     assert within(15, lambda: not slurm.jobs("pending,running")), slurm.jobs()
+
+
+def test_many_stops_by_a_program_that_does_not_wait_fail_no_run(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"runs": {"count": 1, "max_attempts": 2}})
+    script_solver(cluster, "hold()")
+
+    def held() -> set:
+        return set(cluster.dir.glob("runs/*/*/holding"))
+
+    for _ in range(16):
+        before, run = held(), cluster.start_run()
+        wait_until(lambda: held() - before or run.poll(), "a run")
+        assert run.poll() is None, said(cluster)
+        subprocess.run(["sh", "-c", f"kill {cluster.processes('launcher')[0]} {run.pid}"])
+        run.wait(60)
+    release(cluster)
+    cluster.run()

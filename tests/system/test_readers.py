@@ -14,7 +14,7 @@ import xarray
 import quorra
 from support import qgis_mesh
 from support.cluster import MakeCluster
-from support.given_values import play_ids
+from support.given_values import ONE_RANK, play_ids
 from support.viewer import page_link
 
 
@@ -174,3 +174,18 @@ def test_a_dataset_keeps_its_epoch_when_ranks_join(make_cluster: MakeCluster) ->
     cluster.quorra("server", "--ranks", 4)
     cluster.wait_for(has_spread, "the new ranks to have shards")
     assert np.array_equal(maps.depth_max.values.ravel(), values[:150].max(axis=0))
+
+
+def test_an_earlier_exports_pyramids_are_not_shown(make_cluster: MakeCluster) -> None:
+    study = {"cells": 4096, "steps": 1, "mesh": {"shape": [64, 64]}, **ONE_RANK}
+    cluster = make_cluster(study).up()
+    tiff, small = cluster.home / "flood.tif", cluster.home / "small.raw"
+    for run in 0, 1:
+        with quorra.attach(np.arange(4096), dir=cluster.dir, run=run) as attempt:
+            attempt.send("depth", 0, np.full(4096, run + 1.0))
+        cluster.quorra("export", tiff, "--percentile", 99)
+        if run == 0:  # as ArcGIS and QGIS build them
+            subprocess.check_call(["gdaladdo", "-q", "-ro", tiff, "2"])
+    zoomed_out = ["-q", "-of", "ENVI", "-b", "1", "-outsize", "50%", "50%"]
+    subprocess.check_call(["gdal_translate", *zoomed_out, tiff, small])
+    assert np.fromfile(small, "f4")[0] == 2

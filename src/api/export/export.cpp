@@ -11,6 +11,7 @@
 
 #include "api/client/access.h"
 #include "api/client/decoding.h"
+#include "api/export/file_seal.h"
 #include "api/export/flat_maps.h"
 #include "api/export/gauges.h"
 #include "api/reader/map_reader.h"
@@ -62,6 +63,8 @@ class Draft {
   // For libraries that take only a path.
   fs::path path() const { return fmt::format("/proc/self/fd/{}", file_.get()); }
 
+  void seal() const { append_seal(file_.get()); }
+
   void move_into_place() const {
     if (fsync(file_.get()) != 0) throw std::runtime_error(error_text());
     fs::rename(reach(name_), reach(final_));
@@ -72,6 +75,12 @@ class Draft {
   const fs::path final_;
   const Descriptor file_;
 };
+
+// A GIS would go on showing them, from the file that is about to be replaced.
+void set_pyramids_aside(const fs::path& tiff) {
+  const fs::path pyramids = tiff.string() + ".ovr";
+  if (is_there(pyramids)) fs::rename(reach_name(pyramids), reach_name(pyramids.string() + ".old"));
+}
 
 struct Format {
   decltype(&create_netcdf) create;
@@ -483,6 +492,8 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   const auto file = format.create(draft.path(), contents);
   BlockFetcher(contents, plan_blocks(contents, layout), *file, options.progress).run(directory);
   file->close();
+  if (!format.flat) draft.seal();
+  if (format.create == create_geotiff) set_pyramids_aside(options.file);
   if (as_xdmf) fs::remove(reach(options.file));  // it describes other arrays
   draft.move_into_place();
   if (as_xdmf) replace_file(fs::absolute(options.file), xdmf_text(contents, arrays.filename()));
@@ -515,6 +526,7 @@ std::string bookmark_in_maps_file(const study::StudyDirectory& directory, const 
                                   const RunSummary& summary) {
   guard_against_strangers();
   calm_hdf5();
+  if (!has_sound_seal(maps_file(directory))) return "";
   return netcdf_bookmark(maps_file(directory), digest_of_sources(directory, study, summary));
 }
 

@@ -64,7 +64,7 @@ struct RunSummary {
   std::vector<RunId> failed;  // ascending
   QUORRA_FIELDS(planned_runs, failed)
 };
-// The bookmark of the epoch that maps_file() holds. Empty unless the file has every field and
+// The bookmark of the epoch that maps_file() holds. Empty unless it is sound, has every field and
 // percentile, and was made from this very summary, study file, table and mesh.
 std::string bookmark_in_maps_file(const study::StudyDirectory& directory, const study::Study& study,
                                   const RunSummary& summary);

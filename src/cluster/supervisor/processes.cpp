@@ -31,12 +31,13 @@ constexpr auto kSoundLife = 3s;  // a node that lived this long is restarted at 
 constexpr auto kGraceOfServers = 5s;
 constexpr auto kGraceOfLauncher = 20s;
 constexpr auto kGraceOfOverseers = 45s;
+constexpr auto kTimeToPassAStopOn = 1s;
 
 std::atomic<bool> stop_requested;
 std::atomic<pid_t> stop_requester;  // 0 for the kernel
 
 void request_stop(int number, siginfo_t* signal, void* /*context*/) {
-  if (!stop_requested) stop_requester = signal->si_pid;
+  stop_requester = signal->si_pid;
   stop_requested = true;
   eventfd_write(stop_event(), 1);
   if (number == SIGINT) std::signal(SIGINT, SIG_DFL);
@@ -126,13 +127,21 @@ const std::atomic<bool>& catch_stop_signals() {
   return stop_requested;
 }
 
-bool stop_may_be_a_jobs() {
-  const pid_t sender = stop_requester;
+static bool may_be_a_job(pid_t sender) {
   if (sender == 0) return false;
   if (::kill(sender, 0) != 0) return errno == ESRCH;
   const auto environment = try_read_file(fmt::format("/proc/{}/environ", sender));
   return command_line_of(sender).empty() ||  // a zombie
          environment.value_or("").find("QUORRA_JOB=") != std::string::npos;
+}
+
+bool stop_may_be_a_jobs() {
+  // If `quorra run` was told to stop as well, it passes that on in a moment.
+  const auto deadline = std::chrono::steady_clock::now() + kTimeToPassAStopOn;
+  for (; may_be_a_job(stop_requester); std::this_thread::sleep_for(20ms)) {
+    if (std::chrono::steady_clock::now() > deadline) return true;
+  }
+  return false;
 }
 
 std::optional<int> local_pid(const Roster& roster, const std::string& name) {

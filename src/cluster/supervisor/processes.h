@@ -19,8 +19,9 @@ namespace quorra::cluster {
 const std::atomic<bool>& catch_stop_signals();
 // A descriptor that becomes readable, for good, when that flag is set.
 int stop_event();
-// Whether the first such signal came from one of a launcher's jobs, or from a process that has
-// gone. Quorra's own commands, and batch systems, wait for what they stop.
+// Whether the latest such signal came from one of a launcher's jobs, or from a process that has
+// gone. If so it waits a second for another. Quorra's own commands, and batch systems, wait for
+// what they stop.
 bool stop_may_be_a_jobs();
 
 // The pid of the node (or, for kRunLock, of `quorra run`), if it is running on this machine.

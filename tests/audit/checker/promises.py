@@ -133,14 +133,20 @@ def study_goes_on(history: History) -> Iterator[str]:
             yield f"run {run['run']} was begun, and is {run['state']} in the end"
 
 
+def _shown(answer: Event) -> list[object]:
+    return [answer.get(key) for key in ("epoch", "manifest", "field", "step", "cells", "values")]
+
+
 def refuses_without_copies(history: History) -> Iterator[str]:
     """With no copy of a shard, nothing is acknowledged or shown, and the status says what to do."""
     for outage in history["outage"]:
         began, ended = outage["began"], outage["at"]
         if (history.first_acknowledgment_begun_after(began) or ended) < ended:
             yield "a run was acknowledged while shards had no copy"
+        # The leader keeps an answer for 3 s, and needs no copy to give the same again.
+        known = [_shown(answer) for answer in history["answer"] if began - 4 < answer["at"] < began]
         for answer in history["answer"]:
-            of_cells = "cells" in answer and answer["runs"]
+            of_cells = "cells" in answer and answer["runs"] and _shown(answer) not in known
             if of_cells and began < answer["asked"] < answer["at"] < ended:
                 yield f"a map of epoch {answer['epoch']} was shown while shards had no copy"
         text = outage["explanation"]
