@@ -167,6 +167,15 @@ TEST(OutOfReach, RunsGoRoundSeveralHostsIfSolversReachAnother) {
   }
 }
 
+// The only ranks that solvers reach share a host, so one holder must stay where it is.
+TEST(OutOfReach, ShardWhoseHoldersAreAllShedAtOnceGetsANewPrimary) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    SimulatedStudy study({.seed = seed, .ranks = 6, .ranks_per_host = 2, .shards = 12});
+    begin(study);
+    EXPECT_TRUE(study.finish(launch_cut_off(study, 2, {2, 3, 4, 5})).counted);
+  }
+}
+
 TEST(OutOfReach, RunWhoseValuesNeverArriveIsGivenUpAtLast) {
   for (const bool unbuffered : {false, true}) {
     SimulatedStudy study({.step_timeout = 1min});
