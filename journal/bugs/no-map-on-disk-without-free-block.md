@@ -15,7 +15,7 @@ file's room was taken as soon as it was given up. A node that restarted could no
 - The roster's items and the coordinators' addresses are overwritten in place if they cannot be replaced, and a directory that is in place keeps its `origin`.
 
 We did not let a leader read without etcd's word: that is what keeps answers right when more disks are lost than `replicas` allows. Where `fallocate` does not work,
-or overwriting needs room, there is only the spare file. That remains a known issue. Its cure would be a takeover that writes nothing, which needs its own proof.
+or overwriting needs room, there is only the spare file. [A later fix](new-leader-shows-no-map-if-ranks-cannot-write.md) covers a change of leader there.
 
 **Cost.** 1 MB of disk for each rank, and a trial write of 1 MB at each start of etcd. A member in memory holds up to three 64 MB logs there until it next starts, and forgets when its manager ends.
 A start on a full disk does not expose an older copy that is later written over the same files.

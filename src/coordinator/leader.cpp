@@ -152,6 +152,7 @@ void Leader::step() {
   if (rivals_.is_behind_a_solver(context_.ledger)) attempts_.turn_away_those_ahead();
   if (takeover_.complete()) step_after_takeover();
   if (resigned_) return;
+  standstill_.step();
   const bool proving = readers_.step(++sequence_);
   if (takeover_.complete() && founded()) direct_ranks(voter_check_.wants_reports() || proving);
 }
@@ -277,7 +278,7 @@ void Leader::yield_if_without_quorum() {
   const auto is_reached = [this](const RankName& voter) {
     const RankView& rank = sessions_.at(voter);
     return rank.channel_id != 0 &&
-           (!rank.report.problem.empty() ||
+           (!rank.report.problem.empty() || rank.report.ledger_refused ||
             (sessions_.promised(rank) && rank.report.head.index >= head_with_quorum_));
   };
   const auto is_alive = [&](const RankName& voter) {
@@ -302,10 +303,7 @@ void Leader::yield_if_without_quorum() {
 }
 
 std::string Leader::waiting_for() const {
-  const auto cannot_vote = [](const RankView& rank) {
-    return rank.channel_id != 0 && rank.report.ledger_refused;
-  };
-  if (const auto full = ranks_that(sessions_.views(), cannot_vote);
+  if (const auto full = ranks_that(sessions_.views(), std::mem_fn(&RankView::cannot_write_ledger));
       !full.empty() && (!context_.serving() || published_index() < context_.ledger.head().index)) {
     return fmt::format(
         "room on the disks of {}, which cannot write the ledger. Make some, or raise the quota",
@@ -450,7 +448,7 @@ void Leader::describe(Health& health) const {
   health.leading = true;
   health.waiting_for = waiting_for();
   if (health.waiting_for.empty()) health.waiting_for = missing_link();
-  health.serving = context_.serving();
+  health.serving = readers_.may_show();
   health.term = context_.term;
   health.replicas = context_.copies_wanted();
   health.published = published_index();
@@ -458,7 +456,7 @@ void Leader::describe(Health& health) const {
   health.committed = context_.published().at(health.epoch).runs;
   // Whoever waits for this goes on to take a rank or a host away.
   health.fully_replicated =
-      health.serving && placement_.fully_replicated() && placement_.spans_hosts() &&
+      context_.serving() && placement_.fully_replicated() && placement_.spans_hosts() &&
       voters_.settled() &&
       std::ranges::all_of(context_.appended().loads(), [this](const auto& holder) {
         return sessions_.at(holder.first).up() && sessions_.at(holder.first).channel_id != 0;

@@ -58,7 +58,8 @@ class Leader {
   RankSessions sessions_{context_};
   Takeover takeover_;
   Sequencer sequencer_{context_, sessions_, etcd_};
-  Readers readers_{context_, sessions_, sequencer_, etcd_};
+  Standstill standstill_{context_, sessions_, takeover_};
+  Readers readers_{context_, sessions_, sequencer_, standstill_, etcd_};
   Attempts attempts_{context_, sessions_, sequencer_};
   Epochs epochs_{context_, sessions_, sequencer_, attempts_};
   Placement placement_{context_, sessions_, sequencer_};

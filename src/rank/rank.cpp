@@ -98,6 +98,7 @@ class RankNode : public Rank {
                          std::tie(lead_.term, lead_.confirmation_round)) {
                        lead_ = lead;
                      }
+                     if (lead.question != 0) question_ = lead.question;
                      last_report_.clear();
                      context_.changed();
                    },
@@ -354,6 +355,7 @@ class RankNode : public Rank {
     wire::Report report{.promised = replica_.synced_promise(),
                         .confirmation_round =
                             lead_.term == replica_.synced_promise() ? lead_.confirmation_round : 0,
+                        .question = question_,
                         .head = context_.ledger.head(),
                         .persisted = replica_.persisted(),
                         .promised_while_empty = replica_.promises_while_empty(),
@@ -452,6 +454,7 @@ class RankNode : public Rank {
 
   std::string problem_;
   wire::Lead lead_;  // the latest
+  uint64_t question_ = 0;
   bool caught_up_ = false;
   ProposalId refused_ = 0;
   std::vector<Epoch> inherited_pins_;

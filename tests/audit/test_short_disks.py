@@ -242,6 +242,27 @@ def test_maps_can_be_read_after_restarts_without_a_free_block(tmp_path, mount, q
         assert check_live(study) == [0, 1, 2, 3]
 
 
+def test_a_new_leader_shows_maps_though_no_rank_can_write_its_ledger(make_faulty_cluster, faults):
+    study = make_faulty_cluster(synthetic_study(8)).up()
+    play(study, range(3))
+    time.sleep(3)  # until the ledger is quiet
+    with faults.during("write", EDQUOT, "quorra", "/marks"):
+        for names in (["coordinator-0"], ["etcd-0", "coordinator-0"]):
+            term = study.status()["term"]
+            for name in names:
+                for pid in study.processes(name):
+                    send_signal(pid, signal.SIGKILL)
+
+            def is_shown(before=term) -> bool:
+                return study.status().get("term") != before and map_status(study) == 200
+
+            assert within(30, is_shown, pause=1), study.status()
+            assert check_live(study) == [0, 1, 2]
+            assert "room on the disks" in study.status()["waiting_for"]
+    play(study, [3])
+    assert check_live(study) == [0, 1, 2, 3]
+
+
 def test_an_extension_is_refused_if_its_kept_values_do_not_fit(
     tmp_path: Path, mount: Mount
 ) -> None:

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "coordinator/log/sequencer.h"
+#include "coordinator/log/standstill.h"
 
 namespace quorra::coordinator {
 
@@ -12,12 +13,17 @@ namespace quorra::coordinator {
 // keeps the readers' pins.
 class Readers {
  public:
-  Readers(LeaderContext& context, const RankSessions& sessions, const Sequencer& sequencer,
-          EtcdLedger& etcd)
-      : context_(context), sessions_(sessions), sequencer_(sequencer), etcd_(etcd) {}
+  Readers(LeaderContext& context, RankSessions& sessions, const Sequencer& sequencer,
+          const Standstill& standstill, EtcdLedger& etcd)
+      : context_(context),
+        sessions_(sessions),
+        sequencer_(sequencer),
+        standstill_(standstill),
+        etcd_(etcd) {}
   // Turns away the readers that still wait.
   ~Readers();
 
+  bool may_show() const { return context_.serving() || standstill_.is_likely(); }
   // The reader waits until `ticket` is published.
   void add(Coordinator::Reader reader, Sequencer::Ticket ticket);
   // Returns true if a round of confirmation has begun. Every rank must then be sent a directive
@@ -48,8 +54,9 @@ class Readers {
   bool enough_echo(uint64_t sequence) const;
 
   LeaderContext& context_;
-  const RankSessions& sessions_;
+  RankSessions& sessions_;
   const Sequencer& sequencer_;
+  const Standstill& standstill_;
   EtcdLedger& etcd_;
   std::vector<Waiting> waiting_;
   std::optional<Round> round_;

@@ -26,6 +26,8 @@ class Takeover {
   bool complete() const { return stage_ == Stage::kComplete; }
   // The study looks new, but only a coordinator on the host that created it may found it.
   bool needs_founder() const;
+  // There are signs that more was published than this leader knows to be.
+  bool knows_of_more() const;
   const std::string& waiting_for() const { return waiting_for_; }
 
  private:

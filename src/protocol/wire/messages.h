@@ -222,8 +222,9 @@ struct Hello {
 struct Lead {
   Term term = 0;
   uint64_t confirmation_round = 0;  // for the rank to echo
+  uint64_t question = 0;            // likewise, if not 0, even if it cannot sync its promise
   Bytes filler;                     // in the first on a link: see kFullPacket
-  QUORRA_FIELDS(term, confirmation_round, filler)
+  QUORRA_FIELDS(term, confirmation_round, question, filler)
 };
 
 // Asks a rank for its ledger, during a takeover.
@@ -351,6 +352,7 @@ struct Report {
   Term promised = 0;                       // synced
   uint64_t confirmation_round = 0;         // of the last Lead in that term
   uint64_t sequence = 0;                   // of the last Directive in that term
+  uint64_t question = 0;                   // of the last Lead that had one, in any term
   Head head;                               // its ledger in memory, to which the rest refers
   Head persisted;                          // its ledger on disk
   std::vector<Term> promised_while_empty;  // every synced promise, if `head` has no entry
@@ -379,11 +381,11 @@ struct Report {
   protocol::History history;
   RankStats stats;
   bool heartbeat = false;  // it was not asked for, and only its sequence, history and stats are new
-  QUORRA_FIELDS(promised, confirmation_round, sequence, head, persisted, promised_while_empty,
-                caught_up, holdings, whole, handoffs, handoffs_shut, folded, prepared, refused,
-                record_budget, record_bytes_per_run, most_senders, most_primaries, without_memory,
-                overflow_spent, disk_exhausted, ledger_refused, room_for_copies, without_room,
-                unreachable, problem, history, stats, heartbeat)
+  QUORRA_FIELDS(promised, confirmation_round, sequence, question, head, persisted,
+                promised_while_empty, caught_up, holdings, whole, handoffs, handoffs_shut, folded,
+                prepared, refused, record_budget, record_bytes_per_run, most_senders,
+                most_primaries, without_memory, overflow_spent, disk_exhausted, ledger_refused,
+                room_for_copies, without_room, unreachable, problem, history, stats, heartbeat)
 };
 
 // The rank computes on the test payload, syncs it to its disk, and sends the message back without

@@ -14,6 +14,10 @@ void await_disks_named(SimulatedStudy& study) {
               [&] { return study.complaint().find("room on the disks") != std::string::npos; });
 }
 
+void free_disks(SimulatedStudy& study) {
+  for (RankMachine& rank : study.ranks) rank.disk().capacity = rank.disk().quota = UINT64_MAX;
+}
+
 void expect_ranks_stay_up(SimulatedStudy& study) {
   for (int second = 0; second < 60; ++second) {
     study.world.run_for(1s);
@@ -81,11 +85,100 @@ TEST(ShortDisks, NewLeadersShowMapsOnWhollyFullDisks) {
 }
 
 TEST(ShortDisks, NewLeadersShowMapsWhereNoRoomCanBeSetAside) {
-  known_issue("a takeover must write to most ranks' ledgers", [] {
+  for (const uint32_t ranks : {1, 2, 3, 5}) {
+    for (const uint32_t with_room : {0, 1}) {
+      SCOPED_TRACE(testing::Message() << ranks << " ranks, " << with_room << " with room");
+      SimulatedStudy study({.ranks = ranks, .replicas = std::min(ranks, 2u)});
+      study.complete_runs(0, 3);
+      study.world.run_for(5s);
+      for (uint32_t i = with_room; i < ranks; ++i) study.ranks[i].disk().quota = 0;
+      Solver& solver = study.launch(3);
+      study.world.run_for(5s);
+      const Snapshot before = study.query();
+      for (const bool etcd_forgets : {false, true, false}) {
+        study.leader()->start();
+        if (etcd_forgets) study.etcd.forget_everything();
+        study.world.run_for(30s);
+        EXPECT_EQ(study.query().maps, before.maps);
+      }
+
+      free_disks(study);
+      if (!study.finish(solver).counted) study.complete_runs(3, 4);
+      study.complete_runs(4, 6);
+      study.await_rest();
+    }
+  }
+}
+
+// The others have gone on without the full rank. It has no way to know, so its word is not enough.
+TEST(ShortDisks, FullRankDoesNotVouchForAStudyThatHasLeftItBehind) {
+  for (const bool old_disk : {false, true}) {
+    SimulatedStudy study({.ranks = 3, .high_water_mark_rises = false});
+    study.complete_runs(0, 3);
+    study.world.run_for(5s);
+    study.fabric.isolate(study.ranks[0].node().address());
+    const SimulatedDisk::Image old = study.ranks[1].disk().durable_image();
+    study.complete_runs(3, 4);
+
+    for (CoordinatorMachine& machine : study.coordinators) machine.node().cut_power();
+    study.etcd.forget_everything();
+    study.world.run_for(10s);  // it gives up its link, and so never gets what was on the way
+    study.fabric.heal();
+    study.ranks[1].cut_power();
+    study.ranks[2].cut_power();
+    if (old_disk) {
+      study.checker.harm(study.ranks[1]);
+      study.ranks[1].swap_disk(old);
+    }
+    for (RankMachine& rank : study.ranks) rank.disk().quota = 0;
+    if (old_disk) study.ranks[1].start();
+    study.coordinators[0].start();
+    EXPECT_FALSE(study.try_view(30s));
+
+    free_disks(study);
+    study.start_all();
+    EXPECT_THAT(study.query().manifest, SizeIs(4));
+  }
+}
+
+// The checker judges every view, while leaders come and go and the ledgers fill at any moment.
+TEST(ShortDisks, NoLeaderShowsAnOldLedgerAsDisksFillAndEmpty) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedStudy study({.seed = seed,
+                          .ranks = uint32_t(2 + seed % 4),
+                          .coordinators = 3,
+                          .runs = 30,
+                          .high_water_mark_rises = false});
+    World& world = study.world;
+    study.complete_runs(0, 2);
+    for (RunId run = 2; run < 24; ++run) {
+      study.launch(run);
+      world.run_for(world.below(world.chance(0.5) ? 30 : 1000) * 1ms);
+      study.fabric.heal();
+      for (RankMachine& rank : study.ranks) {
+        rank.disk().quota = world.chance(0.6) ? 0 : UINT64_MAX;
+        if (world.chance(0.1)) study.fabric.isolate(rank.node().address());
+        if (world.chance(0.05)) rank.start();
+      }
+      if (world.chance(0.3)) study.etcd.forget_everything();
+      if (CoordinatorMachine* leader = study.leader(); leader && world.chance(0.6)) leader->start();
+      study.try_view(8s);
+    }
+    study.fabric.heal();
+    free_disks(study);
+    study.complete_runs(24, 26);
+    study.query();
+  }
+}
+
+TEST(ShortDisks, StudyResumesToShowMapsWhereNoRoomCanBeSetAside) {
+  known_issue("ranks that have rebooted must write before they are believed", [] {
     SimulatedStudy study({.ranks = 3});
     study.complete_runs(0, 3);
+    study.cut_all_power();
     for (RankMachine& rank : study.ranks) rank.disk().quota = 0;
-    study.leader()->start();
+    study.start_all();
     study.query();
   });
 }
@@ -165,10 +258,6 @@ void tighten_disks(SimulatedStudy& study) {
     const uint64_t limit = disk.used_bytes() + study.world.below(4 * study.shape.disk_reserve);
     (study.world.chance(0.3) ? disk.quota : disk.capacity) = study.world.chance(0.2) ? 0 : limit;
   }
-}
-
-void free_disks(SimulatedStudy& study) {
-  for (RankMachine& rank : study.ranks) rank.disk().capacity = rank.disk().quota = UINT64_MAX;
 }
 
 Shape tight_shape(uint64_t seed) {
