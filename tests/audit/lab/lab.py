@@ -700,4 +700,5 @@ class Lab:
         sh("cp", self.client.dir / "maps.nc", self.home, check=False)
         (self.home / "facts.json").write_text(json.dumps(facts))
         for host in self.everyone:
-            sh("cp", "-rT", host.dir / "logs", self.home / f"logs-{host.name}", check=False)
+            logs = host.dir / "logs", self.home / f"logs-{host.name}"
+            sh("env", "-u", "LD_PRELOAD", "cp", "-rT", *logs, check=False)  # past bad sectors

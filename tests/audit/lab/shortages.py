@@ -90,10 +90,12 @@ def launchers_quota_spent(lab, but=0, seconds=25):
 
 
 def spoil(lab, folders, share):
-    """Never both a file of the study's directory and its spare."""
+    """Never both a file of the study's directory and its spare or twin."""
     for file in (file for folder in folders for file in Path(folder).rglob("*")):
         twin = Path(str(file).replace("/study/spare/", "/study/"))
         twin = twin if twin != file else Path(str(file).replace("/study/", "/study/spare/"))
+        if file.parent.name == "witness":
+            twin = file.with_suffix("") if file.suffix == ".twin" else Path(f"{file}.twin")
         with contextlib.suppress(FileNotFoundError):
             if twin.exists() and "user.bad_sector" in os.listxattr(twin):
                 continue
