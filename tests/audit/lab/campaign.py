@@ -63,6 +63,27 @@ STUDIES = {
         runs_are_not_stored failovers_are_quick""",
     "readers": "2,1,1 seconds=3 page_in_a_storm servers_go_back_unannounced other_releases",
     "batch": "2,1,1 seconds=3,shared=1,packed=1,count=150 jobs_cancelled",
+    "unequal": """4,1,1 seconds=3,count=400 power:1:old power:1:empty
+        old_disk_among_the_ignorant:cut ranks_go_back:etcd blackout:old host_gone:1""",
+    "unequal-triple": """3,2,1 seconds=3,count=400,replicas=3,data_dir=1 power:1:old blackout:empty
+        old_disk_among_the_ignorant:off cut:1:servers restored gone_and_remedied:1""",
+    "old-folders": """1,1,1 seconds=3,count=300 ranks_go_back ranks_go_back:etcd
+        gone_as_another_restarts""",
+    "full-disks": """2,2,2 seconds=3,count=200 leaders_lost_on_full_disks:4 full_then_blackout
+        maps_as_disks_run_short_in_turn""",
+    "no-reserve": """2,2,2 seconds=3,worn_disks=1,no_reserve=1,count=200
+        leaders_lost_on_full_disks:70""",
+    "pins": "2,1,1 seconds=3,count=250,checkpoint_log_ratio=50 pin_outlasts_moves",
+    "little-memory": "2,2,2 seconds=3,cells=100000,bare=1,host_mb=700,count=120 memory_is_kept",
+    "links": """2,2,2 seconds=3,count=400 link_cut_and_leader_lost narrow_path:2:3
+        link_cut_and_leader_lost:third again_and_again:disk again_and_again:pause:leader
+        again_and_again:kill""",
+    "compound": """2,2,2 seconds=3,count=400,failing_calls=1,worn_disks=1 calls_fail+storm:25
+        locks_dropped+blackout bad_sectors:2+leaders_lost:3 quota_spent:3:rank+etcd_forgets
+        stop_and_resume:power+locks_dropped calls_fail+leaders_lost:8""",
+    "steered-restore": """2,1,1 seconds=2,count=300,trend=1,max_attempts=4,tls=true
+        cancelled_in_a_storm restored cancelled_in_a_storm+etcd_forgets largest_runs_fail:0.4
+        power:1:old extended_unawares:700""",
     "crowd": """16,16,16 seconds=30,cells=3000,concurrency=300,count=2400
         storm:20:y blackout leaders_lost:2 power:any:old one_rank_is_slow""",
 }
