@@ -147,6 +147,15 @@ def item_and_spare_damaged(lab, how="sector"):
     reboot(lab, [host], 20)
 
 
+def bad_sector_in_a_lock(lab, folder="locks"):
+    """Then its rank is killed, and must be restarted. Another folder is the control."""
+    host = lab.hosts[0]
+    os.setxattr(next(host.dir.glob(f"{folder}/rank-0*")), "user.bad_sector", b"0")
+    host.signal(SIGKILL, "rank-0")
+    sleep(2)
+    lab.wait(lambda: host.pids("rank-0"), "D26: the rank to be restarted", 20)
+
+
 def bad_sectors_meet_a_copy(lab):
     """Nobody knows of them until a host joins, and shards are copied to it."""
     spoil(lab, [rank["dir"] for rank in lab.ranks(pick(lab, "any"))], 1)
