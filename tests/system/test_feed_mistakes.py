@@ -90,6 +90,24 @@ def test_delete_leaves_the_solvers_inputs_alone(make_cluster: MakeCluster) -> No
         assert (inputs / "terrain.h5").exists(), f"run {run} deleted the study's terrain"
 
 
+def test_delete_without_a_command_spares_the_steps_that_were_left_out(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster, one_step = make_cluster(KEPT).up(), make_cluster(KEPT | {"steps": 1}).up()
+    cases = [(cluster, "2:", "01"), (cluster, "::2", "13"), (one_step, "last", "0123")]
+    for run, (study, steps, left) in enumerate(cases):
+        for step in range(5):
+            write_mesh(folder_of(study, run) / f"out-{step}.xdmf", TRUE[0])
+        done = feed(study, run, f"--field=depth=out-*.xdmf:H@{steps}", "--delete")
+        assert run in counted_runs(study), done.stderr
+        names = {f"out-{step}.{suffix}" for step in left for suffix in ("xdmf", "h5")}
+        assert set(os.listdir(folder_of(study, run))) == names
+    with h5py.File(all_steps := folder_of(one_step, 0) / "out.h5", "w") as file:
+        file["depth"] = TRUE
+    feed(one_step, 0, "--field=depth=out.h5@last", "--delete")
+    assert 0 in counted_runs(one_step) and all_steps.exists()
+
+
 @pytest.mark.parametrize("name, numbers", [("flood2d-", (1, 2, 3)), ("case1.", (9, 10, 11))])
 def test_steps_keep_their_order_whatever_precedes_their_numbers(
     make_cluster: MakeCluster, name: str, numbers: tuple[int, ...]

@@ -248,7 +248,9 @@ def _feed(job: dict[str, Any], sender: Sender) -> None:
     sharing.note_sent()
     sender.finish(all_sources)
     # Files that were there already may be the only copy of a run, so they stay until it counts.
-    for series in sources:
+    for series, its_own in sources.items():
+        if not job["command"]:
+            series.spare_all_but({path for one in its_own for path in {*one.taken} - one.left_out})
         try:
             series.delete_spent()
         except (BadInput, OSError) as error:

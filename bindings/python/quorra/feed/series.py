@@ -113,6 +113,7 @@ class Series:
         self._done: dict[Path, int] = {}  # in order, with the times at which they were written
         self._stamps: dict[Path, tuple[int, int] | None] = {}  # None once deleted
         self._spent: set[Path] = set()  # to be deleted
+        self._sent_from: dict[Path, set[Path]] = {}  # each file read, and those with its values
         self._there_before = _files_near(pattern) if delete and since else set()
         self._last_parts: list[Part] = []
         self._growing: selafin.Progress | None = None
@@ -155,6 +156,11 @@ class Series:
                 f"{last} is older than {first}, so it may be left from another run.\n  Keep old "
                 "output out of the study's templates."
             )
+
+    def spare_all_but(self, sent: Collection[Path]) -> None:
+        """Keeps the other files of the series from being deleted, and those with their values."""
+        for path in self._sent_from.keys() - sent:
+            self._spent -= self._sent_from[path]
 
     def delete_spent(self, others: Collection[Series] = ()) -> None:
         """Deletes what has been sent, unless one of `others` has yet to read it."""
@@ -234,6 +240,7 @@ class Series:
         read = {path} | own | {one.file for one in parts if one.array in self._arrays}
         self._stamps |= {file: _stamp(file) for file in read if file not in self._stamps}
         self._done[path] = path.stat().st_mtime_ns
+        self._sent_from[path] = sent_from
         self._last_parts = parts
         shown_again = {one.file for one in parts if shown[one] > 1} - sent_from
         spent = ({path} | own) - {one.file for one in later_parts} - shown_again

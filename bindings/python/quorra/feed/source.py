@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import functools
 import re
+from pathlib import Path
 from typing import Any, Callable, Iterator
 
 import numpy as np
@@ -27,6 +28,8 @@ class Source:
 
     Attributes:
         centres: those of the first step that it has given, if its files say and they matter.
+        taken: the files from which it has given a step, in order.
+        left_out: the files that have a step which it has not given.
     """
 
     def __init__(
@@ -48,6 +51,8 @@ class Source:
         self.steps: int = field["steps"]
         self.only_last = bool(parts["last"])
         self.centres: Any = None
+        self.taken: list[Path] = []
+        self.left_out: set[Path] = set()
         self._norm = bool(parts["norm"])
         self._component = int(parts["component"]) if parts["component"] else None
         names = parts["norm"].split(",") if self._norm else [parts["array"] or self.field]
@@ -69,7 +74,11 @@ class Source:
         for arrays in zip(*map(output.steps, self._wanted), strict=True):
             self._seen += 1
             if not (self.only_last or self._seen - 1 in self._chosen):
+                self.left_out.add(output.path)
                 continue
+            if self.only_last and self.taken:
+                self.left_out.add(self.taken.pop())
+            self.taken.append(output.path)
             self._times.add(arrays[0])
             self._check_cells(output, arrays[0])
             if self.only_last:  # its file may be gone by the end
