@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import os
 import re
+import tempfile
 from pathlib import Path
 from typing import Any, Iterator
 from xml.etree import ElementTree
@@ -12,7 +14,9 @@ from xml.etree import ElementTree
 import numpy as np
 
 from quorra.errors import BadInput
+from quorra.feed import vtk_xml
 from quorra.feed.output import Output, Part, Step, Wanted
+from quorra.feed.vtk_xml import GHOSTS
 
 PIECED_SUFFIXES = (".pvtu", ".pvtp", ".pvti", ".pvtr", ".pvts")
 SUFFIXES = (".vtk", ".vtu", ".vtp", ".vti", ".vtr", ".vts", *PIECED_SUFFIXES)
@@ -80,21 +84,29 @@ def _centres(data: Any, place: int) -> Any:
     return np.array(vtk_to_numpy(points.GetOutput().GetPoints().GetData()))
 
 
-def _keep_owners_values(whole: Any, piece: Any) -> None:
-    """VTK joins the pieces of a grid by laying each over those before, with its halo."""
-    from vtkmodules.util.numpy_support import vtk_to_numpy
+def _owned_rows(whole: Any, piece: Any, extent: str, place: int) -> tuple[Any, Any]:
+    """The rows that a grid's piece owns, within `extent`, and where the whole has them."""
+    extents = whole.GetExtent(), piece.GetExtent(), extent.split() or piece.GetExtent()
+    (origin, end), (first, last), (low, high) = (
+        np.array(one, int).reshape(3, 2).T for one in extents
+    )
+    extra = place == _POINTS
+    shape, sizes, spans = (
+        np.maximum(one + extra, 1) for one in (end - origin, last - first, high - low)
+    )
+    at = np.indices(sizes[::-1]).reshape(3, -1)[::-1].T + first
+    own = ((at >= low) & (at < low + spans) & (at >= origin) & (at < origin + shape)).all(axis=1)
+    if (ghosts := _array(piece, place, GHOSTS)) is not None:
+        own &= ghosts & _DUPLICATE == 0
+    return np.flatnonzero(own), np.ravel_multi_index(tuple((at[own] - origin).T[::-1]), shape[::-1])
 
-    (origin, end), (first, last) = (np.reshape(one.GetExtent(), (3, 2)).T for one in (whole, piece))
-    for place, extra in (_CELLS, 0), (_POINTS, 1):
-        if (ghosts := _array(piece, place, "vtkGhostType")) is None or not len(ghosts):
-            continue
-        sizes, shape = (np.maximum(span + extra, 1)[::-1] for span in (last - first, end - origin))
-        own = ghosts & _DUPLICATE == 0
-        at = np.indices(sizes).reshape(3, -1)[:, own] + (first - origin)[::-1, None]
-        table = whole.GetAttributes(place)
-        for array in (one for i in range(table.GetNumberOfArrays()) if (one := table.GetArray(i))):
-            values = _array(piece, place, array.GetName())
-            vtk_to_numpy(array)[np.ravel_multi_index(tuple(at), shape)] = values[own]
+
+def _masked(data: Any, place: int, name: str) -> Any:
+    values, ghosts = _array(data, place, name), _array(data, place, GHOSTS)
+    if values is not None and ghosts is not None:
+        values = np.ma.array(values)
+        values[ghosts & _HIDDEN[place] != 0] = np.ma.masked
+    return values
 
 
 def _read(path: Path) -> Any:
@@ -104,33 +116,80 @@ def _read(path: Path) -> Any:
     return reader.GetOutputDataObject(0)
 
 
+def _misread(file: Path, array: vtk_xml.Array, fault: str) -> BadInput:
+    return BadInput(
+        f"VTK would misread {file}: its array '{array.name}' {fault}.\n  Did the solver diverge? "
+        "It must write one number for each cell and component, with spaces between them."
+    )
+
+
 class Vtk(Output):
     def __init__(self, path: Path, ids: str) -> None:
+        super().__init__(path, ids)
+        self._arrays: dict[Path, list[vtk_xml.Array]] = {}
+        with contextlib.ExitStack() as self._copies:
+            whole = self._readable(path)
+            self._load(
+                *self._mended_index() if path.suffix.lower() in PIECED_SUFFIXES else (whole, [])
+            )
+
+    def _readable(self, file: Path) -> Path:
+        """The file itself, or a copy whose numbers are spelt as VTK needs them."""
+        _check_whole(file)
+        text, rest = vtk_xml.text_of(file)
+        plain = vtk_xml.with_plain_numbers(text) if re.search(b"ascii|ASCII", text) else text
+        self._arrays[file] = list(vtk_xml.arrays_in(plain))
+        for array in self._arrays[file]:
+            if word := array.bad_word():
+                raise _misread(file, array, f"has {word[:20]}, which is no number")
+        return file if plain == text else self._copy(file, plain + rest)
+
+    def _mended_index(self) -> tuple[Path, list[tuple[Path, str]]]:
+        """The parallel file, or a copy that VTK can follow; and each piece, with its extent."""
+        index, pieces, arrays = ElementTree.parse(self.path).getroot(), [], []
+        for piece in (one for one in index.iter("Piece") if one.get("Source")):
+            file = self.path.parent / piece.attrib["Source"]
+            piece.set("Source", str((readable := self._readable(file)).absolute()))
+            pieces.append((readable, piece.get("Extent", "")))
+            arrays.append(self._arrays[file])
+        try:
+            is_mended = vtk_xml.declare_as_pieces_do(index, arrays)
+        except ValueError as error:
+            raise BadInput(f"VTK would misread {self.path}: {error}.") from None
+        if is_mended or any(file not in self._arrays for file, _ in pieces):
+            return self._copy(self.path, ElementTree.tostring(index)), pieces
+        return self.path, pieces
+
+    def _copy(self, file: Path, contents: bytes) -> Path:
+        copy = Path(self._copies.enter_context(tempfile.TemporaryDirectory()), file.name)
+        copy.write_bytes(contents)
+        return copy
+
+    def _load(self, whole: Path, pieces: list[tuple[Path, str]]) -> None:
         from vtkmodules.vtkCommonCore import vtkOutputWindow, vtkStringOutputWindow
 
-        super().__init__(path, ids)
-        pieces = parts_of(path) if path.suffix.lower() in PIECED_SUFFIXES else []
-        self._pieces = [piece.file for piece in pieces]
-        for file in (path, *self._pieces):
-            _check_whole(file)
         complaints = vtkStringOutputWindow()
         vtkOutputWindow.SetInstance(complaints)
-        self._data = data = _read(path)
+        self._data = data = _read(whole)
         # Of a file that is cut short, a reader returns what it has, and may only warn.
         error = re.search(r"(?:^ERROR|Error reading).*\n?.*", complaints.GetOutput(), re.MULTILINE)
         if error or not self._data:
-            raise BadInput(f"VTK cannot read {path}: {' '.join(error[0].split()) if error else ''}")
-        has_halos = any(_array(data, one, "vtkGhostType") is not None for one in (_CELLS, _POINTS))
-        for file in self._pieces if has_halos and hasattr(data, "GetExtent") else ():
-            _keep_owners_values(data, _read(file))
+            why = " ".join(error[0].split()) if error else ""
+            raise BadInput(f"VTK cannot read {self.path}: {why}")
+        of_grid = pieces if hasattr(data, "GetExtent") else []
+        self._pieces = [(_read(file), extent) for file, extent in of_grid]
         self._centres = functools.cache(lambda place: _centres(data, place))
 
     def steps(self, wanted: Wanted) -> Iterator[Step]:
+        for file, arrays in self._arrays.items():
+            for array in (one for one in arrays if one.table.endswith("Data")):
+                if array.name in (wanted.name, self.ids, GHOSTS) and (fault := array.fault()):
+                    raise _misread(file, array, fault)
         shape = None
         for place in (_CELLS, _POINTS):
-            if (values := _array(self._data, place, wanted.name)) is None:
+            if _array(self._data, place, wanted.name) is None:
                 continue
-            values, rows = self._by_id(place, wanted, values)
+            values, rows = self._by_id(place, wanted)
             shape = values.shape
             if len(values) == wanted.cells and values.ndim == 1 + wanted.vector:
                 step = Step(values, lambda: self._centres(place)[rows], self._time())
@@ -155,15 +214,33 @@ class Vtk(Output):
         arrays = map(self._data.GetFieldData().GetArray, ("TimeValue", "TIME"))
         return next((one.GetComponent(0, 0) for one in arrays if one and one.GetSize()), None)
 
-    def _by_id(self, place: int, wanted: Wanted, values: Any) -> tuple[Any, Any]:
+    def _by_id(self, place: int, wanted: Wanted) -> tuple[Any, Any]:
         """The values of each id in turn, and the rows that they are in."""
+        values, ids = _masked(self._data, place, wanted.name), _array(self._data, place, self.ids)
         rows: Any = slice(None)
-        if (ghosts := _array(self._data, place, "vtkGhostType")) is not None:
+        if self.ids and ids is None:
+            raise BadInput(f"{self.path} has no array of ids called '{self.ids}'.")
+        if self._pieces:
+            values = self._owners_values(place, wanted)
+            ids = self._owners_values(place, wanted._replace(name=self.ids)) if self.ids else None
+        elif (ghosts := _array(self._data, place, GHOSTS)) is not None:
             rows = np.flatnonzero(ghosts & _DUPLICATE == 0)
-            values = np.ma.array(values)
-            values[ghosts & _HIDDEN[place] != 0] = np.ma.masked
         if self.ids:
-            if (ids := _array(self._data, place, self.ids)) is None:
-                raise BadInput(f"{self.path} has no array of ids called '{self.ids}'.")
             rows = np.arange(len(ids))[rows][self.rows_by_id(ids[rows], wanted, values[rows])]
         return values[rows], rows
+
+    def _owners_values(self, place: int, wanted: Wanted) -> Any:
+        """VTK joins the pieces of a grid by laying each over those before, with its halo."""
+        found, places = [], []
+        for piece, extent in self._pieces:
+            if (its_own := _masked(piece, place, wanted.name)) is not None and len(its_own):
+                rows, at = _owned_rows(self._data, piece, extent, place)
+                found.append(its_own[rows])
+                places.append(at)
+        ids = np.concatenate(places or [[]])
+        if lacking := len(_array(self._data, place, wanted.name)) - len(np.unique(ids)):
+            raise BadInput(
+                f"no piece of {self.path} owns {lacking} of the values of '{wanted.name}'."
+            )
+        values = np.ma.concatenate(found)
+        return values[self.rows_by_id(ids, wanted, values)]
