@@ -3,15 +3,14 @@
 from __future__ import annotations
 
 import itertools
-import re
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from quorra.errors import BadInput
+from quorra.feed import clock
 from quorra.feed.output import Step
 
-_SECONDS = {"s|secs?|seconds?": 1, "mins?|minutes?": 60, "h|hrs?|hours?": 3600, "d|days?": 86400}
 # Of an interval. A solver that chooses its own time steps writes at the first after each time.
 _MOST_LATENESS = 0.5
 
@@ -40,9 +39,23 @@ def are_ordered_unlike(one: Any, other: Any) -> bool:
     return apart > max(width, 4 * sorted_apart)
 
 
-def _seconds_in(units: str) -> int | None:
-    word = re.split(" since | after ", units.lower())[0].strip()
-    return next((size for names, size in _SECONDS.items() if re.fullmatch(names, word)), None)
+class _Time(NamedTuple):
+    step: int
+    value: float
+    units: str
+    calendar: str
+
+    def in_units_of(self, other: _Time) -> _Time:
+        """Each file may count from a date of its own. It is unchanged if that cannot be read."""
+        (word, moment), (its_word, its_moment) = map(clock.split_units, (self.units, other.units))
+        size, its_size = (clock.seconds_in(one, self.calendar) for one in (word, its_word))
+        start, its_start = (clock.seconds_at(one, self.calendar) for one in (moment, its_moment))
+        if moment == its_moment:
+            start = its_start = 0
+        if self.units == other.units or not (size and its_size) or None in (start, its_start):
+            return self
+        value = (self.value * size + ((start or 0) - (its_start or 0))) / its_size
+        return self._replace(value=value, units=other.units)
 
 
 class Times:
@@ -55,24 +68,27 @@ class Times:
         self._files, self._field = files, field
         self._units = time["units"] if time else ""
         self._studys = time and (time["times"] or time["start"] + time["step"] * np.arange(steps))
-        self._found: list[tuple[float | None, str]] = []
+        self._found: list[_Time] = []
+        self._steps = 0
 
     def add(self, step: Step) -> None:
-        self._found.append((step.time, step.time_units))
+        if step.time is not None:
+            time = _Time(self._steps, float(step.time), step.time_units, step.calendar)
+            self._found.append(time.in_units_of(self._found[-1]) if self._found else time)
+        self._steps += 1
 
     def check(self, only_last: bool) -> None:
-        # Each file may count from a date of its own.
-        groups = [list(group) for _, group in itertools.groupby(self._found, lambda one: one[1])]
+        groups = [list(group) for _, group in itertools.groupby(self._found, lambda one: one.units)]
         for group in groups:
-            times = np.array([time for time, _ in group if time is not None], float)
+            times = np.array([one.value for one in group])
             if len(np.unique(times)) < 2:
-                continue  # the solver leaves them out, or gives every file the same
+                continue  # the solver gives every file the same
             if only_last:
                 self._check_rise(np.array([times[:-1].max(), times[-1]]), may_repeat=True)
                 continue
             self._check_rise(times)
-            if self._studys is not None and len(times) == len(self._studys):
-                self._check_intervals(times, group[0][1], np.array(self._studys))
+            if self._studys is not None and self._steps == len(self._studys):
+                self._check_intervals(group, np.array(self._studys, float))
 
     def _check_rise(self, times: Any, may_repeat: bool = False) -> None:
         for one, other in itertools.pairwise(times):
@@ -83,15 +99,22 @@ class Times:
                     "stop early? If not, choose the steps to send, as with @1:."
                 )
 
-    def _check_intervals(self, times: Any, units: str, studys: Any) -> None:
-        theirs, ours = _seconds_in(units), _seconds_in(self._units)
+    def _check_intervals(self, group: list[_Time], all_studys: Any) -> None:
+        steps, times = [one.step for one in group], np.array([one.value for one in group])
+        units, studys = group[0].units, all_studys[steps]
+        words = [clock.split_units(one)[0] for one in (units, self._units)]
+        theirs, ours = (clock.seconds_in(word, group[0].calendar) for word in words)
         elapsed, due, intervals = times - times[0], studys - studys[0], np.diff(studys)
-        elapsed *= theirs / ours if theirs and ours else due[-1] / elapsed[-1]
+        if theirs and ours:
+            elapsed *= theirs / ours
+        elif not words[0] or words[0] != words[1]:
+            elapsed *= due[-1] / elapsed[-1]
         allowed = _MOST_LATENESS * np.maximum(intervals, intervals[0])
         if (wrong := np.flatnonzero(np.abs(elapsed - due)[1:] > allowed) + 1).size:
+            at = wrong[0]
             raise BadInput(
-                f"{self._files} has steps 0 and {wrong[0]} of '{self._field}' at the times "
-                f"{times[0]:g} and {f'{times[wrong[0]]:g} {units}'.strip()}, and the maps would "
-                f"show them at {studys[0]:g} and {studys[wrong[0]]:g} {self._units}.\n  Correct "
+                f"{self._files} has steps {steps[0]} and {steps[at]} of '{self._field}' at the "
+                f"times {times[0]:g} and {f'{times[at]:g} {units}'.strip()}, and the maps would "
+                f"show them at {studys[0]:g} and {studys[at]:g} {self._units}.\n  Correct "
                 "the study's [time] or the solver's output times, or give the study no times."
             )

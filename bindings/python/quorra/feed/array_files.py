@@ -2,17 +2,19 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import math
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from typing import Any, Iterator
 
 import numpy as np
 
 from quorra.errors import BadInput
 from quorra.feed import classic_netcdf
+from quorra.feed.beside import Candidate, auxiliaries_among, time_among
 from quorra.feed.decoding import Variable
-from quorra.feed.grid import Auxiliary, Dimension, Grid, role_of
+from quorra.feed.grid import Dimension, Grid, role_of
 from quorra.feed.output import Output, Step, Wanted
 
 HDF5_SUFFIXES = (".h5", ".hdf", ".hdf5")
@@ -31,6 +33,10 @@ class _ArrayFile(Output):
     def _names(self) -> list[str]:
         raise NotImplementedError
 
+    def _near(self, array: Variable) -> Iterator[Variable]:
+        """The variables in its group, and then in each above that."""
+        raise NotImplementedError
+
     def _dimensions(self, array: Variable) -> list[Dimension]:
         raise NotImplementedError
 
@@ -45,7 +51,10 @@ class _ArrayFile(Output):
         axis = self._time_axis(wanted, dimensions)
         time = Dimension("", 1) if axis is None else dimensions.pop(axis)
         places = [one for one in dimensions[: -1 if wanted.vector else None] if one.size > 1]
-        grid = Grid(places, list(self._auxiliaries(array)), wanted)
+        near = self._coordinates_near(array)
+        if time.coordinates is None:
+            time = time_among(near, time)
+        grid = Grid(places, auxiliaries_among(near, places), wanted)
         if grid.doubt and not wanted.any_mesh:
             raise BadInput(
                 f"the order of the cells of '{wanted.name}' in {self.path} is in doubt: "
@@ -56,7 +65,8 @@ class _ArrayFile(Output):
         for step in range(time.size):
             index = ... if axis is None else (*[slice(None)] * axis, step)
             when = None if time.coordinates is None else time.coordinates[step]
-            yield Step(grid.turn(array.read(index, wanted.fill_value)), centres, when, time.units)
+            values = grid.turn(array.read(index, wanted.fill_value))
+            yield Step(values, centres, when, time.units, calendar=time.calendar)
 
     def _time_axis(self, wanted: Wanted, dimensions: list[Dimension]) -> int | None:
         """The one that is called so; or else the first, if the others hold a step."""
@@ -75,14 +85,20 @@ class _ArrayFile(Output):
                 return axis
         raise self.misfit(wanted, tuple(one.size for one in dimensions))
 
-    def _auxiliaries(self, array: Variable) -> Iterator[Auxiliary]:
-        for name in array.text("coordinates").split():
-            if (found := self._find(name, array)) and (role := role_of(name, found)) in ("x", "y"):
-                names = [one.name for one in self._dimensions(found) if one.size > 1]
-                values = np.ma.filled(found.read().astype(float), np.nan).squeeze()
-                clues = f"{name} {found.text('units')} {found.text('standard_name')}".lower()
-                in_degrees = any(word in clues for word in ("degree", "lon", "lat"))
-                yield Auxiliary(str(role), names, values, in_degrees)
+    def _coordinates_near(self, array: Variable) -> list[Candidate]:
+        """Those that it names, or that its mesh does by the UGRID convention; and then the rest."""
+        roles = [(name, "") for name in array.text("coordinates").split()]
+        if array.text("mesh") and (mesh := self._find(array.text("mesh"), array)):
+            roles += zip(mesh.text(f"{array.text('location')}_coordinates").split(), "xy")
+        found = [(one, role) for name, role in roles if (one := self._find(name, array))]
+        found += [(one, "") for one in self._near(array) if one.name != array.name]
+        return [
+            Candidate(one, role, [axis.name for axis in self._dimensions(one) if axis.size > 1])
+            for one, usual in found
+            if (role := role_of(one.name, one) or usual) in ("x", "y", "time")
+            and one.size
+            and np.dtype(one.stored.dtype).kind in "iuf"
+        ]
 
     def _check_ids(self, array: Variable) -> None:
         if self.ids and (found := self._find(self.ids, array)):
@@ -121,28 +137,15 @@ class Hdf5(_ArrayFile):
             if scale and scale.text("NAME").startswith("This is a netCDF dimension but not"):
                 scale = None
             dimensions.append(Dimension.of(name, size, scale))
-        if not any(one.name for one in dimensions):
-            self._guess(dimensions, array)
         return dimensions
 
-    def _guess(self, dimensions: list[Dimension], array: Variable) -> None:
-        """From datasets such as x, y and time that lie beside the array, and fit it."""
-        found = {}
-        for name in (name for name in array.stored.parent if role_of(name) and name != array.name):
-            if (other := self._find(name, array)) and len(other.stored.shape or ()) == 1:
-                one = Dimension.of(name, len(other.stored), other)
-                one.is_guess = True
-                found[one.role] = one
-        sizes = [one.size for one in dimensions]
-        if "time" in found and len(sizes) > 1 and sizes[0] == found["time"].size:
-            dimensions[0].coordinates = found["time"].coordinates
-            dimensions[0].units = found["time"].units
-        if "x" in found and "y" in found:
-            for pair in [found["y"], found["x"]], [found["x"], found["y"]]:
-                for first in reversed(range(len(sizes) - 1)):
-                    if sizes[first : first + 2] == [one.size for one in pair]:
-                        dimensions[first : first + 2] = pair
-                        return
+    def _near(self, array: Variable) -> Iterator[Variable]:
+        for name in map(str, PurePosixPath(array.stored.name).parents):
+            group = self._file[name]
+            for member in group:
+                with contextlib.suppress(KeyError, OSError, TypeError):  # such as a broken link
+                    if hasattr(dataset := group[member], "shape"):
+                        yield Variable.of_hdf5(dataset)._replace(name=member)
 
 
 class Netcdf(_ArrayFile):
@@ -165,6 +168,12 @@ class Netcdf(_ArrayFile):
 
     def _names(self) -> list[str]:
         return list(self._file.variables)
+
+    def _near(self, array: Variable) -> Iterator[Variable]:
+        group = array.stored.group()
+        while group is not None:
+            yield from map(Variable.of_netcdf, group.variables.values())
+            group = group.parent
 
     def _dimensions(self, array: Variable) -> list[Dimension]:
         named = zip(array.stored.dimensions, array.stored.shape)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import math
 import operator
 from typing import Any, NamedTuple
 
@@ -44,6 +45,10 @@ class Variable(NamedTuple):
         has_default = "_FillValue" not in attributes and kind.itemsize > 1
         unwritten = netCDF4.default_fillvals.get(kind.str[1:]) if has_default else None
         return cls(variable.name, variable, attributes, unwritten)
+
+    @property
+    def size(self) -> int:
+        return 0 if self.stored.shape is None else math.prod(self.stored.shape)
 
     def text(self, attribute: str) -> str:
         parts = np.ravel(self.attributes.get(attribute, ""))

@@ -9,6 +9,7 @@ from typing import Any
 
 import numpy as np
 
+from quorra.errors import BadInput
 from quorra.feed.decoding import Variable
 from quorra.feed.output import Wanted
 
@@ -21,6 +22,7 @@ _ROLES = {
     "layer": r"layers?|lev|levels?|depth|height|sigma",
 }
 _CLUES = "axis", "standard_name", "_CoordinateAxisType", "units"
+_MOST = 0.9  # of the steps from a cell to its neighbour, on a mesh that may be curved
 
 
 def role_of(name: str, variable: Variable | None = None) -> str | None:
@@ -38,38 +40,41 @@ class Dimension:
     role: str | None = None
     coordinates: Any = None
     units: str = ""
-    is_guess: bool = False  # the coordinates only lie beside the array, so they give no centres
+    calendar: str = ""
+    is_comparable: bool = True  # with the study's mesh, which may not be in degrees as these are
 
     @classmethod
     def of(cls, name: str, size: int, variable: Variable | None) -> Dimension:
-        if not variable or variable.stored.shape != (size,):
+        if not variable or variable.size != size or size not in (1, *variable.stored.shape):
             return cls(name, size, role_of(name))
-        values = variable.read()
+        values = variable.read().reshape(size)
         numbers = np.ma.filled(values.astype(float), np.nan) if values.dtype.kind in "iuf" else None
-        return cls(name, size, role_of(name, variable), numbers, variable.text("units"))
+        units, calendar = variable.text("units"), variable.text("calendar")
+        return cls(name, size, role_of(name, variable), numbers, units, calendar)
 
 
 @dataclasses.dataclass
 class Auxiliary:
-    """A variable that an array names in its attribute `coordinates`."""
+    """The x or the y of an array's cells, which varies along these `axes` of one step."""
 
     role: str
-    dimensions: list[str]
+    axes: list[int]
     values: Any
-    in_degrees: bool
+    in_degrees: bool | None  # or None, if it could be either
 
 
 class Grid:
     """Of one step's `dimensions`, none of which has the size 1.
 
-    `doubt` says why its order cannot be told, if it cannot.
+    `doubt` says why its order cannot be told, if it cannot. It is then left as it is.
     """
 
     def __init__(self, dimensions: list[Dimension], others: list[Auxiliary], wanted: Wanted):
         self.doubt = ""
         self._dimensions = dimensions
         self._wanted = wanted
-        others = sorted(others, key=lambda one: one.in_degrees != bool(wanted.in_degrees))
+        unlike = not wanted.in_degrees
+        others = sorted(others, key=lambda one: one.in_degrees is unlike)
         self._adopt(others)
         self._check_coordinates()
         roles = [one.role for one in dimensions]
@@ -77,64 +82,107 @@ class Grid:
         self._axes = list(range(len(dimensions)))  # from the slowest to the fastest
         if ("x" in roles and "y" in roles) or set(roles) <= {"x", "y", "z"}:
             self._axes.sort(key=lambda axis: "zyx".find(roles[axis] or "?"))
-        self._points = None if self._placed("x") else self._points_in(others)
+        self._points = self._points_in(others) if self._axis_of("x") is None else None
         shape = [dimensions[axis].size for axis in reversed(self._axes)]
         studys = [size for size in wanted.grid if size > 1]
         if len(shape) == len(studys) and shape != studys:
             self.doubt = f"with its fastest axis first it is {shape}, and the study's grid {studys}"
-        if not studys and wanted.in_degrees is not None:
+        if self.doubt:
+            self._axes, self._sorts = sorted(self._axes), False
+        elif not studys and wanted.in_degrees is not None:
             self._follow_mesh()
 
     def turn(self, values: Any) -> Any:
         """Gives a row for each cell. The vectors' components, if any, are on the last axis."""
-        values = values.reshape(*(one.size for one in self._dimensions), -1)
-        for axis, one in enumerate(self._dimensions):
-            if self._sorts and one.role in ("x", "y", "z") and one.coordinates is not None:
-                values = values.take(np.argsort(one.coordinates), axis)
-        rows = values.transpose(*self._axes, -1).reshape(self._wanted.cells, -1)
+        rows = self._turned(values.reshape(*self._shape(), -1))
         return rows if self._wanted.vector else rows[:, 0]
 
     def centres(self) -> Any:
-        if self._points is not None:
-            return np.stack([self.turn(one).reshape(-1) for one in self._points], axis=1)
-        dimensions = [self._dimensions[axis] for axis in self._axes]
-        columns = []
-        for role in "xyz":
-            if not (placed := self._placed(role)) or placed.is_guess:
+        placed = [one for one in self._dimensions if one.role in ("x", "y")]
+        return self._positions() if all(one.is_comparable for one in placed) else None
+
+    def _shape(self) -> list[int]:
+        return [one.size for one in self._dimensions]
+
+    def _turned(self, values: Any) -> Any:
+        for axis, one in enumerate(self._dimensions):
+            if self._sorts and one.role in ("x", "y", "z") and one.coordinates is not None:
+                values = values.take(np.argsort(one.coordinates), axis)
+        return values.transpose(*self._axes, -1).reshape(self._wanted.cells, -1)
+
+    def _spread(self, values: Any, axes: list[int]) -> Any:
+        """What varies along those axes, in the array's own shape."""
+        shape = [size if axis in axes else 1 for axis, size in enumerate(self._shape())]
+        return np.broadcast_to(values.transpose(np.argsort(axes)).reshape(shape), self._shape())
+
+    def _positions(self) -> Any:
+        columns = list(self._points or [])
+        for role in "" if columns else "xyz":
+            if (axis := self._axis_of(role)) is None:
                 break
-            shape = [one.size if one is placed else 1 for one in dimensions]
-            along = (np.sort(placed.coordinates) if self._sorts else placed.coordinates).reshape(
-                shape
-            )
-            columns.append(np.broadcast_to(along, [one.size for one in dimensions]).ravel())
-        return np.stack(columns, axis=1) if columns else None
+            columns.append(self._spread(self._dimensions[axis].coordinates, [axis]))
+        return self._turned(np.stack(columns, axis=-1)) if columns else None
 
     def _follow_mesh(self) -> None:
         """A mesh that is read from a file may have its cells just as the array has them."""
-        if (centres := self.centres()) is None or not self._wanted.misfit(centres):
+        choices = (self._axes, True), (sorted(self._axes), False)
+        ids = np.arange(self._wanted.cells).reshape(*self._shape(), 1)
+        if np.array_equal(self._turned(ids), ids.reshape(-1, 1)):
             return
-        turned = self._axes
-        self._axes, self._sorts = sorted(turned), False
-        if self._wanted.misfit(self.centres()):
-            self._axes, self._sorts = turned, True
+        is_checked = not self._wanted.any_mesh and self.centres() is not None
+        for self._axes, self._sorts in choices:
+            if not self._wanted.misfit(self.centres()) if is_checked else self._runs_as_mesh():
+                return
+        self._axes, self._sorts = choices[0]
+        if is_checked:
+            return  # the run is refused for its mesh
+        if not self._wanted.any_mesh:
+            raise BadInput(
+                f"the coordinates of '{self._wanted.name}' cannot be compared with the study's "
+                "mesh, so the order of its cells is in doubt.\n  Give it an x and a y in that "
+                "mesh's units. Or add --any-mesh, to go by their directions alone."
+            )
+        raise BadInput(
+            f"the study's mesh has its cells neither as '{self._wanted.name}' has them, nor with x "
+            "fastest and every axis rising.\n  Give mesh.file one of those orders."
+        )
 
-    def _placed(self, role: str) -> Dimension | None:
-        known = (one for one in self._dimensions if one.coordinates is not None)
-        return next((one for one in known if one.role == role), None)
+    def _runs_as_mesh(self) -> bool:
+        """Whether each axis goes the way that the mesh's does, whatever their lengths."""
+        if (positions := self._wanted.positions) is None:
+            return False
+        mesh = positions.reshape(*(self._shape()[axis] for axis in self._axes), -1)
+        for at, one in enumerate(self._dimensions[axis] for axis in self._axes):
+            if one.role not in ("x", "y", "z"):
+                continue
+            own = np.arange(one.size) if one.coordinates is None else one.coordinates
+            lines = np.moveaxis(mesh[..., "xyz".index(one.role)], at, -1)
+            ways = np.diff(lines) * np.diff(np.sort(own) if self._sorts else own)
+            if np.mean(ways > 0) < _MOST and (one.role != "z" or ways.any()):
+                return False
+        return True
+
+    def _axis_of(self, role: str) -> int | None:
+        known = (at for at, one in enumerate(self._dimensions) if one.coordinates is not None)
+        return next((at for at in known if self._dimensions[at].role == role), None)
+
+    def _is_comparable(self, other: Auxiliary) -> bool:
+        return other.in_degrees is None or self._wanted.in_degrees in (None, other.in_degrees)
 
     def _adopt(self, others: list[Auxiliary]) -> None:
         """An auxiliary coordinate that alone varies along just one dimension is that one's own."""
-        along: dict[str, list[tuple[Auxiliary, Any]]] = {}
+        along: dict[int, list[tuple[Auxiliary, Any]]] = {}
         for other in others:
-            for axis, name in enumerate(other.dimensions):
-                lines = np.moveaxis(other.values, axis, -1).reshape(-1, other.values.shape[axis])
+            for at, axis in enumerate(other.axes):
+                lines = np.moveaxis(other.values, at, -1).reshape(-1, other.values.shape[at])
                 if (lines == lines[0]).all():
-                    along.setdefault(name, []).append((other, lines[0]))
-        for one in self._dimensions if len(self._dimensions) > 1 else []:
-            found = along.get(one.name, [])
+                    along.setdefault(axis, []).append((other, lines[0]))
+        for axis, one in enumerate(self._dimensions if len(self._dimensions) > 1 else []):
+            found = along.get(axis, [])
             is_free = one.coordinates is None or one.role is None or _are_indices(one.coordinates)
             if is_free and len({other.role for other, _ in found}) == 1:
                 one.role, one.coordinates = found[0][0].role, found[0][1]
+                one.is_comparable = self._is_comparable(found[0][0])
 
     def _check_coordinates(self) -> None:
         unplaced = [one for one in self._dimensions if one.role not in ("x", "y", "z")]
@@ -152,16 +200,14 @@ class Grid:
 
     def _points_in(self, others: list[Auxiliary]) -> list[Any] | None:
         """The x and y of each cell of a curved or unstructured mesh, in the array's own shape."""
-        names = [one.name for one in self._dimensions]
-        whole = [one for one in others if sorted(one.dimensions) == sorted(names)]
-        pair = [next((one for one in whole if one.role == role), None) for role in "xy"]
-        if not (pair[0] and pair[1]):
+        pair = [next((one for one in others if one.role == role), None) for role in "xy"]
+        if not (pair[0] and (pair[1] or len(self._dimensions) == 1)):
             return None
-        x, y = (one.values.transpose([*map(one.dimensions.index, names)]) for one in pair if one)
-        in_studys_units = self._wanted.in_degrees in (None, pair[0].in_degrees)
-        if in_studys_units and np.isfinite([x, y]).all():
-            return [x, y]
-        if self._wanted.grid and len(names) == 2:
+        points = [self._spread(one.values, one.axes) for one in pair if one]
+        if self._is_comparable(pair[0]) and np.isfinite(points).all():
+            return points
+        if self._wanted.grid and len(self._dimensions) == 2:
+            x, y = points
             slow, fast = self._axes
             if not np.nansum(np.diff(x, axis=fast)) > 0 < np.nansum(np.diff(y, axis=slow)):
                 self.doubt = "its rows do not run from west to east, and from south to north"

@@ -24,6 +24,7 @@ class Wanted(NamedTuple):
     in_degrees: bool | None = None  # whether the place's mesh is, if it has one
     any_mesh: bool = False
     misfit: Callable[[Any], str] = lambda centres: ""  # why they are not those of that mesh
+    positions: Any = None  # with `any_mesh`, the x, y and z of each id in the place's mesh.file
 
 
 class Step(NamedTuple):
@@ -37,6 +38,7 @@ class Step(NamedTuple):
     time: float | None = None
     time_units: str = ""
     corners: Callable[[], Any] = lambda: None  # of all the cells, in any form
+    calendar: str = ""  # of the time, by CF's names
 
 
 class Part(NamedTuple):

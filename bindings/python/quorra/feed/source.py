@@ -59,7 +59,7 @@ class Source:
         self.arrays = [name.strip() for name in names]
         vector = len(names) == 1 and (self._norm or self._component is not None)
         facts = field.get("fill_value"), tuple(field.get("grid", ())), field.get("in_degrees")
-        checks = any_mesh, functools.partial(misfit, self.place)
+        checks = any_mesh, functools.partial(misfit, self.place), field.get("positions")
         self._wanted = [Wanted(name, self.cells, vector, *facts, *checks) for name in self.arrays]
         numbers = {"first": 0, "stop": 2**62, "stride": 1}
         self._chosen = range(*(int(parts[name] or usual) for name, usual in numbers.items()))

@@ -52,26 +52,52 @@ class Xdmf(Output):
         return parts
 
     def steps(self, wanted: Wanted) -> Iterator[Step]:
-        grids = self._grids_with(wanted)
-        for grid in grids:
+        whole, grids = self._grids_with(wanted)
+        listed = self._listed_times(whole)
+        for step, grid in enumerate(grids):
             arrays = self._arrays(grid, wanted.name)
             if not arrays:
                 raise self.lacks(wanted, (one.get("Name", "") for one in grid.findall("Attribute")))
-            found = [(place, *self._by_id(grid, place, one, wanted)) for place, one in arrays]
-            place, values, rows = max(found, key=lambda one: len(one[1]) == wanted.cells)
-            if len(values) != wanted.cells or (values.size > len(values)) != wanted.vector:
-                raise self.misfit(wanted, values.shape)
             # A step that has no mesh of its own includes the first.
             meshes = (grid, *grids[:1], *self._root.iter("Grid"))
             mesh = next((one for one in meshes if one.find("Geometry") is not None), grid)
+            ids = dict(self._arrays(mesh, self.ids) + self._arrays(grid, self.ids))
+            if not ids and mesh is not grid:  # which has the cells of the first step, and their ids
+                ids = dict(self._arrays(grids[0], self.ids))
+            found = [(place, *self._by_id(ids.get(place), one, wanted)) for place, one in arrays]
+            place, values, rows = max(found, key=lambda one: len(one[1]) == wanted.cells)
+            # The ids may be meant for another field, if the centres can vouch for this one.
+            if self.ids and place not in ids and (wanted.any_mesh or not ids):
+                raise BadInput(
+                    f"step {step} of {self.path} has no array of ids called '{self.ids}' on each "
+                    f"{place.lower()}.\n  Write it wherever the mesh is written."
+                )
+            if len(values) != wanted.cells or (values.size > len(values)) != wanted.vector:
+                raise self.misfit(wanted, values.shape)
             centres = functools.partial(_rows_of, self._cached_centres, mesh, place == "Cell", rows)
-            time = grid.find("Time[@Value]")
-            when = None if time is None else float(time.attrib["Value"])
+            when = next(iter(self._listed_times(grid) or listed[step:]), None)
             corners = functools.partial(self._cached_corners, mesh)
             yield Step(values if wanted.vector else values.ravel(), centres, when, corners=corners)
 
-    def _grids_with(self, wanted: Wanted) -> list[Element]:
-        """One for each step."""
+    def _listed_times(self, grid: Element) -> list[float]:
+        """Its own time, or those of the steps in it."""
+        time = grid.find("Time")
+        if time is None or _type_of(time) == "Range":
+            return []
+        if time.find("DataItem") is None:
+            words = time.get("Value", "").split()
+        elif (item := self._followed(time.findall("DataItem")[0])).get("Format", "XML") == "XML":
+            words = (item.text or "").split()  # in full, whatever its Precision
+        else:
+            words = np.ma.filled(self._read(time).astype(float), np.nan).ravel()
+        times = [float(one) for one in words]
+        if _type_of(time) == "HyperSlab":
+            start, stride, count = times
+            return [start + stride * step for step in range(min(int(count), len(grid)))]
+        return times if len(times) > 1 or grid.find("Grid") is None else []
+
+    def _grids_with(self, wanted: Wanted) -> tuple[Element, list[Element]]:
+        """The one that has all the steps, and one for each."""
         found = []
         for grid in self._root.iterfind("Domain/Grid"):
             if any(one.get("Name") == wanted.name for one in grid.iter("Attribute")):
@@ -81,7 +107,7 @@ class Xdmf(Output):
         grids = found[0].findall("Grid") if found[0].get("CollectionType") == "Temporal" else found
         if len(found) > 1 or any(grid.find("Grid") is not None for grid in grids):
             raise self._unread(f"'{wanted.name}' is in several grids")
-        return grids
+        return found[0], grids
 
     def _arrays(self, grid: Element, name: str) -> list[tuple[str, Element]]:
         """Those of that name, each with whether it is on each Cell or each Node."""
@@ -89,10 +115,10 @@ class Xdmf(Output):
         places = ("Cell", "Node")
         return [(at, one) for at in places for one in named if one.get("Center", "Node") == at]
 
-    def _by_id(self, grid: Element, place: str, array: Element, wanted: Wanted) -> tuple[Any, Any]:
+    def _by_id(self, ids: Element | None, array: Element, wanted: Wanted) -> tuple[Any, Any]:
         values = self._read(array, wanted.fill_value)
         rows: Any = slice(None)
-        if self.ids and (ids := dict(self._arrays(grid, self.ids)).get(place)) is not None:
+        if self.ids and ids is not None:
             rows = self.rows_by_id(self._read(ids).ravel(), wanted, values)
         return values[rows], rows
 
