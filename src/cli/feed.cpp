@@ -1,6 +1,7 @@
 // The readers of solvers' files are large libraries, which this program must not need. So the work
 // is done in Python, by bindings/python/quorra/feed.
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <charconv>
@@ -14,6 +15,7 @@
 #include "platform/os/process.h"
 #include "study/config/study_file.h"
 #include "study/directory/directory.h"
+#include "study/mesh/study_fingerprint.h"
 #include "study/sampling/placeholders.h"
 
 namespace quorra::cli {
@@ -86,6 +88,21 @@ nlohmann::json describe_source(size_t index, const study::Study& study) {
   return field;
 }
 
+// A descriptor for Python to inherit, with the x, y and z of each id of a mesh that is in a file.
+int positions_in(const study::MeshSpec& spec, uint64_t cells) {
+  const study::Mesh mesh = study::read_checked_mesh(spec, cells);
+  std::vector<std::array<double, 3>> positions(cells);
+  for (size_t id = 0; id < cells; ++id) positions[id] = mesh.position(id, spec.at_nodes);
+  const int file = ::memfd_create("positions", 0);
+  for (auto left = std::as_bytes(std::span(positions)); !left.empty();) {
+    const ssize_t written = ::write(file, left.data(), left.size());
+    if (written <= 0) throw UserError(fmt::format("cannot pass the mesh on: {}.", error_text()));
+    left = left.subspan(written);
+  }
+  ::lseek(file, 0, SEEK_SET);
+  return file;
+}
+
 // The values of this run's parameters that no other run has, and that may thus name its files.
 std::vector<std::string> own_values(const study::Study& study, uint32_t planned_runs) {
   const std::string_view text = std::getenv("QUORRA_RUN") ? std::getenv("QUORRA_RUN") : "";
@@ -124,6 +141,7 @@ nlohmann::json describe_launch(const fs::path& work_dir, const study::Study& stu
            !study::kSchedulers[static_cast<size_t>(study.runs.scheduler)].uses_other_machines},
           {"line", fmt::to_string(fmt::join(study.runs.command, " "))},
           {"home", study.home},
+          {"templates", study.runs.templates},
           {"links", links}};
 }
 
@@ -144,6 +162,12 @@ int feed(const std::string& path, const FeedOptions& options) {
   job["close_timeout"] = std::min<Seconds>(kMostTimeToClose, study.runs.step_timeout).count();
   for (size_t index = 0; index < study.sources.size(); ++index)
     job["fields"][study.sources[index].name] = describe_source(index, study);
+  // A raster of another size still follows the mesh's order, which no fingerprint can then tell.
+  for (size_t place = 0; options.any_mesh && place < study.places.size(); ++place) {
+    const auto& [name, cells, mesh] = study.places[place];
+    if (mesh && !mesh->is_grid())
+      job["positions"][name] = positions_in(directory.recorded_mesh(*mesh, place), cells);
+  }
   if (const auto work_dir = launcher::announce_late_attach(directory.path()))
     job["launch"] = describe_launch(*work_dir, study, directory, job["own_values"]);
   const std::string python = choose_python();

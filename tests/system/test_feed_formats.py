@@ -1,6 +1,8 @@
 """What `quorra feed` makes of a solver's files: the right values, or a refusal."""
 
+import contextlib
 import os
+import re
 import time
 from pathlib import Path
 from typing import Any
@@ -14,9 +16,10 @@ import pytest
 from quorra import BadInput
 from quorra._arrays import Cells
 from quorra.feed.agreement import are_ordered_unlike, is_renumbered
+from quorra.feed.clock import seconds_in
 from quorra.feed.order import in_order
-from quorra.feed.series import Series, time_on_disk
-from quorra.feed.sharing import Sharing
+from quorra.feed.series import Series
+from quorra.feed.sharing import Sharing, time_on_disk
 from quorra.feed.source import Source
 from system.solvers.file_writer import CENTRES, CORNERS, QUADS
 
@@ -125,6 +128,9 @@ def write_netcdf(dimensions: str, values: Any, kind: str = "NETCDF4", **others: 
             "depth": (dimensions, values, attributes),
             **others,
         }.items():
+            for axis, size in zip(over.split(), np.shape(numbers)):
+                if axis not in file.dimensions:
+                    file.createDimension(axis, size)
             variable = file.createVariable(name, np.asarray(numbers).dtype, over.split())
             variable[:] = numbers
             variable.setncatts(more[0] if more else {})
@@ -147,15 +153,21 @@ PLACED: dict[str, Any] = {
         FLIPPED,
         {"easting": ("j i", XX), "northing": ("j i", YY[::-1])},
     ),
+    "edges": (
+        "time j i",
+        FLIPPED,
+        {"easting": ("ii", np.arange(6.0)), "northing": ("jj", np.arange(5.0)[::-1])},
+    ),
     "unstructured": ("time n", TRUE, {"easting": ("n", XX.ravel()), "northing": ("n", YY.ravel())}),
 }
 
 
 @BOTH
 @pytest.mark.parametrize("kind", PLACED)
-def test_an_array_is_placed_by_its_coordinates(file: str, kind: str) -> None:
+@pytest.mark.parametrize("attributes", [NAMED, {}], ids=["named", "beside"])
+def test_an_array_is_placed_by_its_coordinates(file: str, kind: str, attributes: Any) -> None:
     dimensions, values, others = PLACED[kind]
-    write_netcdf(dimensions, values, attributes=NAMED, **others)
+    write_netcdf(dimensions, values, attributes=attributes, **others)
     assert_reads(file, placed=True)
 
 
@@ -185,6 +197,7 @@ def test_longitudes_are_not_compared_with_a_mesh_in_metres(file: str) -> None:
     [
         ("time a b", GRIDS, {"a": ("a", Y[::-1]), "b": ("b", X)}),
         ("time a b", TRUE.reshape(3, 5, 4), {}),
+        ("time x y", GRIDS, {}),
         ("time node", TRUE, {"node": ("node", np.arange(20)[::-1])}),
     ],
 )
@@ -205,6 +218,70 @@ def test_plain_hdf5_follows_the_axes_and_times_that_lie_beside_it() -> None:
         file["time"][2] = file["depth"][2] = 0  # as it was laid out
     with pytest.raises(BadInput, match="followed by one at 0"):
         read("out.h5")
+
+
+@pytest.mark.parametrize(
+    "values, x, y, labels",
+    [
+        (FLIPPED, X, Y[::-1], "time"),
+        (FLIPPED, X, Y[::-1], "time y x"),
+        (FLIPPED, X, Y[::-1], "step rows columns"),
+        (FLIPPED, X[None], Y[::-1, None], ""),
+        (FLIPPED, XX, YY[::-1], ""),
+        (FLIPPED, XX.T, YY[::-1].T, ""),
+        (FLIPPED, XX.ravel(), YY[::-1].ravel(), ""),
+        (FLIPPED, np.arange(6), np.arange(5)[::-1], ""),
+        (FLIPPED.transpose(0, 2, 1), X, Y[::-1], ""),
+        (TRUE, XX.ravel(), YY.ravel(), ""),
+    ],
+)
+@pytest.mark.parametrize("array", ["depth", "maps/depth"])
+def test_hdf5_is_placed_by_any_x_and_y_that_fit_it(
+    array: str, values: Any, x: Any, y: Any, labels: str
+) -> None:
+    with h5py.File("out.h5", "w") as file:
+        file.update({array: values, "x": x, "y": y, "T": [3, 2, 1], "gone": h5py.SoftLink("/no")})
+        for axis, label in zip(file[array].dims, labels.split()):
+            axis.label = label
+    assert_reads(f"out.h5:{array}", placed=True)
+
+
+@BOTH
+def test_a_ugrid_array_has_the_centres_that_its_mesh_names(file: str) -> None:
+    mesh = "", 0, {"face_coordinates": "a b", "node_coordinates": "x y"}
+    others: Any = {"a": ("n", XX.ravel()), "b": ("n", YY.ravel()), "mesh2d": mesh}
+    others |= {"x": ("node", CORNERS[:, 0]), "y": ("node", CORNERS[:, 1])}
+    write_netcdf("time n", TRUE, attributes={"mesh": "mesh2d", "location": "face"}, **others)
+    assert_reads(file, placed=True)
+    assert_reads(file, placed=True, in_degrees=True)
+
+
+@BOTH
+def test_the_places_of_gauges_are_not_taken_for_a_grids(file: str) -> None:
+    write_netcdf("time j i", GRIDS, x=("gauge", X[::-1]), y=("gauge", X[::-1]))
+    assert_reads(file, placed=False)
+
+
+@pytest.mark.parametrize("rows", [1, -1])
+def test_a_raster_of_any_size_follows_the_order_of_a_mesh_in_a_file(rows: int) -> None:
+    cells = np.arange(20).reshape(4, 5)[::rows].ravel()
+    options = {"any_mesh": True, "grid": [], "positions": CENTRES[cells]}
+    write_netcdf("time y x", FLIPPED, x=("x", 3 * X), y=("y", Y[::-1] + 9))
+    assert_reads("out.nc", TRUE[:, cells], **options)
+    with pytest.raises(BadInput, match="one of those orders"):
+        read("out.nc", **options | {"positions": CENTRES[::-1]})
+
+
+def test_xdmf_needs_its_ids_wherever_it_has_a_mesh() -> None:
+    order = np.random.default_rng(0).permutation(20)
+    with meshio.xdmf.TimeSeriesWriter("out.xdmf") as writer:
+        writer.write_points_cells(CORNERS, [("quad", QUADS[order])])
+        for step in range(3):
+            ids = {} if step else {"id": [order]}
+            writer.write_data(step, cell_data={"depth": [TRUE[step, order]]} | ids)
+    assert_reads("out.xdmf", any_mesh=True, series={"ids": "id"})
+    with pytest.raises(BadInput, match="no array of ids"):
+        read("out.xdmf", series={"ids": "misspelt"})
 
 
 DRY = np.where(TRUE == 1, np.nan, TRUE)
@@ -387,6 +464,84 @@ def test_the_files_times_must_rise_and_fit_the_studys(
             read("out.nc", time=studys)
 
 
+def refused_for_its_times(is_refused: bool) -> Any:
+    return pytest.raises(BadInput, match="the times? ") if is_refused else contextlib.nullcontext()
+
+
+def test_the_feed_knows_every_unit_of_time_that_a_study_may_have() -> None:
+    source = (Path(__file__).parents[2] / "src/study/time_units.cpp").read_text("utf-8")
+    units = re.findall(r'\{"(\w+)", [^{]+\{([^}]+)\}\}', source)
+    assert len(units) >= 10
+    for symbol, names in units:
+        assert (
+            {seconds_in(one) for one in re.findall(r"\w+", names)} == {seconds_in(symbol)} != {None}
+        )
+
+
+@pytest.mark.parametrize(
+    "step, units, own_step, attributes",
+    [
+        (50, "ms", 0.05, {"units": "seconds"}),
+        (1, "years", 365, {"units": "days"}),
+        (2, "periods", 2, {"units": "periods"}),
+        (1, "month", 30, {"units": "days since 1-1-1", "calendar": "360_day"}),
+    ],
+)
+@pytest.mark.parametrize("axis", ["time", "nt"])
+def test_times_are_compared_in_any_units(
+    axis: str, step: float, units: str, own_step: float, attributes: Any
+) -> None:
+    studys = HOURLY | {"step": step, "units": units}
+    write_netcdf(f"{axis} n", TRUE, time=(axis, np.arange(3) * own_step, attributes))
+    assert_reads("out.nc", time=studys)
+    write_netcdf(f"{axis} n", TRUE, time=(axis, np.arange(3) * own_step * 2, attributes))
+    with pytest.raises(BadInput, match="the times"):
+        read("out.nc", time=studys)
+
+
+@pytest.mark.parametrize("axis", ["time", ""])
+@pytest.mark.parametrize(
+    "dates, calendar, counts",
+    [
+        ("2020-02-28 23:00, 2020-02-29, 2020-02-29T02:00:00+01:00", "standard", True),
+        ("2020-02-28 23:00, 2020-03-01, 2020-03-01 01:00:00.0 UTC", "noleap", True),
+        ("2020-02-28 23:00, 2020-03-01, 2020-03-01 01:00", "standard", False),
+        ("2020-01-01 00:00, 2020-01-01 09:00, 2020-01-01 03:00", "standard", False),
+    ],
+)
+def test_each_file_may_count_from_its_own_date(
+    axis: str, dates: str, calendar: str, counts: bool
+) -> None:
+    for step, date in enumerate(dates.split(", ")):
+        shape, attributes = (1,) * bool(axis), {"units": f"days since {date}", "calendar": calendar}
+        when = axis, np.zeros(shape), attributes
+        write_netcdf(f"{axis} n", TRUE[step].reshape(*shape, 20), time=when)
+        os.rename("out.nc", f"{step}.nc")
+    with refused_for_its_times(not counts):
+        assert_reads("*.nc", time=HOURLY)
+
+
+@pytest.mark.parametrize(
+    "kind, times, counts",
+    [
+        ("List", "1600000000 1600000001 1600000002", True),
+        ("List", "0 9 3", False),
+        ("HyperSlab", "5 2 3", True),
+        ("HyperSlab", "5 -1 3", False),
+    ],
+)
+def test_xdmf_may_list_the_times_of_its_steps(kind: str, times: str, counts: bool) -> None:
+    with meshio.xdmf.TimeSeriesWriter("out.xdmf") as writer:
+        writer.write_points_cells(CORNERS, [("quad", QUADS)])
+        for step in range(3):
+            writer.write_data(step, cell_data={"depth": [TRUE[step]]})
+    listed = f'<Time TimeType="{kind}"><DataItem Dimensions="3">{times}</DataItem></Time>'
+    text = re.sub("<Time [^>]*>", "", Path("out.xdmf").read_text())
+    Path("out.xdmf").write_text(re.sub('"Temporal"[^>]*>', rf"\g<0>{listed}", text))
+    with refused_for_its_times(not counts):
+        assert_reads("out.xdmf", time=HOURLY)
+
+
 def test_delete_spares_what_was_not_sent_and_what_lies_elsewhere(tmp_path: Path) -> None:
     os.mkdir("work")
     write_mesh("shared.vtu")
@@ -459,27 +614,35 @@ def test_a_shared_folder_is_a_runs_own_if_a_placeholder_has_named_it(tmp_path: P
 
 
 @pytest.mark.parametrize("kind, extra", [("Cell", 0), ("Point", 1)])
-def test_the_pieces_of_a_grid_give_their_owners_values(kind: str, extra: int) -> None:
+@pytest.mark.parametrize("halos", ["declared", "marked", "true", "stale", "outside its extent"])
+def test_the_pieces_of_a_grid_give_their_owners_values(kind: str, extra: int, halos: str) -> None:
     def image(tag: str, extent: str, body: str, more: str = "") -> str:
         grid = f'<{tag} WholeExtent="{extent}" Origin="0 0 0" Spacing="1 1 1" {more}>{body}</{tag}>'
         return f'<VTKFile type="{tag}">{grid}</VTKFile>'
 
     arrays = 'type="Float64" Name="depth"', 'type="UInt8" Name="vtkGhostType"'
-    index = f"<P{kind}Data>{''.join(f'<PDataArray {one}/>' for one in arrays)}</P{kind}Data>"
+    declared = "".join(f"<PDataArray {one}/>" for one in arrays[: 1 + (halos == "declared")])
+    index, written = f"<P{kind}Data>{declared}</P{kind}Data>", 1 + (halos in ("declared", "marked"))
     for first, stop, halo in (0, 4, -1), (2, 5, 0):
         values, ghosts = GRIDS[0, :, first:stop].copy(), np.zeros((4, stop - first), int)
-        values[:, halo], ghosts[:, halo] = -1, 1
+        values[:, halo], ghosts[:, halo] = values[:, halo] if halos == "true" else -1, 1
         data = "".join(
             f'<DataArray {one} format="ascii">{" ".join(map(str, numbers.flat))}</DataArray>'
-            for one, numbers in zip(arrays, (values, ghosts))
+            for one, numbers in zip(arrays[:written], (values, ghosts))
         )
         extent = f"{first} {stop - extra} 0 {4 - extra} 0 0"
         piece = f'<Piece Extent="{extent}"><{kind}Data>{data}</{kind}Data></Piece>'
         Path(f"{first}.vti").write_text(image("ImageData", extent, piece))
+        if halos == "outside its extent":
+            extent = f"{3 if first else 0} {(5 if first else 3) - extra} 0 {4 - extra} 0 0"
         index += f'<Piece Extent="{extent}" Source="{first}.vti"/>'
     whole = f"0 {5 - extra} 0 {4 - extra} 0 0"
     Path("out.pvti").write_text(image("PImageData", whole, index, 'GhostLevel="1"'))
-    assert_reads("out.pvti", TRUE[:1])
+    if halos == "stale":
+        with pytest.raises(BadInput, match="nothing says which is its owner's"):
+            read("out.pvti")
+    elif not (extra and halos == "outside its extent"):  # which would leave cells between them
+        assert_reads("out.pvti", TRUE[:1])
 
 
 @pytest.mark.parametrize("suffix", ["vtu", "xdmf"])
@@ -496,3 +659,70 @@ def test_a_mesh_that_moves_may_not_be_renumbered_too(suffix: str) -> None:
     with pytest.raises(BadInput, match="in another order"):
         read(f"*.{suffix}")
     assert_reads(f"*.{suffix}", series={"ids": "id"})
+
+
+def write_text(path: str, words: list[str], cells: Any = slice(None)) -> None:
+    """The array `depth` has these words, with nothing between them."""
+    marks = np.arange(20)[cells] + 1000.0
+    mesh = meshio.Mesh(CORNERS, [("quad", QUADS[cells])], cell_data={"depth": [marks]})
+    mesh.cell_data["id"] = [np.arange(20)[cells]]
+    mesh.write(path, binary=False)
+    text = re.sub(
+        r"(1\.0\d+e\+03\s+|10[01]\d\.0\s+)+", "".join(words) + "\n", Path(path).read_text()
+    )
+    Path(path).write_text(text)
+
+
+@pytest.mark.parametrize("file", ["out.vtu", "out.pvtu", "out.vtk"])
+@pytest.mark.parametrize("cell", [2, 19])
+@pytest.mark.parametrize(
+    "word, value",
+    [
+        (" 1.5000000-100", 1.5e-100),
+        ("-1.5000000+100", -1.5e100),
+        (" 1.5000000-310", 1.5e-310),
+        (" 0.15D+02", 15),
+        ("-100.5", -100.5),
+    ],
+)
+def test_fortrans_numbers_in_text_keep_their_cells(
+    file: str, cell: int, word: str, value: float
+) -> None:
+    words, true = [f"{one:16.7E}" for one in TRUE[0]], TRUE[:1].copy()
+    words[cell], true[0, cell] = word, value
+    if file == "out.pvtu":
+        write_text("a.vtu", words[:10], slice(10))
+        write_text("b.vtu", words[10:], slice(10, 20))
+        write_index("a.vtu", "b.vtu")
+    else:
+        write_text(file, words)
+    assert_reads(file, true, placed=True)
+
+
+@pytest.mark.parametrize("word", [" 3.0 3.5", " 100.000200.000", " 1-100", " *******", " 1.#QNAN"])
+def test_a_text_array_with_a_number_too_many_is_refused(word: str) -> None:
+    write_text("out.vtu", [word if one == 3 else f" {one}" for one in TRUE[0]])
+    with pytest.raises(BadInput, match="would misread"):
+        read("out.vtu")
+    if word == " 3.0 3.5":
+        assert_reads("out.vtu:id", TRUE[:1] - 1)
+
+
+@pytest.mark.parametrize("word", ["Infinity", "+Infinity", "-Infinity", "+Inf", "NaN"])
+def test_what_a_diverged_fortran_solver_writes_is_understood(word: str) -> None:
+    write_text("out.vtu", [f" {word if one == 3 else one}" for one in TRUE[0]])
+    values, _ = read("out.vtu")  # VTK drops the sign of an infinity, which no run may send
+    np.testing.assert_equal(abs(values), np.where(TRUE[:1] == 3, abs(float(word)), TRUE[:1]))
+
+
+@pytest.mark.parametrize("kinds", ["f4 f4", "i4 i4", "f8 f4"])
+def test_pieces_are_read_as_their_own_type_whatever_the_parallel_file_says(kinds: str) -> None:
+    for name, cells, kind in zip(("a.vtu", "b.vtu"), (slice(10), slice(10, 20)), kinds.split()):
+        data = {"depth": [TRUE[0, cells].astype(kind)], "id": [np.arange(20)[cells]]}
+        meshio.Mesh(CORNERS.astype("f4"), [("quad", QUADS[cells])], cell_data=data).write(name)
+    write_index("a.vtu", "b.vtu")
+    if kinds == "f8 f4":
+        with pytest.raises(BadInput, match="pieces differ"):
+            read("out.pvtu")
+    else:
+        assert_reads("out.pvtu", TRUE[:1], placed=True)

@@ -557,3 +557,153 @@ def test_launched_runs_feed_a_file_outside_the_study_only_if_it_is_their_own(
     assert len(counted_runs(cluster)) == 3 * counts
     for run in range(3):
         assert_right_or_refused(cluster, run, np.full((3, 20), run))
+
+
+def test_rasters_of_any_size_keep_the_order_of_a_mesh_that_is_read_from_a_file(
+    make_cluster: MakeCluster,
+) -> None:
+    """Their x and y are plain datasets. Without --any-mesh, they are checked against the mesh."""
+    cluster = make_cluster(KEPT | {"mesh": {"file": "mesh.vtu"}})
+    write_mesh(cluster.home / "mesh.vtu", TRUE[0], np.arange(20).reshape(4, 5)[::-1].ravel())
+    cluster.up()
+    for run, length in enumerate([1, 3]):
+        with h5py.File(folder_of(cluster, run) / "out.h5", "w") as file:
+            file["x"], file["y"] = (np.arange(5) + 0.5) * length, np.arange(4)[::-1] + 0.5
+            file["depth"] = TRUE.reshape(3, 4, 5)
+        if run:
+            assert "add --any-mesh" in feed(cluster, run, "--field=depth=out.h5").stderr
+        feed(cluster, run, "--field=depth=out.h5", *["--any-mesh"] * run)
+        assert_control(cluster, run, TRUE)
+
+
+# Both runs write, `last` after the other. Its solver goes on until the other's feed has ended.
+RACER = """
+import pathlib, sys, time, h5py, numpy
+file, run, last = pathlib.Path(sys.argv[1]), sys.argv[2], sys.argv[3]
+def after(name):
+    while not pathlib.Path(__file__).with_name(name).exists():
+        time.sleep(0.05)
+if run == last:
+    after("first")
+file.parent.mkdir(parents=True, exist_ok=True)
+with h5py.File(file, "w") as output:
+    output["depth"] = numpy.full((3, 20), float(run))
+pathlib.Path(__file__).with_name("second" if run == last else "first").touch()
+after("fed" if run == last else "second")
+"""
+POOL = """
+import os, subprocess, sys
+from concurrent.futures import ThreadPoolExecutor
+quorra, file = sys.argv[1:]
+def one(run):
+    subprocess.run([sys.executable, "racer.py", file.format(run), str(run), "1"], check=True)
+    feed = [quorra, "feed", "--field", "depth=" + file.format(run)]
+    subprocess.run(feed, env=os.environ | {"QUORRA_RUN": str(run)})
+    open("fed", "w").close()
+list(ThreadPoolExecutor(2).map(one, range(2)))
+"""
+
+
+@pytest.mark.ordinary
+@pytest.mark.parametrize(
+    "file, counts", [("out.h5", False), ("model_0/out.h5", False), ("out-{}.h5", True)]
+)
+def test_runs_that_a_pool_starts_in_one_folder_do_not_feed_each_others_files(
+    make_cluster: MakeCluster, file: str, counts: bool
+) -> None:
+    cluster = make_cluster(KEPT).up()
+    (cluster.home / "racer.py").write_text(RACER)
+    (cluster.home / "pool.py").write_text(POOL)
+    done = run_script(cluster, f"{sys.executable} pool.py {QUORRA} {file}")
+    assert len(counted_runs(cluster)) == 2 * counts, done.stderr
+    for run in range(2):
+        assert_right_or_refused(cluster, run, np.full((3, 20), run))
+
+
+@pytest.mark.ordinary
+def test_a_driver_may_run_one_at_a_time_or_give_each_run_a_temporary_folder(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster(KEPT | {"runs": {"count": 9}}).up()
+    job = f"{sys.executable} writer.py $at $0 && QUORRA_RUN=$0 exec {QUORRA} feed --field depth=$at"
+    script = f"""
+        seq 0 1 | xargs -n1 sh -c 'at=out.h5; {job}' | cat
+        seq 2 5 | xargs -n1 -P2 sh -c 'at=$(mktemp -d -p .)/out.h5; {job}'
+        for run in 6 7; do solve $run out.h5; feed $run out.h5; done |
+            cat | while read _; do :; done
+        at=$(mktemp -d -t solver.XXXXXX); solve 8 $at/out.h5; feed 8 $at/out.h5; rm -r $at
+    """
+    done = run_script(cluster, script)
+    assert len(counted_runs(cluster)) == 9, done.stderr
+
+
+@pytest.mark.ordinary
+@pytest.mark.parametrize(
+    "scratch, file, pattern, counts",
+    [
+        ("tmp.AbCdEf1234", "out.h5", "out.h5", False),
+        ("tmp_results", "out.h5", "out.h5", False),
+        ("model_0", "out.h5", "out.h5", False),
+        ("scratch", "flow_0000_map.h5", "flow_0000_map.h5", False),
+        ("scratch", "flow_$((0))_map.h5", "*_map.h5", False),
+        ("model_0", "flow_$QUORRA_RUN.h5", "flow_$QUORRA_RUN.h5", True),
+    ],
+)
+def test_a_name_that_all_the_launched_runs_have_is_no_runs_own(
+    make_cluster: MakeCluster, tmp_path: Path, scratch: str, file: str, pattern: str, counts: bool
+) -> None:
+    runs = {"count": 2, "concurrency": 2, "max_attempts": 1, "command": ["sh", "job.sh"]}
+    cluster = make_cluster(KEPT | {"runs": runs})
+    (cluster.home / "racer.py").write_text(RACER.replace("sys.argv[1]", "input()"))
+    (cluster.home / "job.sh").write_text(
+        f"echo $SCRATCH/{file} | {sys.executable} {cluster.home}/racer.py - $QUORRA_RUN 1\n"
+        f"trap 'touch {cluster.home}/fed' EXIT\n"
+        f'{QUORRA} feed --field "depth=$SCRATCH/{pattern}"\n'
+    )
+    if scratch.startswith("tmp."):
+        (tmp_path / scratch).mkdir(0o700)
+    cluster.environment |= {"QUORRA_PYTHON": sys.executable, "SCRATCH": str(tmp_path / scratch)}
+    cluster.up().run(check=False)
+    assert len(counted_runs(cluster)) == 2 * counts
+    for run in range(2):
+        assert_right_or_refused(cluster, run, np.full((3, 20), run))
+
+
+def test_a_templates_old_output_does_not_complete_a_run_that_stopped_early(
+    make_cluster: MakeCluster,
+) -> None:
+    """Run 0 replaces all but the initial state, one with what it had. Run 1 lacks the last step."""
+    solver = "sleep 2; cp made/out-1.vtu case; [ {run} = 1 ] || cp made/out-2.vtu case"
+    line = f"{solver}; {QUORRA} feed --field 'depth=case/out-*.vtu:H'"
+    runs = {"count": 2, "max_attempts": 1, "templates": ["case"], "command": ["sh", "-c", line]}
+    cluster = make_cluster(KEPT | {"runs": runs})
+    cluster.environment["QUORRA_PYTHON"] = sys.executable
+    for folder, steps in ("made", TRUE), ("case", TRUE * [[1], [1], [-1]]):
+        (cluster.home / folder).mkdir()
+        for step, values in enumerate(steps):
+            write_mesh(cluster.home / folder / f"out-{step}.vtu", values)
+    cluster.up().run(check=False)
+    assert counted_runs(cluster) == [0]
+    assert_control(cluster, 0, TRUE)
+
+
+def test_a_shared_path_is_refused_once_the_concurrency_has_been_raised(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    """Run 1 is as if on another machine: no process here can be seen to be at it."""
+    file, began, go = (tmp_path / name for name in ("out.h5", "began", "go"))
+    solver = f"{sys.executable} writer.py {file} 0 {began} {go}"
+    line = f"[ {{run}} = 0 ] && {solver} && {QUORRA} feed --field depth={file}"
+    runs = {"count": 2, "concurrency": 1, "max_attempts": 1, "command": ["sh", "-c", line]}
+    cluster = make_cluster(KEPT | {"runs": runs})
+    cluster.environment["QUORRA_PYTHON"] = sys.executable
+    (cluster.home / "writer.py").write_text(WRITER)
+    with ThreadPoolExecutor() as pool:
+        study = pool.submit(cluster.up().run, check=False)
+        try:
+            wait_until(began.exists, "the first solver")
+            cluster.quorra("concurrency", "2")
+        finally:
+            go.touch()
+        study.result()
+    assert counted_runs(cluster) == []

@@ -19,8 +19,8 @@ from quorra.feed.agreement import are_ordered_unlike
 from quorra.feed.array_files import HDF5_SUFFIXES, NETCDF_SUFFIXES
 from quorra.feed.child import STOP_SIGNALS, Child, SolverFailed
 from quorra.feed.provenance import Provenance
-from quorra.feed.series import Series, time_on_disk
-from quorra.feed.sharing import Sharing, reserve
+from quorra.feed.series import Series
+from quorra.feed.sharing import Sharing, reserve, time_on_disk
 from quorra.feed.source import Source
 
 _REFUSED = 2  # as for the other commands
@@ -56,10 +56,10 @@ class Sender:
                 f"{source.files} holds more than the {source.steps} steps of '{source.field}'.\n"
                 "  Correct the study's steps, or choose some: @1: leaves out the first."
             )
-        if source.place not in self._places:
-            self._attach(source)
         if self._sent[source.field] == 0 and source.centres is not None:
             self._check_mesh(source)
+        if source.place not in self._places:
+            self._attach(source)
         assert self.run
         self.run.send(source.field, self._sent[source.field], values)
         self._sent[source.field] += 1
@@ -80,7 +80,10 @@ class Sender:
     def _check_mesh(self, source: Source) -> None:
         """Attaching checks only the centres of the first field on each place, if that has any."""
         if misfit := _misfit(self._job["dir"], source.place, source.centres):
-            raise BadInput(f"in {source.files}, {misfit}.")
+            raise BadInput(
+                f"the run was refused: in {source.files}, {misfit}.\n  If its cells are in the "
+                "study's order all the same, add --any-mesh."
+            )
         first = self._placed.setdefault(source.place, source)
         if are_ordered_unlike(first.centres, source.centres):
             raise BadInput(
@@ -103,6 +106,11 @@ class Sender:
 def _read_sources(job: dict[str, Any]) -> list[Source]:
     """The first is the one to attach with, since only its centres are compared with other runs'."""
     misfit, any_mesh = functools.partial(_misfit, job["dir"]), not job["check_mesh"]
+    for place, file in job.get("positions", {}).items():
+        with open(file, "rb") as stream:
+            positions = np.frombuffer(stream.read()).reshape(-1, 3)
+        for field in (one for one in job["fields"].values() if one["place"] == place):
+            field["positions"] = positions
     sources = [Source(text, job["fields"], any_mesh, misfit) for text in job["sources"]]
     sources.sort(
         key=lambda source: (
@@ -243,6 +251,8 @@ def _feed(job: dict[str, Any], sender: Sender) -> None:
         child.end()
     for series in sources:
         series.check_unchanged()
+        for source in () if job["command"] else sources[series]:
+            series.check_are_new(source.taken)
         if not job["command"] and any(one.only_last for one in sources[series]):
             series.check_last_is_newest()
     sharing.note_sent()

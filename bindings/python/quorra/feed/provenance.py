@@ -3,59 +3,53 @@
 from __future__ import annotations
 
 import contextlib
+import ctypes
+import filecmp
+import fnmatch
+import functools
 import hashlib
 import json
 import os
 import re
+import struct
 import time
 from pathlib import Path
-from typing import Any, Iterator
+from typing import Any
 
-from quorra.errors import BadInput
-from quorra.feed.sharing import Sharing, machine_and_device, names_run
+from quorra._api import Api
+from quorra.errors import BadInput, QuorraError
+from quorra.feed.processes import Process, ancestors, readers_of, relatives, words_in
+from quorra.feed.sharing import Sharing, machine_and_device, names_run, time_on_disk
 
 _JOB_IDS = "SLURM_JOB_ID", "JOB_ID", "PBS_JOBID", "LSB_JOBID", "OAR_JOB_ID"
-_MADE_BY_MKTEMP = re.compile(r"tmp\.[A-Za-z0-9]{10}|tmp[a-z0-9_]{8}")
+_MADE_BY_MKTEMP = r"tmp\.[A-Za-z0-9]{10}|tmp[a-z0-9_]{8}"
 _LEAST_TELLING_PID = 1000  # a lower number may well be in a path by chance
+_SERVERS = "quorra", "etcd"
+_LONGEST_SCRIPT = 2**18
+_STATX, _STATX_BTIME = struct.Struct("I76xqI"), 0x800
+_PATIENCE_S = 2
+_TICK_S = 0.03  # more than those of the clocks that stamp files and processes
 
 
-class _Process:
-    """Raises OSError if it has gone, or is not this user's."""
-
-    def __init__(self, pid: int) -> None:
-        self.pid, folder = pid, Path(f"/proc/{pid}")
-        facts = (folder / "stat").read_bytes().rpartition(b")")[2].split()
-        self.parent, self.session = int(facts[1]), int(facts[3])
-        self.began = int(facts[19]) / os.sysconf("SC_CLK_TCK")  # by CLOCK_BOOTTIME
-        self.folder = os.readlink(folder / "cwd")
-        self.script = (folder / "cmdline").read_bytes().rstrip(b"\0").split(b"\0")[:2]
-        words = os.fsdecode((folder / "environ").read_bytes()).split("\0")
-        self.environment = dict(word.partition("=")[::2] for word in words)
-
-    def is_twin_of(self, other: _Process) -> bool:
-        """It runs the same script, or is a subshell of the same terminal's shell."""
-        is_a_script = len(self.script) > 1
-        return self.script == other.script and (is_a_script or self.session == other.session)
-
-    def sees(self, folder: Path) -> bool:
-        """Each job may have a /tmp of its own."""
-        return os.path.exists(its := f"/proc/{self.pid}/root{folder}") and folder.samefile(its)
+def _birth_of(path: Path) -> float | None:
+    """Not every file system knows it."""
+    status, libc = ctypes.create_string_buffer(256), ctypes.CDLL(None)
+    if not hasattr(libc, "statx") or libc.statx(0, os.fsencode(path), 0, _STATX_BTIME, status):
+        return None
+    known, seconds, nanoseconds = _STATX.unpack_from(status)
+    return seconds + nanoseconds * 1e-9 if known & _STATX_BTIME and seconds else None
 
 
-def _processes() -> Iterator[_Process]:
-    for name in filter(str.isdigit, os.listdir("/proc")):
-        with contextlib.suppress(OSError, IndexError):
-            if os.stat(f"/proc/{name}").st_uid == os.getuid():
-                yield _Process(int(name))
+def _name_for(path: Path) -> str:
+    name = os.fsencode(f"{machine_and_device(path.stat().st_dev)} {path}")
+    return hashlib.sha256(name).hexdigest()[:24]
 
 
-def _ancestors() -> Iterator[_Process]:
-    """The nearest first, for as long as they are this user's."""
-    pid = os.getppid()
-    with contextlib.suppress(OSError, IndexError):
-        while True:
-            yield (process := _Process(pid))
-            pid = process.parent
+def _leave(file: Path, facts: Any) -> None:
+    with contextlib.suppress(OSError):
+        flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_NOFOLLOW
+        with open(os.open(file, flags, 0o644), "w") as stream:
+            json.dump(facts, stream)
 
 
 class _Note:
@@ -67,22 +61,35 @@ class _Note:
     """
 
     def __init__(self, study_dir: Path, folder: Path) -> None:
-        name = os.fsencode(f"{machine_and_device(folder.stat().st_dev)} {folder}")
-        self._file = study_dir / "locks" / f"fed-{hashlib.sha256(name).hexdigest()[:24]}"
+        self._file = study_dir / "locks" / f"fed-{_name_for(folder)}"
         self.run, self.versions, self.contested = "", [""], 0.0
         with contextlib.suppress(OSError, ValueError):
             self.run, self.versions, self.contested = json.loads(self._file.read_text())
 
     def write(self) -> None:
-        with contextlib.suppress(OSError):
-            file = os.open(self._file, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_NOFOLLOW, 0o644)
-            with open(file, "w") as stream:
-                json.dump([self.run, self.versions, self.contested], stream)
+        _leave(self._file, [self.run, self.versions, self.contested])
 
 
 def _version_of(file: Path) -> str:
     status = file.stat()
     return f"{file.name} {status.st_ino} {status.st_size} {status.st_mtime_ns} {status.st_ctime_ns}"
+
+
+def _wildcards(file: Path, pattern: str) -> dict[str, str]:
+    """What `pattern` spells out of each name in the file's path. The rest could be any run's."""
+    pairs = zip(reversed(file.parts), reversed(Path(pattern).parts))
+    matched = ((name, part) for name, part in pairs if fnmatch.fnmatchcase(name, part))
+    return {name: re.sub(r"\[.+?\]", "?", part) for name, part in matched}
+
+
+def _text_of_script(file: Path) -> str:
+    """Without its comments. Nothing, if it is no script."""
+    with contextlib.suppress(OSError):
+        if file.is_file() and file.stat().st_size <= _LONGEST_SCRIPT:
+            text = file.read_text(errors="replace")
+            if "\0" not in text and (text.startswith("#!") or "feed" in text):
+                return re.sub(r"(?m)(^|\s)#.*", "", text)
+    return ""
 
 
 class Provenance(Sharing):
@@ -93,23 +100,43 @@ class Provenance(Sharing):
         self._launch: dict[str, Any] | None = job.get("launch")
         self._study_dir = Path(job["dir"]).resolve()
         self._id, self._values = os.environ.get("QUORRA_RUN", ""), job.get("own_values", [])
-        self._ancestors = list(_ancestors())
+        self._ancestors = list(ancestors())
         self._notes: dict[Path, _Note] = {}
         self._sent: dict[Path, list[str]] = {}  # the versions, by folder
         self._searched: set[Path] = set()
 
-    def check_is_own(self, file: Path) -> None:
-        super().check_is_own(file)
+    def check_is_own(self, file: Path, pattern: str = "") -> None:
         real = file.resolve()
-        if self.is_in_work_dir(real) or not self._id.isdecimal():  # attaching refuses the second
+        try:
+            super().check_is_own(file)
+            if self.is_in_work_dir(real) or not self._id.isdecimal():  # attaching refuses that
+                return
+            if why := self._why_doubtful(real, _wildcards(file, pattern)):
+                raise BadInput(
+                    f"{real} may hold another run's values: {why}.\n  Put the run's number in its "
+                    "path, and spell it out in --field. Or let the feed start the solver, after "
+                    "--. If you know that no other run can have written it, give --own-files."
+                )
+        except BadInput:
+            _leave(self._refusal_of(real), self._id)
+            raise
+
+    def check_is_new(self, file: Path) -> None:
+        if not (self._launch and self._work_dir):
             return
-        if not (why := self._why_doubtful(real)):
-            return
-        raise BadInput(
-            f"{real} may hold another run's values: {why}.\n  Put the run's number in its path, or "
-            "let the feed start the solver, after --. If you know that no other run can have "
-            "written it, give --own-files."
-        )
+        for template in (Path(os.path.normpath(one)) for one in self._launch["templates"]):
+            is_outside = template.is_absolute() or template.parts[:1] == ("..",)
+            copy = self._work_dir / (template.name if is_outside else template)
+            if not file.resolve().is_relative_to(copy):
+                continue
+            original = Path(self._launch["home"], template, file.resolve().relative_to(copy))
+            if original.is_file() and not self._is_written_by_script(file):
+                if filecmp.cmp(original, file, shallow=False):
+                    raise BadInput(
+                        f"{file} is only a copy of {original}, which the solver has not replaced."
+                        "\n  Did it stop early? Keep old output out of the study's templates. If "
+                        "every run is to send this file, give --own-files."
+                    )
 
     def note_sent(self) -> None:
         for folder, versions in self._sent.items():
@@ -117,12 +144,13 @@ class Provenance(Sharing):
             note.run, note.versions = self._id, versions
             note.write()
 
-    def _why_doubtful(self, file: Path) -> str:
-        # The folders above the study's are the same for every run, whatever their names.
-        above = os.path.commonpath([file.parent, self._study_dir])
-        names = self.unspelt(file.relative_to(above))
-        if names_run(names, int(self._id), self._values):
-            return ""
+    def _is_written_by_script(self, file: Path) -> bool:
+        """By their ages, since the disk may have a clock of its own."""
+        began = min((one.began for one in self._ancestors if one.run == self._id), default=None)
+        age = time_on_disk() - (written := file.stat().st_mtime) + written.is_integer()
+        return began is not None and age + _TICK_S < time.clock_gettime(time.CLOCK_BOOTTIME) - began
+
+    def _why_doubtful(self, file: Path, wildcards: dict[str, str]) -> str:
         if file.parent not in self._notes:
             self._notes[file.parent] = _Note(self._study_dir, file.parent)
         note, version = self._notes[file.parent], _version_of(file)
@@ -130,15 +158,130 @@ class Provenance(Sharing):
             return f"it has not been written since it was sent as run {note.run}"
         if self._launch and file.stat().st_ctime < self._launch["since"]:
             return ""  # it is one of the study's inputs
+        # The folders above the study's are the same for every run, whatever their names.
+        above = os.path.commonpath([file.parent, self._study_dir])
+        names = self.unspelt(file.relative_to(above))
+        telling = self._telling_part(file, names, wildcards)
+        is_named = names_run(telling, int(self._id), self._values) and not self._was_refused(file)
+        if not (is_named and names_run(telling.parent / "-", int(self._id), self._values)):
+            self._sent.setdefault(file.parent, []).append(version)
+        if is_named:
+            return ""
         if self._launch and file.stat().st_ctime < self._began:
             return "it was written before this attempt began"
-        self._sent.setdefault(file.parent, []).append(version)
-        return self._why_shared(file.parent, names)
+        return self._why_shared(file, names)
 
-    def _why_shared(self, folder: Path, names: Path) -> str:
-        numbers = set(re.findall(r"\d+", str(names)))
+    def _telling_part(self, file: Path, names: Path, wildcards: dict[str, str]) -> Path:
+        """Those of `names` that are not known to be in another run's path too."""
+        kept = []
+        for at in [*reversed(file.parents), file][1:]:
+            is_common = at in self._common_paths or at.name in self._common_names
+            if at.name in names.parts and not (is_common or self._is_shared_temporary(at)):
+                kept.append(wildcards.get(at.name, at.name))
+            elif at == file:
+                kept.append("-")  # or a folder would lose what looks like a suffix
+        return Path(*kept)
+
+    @functools.cached_property
+    def _relatives(self) -> list[tuple[Process, Process | None]]:
+        """All that could be at another run."""
+        pairs = [pair for pair in relatives(self._ancestors) if pair[0].program not in _SERVERS]
+        kin = [one for one, ancestor in pairs if ancestor and one.run in (None, self._id)]
+        readers = readers_of([Process(os.getpid()), *self._ancestors[:1]], kin)
+        return [pair for pair in pairs if pair[0].pid not in readers]
+
+    @functools.cached_property
+    def _launchers_settings(self) -> set[str]:
+        above = [one for one in self._ancestors if self._launch and one.run is None]
+        return set().union(*(one.settings() for one in above))
+
+    @functools.cached_property
+    def _common_paths(self) -> set[Path]:
+        """Those that the launcher, the runs' scripts or another run have, with their folders."""
+        settings, paths = self._launchers_settings | set(self._script_words), set()
+        for other, ancestor in self._relatives:
+            if other.run not in (None, self._id) and self._is_in_study(other):
+                settings |= other.settings()
+                paths |= other.paths_in_command()
+            elif other.run is None and self._is_driver(ancestor):
+                paths |= other.paths_in_command()
+        paths |= {Path(os.path.realpath(one)) for one in settings if one.startswith("/")}
+        return {at for path in paths for at in (path, *path.parents)}
+
+    @functools.cached_property
+    def _common_names(self) -> set[str]:
+        """A bare number or word is in a script for too many other reasons."""
+        relative = (one for one in self._launchers_settings if not one.startswith("/"))
+        names = {
+            name.strip("()") for one in (*self._script_words, *relative) for name in one.split("/")
+        }
+        return {name for name in names if re.search(r"\d", name) and re.search("[A-Za-z]", name)}
+
+    @functools.cached_property
+    def _script_words(self) -> list[str]:
+        """Of the scripts that the launcher's runs all have, without a placeholder filled in."""
+        if not self._launch:
+            return []
+        home, words = Path(self._launch["home"]), []
+        line = words_in([self._launch["line"].replace("{home}", str(home))])
+        files = {home / word for word in line}
+        for script in (one for one in self._ancestors if one.run == self._id):
+            for path in script.paths_in_command():
+                its_own = path.relative_to(os.path.commonpath([path, self._study_dir]))
+                if not (self.is_in_work_dir(path) or names_run(its_own, self._run, self._values)):
+                    files.add(path)
+        for file in files:
+            with contextlib.suppress(OSError):
+                if file.stat().st_mtime <= self._launch["since"]:
+                    words += words_in([_text_of_script(file)])
+        return words
+
+    def _refusal_of(self, file: Path) -> Path:
+        return self._study_dir / "locks" / f"refused-{_name_for(file)}"
+
+    def _was_refused(self, file: Path) -> bool:
+        """To another run, which has thus come to the same path since these runs were started."""
+        with contextlib.suppress(OSError, ValueError):
+            note = self._refusal_of(file)
+            is_recent = not self._launch or note.stat().st_mtime >= self._launch["since"]
+            return is_recent and json.loads(note.read_text()) != self._id
+        return False
+
+    @functools.cached_property
+    def _temporary_names(self) -> re.Pattern[str]:
+        """Those that mktemp gives by default, and for the templates in this run's scripts."""
+        texts, shapes = [], [_MADE_BY_MKTEMP]
+        for script in [*self._script(), *self._ancestors[1:2]]:
+            texts.append(" ".join(script.command))
+            texts += map(_text_of_script, script.paths_in_command())
+        for line in re.findall(r"mktemp.*", "\n".join(texts)):
+            for before, random, after in re.findall(r"""([^\s/"'=]*?)(X{3,})([\w.-]*)""", line):
+                fixed = [re.escape(one) for one in re.split(r"\$\{\w+\}|\$\w+|\$\$", before)]
+                shapes.append(f"{'.*'.join(fixed)}[A-Za-z0-9]{{{len(random)}}}{re.escape(after)}")
+        return re.compile("|".join(shapes))
+
+    def _is_shared_temporary(self, path: Path) -> bool:
+        """It has the name that mktemp gives, but was not made by that for this run alone."""
+        if not self._temporary_names.fullmatch(path.name):
+            return False
+        if path.stat().st_mode & 0o077 or path in self._common_paths:
+            return True
+        if not self._launch:
+            return False
+        if (birth := _birth_of(path)) is not None:
+            return birth < min(self._launch["since"], self._began)
+        inherited = (value for one in self._script()[-1:] for value in one.settings())
+        return any(path.name in value.split("/") for value in inherited)
+
+    def _why_shared(self, file: Path, names: Path) -> str:
+        folder, numbers = file.parent, set(re.findall(r"\d+", str(names)))
         pids = {str(one.pid) for one in self._script() if one.pid >= _LEAST_TELLING_PID}
-        is_temporary = bool(pids & numbers) or any(map(_MADE_BY_MKTEMP.fullmatch, names.parts))
+        made = [
+            at
+            for at in (file, *file.parents)
+            if at.name in names.parts and self._temporary_names.fullmatch(at.name)
+        ]
+        is_temporary = bool(pids & numbers) or not all(map(self._is_shared_temporary, made))
         job_ids = {one for one in _JOB_IDS if os.environ.get(one, "").split(".")[0] in numbers}
         is_scratch = is_temporary or bool(job_ids)
         is_local = bool(machine_and_device(folder.stat().st_dev))
@@ -150,37 +293,73 @@ class Provenance(Sharing):
                 return "its path does not name this run, and other machines can write there"
         elif is_temporary:
             return ""
-        elif self._launch["concurrent"] and self._launch["on_one_machine"]:
+        elif self._is_concurrent and self._launch["on_one_machine"]:
             return "its path does not name this run, and other runs share this machine"
-        elif self._launch["concurrent"] and not (is_scratch or is_local):
+        elif self._is_concurrent and not (is_scratch or is_local):
             return "its path does not name this run, and other machines can write there"
         if folder in self._searched:  # a rival that came later would change the files
             return ""
         self._searched.add(folder)
-        return self._why_contested(folder, is_here, job_ids)
+        return self._why_contested(file, is_here, is_temporary, job_ids)
 
-    def _script(self) -> list[_Process]:
+    @functools.cached_property
+    def _is_concurrent(self) -> bool:
+        """`quorra concurrency` may have raised what the study file says."""
+        assert self._launch and self._work_dir
+        if self._launch["concurrent"]:
+            return True
+        with contextlib.suppress(QuorraError, OSError):
+            settings = Api.of_directory(self._study_dir, _PATIENCE_S).json("/v1/status")["settings"]
+            if settings and min(settings["concurrency"], settings["run_count"]) > 1:
+                return True
+        for run in self._work_dir.parent.parent.iterdir():  # it may have been lowered again
+            with contextlib.suppress(OSError):
+                if any(run.iterdir()) and run.stat().st_mtime > self._began:
+                    return True
+        return False
+
+    def _script(self) -> list[Process]:
         """The ancestors that were started for this run; or else the parent."""
-        own = [one for one in self._ancestors if one.environment.get("QUORRA_RUN") == self._id]
-        return own or self._ancestors[:1]
+        return [one for one in self._ancestors if one.run == self._id] or self._ancestors[:1]
 
-    def _why_contested(self, folder: Path, is_here: bool, job_ids: set[str]) -> str:
+    def _is_in_study(self, other: Process) -> bool:
+        return Path(other.environment.get("QUORRA_DIR", "/")).resolve() == self._study_dir
+
+    def _is_driver(self, ancestor: Process | None) -> bool:
+        """As xargs, make or a pool is, whose other children are taken to be at other runs."""
+        if not ancestor or self._launch or ancestor.is_shell() or ancestor.run == self._id:
+            return False
+        return ancestor is self._ancestors[0] or (
+            ancestor.pid > 1 and ancestor.session == os.getsid(0)
+        )
+
+    def _why_contested(self, file: Path, is_here: bool, is_temporary: bool, jobs: set[str]) -> str:
         """All who could write there are on this machine. Is one of them at another run?"""
-        note, ours = self._notes[folder], {os.getpid(), *(one.pid for one in self._ancestors)}
+        folder, note = file.parent, self._notes[file.parent]
 
-        def is_rival(other: _Process) -> bool:
-            run = other.environment.get("QUORRA_RUN")
-            if other.pid in ours or run in (self._id, note.run):  # whose solver ended before ours
+        def is_rival(other: Process, ancestor: Process | None) -> bool:
+            if other.run in (self._id, note.run):  # whose solver ended before ours
                 return False
-            if any(other.environment.get(one) != os.environ[one] for one in job_ids):
+            if any(other.environment.get(one) != os.environ[one] for one in jobs):
                 return False
+            is_kin = ancestor is not None and other.session == os.getsid(0)
+            if is_kin and file in other.paths_in_command() and "feed" not in other.command:
+                return True
+            if self._is_driver(ancestor):
+                if is_temporary:  # a driver's child has only what it is told
+                    told = {
+                        *other.paths_in_command(),
+                        *map(Path, [other.folder, *other.settings()]),
+                    }
+                    return any(path.is_relative_to(folder) for path in told)
+                if other.folder in (str(folder), os.getcwd()):
+                    return True
             if other.folder == os.getcwd():
-                return bool(run) or any(map(other.is_twin_of, self._ancestors[:1]))
-            its_study = Path(other.environment.get("QUORRA_DIR", "/")).resolve()
-            return bool(run) and not is_here and its_study == self._study_dir
+                return bool(other.run) or any(map(other.is_twin_of, self._ancestors[:1]))
+            return bool(other.run) and not is_here and self._is_in_study(other)
 
-        for other in _processes():
-            if is_rival(other) and other.sees(folder):
+        for other, ancestor in self._relatives:
+            if is_rival(other, ancestor) and other.sees(folder):
                 note.contested = time.clock_gettime(time.CLOCK_BOOTTIME)
                 note.write()
                 return f"process {other.pid} seems to be at another run, and can write there too"

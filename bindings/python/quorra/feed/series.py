@@ -11,8 +11,6 @@ import contextlib
 import glob
 import os
 import stat
-import tempfile
-import time
 from pathlib import Path
 from typing import Collection, Iterator
 from xml.etree import ElementTree
@@ -25,15 +23,6 @@ from quorra.feed.output import Output, Part
 from quorra.feed.sharing import Sharing
 
 _COPYING_NS = 10**9  # files that are copied together get their times in any order
-
-
-def time_on_disk() -> float:
-    """By the clock that stamps the work directory's files, which may be another machine's."""
-    try:
-        with tempfile.TemporaryFile(dir=".", prefix=".quorra") as file:
-            return os.fstat(file.fileno()).st_ctime
-    except OSError:
-        return time.time() - 1
 
 
 def _status(path: Path) -> os.stat_result:
@@ -157,6 +146,12 @@ class Series:
                 "output out of the study's templates."
             )
 
+    def check_are_new(self, taken: list[Path]) -> None:
+        """Of the files that one field's steps came from. The first may be an initial state."""
+        for path in taken[1:] or taken:
+            for file in self._sent_from[path] - {path} or {path}:
+                self._sharing.check_is_new(file)
+
     def spare_all_but(self, sent: Collection[Path]) -> None:
         """Keeps the other files of the series from being deleted, and those with their values."""
         for path in self._sent_from.keys() - sent:
@@ -236,7 +231,7 @@ class Series:
 
         sent_from = {path} | {one.file for one in parts if one in sent}
         for file in sent_from:
-            self._sharing.check_is_own(file)
+            self._sharing.check_is_own(file, self.pattern)
         read = {path} | own | {one.file for one in parts if one.array in self._arrays}
         self._stamps |= {file: _stamp(file) for file in read if file not in self._stamps}
         self._done[path] = path.stat().st_mtime_ns

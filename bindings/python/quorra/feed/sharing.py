@@ -8,6 +8,8 @@ import hashlib
 import os
 import re
 import struct
+import tempfile
+import time
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +18,15 @@ from quorra.errors import BadInput
 _NETWORK_FILE_SYSTEMS = re.compile(r"nfs4?|lustre|gpfs|beegfs|ceph|cifs|smb3|panfs|wekafs")
 _FLOCK = struct.Struct("hhqqi4x")
 _RUNS_APART = 2**16
+
+
+def time_on_disk() -> float:
+    """By the clock that stamps the work directory's files, which may be another machine's."""
+    try:
+        with tempfile.TemporaryFile(dir=".", prefix=".quorra") as file:
+            return os.fstat(file.fileno()).st_ctime
+    except OSError:
+        return time.time() - 1
 
 
 def machine_and_device(device: int) -> str:
@@ -84,7 +95,7 @@ class Sharing:
     def is_in_work_dir(self, file: Path) -> bool:
         return self._work_dir is not None and file.resolve().is_relative_to(self._work_dir)
 
-    def check_is_own(self, file: Path) -> None:
+    def check_is_own(self, file: Path, pattern: str = "") -> None:
         """What was made before the attempt began is no run's output, and may be fed by any."""
         real = file.resolve()
         folder = next((one for one in self._shared if real.is_relative_to(one)), None)
@@ -96,6 +107,9 @@ class Sharing:
                 "values.\n  Let the solver write in its work directory, under a name that nothing "
                 "beside the study file has. Or put {run} in the path."
             )
+
+    def check_is_new(self, file: Path) -> None:
+        """Raises BadInput if it came with a template. Series sees to that, given a command."""
 
     def unspelt(self, path: Path) -> Path:
         """Without the names that the command spells out, which are the same for every run."""
