@@ -699,8 +699,10 @@ def test_fortrans_numbers_in_text_keep_their_cells(
     assert_reads(file, true, placed=True)
 
 
-@pytest.mark.parametrize("word", [" 3.0 3.5", " 100.000200.000", " 1-100", " *******", " 1.#QNAN"])
-def test_a_text_array_with_a_number_too_many_is_refused(word: str) -> None:
+@pytest.mark.parametrize(
+    "word", [" 3.0 3.5", " 100.000200.000", " 1-100", " *******", " 1.#QNAN", ""]
+)
+def test_a_text_array_with_a_number_too_many_or_few_is_refused(word: str) -> None:
     write_text("out.vtu", [word if one == 3 else f" {one}" for one in TRUE[0]])
     with pytest.raises(BadInput, match="would misread"):
         read("out.vtu")
@@ -726,3 +728,38 @@ def test_pieces_are_read_as_their_own_type_whatever_the_parallel_file_says(kinds
             read("out.pvtu")
     else:
         assert_reads("out.pvtu", TRUE[:1], placed=True)
+
+
+def test_xdmfs_text_may_have_fortrans_exponents() -> None:
+    write_mesh("out.xdmf", data_format="XML")
+    text = Path("out.xdmf").read_text()
+    Path("out.xdmf").write_text(re.sub(r"2\.0+e\+01", "2.0-100", text))
+    assert_reads("out.xdmf", np.where(TRUE[:1] == 20, 2e-100, TRUE[:1]))
+
+
+@pytest.mark.parametrize("form", ["Binary", "Appended", "Raw"])
+@pytest.mark.parametrize("compressor", ["None", "ZLib"])
+@pytest.mark.parametrize("header", ["UInt32", "UInt64"])
+def test_a_binary_array_with_more_values_than_its_mesh_is_refused(
+    form: str, compressor: str, header: str
+) -> None:
+    from vtkmodules.util.numpy_support import numpy_to_vtk
+    from vtkmodules.vtkCommonDataModel import vtkImageData
+    from vtkmodules.vtkIOXML import vtkXMLImageDataWriter
+
+    image, array, writer = vtkImageData(), numpy_to_vtk(TRUE[0], 1), vtkXMLImageDataWriter()
+    image.SetDimensions(6, 5, 1)
+    array.SetName("depth")
+    image.GetCellData().AddArray(array)
+    writer.SetInputData(image)
+    writer.SetFileName("out.vti")
+    writer.SetBlockSize(64 if header == "UInt32" else 80)  # the last is then full
+    writer.SetEncodeAppendedData(form != "Raw")
+    getattr(writer, "SetDataModeTo" + form.replace("Raw", "Appended"))()
+    getattr(writer, f"SetCompressorTypeTo{compressor}")()
+    getattr(writer, f"SetHeaderTypeTo{header}")()
+    writer.Write()
+    assert_reads("out.vti", TRUE[:1])
+    Path("out.vti").write_bytes(Path("out.vti").read_bytes().replace(b"0 5 0 4", b"0 4 0 4"))
+    with pytest.raises(BadInput, match="has 20 numbers, where 16 belong"):
+        read("out.vti", cells=16)

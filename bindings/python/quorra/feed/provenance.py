@@ -16,7 +16,6 @@ import time
 from pathlib import Path
 from typing import Any
 
-from quorra._api import Api
 from quorra.errors import BadInput, QuorraError
 from quorra.feed.processes import Process, ancestors, readers_of, relatives, words_in
 from quorra.feed.sharing import Sharing, machine_and_device, names_run, time_on_disk
@@ -308,7 +307,9 @@ class Provenance(Sharing):
         assert self._launch and self._work_dir
         if self._launch["concurrent"]:
             return True
-        with contextlib.suppress(QuorraError, OSError):
+        with contextlib.suppress(QuorraError, OSError, ImportError):
+            from quorra._api import Api  # which needs xarray
+
             settings = Api.of_directory(self._study_dir, _PATIENCE_S).json("/v1/status")["settings"]
             if settings and min(settings["concurrency"], settings["run_count"]) > 1:
                 return True

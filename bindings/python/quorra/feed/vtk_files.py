@@ -119,7 +119,7 @@ def _read(path: Path) -> Any:
 def _misread(file: Path, array: vtk_xml.Array, fault: str) -> BadInput:
     return BadInput(
         f"VTK would misread {file}: its array '{array.name}' {fault}.\n  Did the solver diverge? "
-        "It must write one number for each cell and component, with spaces between them."
+        "It must write one number for each cell and component, and in text, spaces between them."
     )
 
 
@@ -138,10 +138,10 @@ class Vtk(Output):
         _check_whole(file)
         text, rest = vtk_xml.text_of(file)
         plain = vtk_xml.with_plain_numbers(text) if re.search(b"ascii|ASCII", text) else text
-        self._arrays[file] = list(vtk_xml.arrays_in(plain))
+        self._arrays[file] = list(vtk_xml.arrays_in(plain, rest))
         for array in self._arrays[file]:
-            if word := array.bad_word():
-                raise _misread(file, array, f"has {word[:20]}, which is no number")
+            if fault := array.fatal_fault():
+                raise _misread(file, array, fault)
         return file if plain == text else self._copy(file, plain + rest)
 
     def _mended_index(self) -> tuple[Path, list[tuple[Path, str]]]:

@@ -6,6 +6,7 @@ rest without a word. They copy a piece's bytes as whatever type the parallel fil
 
 from __future__ import annotations
 
+import base64
 import html
 import math
 import re
@@ -19,7 +20,7 @@ GHOSTS = "vtkGhostType"
 # Fortran writes 1e-100 as 1.0-100, and may write D for E.
 _FORTRAN_EXPONENT = re.compile(rb"(\.\d+)(?:[dD]|(?=[-+][1-3]\d\d[-\s<]))(?=[-+]?\d+[-\s<])")
 _TAG = re.compile(
-    r"<(Piece|/?(?:CellData|PointData|Points|Coordinates)|DataArray|Array)\b([^>]*)>([^<]*)"
+    r"<(VTKFile|Piece|/?(?:CellData|PointData|Points|Coordinates)|DataArray|Array)\b([^>]*)>([^<]*)"
 )
 _ATTRIBUTE = re.compile(r"""(\w+)\s*=\s*(["'])(.*?)\2""", re.DOTALL)
 
@@ -30,22 +31,31 @@ class Array(NamedTuple):
     kind: tuple[str, str]  # its type, and its number of components
     rows: int  # if that is known
     text: str | None
+    stored: int = 0  # its number of values, if it is not text and its header says
 
-    def bad_word(self) -> str:
-        """One that is no number, as when Fortran has no room for it."""
-        text = (self.text or "").lower().replace("nan", "").replace("inf", "")
-        found = re.search(r"[^-+.\de\s]\S*", text)
-        return found[0] if found else ""
+    def fatal_fault(self) -> str:
+        """One that VTK may not survive, such as the stars where Fortran had no room."""
+        if self.text is None:
+            return ""
+        if word := re.search(r"[^-+.\de\s]\S{,20}", re.sub("nan|inf", "", self.text.lower())):
+            return f"has {word[0]}, which is no number"
+        # The numbers may follow a child element, and a grid's axes have lengths of their own.
+        found = len(self._words()) if self.table != "Coordinates" else 0
+        return self._miscount(found) if 0 < found < self.rows * int(self.kind[1]) else ""
 
     def fault(self) -> str:
-        if self.text is None or not self.rows:
-            return ""
+        """One that VTK would pass over."""
         try:
-            found = len(np.array(re.sub(r"-(?<=[\d.]-)", " -", self.text).split(), float))
+            found = self.stored or len(np.array(self._words(), float))
         except ValueError as error:
             return f"has what is no number ({error})"
-        needed = self.rows * int(self.kind[1])  # VTK itself complains of too few
-        return f"has {found} numbers, where {needed} belong" if found > needed else ""
+        return self._miscount(found) if found > self.rows * int(self.kind[1]) > 0 else ""
+
+    def _words(self) -> list[str]:
+        return re.sub(r"-(?<=[\d.nfN]-)", " -", self.text or "").split()
+
+    def _miscount(self, found: int) -> str:
+        return f"has {found} numbers, where {self.rows * int(self.kind[1])} belong"
 
 
 def text_of(path: Path) -> tuple[bytes, bytes]:
@@ -77,13 +87,36 @@ def _sizes(piece: dict[str, str]) -> dict[str, int]:
     return {"CellData": cells, "PointData": points, "Points": points, "Coordinates": points}
 
 
-def arrays_in(text: bytes) -> Iterator[Array]:
+def _stored_values(file: dict[str, str], array: dict[str, str], words: str, rest: bytes) -> int:
+    """By the header of a binary array, which counts its bytes, or its blocks and their sizes."""
+    order = ">" if file.get("byte_order") == "BigEndian" else "<"
+    count = np.dtype(f"{order}u{8 if file.get('header_type') == 'UInt64' else 4}")
+    try:
+        head, is_raw = words.lstrip()[:32].encode(), False
+        if array.get("format") == "appended":
+            start = rest.index(b"_", rest.index(b">")) + 1
+            at = start + int(array["offset"])
+            head, is_raw = rest[at : at + 32], b"base64" not in rest[:start]
+        size = count.itemsize * (3 if file.get("compressor") else 1)
+        head = head if is_raw else base64.b64decode(head[: 4 * math.ceil(size / 3)])
+        total, *blocks = np.frombuffer(head[:size], count).tolist()
+        if blocks:
+            total = max(total - 1, 0) * blocks[0] + (blocks[1] or blocks[0]) * (total > 0)
+        return int(total * 8 // int(re.sub(r"\D", "", array["type"])))
+    except (KeyError, ValueError):
+        return 0  # VTK will say what is wrong
+
+
+def arrays_in(text: bytes, rest: bytes) -> Iterator[Array]:
     """By their tags alone, since not all that VTK reads is well formed."""
     sizes: dict[str, int] = {}
+    file: dict[str, str] = {}
     table, count = "", 0
     for tag, attributes, words in _TAG.findall(text.decode(errors="replace")):
         known = {name: html.unescape(value) for name, _, value in _ATTRIBUTE.findall(attributes)}
-        if tag == "Piece":
+        if tag == "VTKFile":
+            file = known
+        elif tag == "Piece":
             sizes = _sizes(known)
         elif not tag.endswith("Array"):
             table, count = "" if tag[0] == "/" or attributes.endswith("/") else tag, 0
@@ -91,7 +124,8 @@ def arrays_in(text: bytes) -> Iterator[Array]:
             name = known.get("Name", "") if table.endswith("Data") or not table else str(count)
             kind, count = (known.get("type", ""), known.get("NumberOfComponents", "1")), count + 1
             is_text = known.get("format") == "ascii"
-            yield Array(table, name, kind, sizes.get(table, 0), words if is_text else None)
+            stored = 0 if is_text else _stored_values(file, known, words, rest)
+            yield Array(table, name, kind, sizes.get(table, 0), words if is_text else None, stored)
 
 
 def declare_as_pieces_do(index: ElementTree.Element, pieces: list[list[Array]]) -> bool:
@@ -106,6 +140,8 @@ def declare_as_pieces_do(index: ElementTree.Element, pieces: list[list[Array]]) 
         if len(kinds.get((tag, GHOSTS), ())) == filled > 0:
             if GHOSTS not in (one.get("Name") for one in table):
                 ElementTree.SubElement(table, "PDataArray", Name=GHOSTS)
+        for strings in table.findall("*[@type='String']"):  # which VTK would free twice
+            table.remove(strings)
         for count, entry in enumerate(table):
             name = entry.get("Name", "") if is_named else str(count)
             found = {(one, str(int(size))) for one, size in kinds.get((tag, name), ())}

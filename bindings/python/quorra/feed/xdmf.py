@@ -13,6 +13,7 @@ import numpy as np
 from quorra.errors import BadInput
 from quorra.feed.decoding import Variable
 from quorra.feed.output import Output, Part, Step, Wanted
+from quorra.feed.vtk_xml import with_plain_numbers
 
 SUFFIXES = (".xmf", ".xdmf")
 _KINDS = {"Float": "f", "Int": "i", "UInt": "u", "Char": "i", "UChar": "u"}
@@ -183,7 +184,8 @@ class Xdmf(Output):
         stored = np.dtype(f"{_BYTE_ORDERS[item.get('Endian', 'Native')]}{_KINDS[kind]}{size}")
         shape = [int(one) for one in item.attrib["Dimensions"].split()]
         if item.get("Format", "XML") == "XML":
-            values = np.array((item.text or "").split(), float)
+            text = with_plain_numbers(f"{item.text or ''} ".encode())
+            values = np.array(text.decode().split(), float)
         elif item.get("Format") == "Binary" and item.get("Compression", "Raw") == "Raw":
             offset = int(item.get("Seek", 0))
             values = np.fromfile(self._place_of(item)[0], stored, np.prod(shape), offset=offset)
