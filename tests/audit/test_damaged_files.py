@@ -411,3 +411,7 @@ def test_a_bad_sector_in_a_lock_or_an_owners_note_is_survived(make_cluster, tmp_
     play(cluster.up("--timeout", 15), [1])
     assert check_live(cluster) == [0, 1]
     cluster.down()
+
+
+def test_a_host_boots_though_neither_copy_of_a_file_can_be_read(tmp_path):
+    assert_promises_hold(tmp_path, "1,1,1", "worn_disks=1", "item_and_spare_damaged")

@@ -225,3 +225,56 @@ def test_a_backup_from_after_a_crash_can_be_put_back_into_the_ranks_folders(make
     subprocess.run(put_back, shell=True, cwd=cluster.home, check=True)
     cluster.quorra("restore")
     assert check_live(cluster.up("--timeout", 10)) == [0, 1]
+
+
+def test_a_host_whose_backup_was_not_put_back_does_not_ruin_the_restore(site):
+    n01, n02, n03 = site.three_apart()
+    n01.must("down")
+    for machine in site.machines:
+        machine.shell(f"cp -a {site.dir} {site.local}/backup")
+    n01.must("up", site.file, "--no-wait")
+    for machine in n02, n03:
+        machine.must("boot", "--host", machine.name)
+    assert n01.is_replicated() and n01.counts(2, 3)
+    n01.must("down")
+
+    put_back = f"mv {site.dir} {site.dir}.old; cp -a {site.local}/backup {site.dir}"
+    for machine in n01, n03:
+        machine.shell(put_back)
+    n01.must("restore", "--host", "n01")
+    n01.shell(f"cp {site.dir}/invitation .")
+    assert not n02.accepts("restore", "--host", "n02", "--invitation", "invitation")
+    n02.shell(put_back)
+    for machine in n02, n03:
+        machine.must("restore", "--host", machine.name, "--invitation", "invitation")
+    assert n01.is_replicated(), n01.status()["waiting_for"]
+    assert n01.manifest() == [0, 1]
+
+
+def test_newer_results_are_kept_though_ranks_were_added_after_the_backup(make_cluster):
+    cluster = make_cluster(synthetic_study(8))
+    data = "--data-dir", cluster.home / "data"
+    play(cluster.up(*data), [0])
+    cluster.down()
+    subprocess.run("cp -a study backup", shell=True, check=True, cwd=cluster.home)
+    cluster.revise({"server": {"ranks": 4}})
+    cluster.up(*data).wait_until_healthy()
+    wait_until(lambda: all(rank["primaries"] for rank in cluster.nodes("rank")), "shards to move")
+    play(cluster, [1, 2])
+    cluster.down()
+    subprocess.run("rm -r study; cp -a backup study", shell=True, check=True, cwd=cluster.home)
+    cluster.quorra("restore")
+    cluster.quorra("restore", "--force")
+    assert check_live(cluster.up(*data, "--timeout", 15)) == [0, 1, 2]
+    cluster.wait_until_healthy()
+
+
+def test_a_gathered_copy_does_not_take_its_originals_data_through_links(make_cluster):
+    original, copy = make_cluster(synthetic_study(8)), make_cluster(synthetic_study(8))
+    play(original.up("--data-dir", original.home / "data"), [0])
+    original.down()
+    ranks, nodes = f"{original.home}/data/quorra-*/rank-?", copy.dir / "nodes"
+    steps = f"cp -a {original.dir} {copy.dir}; mkdir -p {nodes}; ln -s {ranks} {nodes}"
+    subprocess.run(steps, shell=True, check=True)
+    assert "would take" in copy.quorra("restore", "--gathered", check=False).stderr
+    assert check_live(original.up("--timeout", 10)) == [0]

@@ -132,7 +132,7 @@ def test_a_start_that_is_refused_changes_nothing(site, refused):
         machine.limit_memory(1_500_000)
     n01 = machines[0]
     if refused == "more ranks":
-        server = {"ranks": 2, "staging_memory": "200 MB"}
+        server = {"ranks": 2, "staging_memory": "150 MB"}
         site.revise(cells=400_000, runs={"count": 4000, "concurrency": 300}, server=server)
         n01.must("up", site.file)
         n01.must("down")
@@ -387,3 +387,49 @@ def test_a_start_that_fails_on_a_host_that_is_cut_off_does_not_stop_anothers_run
     n01.must("boot", "--host", "n01")
     time.sleep(5)
     assert n01.processes() and run.poll() is None and n02.is_replicated()
+
+
+def goes_on_alone_and_they_boot(site, n01, others, runs):
+    """Returns the runs that were acknowledged meanwhile."""
+    counted = []
+    if n01.accepts("up", site.file, "--timeout", 15, timeout=90):  # no --hosts, as in backups.md
+        time.sleep(10)
+        assert n01.counts(*runs)
+        counted = runs
+    else:
+        n01.must("up", site.file, "--no-wait")
+    for machine in others:
+        machine.must("boot", "--host", machine.name)
+    time.sleep(10)
+    assert n01.is_replicated(30), n01.status()["waiting_for"]
+    return counted
+
+
+def test_a_rank_that_was_borrowed_with_a_copy_of_its_folder_keeps_that(site):
+    n01, *others = site.three_sharing(*site.data)
+    n01.must("down")
+    data = site.local / "data"
+    n01.shell("mkdir backup && cp -a D backup/D")
+    for machine in site.machines:
+        machine.shell(f"mkdir -p backup/data && cp -a {data}/quorra-* backup/data/")
+    n01.shell("mv -T D D.old && cp -a backup/D D")
+    for machine in site.machines:
+        machine.shell(f"mv {data} {data}.old; mkdir {data}; cp -a backup/data/quorra-* {data}/")
+    n01.must("restore")
+    counted = goes_on_alone_and_they_boot(site, n01, others, [2, 3])
+    assert n01.manifest() == [0, 1, *counted]
+
+
+def test_a_rank_is_not_borrowed_with_a_folder_that_it_has_left(site):
+    site.revise(server={"ranks": 4})
+    n01, n02 = site.add("n01", "n02")
+    n01.must("up", site.file, "--host", "n01", *site.data)
+    assert n01.counts(0, 1)
+    for rank in "rank-2", "rank-3":
+        n02.must("server", "--host", "n02", "--replace", rank, *site.data)
+        assert n01.is_replicated()
+        time.sleep(3)
+    assert n01.counts(2, 3)
+    n01.must("down")
+    counted = goes_on_alone_and_they_boot(site, n01, [n02], [4, 5])
+    assert n01.manifest() == [0, 1, 2, 3, *counted]

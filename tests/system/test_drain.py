@@ -1,6 +1,8 @@
 """Once `quorra drain` has returned, the machine can be switched off at no cost to the study."""
 
 import signal
+import subprocess
+import time
 
 import pytest
 
@@ -71,3 +73,14 @@ def test_a_node_drained_by_name_is_no_longer_needed(make_cluster, role):
     assert status["leader"] != node["name"]
     wait_until(lambda: not its_host.processes(node["name"]), "its process to end")
     assert check_live(other, ENDLESS) == []
+
+
+def test_drains_at_the_same_time_leave_enough_ranks(make_cluster):
+    cluster = make_cluster({"server": {"ranks": 3, "replicas": 2}}).up()
+    cluster.wait_until_healthy()
+    with cluster.paused("etcd-0"):  # which lines them up, as any failover would
+        drains = [subprocess.Popen(cluster.command("drain", rank)) for rank in ("rank-0", "rank-1")]
+        time.sleep(1)
+    codes = [drain.wait(60) for drain in drains]
+    states = [node["state"] for node in cluster.nodes("rank")]
+    assert any(codes) and states.count("up") >= 2, states

@@ -322,6 +322,16 @@ void post_settings(RouteContext& context, const CallPtr& call) {
   });
 }
 
+static std::optional<http::Error> objection_to(const protocol::Drain& drain, RouteContext& context,
+                                               const protocol::LedgerState& ledger) {
+  const size_t staying = coordinator::count_heirs(ledger, context.health(), drain.rank);
+  const uint32_t replicas = study::fewest_replicas(context.study_info.study.server);
+  if (!drain.draining || staying >= replicas) return std::nullopt;
+  return http::Error(400, fmt::format("without {}, {} ranks would have to hold {} replicas. "
+                                      "Add a rank first, or bring back one that is down.",
+                                      drain.rank, staying, replicas));
+}
+
 void post_drain(RouteContext& context, const CallPtr& call) {
   const Json body = call->body({"rank", "draining"});
   const protocol::Drain drain = {body.at("rank"), body.value("draining", true)};
@@ -340,14 +350,15 @@ void post_drain(RouteContext& context, const CallPtr& call) {
     if (!ledger.members().contains(drain.rank)) {
       throw http::Error(404, fmt::format("no rank is called '{}'. See the status.", drain.rank));
     }
-    const size_t staying = coordinator::count_heirs(ledger, context.health(), drain.rank);
-    const uint32_t replicas = study::fewest_replicas(context.study_info.study.server);
-    if (drain.draining && staying < replicas) {
-      throw http::Error(400, fmt::format("without {}, {} ranks would have to hold {} replicas. "
-                                         "Add a rank first, or bring back one that is down.",
-                                         drain.rank, staying, replicas));
-    }
-    context.submit(call, {drain}, confirm);
+    if (const auto refusal = objection_to(drain, context, ledger)) throw http::Error(*refusal);
+    const bool is_new = !ledger.members().at(drain.rank).draining;
+    context.submit(call, {drain}, [=, &context](const protocol::LedgerState& later) {
+      const auto refusal = objection_to(drain, context, later);
+      if (!is_new || !refusal) return confirm(later);
+      // Another drain was accepted at the same time, and counted on this rank.
+      context.submit(call, {protocol::Drain{drain.rank, false}},
+                     [refusal](const protocol::LedgerState&) { throw http::Error(*refusal); });
+    });
   });
 }
 

@@ -10,31 +10,14 @@
 #include "rank/store/ledger_file.h"
 #include "study/directory/high_water_mark.h"
 #include "study/directory/spare.h"
+#include "study/directory/stamp.h"
 
 namespace quorra::cli {
 namespace {
 
-constexpr char kStampName[] = "stamp";
-
-struct Stamp {
-  study::DataOwner owner;
-  uint64_t starts = 0;
-  bool stopped = false;  // so that the count is of all that the folder holds
-  study::Folder file;    // the stamp's own numbers, which a copy of it does not have
-};
-
-// Nothing if it is missing or damaged. A bad sector is damage too.
-std::optional<Stamp> stamp_in(const std::filesystem::path& folder) try {
-  const auto text = study::unsealed(kStampName, read_file(folder / kStampName).value_or(""));
-  if (!text) return std::nullopt;
-  Stamp stamp;
-  std::istringstream(*text) >> stamp.owner >> stamp.starts >> stamp.stopped >> stamp.file.inode >>
-      stamp.file.birth_ns;
-  return stamp;
-} catch (const FileError& error) {
-  if (!means_damage(error.code())) throw;
-  return std::nullopt;
-}
+using study::kStampName;
+using study::Stamp;
+using study::stamp_in;
 
 // Nothing if it cannot be read, and so may hold anything.
 std::optional<protocol::Ledger> ledger_in(const std::filesystem::path& folder,
@@ -112,8 +95,12 @@ void renew_stamp(cluster::Roster& roster, const cluster::NodeSpec& rank, Occasio
   const study::StudyDirectory& directory = roster.directory();
   const std::filesystem::path folder = roster.data_dir(rank);
   const uint64_t recorded = roster.starts(rank.name);
-  const uint64_t starts = 1 + std::max(stamp_in(folder).value_or(Stamp()).starts,
-                                       recorded == cluster::Roster::kAnyStarts ? 0 : recorded);
+  const Stamp before = stamp_in(folder).value_or(Stamp());
+  uint64_t starts =
+      1 + std::max(before.starts, recorded == cluster::Roster::kAnyStarts ? 0 : recorded);
+  if (occasion == Occasion::kStart &&
+      !before.file.has_numbers_of(study::Folder::at(folder / kStampName)))
+    starts += Stamp::kStartsPerFolder - starts % Stamp::kStartsPerFolder;
   // The roster first, so that no backup has a stamp that is ahead of it.
   roster.set_starts(rank.name, starts);
   if (directory.is_replaced()) return;

@@ -119,7 +119,7 @@ std::optional<cluster::HostConfig> choose_heir(const cluster::Roster& roster,
 bool finds_data(const cluster::Roster& roster, const std::string& heir,
                 const cluster::NodeSpec& rank) {
   return cluster::uses_this_directory(roster, rank.host_config.host) &&
-         cluster::uses_this_directory(roster, heir) && is_there(roster.data_dir(rank)) &&
+         cluster::uses_this_directory(roster, heir) && cluster::sees_its_data(roster, rank) &&
          (rank.host_config.data_dir.empty() ||
           cluster::local_pid(roster, cluster::supervisor_name(heir)));
 }

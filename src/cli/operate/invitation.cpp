@@ -9,6 +9,7 @@
 #include "cluster/roster/gossip.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
+#include "study/directory/high_water_mark.h"
 #include "study/directory/origin.h"
 #include "study/directory/spare.h"
 #include "study/directory/trust.h"
@@ -54,8 +55,7 @@ void found_directory(const Invitation& invitation, const fs::path& path) {
 
 // Calls from a directory that is then removed, so that a refusal leaves `path` free for another
 // invitation.
-void check_a_host_answers(const Invitation& invitation, const fs::path& file,
-                          const fs::path& path) {
+bool a_host_answers(const Invitation& invitation, const fs::path& path) {
   struct ScratchDirectory {
     fs::path path;
     ~ScratchDirectory() {
@@ -69,14 +69,41 @@ void check_a_host_answers(const Invitation& invitation, const fs::path& file,
   roster.map().merge(invitation.items);
   const auto deadline = std::chrono::steady_clock::now() + kWaitForAnAnswer;
   while (cluster::gossip_once(directory, roster).answering.empty()) {
-    if (std::chrono::steady_clock::now() > deadline) {
-      throw UserError(fmt::format(
-          "no host of the study \"{}\" answers at the addresses in the invitation {}.\n  Nothing "
-          "was started. The study is stopped, gone or out of this machine's reach, or has moved. "
-          "Start it, and make a new invitation with `quorra invite`.",
-          directory.identity().name, file.string()));
-    }
+    if (std::chrono::steady_clock::now() > deadline) return false;
     std::this_thread::sleep_for(500ms);
+  }
+  return true;
+}
+
+void check_a_host_answers(const Invitation& invitation, const fs::path& file,
+                          const fs::path& path) {
+  if (a_host_answers(invitation, path)) return;
+  throw UserError(fmt::format(
+      "no host of the study answers at the addresses in the invitation {}.\n  Nothing was started. "
+      "The study is stopped, gone or out of this machine's reach, or has moved. Start it, and make "
+      "a "
+      "new invitation with `quorra invite`.",
+      file.string()));
+}
+
+bool has_bad_sector(const fs::path& file) { return !try_read_file(file) && means_damage(errno); }
+
+// A host may return to a running study with an empty disk, and so also without some of its files.
+void drop_files_that_have_no_readable_copy(const Invitation& invitation, const fs::path& path) {
+  std::vector<fs::path> lost;
+  const auto examine = [&](const fs::path& file, const fs::path& copy) {
+    if (has_bad_sector(file) && !try_read_file(copy)) lost.insert(lost.end(), {file, copy});
+  };
+  examine(path / study::Entry::kDefinition, study::spare_of(path, study::Entry::kDefinition));
+  for (const fs::path& item : list_folder(path / study::Entry::kRoster))
+    examine(item, study::spare_of(path, study::Entry::kRoster) / item.filename());
+  for (const fs::path& mark : list_folder(path / study::Entry::kWitness))
+    examine(mark, study::FileHighWaterMark::twin_of(mark));
+  if (lost.empty() || !a_host_answers(invitation, path)) return;
+  for (const fs::path& file : lost) {
+    fmt::print(stderr, "warning: {} cannot be read, so this host does without it.\n",
+               file.string());
+    remove_file(file);
   }
 }
 
@@ -128,11 +155,16 @@ std::vector<cluster::MapItem> accept_invitation(const fs::path& file, const fs::
                     "Nothing was changed. Use another --dir.",
                     path.string(), file.string()));
   }
+  drop_files_that_have_no_readable_copy(invitation, path);
   if (!study::has_definition(path)) {
     directory.store_mesh_fingerprints(invitation.texts.meshes);
     directory.store_texts({invitation.texts.study, invitation.texts.table, invitation.texts.times});
   }
   return invitation.items;
+}
+
+std::vector<cluster::MapItem> roster_in(const fs::path& file, const fs::path& path) {
+  return read_invitation(file, study::Trust(path)).items;
 }
 
 study::Lineage lineage_to_join(const fs::path& file, const study::StudyDirectory& backup) {

@@ -18,6 +18,10 @@ void withdraw_invitation(const std::filesystem::path& file);
 std::vector<cluster::MapItem> accept_invitation(const std::filesystem::path& file,
                                                 const std::filesystem::path& path);
 
+// The invitation's roster, for the study in `path`.
+std::vector<cluster::MapItem> roster_in(const std::filesystem::path& file,
+                                        const std::filesystem::path& path);
+
 // The lineage of the study that the invitation is for. Refuses unless its timeline is the backup's,
 // or descends from it.
 study::Lineage lineage_to_join(const std::filesystem::path& file,

@@ -141,14 +141,15 @@ std::vector<cluster::NodeSpec> restored_specs(const cluster::Roster& roster,
 
 void check_data(const cluster::Roster& roster, const cluster::NodeSpec& spec,
                 const RestoreOptions& options, const std::optional<fs::path>& original) {
-  const fs::path was = roster.data_dir(*roster.spec(spec.name)), now = roster.data_dir(spec);
+  const cluster::NodeSpec before = roster.spec(spec.name).value();
+  const fs::path was = roster.data_dir(before), now = roster.data_dir(spec);
   if (options.gathered && !fs::exists(now)) {
     throw UserError(
         fmt::format("{} is missing.\n  Nothing was changed. Copy the folder of {} there, from the "
                     "backup of {}, and likewise every other rank's.",
                     now.string(), spec.name, spec.host_config.host));
   }
-  if (original && !spec.host_config.data_dir.empty() && (was == now || leads_to(was, now))) {
+  if (original && !before.host_config.data_dir.empty() && (was == now || leads_to(was, now))) {
     throw UserError(fmt::format(
         "this is a copy of {}, and would take that study's data, such as {}.\n  Nothing was "
         "changed. "
@@ -181,8 +182,37 @@ void accept_data(const study::StudyDirectory& backup, cluster::Roster& roster,
   if (in_place) study::FileHighWaterMark::lower(backup);
   if (!options.gathered && !(in_place && options.force)) return;
   for (const cluster::NodeSpec& spec : specs) {
-    if (spec.role == cluster::Role::kRank)
-      roster.set_starts(spec.name, cluster::Roster::kAnyStarts);
+    if (spec.role != cluster::Role::kRank) continue;
+    roster.set_starts(spec.name, cluster::Roster::kAnyStarts);
+    const fs::path folder = spec.host_config.data_dir;
+    if (folder.empty() || !may_read_data(backup, folder)) continue;
+    // Ranks that were added after the backup get the same names when they are added again.
+    for (const fs::path& entry : list_folder(folder)) {
+      if (!roster.spec(entry.filename()) && study::owner_of(entry))
+        roster.set_starts(entry.filename(), cluster::Roster::kAnyStarts);
+    }
+  }
+}
+
+// Its ranks' ledgers would win over the backups', whose shards could never catch up with them.
+void check_was_put_back(const study::StudyDirectory& backup, const RestoreOptions& options) {
+  if (options.force || study::examine_origin(backup.path()) == study::Origin::kMaybeCopy) return;
+  const cluster::Roster own(backup, cluster::Roster::Changes::kInMemory);
+  const std::vector<cluster::MapItem> invited = roster_in(options.invitation, backup.path());
+  for (const cluster::NodeSpec& rank : cluster::active(own, cluster::Role::kRank)) {
+    const uint64_t starts = own.starts(rank.name);
+    // The count of the last stop may not have reached the other hosts.
+    if (!cluster::uses_this_directory(own, rank.host_config.host) ||
+        starts == cluster::Roster::kAnyStarts || starts <= 1 ||
+        starts - 1 <= cluster::Roster::starts_in(invited, rank.name))
+      continue;
+    throw UserError(
+        fmt::format("{} is no backup, and {} has run since the backup that the other host was "
+                    "restored from.\n  Nothing "
+                    "was changed. Put this host's backup in place first. If that other backup is "
+                    "the older only "
+                    "because its host was off, add --force.",
+                    backup.path().string(), rank.name));
   }
 }
 
@@ -199,6 +229,7 @@ void restore(const study::StudyDirectory& backup, const RestoreOptions& options)
   const study::Lineage next = options.invitation.empty()
                                   ? new_lineage(backup)
                                   : lineage_to_join(options.invitation, backup);
+  if (!options.invitation.empty()) check_was_put_back(backup, options);
   cluster::Roster roster(backup);
   const std::optional<fs::path> original = find_original(backup, roster);
   if (original) check_links(backup, *original);

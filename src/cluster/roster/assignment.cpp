@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "platform/os/files.h"
+#include "study/directory/stamp.h"
 
 namespace quorra::cluster {
 namespace {
@@ -84,7 +85,8 @@ bool can_move(const Roster& roster, const NodeSpec& spec, const std::string& hos
               const FindsData& finds_data) {
   if (roster.is_running(spec.name)) return false;
   if (spec.role != Role::kRank || spec.host_config.data_dir.empty()) return true;
-  return finds_data ? finds_data(host, spec) : is_there(roster.data_dir(spec));
+  if (!is_there(roster.data_dir(spec))) return finds_data && finds_data(host, spec);
+  return sees_its_data(roster, spec) && (!finds_data || finds_data(host, spec));
 }
 
 struct Move {
@@ -122,6 +124,14 @@ std::vector<NodeSpec> active(const Roster& roster, Role role, const std::string&
            (!host.empty() && spec.host_config.host != host);
   });
   return specs;
+}
+
+bool sees_its_data(const Roster& roster, const NodeSpec& rank) {
+  if (!is_there(roster.data_dir(rank))) return false;
+  const std::optional<study::Stamp> stamp = study::stamp_in(roster.data_dir(rank));
+  const uint64_t starts = roster.starts(rank.name);
+  return !stamp || starts == Roster::kAnyStarts ||
+         stamp->starts / study::Stamp::kStartsPerFolder >= starts / study::Stamp::kStartsPerFolder;
 }
 
 bool uses_this_directory(const Roster& roster, const std::string& host) {
@@ -260,6 +270,12 @@ void give_back_nodes(Roster& roster, const std::string& host) {
     const Home home = std::exchange(spec.home, std::nullopt).value();
     if (spec.role == Role::kSupervisor) {
       if (nodes_on(roster, {spec.host_config.host}).empty()) spec.state = NodeSpec::State::kRetired;
+    } else if (!host.empty() && spec.role == Role::kRank && !spec.host_config.data_dir.empty() &&
+               !sees_its_data(roster, spec)) {
+      // The borrower has used a copy of its folder, which alone has what was counted since.
+      if (spec.state == NodeSpec::State::kActive)
+        add_node(roster, Role::kRank, home.host_config, true);
+      spec.state = NodeSpec::State::kLeaving;
     } else if (!active(roster, Role::kSupervisor, home.host_config.host).empty()) {
       spec.host_config.host = home.host_config.host;
       spec.host_config.listen = home.host_config.listen;

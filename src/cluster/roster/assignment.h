@@ -51,8 +51,10 @@ void borrow_node(Roster& roster, NodeSpec spec, const HostConfig& borrower);
 // the hosts that they were taken from.
 std::set<std::string> borrow_nodes(Roster& roster, const HostConfig& here,
                                    const std::set<std::string>& answering);
-// Returns the borrowed nodes of that host; or of all, and retires supervisors that only borrowed.
-// A borrowed node that is running stops by itself.
+// Whether this machine has the rank's folder, and not one that the rank has left for another.
+bool sees_its_data(const Roster& roster, const NodeSpec& rank);
+// Returns the borrowed nodes of that host, which is this machine; or of all, and retires
+// supervisors that only borrowed. A borrowed node that is running stops by itself.
 void give_back_nodes(Roster& roster, const std::string& host = {});
 
 // Hands the host's coordinators and etcd members to any spares, which keep them if it returns.

@@ -8,7 +8,11 @@
 #include <unistd.h>
 
 #include "cluster/roster/assignment.h"
+#include "platform/os/files.h"
+#include "platform/os/held_folder.h"
 #include "platform/os/os_network.h"
+#include "study/directory/origin.h"
+#include "study/directory/trust.h"
 
 namespace quorra::cluster {
 namespace {
@@ -74,6 +78,28 @@ void check_is_local(const HostConfig& host_config) {
                   address));
 }
 
+// Several studies may share a --data-dir, so each has a folder that is named after its timeline. A
+// restored study keeps the one that it had, even on a host that joined after its backup was made.
+std::filesystem::path folder_within(const std::filesystem::path& data_dir,
+                                    const study::StudyDirectory& directory,
+                                    const std::filesystem::path& so_far) {
+  const auto is_ours = [&](const std::filesystem::path& entry) {
+    const auto owner = study::owner_of(entry);
+    return owner && owner->study.path == study::Folder::at(directory.path()).path;
+  };
+  const std::filesystem::path newest = data_dir / ("quorra-" + directory.timeline());
+  for (const std::string& timeline : directory.earlier_timelines()) {
+    const std::filesystem::path folder = data_dir / ("quorra-" + timeline);
+    if (folder == so_far) return folder;
+    if (!so_far.empty() || !is_there(folder)) continue;
+    const FolderOnTrial found(folder);
+    if (found && study::Trust(directory.path()).trusts_owner_of(found) && found.hold() &&
+        std::ranges::any_of(list_folder(folder), is_ours))
+      return folder;
+  }
+  return newest;
+}
+
 }  // namespace
 
 bool is_loopback(const std::string& host) {
@@ -92,11 +118,13 @@ bool is_this_machine(const std::string& host) {
 
 HostConfig complete_host_config(const Roster& roster, HostConfig host_config) {
   host_config.host = name_for(host_config.host.empty() ? usual_host(roster) : host_config.host);
-  if (!host_config.data_dir.empty()) {  // which several studies may then share
-    host_config.data_dir = std::filesystem::absolute(host_config.data_dir) /
-                           ("quorra-" + roster.directory().timeline());
+  const std::optional<NodeSpec> before = roster.spec(supervisor_name(host_config.host));
+  if (!host_config.data_dir.empty()) {
+    host_config.data_dir =
+        folder_within(std::filesystem::absolute(host_config.data_dir), roster.directory(),
+                      before ? before->host_config.data_dir : "");
   }
-  if (const std::optional<NodeSpec> before = roster.spec(supervisor_name(host_config.host))) {
+  if (before) {
     if (host_config.listen.empty()) host_config.listen = before->host_config.listen;
     if (host_config.base_port == 0) host_config.base_port = before->host_config.base_port;
     if (host_config.data_dir.empty()) host_config.data_dir = before->host_config.data_dir;

@@ -267,6 +267,11 @@ uint64_t Roster::starts(const std::string& rank) const {
   return read<uint64_t>(rank + kStartsSuffix).value_or(0);
 }
 
+uint64_t Roster::starts_in(const std::vector<MapItem>& items, const std::string& rank) {
+  const auto item = std::ranges::find(items, rank + kStartsSuffix, &MapItem::key);
+  return item == items.end() ? 0 : std::strtoull(item->text.c_str(), nullptr, 10);
+}
+
 void Roster::set_starts(const std::string& rank, uint64_t starts) {
   map_.post(rank + kStartsSuffix, to_text(starts));
 }

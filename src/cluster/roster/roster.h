@@ -139,6 +139,7 @@ class Roster {
   void set_joining(const std::string& host, const std::map<Role, uint32_t>& counts);
   // How often a rank has started or stopped, or kAnyStarts if its folder is to be taken as it is.
   uint64_t starts(const std::string& rank) const;
+  static uint64_t starts_in(const std::vector<MapItem>& items, const std::string& rank);
   void set_starts(const std::string& rank, uint64_t starts);
   static constexpr uint64_t kAnyStarts = UINT64_MAX;
   // The most runs that a coordinator has been asked for, beyond the study file's count. It notes

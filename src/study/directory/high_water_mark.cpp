@@ -41,18 +41,15 @@ uint64_t index_in(const std::string& text) {
   return index;
 }
 
-std::string twin_of(const std::string& name) {
-  return name.ends_with(kTwin) ? name.substr(0, name.size() - kTwin.size()) : name + kTwin;
-}
-
 std::array<std::filesystem::path, 2> twins(const std::filesystem::path& file) {
-  return {file, twin_of(file)};
+  return {file, FileHighWaterMark::twin_of(file)};
 }
 
 // Less any that is damaged, and whose twin is sound.
 std::map<std::string, std::string> read_marks(const std::filesystem::path& folder) {
   const auto has_a_twin = [&](const std::string& name) {
-    return line_in(try_read_file(folder / twin_of(name)).value_or("")).has_value();
+    return line_in(try_read_file(folder / FileHighWaterMark::twin_of(name)).value_or(""))
+        .has_value();
   };
   std::map<std::string, std::string> files = read_folder(folder, has_a_twin);
   std::erase_if(files,
@@ -65,6 +62,10 @@ std::map<std::string, std::string> read_marks(const std::filesystem::path& folde
 FileHighWaterMark::FileHighWaterMark(const StudyDirectory& directory,
                                      const std::string& coordinator)
     : directory_(directory), file_(directory.path() / Entry::kWitness / coordinator) {}
+
+std::string FileHighWaterMark::twin_of(const std::string& name) {
+  return name.ends_with(kTwin) ? name.substr(0, name.size() - kTwin.size()) : name + kTwin;
+}
 
 void FileHighWaterMark::begin(const std::filesystem::path& study_path) {
   for (const auto& file : twins(study_path / Entry::kWitness / kCreated))

@@ -20,6 +20,9 @@ class FileHighWaterMark : public HighWaterMark {
   // For a restore. Afterwards the mark says no more than that the study has been founded.
   static void lower(const StudyDirectory& directory);
 
+  // The file that stands in for this one, and the reverse.
+  static std::string twin_of(const std::string& name);
+
   std::optional<uint64_t> read() override;
   void raise(uint64_t index) override;
   std::set<std::string> founders() override;

@@ -35,7 +35,8 @@ constexpr double kPlaceOfStagedSlab = 16;
 constexpr double kBookkeepingOfStagedSlab = 256;
 
 constexpr double kProgramBytes = 72e6;  // code, the ledger, messages, and the threads for the disk
-constexpr double kLinkBytes = 4e3;
+constexpr double kRunsWithinProgram = 10'000;
+constexpr double kLedgerBytesOfRun = 1500;    // measured: 900, without claims or lost attempts
 constexpr double kTlsLinkBytes = 112e3;       // its session, and 64 KiB that it reads ahead
 constexpr double kTlsPeerWriteBytes = 600e3;  // what is being encrypted for another rank
 constexpr double kStackBytes = 1e6;
@@ -61,8 +62,7 @@ MemoryPlan::MemoryPlan(const Study& study, const Layout& layout, uint32_t runs)
   }
   const double peers = 2.0 * study.server.ranks;
   const auto links = peers + double(most_links(study, layout, solver_ranks_in(study.runs.command)));
-  links_ = study.server.tls ? links * kTlsLinkBytes + peers / 2 * kTlsPeerWriteBytes
-                            : links * kLinkBytes;
+  links_ = links * kTlsLinkBytes + peers / 2 * kTlsPeerWriteBytes;
 }
 
 void MemoryPlan::add(Load& load, ShardRange shards) const {
@@ -135,7 +135,8 @@ double MemoryPlan::most(const Load& load, double staging, unsigned threads) cons
   const double unpacked = std::min<double>(staging / load.slot, kRunsDue) * widest_slab_;
   const double of_thread =
       kStackBytes + std::min(kScratchBytes, in_transit) + kWorstRecordGrowth * unpacked;
-  return buffers + std::min<double>(kLeastBufferSlack, buffers / 8) + load.bookkeeping +
+  const double ledger = kLedgerBytesOfRun * std::max(runs_ - kRunsWithinProgram, 0.0);
+  return ledger + buffers + std::min<double>(kLeastBufferSlack, buffers / 8) + load.bookkeeping +
          std::min(kTransferBytes, in_transit) + kProgramBytes + links_ + threads * of_thread;
 }
 

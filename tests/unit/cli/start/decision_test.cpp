@@ -152,6 +152,8 @@ TEST_F(Start, WhatAKilledRunOrAMoveLeftRunningIsStoppedFirst) {
   seen_.mode = {Mode::kUp};
   a_.left_behind = true;
   EXPECT_THAT(decision(Command::kServer).to_stop, ElementsAre("a"));
+  EXPECT_TRUE(decision(Command::kUp).was_up) << "b may only be out of hearing";
+  b_.uses_this_directory = true;
   EXPECT_FALSE(decision(Command::kUp).was_up);
 }
 

@@ -51,6 +51,20 @@ TEST_F(Lockgate, StagingMakesWayForInheritedShards) {
   }
 }
 
+// A rank of such a study was seen to hold 142 MB.
+TEST(MemoryPlan, CountsTheLedgerOfALongStudy) {
+  Study study = study_of(16, 1, 3);
+  study.runs.concurrency = 8;
+  const Layout layout = study.fresh_layout();
+  EXPECT_GT(MemoryPlan(study, layout, 96'000).least(1), 142e6);
+}
+
+TEST_F(Lockgate, LinksAreEncryptedWhateverThePageIs) {
+  Study with_https = study;
+  with_https.server.tls = true;
+  EXPECT_EQ(MemoryPlan(with_https, layout, study.runs.count).least(1), plan.least(1));
+}
+
 TEST(MemoryPlan, SmallStudyFitsASmallMachineWithManyCores) {
   const Study study = study_of(1000, 4, 2);
   const Layout layout = study.fresh_layout();

@@ -1,0 +1,13 @@
+# Two drains at once left too few ranks
+
+**How it showed.** Both were accepted, both then failed, and their ranks stayed draining for ever.
+
+**Found by.** A tester of the core.
+
+**Cause.** Each was checked against the published ledger, which had neither yet.
+
+**Fix.** A drain is checked again once it is published, and taken back if too few ranks stay.
+
+**Cost.** Both may be refused.
+
+**Test.** `test_drains_at_the_same_time_leave_enough_ranks`.

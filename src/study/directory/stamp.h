@@ -1,0 +1,27 @@
+// The file in a rank's folder that says whose it is, and how far it has got.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "study/directory/origin.h"
+
+namespace quorra::study {
+
+constexpr char kStampName[] = "stamp";
+
+struct Stamp {
+  // The count leaps to the next multiple of this when the rank starts in another folder than
+  // before, be it empty or a copy. Those that it has left are then known for that.
+  static constexpr uint64_t kStartsPerFolder = 1 << 20;
+
+  DataOwner owner;
+  uint64_t starts = 0;
+  bool stopped = false;  // so that the count is of all that the folder holds
+  Folder file;           // the stamp's own numbers, which a copy of it does not have
+};
+
+// Nothing if it is missing or damaged. A bad sector is damage too. Throws FileError.
+std::optional<Stamp> stamp_in(const std::filesystem::path& folder);
+
+}  // namespace quorra::study
