@@ -9,6 +9,7 @@ label, or if `mesh.file` had the array's own order. A run with renumbered cells 
 
 **Fix.** In both formats, whatever has the role of x or y and fits the array is treated as if the array named it: by its axes' names, or
 else by their sizes. So are a UGRID mesh's coordinates, and a grid's edges.
+At first that also sorted a river's nodes by their chainage, so a lone `x` must now run one way.
 
 **Cost.** Such coordinates must now agree with the study's mesh, or the feed needs `--any-mesh`.
 

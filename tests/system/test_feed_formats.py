@@ -257,6 +257,19 @@ def test_a_ugrid_array_has_the_centres_that_its_mesh_names(file: str) -> None:
 
 
 @BOTH
+@pytest.mark.parametrize("x", [np.arange(10) % 5 + np.arange(10) / 20, np.arange(10.0)[::-1]])
+def test_a_rivers_chainage_does_not_reorder_its_nodes(file: str, x: Any) -> None:
+    write_netcdf("time layer node", TRUE.reshape(3, 2, 10), x=("node", x))
+    assert_reads(file, grid=[], in_degrees=None)
+
+
+def test_a_raster_follows_a_y_that_has_no_x() -> None:
+    with h5py.File("out.h5", "w") as file:
+        file.update({"depth": FLIPPED, "y": Y[::-1]})
+    assert_reads("out.h5")
+
+
+@BOTH
 def test_the_places_of_gauges_are_not_taken_for_a_grids(file: str) -> None:
     write_netcdf("time j i", GRIDS, x=("gauge", X[::-1]), y=("gauge", X[::-1]))
     assert_reads(file, placed=False)

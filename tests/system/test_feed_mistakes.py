@@ -707,3 +707,14 @@ def test_a_shared_path_is_refused_once_the_concurrency_has_been_raised(
             go.touch()
         study.result()
     assert counted_runs(cluster) == []
+
+
+@pytest.mark.xfail(strict=True, reason="nothing shows that the name is the other run's too")
+def test_a_number_that_the_solver_itself_puts_in_a_shared_path_names_no_run(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster, file = make_cluster(KEPT).up(), tmp_path / "flow_0000.h5"
+    for run in range(2):
+        subprocess.run([sys.executable, "-c", WRITER, file, str(run)], check=True)
+    feed(cluster, 0, f"--field=depth={file}")
+    assert_right_or_refused(cluster, 0, np.full((3, 20), 0))

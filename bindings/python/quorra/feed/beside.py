@@ -67,6 +67,10 @@ def auxiliaries_among(candidates: list[Candidate], places: list[Dimension]) -> l
             left.append(one)
     if {one.role for one in found} == {"x", "y"}:
         return found
+    if not found and len({one.role for one in left}) == 1 and len(places) > 1:
+        axis = len(places) - (1 if left[0].role == "x" else 2)  # as in an array with no coordinates
+        is_free = not any(left[0].names) and places[axis].role is None
+        return [left[0].along([axis])] if is_free and _fits(left[0], [axis], places) else []
     pairs = itertools.product(*([one for one in left if one.role == role] for role in "xy"))
     return found + next((pair for x, y in pairs for pair in _by_size(x, y, places)), [])
 

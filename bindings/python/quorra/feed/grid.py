@@ -177,12 +177,19 @@ class Grid:
                 lines = np.moveaxis(other.values, at, -1).reshape(-1, other.values.shape[at])
                 if (lines == lines[0]).all():
                     along.setdefault(axis, []).append((other, lines[0]))
-        for axis, one in enumerate(self._dimensions if len(self._dimensions) > 1 else []):
-            found = along.get(axis, [])
+        sole = {
+            at: found[0] for at, found in along.items() if len({one.role for one, _ in found}) == 1
+        }
+        roles = {one.role for one in self._dimensions} | {one.role for one, _ in sole.values()}
+        is_grid = len(roles & {"x", "y", "z"}) > 1
+        for axis, (other, line) in sole.items() if len(self._dimensions) > 1 else ():
+            one, steps = self._dimensions[axis], np.diff(line)
             is_free = one.coordinates is None or one.role is None or _are_indices(one.coordinates)
-            if is_free and len({other.role for other, _ in found}) == 1:
-                one.role, one.coordinates = found[0][0].role, found[0][1]
-                one.is_comparable = self._is_comparable(found[0][0])
+            # An x alone may be a chainage along a river's branches, which is no reason to sort.
+            may_fall = other.role == "y" or self._wanted.in_degrees is not None
+            if is_free and (is_grid or (steps > 0).all() or (may_fall and (steps < 0).all())):
+                one.role, one.coordinates = other.role, line
+                one.is_comparable = self._is_comparable(other)
 
     def _check_coordinates(self) -> None:
         unplaced = [one for one in self._dimensions if one.role not in ("x", "y", "z")]
