@@ -78,6 +78,8 @@ struct Health {
   Term term = 0;
   Epoch epoch = 0;
   uint32_t committed = 0;
+  protocol::Settings settings;
+  protocol::Settings settings_of_study_file;
   uint32_t replicas = 0;  // the copies that it keeps
   bool fully_replicated = false;
   // These two are left to amend_health.
@@ -110,8 +112,9 @@ class Coordinator {
   virtual ~Coordinator() = default;
 
   virtual void read(Reader reader) = 0;
-  // Appends the operations (Claim, Fence, Cancel, ResetFailures, Drain or Amend), and then does a
-  // read(). If the reader gets null they may yet take effect; repeating them is harmless.
+  // Appends the operations (Claim, Fence, Cancel, ResetFailures, Drain, Settings or Amend), and
+  // then does a read(). If the reader gets null they may yet take effect; repeating them is
+  // harmless.
   virtual void submit(std::vector<protocol::Operation> operations, Reader reader) = 0;
   // Asks the ranks to keep a published epoch readable for `lifetime` from now. That is sure to
   // succeed for a Reader's own epoch, from inside the Reader, and for a pin that is renewed in

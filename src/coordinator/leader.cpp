@@ -454,6 +454,8 @@ void Leader::describe(Health& health) const {
   health.published = published_index();
   health.epoch = context_.published().epoch();
   health.committed = context_.published().at(health.epoch).runs;
+  health.settings = context_.published().settings();
+  health.settings_of_study_file = context_.published().settings_of_study_file();
   // Whoever waits for this goes on to take a rank or a host away.
   health.fully_replicated =
       context_.serving() && placement_.fully_replicated() && placement_.spans_hosts() &&

@@ -20,6 +20,36 @@ std::filesystem::path jobs_flag_file(const study::StudyDirectory& directory) {
   return directory.path() / study::Entry::kLauncher / "may-have-jobs";
 }
 
+class StudyChanged : public std::exception {};
+
+// A further launcher may outlive a `quorra run` that is killed, and the next may bring another
+// file. So these calls throw StudyChanged before they show anything that could start a job: a
+// claim, more runs, or the ledger after a call that failed, whose claim may yet have been granted.
+std::unique_ptr<Servers> servers_of_same_study(const study::StudyDirectory& directory,
+                                               const study::Study& study,
+                                               const std::atomic<bool>& stop) {
+  const auto client = std::make_shared<api::ApiClient>(api::api_access(directory), 0ms,
+                                                       [&stop] { return stop.load(); });
+  const auto check = [client, digest = study::digest_of(study), home = study.home,
+                      path = directory.path()] {
+    if (client->get("/v1/study").value("definition", "") != digest ||
+        study::StudyDirectory(path).identity().home != home)
+      throw StudyChanged();
+  };
+  return servers_through([client, check, &stop, sure = false, runs = nlohmann::json()](
+                             const std::string& target, const nlohmann::json& body) mutable {
+    bool doubt = !std::exchange(sure, false);
+    nlohmann::json answer = body.is_null() ? client->get(target) : client->post(target, body);
+    if (answer.contains("settings") && answer["settings"]["run_count"] != runs) {
+      runs = answer["settings"]["run_count"];
+      doubt = true;
+    }
+    if ((doubt && !stop) || (answer.contains("granted") && !answer["granted"].empty())) check();
+    sure = true;
+    return answer;
+  });
+}
+
 // A launcher, put together on the real operating system.
 class Shift {
  public:
@@ -29,7 +59,9 @@ class Shift {
         further_(further),
         stop_(stop),
         stop_is_doubtful_(site.stop_is_doubtful),
-        servers_(servers_over_http(api::api_access(directory), [&stop] { return stop.load(); })),
+        servers_(further ? servers_of_same_study(directory, study, stop)
+                         : servers_over_http(api::api_access(directory),
+                                             [&stop] { return stop.load(); })),
         work_dirs_(study, directory.path(), directory.credentials(),
                    directory.layout().estimator.planned_runs),
         scheduler_(make_scheduler(study.runs, site.allocation)),
@@ -137,13 +169,16 @@ void run_launcher(const study::StudyDirectory& directory, const study::Study& st
 std::optional<Ending> run_further_launcher(const study::StudyDirectory& directory,
                                            const study::Study& study, const Site& site,
                                            std::chrono::seconds patience,
-                                           const std::atomic<bool>& stop) {
+                                           const std::atomic<bool>& stop) try {
   std::string said;
   return Shift(directory, study, site, true, stop)
       .work([&](const Peers& peers, const std::string& reason) {
         if (std::exchange(said, reason) != reason && !reason.empty()) spdlog::info(reason);
         return !peers.first_has_left() && peers.silence_of_first(LauncherClock::now()) < patience;
       });
+} catch (const StudyChanged&) {
+  spdlog::info("the study has been started with another file, so that is read again");
+  return std::nullopt;
 }
 
 double launching_since(const study::StudyDirectory& directory) {

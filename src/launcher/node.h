@@ -29,7 +29,8 @@ void run_launcher(const study::StudyDirectory& directory, const study::Study& st
 
 // The same, for a further launcher, of which an allocation may have only one at a time. Its ending
 // is only that of its own part. There is none if it was stopped, or if the first launcher has left,
-// or has been silent for `patience`.
+// or has been silent for `patience`. Nor is there if the servers have another definition than
+// `study`. Its jobs then go on, for the next call to adopt.
 std::optional<Ending> run_further_launcher(const study::StudyDirectory& directory,
                                            const study::Study& study, const Site& site,
                                            std::chrono::seconds patience,

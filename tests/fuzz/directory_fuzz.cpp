@@ -45,7 +45,6 @@ fs::path make_directory() {
   cluster::Roster roster(directory);
   roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kUp});
   roster.set(cluster::StudyTexts{study.text});
-  roster.set_applied({});
   roster.set(cluster::NodeSpec{"rank-0", cluster::Role::kRank, {"a"}});
   roster.set("rank-0", cluster::NodeStatus{"a:3"});
   roster.set(cluster::NodeSpec{"supervisor-a", cluster::Role::kSupervisor, {"a"}});
@@ -79,7 +78,7 @@ void read_everything(const fs::path& path) {
   cluster::Roster roster(directory);
   roster.wants("a");
   roster.study_texts();
-  roster.applied_settings();
+  roster.note_runs(roster.runs_of_study_texts() + 1);
   for (const cluster::NodeSpec& spec : roster.wanted_nodes({})) roster.node_status(spec.name);
   cluster::add_node(roster, cluster::Role::kRank, {"a"}, true);
   directory.definition();

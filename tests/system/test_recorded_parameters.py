@@ -340,3 +340,44 @@ def test_a_coordinator_that_missed_an_edit_of_spare_rows_gives_the_new_ones(site
         machine.shell(f"kill -STOP {' '.join(pids)}")
     assert n03.counts(2, 3)
     assert n03.inflows() == {0: 1, 1: 2, 2: 30, 3: 40}
+
+
+HELD_BACK = """
+import os, sys, time, pathlib, numpy as np, quorra
+while int(os.environ["QUORRA_RUN"]) < 2 and not pathlib.Path(__file__).with_name("go").exists():
+    time.sleep(0.1)
+with quorra.attach(np.arange(1000)) as run:
+    for step in range(4):
+        run.send("depth", step, np.full(1000, float(sys.argv[1])))
+"""
+
+
+@pytest.mark.parametrize("rows", ["edited", "appended"])
+def test_an_allocation_that_outlives_a_killed_run_launches_the_edited_study(make_cluster, rows):
+    cluster = make_cluster({"fields": {"depth": {"keep_values": True}}})
+    (cluster.home / "solver.py").write_text(HELD_BACK)
+
+    def table(*inflows):
+        (cluster.home / "cases.csv").write_text("inflow\n" + "".join(f"{i}\n" for i in inflows))
+
+    table(*range(1, 9 if rows == "edited" else 3))
+    runs = {"count": 2, "scheduler": "packed", "packed": {"launch": ["env"]}}
+    runs["command"] = [sys.executable, "solver.py", "{inflow}"]
+    cluster.revise({"design": {"table": "cases.csv"}, "runs": runs})
+    (cluster.home / "nodes").write_text("localhost 2\n")
+    environment = cluster.environment | {"QUORRA_NODEFILE": str(cluster.home / "nodes")}
+    cluster.start_run()
+    further = subprocess.Popen(cluster.command("launch"), env=environment)
+    try:
+        wait_until(lambda: len(studies.attempts_started(cluster.dir)) == 2, "two runs")
+        cluster.kill_everything()
+        table(1, 2, 30, 40, 50, 60, 70, 80)  # spare rows, while the study is stopped
+        cluster.revise({"runs": {"count": 8}})
+        (cluster.home / "go").touch()
+        resumed = cluster.start_run()
+        assert further.wait(60) == 0, "the allocation left the study"
+        assert resumed.wait(60) == 0
+        assert_parameters_are_what_the_solvers_got(cluster)
+    finally:
+        further.terminate()
+        further.wait()

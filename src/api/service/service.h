@@ -22,8 +22,9 @@ class QueryService {
 
   // For the coordinator's NodeCard.
   const std::string& url() const;
-  // Starts answering. `loop` is the coordinator's. There, `before_extension` is told before the
-  // study is given more runs along its table, and may refuse by throwing UserError.
+  // Starts answering. `loop` is the coordinator's. `before_extension` is told, on another thread,
+  // before the study is given more runs along its table. It may block, and may refuse by throwing
+  // UserError.
   void serve(Loop& loop, coordinator::Coordinator& coordinator,
              std::function<void(uint32_t runs)> before_extension);
 

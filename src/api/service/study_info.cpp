@@ -151,6 +151,7 @@ Json StudyInfo::describe() const {
   }
   description["thresholds"] = layout.estimator.thresholds;
   description["stop_at"] = study.runs.stop_at;
+  description["definition"] = study::digest_of(*now);
   description["stopping"] = study::stopping_statement(*now);
   description["stated_error"] = nullptr;
   const std::string statement = study::error_statement(layout.estimator);

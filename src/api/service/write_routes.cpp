@@ -298,8 +298,58 @@ void check_room_for_kept_values(uint32_t count, const protocol::LedgerState& led
   }
 }
 
+namespace {
+
+// Checks the count, and then does `submit`.
+void prepare_to_grow(uint32_t count, const protocol::LedgerState& ledger, RouteContext& context,
+                     const CallPtr& call, const Task& submit) {
+  check_run_count(count, ledger.settings(), context.study_info);
+  check_room_for_kept_values(count, ledger, context);
+  check_memory(count, ledger, context);
+  check_room_for_markers(count, ledger, context);
+  if (context.study_info.study.design.given.names.empty() || count == ledger.settings().run_count)
+    return submit();
+  context.offload(call, [=, &context] {
+    context.before_extension(count);
+    context.after({}, call, submit);
+  });
+}
+
+// If the file has changed nothing, nothing is written, so that a study starts on full disks too.
+void take_study_file(RouteContext& context, const CallPtr& call, const Json& body) {
+  check_members(body, {"from_study_file", "run_count", "concurrency", "max_attempts"});
+  const protocol::Settings wanted = {whole_member(body, "run_count"),
+                                     whole_member(body, "concurrency", 1),
+                                     whole_member(body, "max_attempts", 1)};
+  const auto is_applied = [wanted](const protocol::LedgerState& ledger) {
+    return ledger.settings().run_count >= wanted.run_count &&
+           ledger.settings_of_study_file().concurrency == wanted.concurrency &&
+           ledger.settings_of_study_file().max_attempts == wanted.max_attempts;
+  };
+  const auto confirm = [=](const protocol::LedgerState& ledger) {
+    if (!is_applied(ledger)) throw http::Error(503, "another change came between. Try again.");
+    call->reply(settings_json(ledger.settings()));
+  };
+  context.read(call, [=, &context](const protocol::LedgerState& ledger) {
+    if (is_applied(ledger)) return confirm(ledger);
+    protocol::Settings settings = wanted;
+    settings.run_count = std::max(wanted.run_count, ledger.settings().run_count);
+    const auto submit = [=, &context] { context.submit(call, {settings}, confirm); };
+    if (settings.run_count == ledger.settings().run_count) return submit();
+    prepare_to_grow(settings.run_count, ledger, context, call, submit);
+  });
+}
+
+}  // namespace
+
 void post_settings(RouteContext& context, const CallPtr& call) {
-  const Json changes = call->body({"run_count", "concurrency", "max_attempts", "paused"});
+  const Json changes =
+      call->body({"run_count", "concurrency", "max_attempts", "paused", "from_study_file"});
+  if (changes.contains("from_study_file")) {
+    if (changes["from_study_file"] != true)
+      throw http::Error(400, "'from_study_file' must be true, or be left out.");
+    return take_study_file(context, call, changes);
+  }
   const auto confirm = [call, changes](const protocol::LedgerState& ledger) {
     const Json settings = settings_json(ledger.settings());
     for (const auto& [name, value] : changes.items()) {
@@ -310,15 +360,9 @@ void post_settings(RouteContext& context, const CallPtr& call) {
   };
   const protocol::Amend amend = amend_in(changes);
   context.read(call, [=, &context](const protocol::LedgerState& ledger) {
-    if (amend.run_count) {
-      check_run_count(*amend.run_count, ledger.settings(), context.study_info);
-      check_room_for_kept_values(*amend.run_count, ledger, context);
-      check_memory(*amend.run_count, ledger, context);
-      check_room_for_markers(*amend.run_count, ledger, context);
-      if (!context.study_info.study.design.given.names.empty())
-        context.before_extension(*amend.run_count);
-    }
-    context.submit(call, {amend}, confirm);
+    const auto submit = [=, &context] { context.submit(call, {amend}, confirm); };
+    if (!amend.run_count) return submit();
+    prepare_to_grow(*amend.run_count, ledger, context, call, submit);
   });
 }
 

@@ -9,7 +9,9 @@
 #include "cli/node/departures.h"
 #include "cli/node/host_watch.h"
 #include "cli/node/node.h"
+#include "cli/node/revisions.h"
 #include "cli/node/stamp.h"
+#include "cli/operate/revision.h"
 #include "cluster/etcd/member_manager.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/node_lock.h"
@@ -181,7 +183,7 @@ void be_coordinator(Node& node) {
        .layout = node.directory().layout(),
        .replicas = study.server.replicas,
        .may_keep_one_copy = study::fewest_replicas(study.server) == 1,
-       .settings = {study.runs.count_after(0), study.runs.concurrency, study.runs.max_attempts},
+       .settings = settings_of(study),
        .rank_timeout = study.server.rank_timeout,
        .silence_timeout = study.runs.silence_timeout,
        .step_timeout = study.runs.step_timeout,
@@ -190,9 +192,13 @@ void be_coordinator(Node& node) {
        .missing_room = [&node] { return missing_room(node); },
        .amend_health = [&](coordinator::Health& health) { hosts.amend(health); }});
   const Departures departures(loop, *coordinator, node);
+  const Revisions revisions(loop, *coordinator, node.directory());
   const auto served = std::move(service);  // so that it is destroyed before the coordinator
   served->serve(loop, *coordinator, [&node](uint32_t runs) {
-    cluster::Roster(node.directory()).note_extension(node.spec().name, runs);
+    cluster::Roster roster(node.directory());
+    roster.note_extension(node.spec().name, runs);
+    agree_on_texts(roster);  // or the note could make texts win that have been replaced
+    announce_runs(roster, runs);
   });
   node.announce(card);
   node.run(loop, [&] { coordinator->step_down(); });

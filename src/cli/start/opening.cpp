@@ -188,12 +188,14 @@ void borrow_to_read(cluster::Roster& roster, const HostStart& start) {
 void check_same_study(const study::StudyDirectory& directory, const cluster::Roster& roster,
                       const study::Study& study, bool servers_run) {
   const study::Study before = cluster::last_started(roster);
-  study::check_revision(before, study, directory.path());
+  const uint32_t taken = roster.runs_taken();
+  study::check_revision(before, study, directory.path(), taken);
   const auto& old_rows = before.design.given.rows;
   const auto& new_rows = study.design.given.rows;
-  const uint32_t extended = std::min<size_t>(roster.extended_to(), old_rows.size());
-  study::check_parameters_unchanged(before, study, directory.layout().estimator.planned_runs,
-                                    std::max(before.runs.count, extended));
+  const uint32_t extended = std::min<size_t>(taken, old_rows.size());
+  study::check_parameters_unchanged(
+      before, study, directory.layout().estimator.planned_runs,
+      std::max(std::min(before.runs.count, study.runs.count), extended));
   // They could be asked at any moment to extend the study along the table that they know.
   const auto changed = std::ranges::mismatch(old_rows, new_rows).in1;
   if (!servers_run || changed == old_rows.end()) return;

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "api/client/access.h"
+#include "cli/operate/revision.h"
 #include "cli/operate/stopping.h"
 #include "cli/operate/turn.h"
 #include "cluster/roster/assignment.h"
@@ -17,7 +18,6 @@ namespace quorra::cli {
 namespace {
 
 namespace fs = std::filesystem;
-using nlohmann::json;
 
 constexpr char kWaitingLock[] = "waiting";
 constexpr auto kLongestReading = 10min;
@@ -123,6 +123,7 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
       start.roster.hosts_recorded_before(std::chrono::system_clock::time_point::max());
   // Again, now that the other hosts have been heard.
   if (!reading_) check_same_study(*directory_, start.roster, study_, !decision.running.empty());
+  if (reading_) study_.runs.count = cluster::last_started(start.roster).runs.count;
   Assignment assignment = assign_nodes(study_, host_options, command, start);
   const bool stays_up = command == Request::Command::kUp;
   cluster::stop_processes(start.roster, {cluster::kLauncherName});
@@ -136,7 +137,13 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   cluster::Roster& roster = roster_.emplace(*directory_);
   if (run_lock_) roster.set_runner(host_config_.host, ProcessId::own());
   if (decision.was_up && !new_host_) new_host_.emplace(*directory_, roster, host_config_.host);
-  store_study(*directory_, roster, study_, std::move(assignment.roster));
+  texts_before_ = roster.study_texts();
+  runs_taken_before_ = roster.runs_taken();
+  if (reading_ && texts_before_) {  // its own may be out of date
+    roster.store(assignment.roster);
+  } else {
+    store_study(*directory_, roster, study_, std::move(assignment.roster));
+  }
   may_borrow_ = !reading_ && (!decision.was_up || decision.running.empty()) &&
                 host_options.hosts.empty() && !awaits_others_;
   if (!decision.was_up) {
@@ -209,7 +216,7 @@ bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {
   }
   displaced_mode_.reset();
   if (new_host_) new_host_->dismiss();
-  apply_changes();
+  if (!reading_) apply_changes();
   return true;
 }
 
@@ -235,21 +242,41 @@ void StartedStudy::borrow_from_absent_hosts() try {
   fmt::print(stderr, "warning: this host cannot stand in for the others: {}\n", error.what());
 }
 
-// Only what the file has changed, so that what was set by command stands.
+// Hosts that were down at the start may have had a file that this one has never seen.
+void StartedStudy::check_file_stands() {
+  agree_on_texts(*roster_);
+  const std::optional<cluster::StudyTexts> texts = roster_->study_texts();
+  if (!texts || (texts->study == study_.text && texts->table == study_.table_text)) return;
+  directory_->store_texts({texts->study, texts->table, texts->times});
+  check_same_study(*directory_, *roster_, study_, false);
+  throw UserError(fmt::format(
+      "the study has been started with another study file or table, which this command had not "
+      "seen.\n  No run was launched. Compare yours with those in {}. To use yours all the same, "
+      "give "
+      "this command again.",
+      directory_->path().string()));
+}
+
 void StartedStudy::apply_changes() {
+  check_file_stands();
   api::ApiClient api(api::api_access(*directory_));
-  const study::RunsSpec& runs = study_.runs;
-  const protocol::Settings applied = roster_->applied_settings().value_or(protocol::Settings{});
-  json changes = json::object();
-  const uint32_t count = runs.count_after(0);  // from which the launcher goes on, with stop_at
-  if (count != applied.run_count) {
-    const json now = api.post("/v1/settings", changes);
-    changes["run_count"] = std::max(count, now["run_count"].get<uint32_t>());
+  try {
+    announce_runs(*roster_, hand_over(api, settings_of(study_)));
+  } catch (const api::ApiError& error) {
+    if (!error.temporary()) take_back_file();
+    throw;
   }
-  if (runs.concurrency != applied.concurrency) changes["concurrency"] = runs.concurrency;
-  if (runs.max_attempts != applied.max_attempts) changes["max_attempts"] = runs.max_attempts;
-  if (!changes.empty()) api.post("/v1/settings", changes);
-  roster_->set_applied({count, runs.concurrency, runs.max_attempts});
+}
+
+// The servers have refused its count, for which every node would otherwise go on planning.
+void StartedStudy::take_back_file() {
+  agree_on_texts(*roster_);
+  // Unless the study has more runs than the old table is known to be right for.
+  if (!texts_before_ || roster_->runs_taken() > runs_taken_before_) return;
+  roster_->set(*texts_before_);
+  directory_->store_texts({texts_before_->study, texts_before_->table, texts_before_->times});
+  directory_->store_mesh_fingerprints(texts_before_->meshes);
+  agree_on_texts(*roster_);
 }
 
 std::unique_ptr<StartedStudy> start_if_stopped(const study::StudyDirectory& directory) {

@@ -38,7 +38,9 @@ class StartedStudy {
                      Request::Command command);
   void take_run_lock(const cluster::Roster& roster);
   void borrow_from_absent_hosts();
+  void check_file_stands();
   void apply_changes();
+  void take_back_file();
   std::optional<cluster::ServerMode> mode_of_the_others();
 
   study::Study study_;
@@ -53,6 +55,8 @@ class StartedStudy {
   std::set<std::string> hosts_at_first_;
   // That of another host's `quorra run`, which may only be cut off from here.
   std::optional<cluster::ServerMode> displaced_mode_;
+  std::optional<cluster::StudyTexts> texts_before_;
+  uint32_t runs_taken_before_ = 0;
   bool stop_at_end_ = false;
   bool may_borrow_ = false;
   bool reading_ = false;

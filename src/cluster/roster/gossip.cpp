@@ -145,7 +145,7 @@ Replies gossip_once(const study::StudyDirectory& directory, Roster& roster, Tell
   OsNetwork network(loop, directory.credentials());
   RosterGossip gossip(loop, network, roster);
   const std::vector<std::string_view> endings[] = {
-      {}, {Roster::kSpecSuffix, Roster::kAbsenceSuffix}, {Roster::kModeKey}};
+      {}, {Roster::kSpecSuffix, Roster::kAbsenceSuffix}, {Roster::kModeKey}, {Roster::kStudyKey}};
   gossip.tell_only(endings[static_cast<size_t>(tell)]);
   if (tell == Tell::kNothing) gossip.ask_for_marks();
   gossip.call({}, SIZE_MAX);

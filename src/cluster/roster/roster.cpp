@@ -10,10 +10,6 @@
 #include "study/directory/high_water_mark.h"
 #include "study/directory/spare.h"
 
-namespace quorra::protocol {
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Settings, run_count, concurrency, max_attempts)
-}
-
 namespace quorra::cluster {
 
 NLOHMANN_JSON_SERIALIZE_ENUM(Role, {{Role::kLauncher, "launcher"},
@@ -79,6 +75,13 @@ constexpr char kStartsSuffix[] = ".starts";
 constexpr char kNodeStatusSuffix[] = ".presence";
 // The map passes over names that begin with a dot.
 constexpr char kSharingPrefix[] = ".used-by-";
+
+// In a version of the study's texts. Without it, that is a time in microseconds, as any item's is.
+constexpr uint64_t kHasRuns = uint64_t{1} << 63;
+
+uint64_t version_of_texts(uint32_t runs, uint32_t seconds) {
+  return kHasRuns | uint64_t{runs} << 32 | seconds;
+}
 
 std::string runner_key(const std::string& host) { return "run-" + host + kNodeStatusSuffix; }
 
@@ -233,7 +236,7 @@ void Roster::set_runner(const std::string& host, const std::optional<ProcessId>&
 }
 
 std::optional<StudyTexts> Roster::study_texts() const {
-  const auto item = map_.items().find("study");
+  const auto item = map_.items().find(kStudyKey);
   if (item == map_.items().end()) return std::nullopt;
   try {
     return decode<StudyTexts>(bytes_of(item->second.text));
@@ -243,15 +246,32 @@ std::optional<StudyTexts> Roster::study_texts() const {
 }
 
 void Roster::set(const StudyTexts& texts) {
-  map_.post("study", std::string(text_of(encode(texts))));
+  map_.refresh(kStudyKey);
+  if (texts == study_texts()) return;
+  const auto now = static_cast<uint32_t>(std::chrono::system_clock::now().time_since_epoch() / 1s);
+  const uint64_t version =
+      std::max(version_of_texts(runs_of_study_texts(), now), study_texts_version() + 1);
+  map_.merge({{kStudyKey, version, std::string(text_of(encode(texts)))}});
 }
 
-std::optional<protocol::Settings> Roster::applied_settings() const {
-  return read<protocol::Settings>("settings");
+uint64_t Roster::study_texts_version() const {
+  const auto item = map_.items().find(kStudyKey);
+  return item == map_.items().end() ? 0 : item->second.version;
 }
 
-void Roster::set_applied(const protocol::Settings& settings) {
-  map_.post("settings", to_text(settings));
+uint32_t Roster::runs_of_study_texts() const {
+  const uint64_t version = study_texts_version();
+  const auto noted = static_cast<uint32_t>(version & kHasRuns ? (version & ~kHasRuns) >> 32 : 0);
+  return std::max(noted, directory_.layout().estimator.planned_runs);
+}
+
+// The time stays that of the edit, so a note cannot make old texts win over newer ones.
+void Roster::note_runs(uint32_t runs) {
+  map_.refresh(kStudyKey);
+  const uint64_t version = study_texts_version();
+  if (version == 0 || runs <= runs_of_study_texts()) return;
+  const auto edited = static_cast<uint32_t>(version & kHasRuns ? version : version / 1'000'000);
+  map_.merge({{kStudyKey, version_of_texts(runs, edited), map_.items().at(kStudyKey).text}});
 }
 
 std::map<Role, uint32_t> Roster::joining(const std::string& host) const {
@@ -276,8 +296,8 @@ void Roster::set_starts(const std::string& rank, uint64_t starts) {
   map_.post(rank + kStartsSuffix, to_text(starts));
 }
 
-uint32_t Roster::extended_to() const {
-  uint32_t most = 0;
+uint32_t Roster::runs_taken() const {
+  uint32_t most = runs_of_study_texts();
   for (const auto& [key, item] : map_.items()) {
     if (key.ends_with(kExtensionSuffix)) most = std::max(most, read<uint32_t>(key).value_or(0));
   }
@@ -285,7 +305,7 @@ uint32_t Roster::extended_to() const {
 }
 
 void Roster::note_extension(const std::string& coordinator, uint32_t runs) {
-  if (runs > extended_to()) map_.post(coordinator + kExtensionSuffix, to_text(runs));
+  if (runs > runs_taken()) map_.post(coordinator + kExtensionSuffix, to_text(runs));
 }
 
 std::set<std::string> Roster::hosts_recorded_before(
@@ -365,7 +385,7 @@ void Roster::store(const Roster& draft) {
   std::ranges::stable_partition(
       items, [](const MapItem& item) { return item.key.starts_with(supervisor_name("")); });
   // The study's texts last, since a start applies only what differs from them.
-  std::ranges::stable_partition(items, [](const MapItem& item) { return item.key != "study"; });
+  std::ranges::stable_partition(items, [](const MapItem& item) { return item.key != kStudyKey; });
   map_.merge(items);
 }
 

@@ -104,10 +104,11 @@ class Roster {
   // open still remembers it.
   static void forget_processes(const study::StudyDirectory& directory);
 
-  // How the keys of the node specs and of the absences end, and the mode's key.
+  // How the keys of the node specs and of the absences end, and two other keys.
   static constexpr char kSpecSuffix[] = ".duty";
   static constexpr char kAbsenceSuffix[] = ".absence";
   static constexpr char kModeKey[] = "tenure";
+  static constexpr char kStudyKey[] = "study";
 
   const study::StudyDirectory& directory() const { return directory_; }
   ReplicatedMap& map() { return map_; }
@@ -131,9 +132,12 @@ class Roster {
   // The study as last started, for hosts that do not share the directory.
   std::optional<StudyTexts> study_texts() const;
   void set(const StudyTexts& texts);
-  // What the study file said when its settings were last handed to the coordinator.
-  std::optional<protocol::Settings> applied_settings() const;
-  void set_applied(const protocol::Settings& settings);
+  // Of two texts, those with which the ledger has had more runs win, and only then the later. So no
+  // edit on a host that has missed some runs can replace the table that those were launched with.
+  uint64_t study_texts_version() const;  // 0 if there are none
+  uint32_t runs_of_study_texts() const;  // at least those with which the study was created
+  // Says that the ledger has so many runs, or is about to. Hear the other hosts first.
+  void note_runs(uint32_t runs);
   // How many nodes of each role a host will have, while a command is adding them; or else empty.
   std::map<Role, uint32_t> joining(const std::string& host) const;
   void set_joining(const std::string& host, const std::map<Role, uint32_t>& counts);
@@ -142,10 +146,9 @@ class Roster {
   static uint64_t starts_in(const std::vector<MapItem>& items, const std::string& rank);
   void set_starts(const std::string& rank, uint64_t starts);
   static constexpr uint64_t kAnyStarts = UINT64_MAX;
-  // The most runs that a coordinator has been asked for, beyond the study file's count. It notes
-  // that before the ledger has it, so that a stopped study can tell which rows of its table are
-  // taken.
-  uint32_t extended_to() const;
+  // The most runs that the ledger may have. A coordinator notes an extension along a table before
+  // the ledger has it, so that a stopped study can tell which rows are taken.
+  uint32_t runs_taken() const;
   void note_extension(const std::string& coordinator, uint32_t runs);
 
   // The hosts whose supervisors' specs were written by then, by the writer's clock.

@@ -49,6 +49,9 @@ struct Place {
 };
 
 // What may change while a study runs. The run count never shrinks.
+//
+// As an operation, it is what the study file says. Only what differs from the last such is applied,
+// so that what was amended since then stands.
 struct Settings {
   uint32_t run_count = 0;
   uint32_t concurrency = 0;

@@ -124,14 +124,21 @@ void LedgerState::apply(const Place& place) {
 }
 
 void LedgerState::apply(const Settings& settings) {
-  if (settings.run_count >= settings_.run_count) settings_ = settings;
+  if (settings.run_count < settings_.run_count) return;
+  const Settings before = std::exchange(settings_of_study_file_, settings);
+  const auto if_changed = [&](auto member) {
+    return settings.*member != before.*member ? std::optional(settings.*member) : std::nullopt;
+  };
+  apply(Amend{settings.run_count, if_changed(&Settings::concurrency),
+              if_changed(&Settings::max_attempts), if_changed(&Settings::paused)});
 }
 
 void LedgerState::apply(const Amend& amend) {
-  apply(Settings{amend.run_count.value_or(settings_.run_count),
-                 amend.concurrency.value_or(settings_.concurrency),
-                 amend.max_attempts.value_or(settings_.max_attempts),
-                 amend.paused.value_or(settings_.paused)});
+  if (amend.run_count.value_or(settings_.run_count) < settings_.run_count) return;
+  settings_ = {amend.run_count.value_or(settings_.run_count),
+               amend.concurrency.value_or(settings_.concurrency),
+               amend.max_attempts.value_or(settings_.max_attempts),
+               amend.paused.value_or(settings_.paused)};
 }
 
 void LedgerState::apply(const Claim& claim) {

@@ -58,6 +58,7 @@ class LedgerState {
   // The number of entries applied.
   uint64_t index() const { return index_; }
   const Settings& settings() const { return settings_; }
+  const Settings& settings_of_study_file() const { return settings_of_study_file_; }
 
   Epoch epoch() const { return static_cast<Epoch>(epochs_.size() - 1); }
   const EpochRecord& at(Epoch epoch) const { return epochs_.at(epoch); }
@@ -139,6 +140,7 @@ class LedgerState {
 
   uint64_t index_ = 0;
   Settings settings_;
+  Settings settings_of_study_file_;
   std::vector<EpochRecord> epochs_{1};
   std::vector<RunId> manifest_;
   std::map<uint32_t, Epoch> first_rounded_;  // by field

@@ -94,7 +94,7 @@ Facts fixed_facts(const Study& study) {
 }  // namespace
 
 void check_revision(const Study& before, const Study& revised,
-                    const std::filesystem::path& directory) {
+                    const std::filesystem::path& directory, uint32_t runs_taken) {
   std::string differences;
   Facts old_facts = fixed_facts(before), new_facts = fixed_facts(revised);
   for (const auto& [key, was] : old_facts) new_facts.try_emplace(key, "unset");
@@ -102,9 +102,9 @@ void check_revision(const Study& before, const Study& revised,
     const std::string& was = old_facts.try_emplace(key, "unset").first->second;
     if (now != was) differences += fmt::format("  {} was {}, and is now {}.\n", key, was, now);
   }
-  if (revised.runs.count < before.runs.count) {
-    differences += fmt::format("  runs.count was {}, and is now {}; it may only grow.\n",
-                               before.runs.count, revised.runs.count);
+  if (const uint32_t least = std::min(before.runs.count, runs_taken); revised.runs.count < least) {
+    differences += fmt::format("  runs.count was {}, and is now {}; it may only grow.\n", least,
+                               revised.runs.count);
   }
   if (differences.empty()) return;
   throw UserError(

@@ -49,6 +49,10 @@ bool renew_copy(const fs::path& file, bool was_ours, const std::string& old_text
 
 }  // namespace
 
+std::string digest_of(const Study& study) {
+  return fmt::format("{:016x}", checksum(encode(Definition{study.text, study.table_text})));
+}
+
 bool has_definition(const fs::path& study_path) {
   return record_in(read_with_spare(study_path, Entry::kDefinition)).has_value();
 }

@@ -21,6 +21,9 @@ struct Definition {
   QUORRA_FIELDS(study, table, times)
 };
 
+// Differs if the text of the study file or of its table does.
+std::string digest_of(const Study& study);
+
 // Whether the directory has one that can be read, and is sound.
 bool has_definition(const std::filesystem::path& study_path);
 

@@ -86,6 +86,13 @@ TEST_F(LedgerTest, ARunThatIsCancelledAfterFailingStaysFailedWhenAttemptsAreAdde
   EXPECT_EQ(state().state_of(2), RunState::kWaiting);
 }
 
+TEST_F(LedgerTest, AStudyFileChangesOnlyTheSettingsThatItHasChanged) {
+  append({Amend{.concurrency = 7, .paused = true}, Settings{.run_count = 12, .max_attempts = 3}});
+  EXPECT_THAT(state().settings(), testing::FieldsAre(12, 7, 3, true));
+  append({Settings{.run_count = 12, .concurrency = 4, .max_attempts = 3}});
+  EXPECT_THAT(state().settings(), testing::FieldsAre(12, 4, 3, true));
+}
+
 TEST_F(LedgerTest, ALaterLeaderReplacesOnlyWhatWasNeverPublished) {
   Ledger rival = ledger;
   append({Admit{1, 100}, Commit{1, 7, {100}}});

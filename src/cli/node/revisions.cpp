@@ -1,0 +1,83 @@
+#include "cli/node/revisions.h"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+
+#include "cli/operate/revision.h"
+
+namespace quorra::cli {
+namespace {
+
+constexpr Duration kPeriod = 250ms;
+constexpr Duration kGraceForStragglers = 10s;
+constexpr Duration kAfterFailure = 5s;
+
+}  // namespace
+
+Revisions::Revisions(Loop& loop, coordinator::Coordinator& coordinator,
+                     study::StudyDirectory directory)
+    : directory_(std::move(directory)),
+      last_not_serving_(loop.now()),
+      ticker_(loop, kPeriod, [&, this] { look(coordinator.health(), loop.now()); }),
+      thread_([this](const std::stop_token& stop) { work(stop); }) {}
+
+void Revisions::look(const coordinator::Health& health, Time now) {
+  const std::lock_guard lock(mutex_);
+  seen_.reset();
+  if (health.serving) {
+    seen_ = {health.settings, health.settings_of_study_file,
+             health.settled || now - last_not_serving_ > kGraceForStragglers};
+  } else {
+    last_not_serving_ = now;
+  }
+}
+
+void Revisions::work(const std::stop_token& stop) {
+  std::condition_variable_any stopping;
+  for (Duration pause = kPeriod;;) {
+    std::unique_lock lock(mutex_);
+    if (stopping.wait_for(lock, stop, pause, [&] { return stop.stop_requested(); })) return;
+    const std::optional<Seen> seen = seen_;
+    lock.unlock();
+    try {
+      if (seen) follow(*seen, stop);
+      pause = kPeriod;
+    } catch (const std::exception& error) {
+      spdlog::warn("the study file and the ledger are not in step: {}", error.what());
+      pause = kAfterFailure;
+    }
+  }
+}
+
+void Revisions::follow(const Seen& seen, const std::stop_token& stop) {
+  if (!roster_) roster_.emplace(directory_);
+  roster_->refresh();
+  const bool has_grown = roster_->study_texts_version() != 0 &&
+                         seen.present.run_count > roster_->runs_of_study_texts();
+  if (!has_grown && !has_changes(seen)) return;
+  agree_on_texts(*roster_);  // first, since this host may have missed an edit
+  roster_->note_runs(seen.present.run_count);
+  if (!has_changes(seen)) return;
+  try {
+    api::ApiClient api(api::api_access(directory_), 0ms, [&] { return stop.stop_requested(); });
+    hand_over(api, *wanted_);
+  } catch (const api::ApiError& error) {
+    if (!error.temporary()) wanted_.reset();
+    throw;
+  }
+}
+
+// `quorra run` hands its settings over itself, and a reader must change none.
+bool Revisions::has_changes(const Seen& seen) {
+  if (!seen.is_ready || roster_->mode().kind != cluster::ServerMode::Kind::kUp) return false;
+  if (const uint64_t version = roster_->study_texts_version(); version != version_) {
+    wanted_ = settings_of(cluster::last_started(*roster_));
+    version_ = version;
+  }
+  return wanted_ && (wanted_->run_count > seen.present.run_count ||
+                     wanted_->concurrency != seen.from_study_file.concurrency ||
+                     wanted_->max_attempts != seen.from_study_file.max_attempts);
+}
+
+}  // namespace quorra::cli

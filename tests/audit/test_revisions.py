@@ -1,0 +1,152 @@
+"""A study's file is edited. No counted run's parameters change, and no refusal leaves a mark."""
+
+import subprocess
+import sys
+
+import pytest
+
+from audit.rig.site import ECHO
+from support.cluster import wait_until
+from support.studies import Ensemble, check_file, play, synthetic_study
+
+TRUE = {0: 1, 1: 2, 2: 30, 3: 40}
+ONLY_SOLVERS = "--invitation", "invitation", "--ranks", 0, "--coordinators", 0, "--etcd", 0
+FILE = """
+import sys, xarray
+maps = xarray.open_dataset(sys.argv[1])
+print(dict(sorted(zip(maps["run"].values.tolist(), maps["parameter_inflow"].values.tolist()))))
+"""
+
+
+def edit_without_n04(site, grown_by="count"):
+    """Hosts have their own directories. n04, which only runs solvers, is off for the edit."""
+    (site.home / "echo.py").write_text(ECHO)
+    site.table(1, 2, 3, 4)
+    runs = {"count": 2, "command": [sys.executable, "echo.py", "{inflow}"]}
+    site.revise(design={"table": "cases.csv"}, runs=runs)
+    n01, n02, n03 = site.three_apart()
+    n04, n05 = site.add("n04", "n05")
+    for machine in n05, n04:
+        machine.must("server", "--host", machine.name, *ONLY_SOLVERS)
+    n04.shell(f"cp study.toml cases.csv echo.py {site.local}")  # its own copy of the project
+    n04.off()
+
+    n01.quorra("down")
+    site.table(1, 2, 30, 40)  # spare rows, while the study is stopped
+    if grown_by == "count":
+        site.revise(runs={"count": 4})
+    n01.must("up", site.file, "--no-wait")
+    for machine in n02, n03, n05:
+        machine.must("boot", "--host", machine.name)
+    if grown_by == "count":
+        n01.must("run", site.file, timeout=90)
+    else:
+        assert n01.is_replicated()
+        n01.must("extend", 4)
+        assert n01.counts(2, 3)
+    assert n01.inflows() == TRUE
+    return n01, n02, n03, n04, n05
+
+
+@pytest.mark.parametrize(
+    "on_n04, grown_by",
+    [("reader", "count"), ("old_file", "count"), ("edited", "count"), ("edited", "extend")],
+)
+def test_a_host_that_missed_an_edit_changes_no_counted_runs_parameters(site, on_n04, grown_by):
+    n01, n02, n03, n04, n05 = edit_without_n04(site, grown_by)
+    for machine in n01, n02, n03, n05:  # a power cut
+        machine.off()
+    for machine in site.machines:
+        machine.on()
+    own = site.local / "study.toml"
+    if on_n04 == "reader":
+        n05.must("boot", "--host", "n05")
+        command = n04.start("quorra", "runs", "--dir", site.dir)
+    else:
+        if on_n04 == "edited":
+            n04.shell(f"echo '# resumed' >> {own}")
+        command = n04.start("quorra", "run", own, "--dir", site.dir)
+    wait_until(lambda: n04.processes() or command.poll() is not None, "n04 to start")
+    for machine in n01, n02, n03, n04, n05:
+        machine.must("boot", "--host", machine.name)
+    assert command.wait(90) == (0 if on_n04 == "reader" else 2)
+    written = n04.call(sys.executable, "-c", FILE, site.dir / "maps.nc").stdout.strip()
+    assert written in ("", str(TRUE)), "maps.nc on n04"
+    if not n01.processes():
+        n01.must("server", "--host", "n01", "--no-wait")
+        for machine in n02, n03:
+            machine.must("boot", "--host", machine.name)
+    assert n01.is_replicated()
+    assert n01.inflows() == TRUE
+
+
+def test_an_export_on_a_host_that_missed_an_edit_has_the_new_rows(site):
+    n04 = edit_without_n04(site)[3]
+    n04.on()
+    n04.must("export", timeout=90)
+    assert n04.call(sys.executable, "-c", FILE, site.dir / "maps.nc").stdout.strip() == str(TRUE)
+
+
+@pytest.mark.parametrize("waits", [True, False])
+def test_a_count_that_is_refused_can_be_lowered_again(site, waits):
+    site.revise(cells=100_000, steps=1, fields={"depth": {"keep_values": True}}, runs={"count": 4})
+    n01, n02 = site.add("n01", "n02")
+    n02.shell(f"mount -t tmpfs -o size=200m none {site.local}")  # n02 has the smaller disk
+    hosts = *site.over(n01, n02), *site.data
+    n01.must("up", site.file, *hosts)
+    n01.must("down")
+    site.revise(runs={"count": 700})  # 280 MB on each
+    if not waits:
+        n01.must("up", site.file, *hosts, "--no-wait")
+    assert not n01.accepts("up", site.file, *hosts)
+    site.revise(runs={"count": 20})  # "Ask for fewer"
+    n01.must("up", site.file, *hosts)
+    site.revise(runs={"count": 19})
+    assert not n01.accepts("up", site.file, *hosts)
+
+
+def test_a_count_that_is_refused_leaves_the_study_as_it_was(make_cluster, mount, tmp_path):
+    fields = {"depth": {"keep_values": True}}
+    cluster = make_cluster({"cells": 20_000, "steps": 1, "fields": fields, "runs": {"count": 4}})
+    cluster.up("--data-dir", mount(tmp_path / "small", 300e6))
+    play(cluster, [0], Ensemble("lognormal", cells=20_000, steps=1, seed=5))
+    cluster.down()
+    before = (cluster.dir / "definition").read_bytes()
+    cluster.revise({"runs": {"count": 3000}})
+    # --data-dir is only for new nodes, but the start looks at that disk and not at the ranks'.
+    elsewhere = "--data-dir", tmp_path / "large"
+    refused = cluster.quorra("up", cluster.study_file, *elsewhere, check=False)
+    assert "cannot grow" in refused.stderr
+    cluster.down()
+    cluster.quorra("export")
+    assert (cluster.dir / "definition").read_bytes() == before
+
+
+def test_a_study_whose_data_went_back_is_run_to_its_count(make_cluster):
+    cluster = make_cluster(synthetic_study(4))
+    data = "--data-dir", cluster.home / "data"
+    cluster.run(*data)
+    subprocess.run("cp -a data snapshot", shell=True, check=True, cwd=cluster.home)
+    cluster.revise({"runs": {"count": 8}})
+    cluster.run(*data)
+    subprocess.run("rm -r data; cp -a snapshot data", shell=True, check=True, cwd=cluster.home)
+    cluster.quorra("restore")
+    cluster.run(*data)
+    assert len(check_file(cluster, 4)) == 8
+
+
+def test_quorra_concurrency_survives_a_restart_though_the_founding_did_not_wait(make_cluster):
+    cluster = make_cluster(synthetic_study(4)).up("--no-wait")
+    cluster.wait_until_healthy()
+    cluster.quorra("concurrency", 1)
+    cluster.down()
+    assert cluster.up().status()["settings"]["concurrency"] == 1
+
+
+def test_a_start_that_does_not_wait_applies_the_edited_file(make_cluster):
+    cluster = make_cluster(synthetic_study(4)).up()
+    cluster.down()
+    cluster.revise({"runs": {"count": 8, "concurrency": 2}})
+    cluster.up("--no-wait").wait_until_healthy()
+    edited = {"run_count": 8, "concurrency": 2}.items()
+    cluster.wait_for(lambda status: edited <= (status["settings"] or {}).items(), "the settings")
