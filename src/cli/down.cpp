@@ -3,6 +3,8 @@
 #include "cli/command.h"
 #include "cli/operate/original.h"
 #include "cli/operate/stopping.h"
+#include "cluster/roster/assignment.h"
+#include "cluster/roster/gossip.h"
 #include "cluster/roster/host_config.h"
 #include "cluster/supervisor/processes.h"
 #include "study/directory/trust.h"
@@ -32,20 +34,43 @@ int stop_host(const study::StudyDirectory& directory, const std::string& name) {
 // Other studies may have folders beside these, so a backup must not take the whole --data-dir.
 void list_data_folders(const study::StudyDirectory& directory) {
   std::map<std::string, std::set<std::string>> hosts_by_folder;
-  for (const cluster::NodeSpec& spec : cluster::Roster(directory).specs()) {
+  const cluster::Roster roster(directory);
+  for (const cluster::NodeSpec& spec : roster.specs()) {
     if (spec.role == cluster::Role::kRank && spec.state != cluster::NodeSpec::State::kRetired &&
-        !spec.host_config.data_dir.empty()) {
-      hosts_by_folder[spec.host_config.data_dir].insert(spec.host_config.host);
+        !roster.outer_folder(spec).empty()) {
+      hosts_by_folder[roster.outer_folder(spec)].insert(spec.host_config.host);
     }
   }
   for (const auto& [folder, hosts] : hosts_by_folder)
     fmt::print("Its results are in {:?}, on {}.\n", folder, fmt::join(hosts, ", "));
 }
 
+// Hosts with directories of their own that are not running, and so cannot be told.
+struct Unreached {
+  std::set<std::string> hosts;
+  bool would_boot = false;  // for sure, since some host is running and has missed no stop
+};
+
+Unreached find_unreached(const study::StudyDirectory& directory) {
+  cluster::Roster roster(directory, cluster::Roster::Changes::kInMemory);
+  Unreached found;
+  for (const cluster::NodeSpec& spec : cluster::active(roster, cluster::Role::kSupervisor)) {
+    if (!cluster::uses_this_directory(roster, spec.host_config.host))
+      found.hosts.insert(spec.host_config.host);
+  }
+  if (found.hosts.empty()) return {};
+  const std::set<std::string> answering = cluster::gossip_once(directory, roster).answering;
+  if (roster.mode().kind == cluster::ServerMode::Kind::kDown) return {};
+  for (const std::string& host : answering) found.hosts.erase(host);
+  found.would_boot = !answering.empty();
+  return found;
+}
+
 int down(const std::string& path, const std::string& host) {
   const study::StudyDirectory directory = open_original(path);
   study::check_owner(path);
   if (!host.empty()) return stop_host(directory, host);
+  const Unreached unreached = find_unreached(directory);
   cluster::stop_processes(cluster::Roster(directory), {cluster::Roster::kRunLock});
   if (const std::set<std::string> left = bring_down(directory); !left.empty()) {
     fmt::print(stderr,
@@ -57,7 +82,14 @@ int down(const std::string& path, const std::string& host) {
   }
   fmt::print("{} is stopped.\n", directory.identity().name);
   list_data_folders(directory);
-  return 0;
+  if (unreached.hosts.empty()) return 0;
+  fmt::print(stderr,
+             "{}: {} could not be told, so `quorra boot` {} start the study there.\n  Give this "
+             "command there too before you make a backup{}.\n",
+             unreached.would_boot ? "error" : "warning", fmt::join(unreached.hosts, ", "),
+             unreached.would_boot ? "would" : "may",
+             unreached.would_boot ? "" : ", unless you have");
+  return unreached.would_boot ? Command::kIncomplete : 0;
 }
 
 Command::Action define(CLI::App& app) {

@@ -433,3 +433,34 @@ def test_a_rank_is_not_borrowed_with_a_folder_that_it_has_left(site):
     n01.must("down")
     counted = goes_on_alone_and_they_boot(site, n01, [n02], [4, 5])
     assert n01.manifest() == [0, 1, 2, 3, *counted]
+
+
+def test_down_does_not_succeed_if_a_boot_line_would_undo_it(site):
+    n01, n02, _ = site.three_apart()
+    n02.off()
+    n02.on()
+    stop = n01.quorra("down")
+    assert stop.returncode != 0 and "n02" in stop.stderr
+    n02.must("down")
+    n02.must("boot", "--host", "n02")
+    assert not n02.processes()
+
+
+def test_a_rank_behind_a_link_to_a_local_disk_is_not_borrowed(site):
+    site.revise(server={"ranks": 4})
+    n01, n02 = site.add("n01", "n02")
+    n01.must("up", site.file, *site.over(n01, n02))
+    assert n01.is_replicated() and n01.counts(0, 1)
+    nodes = [node for node in n01.status()["nodes"] if node["role"] in ("rank", "etcd")]
+    n01.must("down")
+    for machine in n01, n02:
+        own = " ".join(f"D/nodes/{node['name']}" for node in nodes if node["host"] == machine.name)
+        machine.shell(f"mkdir -m 700 {site.local}/nodes")
+        machine.shell(f"for n in {own}; do [ ! -e $n ] || mv $n {site.local}/nodes/; done")
+    n01.shell(f"rm -r D/nodes; ln -s {site.local}/nodes D/nodes")
+    n01.must("up", site.file, *site.over(n01, n02))
+    assert n01.is_replicated() and n01.manifest() == [0, 1]
+    n01.must("down")
+
+    counted = goes_on_alone_and_they_boot(site, n01, [n02], [2, 3])
+    assert n01.manifest() == [0, 1, *counted]

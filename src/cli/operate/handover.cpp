@@ -120,7 +120,7 @@ bool finds_data(const cluster::Roster& roster, const std::string& heir,
                 const cluster::NodeSpec& rank) {
   return cluster::uses_this_directory(roster, rank.host_config.host) &&
          cluster::uses_this_directory(roster, heir) && cluster::sees_its_data(roster, rank) &&
-         (rank.host_config.data_dir.empty() ||
+         (roster.outer_folder(rank).empty() ||
           cluster::local_pid(roster, cluster::supervisor_name(heir)));
 }
 

@@ -153,7 +153,7 @@ void deal(cluster::Roster& roster, const study::ServerSpec& server, bool recount
 
   for (const cluster::HostConfig& host_config : host_configs) {
     cluster::configure_host(roster, host_config);
-    cluster::give_back_nodes(roster, host_config.host);
+    cluster::give_back_nodes(roster, host_config.host, finds_data);
   }
   // A host that the study has already is only resuming, and the others may be about to boot.
   if (!host_options.ranks && (listed || on_new_host))

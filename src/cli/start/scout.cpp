@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "cli/operate/supervisors.h"
+#include "cluster/roster/assignment.h"
 #include "cluster/roster/host_config.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
@@ -72,7 +73,7 @@ Scout::Scout(const cluster::Roster& roster, const std::vector<cluster::HostConfi
 bool Scout::can_start(const std::string& host) { return sees(host, roster_.directory().path()); }
 
 bool Scout::finds_data(const std::string& host, const cluster::NodeSpec& rank) {
-  return is_there(roster_.data_dir(rank)) && sees(host, rank.host_config.data_dir);
+  return cluster::sees_its_data(roster_, rank) && sees(host, roster_.outer_folder(rank));
 }
 
 bool Scout::sees(const std::string& host, const fs::path& folder) {
@@ -84,8 +85,8 @@ bool Scout::sees(const std::string& host, const fs::path& folder) {
 void Scout::ask_hosts() {
   std::set<fs::path> folders = {roster_.directory().path()};
   for (const cluster::NodeSpec& spec : roster_.specs()) {
-    if (!spec.host_config.data_dir.empty() && is_there(spec.host_config.data_dir))
-      folders.insert(spec.host_config.data_dir);
+    if (const fs::path outer = roster_.outer_folder(spec); !outer.empty() && is_there(outer))
+      folders.insert(outer);
   }
   std::set<std::string> unheard = remote_hosts_;
   for (int call = 0; call < kCalls && !unheard.empty(); ++call) {

@@ -84,7 +84,7 @@ std::vector<NodeSpec> nodes_on(const Roster& roster, const std::set<std::string>
 bool can_move(const Roster& roster, const NodeSpec& spec, const std::string& host,
               const FindsData& finds_data) {
   if (roster.is_running(spec.name)) return false;
-  if (spec.role != Role::kRank || spec.host_config.data_dir.empty()) return true;
+  if (spec.role != Role::kRank || roster.outer_folder(spec).empty()) return true;
   if (!is_there(roster.data_dir(spec))) return finds_data && finds_data(host, spec);
   return sees_its_data(roster, spec) && (!finds_data || finds_data(host, spec));
 }
@@ -259,19 +259,22 @@ std::set<std::string> borrow_nodes(Roster& roster, const HostConfig& here,
   return lenders;
 }
 
-void give_back_nodes(Roster& roster, const std::string& host) {
+void give_back_nodes(Roster& roster, const std::string& host, const FindsData& finds_data) {
+  const auto may_lack_data = [&](const NodeSpec& spec) {
+    return !host.empty() && spec.role == Role::kRank && !roster.outer_folder(spec).empty();
+  };
   std::vector<NodeSpec> borrowed = roster.specs();
   std::erase_if(borrowed, [&](const NodeSpec& spec) {
     return !spec.home || spec.state == NodeSpec::State::kRetired ||
-           (!host.empty() && spec.home->host_config.host != host);
+           (!host.empty() && spec.home->host_config.host != host) ||
+           (finds_data && may_lack_data(spec) && !finds_data(host, spec));
   });
   std::ranges::stable_sort(borrowed, {}, &NodeSpec::role);  // so that supervisors come last
   for (NodeSpec& spec : borrowed) {
     const Home home = std::exchange(spec.home, std::nullopt).value();
     if (spec.role == Role::kSupervisor) {
       if (nodes_on(roster, {spec.host_config.host}).empty()) spec.state = NodeSpec::State::kRetired;
-    } else if (!host.empty() && spec.role == Role::kRank && !spec.host_config.data_dir.empty() &&
-               !sees_its_data(roster, spec)) {
+    } else if (may_lack_data(spec) && !sees_its_data(roster, spec)) {
       // The borrower has used a copy of its folder, which alone has what was counted since.
       if (spec.state == NodeSpec::State::kActive)
         add_node(roster, Role::kRank, home.host_config, true);

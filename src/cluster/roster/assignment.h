@@ -55,7 +55,9 @@ std::set<std::string> borrow_nodes(Roster& roster, const HostConfig& here,
 bool sees_its_data(const Roster& roster, const NodeSpec& rank);
 // Returns the borrowed nodes of that host, which is this machine; or of all, and retires
 // supervisors that only borrowed. A borrowed node that is running stops by itself.
-void give_back_nodes(Roster& roster, const std::string& host = {});
+// For another machine give `finds_data`. Ranks that it denies are left for that host's supervisor.
+void give_back_nodes(Roster& roster, const std::string& host = {},
+                     const FindsData& finds_data = {});
 
 // Hands the host's coordinators and etcd members to any spares, which keep them if it returns.
 void set_absent(Roster& roster, const std::string& host, Absence absence);

@@ -398,6 +398,11 @@ bool Roster::wants(const std::string& host) const {
   return now.kind != ServerMode::Kind::kDown;
 }
 
+std::filesystem::path Roster::outer_folder(const NodeSpec& spec) const {
+  if (!spec.host_config.data_dir.empty()) return spec.host_config.data_dir;
+  return directory_.place_outside(data_dir(spec)).value_or("").parent_path();
+}
+
 std::filesystem::path Roster::data_dir(const NodeSpec& spec) const {
   const std::string& chosen = spec.host_config.data_dir;
   return (chosen.empty() ? directory_.path() / study::Entry::kNodes

@@ -182,6 +182,9 @@ class Roster {
   bool wants(const std::string& host) const;
 
   std::filesystem::path data_dir(const NodeSpec& spec) const;
+  // The folder above that, if it is a --data-dir or behind a link, and so may be on a local disk.
+  // Otherwise empty.
+  std::filesystem::path outer_folder(const NodeSpec& spec) const;
   // Each node holds its lock while it runs, and `quorra run` holds kRunLock.
   std::filesystem::path lock_file(const std::string& name) const;
   static constexpr char kRunLock[] = "run";
