@@ -419,7 +419,7 @@ RankHealth Leader::health_of(const RankName& name, const RankView& rank) const {
   RankHealth health{
       .card = rank.hello.card, .problem = rank.report.problem, .stats = rank.report.stats};
   // One that could not yet be given a vote must not pass for a host that is back.
-  bool current = rank.report.caught_up && sessions_.follows(rank) && !voters_.lags(name);
+  bool current = sessions_.caught_up(rank) && sessions_.follows(rank) && !voters_.lags(name);
   for (const wire::Holding& holding : rank.report.holdings) {
     if (holding.shard >= ledger.shards() || !ledger.holds(name, holding.shard)) continue;
     ++(ledger.holders(holding.shard).front() == name ? health.primaries : health.backups);

@@ -22,6 +22,10 @@ def test_a_host_that_was_replaced_while_cut_off_serves_nothing_stale(tmp_path):
     assert_promises_hold(tmp_path, "1,1", "", "replaced_while_only_cut_off")
 
 
+def test_the_old_process_of_a_replaced_rank_cannot_vouch_for_an_old_ledger(tmp_path):
+    assert_promises_hold(tmp_path, "1,1,1", "", "replaced_rank_votes")
+
+
 def test_the_study_goes_on_as_one_host_returns_and_another_leaves(tmp_path):
     assert_promises_hold(tmp_path, "2,2,2", "", "one_returns_as_another_leaves")
 

@@ -13,8 +13,7 @@ Vote vote_of(const LeaderContext& context, const RankSessions& sessions, const R
   const bool silent = context.serving() && rank.down() && !sessions.follows(rank);
   if (rank.channel_id == 0 || silent || !rank.report.problem.empty()) return Vote::kAbsent;
   if (rank.report.head.index == 0) return Vote::kEmpty;
-  return protocol::heard(rank.report.caught_up &&
-                         context.ledger.extends(rank.report.history.published));
+  return protocol::heard(sessions.caught_up(rank));
 }
 
 }  // namespace

@@ -26,7 +26,7 @@ bool Standstill::has_everything(bool answers_only) const {
   const auto vouches = [&](const RankName& voter) {
     const RankView& rank = sessions_.at(voter);
     // A process at any other address may be one that the ledger has replaced.
-    return rank.channel_id != 0 && rank.report.caught_up && rank.report.problem.empty() &&
+    return rank.channel_id != 0 && sessions_.caught_up(rank) && rank.report.problem.empty() &&
            rank.hello.card.address == context_.appended().members().at(voter).card.address &&
            context_.ledger.extends(rank.report.persisted) &&
            (!answers_only || sessions_.has_answered(rank));

@@ -25,6 +25,10 @@ struct NodeCard {
   uint32_t pid = 0;
   std::string url;  // a coordinator's HTTP service
   QUORRA_FIELDS(name, address, host, dir, pid, url)
+
+  bool shares_a_directory_with(const NodeCard& other) const {
+    return host == other.host && dir == other.dir;
+  }
 };
 
 // Introduces a rank, or a new process of a known one.

@@ -85,6 +85,8 @@ bool LedgerState::retired(const RankName& rank) const {
 void LedgerState::apply(const Register& registration) {
   Member& member = members_[registration.card.name];
   if (member.card.address != registration.card.address) placement_version_ = index_;
+  if (member.registered_at != 0 && !member.card.shares_a_directory_with(registration.card))
+    member.moved_at = index_;
   member.card = registration.card;
   member.incarnation = registration.incarnation;
   member.registered_at = index_;

@@ -37,6 +37,7 @@ struct Member {
   NodeCard card;
   uint64_t incarnation = 0;
   uint64_t registered_at = 0;  // the index of the entry that introduced that process
+  uint64_t moved_at = 0;       // of the last that gave it another host or directory, if any did
   bool draining = false;
   uint32_t silent_ms = 0;  // from the last SilenceTimer for that process
   CopyTimer copying;       // the last for that process

@@ -356,7 +356,7 @@ struct Report {
   Head head;                               // its ledger in memory, to which the rest refers
   Head persisted;                          // its ledger on disk
   std::vector<Term> promised_while_empty;  // every synced promise, if `head` has no entry
-  bool caught_up = false;  // it has forgotten nothing: see LedgerReplica::remembers()
+  bool caught_up = false;                  // as far as it knows: see RankSessions::caught_up()
   std::vector<Holding> holdings;
   // The sealed attempts that all its primary shards have staged whole, or have folded, leaving out
   // any shards that are behind the ledger; ascending.

@@ -322,6 +322,39 @@ def maps_as_disks_run_short_in_turn(lab):
         lab.goes_on("room was made")
 
 
+def replaced_rank_votes(lab):
+    """It meets only a host that missed the last runs, before its supervisor can stop it."""
+    replaced, second, behind = lab.hosts
+    (name,) = nodes_of(lab, replaced)["rank"]
+    lab.invite(second)
+    lab.hosts.remove(replaced)
+    new = lab.new_host()
+    lab.cut([replaced])
+    sleep(6)
+    new.quorra("server", "--invitation", lab.invitation, *new.options, "--replace", name)
+    lab.wait(lambda: new.pids("etcd"), "etcd to move", 120)
+    sleep(10)
+    lab.healthy()
+    lab.cut([behind])
+    lab.goes_on("the third host was cut off")
+    lab.client.quorra("pause")
+    lab.wait(lambda: not lab.solvers(), "the runs to end")  # or they would tell what they saw
+
+    paused = replaced.pids("supervisor")
+    for host in (second, new):
+        paused += host.pids("rank") + host.pids("coordinator")
+    send(paused, SIGSTOP)
+    for host in lab.hosts:
+        host.signal(SIGKILL, "etcd")
+    lab.heal()
+    lab.hosts.append(replaced)
+    replaced.ignore([])
+    shows_nothing_old(lab, behind, 20)
+    send(paused, SIGCONT)
+    lab.wait(lambda: not lab.client.quorra("resume", check=False).returncode, "a leader", 90)
+    lab.goes_on("the return of all")
+
+
 def replaced_while_only_cut_off(lab):
     host = lab.hosts[0]
     names = nodes_of(lab, host)
