@@ -390,6 +390,10 @@ def test_a_bad_sector_in_the_roster_is_survived_after_a_power_cut(tmp_path):
     assert_promises_hold(tmp_path, "1,1,1", "worn_disks=1", "bad_sector_after_a_power_cut")
 
 
+def test_a_node_whose_lock_has_a_bad_sector_is_restarted(tmp_path):
+    assert_promises_hold(tmp_path, "1,1,1", "worn_disks=1", "bad_sector_in_a_lock")
+
+
 @pytest.mark.parametrize(
     "file",
     [

@@ -69,13 +69,8 @@ std::optional<Claim> claim_in(const FileLock::Facts& facts) {
 
 std::optional<Claim> claim_on(const fs::path& file) { return claim_in(FileLock::examine(file)); }
 
-// Deletes it if it has a bad sector, and no holder is to be seen.
-bool discard_if_damaged(const fs::path& file) try {
-  claim_on(file);
-  return false;
-} catch (const FileError& error) {
-  return means_damage(error.code()) && !FileLock::holder(file) &&
-         ::unlink(reach_name(file).c_str()) == 0;
+bool discard_if_damaged(const fs::path& file) {
+  return NodeLock::is_merely_damaged(file) && ::unlink(reach_name(file).c_str()) == 0;
 }
 
 }  // namespace
@@ -122,6 +117,13 @@ std::optional<int> NodeLock::holder(const fs::path& file) try {
   return std::nullopt;
 } catch (const FileError&) {
   return FileLock::holder(file).value_or(0);
+}
+
+bool NodeLock::is_merely_damaged(const fs::path& file) try {
+  claim_on(file);
+  return false;
+} catch (const FileError& error) {
+  return means_damage(error.code()) && !FileLock::holder(file);
 }
 
 void NodeLock::keep(const std::stop_token& stop) {

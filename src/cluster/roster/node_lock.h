@@ -40,6 +40,9 @@ class NodeLock {
   // heartbeat is recent. Use a LockWatch before anything that a running holder would make harmful.
   static std::optional<int> holder(const std::filesystem::path& file);
 
+  // Whether holder() finds one only because the file has a bad sector. try_take() gets past that.
+  static bool is_merely_damaged(const std::filesystem::path& file);
+
   // Whether another process has taken this one's place, so that this one must stop.
   bool displaced() const { return displaced_; }
   // Leaves the lock to the kernel, so that whoever finds it free knows that the process has gone.

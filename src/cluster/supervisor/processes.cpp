@@ -204,7 +204,7 @@ void Restarter::keep(const NodeSpec& spec, const std::vector<std::string>& remot
   if (child.pid || Clock::now() < child.next_start) return;
   if (roster_.is_running(spec.name)) {
     child.keepsake = Descriptor();
-    return;
+    if (!NodeLock::is_merely_damaged(roster_.lock_file(spec.name))) return;
   }
   if (spec.role == Role::kRank && !child.keepsake) child.keepsake = make_keepsake();
 
