@@ -302,12 +302,34 @@ void Leader::yield_if_without_quorum() {
   }
 }
 
+std::vector<protocol::NodeCard> Leader::awaited_disks() const {
+  const auto is_awaited = [this](const RankView& rank) {
+    if (takeover_.complete())
+      return std::ranges::count(sequencer_.missing_voters(), rank.name()) > 0;
+    const std::set<RankName>& voters = context_.appended().voters();
+    return !sessions_.promised(rank) && (voters.empty() || voters.contains(rank.name()));
+  };
+  std::vector<protocol::NodeCard> cards;
+  for (const auto& [name, rank] : sessions_.views()) {
+    if (rank.channel_id != 0 && rank.report.disk_hangs && is_awaited(rank))
+      cards.push_back(rank.hello.card);
+  }
+  return cards;
+}
+
 std::string Leader::waiting_for() const {
   if (const auto full = ranks_that(sessions_.views(), std::mem_fn(&RankView::cannot_write_ledger));
       !full.empty() && (!context_.serving() || published_index() < context_.ledger.head().index)) {
     return fmt::format(
         "room on the disks of {}, which cannot write the ledger. Make some, or raise the quota",
         fmt::join(full, ", "));
+  }
+  if (const auto hung = awaited_disks(); !hung.empty()) {
+    return fmt::format(
+        "the disks of {}, which do not answer, so the ledger cannot be written. Bring their "
+        "storage "
+        "back; or, if it is gone for good, stop each rank and use `quorra server --replace RANK`",
+        describe_ranks(hung));
   }
   if (!takeover_.complete()) return takeover_.waiting_for();
   if (!witness_.problem().empty()) {
@@ -418,6 +440,8 @@ RankHealth Leader::health_of(const RankName& name, const RankView& rank) const {
   const protocol::LedgerState& ledger = context_.appended();
   RankHealth health{
       .card = rank.hello.card, .problem = rank.report.problem, .stats = rank.report.stats};
+  if (health.problem.empty() && rank.channel_id != 0 && rank.report.disk_hangs)
+    health.problem = "its disk does not answer";
   // One that could not yet be given a vote must not pass for a host that is back.
   bool current = sessions_.caught_up(rank) && sessions_.follows(rank) && !voters_.lags(name);
   for (const wire::Holding& holding : rank.report.holdings) {
@@ -461,7 +485,8 @@ void Leader::describe(Health& health) const {
       context_.serving() && placement_.fully_replicated() && placement_.spans_hosts() &&
       voters_.settled() &&
       std::ranges::all_of(context_.appended().loads(), [this](const auto& holder) {
-        return sessions_.at(holder.first).up() && sessions_.at(holder.first).channel_id != 0;
+        const RankView& rank = sessions_.at(holder.first);
+        return rank.up() && rank.channel_id != 0 && !rank.report.disk_hangs;
       });
   for (const auto& [name, rank] : sessions_.views()) health.ranks.push_back(health_of(name, rank));
   if (!health.waiting_for.empty()) health.missing_votes = missing_votes(context_, sessions_);

@@ -46,6 +46,8 @@ class Leader {
   void send_heartbeats();
   void yield_if_isolated();
   void yield_if_without_quorum();
+  // The ranks whose hung disks hold up the takeover, or every entry.
+  std::vector<protocol::NodeCard> awaited_disks() const;
   std::string waiting_for() const;
   std::string missing_link() const;
   RankHealth health_of(const RankName& name, const RankView& rank) const;

@@ -6,6 +6,7 @@ namespace quorra::rank {
 namespace {
 
 constexpr uint64_t kChecksPerScrub = 30;
+constexpr uint64_t kChecksMissedInAHang = 5;
 constexpr Duration kRetryPause = 200ms;
 
 // A keepsake holds this, and then its checksum, since the process may be killed as it writes.
@@ -89,7 +90,10 @@ void LedgerReplica::receive(const protocol::Excerpt& excerpt) {
       "rolled back without it. If that was meant, empty its directory");
 }
 
+bool LedgerReplica::hangs() const { return busy_ && checks_missed_ >= kChecksMissedInAHang; }
+
 void LedgerReplica::check_disk() {
+  checks_missed_ = busy_ ? checks_missed_ + 1 : 0;
   if (std::exchange(busy_, true)) return;
   context_.run(
       Lane::kCommitDisk,
@@ -109,6 +113,7 @@ void LedgerReplica::write_if_behind() {
   if (context_.loop.now() < retry_at_) return;  // check_disk() will call again
   if (busy_ || (promised_ == synced_promise_ && head == persisted_)) return;
   busy_ = true;
+  checks_missed_ = 0;
   context_.run(
       Lane::kCommitDisk,
       [this, update = LedgerFile::Update{promised_, context_.ledger.excerpt_after(persisted_)}] {

@@ -35,6 +35,8 @@ class LedgerReplica {
   const protocol::Head& persisted() const { return persisted_; }
   // Whether there was no room for the last write, even without the spare file.
   bool refused() const { return refusals_ > 1; }
+  // Whether the present write or check has outlasted several calls of check_disk().
+  bool hangs() const;
 
  private:
   void write_if_behind();
@@ -52,6 +54,7 @@ class LedgerReplica {
   uint64_t refusals_ = 0;  // in a row
   Time retry_at_;
   uint64_t checks_ = 0;
+  uint64_t checks_missed_ = 0;  // counted and not timed, since the process itself may be paused
 };
 
 }  // namespace quorra::rank

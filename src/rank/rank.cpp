@@ -369,6 +369,7 @@ class RankNode : public Rank {
                         .without_memory = context_.without_memory,
                         .disk_exhausted = context_.space.exhausted(),
                         .ledger_refused = replica_.refused(),
+                        .disk_hangs = replica_.hangs(),
                         .room_for_copies = fetcher_.room_for_copies(),
                         .without_room = fetcher_.without_room(),
                         .unreachable = fetcher_.unreachable(),

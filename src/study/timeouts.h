@@ -184,6 +184,9 @@ constexpr Duration kRelayedStatusTimeout = 5s;
 constexpr Duration kRelayTimeout = 30s;
 // How long the gatherer tries for a shard, from its first failure.
 constexpr Duration kGatherTimeout = 8s;
+// A rank that speaks, but has answered nothing for this long, may have a hung disk. The gatherer
+// then asks another holder as well.
+constexpr Duration kGatherElsewhereAfter = 5s;
 // A rank without shards may have lost them to a hung disk, so its heartbeats are not enough: the
 // gatherer waits this long for its answer.
 constexpr Duration kGatherHungAfter = 20s;
@@ -199,7 +202,7 @@ static_assert(kRankSilence + kDefaultRankTimeout < kGatherTimeout,
 static_assert(kConfirmationTimeout + kRankSilence + kGatherTimeout <= kAnswerTimeout &&
                   kAnswerTimeout < kRelayTimeout,
               "Each caller must wait longer than the one that it calls, or it never learns why.");
-static_assert(kRankSilence < kGatherHungAfter,
+static_assert(kRankSilence < kGatherElsewhereAfter && kGatherElsewhereAfter < kGatherHungAfter,
               "A rank that still speaks deserves more time than one that does not.");
 
 // A solver that has waited this long for the study says so on its standard error.

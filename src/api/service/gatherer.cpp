@@ -67,12 +67,17 @@ void Gatherer::start(Job job) {
 
 void Gatherer::begin_round(Running& running, size_t part) {
   Tries& tries = running.tries[part];
+  if (tries.taken) return;
   std::vector<Address> order = placement_->holders[running.job.parts[part].shard];
-  std::ranges::stable_partition(order,
-                                [&](const Address& rank) { return !silent_.contains(rank); });
+  std::erase_if(order, [&](const Address& rank) { return tries.overdue.contains(rank); });
+  if (order.empty()) return running.resting.push_back(part);
+  std::ranges::stable_partition(
+      order, [&](const Address& rank) { return !silent_.contains(rank) && !is_stalled(rank); });
   running.windows[order.front()].queued.push_back(part);
-  const size_t holders = order.size();
-  tries = {placement_->version, std::move(order), holders, 0, 0, tries.first_failure};
+  tries.placement_version = placement_->version;
+  tries.holders = order.size();
+  tries.order = std::move(order);
+  tries.count = tries.gone = 0;
 }
 
 void Gatherer::send_queued(uint64_t job) {
@@ -82,6 +87,7 @@ void Gatherer::send_queued(uint64_t job) {
     while (!window.queued.empty() && window.sent < kMostReads) {
       const size_t part = window.queued.front();
       window.queued.pop_front();
+      if (running.tries[part].taken) continue;
       ++window.sent;
 
       wire::Read read = running.job.parts[part];
@@ -123,10 +129,18 @@ void Gatherer::take_answer(const Address& address, Sent sent, const wire::Answer
                            const Buffer& payload) {
   if (!jobs_.contains(sent.job)) return;
   Running& running = jobs_.at(sent.job);
-  --running.windows.at(address).sent;
+  Tries& tries = running.tries[sent.part];
+  if (sent.overdue) {
+    tries.overdue.erase(address);
+    tries.placement_version = 0;  // the round may have left it out, so that proves nothing
+  } else {
+    --running.windows.at(address).sent;
+  }
+  if (tries.taken) return;
 
   if (answer.status == Status::kBadQuestion) return end(sent.job, http::Error(400, answer.reason));
   if (answer.status != Status::kOk) {
+    if (sent.overdue) return;  // the round has already gone on
     return retry(sent.job, sent.part, answer.status == Status::kGone,
                  fmt::format("{}: {}", address, answer.reason));
   }
@@ -136,6 +150,7 @@ void Gatherer::take_answer(const Address& address, Sent sent, const wire::Answer
     return end(sent.job, http::Error(503, fmt::format("the rank at {} gave a malformed answer: {}.",
                                                       address, error.what())));
   }
+  tries.taken = true;
   if (--running.unanswered == 0) end(sent.job, std::nullopt);
 }
 
@@ -144,18 +159,21 @@ void Gatherer::retry(uint64_t job, size_t part, bool gone, const std::string& re
   Running& running = jobs_.at(job);
   const ShardId shard = running.job.parts[part].shard;
   Tries& tries = running.tries[part];
-  tries.first_failure = tries.first_failure.value_or(loop_.now());
+  if (tries.taken) return;
+  if (!tries.first_failure || !tries.overdue.empty()) tries.first_failure = loop_.now();
   tries.gone += gone && tries.count < tries.holders;
   troubled_ = true;
   if (++tries.count == tries.holders && tries.gone > 0) {
-    std::ranges::copy(former_holders_[shard], std::back_inserter(tries.order));
+    std::ranges::copy_if(former_holders_[shard], std::back_inserter(tries.order),
+                         [&](const Address& rank) { return !tries.overdue.contains(rank); });
   }
   if (tries.count < tries.order.size()) {
     return running.windows[tries.order[tries.count]].queued.push_back(part);
   }
 
   // A shard that has moved meanwhile may be back with a rank that this round has missed.
-  if (tries.gone == tries.holders && tries.placement_version == placement_->version) {
+  if (tries.gone == tries.holders && tries.placement_version == placement_->version &&
+      tries.overdue.empty()) {
     end(job, http::Error(410, fmt::format("epoch {} is no longer kept. Take a new snapshot.",
                                           running.job.epoch)));
   } else if (loop_.now() - *tries.first_failure > study::kGatherTimeout) {
@@ -164,6 +182,22 @@ void Gatherer::retry(uint64_t job, size_t part, bool gone, const std::string& re
                                           shard, reason)));
   } else {
     running.resting.push_back(part);
+  }
+}
+
+bool Gatherer::is_stalled(const Address& address) const {
+  const auto peer = peers_.find(address);
+  return peer != peers_.end() && !peer->second.sent.empty() &&
+         loop_.now() - peer->second.busy_since > study::kGatherElsewhereAfter;
+}
+
+void Gatherer::pass_over(const Address& address) {
+  for (auto& [id, sent] : peers_.at(address).sent) {
+    if (std::exchange(sent.overdue, true) || !jobs_.contains(sent.job)) continue;
+    Running& running = jobs_.at(sent.job);
+    --running.windows.at(address).sent;
+    running.tries[sent.part].overdue.insert(address);
+    retry(sent.job, sent.part, false, fmt::format("{}: it does not answer", address));
   }
 }
 
@@ -203,6 +237,9 @@ void Gatherer::tick() {
     lose(address, "it has gone silent");
     silent_.insert(address);
     peer_at(address);  // to hear when it is back
+  }
+  for (const auto& [address, peer] : peers_) {
+    if (is_stalled(address)) pass_over(address);
   }
 
   for (auto& [job, running] : jobs_) {

@@ -17,7 +17,9 @@ struct Placement {
 
 // Sends the Reads of a query to the ranks, and collects their answers, all for one epoch. Each Read
 // goes to its shard's primary, then to the backups, and round again until a failover has had time
-// to finish. If they no longer keep the epoch, the shard's former holders are asked too.
+// to finish. If they no longer keep the epoch, the shard's former holders are asked too. A rank
+// that speaks but answers nothing may have a hung disk, or just much to do. So the round goes on
+// without it, and whichever answer comes first is taken.
 class Gatherer {
  public:
   struct Job {
@@ -51,6 +53,8 @@ class Gatherer {
     size_t count = 0;
     size_t gone = 0;  // holders that no longer keep the epoch
     std::optional<Time> first_failure;
+    std::set<Address> overdue;  // passed over in this round or an earlier one, and still awaited
+    bool taken = false;
   };
   struct Running {
     Job job;
@@ -62,6 +66,7 @@ class Gatherer {
   struct Sent {
     uint64_t job = 0;
     size_t part = 0;
+    bool overdue = false;  // it has left its window
   };
   struct Peer {
     std::optional<protocol::Channel> channel;
@@ -76,6 +81,8 @@ class Gatherer {
   void take_answer(const Address& address, Sent sent, const wire::Answer& answer,
                    const Buffer& payload);
   void retry(uint64_t job, size_t part, bool gone, const std::string& reason);
+  bool is_stalled(const Address& address) const;
+  void pass_over(const Address& address);
   void lose(const Address& address, const std::string& reason);
   void end(uint64_t job, std::optional<http::Error> error);
   void tick();

@@ -374,6 +374,7 @@ struct Report {
   bool overflow_spent = false;            // its states take more than it has room for
   bool disk_exhausted = false;            // it takes no records
   bool ledger_refused = false;            // nor is there room for its ledger
+  bool disk_hangs = false;                // a write or a check of its ledger has not returned
   uint32_t room_for_copies = UINT32_MAX;  // of shards that are not among `holdings`
   std::vector<ShardId> without_room;      // holdings that are not placed on it, and would not fit
   std::vector<RankName> unreachable;
@@ -385,7 +386,8 @@ struct Report {
                 promised_while_empty, caught_up, holdings, whole, handoffs, handoffs_shut, folded,
                 prepared, refused, record_budget, record_bytes_per_run, most_senders,
                 most_primaries, without_memory, overflow_spent, disk_exhausted, ledger_refused,
-                room_for_copies, without_room, unreachable, problem, history, stats, heartbeat)
+                disk_hangs, room_for_copies, without_room, unreachable, problem, history, stats,
+                heartbeat)
 };
 
 // The rank computes on the test payload, syncs it to its disk, and sends the message back without

@@ -29,8 +29,11 @@ struct FakeRank {
   void answer(protocol::Channel& channel, const wire::Read& read) {
     ++reads;
     if (hung) return;
-    channel.send(wire::Answer{read.id, status, "it says no", {claimed_size}},
-                 {Buffer::copy_of(bytes_of(std::to_string(read.shard)))});
+    const Task send = [this, &channel, read] {
+      channel.send(wire::Answer{read.id, status, "it says no", {claimed_size}},
+                   {Buffer::copy_of(bytes_of(std::to_string(read.shard)))});
+    };
+    delay == 0s ? send() : node.after(delay, send);
   }
 
   Node node;
@@ -38,6 +41,7 @@ struct FakeRank {
   Status status = Status::kOk;
   uint32_t claimed_size = 1;
   int reads = 0;
+  Duration delay{};
   bool hung = false;  // it still sends heartbeats
   Ticker heartbeat{node, 1s, [this] {
                      for (protocol::Channel& channel : channels) channel.send(wire::Alive{});
@@ -140,6 +144,35 @@ TEST_F(Gathering, RankWithAHungDiskHoldsUpNoViewerOnceItsShardsHaveMoved) {
   gatherer.learn(placement);
   ask();
   EXPECT_THAT(outcomes_after(1s), ElementsAre("01", "01", "01"));
+}
+
+TEST_F(Gathering, BackupAnswersForAPrimaryWhoseDiskHangsAndOnlyTheFirstViewerWaits) {
+  a.hung = true;
+  ask();
+  EXPECT_THAT(outcomes_after(study::kGatherElsewhereAfter + 1s), ElementsAre("01"));
+  ask("another map");
+  EXPECT_THAT(outcomes_after(100ms), ElementsAre("01", "01"));
+}
+
+TEST_F(Gathering, SlowHolderIsAskedOnceAndAwaitedWhateverTheOtherSays) {
+  a.delay = 1min;
+  for (const Status status : {Status::kUnavailable, Status::kGone}) {
+    b.status = status;
+    a.reads = 0;
+    ++newest;
+    responses.clear();
+    ask();
+    EXPECT_THAT(outcomes_after(a.delay + 1s), ElementsAre("01"));
+    EXPECT_EQ(a.reads, 2) << "once for each shard";
+  }
+}
+
+TEST_F(Gathering, PartThatIsAnsweredTwiceDoesNotStandInForAnother) {
+  gatherer.learn(std::make_shared<Placement>(Placement{2, {{"a", "b"}, {"c"}}}));
+  a.delay = 10s;
+  c.delay = 30s;
+  ask();
+  EXPECT_THAT(outcomes_after(31s), ElementsAre("01"));
 }
 
 TEST_F(Gathering, RequestOutlastsAFailover) {
