@@ -130,3 +130,15 @@ Another reader, who wrote none of them, took the last changes.
 | Two rigs take a `recovering` rank for one that is down | As strict: such a rank used to be listed as down. |
 | The autopsy follows the ledger's large keys, and takes only sound handoffs | As strict. It sees what it saw before. |
 | The lab's checker requires the stated error at every epoch and the bound in places, and the top bits of a nonce follow the inflow | Stricter. No check was removed, and 48 random bits still tell attempts apart. |
+
+A reader found these changes to the simulation less strict than they had to be, and a developer who wrote none of them went over each.
+
+| Change | Verdict |
+|---|---|
+| An export may lose its pin on a rank that was ever short of disk | **Tightened.** The disk must have been short since 5 s before the pin, which is how often a rank measures it. |
+| `CommitsGoOnWhileASlowRanksBackupsLoad` writes no checkpoints | It cannot, since it delays all background work by 20 s, and commits rightly wait for overdue checkpoints. **A second test** has them, and delays only the loads, under the same limit. |
+| A destroyed rank counts as a lost disk until the leader has missed it | As strict as can be true. A leader may appoint a rank for an answer that it gave just before it went, and no leader can know better. |
+| Files that cannot be read escape the bound on a disk | **Tightened.** They are kept in case the error passes, so they cannot share the bound of their replacements. They now have one of the same size. |
+| `try_read` waits longer for large answers | As strict. It adds only the time for which the link must carry the answer, and `query` still has 60 s in all. |
+| `OutliveAnOutage` waits up to two hours for a solver | **Tightened.** Every solver must be computing before the outage, and the wait lasts only while it is. |
+| Seeds on tight hosts skip the last fault | **Tightened.** They lose a rank for good, and must count another run within 60 s of having the hosts that they need. The usual 10 s are not promised where shards take turns in memory. |

@@ -5,6 +5,8 @@ namespace {
 
 // Ranks keep only the few pins that end last, so it is as long as any viewer's.
 constexpr Duration kPin = 80s;
+// A rank measures its disk this often.
+constexpr Duration kTimeToFindRoom = 5s;
 
 }  // namespace
 
@@ -20,6 +22,7 @@ void Export::read(const protocol::LedgerState& ledger, coordinator::Coordinator&
   if (!view_) {
     view_ = View{ledger.epoch(), ledger.at(ledger.epoch()).proposal};
     for (ShardId shard = 0; shard < ledger.shards(); ++shard) unread_[shard];
+    pinned_at_ = study_.world.now();
     term_ = leader.health().term;
     times_harmed_ = study_.checker.times_harmed();
     gave_up_ = !study_.checker.harmed().empty();
@@ -38,7 +41,8 @@ void Export::read(const protocol::LedgerState& ledger, coordinator::Coordinator&
       study_.viewer.read(*view_, shard, 0, ledger.members().at(holder).card.address,
                          [this, rank, id = shard](wire::Answer::Status status, ByteView) {
                            gave_up_ |= status == wire::Answer::Status::kGone &&
-                                       rank->has_been_short_of_disk && unread_.contains(id);
+                                       rank->short_of_disk_until > pinned_at_ - kTimeToFindRoom &&
+                                       unread_.contains(id);
                            if (status == wire::Answer::Status::kOk) unread_.erase(id);
                          });
     }

@@ -24,6 +24,7 @@ class Export {
   SimulatedStudy& study_;
   std::optional<View> view_;
   std::map<ShardId, std::set<RankName>> unread_;  // each with the holders that it has had
+  Time pinned_at_;
   Term term_ = 0;
   size_t times_harmed_ = 0;
   uint32_t rounds_ = 0;

@@ -33,6 +33,9 @@ TEST(KeptValues, ADamagedPrimaryIsRepairedFromItsBackupBeforeThatIsLost) {
     study.checker.harm(study.ranks[0]);
     for (const std::string& name : disk.list()) disk.flip_bit(name);
     study.await_rest();
+    // A rank that restarted to repair its ledger has its vote back only some milliseconds later.
+    study.await(
+        "its vote", [&] { return study.status().fully_replicated; }, 5s);
 
     study.checker.harm(study.ranks[1]);
     study.ranks[1].swap_disk({});

@@ -51,6 +51,15 @@ struct Moving : testing::Test {
     EXPECT_FALSE(is_slow(study, rank));
   }
 
+  void expect_commits_soon_after_a_shedding() {
+    study.ranks[2].node().work_time = 100ms;
+    RunId run = kRuns;
+    for (; !is_slow(study, study.ranks[2]); ++run) study.complete_runs(run, run + 1);
+    const Time shed = study.world.now();
+    study.complete_runs(run, run + 2);
+    EXPECT_LT(seconds(study.world.now() - shed), 10);
+  }
+
   SimulatedStudy study{{.ranks = 3, .runs = 200, .shards = 12, .checkpoint_log_ratio = 0.01}};
 };
 
@@ -103,12 +112,12 @@ TEST_F(Moving, CommitsGoOnWhileASlowRanksBackupsLoad) {
   study.world.run_for(5s);
   ASSERT_TRUE(study.status().fully_replicated);
   for (RankMachine& rank : study.ranks) rank.node().background_delay = rank.node().load_delay = 20s;
-  study.ranks[2].node().work_time = 100ms;
-  RunId run = kRuns;
-  for (; !is_slow(study, study.ranks[2]); ++run) study.complete_runs(run, run + 1);
-  const Time shed = study.world.now();
-  study.complete_runs(run, run + 2);
-  EXPECT_LT(seconds(study.world.now() - shed), 10);
+  expect_commits_soon_after_a_shedding();
+}
+
+TEST_F(Moving, CommitsAndCheckpointsGoOnWhileASlowRanksBackupsLoad) {
+  for (RankMachine& rank : study.ranks) rank.node().load_delay = 20s;
+  expect_commits_soon_after_a_shedding();
 }
 
 TEST_F(Moving, RankThatIsSilentForLessThanItsTimeoutKeepsItsShards) {

@@ -85,12 +85,13 @@ class RestingRuns : public testing::TestWithParam<Outage> {
 
 TEST_P(RestingRuns, OutliveAnOutage) {
   EXPECT_GE(stalest_news(), 4u);
+  ASSERT_TRUE(std::ranges::all_of(study.solvers, &Solver::computing));
   GetParam().inflict(study);
   study.world.run_for(5min);
   for (Solver& solver : study.solvers) {
     // Its steps take a random time, which no server can shorten.
     study.await(
-        "it to be computed", [&] { return solver.sealed() || solver.outcome(); }, 2h);
+        "it to be computed", [&] { return !solver.computing(); }, 2h);
     EXPECT_TRUE(study.finish(solver).counted);
   }
 }
