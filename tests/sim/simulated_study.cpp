@@ -46,25 +46,32 @@ std::optional<View> SimulatedStudy::try_view(Duration timeout, Duration pin) {
 }
 
 std::optional<Bytes> SimulatedStudy::try_read(const View& view, ShardId shard, uint32_t field,
-                                              std::optional<uint32_t> kept_from) {
+                                              std::optional<uint32_t> kept_from,
+                                              std::set<Address>* silent) {
   const auto maps = std::make_shared<std::optional<Bytes>>();
-  const auto waiting = std::make_shared<size_t>(view.holders[shard].size());
+  const auto waiting =
+      std::make_shared<std::set<Address>>(view.holders[shard].begin(), view.holders[shard].end());
   for (const Address& holder : view.holders[shard]) {
     const auto take = [=](wire::Answer::Status status, ByteView answer) {
       if (status == wire::Answer::Status::kOk) maps->emplace(answer.begin(), answer.end());
-      --*waiting;
+      waiting->erase(holder);
     };
     viewer.read(view, shard, field, holder, take, kept_from);
   }
   // An answer has several numbers for each value of a run, and some links are slow.
   const double transfer =
       16.0 * double(layout.run_bytes({shard, shard + 1})) / fabric.bytes_per_second;
-  world.run_until([&] { return *waiting == 0; }, 500ms + Duration(int64_t(transfer * 1e9)));
+  const auto is_over = [&] {
+    return waiting->empty() || (*maps && silent && std::ranges::includes(*silent, *waiting));
+  };
+  world.run_until(is_over, 500ms + Duration(int64_t(transfer * 1e9)));
+  if (silent) silent->insert(waiting->begin(), waiting->end());
   return *maps;
 }
 
 std::optional<Snapshot> SimulatedStudy::try_read(const View& view) {
   Snapshot snapshot{view.manifest};
+  std::set<Address> silent;  // to wait for these at every read would outlast the view's placement
   for (ShardId shard = 0; shard < layout.shards(); ++shard) {
     for (uint32_t field = 0; field < layout.fields.size(); ++field) {
       std::vector<std::optional<uint32_t>> reads(1);
@@ -73,7 +80,7 @@ std::optional<Snapshot> SimulatedStudy::try_read(const View& view) {
         reads.emplace_back(run);
       }
       for (const std::optional<uint32_t> kept_from : reads) {
-        const std::optional<Bytes> maps = try_read(view, shard, field, kept_from);
+        const std::optional<Bytes> maps = try_read(view, shard, field, kept_from, &silent);
         if (!maps) return std::nullopt;
         snapshot.maps.insert(snapshot.maps.end(), maps->begin(), maps->end());
       }

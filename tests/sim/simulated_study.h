@@ -29,8 +29,11 @@ class SimulatedStudy : public Cluster {
   std::optional<View> try_view(Duration timeout, Duration pin = {});
   // Every map of the view, from whichever holders have it. Nothing if some shard cannot be had.
   std::optional<Snapshot> try_read(const View& view);
+  // It waits for every holder, but for those in `silent` only until another has given the maps. Any
+  // that do not answer are added to that.
   std::optional<Bytes> try_read(const View& view, ShardId shard, uint32_t field,
-                                std::optional<uint32_t> kept_from = {});
+                                std::optional<uint32_t> kept_from = {},
+                                std::set<Address>* silent = nullptr);
   // Whether the shard has any cells of the field, and keeps their values.
   bool keeps_values(ShardId shard, uint32_t field) const {
     return layout.fields[field].keep_values &&
