@@ -205,8 +205,11 @@ void Leader::register_newcomers() {
   for (auto& [name, rank] : sessions_.views()) {
     if (!rank.ledger_sent || std::exchange(rank.registered, true)) continue;
     const auto known = members.find(name);
-    if (known == members.end() || known->second.incarnation != rank.hello.incarnation) {
-      sequencer_.submit(rank.hello);
+    // The Register of another process of that name may still be on its way to the ledger.
+    Sequencer::Ticket& last = registrations_[name];
+    if (known == members.end() || known->second.incarnation != rank.hello.incarnation ||
+        !sequencer_.is_appended(last)) {
+      last = sequencer_.submit(rank.hello);
     }
   }
 }

@@ -73,6 +73,7 @@ class Leader {
   bool resigned_ = false;
   bool founding_ = false;
   uint64_t sequence_ = 0;
+  std::map<RankName, Sequencer::Ticket> registrations_;  // the last of each
   Sequencer::Ticket timers_ticket_ = 0;
   uint64_t ticks_ = 0;
   Time last_tick_;
