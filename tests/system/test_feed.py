@@ -213,6 +213,21 @@ def test_solver_may_be_silent_for_longer_than_the_step_timeout_before_its_first_
     assert manifest_of(cluster) == [0, 1]
 
 
+@pytest.mark.parametrize("early_steps", [1, 2])
+def test_an_early_field_does_not_start_the_step_timeout(
+    make_cluster: MakeCluster, early_steps: int
+) -> None:
+    script = f"(mkdir bed; cd bed; {WRITE} vtu); sleep 12; {WRITE} vtu"
+    bed = f"--field=bed=bed/out-*.vtu:H@:{early_steps}"
+    command = ["quorra", "feed", bed, VTU, "--", "sh", "-c", script]
+    runs = {"count": 1, "max_attempts": 1, "step_timeout": 4, "command": command}
+    fields = {"depth": {}, "bed": {"steps": early_steps}}
+    cluster = make_cluster(STUDY | {"runs": runs, "fields": fields})
+    cluster.quorra("run", cluster.study_file)
+    sent = quorra.open(cluster.dir)["bed_max"].values.reshape(-1, 20)
+    np.testing.assert_array_equal(sent, file_writer.ALL[:early_steps])
+
+
 def test_solver_that_hangs_before_its_first_output_is_ended(make_cluster: MakeCluster) -> None:
     command = ["quorra", "feed", VTU, "--", "sleep", "999"]
     runs = {"count": 1, "max_attempts": 1, "step_timeout": 4, "command": command}

@@ -24,6 +24,7 @@ from quorra.feed.sharing import Sharing, reserve, time_on_disk
 from quorra.feed.source import Source
 
 _REFUSED = 2  # as for the other commands
+_MOST_HELD_BYTES = 256 << 20
 _PAUSES_S = (0.05, 2.0)  # between two looks at the files, which may be on a shared disk
 
 
@@ -41,14 +42,23 @@ def _misfit(study_dir: str, place: str, centres: Any) -> str:
 
 
 class Sender:
-    """Attaches with the first step, since only then can the mesh be checked."""
+    """Attaches with the first step, since only then can the mesh be checked.
+
+    That starts `step_timeout`. A field with few steps says nothing of the solver's pace, so its
+    steps are held back until the other output begins.
+    """
 
     def __init__(self, job: dict[str, Any]) -> None:
         self.run: quorra.Run | None = None
         self._job = job
         self._places: set[str] = set()
         self._placed: dict[str, Source] = {}  # for each place, the first source that had centres
-        self._sent = dict.fromkeys(job["fields"], 0)
+        self._sent = dict.fromkeys(job["fields"], 0)  # or held back
+        self._held: list[tuple[Source, int, Any]] = []
+        self._held_bytes = 0
+
+    def has_begun(self) -> bool:
+        return any(self._sent.values())
 
     def send(self, source: Source, values: Any) -> None:
         if self._sent[source.field] == source.steps:
@@ -58,11 +68,27 @@ class Sender:
             )
         if self._sent[source.field] == 0 and source.centres is not None:
             self._check_mesh(source)
+        step = self._sent[source.field]
+        self._sent[source.field] += 1
+        if self._may_hold_back(source):
+            self._held.append((source, step, values.copy()))
+            self._held_bytes += values.nbytes
+            return
+        held, self._held = self._held, []
+        for one in [*held, (source, step, values)]:
+            self._pass_on(*one)
+
+    def _may_hold_back(self, source: Source) -> bool:
+        if self.run or not self._job["command"] or all(self._sent.values()):
+            return False
+        most = max(field["steps"] for field in self._job["fields"].values())
+        return source.steps == 1 or (source.steps < most and self._held_bytes < _MOST_HELD_BYTES)
+
+    def _pass_on(self, source: Source, step: int, values: Any) -> None:
         if source.place not in self._places:
             self._attach(source)
         assert self.run
-        self.run.send(source.field, self._sent[source.field], values)
-        self._sent[source.field] += 1
+        self.run.send(source.field, step, values)
 
     def is_on_own_place(self, source: Source) -> bool:
         return source.place == self._job["own_place"]["name"]
@@ -195,7 +221,8 @@ def _watch(
         for series in (one for one in sources if not one.exhausted):
             if _send_whole(series, sources[series], sender, ended):
                 patience.note_progress()
-            if not (sender.run or series.exhausted) and sender.is_on_own_place(sources[series][0]):
+            may_go_on = sender.has_begun() or series.exhausted
+            if not may_go_on and sender.is_on_own_place(sources[series][0]):
                 break  # or the next would attach without that place's centres
         for series in sources if job["command"] else ():
             series.delete_spent([other for other in sources if other is not series])
