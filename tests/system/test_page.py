@@ -228,6 +228,21 @@ def test_change_since_an_epoch_that_is_gone_falls_back_and_says_so(
     check_map(page, (now - then).reshape(20, 50), 50, 20)
 
 
+def test_change_does_not_say_never_where_the_water_now_arrives(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    fields = {"depth": {}, "arrival": {"derive": "arrival_time", "from": "depth", "above": 2}}
+    cluster = make_cluster(GRID | {"time": {"step": 5}, "fields": fields}).up()
+    for run_id, reach in enumerate([0, 0, 0, 25, 25, 25, 25]):
+        with quorra.attach(np.arange(1000), dir=cluster.dir, run=run_id) as run:
+            for step in range(4):
+                run.send("depth", step, step * (np.arange(1000) % 50 < reach))
+    page.open(page_link(cluster) + "#field=arrival&quantity=change&statistic=p50")
+    arrives, dry = (reading_at(page, x, 0.5) for x in (0.25, 0.75))
+    assert arrives.text.startswith("comes now") and dry.text.startswith("never\n")
+    assert arrives.colour != dry.colour
+
+
 def test_lost_attempts_are_listed_with_their_reasons(
     make_cluster: MakeCluster, page: Browser
 ) -> None:

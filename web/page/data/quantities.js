@@ -3,6 +3,7 @@
 //   value     a cell's value, from those layers and then, if it `compares`, the earlier epoch's
 //   apart     optionally, whether a cell is left out when the colour bar's range is chosen
 //   infinity  what an infinite value means, unless it is "never"
+//   minusInfinity  optionally, what that value means
 //   unitless  how many of its first layers are not in the field's units
 //   option    optionally, what the field must have in the study file
 //   remark    optionally, what to say beside a cell's value
@@ -135,6 +136,7 @@ export const QUANTITIES = {
     compares: true,
     ask: ({ statistic }) => ({ statistics: statistic }),
     value: (i, [now, then]) => now[i] - then[i],
+    minusInfinity: "comes now, and did not then",
     title: ({ field, statistic }, _, earlier) =>
       `${field}, change in the ${statisticName(statistic)} ` +
       `since epoch ${earlier.epoch} (${counted(earlier.runs, "run")})`,
@@ -208,7 +210,7 @@ export function evaluate(quantity, cutoff, layers, runs) {
   for (const layer of layers.slice(quantity.unitless ?? 0)) {
     for (let i = 0; i < values.length; ++i) {
       if (!(Math.abs(layer[i]) <= cutoff)) zero[i] = 0;
-      if (layer[i] === Infinity && !Number.isFinite(values[i])) values[i] = Infinity;
+      if (layer[i] === Infinity && Number.isNaN(values[i])) values[i] = Infinity;
     }
   }
   const apart = new Uint8Array(values.length);

@@ -120,6 +120,7 @@ export class MapView {
     const value = scale.names
       ? (scale.names[reading.value] ?? "none")
       : (reading.value === Infinity && scale.infinity) ||
+        (reading.value === -Infinity && QUANTITIES[choice.quantity].minusInfinity) ||
         withUnits(figure(reading.value, 5), scale.units);
     const more =
       !reading.zero && QUANTITIES[choice.quantity].remark?.(reading.pixel, reading.layers);
