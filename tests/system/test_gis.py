@@ -128,6 +128,19 @@ def test_meshio_reads_xdmf(cluster: Cluster) -> None:
     np.testing.assert_array_equal(np.concatenate(wall.cell_data["p_p5"]), maps.p[1, 1])
 
 
+def test_a_file_of_one_step_says_which_and_its_time(cluster: Cluster) -> None:
+    one = ["--field=depth", "--step=2"]
+    tiff = gdal.Open(export(cluster, "when.tif", *one))
+    for facts in (
+        xarray.open_dataset(export(cluster, "when.nc", *one)).attrs,
+        xarray.open_dataset(export(cluster, "when-gis.nc", "--gis", *one)).attrs,
+        tiff.GetMetadata(),
+    ):
+        assert (facts["only_step"], facts["time_of_depth"]) == ("2", "5400 s")
+    text = Path(export(cluster, "when.xmf", *one)).read_text()
+    assert "only_step: 2" in text and "time_of_depth: 5400 s" in text
+
+
 def test_gauges_are_exact_in_python_and_in_the_files(cluster: Cluster) -> None:
     live = quorra.open(cluster.dir)
     exact = np.percentile(DEPTHS, live.percentile, axis=0, method="inverted_cdf")

@@ -76,3 +76,16 @@ def test_an_export_for_paraview_replaces_only_its_own_arrays(make_cluster: MakeC
         assert f"{name}.h5" in refused.stderr
     for _ in range(2):
         cluster.quorra("export", cluster.home / "flood.xmf")
+
+
+@pytest.mark.ordinary
+def test_an_export_for_paraview_leaves_its_namesakes_arrays(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"mesh": {"shape": [50, 20]}}).up()
+    play_ids(cluster, range(2))
+    for first, second in ("a.xmf", "a.xdmf"), ("b&c.xdmf", "b&c.xmf"):
+        cluster.quorra("export", cluster.home / first, "--step=0")
+        before = (arrays := (cluster.home / first).with_suffix(".h5")).read_bytes()
+        refused = cluster.quorra("export", cluster.home / second, "--step=1", check=False)
+        assert arrays.read_bytes() == before and first in refused.stderr
+        (cluster.home / first).unlink()
+        cluster.quorra("export", cluster.home / second)

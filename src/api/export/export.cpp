@@ -488,6 +488,15 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
                     "file was changed. Move it away, or choose another name.",
                     options.file.string(), arrays.string()));
   }
+  const fs::path namesake =
+      fs::path(options.file)
+          .replace_extension(options.file.extension() == ".xmf" ? ".xdmf" : ".xmf");
+  if (as_xdmf && is_there(arrays) && is_there(namesake)) {
+    throw UserError(
+        fmt::format("{} needs {} for its arrays, and that holds those of {}.\n  No file was "
+                    "changed. Remove that export, or choose another name.",
+                    options.file.string(), arrays.string(), namesake.string()));
+  }
   const Draft draft(arrays);
   const auto file = format.create(draft.path(), contents);
   BlockFetcher(contents, plan_blocks(contents, layout), *file, options.progress).run(directory);

@@ -141,7 +141,7 @@ std::string metadata_of(const Contents& contents) {
     item.text() = text.c_str();
     return item;
   };
-  for (const auto& [name, text] : facts_about(contents)) add(name, text);
+  for (const auto& [name, text] : facts_about(contents)) add(name.c_str(), text);
   add("run", fmt::to_string(fmt::join(contents.manifest, " ")));
   if (!contents.failed.empty()) add("failed_run", fmt::to_string(fmt::join(contents.failed, " ")));
   unsigned band = 0;

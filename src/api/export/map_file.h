@@ -147,17 +147,32 @@ inline std::string warning_about(const Contents& contents) {
       warning, warning.empty() ? "" : " ", contents.failed.size(), contents.planned_runs);
 }
 
+using Facts = std::vector<std::pair<std::string, std::string>>;
+
+// A file that is cut down to one step has no axis that could say which.
+inline Facts facts_about_step(const Contents& contents) {
+  if (!contents.only_step) return {};
+  Facts facts = {{"only_step", std::to_string(*contents.only_step)}};
+  for (const study::FieldSpec& field : contents.fields) {
+    const auto whole = std::ranges::find(contents.study.fields, field.name, &study::Field::name);
+    if (!field.time || whole->steps == 1) continue;
+    facts.emplace_back("time_of_" + field.name,
+                       fmt::format("{:.15g} {}", field.time->at(0), field.time->units));
+  }
+  return facts;
+}
+
 // For the formats that take only names and texts.
-inline std::vector<std::pair<const char*, std::string>> facts_about(const Contents& contents) {
-  std::vector<std::pair<const char*, std::string>> facts = {
-      {"epoch", std::to_string(contents.epoch)},
-      {"runs", std::to_string(contents.manifest.size())},
-      {"planned_runs", std::to_string(contents.planned_runs)},
-      {"warning", warning_about(contents)},
-      {"sensitivity_warning", contents.sensitivity_warning},
-      {"stated_error", contents.verdict.statement},
-      {"stated_error_verdict", contents.verdict.text},
-      {"tolerance_verdict", contents.tolerance_verdict}};
+inline Facts facts_about(const Contents& contents) {
+  Facts facts = {{"epoch", std::to_string(contents.epoch)},
+                 {"runs", std::to_string(contents.manifest.size())},
+                 {"planned_runs", std::to_string(contents.planned_runs)},
+                 {"warning", warning_about(contents)},
+                 {"sensitivity_warning", contents.sensitivity_warning},
+                 {"stated_error", contents.verdict.statement},
+                 {"stated_error_verdict", contents.verdict.text},
+                 {"tolerance_verdict", contents.tolerance_verdict}};
+  for (const auto& fact : facts_about_step(contents)) facts.push_back(fact);
   std::erase_if(facts, [](const auto& fact) { return fact.second.empty(); });
   return facts;
 }

@@ -96,6 +96,8 @@ void NetcdfWriter::put_provenance(const Contents& contents, const char* conventi
   check(nc_set_fill(id_, NC_NOFILL, nullptr));
   put_identity(contents);
   put_text(NC_GLOBAL, "Conventions", conventions);
+  for (const auto& [name, text] : facts_about_step(contents))
+    put_text(NC_GLOBAL, name.c_str(), text);
   const size_t percentiles = contents.percentiles.size();
   fill(define_axis("percentile", percentiles, NC_DOUBLE, "percentile", "percent"), percentiles,
        [&](size_t i) { return contents.percentiles[i]; });
