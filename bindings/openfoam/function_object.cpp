@@ -285,21 +285,44 @@ class QuorraStream : public fvMeshFunctionObject {
       throw Mistake("controlDict lists " + Foam::name(listed.size()) +
                     " times, and the study has " + Foam::name(run_->steps()) + " steps");
     }
-    const auto has_all = [this](const Source& one) { return one.times.size() == run_->steps(); };
-    const auto timed = std::find_if(sources_.begin(), sources_.end(), has_all);
-    const scalarList all = timed != sources_.end() ? timed->times
-                           : listed.empty()        ? even_times()
-                                                   : listed;
-    for (Source& source : sources_) {
-      if (!source.times.empty()) continue;
-      const int64_t known = run_->steps(source.study_field), steps = known ? known : all.size();
-      if (all.size() % steps != 0) {
-        throw Mistake("the steps of " + source.study_field +
-                      " do not divide the study's output times evenly. Give it `time.times`");
-      }
-      const label every = all.size() / steps;
-      for (label step = every - 1; step < all.size(); step += every) source.times.append(all[step]);
+    std::vector<scalarList> known;
+    for (const Source& source : sources_) {
+      if (!source.times.empty()) known.push_back(source.times);
     }
+    const auto has_all = [this](const scalarList& times) { return times.size() == run_->steps(); };
+    const bool is_timed = listed.empty() && std::any_of(known.begin(), known.end(), has_all);
+    const scalarList own = !listed.empty() || is_timed ? listed : even_times();
+    if (!own.empty()) known.push_back(own);
+    for (Source& source : sources_) {
+      const int64_t steps = run_->steps(source.study_field);
+      if (steps == 0) {
+        throw Mistake("the study has no field called " + source.study_field +
+                      " for a run to send. Correct `fields` in controlDict");
+      }
+      if (source.times.empty()) {
+        source.times = steps == own.size() ? own : spread(source.study_field, steps, known);
+      }
+      run_->declare_times(source.study_field, {source.times.begin(), source.times.end()});
+    }
+  }
+
+  // Evenly over the longest of the `known` lists that go on to the run's end.
+  scalarList spread(const std::string& field, label steps,
+                    const std::vector<scalarList>& known) const {
+    scalar end = known.front().last();
+    for (const scalarList& times : known) end = std::max(end, times.last());
+    scalarList all;
+    for (const scalarList& times : known) {
+      const bool ends_last = end - times.last() <= kTimeTolerance * interval_;
+      if (ends_last && times.size() % steps == 0 && times.size() > all.size()) all = times;
+    }
+    if (all.empty()) {
+      throw Mistake("the steps of " + field +
+                    " do not divide the study's output times evenly. Give it `time.times`");
+    }
+    scalarList times(steps);
+    forAll(times, step) times[step] = all[(step + 1) * (all.size() / steps) - 1];
+    return times;
   }
 
   // Only the first rank is sure to see the study's directory.

@@ -205,6 +205,12 @@ QUORRA_API int quorra_field_takes_nan(const quorra_run* run, const char* field);
  * directory, and a failure does not end the attempt. */
 QUORRA_API quorra_status quorra_field_times(const quorra_run* run, const char* field,
                                             double* seconds, size_t* count);
+/* Tells the times at which this run sends a field's steps, in the units of quorra_field_times. A
+ * solver that chooses its steps by those should call it, since the study's times can be edited.
+ * quorra_finish then refuses the run if another that is live or counted declared other times.
+ * `count` must be quorra_field_steps. Collective; the first rank's times are taken. */
+QUORRA_API quorra_status quorra_declare_times(quorra_run* run, const char* field,
+                                              const double* seconds, size_t count);
 
 #ifdef __cplusplus
 }

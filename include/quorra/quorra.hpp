@@ -103,6 +103,10 @@ class Run {
     seconds.resize(count);
     return seconds;
   }
+  // Collective. The run is refused if others sent that field at other times than these.
+  void declare_times(const std::string& field, const std::vector<double>& seconds) {
+    check(quorra_declare_times(run_.get(), field.c_str(), seconds.data(), seconds.size()));
+  }
   // The names of the fields that a run must send.
   std::vector<std::string> fields() const {
     std::vector<std::string> names;

@@ -194,3 +194,8 @@ quorra_status quorra_field_times(const quorra_run* run, const char* field, doubl
     *count = source->steps;
   });
 }
+
+quorra_status quorra_declare_times(quorra_run* run, const char* field, const double* seconds,
+                                   size_t count) {
+  return answer(run, [&] { return run->declare_times(field, seconds, count); });
+}

@@ -2,17 +2,20 @@
 
 #include <fmt/core.h>
 
+#include <cmath>
 #include <numeric>
 
 #include "client/centres.h"
 #include "client/notify.h"
+#include "study/step_times.h"
 
 namespace quorra::client {
 namespace {
 
 // In an agreement, a call to send is known by its source and step.
 constexpr int64_t kFinishCall = -1;
-constexpr int64_t kAttachPlaceCall = -2;  // less the place
+constexpr int64_t kDeclareTimesCall = -2;
+constexpr int64_t kAttachPlaceCall = -3;  // less the place
 constexpr char kNoIds[] = "it gave no usable cell ids. Pass an array of integers";
 constexpr Duration kReportTimeout = 5s;
 constexpr Duration kRoomPoll = 50ms;
@@ -147,6 +150,28 @@ RunWriter::Result RunWriter::attach_place(const char* name, const int64_t* cell_
       shared.reason = fmt::format("on the place \"{}\", {}", wanted, shared.reason);
       throw;
     }
+  });
+}
+
+RunWriter::Result RunWriter::declare_times(const char* field, const double* seconds, size_t count) {
+  return guarded([&] {
+    wait_for_room();  // to keep in step with any rank that has strayed into send()
+    const std::string name = field ? field : "";
+    const std::span times(seconds, seconds ? count : 0);
+    const Result failure = failure_of([&] {
+      const auto source = std::ranges::find(layout().sources, name, &study::Source::name);
+      if (source == layout().sources.end() || times.size() != source->steps ||
+          !std::ranges::all_of(times, [](double time) { return std::isfinite(time); })) {
+        throw UserError(fmt::format(
+            "it declared {} times for \"{}\". Give a finite time for each step of a field that it "
+            "sends",
+            times.size(), name));
+      }
+    });
+    agree_on_call(failure, kDeclareTimesCall);
+    const std::string key = std::string(study::kTimesOf) + name;
+    std::erase_if(place_meshes_, [&](const auto& given) { return given.place == key; });
+    place_meshes_.push_back({key, study::fingerprint_of_times(times)});
   });
 }
 
@@ -334,6 +359,7 @@ bool RunWriter::agree_on_call(const Result& failure, int64_t call, bool claim) {
 
 std::string RunWriter::describe_call(int64_t call) const {
   if (call == kFinishCall) return "called finish";
+  if (call == kDeclareTimesCall) return "declared times";
   if (call < 0)
     return fmt::format("attached \"{}\"", layout().places[kAttachPlaceCall - call].name);
   return "sent " +

@@ -113,3 +113,45 @@ def test_only_the_solver_sends_and_only_at_the_studys_times(tmp_path: Path) -> N
         done = cluster.run(check=False)
         assert sorted(counted_runs(cluster.up())) == [0, 1]
     assert "is due at time 0.05" in done.stdout + done.stderr
+
+
+@pytest.mark.timeout(900)
+def test_a_single_step_is_the_final_state_though_an_early_field_has_more(tmp_path: Path) -> None:
+    """The water is sent early and often, the pressure to the end, and the speed once."""
+    changes = {"steps": 2, "time": {"start": 0.2, "step": 0.2}, "runs": {"count": 1}}
+    with dam_break(tmp_path, changes) as cluster:
+        cluster.study["fields"]["speed"] |= {"steps": 1}
+        cluster.study["fields"]["water"] |= {"steps": 4, "time": {"start": 0.05, "step": 0.05}}
+        cluster.revise({})
+        keep_own_output(tmp_path / "case")
+        edit_controls(tmp_path / "case", r"endTime +1;", "endTime 0.4;")
+        cluster.run()
+        sent = quorra.open(cluster.dir)["speed_max"].values
+        own = [own_output(cluster, 0, "speed", step).astype("f4") for step in range(8)]
+        assert [step for step in range(8) if np.array_equal(own[step], sent)] == [7]
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.parametrize("had_times", [True, False])
+def test_an_edit_of_the_times_does_not_mix_two_times_in_a_map(
+    tmp_path: Path, had_times: bool
+) -> None:
+    runs = {"count": 1, "max_attempts": 1}
+    with dam_break(tmp_path, {"steps": 2, "runs": runs}) as cluster:
+        if not had_times:
+            del cluster.study["time"]
+            cluster.revise({})
+        edit_controls(tmp_path / "case", r"endTime +1;", "endTime 0.2;")
+        cluster.run()
+        cluster.revise({"time": {"start": 0.1, "step": 0.1, "units": "s"}})
+        cluster.run()  # this only labels the maps
+        assert list(quorra.open(cluster.dir)["time"].values) == [0.1, 0.2]
+
+        cluster.revise({"runs": {"count": 2}})
+        refused = cluster.run(check=False)
+        assert refused.returncode != 0
+        assert "at other times than run 0" in " ".join((refused.stdout + refused.stderr).split())
+
+        cluster.revise({"time": {"start": 50, "step": 50, "units": "ms"}, "runs": {"count": 3}})
+        cluster.run(check=False)
+        assert counted_runs(cluster.up()) == [0, 2]

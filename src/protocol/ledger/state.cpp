@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "study/step_times.h"
+
 namespace quorra::protocol {
 namespace {
 
@@ -208,6 +210,14 @@ void LedgerState::hold_to_one_mesh(const Attempt& attempt, const PlaceMesh& give
   if (runs.empty()) mesh = given.mesh;
   const std::optional<double> distance = study::mesh_mismatch(given.mesh, mesh);
   if (!distance) return void(runs.insert(attempt.run));
+  if (given.place.starts_with(study::kTimesOf)) {
+    return apply(Fence{
+        attempt.run, attempt.number,
+        fmt::format("it sent \"{}\" at other times than run {} did, by about {:.2g}, so the maps "
+                    "would mix different times. Undo any edit of the study's times or of the "
+                    "solver's, or start again in a new directory",
+                    given.place.substr(study::kTimesOf.size()), *runs.begin(), *distance)});
+  }
   const std::string what = given.place.empty() ? "mesh" : fmt::format("place \"{}\"", given.place);
   apply(Fence{attempt.run, attempt.number,
               fmt::format("its {} is not that of run {}: cells with the same ids lie about {:.2g} "

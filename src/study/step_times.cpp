@@ -1,0 +1,20 @@
+#include "study/step_times.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace quorra::study {
+
+MeshFingerprint fingerprint_of_times(std::span<const double> times) {
+  Fingerprinter fingerprinter;
+  double shortest = times.size() > 1 ? INFINITY : std::abs(times[0]) / 1000;
+  for (size_t step = 0; step < times.size(); ++step) {
+    fingerprinter.add(step, times.subspan(step, 1));
+    if (step > 0) shortest = std::min(shortest, std::abs(times[step] - times[step - 1]));
+  }
+  MeshFingerprint fingerprint = fingerprinter.finish(1);
+  fingerprint.axes[0].tolerance = std::max(shortest / 1000, 1e-13 * std::abs(times.back()));
+  return fingerprint;
+}
+
+}  // namespace quorra::study
