@@ -9,7 +9,8 @@ host's local disk, the ranks were even borrowed empty.
 **Cause.** Any folder at the rank's path was taken for its own, and a rank without `--data-dir` could always move.
 
 **Fix.** A rank's count of starts leaps when it starts in another folder than before. It is neither moved nor given back to a folder from before that.
-A folder behind a link is treated as one under `--data-dir`, and `down` names it too.
+A folder behind a link is treated as one under `--data-dir`, and `down` names it too. A tester found two more ways in: a stop before the host
+booted, and a rank that returned to a folder that it had left. The first now leaves the rank borrowed, and the second leaps too.
 
 **Cost.** A rank that was borrowed with a copy is drained into a new one on its own host, where its old folder is left.
 

@@ -1,13 +1,13 @@
 # Two drains at once left too few ranks
 
-**How it showed.** Both were accepted, both then failed, and their ranks stayed draining for ever.
+**How it showed.** Both were accepted, both then failed, and their ranks stayed draining for ever. Two drains of coordinators or etcd members retired them all.
 
 **Found by.** A tester of the core.
 
 **Cause.** Each was checked against the published ledger, which had neither yet.
 
-**Fix.** A drain is checked again once it is published, and taken back if too few ranks stay.
+**Fix.** A drain is checked again once it is published, and taken back if too few ranks stay. Other nodes are counted again as they are retired, one command at a time.
 
 **Cost.** Both may be refused.
 
-**Test.** `test_drains_at_the_same_time_leave_enough_ranks`.
+**Test.** `test_drains_at_the_same_time_leave_enough_ranks` and `test_drains_at_the_same_time_leave_a_node_of_each_role`.

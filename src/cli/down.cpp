@@ -60,9 +60,8 @@ Unreached find_unreached(const study::StudyDirectory& directory) {
   }
   if (found.hosts.empty()) return {};
   const std::set<std::string> answering = cluster::gossip_once(directory, roster).answering;
-  if (roster.mode().kind == cluster::ServerMode::Kind::kDown) return {};
   for (const std::string& host : answering) found.hosts.erase(host);
-  found.would_boot = !answering.empty();
+  found.would_boot = !answering.empty() && roster.mode().kind != cluster::ServerMode::Kind::kDown;
   return found;
 }
 

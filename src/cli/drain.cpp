@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/operate/handover.h"
 #include "cli/operate/original.h"
+#include "cli/operate/turn.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
 #include "cluster/roster/node_lock.h"
@@ -49,11 +50,11 @@ std::vector<cluster::NodeSpec> named_nodes(const cluster::Roster& roster,
 }
 
 void check_enough_remain(const cluster::Roster& roster, const study::ServerSpec& server,
-                         const std::vector<cluster::NodeSpec>& leaving) {
-  const std::map<cluster::Role, size_t> least = {
-      {cluster::Role::kRank, study::fewest_replicas(server)},
-      {cluster::Role::kCoordinator, 1},
-      {cluster::Role::kEtcd, server.etcd.empty()}};
+                         const std::vector<cluster::NodeSpec>& leaving, uint32_t ranks,
+                         std::string_view consequence) {
+  const std::map<cluster::Role, size_t> least = {{cluster::Role::kRank, ranks},
+                                                 {cluster::Role::kCoordinator, 1},
+                                                 {cluster::Role::kEtcd, server.etcd.empty()}};
   for (const auto& [role, needed] : least) {
     const size_t left =
         std::ranges::count_if(cluster::active(roster, role), [&](const cluster::NodeSpec& spec) {
@@ -61,9 +62,9 @@ void check_enough_remain(const cluster::Roster& roster, const study::ServerSpec&
         });
     if (left >= needed) continue;
     throw UserError(
-        fmt::format("that would leave the study {} {} nodes, and it needs {}.\n  Nothing was "
-                    "drained. Add another first, with `quorra server`.",
-                    left, cluster::name_of(role), needed));
+        fmt::format("that would leave the study {} {} nodes, and it needs {}.\n  {} "
+                    "Add another first, with `quorra server`.",
+                    left, cluster::name_of(role), needed, consequence));
   }
 }
 
@@ -281,7 +282,7 @@ int drain(const std::string& path, const std::vector<std::string>& names, Decide
   });
   const study::ServerSpec server = cluster::last_started(roster).server;
   const uint32_t replicas = study::fewest_replicas(server);
-  check_enough_remain(roster, server, leaving);
+  check_enough_remain(roster, server, leaving, replicas, "Nothing was drained.");
   check_some_answer(roster, roll.silent, leaving);
   check_not_cut_off(roster, roll);
   await_live_ranks(directory, leaving, replicas, kShortTimeout, "Nothing was drained.");
@@ -296,8 +297,13 @@ int drain(const std::string& path, const std::vector<std::string>& names, Decide
   if (!are_all_ranks(leaving)) hosts_up = pass_over_silent_hosts(directory, roster).up;
   // Supervisors last, or a command that was killed would leave nodes that no host can run.
   std::ranges::stable_sort(leaving, {}, &cluster::NodeSpec::role);
-  for (const cluster::NodeSpec& spec : leaving)
-    advance(roster, spec.name, cluster::NodeSpec::State::kRetired);
+  take_turn(directory.path(), [&] {
+    roster.refresh();  // another drain may have counted on these nodes meanwhile
+    check_enough_remain(roster, server, leaving, 0,
+                        "Any ranks have been drained, but no other node.");
+    for (const cluster::NodeSpec& spec : leaving)
+      advance(roster, spec.name, cluster::NodeSpec::State::kRetired);
+  });
   for (const cluster::NodeSpec& spec : leaving) {
     if (spec.role == cluster::Role::kSupervisor) roster.set_joining(spec.host_config.host, {});
   }

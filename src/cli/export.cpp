@@ -107,7 +107,16 @@ Command::Action define(CLI::App& app) {
   CLI::Option* const stale =
       app.add_flag("--if-stale", *if_stale, "Do nothing if the study's maps.nc is up to date");
   for (CLI::Option* choice : choices) stale->excludes(choice);
-  return [=] { return export_study(*directory, *options, *if_stale); };
+  const auto only_check = std::make_shared<bool>();
+  app.add_flag("--only-check", *only_check)->group("");  // for a dataset that outlives its study
+  return [=] {
+    if (!*only_check) return export_study(*directory, *options, *if_stale);
+    const std::filesystem::path maps = api::maps_file(study::StudyDirectory(*directory));
+    if (api::has_sound_seal(maps)) return 0;
+    throw UserError(fmt::format(
+        "{} is damaged or has been changed.\n  Open the study again, which writes it afresh.",
+        maps.string()));
+  };
 }
 
 const Command kExport("export", "Write the newest maps to a file, during or after a study", define);

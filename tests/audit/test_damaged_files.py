@@ -419,3 +419,16 @@ def test_a_bad_sector_in_a_lock_or_an_owners_note_is_survived(make_cluster, tmp_
 
 def test_a_host_boots_though_neither_copy_of_a_file_can_be_read(tmp_path):
     assert_promises_hold(tmp_path, "1,1,1", "worn_disks=1", "item_and_spare_damaged")
+
+
+def test_a_dataset_that_outlives_its_study_reads_no_damage(make_cluster):
+    cluster = make_cluster(synthetic_study(8))
+    play(cluster.up(), range(8))
+    maps = quorra.open(cluster.dir)
+    cluster.quorra("export")
+    cluster.down()
+    data = bytearray((file := cluster.dir / "maps.nc").read_bytes())
+    data[data.index(b"TREE\x01\x00\x05\x00") + 6] ^= 1
+    file.write_bytes(data)
+    with pytest.raises(quorra.QuorraError, match="damaged"):
+        maps["depth"].load()

@@ -227,7 +227,8 @@ def test_a_backup_from_after_a_crash_can_be_put_back_into_the_ranks_folders(make
     assert check_live(cluster.up("--timeout", 10)) == [0, 1]
 
 
-def test_a_host_whose_backup_was_not_put_back_does_not_ruin_the_restore(site):
+@pytest.mark.parametrize("ending", ["stop", "power cut"])
+def test_a_host_whose_backup_was_not_put_back_does_not_ruin_the_restore(site, ending):
     n01, n02, n03 = site.three_apart()
     n01.must("down")
     for machine in site.machines:
@@ -236,7 +237,11 @@ def test_a_host_whose_backup_was_not_put_back_does_not_ruin_the_restore(site):
     for machine in n02, n03:
         machine.must("boot", "--host", machine.name)
     assert n01.is_replicated() and n01.counts(2, 3)
-    n01.must("down")
+    if ending == "power cut":
+        for step in "off", "on":
+            for machine in site.machines:
+                getattr(machine, step)()
+    n02.must("down")
 
     put_back = f"mv {site.dir} {site.dir}.old; cp -a {site.local}/backup {site.dir}"
     for machine in n01, n03:
@@ -278,3 +283,25 @@ def test_a_gathered_copy_does_not_take_its_originals_data_through_links(make_clu
     subprocess.run(steps, shell=True, check=True)
     assert "would take" in copy.quorra("restore", "--gathered", check=False).stderr
     assert check_live(original.up("--timeout", 10)) == [0]
+
+
+def test_newer_results_are_kept_though_hosts_were_added_after_the_backup(site):
+    n01, n02, n03 = site.add("n01", "n02", "n03")
+    n01.must("up", site.file, "--host", "n01", *site.data)
+    assert n01.counts(0)
+    n01.must("down")
+    n01.shell("cp -a D backup")
+    n01.must("up", site.file)
+    for machine in n02, n03:
+        machine.must("server", "--host", machine.name, *site.data)
+    wait_until(lambda: len(n01.nodes("rank")) == 4, "their ranks")
+    assert n01.is_replicated() and n01.counts(1, 2)
+    n01.must("down")
+    n01.shell("rm -r D; cp -a backup D")
+    n01.must("restore")
+    n01.must("restore", "--force")
+    n01.must("up", site.file, "--no-wait")
+    for machine in n02, n03:
+        machine.quorra("server", "--host", machine.name, *site.data, "--no-wait")
+    assert n01.is_replicated(30), n01.status()["waiting_for"]
+    assert n01.manifest() == [0, 1, 2]

@@ -405,7 +405,7 @@ def goes_on_alone_and_they_boot(site, n01, others, runs):
     return counted
 
 
-def test_a_rank_that_was_borrowed_with_a_copy_of_its_folder_keeps_that(site):
+def restored_with_copies_everywhere(site):
     n01, *others = site.three_sharing(*site.data)
     n01.must("down")
     data = site.local / "data"
@@ -416,6 +416,11 @@ def test_a_rank_that_was_borrowed_with_a_copy_of_its_folder_keeps_that(site):
     for machine in site.machines:
         machine.shell(f"mv {data} {data}.old; mkdir {data}; cp -a backup/data/quorra-* {data}/")
     n01.must("restore")
+    return n01, *others
+
+
+def test_a_rank_that_was_borrowed_with_a_copy_of_its_folder_keeps_that(site):
+    n01, *others = restored_with_copies_everywhere(site)
     counted = goes_on_alone_and_they_boot(site, n01, others, [2, 3])
     assert n01.manifest() == [0, 1, *counted]
 
@@ -441,12 +446,13 @@ def test_down_does_not_succeed_if_a_boot_line_would_undo_it(site):
     n02.on()
     stop = n01.quorra("down")
     assert stop.returncode != 0 and "n02" in stop.stderr
+    assert "n02" in n01.quorra("down").stderr
     n02.must("down")
     n02.must("boot", "--host", "n02")
     assert not n02.processes()
 
 
-def test_a_rank_behind_a_link_to_a_local_disk_is_not_borrowed(site):
+def behind_links(site, link):
     site.revise(server={"ranks": 4})
     n01, n02 = site.add("n01", "n02")
     n01.must("up", site.file, *site.over(n01, n02))
@@ -457,10 +463,64 @@ def test_a_rank_behind_a_link_to_a_local_disk_is_not_borrowed(site):
         own = " ".join(f"D/nodes/{node['name']}" for node in nodes if node["host"] == machine.name)
         machine.shell(f"mkdir -m 700 {site.local}/nodes")
         machine.shell(f"for n in {own}; do [ ! -e $n ] || mv $n {site.local}/nodes/; done")
-    n01.shell(f"rm -r D/nodes; ln -s {site.local}/nodes D/nodes")
+    if link == "nodes":
+        n01.shell(f"rm -r D/nodes; ln -s {site.local}/nodes D/nodes")
+    else:
+        for node in nodes:
+            n01.shell(f"ln -s {site.local}/nodes/{node['name']} D/nodes/")
     n01.must("up", site.file, *site.over(n01, n02))
     assert n01.is_replicated() and n01.manifest() == [0, 1]
     n01.must("down")
+    return n01, n02
 
+
+def test_a_rank_behind_a_link_to_a_local_disk_is_not_borrowed(site):
+    n01, n02 = behind_links(site, "nodes")
     counted = goes_on_alone_and_they_boot(site, n01, [n02], [2, 3])
     assert n01.manifest() == [0, 1, *counted]
+
+
+@pytest.mark.parametrize("then", ["hosts", "boot"])
+def test_a_rank_that_was_borrowed_with_a_copy_keeps_that_after_a_stop(site, then):
+    n01, n02, n03 = restored_with_copies_everywhere(site)
+    everywhere = site.over(n01, n02, n03)
+    n01.must("up", site.file, timeout=90)
+    time.sleep(10)
+    assert n01.counts(2, 3)
+    n01.must("down")
+    if then == "boot":
+        n01.must("up", site.file, "--no-wait")
+        for machine in n02, n03:
+            machine.must("boot", "--host", machine.name)
+    else:
+        n01.quorra("up", site.file, *everywhere, "--timeout", 25, timeout=60)
+    time.sleep(5)
+    assert n01.is_replicated(25), n01.status()["waiting_for"]
+    assert n01.manifest() == [0, 1, 2, 3]
+
+
+def test_a_rank_that_went_away_and_came_back_is_not_borrowed_with_the_folder_that_it_left(site):
+    site.revise(server={"ranks": 4})
+    n01, n02 = site.add("n01", "n02")
+    n01.must("up", site.file, "--host", "n01", *site.data)
+    n02.must("server", "--host", "n02", *site.data, "--ranks", 0)
+    assert n01.counts(0, 1)
+    for machine in n02, n01, n02:
+        for rank in "rank-2", "rank-3":
+            machine.must("server", "--host", machine.name, "--replace", rank, *site.data)
+            time.sleep(2)
+            assert n01.is_replicated()
+    assert n01.counts(2, 3)
+    n01.must("down")
+    counted = goes_on_alone_and_they_boot(site, n01, [n02], [4, 5])
+    assert n01.manifest() == [0, 1, 2, 3, *counted]
+
+
+@pytest.mark.parametrize("link", ["nodes", "each"])
+def test_a_host_on_which_the_link_leads_nowhere_takes_no_rank(site, link):
+    n01, n02 = behind_links(site, link)
+    (n03,) = site.add("n03")
+    n03.quorra("up", site.file, "--host", "n03", "--timeout", 8)
+    n03.quorra("down")
+    n01.must("up", site.file, *site.over(n01, n02), "--timeout", 20, timeout=60)
+    assert n01.manifest() == [0, 1]

@@ -84,3 +84,13 @@ def test_drains_at_the_same_time_leave_enough_ranks(make_cluster):
     codes = [drain.wait(60) for drain in drains]
     states = [node["state"] for node in cluster.nodes("rank")]
     assert any(codes) and states.count("up") >= 2, states
+
+
+@pytest.mark.parametrize("role", ["coordinator", "etcd"])
+def test_drains_at_the_same_time_leave_a_node_of_each_role(make_cluster, role):
+    cluster = make_cluster({"server": {"ranks": 2, "etcd_members": 3}}).up()
+    cluster.wait_until_healthy()
+    names = [node["name"] for node in cluster.nodes(role)]
+    drains = [subprocess.Popen(cluster.command("drain", name)) for name in names]
+    assert any([drain.wait(150) for drain in drains])
+    cluster.wait_for(lambda status: status["serving"], "the study to serve")

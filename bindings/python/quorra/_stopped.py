@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import functools
 import hashlib
 import json
 import mmap
@@ -105,6 +106,11 @@ def current_maps(directory: Path) -> xr.Dataset:
     return _open_maps(directory / "maps.nc")
 
 
+@functools.lru_cache(maxsize=64)
+def _check_once(directory: Path, *_version: int) -> None:
+    _quorra(directory, "export", "--only-check")
+
+
 def read_saved(
     directory: Path | None,
     identity: dict[str, str],
@@ -130,6 +136,8 @@ def read_saved(
         with _open_maps(file, drop_variables="cell") as saved:
             if saved.attrs.get("study_id") == identity["study_id"] and name in saved.variables:
                 if saved.epoch == epoch and saved.attrs.get("bookmark") == identity["bookmark"]:
+                    status = file.stat()
+                    _check_once(directory, status.st_ino, status.st_ctime_ns)
                     variable = saved.variables[name]
                     if labels:
                         in_file = saved[variable.dims[0]].values.tolist()

@@ -98,8 +98,9 @@ void renew_stamp(cluster::Roster& roster, const cluster::NodeSpec& rank, Occasio
   const Stamp before = stamp_in(folder).value_or(Stamp());
   uint64_t starts =
       1 + std::max(before.starts, recorded == cluster::Roster::kAnyStarts ? 0 : recorded);
-  if (occasion == Occasion::kStart &&
-      !before.file.has_numbers_of(study::Folder::at(folder / kStampName)))
+  const bool is_same_folder = before.file.has_numbers_of(study::Folder::at(folder / kStampName)) &&
+                              Stamp::folder_of(before.starts) == Stamp::folder_of(starts - 1);
+  if (occasion == Occasion::kStart && !is_same_folder)
     starts += Stamp::kStartsPerFolder - starts % Stamp::kStartsPerFolder;
   // The roster first, so that no backup has a stamp that is ahead of it.
   roster.set_starts(rank.name, starts);

@@ -10,6 +10,7 @@
 #include "platform/os/held_folder.h"
 #include "study/directory/high_water_mark.h"
 #include "study/directory/origin.h"
+#include "study/directory/stamp.h"
 
 namespace quorra::cli {
 namespace {
@@ -180,17 +181,13 @@ void accept_data(const study::StudyDirectory& backup, cluster::Roster& roster,
                  const std::vector<cluster::NodeSpec>& specs, const RestoreOptions& options) {
   const bool in_place = study::examine_origin(backup.path()) != study::Origin::kMaybeCopy;
   if (in_place) study::FileHighWaterMark::lower(backup);
-  if (!options.gathered && !(in_place && options.force)) return;
+  const bool is_forced = in_place && options.force;
+  // Ranks that were added after the backup get the same names when they are added again.
+  roster.set_starts(cluster::Roster::kOtherRanks, is_forced ? cluster::Roster::kAnyStarts : 0);
+  if (!options.gathered && !is_forced) return;
   for (const cluster::NodeSpec& spec : specs) {
-    if (spec.role != cluster::Role::kRank) continue;
-    roster.set_starts(spec.name, cluster::Roster::kAnyStarts);
-    const fs::path folder = spec.host_config.data_dir;
-    if (folder.empty() || !may_read_data(backup, folder)) continue;
-    // Ranks that were added after the backup get the same names when they are added again.
-    for (const fs::path& entry : list_folder(folder)) {
-      if (!roster.spec(entry.filename()) && study::owner_of(entry))
-        roster.set_starts(entry.filename(), cluster::Roster::kAnyStarts);
-    }
+    if (spec.role == cluster::Role::kRank)
+      roster.set_starts(spec.name, cluster::Roster::kAnyStarts);
   }
 }
 
@@ -201,10 +198,14 @@ void check_was_put_back(const study::StudyDirectory& backup, const RestoreOption
   const std::vector<cluster::MapItem> invited = roster_in(options.invitation, backup.path());
   for (const cluster::NodeSpec& rank : cluster::active(own, cluster::Role::kRank)) {
     const uint64_t starts = own.starts(rank.name);
-    // The count of the last stop may not have reached the other hosts.
     if (!cluster::uses_this_directory(own, rank.host_config.host) ||
-        starts == cluster::Roster::kAnyStarts || starts <= 1 ||
-        starts - 1 <= cluster::Roster::starts_in(invited, rank.name))
+        starts == cluster::Roster::kAnyStarts)
+      continue;
+    // The count of the last stop may not have reached the other hosts.
+    const bool stopped =
+        !may_read_data(backup, rank.host_config.data_dir) ||
+        study::stamp_in(own.data_dir(rank)).value_or(study::Stamp{.stopped = true}).stopped;
+    if (starts - (stopped && starts > 0) <= cluster::Roster::starts_in(invited, rank.name))
       continue;
     throw UserError(
         fmt::format("{} is no backup, and {} has run since the backup that the other host was "

@@ -131,7 +131,7 @@ bool sees_its_data(const Roster& roster, const NodeSpec& rank) {
   const std::optional<study::Stamp> stamp = study::stamp_in(roster.data_dir(rank));
   const uint64_t starts = roster.starts(rank.name);
   return !stamp || starts == Roster::kAnyStarts ||
-         stamp->starts / study::Stamp::kStartsPerFolder >= starts / study::Stamp::kStartsPerFolder;
+         study::Stamp::folder_of(stamp->starts) >= study::Stamp::folder_of(starts);
 }
 
 bool uses_this_directory(const Roster& roster, const std::string& host) {
@@ -243,7 +243,7 @@ void spread_nodes(Roster& roster, const std::vector<HostConfig>& host_configs,
 }
 
 void borrow_node(Roster& roster, NodeSpec spec, const HostConfig& borrower) {
-  if (!spec.home) spec.home = {spec.host_config, spec.port};
+  if (!spec.home) spec.home = {spec.host_config, spec.port, roster.starts(spec.name)};
   move_to(roster, spec, borrower);
 }
 
@@ -263,17 +263,26 @@ void give_back_nodes(Roster& roster, const std::string& host, const FindsData& f
   const auto may_lack_data = [&](const NodeSpec& spec) {
     return !host.empty() && spec.role == Role::kRank && !roster.outer_folder(spec).empty();
   };
+  // Only its own host can tell whether it sees that folder too.
+  const auto has_changed_folder = [&](const NodeSpec& spec) {
+    return spec.role == Role::kRank && !roster.outer_folder(spec).empty() &&
+           study::Stamp::folder_of(roster.starts(spec.name)) !=
+               study::Stamp::folder_of(spec.home->starts);
+  };
   std::vector<NodeSpec> borrowed = roster.specs();
   std::erase_if(borrowed, [&](const NodeSpec& spec) {
     return !spec.home || spec.state == NodeSpec::State::kRetired ||
-           (!host.empty() && spec.home->host_config.host != host) ||
+           (host.empty() ? has_changed_folder(spec) : spec.home->host_config.host != host) ||
            (finds_data && may_lack_data(spec) && !finds_data(host, spec));
   });
   std::ranges::stable_sort(borrowed, {}, &NodeSpec::role);  // so that supervisors come last
   for (NodeSpec& spec : borrowed) {
     const Home home = std::exchange(spec.home, std::nullopt).value();
     if (spec.role == Role::kSupervisor) {
-      if (nodes_on(roster, {spec.host_config.host}).empty()) spec.state = NodeSpec::State::kRetired;
+      const std::vector<NodeSpec> left = nodes_on(roster, {spec.host_config.host});
+      if (std::ranges::any_of(left, [](const NodeSpec& node) { return node.home.has_value(); }))
+        continue;
+      if (left.empty()) spec.state = NodeSpec::State::kRetired;
     } else if (may_lack_data(spec) && !sees_its_data(roster, spec)) {
       // The borrower has used a copy of its folder, which alone has what was counted since.
       if (spec.state == NodeSpec::State::kActive)

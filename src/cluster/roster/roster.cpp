@@ -45,7 +45,7 @@ void from_json(const nlohmann::json& json, HostConfig& config) {
   }
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Home, host_config, port)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Home, host_config, port, starts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, url, dir, pid, problem, recovering,
                                    bytes_read)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServerMode, kind, host, reading, was_up)
@@ -284,7 +284,8 @@ void Roster::set_joining(const std::string& host, const std::map<Role, uint32_t>
 }
 
 uint64_t Roster::starts(const std::string& rank) const {
-  return read<uint64_t>(rank + kStartsSuffix).value_or(0);
+  if (const auto known = read<uint64_t>(rank + kStartsSuffix)) return *known;
+  return read<uint64_t>(std::string(kOtherRanks) + kStartsSuffix).value_or(0);
 }
 
 uint64_t Roster::starts_in(const std::vector<MapItem>& items, const std::string& rank) {
@@ -400,7 +401,14 @@ bool Roster::wants(const std::string& host) const {
 
 std::filesystem::path Roster::outer_folder(const NodeSpec& spec) const {
   if (!spec.host_config.data_dir.empty()) return spec.host_config.data_dir;
-  return directory_.place_outside(data_dir(spec)).value_or("").parent_path();
+  const std::filesystem::path folder = data_dir(spec);
+  if (const auto place = directory_.place_outside(folder)) return place->parent_path();
+  for (const std::filesystem::path& link : {folder.parent_path(), folder}) {
+    std::error_code ignored;
+    if (std::filesystem::is_symlink(reach_name(link), ignored) && !is_there(link))
+      return link;  // to a disk that this machine lacks
+  }
+  return {};
 }
 
 std::filesystem::path Roster::data_dir(const NodeSpec& spec) const {

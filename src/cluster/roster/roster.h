@@ -32,6 +32,7 @@ struct HostConfig {
 struct Home {
   HostConfig host_config;
   uint16_t port = 0;
+  uint64_t starts = 0;  // of a rank, when it was borrowed
 };
 
 // What a node is meant to be. Written by commands.
@@ -146,6 +147,7 @@ class Roster {
   static uint64_t starts_in(const std::vector<MapItem>& items, const std::string& rank);
   void set_starts(const std::string& rank, uint64_t starts);
   static constexpr uint64_t kAnyStarts = UINT64_MAX;
+  static constexpr char kOtherRanks[] = "other-ranks";  // stands for those that have no count yet
   // The most runs that the ledger may have. A coordinator notes an extension along a table before
   // the ledger has it, so that a stopped study can tell which rows are taken.
   uint32_t runs_taken() const;

@@ -15,6 +15,8 @@ struct Stamp {
   // before, be it empty or a copy. Those that it has left are then known for that.
   static constexpr uint64_t kStartsPerFolder = 1 << 20;
 
+  static uint64_t folder_of(uint64_t starts) { return starts / kStartsPerFolder; }
+
   DataOwner owner;
   uint64_t starts = 0;
   bool stopped = false;  // so that the count is of all that the folder holds
