@@ -1,13 +1,16 @@
 """A stopped study is resumed or read on other hosts, and is as safe as it says."""
 
+import os
 import shutil
+import signal
 import sys
 import time
 
 import pytest
 
-from audit.rig.site import READ
+from audit.rig.site import READ, only_child
 from support.cluster import wait_until
+from support.preload import preload
 from support.studies import play, solver
 
 SERVERS = ("rank", "coordinator", "etcd")
@@ -524,3 +527,27 @@ def test_a_host_on_which_the_link_leads_nowhere_takes_no_rank(site, link):
     n03.quorra("down")
     n01.must("up", site.file, *site.over(n01, n02), "--timeout", 20, timeout=60)
     assert n01.manifest() == [0, 1]
+
+
+SLOW_CLOCK = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <time.h>
+int clock_gettime(clockid_t id, struct timespec* t) {
+  int r = ((int (*)(clockid_t, struct timespec*))dlsym(RTLD_NEXT, "clock_gettime"))(id, t);
+  if (id == CLOCK_REALTIME) t->tv_sec -= 30;
+  return r;
+}
+"""
+
+
+def test_run_stops_a_host_that_joined_with_a_slow_clock(site):
+    n01, n02 = site.add("n01", "n02")
+    site.revise(runs={"command": ["sleep", "600"]})
+    run = n01.start("quorra", "run", site.file, "--dir", site.dir, "--host", "n01")
+    wait_until(lambda: n01.status().get("serving"), "the study")
+    n02.must("server", "--host", "n02", **preload(SLOW_CLOCK, site.root / "slow.so"))
+    assert n01.is_replicated()
+    os.kill(only_child(run), signal.SIGTERM)
+    run.wait(60)
+    wait_until(lambda: not n02.processes(), "n02 to stop", 15)

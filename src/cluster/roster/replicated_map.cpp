@@ -135,15 +135,16 @@ std::vector<MapItem> ReplicatedMap::list() const {
   return {items.begin(), items.end()};
 }
 
-void ReplicatedMap::post(const std::string& key, const std::string& text) {
+void ReplicatedMap::post(const std::string& key, const std::string& text, uint64_t least_version) {
   refresh();
   const auto known = items_.find(key);
-  if (known == items_.end() || known->second.text != text) post_anew(key, text);
+  if (known == items_.end() || known->second.text != text) post_anew(key, text, least_version);
 }
 
-void ReplicatedMap::post_anew(const std::string& key, const std::string& text) {
+void ReplicatedMap::post_anew(const std::string& key, const std::string& text,
+                              uint64_t least_version) {
   refresh();
-  uint64_t version = microseconds_now();
+  uint64_t version = std::max(microseconds_now(), least_version);
   if (const auto known = items_.find(key); known != items_.end())
     version = std::max(version, known->second.version + 1);
   store({key, version, text});

@@ -45,9 +45,9 @@ class ReplicatedMap {
   uint64_t changes() const { return changes_; }
 
   // Does nothing if that is the text already. Throws UserError.
-  void post(const std::string& key, const std::string& text);
+  void post(const std::string& key, const std::string& text, uint64_t least_version = 0);
   // Gives it a new version even so, for an order that must win over any that we have not heard of.
-  void post_anew(const std::string& key, const std::string& text);
+  void post_anew(const std::string& key, const std::string& text, uint64_t least_version = 0);
   // Takes in another host's items. Throws UserError, and CorruptData for an impossible key.
   void merge(const std::vector<MapItem>& items);
   // Writes again each file that is missing or damaged, and names it on standard error. With

@@ -205,7 +205,12 @@ std::optional<NodeSpec> Roster::spec(const std::string& name) const {
   return read<NodeSpec>(name + kSpecSuffix);
 }
 
-void Roster::set(const NodeSpec& spec) { map_.post(spec.name + kSpecSuffix, to_text(spec)); }
+void Roster::set(const NodeSpec& spec) {
+  // So a host that joins is recorded after the start that it joins, however slow its clock.
+  const auto mode = map_.items().find(kModeKey);
+  map_.post(spec.name + kSpecSuffix, to_text(spec),
+            mode == map_.items().end() ? 0 : mode->second.version);
+}
 
 NodeStatus Roster::node_status(const std::string& name) const {
   return read<NodeStatus>(name + kNodeStatusSuffix).value_or(NodeStatus{});
