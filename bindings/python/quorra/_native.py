@@ -103,6 +103,10 @@ def library() -> ctypes.CDLL:
             "Run scripts/build, and put build/python on PYTHONPATH."
         ) from error
     for name, (result, arguments) in _SIGNATURES.items():
-        function = getattr(loaded, f"quorra_{name}")
+        if (function := getattr(loaded, f"quorra_{name}", None)) is None:
+            raise QuorraError(
+                f"the libquorra that was loaded lacks quorra_{name}, so it is older than this "
+                "package. Put the library of the same release first on LD_LIBRARY_PATH."
+            )
         function.restype, function.argtypes = result, arguments
     return loaded

@@ -42,6 +42,12 @@ Invitation read_invitation(const fs::path& file, const study::Trust& trust) {
     }
   } catch (const CorruptData&) {
   }
+  if (whole.starts_with("quorra invitation, format ") && !whole.starts_with(kHeading)) {
+    throw UserError(fmt::format(
+        "{} was made by another version of Quorra, whose study this one cannot join.\n  Nothing "
+        "was changed. Give this host the version that the study's hosts have.",
+        file.string()));
+  }
   throw UserError(
       fmt::format("{} is missing, or is not a whole invitation.\n  Make one with "
                   "`quorra invite` on a host of the study, and copy it here.",
