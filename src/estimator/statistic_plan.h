@@ -33,8 +33,10 @@ constexpr Real kAtResolution = std::numeric_limits<float>::min();
 template <class Real>
 KeyOf<Real> threshold_key(double threshold) {
   constexpr double kLargest = std::numeric_limits<Real>::max();
-  const double value = std::clamp(threshold, -kLargest, kLargest);
-  return to_key<Real>(kNarrowed<Real> ? narrow(value) : value);
+  // No value has these keys, nor was narrowed onto them.
+  if (threshold < -kLargest) return -kLargestKey<Real> - 1;
+  if (threshold > kLargest) return kLargestKey<Real> + 1;
+  return to_key<Real>(kNarrowed<Real> ? narrow(threshold) : threshold);
 }
 
 template <class Real>

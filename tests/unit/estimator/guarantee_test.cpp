@@ -87,6 +87,64 @@ TYPED_TEST(AnyEstimator, ExceedanceBoundsHoldAndExtremesAreExact) {
   }
 }
 
+TYPED_TEST(AnyEstimator, AThresholdBeyondEveryFloatIsExceededAlwaysOrNever) {
+  using Real = TypeParam::Real;
+  if (sizeof(Real) == 8) return;
+  EstimatorSpec spec = TypeParam::spec();
+  if (spec.kind == EstimatorKind::kStated) spec.thresholds = {-1e300, 1e300};
+  const auto all = awkward_runs<Real>(700, kSlab.cells, 2);
+  FoldedSlab<Real> slab(spec, kSlab);
+  while (slab.runs() < all.size()) {
+    slab.fold(all, 1 + slab.runs());
+    for (const auto& cell : slab.read(
+             {{Statistic::Kind::kExceedance, -1e300}, {Statistic::Kind::kExceedance, 1e300}})) {
+      ASSERT_EQ(cell[0], (Reading<Real>{1, 1, 1, 0})) << slab.runs();
+      ASSERT_EQ(cell[1], (Reading<Real>{0, 0, 0, 0})) << slab.runs();
+    }
+  }
+}
+
+// Counters of up to 18 bits are filled to their last run, and looked at around each power of two.
+TYPED_TEST(AnyEstimator, BoundsHoldUpToTheLastRunThatItCanCount) {
+  using Real = TypeParam::Real;
+  constexpr Slab kEveryShape{.cells = kAwkwardShapes * kAwkwardOrders};
+  for (const uint32_t planned : {12'000, 120'000}) {
+    EstimatorSpec spec = TypeParam::spec();
+    if (spec.kind == EstimatorKind::kCompact && planned > 12'000) break;
+    spec.planned_runs = planned;
+    if (spec.kind == EstimatorKind::kStated) state_error(spec = {.planned_runs = planned}, 3);
+    FoldedSlab<Real> slab(spec, kEveryShape);
+    const uint32_t last = std::min(slab.estimator().max_runs(), (1u << 18) - 1);
+    const auto all = awkward_runs<Real>(last, kEveryShape.cells, 4);
+    std::vector<std::vector<double>> sorted(kEveryShape.cells);
+    for (uint32_t power = 1 << 14; slab.runs() < all.size(); power *= 2) {
+      for (const uint32_t count : {power - 1, power, power + 1}) {
+        const uint32_t before = slab.runs(), runs = std::min<size_t>(count, all.size());
+        if (runs == before) break;
+        while (slab.runs() < runs) slab.fold(all, std::min(runs - slab.runs(), 4000u));
+        const auto readings = slab.read(percentile_statistics(kAsked));
+        const auto shares = slab.read({{Statistic::Kind::kExceedance, 0.25}});
+        for (size_t cell = 0; cell < kEveryShape.cells; ++cell) {
+          SCOPED_TRACE(testing::Message()
+                       << "cell " << cell << " after " << runs << " of " << planned);
+          std::vector<double>& values = sorted[cell];
+          for (uint32_t run = before; run < runs; ++run) values.push_back(all[run][cell]);
+          std::sort(values.begin() + before, values.end());
+          std::ranges::inplace_merge(values, values.begin() + before);
+          for (size_t i = 0; i < kAsked.size(); ++i) {
+            const auto [estimate, lower, upper, bound] = readings[cell][i];
+            const double exact = exact_quantile(values, kAsked[i]);
+            ASSERT_TRUE(lower <= exact && exact <= upper) << kAsked[i];
+            ASSERT_LE(rank_error(values, kAsked[i], estimate), bound + 1e-15) << kAsked[i];
+          }
+          const double above = double(values.end() - std::ranges::upper_bound(values, 0.25)) / runs;
+          ASSERT_TRUE(shares[cell][0][1] <= above && above <= shares[cell][0][2]);
+        }
+      }
+    }
+  }
+}
+
 TYPED_TEST(AnyEstimator, StateDoesNotDependOnBatching) {
   using Real = TypeParam::Real;
   const auto all = awkward_runs<Real>(600, kSlab.cells, 3);
