@@ -563,7 +563,15 @@ std::optional<Ending> Launcher::ending(const Jobs& jobs) {
   if (!watched_.empty() || !victims_.empty()) return std::nullopt;
   if (refusal_ && refusal_->lasting) return refused(*refusal_);
   const bool leaving = !is_first() && too_late_for(config_.end);
-  if (book_.waiting().empty() && !leaving && stops_.may_go_on(book_)) return std::nullopt;
+  if (book_.waiting().empty() && !leaving) {
+    if (stops_.may_go_on(book_)) return std::nullopt;
+    if (!stops_.refusal().empty()) {
+      return Ending{Ending::Outcome::kBroken,
+                    fmt::format("{}, because {}\n  No run has been lost. Mend this, and run the "
+                                "study again.",
+                                how_it_gives_up(), stops_.refusal())};
+    }
+  }
   if (!is_first()) return ending_of_further();
   if (!book_.open().empty()) return std::nullopt;
   const bool finished = book_.waiting().empty();

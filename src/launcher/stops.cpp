@@ -1,10 +1,12 @@
 #include "launcher/stops.h"
 
+#include <fmt/core.h>
 #include <spdlog/spdlog.h>
 
 namespace quorra::launcher {
 
 bool Stops::may_go_on(RunBook& book) {
+  refusal_.clear();
   const uint32_t count = book.settings().run_count;
   if (runs_.stop_at.empty() || count >= runs_.count) return false;
   // The runs in flight are the slow ones, and no fair sample can leave them out.
@@ -24,7 +26,11 @@ bool Stops::may_go_on(RunBook& book) {
   } catch (const api::ApiError& error) {
     if (error.temporary()) throw;
     book.follow(servers_);
-    if (book.settings().run_count < next) throw;  // unless someone has gone further already
+    if (book.settings().run_count < next) {  // unless someone has gone further already
+      refusal_ = fmt::format("{} runs are not enough, and an extension to {} was refused: {}",
+                             count, next, error.what());
+      return false;
+    }
   }
   book.follow(servers_);
   spdlog::info("the study goes on to {} runs", book.settings().run_count);

@@ -16,11 +16,14 @@ class Stops {
   // For a study in which no run is waiting: whether it may yet have more. Once none is running
   // either, it extends the study or finds it good enough. Throws ApiError.
   bool may_go_on(RunBook& book);
+  // Why the study could not be extended, if that is what may_go_on() has just found; or empty.
+  const std::string& refusal() const { return refusal_; }
 
  private:
   const study::RunsSpec& runs_;
   Servers& servers_;
   ToleranceVerdict verdict_;  // the last
+  std::string refusal_;
 };
 
 }  // namespace quorra::launcher

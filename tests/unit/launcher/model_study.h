@@ -81,6 +81,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
   bool loses_next_claim_answer = false;
   std::optional<StartRefused> refusal;
   std::map<RunId, double> renewed_s_ago;
+  size_t room_for_runs = SIZE_MAX;
   size_t enough_runs = SIZE_MAX;  // to meet the tolerances
 
   protocol::LedgerState own_ledger{1};
@@ -185,6 +186,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
   }
   void extend(uint32_t run_count) override {
     require_servers();
+    if (run_count > room_for_runs) throw api::ApiError(400, "there is no room for so many runs.");
     submit(protocol::Amend{.run_count = run_count});
   }
 

@@ -28,6 +28,19 @@ TEST_F(StopAt, AStudyThatIsNeverGoodEnoughHasAllItsRuns) {
   EXPECT_EQ(study.committed(), 80);
 }
 
+TEST_F(StopAt, ARefusedExtensionEndsTheLaunchingAndSaysWhy) {
+  study.room_for_runs = 30;
+  const Ending ending = study.run_for().value();
+  EXPECT_EQ(ending.outcome, Ending::Outcome::kBroken);
+  EXPECT_NE(ending.message.find("no room for so many runs"), std::string::npos);
+  EXPECT_EQ(study.committed(), 20);
+
+  study.room_for_runs = SIZE_MAX;
+  study.restart_launcher();
+  EXPECT_EQ(study.run_for()->outcome, Ending::Outcome::kComplete);
+  EXPECT_EQ(study.committed(), 80);
+}
+
 TEST_F(StopAt, RestartsAndOutagesChangeNoVerdict) {
   study.enough_runs = 25;
   for (int turn = 0; !study.run_for(700ms); ++turn) {
