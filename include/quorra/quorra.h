@@ -148,8 +148,9 @@ QUORRA_API quorra_status quorra_finish(quorra_run* run);
  * the attempt is already over.
  *
  * If a signal handler or an exit calls this, or quorra_detach, while another call is under way, it
- * returns at once, and the handle is not freed. That call then fails, and on the first rank it
- * stops waiting. A quorra_finish gives QUORRA_UNKNOWN, since the run may have counted already. */
+ * returns at once, and the handle is not freed. That call then fails, and stops waiting for the
+ * study. A quorra_finish gives QUORRA_UNKNOWN, or QUORRA_OK if it hears first that the run counts.
+ */
 QUORRA_API void quorra_abandon(quorra_run* run, const char* reason);
 
 /* Frees the handle, which may be NULL, first abandoning the attempt unless it is over. */

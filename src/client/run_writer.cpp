@@ -19,6 +19,7 @@ constexpr int64_t kAttachPlaceCall = -3;  // less the place
 constexpr char kNoIds[] = "it gave no usable cell ids. Pass an array of integers";
 constexpr Duration kReportTimeout = 5s;
 constexpr Duration kRoomPoll = 50ms;
+constexpr Duration kBetweenRollCalls = 500ms;
 constexpr size_t kLongestReason = 2000;
 constexpr char kInherited[] =
     "this process is a forked child of the one that attached. Send and finish in the parent";
@@ -51,6 +52,7 @@ RunWriter::Result RunWriter::guarded(Call call) {
   if (inherited()) return Failure{QUORRA_BAD_INPUT, kInherited};
   const Turn turn(in_call_);
   if (!turn) return Failure{QUORRA_BAD_INPUT, kNested};
+  if (asked_to_abandon_) give_up(kAskedInACall);  // just as the last call returned
   if (ended_) return ended_;
   end_if_it_fails(call);
   if (inherited()) return Failure{QUORRA_BAD_INPUT, kInherited};  // forked by a signal handler
@@ -70,8 +72,10 @@ void RunWriter::end_if_it_fails(Call call) {
     if (failure.status == QUORRA_BAD_INPUT || failure.status == QUORRA_FAILED) {
       if (first()) report(failure.reason, failure.status == QUORRA_BAD_INPUT);
       failure_of([this] { group_.agree({}); });
-    } else if (asked_to_abandon_ && first() && transport_) {
-      report(std::string("the solver gave it up: ") + kAskedInACall);
+    } else {
+      if (asked_to_abandon_ && (transport_ || !first()))
+        report(std::string("the solver gave it up: ") + kAskedInACall);
+      if (failure.status == QUORRA_UNKNOWN) failure_of([this] { group_.agree({}); });
     }
     end(failure);
   } catch (...) {
@@ -302,7 +306,7 @@ void RunWriter::wait_for_room() {
   for (bool all_ready = false; !all_ready;) {
     bool ready = true;
     const Result failure = failure_of([&] {
-      if (waiter) waiter->check();
+      waiter ? waiter->check() : check_not_given_up(asked_to_abandon_);
       if (sends()) ready = transport_->wait(kRoomPoll, has_room);
     });
     all_ready = agree(failure, 0, ready).ready;
@@ -392,17 +396,19 @@ void RunWriter::give_notice() {
   if (first()) notify_launcher(config_.notify, notice);
 }
 
-// The other ranks sleep in the reduction, which the first joins whenever it has something to say.
+// The other ranks sleep in the reduction, which the first joins whenever it has something to say;
+// and now and then besides, since only between reductions can they say that they have given up.
 Epoch RunWriter::wait_for_outcome() {
   std::optional<Waiter> waiter;
   if (first()) waiter.emplace(*transport_, config_, options_, asked_to_abandon_);
   Epoch epoch = 0;
   while (epoch == 0) {
     const Result failure = failure_of([&] {
-      if (!waiter) return;
+      if (!waiter) return check_not_given_up(asked_to_abandon_);
+      const Time until = group_.size() > 1 ? Clock::now() + kBetweenRollCalls : Time::max();
       waiter->until([&](const AsyncTransport::News& news) {
         if (news.outcome) epoch = news.outcome->epoch;
-        return news.directions.has_value();
+        return news.directions.has_value() || Clock::now() >= until;
       });
     });
     epoch = static_cast<Epoch>(agree(failure, epoch).highest_call);

@@ -208,6 +208,42 @@ def test_an_attempt_that_a_handler_abandons_during_finish_is_ended(
     assert counted_runs(cluster) == []
 
 
+@pytest.mark.parametrize("call", ["send", "finish"])
+def test_a_handler_on_a_later_rank_ends_the_attempt_for_all(
+    make_cluster: MakeCluster, call: str
+) -> None:
+    cluster = make_cluster(ONE_RANK).up()
+    rank = cluster.nodes("rank")[0]["pid"]
+    solver = """
+        import os, sys, time, numpy, quorra
+        from mpi4py import MPI
+        me = MPI.COMM_WORLD.rank
+        ids = numpy.arange(me, 1000, 2)
+        run = quorra.attach(ids, MPI.COMM_WORLD)
+        if me == 0 and sys.argv[2] == "send":
+            time.sleep(1)
+        elif me == 0:
+            os.kill(int(sys.argv[1]), signal.SIGSTOP)  # so that finish has to wait
+            os.system(f"(sleep 2.5; kill -CONT {sys.argv[1]}) &")
+        else:
+            signal.signal(signal.SIGALRM, lambda *_: run.abandon("out of time"))
+            signal.setitimer(signal.ITIMER_REAL, 0.4)
+        try:
+            for step in range(4):
+                run.send("depth", step, ids * 1.0)
+            run.finish()
+        except quorra.QuorraError:
+            MPI.Finalize()
+            sys.exit(7)
+    """
+    try:
+        assert ending_of(cluster, 0, [*TWO_RANKS, *python(solver), str(rank), call], 45) == 7
+    finally:
+        os.kill(rank, signal.SIGCONT)
+    wait_until(lambda: not Viewer(cluster).json("/v1/attempts")["open"], "the attempt to end", 10)
+    assert counted_runs(cluster) == []
+
+
 @pytest.mark.parametrize(
     "setup",
     [
