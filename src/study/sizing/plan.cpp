@@ -43,6 +43,16 @@ std::pair<uint32_t, double> log_of(const estimator::EstimatorSpec& spec) {
   return {promise.longest_warm_up(), (std::bit_width(promise.slots() - 1) + 1) / 8.0};
 }
 
+// It may never come, so it neither refuses a study nor takes the room of logs and handoffs.
+Needs without_overflow(Needs needs) {
+  needs.overflow = 0;
+  return needs;
+}
+
+double checkpoint_bytes(const Needs& needs) {
+  return (needs.state + needs.overflow) / needs.shards;
+}
+
 }  // namespace
 
 double state_bytes(const Layout& layout, const Field& field, uint32_t runs) {
@@ -67,6 +77,7 @@ Needs needs_of(const Study& study, const Layout& layout) {
         series * double(estimator::moments::bytes_per_series(field.precision, field.inputs.size()));
     needs.moments_log += series * estimator::moments::kLogBytesPerValue;
   }
+  needs.overflow = beyond_slots(layout, runs).overflow;
   needs.kept_of_run = double(layout.kept_bytes({0, layout.shards()}));
   needs.kept = needs.kept_of_run * runs;
   needs.staging = needs.run * std::min(study.runs.concurrency, runs);
@@ -103,9 +114,11 @@ double shard_files_of_rank(const Study& study, const Needs& needs, uint32_t rank
                           (1 + 1 / std::min<double>(copies, kStaggers)) / 2;
   const double epoch = std::min(needs.staging, std::max(needs.run, ranks * kMostEpochBytes));
   const double record_share = kRecordsPerStagedByte + needs.kept_of_run / needs.run;
-  const double files = shard * (copies * (1 + mean_log) + std::min(copies, kCheckpointsUnderWay)) +
+  const double checkpoints = copies + std::min(copies, kCheckpointsUnderWay);
+  const double files = checkpoints * checkpoint_bytes(needs) + copies * mean_log * shard +
                        part * kEpochsUntilTruncation * record_share * epoch;
-  return std::min(files, part * (needs.log + needs.kept + needs.state)) + part * needs.kept;
+  return std::min(files, part * (needs.log + needs.kept + needs.state + needs.overflow)) +
+         part * needs.kept;
 }
 
 double least_log_ratio(const Study& study) {
@@ -115,7 +128,7 @@ double least_log_ratio(const Study& study) {
 RankDisk disk_of_rank(const Study& study, const Needs& needs, uint32_t ranks, double room) {
   const auto left_by = [&](double log_ratio) {
     return kUsableDisk * room -
-           shard_files_of_rank(study, needs, std::max(ranks - 1, 1u), log_ratio);
+           shard_files_of_rank(study, without_overflow(needs), std::max(ranks - 1, 1u), log_ratio);
   };
   RankDisk disk{least_log_ratio(study), study.server.handoff_disk};
   if (disk.handoffs == 0) {
@@ -129,7 +142,7 @@ RankDisk disk_of_rank(const Study& study, const Needs& needs, uint32_t ranks, do
          left_by(disk.log_ratio + kStep) >= double(disk.handoffs)) {
     disk.log_ratio += kStep;
   }
-  const double checkpoint = needs.state / needs.shards;
+  const double checkpoint = checkpoint_bytes(needs);
   disk.reserve = uint64_t(std::clamp((1 - kUsableDisk) * room / 2, checkpoint,
                                      kLedgerBytes + kCheckpointsUnderWay * checkpoint));
   return disk;
@@ -197,8 +210,8 @@ void check_descriptor_limit(size_t limit) {
 }
 
 void check_disk(const Study& study, const Needs& needs, const Machine& machine, Share share) {
-  const double least =
-      share.here * shard_files_of_rank(study, needs, share.all, least_log_ratio(study));
+  const double least = share.here * shard_files_of_rank(study, without_overflow(needs), share.all,
+                                                        least_log_ratio(study));
   if (least <= machine.free_disk) return;
   throw UserError(
       fmt::format("the study cannot fit: the {} ranks on this machine need {} of disk, and {} is "

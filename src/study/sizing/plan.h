@@ -19,6 +19,7 @@ struct Needs {
   // The parts that moments and sensitivity take of `state`, and add to the log for each run.
   double moments_state = 0;
   double moments_log = 0;
+  double overflow = 0;  // what a stated error may add to `state`, and so to the checkpoints
 };
 Needs needs_of(const Study& study, const Layout& layout);
 // A field's part of Needs::state, in a study of so many runs.

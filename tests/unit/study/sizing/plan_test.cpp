@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "estimator/stated/promise.h"
 #include "study/log_limits.h"
+#include "study/state_memory.h"
 
 namespace quorra::study {
 namespace {
@@ -31,6 +33,23 @@ TEST(DiskOfRank, WhatTheStudyFileSaysStands) {
   const RankDisk disk = disk_of_rank(study, kNeeds, kRanks, 24e9);
   EXPECT_EQ(disk.log_ratio, 3);
   EXPECT_EQ(disk.handoffs, 1000);
+}
+
+TEST(DiskOfRank, CheckpointsHaveRoomForThePlannedOverflow) {
+  Study study;
+  study.places = {{"mesh", 1'000'000}};
+  study.fields.emplace_back().steps = 10;
+  study.estimator.planned_runs = study.runs.count = 4000;
+  estimator::state_error(study.estimator, 1);
+  study.runs.concurrency = 1;
+  study.server.ranks = study.server.replicas = 2;
+  const Layout layout = study.fresh_layout();
+  const Needs needs = needs_of(study, layout);
+  const double checkpoints = needs.state + beyond_slots(layout, 4000).overflow;
+
+  EXPECT_GT(shard_files_of_rank(study, needs, 2, kLeastLogRatio),
+            checkpoints + kLeastLogRatio / 2 * needs.state);
+  EXPECT_GE(disk_of_rank(study, needs, 2, 1e6).reserve + 1, checkpoints / needs.shards);
 }
 
 TEST(CheckDisk, RefusesOnlyADiskThatIsTooSmallForTheShortestLogs) {
