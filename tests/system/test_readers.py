@@ -2,9 +2,11 @@
 
 import contextlib
 import json
+import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -13,7 +15,7 @@ import xarray
 
 import quorra
 from support import qgis_mesh
-from support.cluster import MakeCluster
+from support.cluster import MakeCluster, wait_until
 from support.given_values import ONE_RANK, play_ids
 from support.viewer import page_link
 
@@ -154,7 +156,10 @@ def test_other_programs_read_the_times(make_cluster: MakeCluster, units, in_gis,
         assert (maps.time.units, maps.time[1].item()) == (in_gis, 2 * factor)
 
 
-def test_a_dataset_keeps_its_epoch_when_ranks_join(make_cluster: MakeCluster) -> None:
+@pytest.mark.parametrize("on_new_ports", [False, True])
+def test_a_dataset_keeps_its_epoch_when_ranks_join(
+    make_cluster: MakeCluster, on_new_ports: bool
+) -> None:
     values = np.random.default_rng(1).normal(size=(800, 4096)).astype("f4")
     study = {"cells": 4096, "steps": 1, "runs": {"count": 800, "concurrency": 8}}
     cluster = make_cluster(study | {"server": {"ranks": 2, "threads": 1}}).up()
@@ -167,12 +172,25 @@ def test_a_dataset_keeps_its_epoch_when_ranks_join(make_cluster: MakeCluster) ->
         primaries = [node for node in status["nodes"] if node.get("primaries")]
         return status["fully_replicated"] and len(primaries) == 6
 
+    def has_moved(node: dict) -> bool:
+        return cluster.node(node["name"])["address"] != node["address"]
+
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(send, range(150)))
         maps = quorra.open(cluster.dir)
         list(pool.map(send, range(150, 800)))  # every shard gets a checkpoint
+    founders = cluster.nodes("rank")
     cluster.quorra("server", "--ranks", 4)
     cluster.wait_for(has_spread, "the new ranks to have shards")
+    if on_new_ports:
+        assert np.array_equal(maps.depth_min.values.ravel(), values[:150].min(axis=0))
+        for node in founders:
+            host, port = node["address"].rsplit(":", 1)
+            with cluster.held_down(node["name"]):
+                squatter = socket.create_server((host, int(port)))
+            with squatter:
+                wait_until(partial(has_moved, node), "another port")
+                cluster.wait_until_healthy()
     assert np.array_equal(maps.depth_max.values.ravel(), values[:150].max(axis=0))
 
 

@@ -17,6 +17,7 @@ std::shared_ptr<const Placement> placement_in(const Json& answer, const study::L
     std::vector<Address>& addresses = placement->holders.emplace_back();
     for (const size_t rank : holders) addresses.push_back(answer.at("ranks").at(rank));
   }
+  answer.at("addresses").get_to(placement->ranks);
   if (placement->holders.size() != layout.shards() ||
       std::ranges::any_of(placement->holders, &std::vector<Address>::empty)) {
     throw ApiError::bad_answer("/v1/holders", "it does not place every shard");
@@ -39,6 +40,7 @@ void MapReader::learn_of(Epoch epoch, const std::string& bookmark) {
   leader_.note_bookmark(bookmark);
   const Json answer = leader_.get(fmt::format("/v1/holders?epoch={}", epoch));
   gatherer_.learn(placement_in(answer, study_info_.layout));
+  placement_version_ = answer.at("placement_version");
   snapshot_ = {.epoch = epoch,
                .proposal = answer.at("proposal"),
                .manifest = answer.at("manifest"),
@@ -96,6 +98,12 @@ Buffer MapReader::get(const std::string& target) try {
                      loop_.stop();
                    }});
   loop_.run();
+  // A former holder may have it still, at an address that this reader has not heard of.
+  if (failure && failure->status == 410) {
+    const uint64_t known = placement_version_;
+    learn_of(*epoch, "");
+    if (placement_version_ > known) return get(target);
+  }
   if (failure) throw ApiError(failure->status, failure->what());
   return query->finish();
 } catch (const http::Error& error) {

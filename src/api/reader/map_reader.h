@@ -30,6 +30,7 @@ class MapReader {
   ApiClient leader_;
   ApiClient refresher_;  // used off the loop
   std::optional<Snapshot> snapshot_;
+  uint64_t placement_version_ = 0;  // when the snapshot was last asked for
   bool refreshing_ = false;
   OsLoop loop_;
   OsNetwork network_;

@@ -38,6 +38,11 @@ void Gatherer::learn(std::shared_ptr<const Placement> placement) {
   if (placement_ && placement->version <= placement_->version) return;
   const auto before = std::exchange(placement_, std::move(placement));
   former_holders_.resize(placement_->holders.size());
+  std::map<Address, Address> moved;  // ranks that have restarted at another address
+  for (const auto& [name, address] : placement_->ranks) {
+    if (before && before->ranks.contains(name) && before->ranks.at(name) != address)
+      moved[before->ranks.at(name)] = address;
+  }
   const std::set<Address> were_holding = std::exchange(holding_, {});
   for (ShardId shard = 0; shard < placement_->holders.size(); ++shard) {
     const std::vector<Address>& holders = placement_->holders[shard];
@@ -45,6 +50,9 @@ void Gatherer::learn(std::shared_ptr<const Placement> placement) {
     if (!before) continue;
     std::vector<Address>& former = former_holders_[shard];
     former.insert(former.begin(), before->holders[shard].begin(), before->holders[shard].end());
+    for (Address& address : former) {
+      if (const auto now = moved.find(address); now != moved.end()) address = now->second;
+    }
     for (const Address& address : holders) std::erase(former, address);
     former.resize(std::min(former.size(), kMostFormerHolders));
   }

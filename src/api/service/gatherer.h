@@ -13,6 +13,7 @@ namespace quorra::api {
 struct Placement {
   uint64_t version = 0;
   std::vector<std::vector<Address>> holders;  // of each shard, the primary first
+  std::map<RankName, Address> ranks;          // all that have not retired, holders or not
 };
 
 // Sends the Reads of a query to the ranks, and collects their answers, all for one epoch. Each Read

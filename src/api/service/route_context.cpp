@@ -147,6 +147,9 @@ std::shared_ptr<const Placement> RouteContext::share_placement(
       addresses.push_back(ledger.members().at(rank).card.address);
     }
   }
+  for (const auto& [name, member] : ledger.members()) {
+    if (!ledger.retired(name)) placement->ranks[name] = member.card.address;
+  }
   loop_.after({}, [this, placement] { gatherer_.learn(placement); });
   return placement_ = placement;
 }

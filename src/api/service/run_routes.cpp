@@ -233,7 +233,8 @@ void get_holders(RouteContext& context, const CallPtr& call) {
       Json answer = snapshot.describe(true);
       answer.update({{"proposal", snapshot.proposal},
                      {"rounded_fields", snapshot.rounded_fields},
-                     {"placement_version", placement->version}});
+                     {"placement_version", placement->version},
+                     {"addresses", placement->ranks}});
       std::map<Address, size_t> numbers;
       for (const std::vector<Address>& holders : placement->holders) {
         Json& listed = answer["holders"].emplace_back();

@@ -215,6 +215,16 @@ TEST_F(Gathering, EpochFromBeforeAMoveIsReadFromThoseThatHeldItThen) {
   EXPECT_THAT(outcomes_after(1s), ElementsAre("01", "410"));
 }
 
+TEST_F(Gathering, FormerHolderIsFoundAgainAfterARestartAtAnotherAddress) {
+  gatherer.learn(std::make_shared<Placement>(Placement{2, {{"c"}, {"c"}}, {{"rank-0", "a"}}}));
+  c.status = b.status = Status::kGone;
+  a.node.kill();
+  const FakeRank restarted{fabric, "d"};
+  gatherer.learn(std::make_shared<Placement>(Placement{3, {{"c"}, {"c"}}, {{"rank-0", "d"}}}));
+  ask();
+  EXPECT_THAT(outcomes_after(1s), ElementsAre("01"));
+}
+
 TEST_F(Gathering, FirstHoldersAreRememberedThroughManyMoves) {
   for (uint64_t version = 2; version < 20; ++version) {
     const Address retired = "retired-" + std::to_string(version);
