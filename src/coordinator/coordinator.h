@@ -118,7 +118,7 @@ class Coordinator {
   virtual void submit(std::vector<protocol::Operation> operations, Reader reader) = 0;
   // Asks the ranks to keep a published epoch readable for `lifetime` from now. That is sure to
   // succeed for a Reader's own epoch, from inside the Reader, and for a pin that is renewed in
-  // time. Pins are bounded in number and in the disk that they hold: those that end soonest are
+  // time. Pins are bounded in the disk that they hold: those that end soonest are
   // dropped first, and reads of their epochs then fail with Answer::kGone.
   virtual void pin(Epoch epoch, Duration lifetime) = 0;
   // The head of the published ledger as it was at that index. Nothing if it is not yet that long,

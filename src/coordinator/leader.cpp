@@ -226,6 +226,7 @@ void Leader::direct_ranks(bool always) {
   const Epoch published = context_.published().epoch();
   const Epoch replicated = Copies(context_.appended(), sessions_.views())
                                .replicated(published, context_.copies_wanted());
+  Readers::Pins pins = readers_.pins();
   wire::Directive directive{
       .term = context_.term,
       .sequence = sequence_,
@@ -233,7 +234,8 @@ void Leader::direct_ranks(bool always) {
       .proposal = epochs_.proposal(),
       .sealed = {sealed.begin(),
                  sealed.begin() + std::min<ptrdiff_t>(kMostSealedListed, std::ssize(sealed))},
-      .pins = readers_.pins(),
+      .pins = std::move(pins.listed),
+      .further_pins = pins.further,
       // A former holder's copy may be one that a commit counted, until the new holders have that.
       .settled = context_.serving() && placement_.settled() && replicated == published,
       .replicated = replicated};

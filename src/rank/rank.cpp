@@ -139,9 +139,11 @@ class RankNode : public Rank {
   void carry_over_pins(const wire::Directive& last, wire::Directive& next) {
     if (next.term != last.term) {
       inherited_pins_ = last.pins;
+      inherited_further_pins_ = last.further_pins;
       inherited_until_ = context_.loop.now() + kPinGrace;
     }
     if (context_.loop.now() > inherited_until_) return;
+    next.further_pins.include(inherited_further_pins_);
     for (const Epoch pin : inherited_pins_) {
       if (std::ranges::find(next.pins, pin) == next.pins.end()) next.pins.push_back(pin);
     }
@@ -231,11 +233,9 @@ class RankNode : public Rank {
   // not keep a draining rank from retiring.
   bool serves_a_pin(const Shard& shard) const {
     const protocol::LedgerState& ledger = context_.appended();
-    return !ledger.retired(context_.name()) && !context_.short_of_disk() &&
-           std::ranges::any_of(context_.directive.pins, [&](Epoch pin) {
-             return pin < ledger.epoch() && pin <= shard.stored() &&
-                    shard.store()->recipe(ledger, pin);
-           });
+    return !ledger.retired(context_.name()) && std::ranges::any_of(shard.pins(), [&](Epoch pin) {
+      return pin < ledger.epoch() && pin <= shard.stored() && shard.store()->recipe(ledger, pin);
+    });
   }
 
   // About what this rank's share of a dead rank's copies would take on its disk.
@@ -459,6 +459,7 @@ class RankNode : public Rank {
   bool caught_up_ = false;
   ProposalId refused_ = 0;
   std::vector<Epoch> inherited_pins_;
+  wire::EpochSpan inherited_further_pins_;
   Time inherited_until_;
   Bytes last_report_;  // without its sequence, its history and its statistics
   bool heartbeat_due_ = false;

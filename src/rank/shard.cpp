@@ -30,11 +30,16 @@ void Shard::undo_failed_fold() {
 }
 
 // Damage to a leftover costs no shard a copy, so nothing waits for its repair, and another disk may
-// be lost meanwhile. It must be found before the shard is placed here again.
-void Shard::reread_if_wanted_again() {
+// be lost meanwhile. It must be found before the shard is placed here again. So must
+// damage to a holder's copy, before the others that could repair it are deleted.
+void Shard::reread_if_relied_on() {
   const wire::Copy* order = context_.copy_order(id_);
   const bool arriving = order && !context_.appended().holds(context_.name(), id_);
-  if (std::exchange(arriving_, arriving) || !arriving || store_->file_count() == 0) return;
+  const bool told = order && order->reread;
+  const bool due = (arriving && !arriving_) || (told && !told_to_reread_);
+  arriving_ = arriving;
+  told_to_reread_ = told;
+  if (!due || store_->file_count() == 0) return;
   ++rereadings_;
   context_.run(
       order->urgent ? Lane::kCopy : Lane::kBackground, [store = store_] { store->scrub(); },
@@ -42,7 +47,7 @@ void Shard::reread_if_wanted_again() {
 }
 
 void Shard::reconcile() {
-  reread_if_wanted_again();
+  reread_if_relied_on();
   stored_ = store_->stored(context_.appended());
   std::erase_if(unlogged_, [this](const SegmentPtr& record) {
     return record->label().epoch <= stored_ || !live_.label();
@@ -258,8 +263,25 @@ void Shard::write_checkpoint(Task done) {
   });
 }
 
-void Shard::truncate(std::span<const Epoch> pins) {
-  const std::vector<std::string> names = store_->truncate(context_.ledger.published(), pins);
+// Of the further pins, the last that each checkpoint can rebuild stands for those before it.
+std::vector<Epoch> Shard::pins() const {
+  if (context_.short_of_disk()) return {};
+  const protocol::LedgerState& ledger = context_.ledger.published();
+  std::vector<Epoch> pins = context_.directive.pins;
+  const wire::EpochSpan further = context_.directive.further_pins;
+  for (Epoch last = std::min(further.last, ledger.epoch()); last >= further.first;) {
+    const SegmentPtr checkpoint = store_->checkpoint(ledger, last);
+    const Epoch base = checkpoint ? checkpoint->label().epoch : 0;
+    const auto reach = static_cast<Epoch>(base + store_->records(ledger, base, last).size());
+    if (reach >= std::max(further.first, 1u)) pins.push_back(reach);
+    if (base == 0) break;
+    last = base - 1;
+  }
+  return pins;
+}
+
+void Shard::truncate() {
+  const std::vector<std::string> names = store_->truncate(context_.ledger.published(), pins());
   if (names.empty()) return;
   ++deletions_;
   context_.run(
@@ -282,7 +304,8 @@ wire::Holding Shard::holding() const {
           .loaded = loaded_epoch(),
           .rebuilt = live_.slabs_loaded(),
           .unchecked =
-              !context_.appended().holds(context_.name(), id_) && (!arriving_ || rereadings_ > 0)};
+              !context_.appended().holds(context_.name(), id_) && (!arriving_ || rereadings_ > 0),
+          .reread = told_to_reread_ && rereadings_ == 0};
 }
 
 Epoch Shard::checkpoint_epoch() const {

@@ -56,7 +56,9 @@ class Shard {
   void note_outgrown_elsewhere(Epoch checkpoint);
   // `done` is called even if the shard has been dropped meanwhile.
   void write_checkpoint(Task done);
-  void truncate(std::span<const Epoch> pins);
+  // The epochs that should stay readable, the most wanted first. None if the disk is short.
+  std::vector<Epoch> pins() const;
+  void truncate();
   bool truncating() const { return deletions_ > 0; }
 
   ShardId id() const { return id_; }
@@ -83,7 +85,7 @@ class Shard {
   // The newest state in memory that this ledger has.
   std::optional<Label> loaded(const protocol::LedgerState& ledger) const;
   void undo_failed_fold();
-  void reread_if_wanted_again();
+  void reread_if_relied_on();
   bool must_fold_again(Epoch in_memory) const;
   void load(bool urgent);
   void log(ProposalId proposal, std::vector<Buffer> record);
@@ -105,7 +107,8 @@ class Shard {
   LiveShard live_{context_, id_};
   uint64_t foresight_version_ = 0;
   bool arriving_ = false;  // this rank is a target of the shard, and not yet a holder
-  size_t rereadings_ = 0;  // jobs that reread_if_wanted_again() has begun
+  bool told_to_reread_ = false;
+  size_t rereadings_ = 0;  // jobs that reread_if_relied_on() has begun
   FreshRecord fresh_record_;
   std::vector<SegmentPtr> unlogged_;
   size_t logging_ = 0;      // jobs that log() has begun

@@ -71,9 +71,7 @@ void Upkeep::measure_space() {
 }
 
 void Upkeep::truncate() {
-  std::span<const Epoch> pins = context_.directive.pins;
-  if (context_.short_of_disk()) pins = {};
-  for (auto& [id, shard] : shards_) shard.truncate(pins);
+  for (auto& [id, shard] : shards_) shard.truncate();
 }
 
 // One at a time: each holds a state that the rank could otherwise free.

@@ -122,6 +122,7 @@ void CoordinatorMachine::start() {
         {.card = {name_, node_.address(), "host-" + name_, "/data/" + name_},
          .layout = cluster_.layout,
          .replicas = shape.replicas,
+         .may_keep_one_copy = shape.may_keep_one_copy,
          .settings = {.run_count = shape.runs, .concurrency = shape.runs, .max_attempts = 1000},
          .rank_timeout = shape.rank_timeout,
          .least_hedge = shape.least_hedge,

@@ -20,6 +20,7 @@ struct Shape {
   uint32_t ranks_per_host = 1;
   uint32_t ranks_on_first_host = 0;  // if it differs
   uint32_t replicas = 2;
+  bool may_keep_one_copy = false;  // once all ranks but one are drained
   uint32_t coordinators = 2;
   uint32_t runs = 12;
   uint32_t shards = 6;

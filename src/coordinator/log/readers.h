@@ -32,8 +32,11 @@ class Readers {
 
   // Renews any longer pin too, so that a snapshot in use outranks newer ones that are idle.
   void pin(Epoch epoch, Duration lifetime);
-  // Those that would last longest come first.
-  std::vector<Epoch> pins();
+  struct Pins {
+    std::vector<Epoch> listed;  // those that would last longest, in that order
+    wire::EpochSpan further;    // around all the others
+  };
+  Pins pins();
 
  private:
   struct Waiting {
@@ -62,6 +65,7 @@ class Readers {
   std::optional<Round> round_;
   uint64_t rounds_done_ = 0;
   std::map<Epoch, Pin> pins_;
+  std::map<Time, wire::EpochSpan> unlisted_pins_;  // by when they end
 };
 
 }  // namespace quorra::coordinator

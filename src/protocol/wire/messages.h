@@ -271,8 +271,9 @@ struct Copy {
   RankName source;
   bool load = false;    // in memory too, ready to be its primary
   bool urgent = false;  // commits are waiting for it
+  bool reread = false;  // and look for damage in it, since the shard is about to have fewer copies
   bool operator==(const Copy&) const = default;
-  QUORRA_FIELDS(shard, source, load, urgent)
+  QUORRA_FIELDS(shard, source, load, urgent, reread)
 };
 
 // What a Directive's `settled` and `replicated` would be, if this were the only shard.
@@ -281,6 +282,14 @@ struct ShardProgress {
   bool settled = false;
   Epoch replicated = 0;
   QUORRA_FIELDS(shard, settled, replicated)
+};
+
+// The epochs from `first` to `last`; or none, as at first.
+struct EpochSpan {
+  Epoch first = UINT32_MAX;
+  Epoch last = 0;
+  void include(EpochSpan more) { *this = {std::min(first, more.first), std::max(last, more.last)}; }
+  QUORRA_FIELDS(first, last)
 };
 
 // All that the leader wants of one rank. Each replaces the last.
@@ -293,13 +302,14 @@ struct Directive {
   std::vector<Token> sealed;  // in the order in which they should be staged
   std::vector<Copy> copies;
   std::vector<Epoch> pins;  // keep what is needed to read these epochs
+  EpochSpan further_pins;   // and then these, which include all that are too many to list
   bool settled = false;     // every shard has all its copies, so stray ones may be deleted
   Epoch replicated = 0;     // every holder of every shard has this published epoch
   std::vector<FetchHandoff> handoffs;  // for the next epochs of its late primary shards
   // While disks are short: for the shards of its handoffs and its former copies, ascending.
   std::vector<ShardProgress> progress;
-  QUORRA_FIELDS(term, sequence, wants_report, published, proposal, sealed, copies, pins, settled,
-                replicated, handoffs, progress)
+  QUORRA_FIELDS(term, sequence, wants_report, published, proposal, sealed, copies, pins,
+                further_pins, settled, replicated, handoffs, progress)
 };
 
 // How up to date one rank's copy of one shard is.
@@ -312,7 +322,9 @@ struct Holding {
   ProposalId prepared = 0;      // this proposal's record follows `stored`, and is synced
   bool unchecked = false;       // a leftover, which has not been reread since it was wanted again
   bool awaits_checkpoint = false;  // its log is overgrown, and one is being written or fetched
-  QUORRA_FIELDS(shard, stored, loaded, downloaded, rebuilt, prepared, unchecked, awaits_checkpoint)
+  bool reread = false;             // as the Copy that stands has asked
+  QUORRA_FIELDS(shard, stored, loaded, downloaded, rebuilt, prepared, unchecked, awaits_checkpoint,
+                reread)
 };
 
 // Totals since the rank's process began, and present levels.

@@ -276,6 +276,22 @@ TEST(Reading, SnapshotInUseIsNotDisplacedByNewerOnesThatAreIdle) {
   EXPECT_EQ(study.try_read(used).value().maps, before.maps);
 }
 
+TEST(Reading, PinIsKeptHoweverManyOthersThereAre) {
+  SimulatedStudy study({.runs = 340, .checkpoint_log_ratio = 0.01});
+  study.complete_runs(0, 3);
+  const View pinned = study.try_view(5s, 1h).value();
+  const Snapshot before = study.try_read(pinned).value();
+  study.complete_runs(3, 340);
+  study.world.run_for(5s);
+
+  study.leader()->call([&](coordinator::Coordinator& leader) {
+    for (Epoch epoch = 60; epoch <= 320; ++epoch) leader.pin(epoch, 1h);
+  });
+  study.world.run_for(5s);
+
+  EXPECT_EQ(study.try_read(pinned).value().maps, before.maps);
+}
+
 TEST(Reading, PinnedEpochOutlivesCheckpointsUntilThePinEnds) {
   SimulatedStudy study({.runs = 40, .checkpoint_log_ratio = 0.01});
   study.complete_runs(0, 3);

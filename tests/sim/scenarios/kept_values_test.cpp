@@ -44,6 +44,32 @@ TEST(KeptValues, ADamagedPrimaryIsRepairedFromItsBackupBeforeThatIsLost) {
   }
 }
 
+TEST(KeptValues, ADrainDownToOneCopyLeavesASoundOne) {
+  for (const size_t stays : {0, 1}) {
+    SimulatedStudy study({.ranks = 2,
+                          .ranks_per_host = 2,
+                          .may_keep_one_copy = true,
+                          .shards = 24,
+                          .keep_values = true,
+                          .checkpoint_log_ratio = 0.1});
+    study.complete_runs(0, 8);
+    const Snapshot before = study.query();
+    study.await_rest();
+    SimulatedDisk& disk = study.ranks[stays].disk();
+    study.checker.harm(study.ranks[stays]);
+    for (const std::string& name : disk.list()) {
+      if (name.starts_with("shard")) disk.flip_bit(name);
+    }
+
+    RankMachine& leaves = study.ranks[1 - stays];
+    study.submit({protocol::Drain{leaves.name(), true}});
+    study.await("the drain", [&] { return leaves.retired(); });
+    study.ranks[stays].start();
+
+    EXPECT_EQ(study.query().maps, before.maps);
+  }
+}
+
 // A run counts by its handoffs, while the primary loads. The primary's record of it is then
 // damaged, before the backup has that. The primary has the epoch in memory, and the handoffs have
 // its values.
