@@ -263,6 +263,45 @@ def test_a_rivers_chainage_does_not_reorder_its_nodes(file: str, x: Any) -> None
     assert_reads(file, grid=[], in_degrees=None)
 
 
+@BOTH
+@pytest.mark.parametrize("in_degrees", [None, False])
+def test_bare_dimensions_are_no_coordinates(file: str, in_degrees: Any) -> None:
+    true = np.arange(3600.0).reshape(3, -1)
+    write_netcdf("time y x", true.reshape(3, 30, 40))
+    assert_reads(file, true, placed=False, cells=1200, grid=[40, 30], in_degrees=in_degrees)
+
+
+@BOTH
+def test_coordinates_that_repeat_do_not_shuffle_an_array(file: str) -> None:
+    true, x = np.arange(3600.0).reshape(3, -1), np.zeros(40)
+    options: Any = {"cells": 1200, "grid": [], "in_degrees": None}
+    write_netcdf("time y x", true.reshape(3, 30, 40), x=("x", x), y=("y", x[:30]))
+    assert_reads(file, true, **options)
+    x[:20] = np.arange(20)  # and the rest was never written
+    write_netcdf("time y x", true.reshape(3, 30, 40), x=("x", x))
+    with pytest.raises(BadInput, match="has a value twice"):
+        read(file, **options)
+
+
+@BOTH
+def test_what_may_be_another_grids_x_and_y_does_not_turn_an_array(file: str) -> None:
+    write_netcdf("time y x", GRIDS, lat=("lat", 50.0 - np.arange(5)), lon=("lon", np.arange(6.0)))
+    with pytest.raises(BadInput, match="or another grid's"):
+        read(file)
+    assert_reads(file, any_mesh=True)
+
+
+def test_edges_are_not_taken_for_the_centres_along_other_axes() -> None:
+    options: Any = {"cells": 60, "grid": [], "in_degrees": None}
+    with h5py.File("out.h5", "w") as file:
+        file.update({"depth": TRUE.reshape(1, 5, 4, 3), "x": np.arange(4), "y": np.arange(5)})
+    with pytest.raises(BadInput, match="may be its edges"):
+        read("out.h5", **options)
+    with h5py.File("out.h5", "a") as file:
+        file["z"] = np.arange(6)
+    assert_reads("out.h5", [TRUE.ravel()], **options)
+
+
 def test_a_raster_follows_a_y_that_has_no_x() -> None:
     with h5py.File("out.h5", "w") as file:
         file.update({"depth": FLIPPED, "y": Y[::-1]})
@@ -728,6 +767,13 @@ def test_what_a_diverged_fortran_solver_writes_is_understood(word: str) -> None:
     write_text("out.vtu", [f" {word if one == 3 else one}" for one in TRUE[0]])
     values, _ = read("out.vtu")  # VTK drops the sign of an infinity, which no run may send
     np.testing.assert_equal(abs(values), np.where(TRUE[:1] == 3, abs(float(word)), TRUE[:1]))
+
+
+@pytest.mark.parametrize("name", ["CumInf", "U_Inf", "U-Inf"])
+def test_a_name_that_ends_like_an_infinity_is_not_respelt(name: str) -> None:
+    mesh = meshio.Mesh(CORNERS, [("quad", QUADS)], cell_data={name: [TRUE[0]]})
+    mesh.write("out.vtk", binary=False)
+    assert_reads(f"out.vtk:{name}", TRUE[:1])
 
 
 @pytest.mark.parametrize("kinds", ["f4 f4", "i4 i4", "f8 f4"])

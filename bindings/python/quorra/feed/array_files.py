@@ -21,6 +21,11 @@ HDF5_SUFFIXES = (".h5", ".hdf", ".hdf5")
 NETCDF_SUFFIXES = (".nc", ".nc4", ".cdf")
 
 
+def _is_bare_dimension(variable: Variable) -> bool:
+    """NetCDF-4 stores one as an HDF5 array of zeros."""
+    return variable.text("NAME").startswith("This is a netCDF dimension but not")
+
+
 class _ArrayFile(Output):
     """One file may be both, so both are read by the same rules."""
 
@@ -95,8 +100,9 @@ class _ArrayFile(Output):
         return [
             Candidate(one, role, [axis.name for axis in self._dimensions(one) if axis.size > 1])
             for one, usual in found
-            if (role := role_of(one.name, one) or usual) in ("x", "y", "time")
+            if (role := role_of(one.name, one) or usual) in ("x", "y", "z", "time")
             and one.size
+            and not _is_bare_dimension(one)
             and np.dtype(one.stored.dtype).kind in "iuf"
         ]
 
@@ -133,8 +139,10 @@ class Hdf5(_ArrayFile):
         dimensions = []
         for size, axis in zip(array.stored.shape or (), array.stored.dims):
             scale = Variable.of_hdf5(axis[0]) if len(axis) else None
+            if array.stored.ndim == 1 and not scale and "_Netcdf4Dimid" in array.stored.attrs:
+                scale = array  # NetCDF does not attach a coordinate to itself
             name = scale.name if scale else axis.label
-            if scale and scale.text("NAME").startswith("This is a netCDF dimension but not"):
+            if scale and _is_bare_dimension(scale):
                 scale = None
             dimensions.append(Dimension.of(name, size, scale))
         return dimensions

@@ -14,6 +14,8 @@ import numpy as np
 from quorra.feed.decoding import Variable
 from quorra.feed.grid import Auxiliary, Dimension
 
+_EDGES = re.compile("edge|bound|bnd|node|corner|vert|stag", re.IGNORECASE)
+
 
 class Candidate(NamedTuple):
     variable: Variable
@@ -72,22 +74,29 @@ def auxiliaries_among(candidates: list[Candidate], places: list[Dimension]) -> l
         is_free = not any(left[0].names) and places[axis].role is None
         return [left[0].along([axis])] if is_free and _fits(left[0], [axis], places) else []
     pairs = itertools.product(*([one for one in left if one.role == role] for role in "xy"))
-    return found + next((pair for x, y in pairs for pair in _by_size(x, y, places)), [])
+    layers = {one.variable.size for one in candidates if one.role == "z" and len(one.shape()) == 1}
+    return found + next((pair for x, y in pairs for pair in _by_size(x, y, places, layers)), [])
 
 
 def _fits(one: Candidate, axes: list[int], places: list[Dimension]) -> bool:
     return len(set(axes)) == len(axes) and one.shape() == tuple(places[at].size for at in axes)
 
 
-def _by_size(x: Candidate, y: Candidate, places: list[Dimension]) -> Iterator[list[Auxiliary]]:
-    """The ways in which they may belong to the axes, the likeliest first."""
+def _by_size(
+    x: Candidate, y: Candidate, places: list[Dimension], layers: set[int]
+) -> Iterator[list[Auxiliary]]:
+    """The ways in which they may belong to the axes, the likeliest first. z has `layers`."""
     sizes = tuple(one.size for one in places)
     is_free = not (all(x.names + y.names) and all(one.name for one in places))
     count = len(x.shape())
     runs = [list(range(first, first + count)) for first in reversed(range(len(sizes) - count + 1))]
     if count == len(y.shape()) == 1:
         neighbours = [(axis + 1, axis) for axis in reversed(range(len(sizes) - 1))]
-        ways = itertools.product((0, 1), [*neighbours, *(pair[::-1] for pair in neighbours)])
+        ways = [*itertools.product((0, 1), [*neighbours, *(pair[::-1] for pair in neighbours)])]
+        # The edges of the last two axes may be just as many as the cells of two others.
+        may_be_edges = x.shape() + y.shape() == tuple(size + 1 for size in sizes[:-3:-1])
+        if may_be_edges and len(sizes) == 3 and layers & {sizes[0], sizes[0] + 1}:
+            ways = [(1, (2, 1)), *ways]
         for edges, axes in ways if is_free or x.names != y.names else ():
             if (is_free or edges) and all(
                 one.shape() == (sizes[axis] + edges,) and places[axis].role in (None, one.role)
@@ -96,7 +105,11 @@ def _by_size(x: Candidate, y: Candidate, places: list[Dimension]) -> Iterator[li
                 means = [
                     np.convolve(one.values(), [0.5, 0.5] if edges else 1, "valid") for one in (x, y)
                 ]
-                yield [one.along([axis], mean) for one, axis, mean in zip((x, y), axes, means)]
+                pair = [one.along([axis], mean) for one, axis, mean in zip((x, y), axes, means)]
+                for one, found in zip((x, y), pair):
+                    is_foreign = not (is_free or _EDGES.search(one.names[0]))
+                    found.is_guessed = is_foreign or (may_be_edges and not edges)
+                yield pair
     if is_free and x.shape() == y.shape():
         for run in *runs, *(one[::-1] for one in runs):
             if _fits(x, run, places):

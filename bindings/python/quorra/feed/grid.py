@@ -61,6 +61,7 @@ class Auxiliary:
     axes: list[int]
     values: Any
     in_degrees: bool | None  # or None, if it could be either
+    is_guessed: bool = False  # it may be another grid's, or belong to another axis
 
 
 class Grid:
@@ -73,6 +74,7 @@ class Grid:
         self.doubt = ""
         self._dimensions = dimensions
         self._wanted = wanted
+        self._may_turn_by_guess = False
         unlike = not wanted.in_degrees
         others = sorted(others, key=lambda one: one.in_degrees is unlike)
         self._adopt(others)
@@ -87,10 +89,12 @@ class Grid:
         studys = [size for size in wanted.grid if size > 1]
         if len(shape) == len(studys) and shape != studys:
             self.doubt = f"with its fastest axis first it is {shape}, and the study's grid {studys}"
+        if not (self.doubt or studys) and wanted.in_degrees is not None:
+            self._follow_mesh()
+        if not self.doubt and self._may_turn_by_guess:
+            self._check_guess()
         if self.doubt:
             self._axes, self._sorts = sorted(self._axes), False
-        elif not studys and wanted.in_degrees is not None:
-            self._follow_mesh()
 
     def turn(self, values: Any) -> Any:
         """Gives a row for each cell. The vectors' components, if any, are on the last axis."""
@@ -107,7 +111,7 @@ class Grid:
     def _turned(self, values: Any) -> Any:
         for axis, one in enumerate(self._dimensions):
             if self._sorts and one.role in ("x", "y", "z") and one.coordinates is not None:
-                values = values.take(np.argsort(one.coordinates), axis)
+                values = values.take(np.argsort(one.coordinates, kind="stable"), axis)
         return values.transpose(*self._axes, -1).reshape(self._wanted.cells, -1)
 
     def _spread(self, values: Any, axes: list[int]) -> Any:
@@ -123,11 +127,20 @@ class Grid:
             columns.append(self._spread(self._dimensions[axis].coordinates, [axis]))
         return self._turned(np.stack(columns, axis=-1)) if columns else None
 
+    def _is_in_order(self) -> bool:
+        ids = np.arange(self._wanted.cells).reshape(*self._shape(), 1)
+        return np.array_equal(self._turned(ids), ids.reshape(-1, 1))
+
+    def _check_guess(self) -> None:
+        """Guessed coordinates turn an array only if the study's mesh agrees."""
+        centres = None if self._wanted.in_degrees is None else self.centres()
+        if not self._is_in_order() and (centres is None or self._wanted.misfit(centres)):
+            self.doubt = "the x and y that would turn it may be its edges, or another grid's"
+
     def _follow_mesh(self) -> None:
         """A mesh that is read from a file may have its cells just as the array has them."""
         choices = (self._axes, True), (sorted(self._axes), False)
-        ids = np.arange(self._wanted.cells).reshape(*self._shape(), 1)
-        if np.array_equal(self._turned(ids), ids.reshape(-1, 1)):
+        if self._is_in_order():
             return
         is_checked = not self._wanted.any_mesh and self.centres() is not None
         for self._axes, self._sorts in choices:
@@ -188,6 +201,7 @@ class Grid:
             # An x alone may be a chainage along a river's branches, which is no reason to sort.
             may_fall = other.role == "y" or self._wanted.in_degrees is not None
             if is_free and (is_grid or (steps > 0).all() or (may_fall and (steps < 0).all())):
+                self._may_turn_by_guess |= other.is_guessed and not (one.role and (steps > 0).all())
                 one.role, one.coordinates = other.role, line
                 one.is_comparable = self._is_comparable(other)
 
@@ -204,6 +218,9 @@ class Grid:
             elif any(one is other for other in unplaced) and not _are_indices(one.coordinates):
                 if len(unplaced) > 1 or (np.diff(one.coordinates) <= 0).any():
                     self.doubt = f"nothing says which axis its coordinate '{one.name}' is"
+            elif one.role in ("x", "y", "z") and (np.diff(one.coordinates) < 0).any():
+                if len(np.unique(one.coordinates)) < one.size:
+                    self.doubt = f"its coordinate along {one.role} has a value twice"
 
     def _points_in(self, others: list[Auxiliary]) -> list[Any] | None:
         """The x and y of each cell of a curved or unstructured mesh, in the array's own shape."""

@@ -94,11 +94,17 @@ def _owned_rows(whole: Any, piece: Any, extent: str, place: int) -> tuple[Any, A
     shape, sizes, spans = (
         np.maximum(one + extra, 1) for one in (end - origin, last - first, high - low)
     )
-    at = np.indices(sizes[::-1]).reshape(3, -1)[::-1].T + first
-    own = ((at >= low) & (at < low + spans) & (at >= origin) & (at < origin + shape)).all(axis=1)
-    if (ghosts := _array(piece, place, GHOSTS)) is not None:
-        own &= ghosts & _DUPLICATE == 0
-    return np.flatnonzero(own), np.ravel_multi_index(tuple((at[own] - origin).T[::-1]), shape[::-1])
+    starts = np.max([first, low, origin], axis=0)
+    stops = np.min([first + sizes, low + spans, origin + shape], axis=0)
+
+    def rows_in(corner: Any, size: Any) -> Any:
+        x, y, z = map(np.arange, starts - corner, stops - corner)
+        return ((z[:, None, None] * size[1] + y[:, None]) * size[0] + x).ravel()
+
+    rows, at = rows_in(first, sizes), rows_in(origin, shape)
+    ghosts = _array(piece, place, GHOSTS)
+    own = slice(None) if ghosts is None else ghosts[rows] & _DUPLICATE == 0
+    return rows[own], at[own]
 
 
 def _masked(data: Any, place: int, name: str) -> Any:
@@ -237,10 +243,12 @@ class Vtk(Output):
                 rows, at = _owned_rows(self._data, piece, extent, place)
                 found.append(its_own[rows])
                 places.append(at)
-        ids = np.concatenate(places or [[]])
-        if lacking := len(_array(self._data, place, wanted.name)) - len(np.unique(ids)):
+        ids = np.concatenate(places or [np.arange(0)])
+        rows = np.full(len(_array(self._data, place, wanted.name)), -1)
+        rows[ids] = np.arange(len(ids))
+        if lacking := np.count_nonzero(rows < 0):
             raise BadInput(
                 f"no piece of {self.path} owns {lacking} of the values of '{wanted.name}'."
             )
         values = np.ma.concatenate(found)
-        return values[self.rows_by_id(ids, wanted, values)]
+        return values[rows if len(rows) == len(ids) else self.rows_by_id(ids, wanted, values)]

@@ -19,6 +19,10 @@ import numpy as np
 GHOSTS = "vtkGhostType"
 # Fortran writes 1e-100 as 1.0-100, and may write D for E.
 _FORTRAN_EXPONENT = re.compile(rb"(\.\d+)(?:[dD]|(?=[-+][1-3]\d\d[-\s<]))(?=[-+]?\d+[-\s<])")
+# Only as a word of its own, or joined to the number before by its sign: a name may end in Inf.
+_INFINITY = re.compile(
+    rb"(?:\+(?<=[\s>]\+)Inf|Inf(?:(?<=[\s>]Inf)|(?<=[\s>\dfyN]-Inf)))(?:inity)?(?=[-\s<])"
+)
 _TAG = re.compile(
     r"<(VTKFile|Piece|/?(?:CellData|PointData|Points|Coordinates)|DataArray|Array)\b([^>]*)>([^<]*)"
 )
@@ -72,7 +76,7 @@ def text_of(path: Path) -> tuple[bytes, bytes]:
 def with_plain_numbers(text: bytes) -> bytes:
     if re.search(rb"-(?<=\d-)|\+(?<=\d\+)|D(?<=\dD)|d(?<=\dd)", text):  # which is far quicker
         text = _FORTRAN_EXPONENT.sub(rb"\1E", text)
-    return re.sub(rb"\+?Inf(inity)?(?=[-\s<])", b"inf", text) if b"Inf" in text else text
+    return _INFINITY.sub(b"inf", text) if b"Inf" in text else text
 
 
 def _sizes(piece: dict[str, str]) -> dict[str, int]:
