@@ -108,6 +108,18 @@ def test_delete_without_a_command_spares_the_steps_that_were_left_out(
     assert 0 in counted_runs(one_step) and all_steps.exists()
 
 
+@pytest.mark.parametrize("peak", ["out.h5", "./out.h5"])
+def test_delete_spares_a_file_of_which_any_field_left_steps_out(
+    make_cluster: MakeCluster, peak: str
+) -> None:
+    cluster = make_cluster(KEPT | {"steps": 1, "fields": {"depth": {}, "peak": {}}}).up()
+    with h5py.File(all_steps := folder_of(cluster, 0) / "out.h5", "w") as file:
+        file["depth"], file["peak"] = TRUE, TRUE.max(axis=0)
+    done = feed(cluster, 0, "--field=depth=out.h5@last", f"--field=peak={peak}", "--delete")
+    assert counted_runs(cluster) == [0], done.stderr
+    assert all_steps.exists()
+
+
 @pytest.mark.parametrize("name, numbers", [("flood2d-", (1, 2, 3)), ("case1.", (9, 10, 11))])
 def test_steps_keep_their_order_whatever_precedes_their_numbers(
     make_cluster: MakeCluster, name: str, numbers: tuple[int, ...]
@@ -669,12 +681,71 @@ def test_a_name_that_all_the_launched_runs_have_is_no_runs_own(
         assert_right_or_refused(cluster, run, np.full((3, 20), run))
 
 
+@pytest.mark.ordinary
+@pytest.mark.parametrize("by_hand", [False, True])
+def test_a_temporary_folder_is_a_runs_own_though_a_copy_has_changed_its_mode(
+    make_cluster: MakeCluster, by_hand: bool
+) -> None:
+    runs = {"count": 2, "concurrency": 2, "max_attempts": 1, "command": ["sh", "one.sh"]}
+    cluster = make_cluster(KEPT | {"runs": runs})
+    cluster.environment["QUORRA_PYTHON"] = sys.executable
+    (case := cluster.home / "case").mkdir()
+    case.chmod(0o755)
+    (case / "writer.py").write_text(WRITER)
+    (cluster.home / "one.sh").write_text(
+        f"at=$(mktemp -d); trap 'rm -r $at' EXIT; cp -a {case}/. $at\n"
+        f"{sys.executable} $at/writer.py $at/out.h5 $QUORRA_RUN\n"
+        f"{QUORRA} feed --field depth=$at/out.h5\n"
+    )
+    cluster.up()
+    loop = "for run in 0 1; do QUORRA_RUN=$run sh one.sh; done"
+    done = run_script(cluster, loop) if by_hand else cluster.run(check=False)
+    assert len(counted_runs(cluster)) == 2, done.stderr
+
+
+FORKING_POOL = """
+import multiprocessing, os, subprocess, sys
+def one(run):
+    feed = [sys.argv[1], "feed", "--field", f"depth={sys.argv[2 + run]}/out.h5"]
+    subprocess.run(feed, env=os.environ | {"QUORRA_RUN": str(run)})
+multiprocessing.get_context("fork").Pool(2).map(one, range(2))
+"""
+
+
+@pytest.mark.ordinary
+@pytest.mark.parametrize("folders, counts", [("run_0 run_1", True), ("model_0 model_0", False)])
+def test_a_pools_command_may_list_the_runs_own_folders(
+    make_cluster: MakeCluster, folders: str, counts: bool
+) -> None:
+    cluster = make_cluster(KEPT).up()
+    (cluster.home / "pool.py").write_text(FORKING_POOL)
+    paths = [f"results/{one}" for one in folders.split()]
+    script = f"""
+        mkdir -p {" ".join(paths)}; solve 0 {paths[0]}/out.h5; solve 1 {paths[1]}/out.h5
+        {sys.executable} pool.py {QUORRA} {" ".join(paths)}
+    """
+    done = run_script(cluster, script)
+    assert len(counted_runs(cluster)) == 2 * counts, done.stderr
+
+
+def test_a_file_that_two_runs_have_tried_to_send_stays_refused(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster, file = make_cluster(KEPT).up(), tmp_path / "flow_0000.h5"
+    subprocess.run([sys.executable, "-c", WRITER, file, "1"], check=True)
+    feed(cluster, 1, f"--field=depth={file}")
+    for _ in range(2):
+        assert "another run has tried" in feed(cluster, 0, f"--field=depth={file}").stderr
+    assert counted_runs(cluster) == []
+
+
+@pytest.mark.parametrize("start", ["", "exec"])
 def test_a_templates_old_output_does_not_complete_a_run_that_stopped_early(
-    make_cluster: MakeCluster,
+    make_cluster: MakeCluster, start: str
 ) -> None:
     """Run 0 replaces all but the initial state, one with what it had. Run 1 lacks the last step."""
     solver = "sleep 2; cp made/out-1.vtu case; [ {run} = 1 ] || cp made/out-2.vtu case"
-    line = f"{solver}; {QUORRA} feed --field 'depth=case/out-*.vtu:H'"
+    line = f"{solver}; {start} {QUORRA} feed --field 'depth=case/out-*.vtu:H'"
     runs = {"count": 2, "max_attempts": 1, "templates": ["case"], "command": ["sh", "-c", line]}
     cluster = make_cluster(KEPT | {"runs": runs})
     cluster.environment["QUORRA_PYTHON"] = sys.executable

@@ -8,6 +8,7 @@ import os
 import signal
 import sys
 import time
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -248,6 +249,20 @@ def _sharing(job: dict[str, Any]) -> Sharing:
     return Sharing(job.get("launch")) if job["command"] else Provenance(job)
 
 
+def _spare_unsent(sources: dict[Series, list[Source]]) -> None:
+    """Keeps each file in which an array has a step that no field took, whichever pattern has it."""
+    whole: set[tuple[Path, str]] = set()
+    partly: set[tuple[Path, str]] = set()
+    for one in (one for its_own in sources.values() for one in its_own):
+        for path in {*one.taken, *one.left_out}:
+            found = partly if path in one.left_out else whole
+            found.update((path.resolve(), name) for name in one.arrays)
+    sent = {path for path, _ in whole} - {path for path, _ in partly - whole}
+    unsent = {file for series in sources for file in series.files_but(sent)}
+    for series in sources:
+        series.spare(unsent)
+
+
 def _feed(job: dict[str, Any], sender: Sender) -> None:
     all_sources = _read_sources(job)
     since = time_on_disk() if job["command"] else 0
@@ -285,9 +300,9 @@ def _feed(job: dict[str, Any], sender: Sender) -> None:
     sharing.note_sent()
     sender.finish(all_sources)
     # Files that were there already may be the only copy of a run, so they stay until it counts.
-    for series, its_own in sources.items():
-        if not job["command"]:
-            series.spare_all_but({path for one in its_own for path in {*one.taken} - one.left_out})
+    if job["delete"] and not job["command"]:
+        _spare_unsent(sources)
+    for series in sources:
         try:
             series.delete_spent()
         except (BadInput, OSError) as error:

@@ -21,7 +21,11 @@ from quorra.feed.processes import Process, ancestors, readers_of, relatives, wor
 from quorra.feed.sharing import Sharing, machine_and_device, names_run, time_on_disk
 
 _JOB_IDS = "SLURM_JOB_ID", "JOB_ID", "PBS_JOBID", "LSB_JOBID", "OAR_JOB_ID"
-_MADE_BY_MKTEMP = r"tmp\.[A-Za-z0-9]{10}|tmp[a-z0-9_]{8}"
+# The names that each way of making a temporary folder gives by default.
+_TEMPORARY_NAMES = {
+    "mktemp": r"tmp\.[A-Za-z0-9]{10}",
+    "mkdtemp|TemporaryDirectory": "tmp[a-z0-9_]{8}",
+}
 _LEAST_TELLING_PID = 1000  # a lower number may well be in a path by chance
 _SERVERS = "quorra", "etcd"
 _LONGEST_SCRIPT = 2**18
@@ -91,6 +95,14 @@ def _text_of_script(file: Path) -> str:
     return ""
 
 
+def _without_lists(paths: set[Path]) -> set[Path]:
+    """Paths that differ only in their numbers are taken for the runs' own, but for their folder."""
+    alike: dict[str, list[Path]] = {}
+    for path in paths:
+        alike.setdefault(re.sub(r"\d[\d.]*", "0", str(path)), []).append(path)
+    return {Path(os.path.commonpath(some)) for some in alike.values()}
+
+
 class Provenance(Sharing):
     """For a feed without a command, which has no lock to show that its solver wrote alone."""
 
@@ -117,7 +129,8 @@ class Provenance(Sharing):
                     "--. If you know that no other run can have written it, give --own-files."
                 )
         except BadInput:
-            _leave(self._refusal_of(real), self._id)
+            # A run's own refusal must not hide another's from its next attempt.
+            _leave(self._refusal_of(real), "several" if self._was_refused(real) else self._id)
             raise
 
     def check_is_new(self, file: Path) -> None:
@@ -145,7 +158,8 @@ class Provenance(Sharing):
 
     def _is_written_by_script(self, file: Path) -> bool:
         """By their ages, since the disk may have a clock of its own."""
-        began = min((one.began for one in self._ancestors if one.run == self._id), default=None)
+        script = Process(os.getpid()), *self._ancestors  # a shell may exec its last command
+        began = min((one.began for one in script if one.run == self._id), default=None)
         age = time_on_disk() - (written := file.stat().st_mtime) + written.is_integer()
         return began is not None and age + _TICK_S < time.clock_gettime(time.CLOCK_BOOTTIME) - began
 
@@ -161,14 +175,16 @@ class Provenance(Sharing):
         above = os.path.commonpath([file.parent, self._study_dir])
         names = self.unspelt(file.relative_to(above))
         telling = self._telling_part(file, names, wildcards)
-        is_named = names_run(telling, int(self._id), self._values) and not self._was_refused(file)
+        seems_named = names_run(telling, int(self._id), self._values)
+        is_named = seems_named and not self._was_refused(file)
         if not (is_named and names_run(telling.parent / "-", int(self._id), self._values)):
             self._sent.setdefault(file.parent, []).append(version)
         if is_named:
             return ""
         if self._launch and file.stat().st_ctime < self._began:
             return "it was written before this attempt began"
-        return self._why_shared(file, names)
+        why = self._why_shared(file, names)
+        return "another run has tried to send it too" if why and seems_named else why
 
     def _telling_part(self, file: Path, names: Path, wildcards: dict[str, str]) -> Path:
         """Those of `names` that are not known to be in another run's path too."""
@@ -202,8 +218,9 @@ class Provenance(Sharing):
             if other.run not in (None, self._id) and self._is_in_study(other):
                 settings |= other.settings()
                 paths |= other.paths_in_command()
-            elif other.run is None and self._is_driver(ancestor):
-                paths |= other.paths_in_command()
+            elif other.run is None and ancestor and self._is_driver(ancestor):
+                told, is_fork = other.paths_in_command(), other.command == ancestor.command
+                paths |= _without_lists(told) if is_fork else told
         paths |= {Path(os.path.realpath(one)) for one in settings if one.startswith("/")}
         return {at for path in paths for at in (path, *path.parents)}
 
@@ -247,23 +264,36 @@ class Provenance(Sharing):
         return False
 
     @functools.cached_property
-    def _temporary_names(self) -> re.Pattern[str]:
-        """Those that mktemp gives by default, and for the templates in this run's scripts."""
-        texts, shapes = [], [_MADE_BY_MKTEMP]
+    def _script_text(self) -> str:
+        texts = []
         for script in [*self._script(), *self._ancestors[1:2]]:
             texts.append(" ".join(script.command))
             texts += map(_text_of_script, script.paths_in_command())
-        for line in re.findall(r"mktemp.*", "\n".join(texts)):
+        return "\n".join(texts)
+
+    @functools.cached_property
+    def _shapes_made(self) -> list[str]:
+        """Of the temporary names that this run's scripts ask for."""
+        text = self._script_text
+        shapes = [shape for way, shape in _TEMPORARY_NAMES.items() if re.search(way, text)]
+        for line in re.findall(r"mktemp.*", text):
             for before, random, after in re.findall(r"""([^\s/"'=]*?)(X{3,})([\w.-]*)""", line):
                 fixed = [re.escape(one) for one in re.split(r"\$\{\w+\}|\$\w+|\$\$", before)]
                 shapes.append(f"{'.*'.join(fixed)}[A-Za-z0-9]{{{len(random)}}}{re.escape(after)}")
-        return re.compile("|".join(shapes))
+        return shapes
+
+    @functools.cached_property
+    def _temporary_names(self) -> re.Pattern[str]:
+        return re.compile("|".join([*_TEMPORARY_NAMES.values(), *self._shapes_made]))
 
     def _is_shared_temporary(self, path: Path) -> bool:
         """It has the name that mktemp gives, but was not made by that for this run alone."""
         if not self._temporary_names.fullmatch(path.name):
             return False
-        if path.stat().st_mode & 0o077 or path in self._common_paths:
+        # Such a folder is made private, but `cp -a case/. $folder` gives it the case's mode.
+        is_asked_for = any(re.fullmatch(shape, path.name) for shape in self._shapes_made)
+        is_random = is_asked_for and path.name not in self._script_text
+        if (path.stat().st_mode & 0o077 and not is_random) or path in self._common_paths:
             return True
         if not self._launch:
             return False
@@ -274,7 +304,8 @@ class Provenance(Sharing):
 
     def _why_shared(self, file: Path, names: Path) -> str:
         folder, numbers = file.parent, set(re.findall(r"\d+", str(names)))
-        pids = {str(one.pid) for one in self._script() if one.pid >= _LEAST_TELLING_PID}
+        own = os.getpid(), *(one.pid for one in self._script())
+        pids = {str(pid) for pid in own if pid >= _LEAST_TELLING_PID}
         made = [
             at
             for at in (file, *file.parents)

@@ -152,10 +152,13 @@ class Series:
             for file in self._sent_from[path] - {path} or {path}:
                 self._sharing.check_is_new(file)
 
-    def spare_all_but(self, sent: Collection[Path]) -> None:
-        """Keeps the other files of the series from being deleted, and those with their values."""
-        for path in self._sent_from.keys() - sent:
-            self._spent -= self._sent_from[path]
+    def files_but(self, sent: Collection[Path]) -> set[Path]:
+        """The real paths of its other files, and of those with their values."""
+        others = (files for path, files in self._sent_from.items() if path.resolve() not in sent)
+        return {file.resolve() for files in others for file in files}
+
+    def spare(self, real_paths: Collection[Path]) -> None:
+        self._spent = {file for file in self._spent if file.resolve() not in real_paths}
 
     def delete_spent(self, others: Collection[Series] = ()) -> None:
         """Deletes what has been sent, unless one of `others` has yet to read it."""
