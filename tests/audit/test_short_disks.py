@@ -247,10 +247,10 @@ def test_a_new_leader_shows_maps_though_no_rank_can_write_its_ledger(make_faulty
     play(study, range(3))
     time.sleep(3)  # until the ledger is quiet
     with faults.during("write", EDQUOT, "quorra", "/marks"):
-        for others in ([], ["etcd-0"]):
+        for with_etcd in (False, True):
             status = study.status()
             term = status["term"]
-            for name in (*others, status["leader"]):
+            for name in ["etcd-0", status["leader"]] if with_etcd else [status["leader"]]:
                 for pid in study.processes(name):
                     send_signal(pid, signal.SIGKILL)
 
