@@ -6,7 +6,7 @@
 
 **Cause.** GDAL trusts `NAME.tif.ovr`, however old.
 
-**Fix.** An export renames that file to `NAME.tif.ovr.old`.
+**Fix.** An export renames that file to `NAME.tif.ovr.old`, and likewise an ERDAS `NAME.aux`.
 
 **Cost.** None.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Each was checked against the published ledger, which had neither yet.
 
-**Fix.** A drain is checked again once it is published, and taken back if too few ranks stay. Other nodes are counted again as they are retired, one command at a time.
+**Fix.** A drain is checked again once it is published, and taken back if too few ranks stay. Other nodes are counted again as they are retired, one command at a time. A host that has joined again meanwhile is not retired.
 
 **Cost.** Both may be refused.
 

@@ -199,7 +199,8 @@ def test_a_batch_job_that_is_killed_is_drained_by_the_host_that_stays(site):
     assert n01.manifest() == [0, 1]
 
 
-def test_a_batch_job_that_is_killed_as_it_drains_comes_back_with_its_ranks(site, faults):
+@pytest.mark.parametrize("at", [".duty", "coordinator-n02-0.duty"])
+def test_a_batch_job_that_is_killed_as_it_drains_comes_back_with_its_ranks(site, faults, at):
     site.environment |= faults.environment
     n01, n02 = site.add("n01", "n02")
     n01.must("up", site.file, "--host", "n01")
@@ -207,7 +208,7 @@ def test_a_batch_job_that_is_killed_as_it_drains_comes_back_with_its_ranks(site,
     wait_until(lambda: len(n01.nodes("rank")) == 4, "its ranks")
     assert n01.is_replicated()
 
-    with faults.during("rename", HOLD, "quorra_drain", ".duty"):  # before it retires anything
+    with faults.during("rename", HOLD, "quorra_drain", at):
         os.kill(only_child(job), signal.SIGTERM)
         wait_until(faults.struck, "its drain")
         assert stop_drain(job)

@@ -422,8 +422,13 @@ def restored_with_copies_everywhere(site):
     return n01, *others
 
 
-def test_a_rank_that_was_borrowed_with_a_copy_of_its_folder_keeps_that(site):
+@pytest.mark.parametrize("also", ["nothing", "forced", "stamps lost"])
+def test_a_rank_that_was_borrowed_with_a_copy_of_its_folder_keeps_that(site, also):
     n01, *others = restored_with_copies_everywhere(site)
+    if also == "forced":
+        n01.must("restore", "--force")
+    for machine in others if also == "stamps lost" else ():
+        machine.shell(f"rm {site.local}/data/*/*/stamp")
     counted = goes_on_alone_and_they_boot(site, n01, others, [2, 3])
     assert n01.manifest() == [0, 1, *counted]
 

@@ -265,6 +265,7 @@ def test_of_two_directories_that_name_one_data_dir_only_one_can_use_it(make_clus
 def test_a_backup_that_is_written_over_the_study_is_known_for_one(make_cluster, how):
     cluster = stopped_after(make_cluster(synthetic_study(RUNS)), [0])
     assert len(list(cluster.dir.glob("witness/coordinator-?"))) == 2  # or a later one would stay
+    assert len(list(cluster.dir.glob("witness/coordinator-?.twin"))) == 2
     copy(cluster.dir, cluster.home / "backup")
     secret = stopped_after(cluster, [1]).secret
     copy(cluster.home / "backup", cluster.dir, how)

@@ -75,7 +75,8 @@ def test_a_node_drained_by_name_is_no_longer_needed(make_cluster, role):
     assert check_live(other, ENDLESS) == []
 
 
-def test_drains_at_the_same_time_leave_enough_ranks(make_cluster):
+@pytest.mark.parametrize("trial", range(4))  # they meet about every other time
+def test_drains_at_the_same_time_leave_enough_ranks(make_cluster, trial):
     cluster = make_cluster({"server": {"ranks": 3, "replicas": 2}}).up()
     cluster.wait_until_healthy()
     with cluster.paused("etcd-0"):  # which lines them up, as any failover would

@@ -194,7 +194,8 @@ def test_a_dataset_keeps_its_epoch_when_ranks_join(
     assert np.array_equal(maps.depth_max.values.ravel(), values[:150].max(axis=0))
 
 
-def test_an_earlier_exports_pyramids_are_not_shown(make_cluster: MakeCluster) -> None:
+@pytest.mark.parametrize("erdas", ["NO", "YES"])
+def test_an_earlier_exports_pyramids_are_not_shown(make_cluster: MakeCluster, erdas: str) -> None:
     study = {"cells": 4096, "steps": 1, "mesh": {"shape": [64, 64]}, **ONE_RANK}
     cluster = make_cluster(study).up()
     tiff, small = cluster.home / "flood.tif", cluster.home / "small.raw"
@@ -203,7 +204,9 @@ def test_an_earlier_exports_pyramids_are_not_shown(make_cluster: MakeCluster) ->
             attempt.send("depth", 0, np.full(4096, run + 1.0))
         cluster.quorra("export", tiff, "--percentile", 99)
         if run == 0:  # as ArcGIS and QGIS build them
-            subprocess.check_call(["gdaladdo", "-q", "-ro", tiff, "2"])
+            subprocess.check_call(
+                ["gdaladdo", "-q", "-ro", "--config", "USE_RRD", erdas, tiff, "2"]
+            )
     zoomed_out = ["-q", "-of", "ENVI", "-b", "1", "-outsize", "50%", "50%"]
     subprocess.check_call(["gdal_translate", *zoomed_out, tiff, small])
     assert np.fromfile(small, "f4")[0] == 2

@@ -78,8 +78,21 @@ class Draft {
 
 // A GIS would go on showing them, from the file that is about to be replaced.
 void set_pyramids_aside(const fs::path& tiff) {
-  const fs::path pyramids = tiff.string() + ".ovr";
-  if (is_there(pyramids)) fs::rename(reach_name(pyramids), reach_name(pyramids.string() + ".old"));
+  const auto is_erdas = [](const fs::path& file) {  // TeX's files have the same ending
+    constexpr std::string_view kTag = "EHFA_HEADER_TAG";
+    const Descriptor opened(open_file(file.c_str(), O_RDONLY | O_NONBLOCK));
+    std::string tag(kTag.size(), ' ');
+    return ::read(opened.get(), tag.data(), tag.size()) > 0 && tag == kTag;
+  };
+  for (const fs::path& file : {fs::path(tiff) += ".ovr", fs::path(tiff) += ".aux",
+                               fs::path(tiff).replace_extension(".aux")}) {
+    if (file.extension() == ".aux" ? !is_erdas(file) : !is_there(file)) continue;
+    std::error_code error;
+    fs::rename(reach_name(file), reach_name(file.string() + ".old"), error);
+    if (error)
+      fmt::print(stderr, "warning: {} is out of date, and cannot be moved: {}.\n", file.string(),
+                 error.message());
+  }
 }
 
 struct Format {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <ctime>
 #include <sstream>
 
 #include "coordinator/log/rivals.h"
@@ -100,8 +101,12 @@ void renew_stamp(cluster::Roster& roster, const cluster::NodeSpec& rank, Occasio
       1 + std::max(before.starts, recorded == cluster::Roster::kAnyStarts ? 0 : recorded);
   const bool is_same_folder = before.file.has_numbers_of(study::Folder::at(folder / kStampName)) &&
                               Stamp::folder_of(before.starts) == Stamp::folder_of(starts - 1);
-  if (occasion == Occasion::kStart && !is_same_folder)
-    starts += Stamp::kStartsPerFolder - starts % Stamp::kStartsPerFolder;
+  if (occasion == Occasion::kStart &&
+      (!is_same_folder || recorded == cluster::Roster::kAnyStarts)) {
+    // By the clock too, since a forced restore forgets how far other folders have got.
+    starts = Stamp::kStartsPerFolder *
+             std::max<uint64_t>(Stamp::folder_of(starts) + 1, std::time(nullptr));
+  }
   // The roster first, so that no backup has a stamp that is ahead of it.
   roster.set_starts(rank.name, starts);
   if (directory.is_replaced()) return;

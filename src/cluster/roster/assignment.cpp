@@ -277,13 +277,17 @@ void give_back_nodes(Roster& roster, const std::string& host, const FindsData& f
   });
   std::ranges::stable_sort(borrowed, {}, &NodeSpec::role);  // so that supervisors come last
   for (NodeSpec& spec : borrowed) {
+    const bool is_elsewhere =
+        may_lack_data(spec) &&
+        (!sees_its_data(roster, spec) ||
+         (has_changed_folder(spec) && !study::stamp_in(roster.data_dir(spec))));
     const Home home = std::exchange(spec.home, std::nullopt).value();
     if (spec.role == Role::kSupervisor) {
       const std::vector<NodeSpec> left = nodes_on(roster, {spec.host_config.host});
       if (std::ranges::any_of(left, [](const NodeSpec& node) { return node.home.has_value(); }))
         continue;
       if (left.empty()) spec.state = NodeSpec::State::kRetired;
-    } else if (may_lack_data(spec) && !sees_its_data(roster, spec)) {
+    } else if (is_elsewhere) {
       // The borrower has used a copy of its folder, which alone has what was counted since.
       if (spec.state == NodeSpec::State::kActive)
         add_node(roster, Role::kRank, home.host_config, true);

@@ -11,7 +11,7 @@ namespace quorra::study {
 constexpr char kStampName[] = "stamp";
 
 struct Stamp {
-  // The count leaps to the next multiple of this when the rank starts in another folder than
+  // The count leaps to a later multiple of this when the rank starts in another folder than
   // before, be it empty or a copy. Those that it has left are then known for that.
   static constexpr uint64_t kStartsPerFolder = 1 << 20;
 

@@ -133,8 +133,14 @@ def study_goes_on(history: History) -> Iterator[str]:
             yield f"run {run['run']} was begun, and is {run['state']} in the end"
 
 
-def _shown(answer: Event) -> list[object]:
-    return [answer.get(key) for key in ("epoch", "manifest", "field", "step", "cells", "values")]
+def _is_repeated(answer: Event, history: History) -> bool:
+    """The leader keeps an answer for 3 s after its last use, and needs no copy to give it again."""
+    keys = "epoch", "manifest", "field", "step", "cells", "values"
+    return any(
+        answer["asked"] - 4 < earlier["at"] < answer["asked"]
+        and all(earlier.get(key) == answer.get(key) for key in keys)
+        for earlier in history["answer"]
+    )
 
 
 def refuses_without_copies(history: History) -> Iterator[str]:
@@ -143,11 +149,11 @@ def refuses_without_copies(history: History) -> Iterator[str]:
         began, ended = outage["began"], outage["at"]
         if (history.first_acknowledgment_begun_after(began) or ended) < ended:
             yield "a run was acknowledged while shards had no copy"
-        # The leader keeps an answer for 3 s, and needs no copy to give the same again.
-        known = [_shown(answer) for answer in history["answer"] if began - 4 < answer["at"] < began]
         for answer in history["answer"]:
-            of_cells = "cells" in answer and answer["runs"] and _shown(answer) not in known
+            of_cells = "cells" in answer and answer["runs"]
             if of_cells and began < answer["asked"] < answer["at"] < ended:
+                if _is_repeated(answer, history):
+                    continue
                 yield f"a map of epoch {answer['epoch']} was shown while shards had no copy"
         text = outage["explanation"]
         if not re.search(r"shards? \d", text) or not any(d in text for d in outage["directories"]):
