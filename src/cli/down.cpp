@@ -69,9 +69,10 @@ int down(const std::string& path, const std::string& host) {
   const study::StudyDirectory directory = open_original(path);
   study::check_owner(path);
   if (!host.empty()) return stop_host(directory, host);
-  const Unreached unreached = find_unreached(directory);
+  Unreached unreached = find_unreached(directory);
   cluster::stop_processes(cluster::Roster(directory), {cluster::Roster::kRunLock});
-  if (const std::set<std::string> left = bring_down(directory); !left.empty()) {
+  const auto on_heard = [&](const std::string& heard) { unreached.hosts.erase(heard); };
+  if (const auto left = bring_down(directory, Jobs::kEnded, on_heard); !left.empty()) {
     fmt::print(stderr,
                "error: {} may still be running on {}, which did not answer. It is stopped "
                "everywhere else.\n  Unless those machines are off, give this command there too "

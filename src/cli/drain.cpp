@@ -300,7 +300,10 @@ int drain(const std::string& path, const std::vector<std::string>& names, Decide
   take_turn(directory.path(), [&] {
     roster.refresh();  // another drain may have counted on these nodes meanwhile
     if (named_nodes(roster, names).size() != named.size()) {
-      throw UserError(fmt::format("{} was given further nodes while it was being drained.\n  It stays in the study. If it is to leave, give this command again.", fmt::join(names, ", ")));
+      throw UserError(
+          fmt::format("{} was given further nodes while it was being drained.\n  It stays in the "
+                      "study. If it is to leave, give this command again.",
+                      fmt::join(names, ", ")));
     }
     check_enough_remain(roster, server, leaving, 0,
                         "Any ranks have been drained, but no other node.");

@@ -145,7 +145,7 @@ bool may_be_running(const study::StudyDirectory& directory, const std::string& h
   return found.running.contains(host) || found.silent.contains(host);
 }
 
-std::set<std::string> bring_down(const study::StudyDirectory& directory, Jobs jobs) {
+std::set<std::string> bring_down(const study::StudyDirectory& directory, Jobs jobs, const std::function<void(const std::string& host)>& on_heard) {
   cluster::Roster roster(directory);
   if (jobs == Jobs::kEnded) stop_launching(directory, roster);
   // Asked first, so that the order is newer than any start that they know of.
@@ -173,7 +173,9 @@ std::set<std::string> bring_down(const study::StudyDirectory& directory, Jobs jo
     // One that has been heard is only slow.
     const bool stopping =
         std::ranges::any_of(left, [&](auto& host) { return heard.contains(host); });
-    if (!stopping || Clock::now() > deadline) return left;
+    if (stopping && Clock::now() < deadline) continue;
+    if (on_heard) std::ranges::for_each(heard, on_heard);
+    return left;
   }
 }
 

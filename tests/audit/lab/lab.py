@@ -220,7 +220,9 @@ class Host:
         # Another fault may have cut its power, or have unmounted its disk from the machine's own.
         with contextlib.suppress(OSError), open(self.home / "filler", "ab") as file:
             if os.fstat(file.fileno()).st_dev == self.lab.home.stat().st_dev:
-                return self.lab.say(f"{self.home} has no disk of its own just now, so it was not filled")
+                return self.lab.say(
+                    f"{self.home} has no disk of its own just now, so it was not filled"
+                )
             piece = 1 << 28
             while piece >= 4096:
                 try:
