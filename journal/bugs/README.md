@@ -5,137 +5,195 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 [What the mends cost](what-the-mends-cost.md) is gathered in one place.
 
 - ["Fully replicated" did not look at etcd](fully-replicated-does-not-look-at-etcd.md)
-- [`-postProcess` made a steady OpenFOAM run that had crashed count](post-processing-counts-run-that-crashed.md)
-- [`@last` took an early step from a solver in the background](last-step-is-taken-from-solver-in-background.md)
-- [A `--data-dir` that was not UTF-8 was altered](data-dir-that-is-not-utf-8.md)
 - [A 95% confidence interval missed every time](default-design-breaks-confidence-intervals.md)
+- [A GeoTIFF showed an earlier export when zoomed out](old-pyramids-show-earlier-export.md)
+- [A NetCDF grid was fed upside down, and not checked](netcdf-grid-is-fed-upside-down.md)
+- [A SELAFIN frame that was written again counted with its old values](rewritten-selafin-frame-keeps-its-old-values.md)
+- [A Slurm study that could not start waited in silence](slurm-study-that-cannot-start-is-silent.md)
+- [A `--data-dir` that was not UTF-8 was altered](data-dir-that-is-not-utf-8.md)
+- [A `missing_value` of 1e20 counted as data](rounded-missing-value-counts-as-data.md)
+- [A backup was refused if it was put back into the ranks' old folders](backup-put-into-old-folders-is-refused.md)
+- [A bad sector in `roster/` or `witness/` kept a study from starting](bad-sector-in-small-file-stops-start.md)
+- [A bad sector in a lock's file kept a study from starting](bad-sector-in-lock-stops-start.md)
+- [A batch job that was killed stopped the study](killed-batch-job-stops-study.md)
 - [A bit that flipped on the network entered the maps](values-on-network-have-no-checksum.md)
 - [A checkpoint's range was not checked](checkpoints-range-is-not-checked.md)
+- [A command on a host that could not hear the others stopped them all](failed-start-stops-other-hosts.md)
 - [A coordinator accepted the study's secret over plain HTTP](secret-is-accepted-over-plain-http.md)
+- [A copy of a study that was opened to one group was open to another](copy-of-opened-study-is-open-to-another-group.md)
+- [A count that the servers had refused could not be lowered](refused-count-cannot-be-lowered.md)
+- [A damaged `maps.nc` was read as other numbers](damaged-maps-file-is-read-as-other-numbers.md)
+- [A damaged `origin` or `group` needed a person, and other damage went unnoticed](damaged-origin-or-group-needs-a-person.md)
 - [A damaged high-water mark stopped the study, and blamed the ranks](damaged-high-water-mark.md)
 - [A damaged item of the roster stopped the study, and the error blamed something else](damaged-small-file-is-not-named.md)
+- [A dead host could not be drained back to one rank](dead-host-cannot-be-drained-back-to-one-rank.md)
 - [A dead launcher's claim held the study for ever](dead-launchers-claim-is-held-for-ever.md)
+- [A destroyed spare kept its vote, and displaced a live rank](destroyed-spare-keeps-its-vote.md)
+- [A drain could leave every copy on one host](drain-leaves-every-copy-on-one-host.md)
+- [A drain down to one rank deleted the only sound copy](drain-keeps-the-damaged-copy.md)
+- [A drain from a cut-off host retired the others' servers](drain-from-cut-off-host-retires-others-servers.md)
 - [A drain that left too few live ranks waited for ever](drain-counts-dead-ranks.md)
 - [A fed solver that hung before its first file was never ended](fed-solver-that-hangs-early-is-never-ended.md)
+- [A feed without a command sent another run's file](feed-afterwards-sends-another-runs-file.md)
+- [A file of one step did not say which](a-file-of-one-step-does-not-say-which.md)
 - [A file that was cut short counted](file-that-is-cut-short-is-fed.md)
 - [A finished study on local disks could not be opened](finished-study-on-local-disks-cannot-be-opened.md)
+- [A frozen etcd could write in its successor's files](frozen-etcd-writes-in-successors-files.md)
 - [A full disk is blamed on etcd](full-disk-is-blamed-on-etcd.md)
 - [A grid's pieces with halos were refused](grids-pieces-with-halos-are-refused.md)
 - [A host from before the study grew took the whole study back](host-from-before-study-grew-takes-it-back.md)
+- [A host that could not look was taken to lack the data](host-that-could-not-look-is-taken-to-lack-data.md)
+- [A host that had missed an edit put the old table back, and relabelled counted runs](host-that-missed-an-edit-relabels-counted-runs.md)
 - [A host that solvers could not reach stalled every run](host-that-solvers-cannot-reach-stalls-runs.md)
 - [A host that was replaced while only cut off gave stale answers](replaced-host-gives-stale-answers.md)
+- [A host that went back to when it was alone served before it had listened](host-that-was-alone-serves-before-it-listens.md)
+- [A hung disk stopped every acknowledgment, and the status said that all was well](hung-disk-stops-runs-in-silence.md)
+- [A job that was killed in its drain returned with fewer ranks](job-killed-in-its-drain-returns-with-fewer-ranks.md)
+- [A job that was pre-empted while no launcher ran was blamed](job-struck-while-no-launcher-ran-is-blamed.md)
+- [A job went on draining into hosts that had left](job-drains-into-hosts-that-have-left.md)
 - [A join that was killed came back without its rank](killed-join-comes-back-without-its-rank.md)
 - [A killed `quorra run` left its solvers running if its lock had been deleted](jobs-outlive-run-whose-lock-was-deleted.md)
+- [A late shard could not leave holders that were wholly full](late-shard-cannot-leave-full-holders.md)
 - [A launcher of your own got altered parameters](outside-launcher-gets-altered-parameters.md)
 - [A leader that could not raise its mark was elected again at once](leader-with-failed-witness-is-elected-again.md)
 - [A leader that heard half of the voters never made way](leader-with-half-voters-never-yields.md)
 - [A leader whose host dropped full-size packets led for ever](leader-that-drops-full-packets-leads-for-ever.md)
 - [A ledger with large entries could be written, but not read](ledger-with-large-entries-cannot-be-read.md)
-- [A `missing_value` of 1e20 counted as data](rounded-missing-value-counts-as-data.md)
-- [A NetCDF grid was fed upside down, and not checked](netcdf-grid-is-fed-upside-down.md)
+- [A new leader showed no map if most ranks could not write](new-leader-shows-no-map-if-ranks-cannot-write.md)
 - [A new study deleted the user's files](new-study-deletes-users-files.md)
+- [A node whose lock had a bad sector was never restarted](bad-sector-in-lock-stops-restart.md)
+- [A path that all the runs shared passed for one run's own](shared-path-passes-for-a-runs-own.md)
 - [A pause on tight disks stops the study](pause-on-tight-disks-stops-study.md)
+- [A pinned epoch was lost when its former holder came back on another port](former-holder-on-a-new-port.md)
+- [A queued job's claim was taken over, and dead claims could hold every place](queued-jobs-claim-is-taken-over.md)
 - [A rank that began on a full disk has no reserve](rank-that-began-on-full-disk-has-no-reserve.md)
+- [A rank that had recovered was never taken back](recovered-rank-is-never-taken-back.md)
 - [A rank that is short of disk kills itself](rank-that-is-short-of-disk-kills-itself.md)
+- [A rank that missed a restore went unnoticed, if it had been killed or had lost its stamp](missed-restore-of-live-backup-goes-unnoticed.md)
+- [A rank that returned just after its stand-in had called never voted again](returning-rank-is-never-registered.md)
+- [A rank was borrowed with another folder, and given back without its runs](rank-is-borrowed-with-another-folder.md)
 - [A rank's own files used up its descriptors](ranks-files-use-up-its-descriptors.md)
+- [A reader after a power cut kept the hosts from booting](reader-after-power-cut-keeps-hosts-from-booting.md)
 - [A reader on the login node made the next job fail](reader-makes-next-job-fail.md)
+- [A refused extension at a count of `stop_at` restarted the launcher for ever](refused-extension-restarts-the-launcher.md)
 - [A relay passed for a host that was down](relay-passes-for-host-that-is-down.md)
 - [A request for no cells in JSON escaped the limit on memory](empty-selection-escapes-memory-limit.md)
 - [A restore that was killed at its last step could not be repeated](killed-restore-cannot-be-repeated.md)
 - [A restored copy took the data of an original that had been renamed](restored-copy-takes-renamed-originals-data.md)
+- [A restored copy took the data of an original that it could not find](copy-takes-data-of-original-it-cannot-find.md)
 - [A roster that could not be read for a moment stopped a host for good](unreadable-roster-is-taken-for-none.md)
+- [A run could be excused without limit](run-is-excused-without-limit.md)
 - [A run that killed its node was retried for ever](run-that-kills-its-node-is-retried-for-ever.md)
 - [A second `quorra run` on another host made healthy runs fail](second-quorra-run-fails-healthy-runs.md)
-- [A SELAFIN frame that was written again counted with its old values](rewritten-selafin-frame-keeps-its-old-values.md)
+- [A shard stayed out of reach if all its holders were shed at once](shard-whose-holders-are-all-shed-stays-put.md)
 - [A shared primary group was taken for a private one](shared-primary-group-is-taken-for-private.md)
+- [A signal handler on a later MPI rank could not abandon during finish](abandon-on-a-later-rank-during-finish.md)
 - [A signal handler that raised deadlocked the ranks](raising-signal-handler-deadlocks-ranks.md)
 - [A slab of over 4 GiB aborted its rank at every checkpoint](slab-of-over-4-gib-aborts-its-rank.md)
 - [A slab with no cells repeated its first thinning](slab-without-cells-repeats-first-thinning.md)
-- [A Slurm study that could not start waited in silence](slurm-study-that-cannot-start-is-silent.md)
+- [A small place with many steps took many times the plan](small-place-with-many-steps-outgrows-plan.md)
+- [A socket was still watched after libcurl had closed it](closed-socket-was-still-watched.md)
 - [A solver that exited with its attempt open could die of SIGSEGV](exit-with-open-attempt-crashes-solver.md)
 - [A sorted sweep took many times the planned memory](sorted-sweep-outgrows-the-plan.md)
 - [A spent quota kills every rank](spent-quota-kills-every-rank.md)
+- [A stalled link waited for a minute on kernels before Linux 6.15](stalled-link-waits-a-minute-on-older-kernels.md)
 - [A start gave up on a rank that was reading its disk](start-gives-up-on-rank-that-reads-slowly.md)
 - [A start that was refused had already changed the study](refused-start-changes-study.md)
+- [A start that was refused had already opened the study to a group](refused-start-opens-study-to-group.md)
+- [A start waited for ever for a disk that hung](start-waits-for-ever-for-hung-disk.md)
 - [A stop forgot the jobs that it could not cancel](stop-forgets-jobs-that-it-could-not-cancel.md)
 - [A stopped study's dataset mixed two epochs](stopped-studys-dataset-mixes-two-epochs.md)
+- [A stranger at the path that a study had left could keep it from starting](stranger-takes-path-that-study-has-left.md)
 - [A stranger could take a live node's port on the host's other address](hosts-other-address-is-left-free.md)
 - [A stranger could take over a link, and run commands as the study's owner](relay-takes-over-authenticated-link.md)
 - [A stranger's file replaced a program](strangers-file-replaces-program.md)
 - [A stranger's folder in a `--data-dir` was used](strangers-folder-in-data-dir-is-used.md)
 - [A stranger's handshakes with etcd's ports unseated the leader](strangers-handshakes-unseat-leader.md)
+- [A stranger's trickling handshakes could starve other callers of etcd](trickling-handshakes-starve-callers-of-etcd.md)
 - [A study could be created over one that had just begun](study-is-created-over-another.md)
 - [A study of one percentile spent its overflow budget on normal data](one-percentile-spends-overflow-budget.md)
 - [A study that grew from one rank kept one copy](study-grown-from-one-rank-keeps-one-copy.md)
+- [A study that had been made readable let strangers take its locks](readable-study-lets-strangers-take-its-locks.md)
 - [A study was founded twice, and acknowledged runs vanished](study-can-be-founded-twice.md)
 - [A study with one replica on three hosts was "fully replicated"](fully-replicated-with-one-replica.md)
 - [A template that was not stored was run](template-that-was-not-stored-is-run.md)
 - [A template was copied into itself](template-is-copied-into-itself.md)
+- [A template's old output completed a run that had stopped early](templates-old-output-completes-a-run.md)
+- [A threshold below every float was not always exceeded](threshold-beyond-every-float.md)
 - [A tolerance was judged on too few series](tolerance-is-judged-on-too-few-series.md)
 - [A tolerance was met in 95% of the series when 91% met it](tolerance-is-judged-for-each-percentile-apart.md)
+- [A viewer could cut off an owner who had asked a standby](viewer-cuts-off-owner-through-standby.md)
+- [A viewer could cut the owner's connections](viewer-displaces-the-owners-connections.md)
 - [A viewer's abandoned requests piled up without limit](abandoned-requests-pile-up.md)
 - [A wall that was numbered differently entered the maps](places-numbering-is-not-checked.md)
-- [`abandon` in a signal handler crashed Python](abandon-in-signal-handler-crashes-python.md)
 - [After its locks were dropped, a study never ended, and `quorra down` did not stop it](study-with-dropped-locks-never-ends.md)
+- [An allocation that outlived a killed `quorra run` launched the old study](further-allocation-launches-the-old-study.md)
+- [An attempt that a signal handler abandoned during `finish` stayed open](abandon-during-finish-tells-nobody.md)
+- [An early field made the feed's healthy run time out](an-early-field-starts-the-step-timeout.md)
+- [An edit of `[time]` mixed two times in one map](edited-times-mix-two-times-in-a-map.md)
 - [An ended study did not open while a shard was down](ended-study-does-not-open-with-a-shard-down.md)
 - [An estimate could lie one place outside its bound](estimate-is-one-place-outside-its-bound.md)
 - [An export crashed if its close failed](export-crashes-if-its-close-fails.md)
 - [An export for ParaView overwrote the user's HDF5 file](export-overwrites-file-beside-it.md)
+- [An export to `a.xdmf` changed the maps of `a.xmf`](xmf-and-xdmf-share-their-arrays.md)
 - [An extension could stall a study for memory](extension-outgrows-its-memory.md)
+- [An extension counted a shared disk once for each host](extend-counts-shared-disk-for-each-host.md)
 - [An extension that was not declared broke the stated error](undeclared-extension-breaks-stated-error.md)
 - [An inherited access list showed the secret](inherited-access-lists-are-kept.md)
 - [An input that was never used got 44% of the variance](default-design-gives-unused-input-share.md)
+- [An open dataset expired as soon as ranks joined](snapshot-expires-when-ranks-join.md)
 - [An open dataset read another threshold's map](open-dataset-reads-another-threshold.md)
+- [An unbuffered run was blamed if its job's time ran out in an outage](unbuffered-run-is-blamed-for-outage.md)
+- [An unreadable handoff stayed for as long as no more runs came](unreadable-handoff-is-freed-late.md)
+- [Bad sectors in both copies of a small file kept a host from booting](bad-sectors-in-both-copies-stop-boot.md)
 - [By default no error was stated](by-default-no-error-is-stated.md)
 - [Cancelling ten runs stopped the study](cancelling-ten-runs-stops-study.md)
 - [Correlated inputs got wrong shares with tight margins, and no warning](margins-leave-out-correlated-inputs.md)
 - [Dead hosts could not be drained while the study waited for etcd](dead-hosts-cannot-be-drained-without-etcd.md)
 - [Drawn parameters followed a table's pattern](drawn-parameters-follow-tables-pattern.md)
 - [Dropped locks started each rank twice](dropped-locks-start-each-rank-twice.md)
-- [etcd's members were put on hosts that were long dead](etcds-members-are-put-on-dead-hosts.md)
 - [Files named like `dam2d-0001.vtu` were fed in reverse](numbered-files-are-fed-in-reverse.md)
 - [Fill values and packed integers in HDF5 counted as data](hdf5-fill-values-and-packing-are-ignored.md)
-- [`finish` spun for ever after `MPI.Finalize()`](finish-spins-after-mpi-finalize.md)
-- [`finish` waited in silence for descriptors](finish-waits-in-silence-for-descriptors.md)
 - [Finished runs were blamed for waiting for disk room](runs-are-blamed-for-waiting-for-disk-room.md)
 - [Further allocations left a study that was resuming](allocations-leave-study-that-is-resuming.md)
 - [Gauges decided the tolerance](gauges-decide-tolerance.md)
+- [Hosts that brought only ranks left etcd on one host](hosts-with-only-ranks-leave-etcd-on-one.md)
 - [If SIGCHLD was ignored, a fed solver that crashed counted](crash-goes-unseen-if-sigchld-is-ignored.md)
+- [Kept values of late shards could not be read while the disks were short](kept-values-of-late-shards-cannot-be-read.md)
 - [Late shards cannot be read on short disks](late-shards-cannot-be-read-on-short-disks.md)
 - [Live maps repeated the stated error, and hid that it was broken](live-maps-hide-broken-stated-error.md)
 - [Looking at a killed study ended all its jobs](reading-killed-study-ends-its-jobs.md)
 - [Losing the larger of two hosts lost the study](larger-of-two-hosts-cannot-be-replaced.md)
+- [Many stops by `pkill` failed a healthy run](many-stops-fail-a-healthy-run.md)
 - [Mode 2750 was taken for consent](mode-2750-is-taken-for-opened-to-group.md)
-- [`mustConverge` took any early stop for convergence](mustconverge-takes-any-stop-for-convergence.md)
 - [New ranks do not relieve short disks](new-ranks-do-not-relieve-short-disks.md)
+- [No map was served on a disk without a free block](no-map-on-disk-without-free-block.md)
+- [One Fortran exponent shifted the cells of a VTK file in text](fortran-exponent-shifts-cells-of-text-vtk.md)
+- [One TLS handshake from a stranger crashed etcd](one-tls-handshake-crashes-etcd.md)
 - [One connection without a credential filled a coordinator's memory](endless-headers-fill-coordinators-memory.md)
 - [One damaged bit in one host's roster spread to every host](damaged-roster-spreads-to-every-host.md)
 - [One failed look at a lock ended every running simulation](one-failed-look-at-lock-kills-every-job.md)
 - [One failed read of `witness/` hid a rollback](unreadable-mark-hides-rollback.md)
 - [One failed work directory ended the study](one-failed-work-directory-ends-study.md)
+- [One file that could not be opened or synced ended its rank at every start](file-that-cannot-be-opened-ends-rank.md)
 - [One host on an old disk lost acknowledged runs](one-host-on-old-disk-outvotes-rest.md)
 - [One host that missed a restore undid it, or ruined it](host-that-missed-restore-ruins-it.md)
+- [One host whose backup was not put back ruined a restore](forgotten-host-ruins-restore.md)
+- [One hung disk stopped every map while no runs arrived](hung-disk-stops-maps-while-idle.md)
+- [One lost host ran the others out of memory](failover-ignores-memory.md)
 - [One odd value in a table kept the maps from opening](odd-value-in-table-breaks-quorra-open.md)
 - [One sick node failed half of a study](one-sick-node-fails-many-runs.md)
 - [One small file was the only key to the whole study](identity-file-has-no-second-copy.md)
-- [One TLS handshake from a stranger crashed etcd](one-tls-handshake-crashes-etcd.md)
 - [One unreadable block kept a rank out for ever](unreadable-block-is-never-repaired.md)
+- [One viewer could shut all other viewers out](one-viewer-shuts-out-the-others.md)
 - [Only one field's files were checked against the mesh](only-one-fields-files-are-checked-for-mesh.md)
+- [OpenFOAM's single step was sent in the middle of the run](openfoams-single-step-is-not-the-final-state.md)
 - [OpenFOAM's steps were labelled with times that they did not have](openfoams-steps-get-times-that-they-lack.md)
 - [Pieces of an earlier attempt were fed as this one's](earlier-attempts-pieces-are-fed.md)
 - [QGIS took most time units for hours](qgis-takes-other-time-units-for-hours.md)
-- [`quorra down` said that a host did not answer, though it did](down-blames-host-that-has-just-joined.md)
-- [`quorra down` succeeded while nodes went on running](down-succeeds-while-nodes-go-on.md)
-- [`quorra drain` returned while the drained etcd still served](drain-returns-while-etcd-still-serves.md)
-- [`quorra extend` does not check the disks](extend-does-not-check-disks.md)
-- [`quorra feed --delete` deleted the solver's inputs](feed-delete-deletes-solvers-inputs.md)
-- [`quorra restore` deleted the invitation that it was given](restore-deletes-its-invitation.md)
-- [`quorra restore` did not help after the data's disk was rolled back](restore-does-not-help-after-rollback.md)
-- [`quorra run` exited with 0 though runs were missing](run-exits-with-0-after-late-extension.md)
-- [`quorra server` hung after `quorra run` was killed](server-hangs-after-quorra-run-was-killed.md)
-- [`quorra up` on a host that had missed the stop let nobody boot](up-after-missed-stop-lets-nobody-boot.md)
-- [`quorra up`, and even a read, took the other hosts' nodes away](up-takes-other-hosts-nodes-away.md)
+- [Ranks stayed after a start that did not wait](ranks-stay-after-start-that-does-not-wait.md)
 - [Ranks that joined a study of one rank brought no second copy](ranks-that-join-bring-no-second-copy.md)
+- [Ranks that were added after a backup did not find their data](later-ranks-lose-their-folder-in-restore.md)
 - [Ranks were moved to hosts that could not see their data](ranks-are-moved-away-from-their-data.md)
 - [Resuming on more hosts gave them no ranks](resuming-on-more-hosts-gives-them-no-ranks.md)
 - [Retried runs broke the stated error](retried-runs-break-stated-error.md)
@@ -144,23 +202,52 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Runs fed each other's output](runs-feed-each-others-output.md)
 - [Runs that failed for good broke the stated error](failed-runs-break-stated-error.md)
 - [Runs were blamed for waiting on the servers](runs-are-blamed-for-waiting-on-servers.md)
+- [Seeds of wider simulated shapes failed](wider-simulated-shapes-failed.md)
+- [Shards went to and fro between ranks whose disks were tight](shards-go-to-and-fro-on-tight-disks.md)
 - [Silent connections shut etcd's client port for good](silent-connections-shut-etcds-port.md)
 - [Slow extreme runs spent the overflow budget](slow-extreme-runs-spend-overflow-budget.md)
+- [Solvers that lost full packets, or two hosts, stalled every run](solvers-cut-from-several-hosts-or-by-mtu.md)
 - [Stale handoffs take the room for a copy](stale-handoffs-take-room-for-copy.md)
+- [The 257th pin ended the first](pins-beyond-256-are-dropped.md)
+- [The Python library replaced compiled code's signal handlers](python-library-replaces-signal-handlers.md)
 - [The built program loaded libraries from the current folder](libraries-are-loaded-from-current-folder.md)
 - [The cluster's faults counted against Slurm jobs](faults-of-cluster-count-against-slurm-runs.md)
+- [The feed did not follow coordinates that lay beside an array](coordinates-beside-an-array-are-not-followed.md)
+- [The feed refused a run's own temporary folder, and a loop with a pipe](feed-refuses-a-runs-own-temporary-folder.md)
+- [The feed refused three sound scripts, and forgot a refusal](feed-refuses-sound-scripts-and-forgets-a-refusal.md)
+- [The feed respelt a name that ended in `Inf`](feed-respells-a-name-that-ends-in-inf.md)
 - [The feed waited for ever after its solver had exited](feed-waits-for-ever-after-its-solver.md)
+- [The feed's check of the times was silently off](feeds-check-of-times-is-silently-off.md)
 - [The guide's restore set back every study on the same disk](guides-restore-sets-back-other-studies.md)
 - [The high-water mark could trail the growth of a study](trailing-mark-hides-that-study-grew.md)
 - [The high-water mark stopped silently, and a rollback went unnoticed](unwritten-mark-hides-rollback.md)
 - [The length of a vector of fill values counted as data](vector-of-fill-values-counts-as-data.md)
+- [The old process of a replaced rank voted as if it had missed nothing](replaced-rank-votes-as-caught-up.md)
 - [The page drew a chance as zero](page-draws-chance-as-zero.md)
+- [The page's *Change* said "never" where the water now arrives](change-says-never-where-water-now-arrives.md)
+- [The plan of memory left out a long ledger, and the links' encryption](plan-leaves-out-ledger-and-tls.md)
+- [The plan's disk left out overflow](plan-leaves-overflow-off-the-disk.md)
+- [The plan's least memory was too little](plans-least-memory-is-too-little.md)
+- [The roster's spares were empty after a power cut](rosters-spare-is-empty-after-power-cut.md)
 - [The rows of runs that `quorra extend` added could be edited](rows-added-by-extend-can-be-edited.md)
+- [The slower of two starts stopped the study, or replaced it](slower-of-two-starts-stops-the-study.md)
+- [The status said "fully replicated" as a second host arrived](fully-replicated-as-second-host-arrives.md)
+- [The study file's settings were taken for applied when they were not](settings-of-the-study-file-are-not-applied.md)
 - [The study stopped if a host left just as another returned](absent-host-loses-its-votes-too-soon.md)
+- [Three ranks needed a person if one was lost as another restarted](restart-during-a-loss-needs-a-person.md)
 - [Timeouts shorter than a heartbeat were accepted](short-silence-timeout-fails-healthy-runs.md)
 - [Times with a date made the maps unreadable](times-with-date-make-maps-unreadable.md)
+- [Two drains at once left too few ranks](two-drains-leave-too-few-ranks.md)
+- [Two hosts that were cut apart drained each other](two-hosts-drain-each-other.md)
+- [Two of three hosts that died together could not be drained](two-dead-hosts-cannot-be-drained.md)
 - [Two restores of one backup shared their terms](two-restores-of-one-backup-share-their-terms.md)
+- [VTK's pieces were not held to their parallel file](vtk-pieces-are-not-held-to-their-parallel-file.md)
+- [Waiting solvers kept the coordinators from recovering](waiting-solvers-swamp-coordinators.md)
+- [Water that arrived at 0.3 s "exceeded 0.3 s"](time-exceeds-itself.md)
+- [What an earlier release made was not called that](another-versions-invitation-is-called-incomplete.md)
+- [What were not an array's coordinates shuffled it](false-coordinates-shuffle-an-array.md)
 - [Where locks were local to each machine, a reader destroyed a running study](local-locks-let-reader-start-ranks-again.md)
+- [Whoever could write a folder above a study could run commands as its owner](study-is-exchanged-after-its-check.md)
 - [With `--dir .`, edits reached the study unchecked](edits-in-studys-directory-go-unchecked.md)
 - [With `--hosts`, the disk is not checked](with-hosts-disk-is-not-checked.md)
 - [With `--ids`, a stale halo replaced its owner's value](stale-halo-replaces-its-owners-value.md)
@@ -169,3 +256,29 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [With kept values, one damaged record stopped a shard for ever](damaged-record-stops-shard-with-kept-values.md)
 - [With many percentiles and stops, no leader kept its lease](many-stops-cost-leader-its-lease.md)
 - [Without its lock files, a study could not resume on other hosts](purged-locks-hide-which-hosts-share.md)
+- [`--any-mesh` changed where the values went](any-mesh-changes-where-values-go.md)
+- [`-postProcess` made a steady OpenFOAM run that had crashed count](post-processing-counts-run-that-crashed.md)
+- [`@last` took an early step from a solver in the background](last-step-is-taken-from-solver-in-background.md)
+- [`abandon` in a signal handler crashed Python](abandon-in-signal-handler-crashes-python.md)
+- [`finish` spun for ever after `MPI.Finalize()`](finish-spins-after-mpi-finalize.md)
+- [`finish` waited in silence for descriptors](finish-waits-in-silence-for-descriptors.md)
+- [`mustConverge` took any early stop for convergence](mustconverge-takes-any-stop-for-convergence.md)
+- [`quorra down` said that a host did not answer, though it did](down-blames-host-that-has-just-joined.md)
+- [`quorra down` succeeded though a host's boot line would start it again](down-succeeds-though-host-would-boot.md)
+- [`quorra down` succeeded while nodes went on running](down-succeeds-while-nodes-go-on.md)
+- [`quorra down` took a frozen host for one that is off](down-takes-frozen-host-for-one-that-is-off.md)
+- [`quorra drain` passed over a dead host's nodes if another had borrowed them](drain-passes-over-borrowed-nodes.md)
+- [`quorra drain` returned while the drained etcd still served](drain-returns-while-etcd-still-serves.md)
+- [`quorra extend` does not check the disks](extend-does-not-check-disks.md)
+- [`quorra feed --delete` deleted a file's unsent steps if another field took all of its own](feed-delete-deletes-a-file-that-one-field-took-whole.md)
+- [`quorra feed --delete` deleted steps that it had left out](feed-delete-deletes-steps-that-were-left-out.md)
+- [`quorra feed --delete` deleted the solver's inputs](feed-delete-deletes-solvers-inputs.md)
+- [`quorra restore` deleted the invitation that it was given](restore-deletes-its-invitation.md)
+- [`quorra restore` did not help after the data's disk was rolled back](restore-does-not-help-after-rollback.md)
+- [`quorra run` exited with 0 though runs were missing](run-exits-with-0-after-late-extension.md)
+- [`quorra server` hung after `quorra run` was killed](server-hangs-after-quorra-run-was-killed.md)
+- [`quorra up` on a host that had missed the stop let nobody boot](up-after-missed-stop-lets-nobody-boot.md)
+- [`quorra up`, and even a read, took the other hosts' nodes away](up-takes-other-hosts-nodes-away.md)
+- [`quorra_abandon` in a signal handler crashed a solver in C](abandon-in-signal-handler-crashes-c.md)
+- [`restore --gathered` took the original's data through links](gathered-copy-takes-linked-data.md)
+- [etcd's members were put on hosts that were long dead](etcds-members-are-put-on-dead-hosts.md)

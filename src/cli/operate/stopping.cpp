@@ -145,7 +145,8 @@ bool may_be_running(const study::StudyDirectory& directory, const std::string& h
   return found.running.contains(host) || found.silent.contains(host);
 }
 
-std::set<std::string> bring_down(const study::StudyDirectory& directory, Jobs jobs, const std::function<void(const std::string& host)>& on_heard) {
+std::set<std::string> bring_down(const study::StudyDirectory& directory, Jobs jobs,
+                                 const std::function<void(const std::string& host)>& on_heard) {
   cluster::Roster roster(directory);
   if (jobs == Jobs::kEnded) stop_launching(directory, roster);
   // Asked first, so that the order is newer than any start that they know of.
