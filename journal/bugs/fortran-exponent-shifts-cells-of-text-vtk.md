@@ -9,7 +9,7 @@ neighbour's value.
 
 **Fix.** The feed gives VTK a copy with such exponents, and those with `D`, spelt plainly. It refuses an array that it is to send if that
 has too many numbers, or a word that is none.
-A binary array whose header counts too many is refused too.
+A binary array whose header counts too many is refused too. XDMF's times, which were refused if spelt so, are read in the same way.
 
 **Cost.** XML files are read twice, and the arrays in text that are sent are parsed twice.
 

@@ -21,6 +21,7 @@ from quorra.feed.order import in_order
 from quorra.feed.series import Series
 from quorra.feed.sharing import Sharing, time_on_disk
 from quorra.feed.source import Source
+from quorra.feed.vtk_xml import with_plain_numbers
 from system.solvers.file_writer import CENTRES, CORNERS, QUADS
 
 TRUE = np.arange(60.0).reshape(3, 20) + 1
@@ -578,6 +579,7 @@ def test_each_file_may_count_from_its_own_date(
     [
         ("List", "1600000000 1600000001 1600000002", True),
         ("List", "0 9 3", False),
+        ("List", "0.0D+00 1.0D+00 2.0D+00", True),
         ("HyperSlab", "5 2 3", True),
         ("HyperSlab", "5 -1 3", False),
     ],
@@ -693,7 +695,10 @@ def test_the_pieces_of_a_grid_give_their_owners_values(kind: str, extra: int, ha
     if halos == "stale":
         with pytest.raises(BadInput, match="nothing says which is its owner's"):
             read("out.pvti")
-    elif not (extra and halos == "outside its extent"):  # which would leave cells between them
+    elif extra and halos == "outside its extent":  # which leaves cells between the pieces
+        with pytest.raises(BadInput, match="No available piece"):
+            read("out.pvti")
+    else:
         assert_reads("out.pvti", TRUE[:1])
 
 
@@ -774,6 +779,12 @@ def test_a_name_that_ends_like_an_infinity_is_not_respelt(name: str) -> None:
     mesh = meshio.Mesh(CORNERS, [("quad", QUADS)], cell_data={name: [TRUE[0]]})
     mesh.write("out.vtk", binary=False)
     assert_reads(f"out.vtk:{name}", TRUE[:1])
+
+
+@pytest.mark.parametrize("ending", [b"AInf", b"+Inf", b"/Inf"])
+def test_base64_that_ends_like_an_infinity_is_not_respelt(ending: bytes) -> None:
+    text = b'<DataArray format="binary">AAAA%s</DataArray>' % ending
+    assert with_plain_numbers(text) == text
 
 
 @pytest.mark.parametrize("kinds", ["f4 f4", "i4 i4", "f8 f4"])

@@ -30,6 +30,10 @@ def _type_of(element: Element, usual: str = "") -> str:
     return element.get(f"{element.tag}Type") or element.get("Type") or usual
 
 
+def _words_in(numbers: str | None) -> list[str]:
+    return with_plain_numbers(f" {numbers or ''} ".encode()).decode().split()
+
+
 def _rows_of(centres: Callable[..., Any], grid: Element, at_cells: bool, rows: Any) -> Any:
     return centres(grid, at_cells)[rows]
 
@@ -86,9 +90,9 @@ class Xdmf(Output):
         if time is None or _type_of(time) == "Range":
             return []
         if time.find("DataItem") is None:
-            words = time.get("Value", "").split()
+            words = _words_in(time.get("Value"))
         elif (item := self._followed(time.findall("DataItem")[0])).get("Format", "XML") == "XML":
-            words = (item.text or "").split()  # in full, whatever its Precision
+            words = _words_in(item.text)  # in full, whatever its Precision
         else:
             words = np.ma.filled(self._read(time).astype(float), np.nan).ravel()
         times = [float(one) for one in words]
@@ -184,8 +188,7 @@ class Xdmf(Output):
         stored = np.dtype(f"{_BYTE_ORDERS[item.get('Endian', 'Native')]}{_KINDS[kind]}{size}")
         shape = [int(one) for one in item.attrib["Dimensions"].split()]
         if item.get("Format", "XML") == "XML":
-            text = with_plain_numbers(f"{item.text or ''} ".encode())
-            values = np.array(text.decode().split(), float)
+            values = np.array(_words_in(item.text), float)
         elif item.get("Format") == "Binary" and item.get("Compression", "Raw") == "Raw":
             offset = int(item.get("Seek", 0))
             values = np.fromfile(self._place_of(item)[0], stored, np.prod(shape), offset=offset)
