@@ -52,6 +52,9 @@ Sizes are for 4,000 runs with `error = 2`. Lockgate's are from `quorra plan`, an
 | | Each rank sets 1 MB aside for its ledger. A file that cannot be removed keeps its room. | [No free block](no-map-on-disk-without-free-block.md), [files that cannot be opened](file-that-cannot-be-opened-ends-rank.md) |
 | | `witness/` has twice the files, and each coordinator makes up to one more synced write a second. | [Bad sectors](bad-sector-in-small-file-stops-start.md) |
 | | `maps.nc` is a little larger, and a slice of it reads whole chunks. | [Damaged maps](damaged-maps-file-is-read-as-other-numbers.md) |
+| | **With `error`, the plan asks for more disk:** 84.5 GB for each of Lockgate's ranks, in place of 50.1. It also counts the links' encryption, and 1.5 kB of memory for each run beyond 10,000. | [Overflow](plan-leaves-overflow-off-the-disk.md), [the ledger](plan-leaves-out-ledger-and-tls.md) |
+| | **Each `quorra.open` of a stopped study reads all of `maps.nc` once,** and so does each export. | [Damaged maps](damaged-maps-file-is-read-as-other-numbers.md) |
+| | Each change of the roster takes one more sync. A read that takes over 5 s is computed twice. A drain to one copy rereads that copy. | [Spares](rosters-spare-is-empty-after-power-cut.md), [a hung disk](hung-disk-stops-maps-while-idle.md), [a damaged copy](drain-keeps-the-damaged-copy.md) |
 | Availability | **A study on two hosts needs both, even to show maps.** On three, a power cut from which one never returns needs `quorra drain`. | [An old disk](one-host-on-old-disk-outvotes-rest.md), [stale answers](replaced-host-gives-stale-answers.md) |
 | | Nothing is acknowledged while `witness/` cannot be written, or served while it cannot be read. An unreadable file in `roster/` keeps its host from starting. | [Unwritten](unwritten-mark-hides-rollback.md) and [unreadable marks](unreadable-mark-hides-rollback.md), [the roster](unreadable-roster-is-taken-for-none.md) |
 | | An absent host keeps its votes for 30 s, in which a reboot of another waits. | [An absent host](absent-host-loses-its-votes-too-soon.md) |
@@ -65,15 +68,21 @@ Sizes are for 4,000 runs with `error = 2`. Lockgate's are from `quorra plan`, an
 | | A study on one named host resumes up to 2 s later. A start waits 10 s after one whose machine died, and 60 s, not 30, for a listed host that hangs. | [A lone host](host-that-was-alone-serves-before-it-listens.md), [two starts](slower-of-two-starts-stops-the-study.md), [failed looks](host-that-could-not-look-is-taken-to-lack-data.md) |
 | | After a power cut, a node with a `--data-dir` starts 3 s later, and a member of etcd copies its files once. | [Copies](copy-takes-data-of-original-it-cannot-find.md), [a frozen etcd](frozen-etcd-writes-in-successors-files.md) |
 | | A drain waits rather than leave every copy on one host. Acknowledgments pause during a drain back to one rank. | [The last host](drain-leaves-every-copy-on-one-host.md), [one rank](dead-host-cannot-be-drained-back-to-one-rank.md) |
+| | On several hosts, exactly half of the voters no longer show maps. | [A replaced rank](replaced-rank-votes-as-caught-up.md) |
+| | If the job of one of two hosts that share no directory is killed, the study waits for `quorra drain`. Two drains at once may both be refused. | [Two hosts](two-hosts-drain-each-other.md), [two drains](two-drains-leave-too-few-ranks.md) |
 | Operation | After a host has lost power, `quorra down` exits with 1 until it is back or drained, or its nodes run elsewhere. | [A frozen host](down-takes-frozen-host-for-one-that-is-off.md) |
 | | A lent host is drained once it has been cut off for 30 s, or dead for 10 s if it shares the directory. A host with ranks may run a coordinator and a member of etcd that it did not offer. | [Killed jobs](killed-batch-job-stops-study.md), [hosts with only ranks](hosts-with-only-ranks-leave-etcd-on-one.md) |
 | | Restoring only the directory can take a second command, `quorra restore --force`, although no run is newer. | [Copies](copy-takes-data-of-original-it-cannot-find.md), [live backups](missed-restore-of-live-backup-goes-unnoticed.md) |
 | | A sound run that is lost eleven times, in ways that it might have caused, is charged for it. | [Excuses](run-is-excused-without-limit.md) |
 | | The solver's library needs `/proc`. Below a folder that others can write, Slurm's own remarks no longer reach `solver.log`. | [An exchanged study](study-is-exchanged-after-its-check.md) |
+| | Where hosts have their own directories, `quorra down` fails if one is idle but has not been told, a start calls each once more, and `quorra run` leaves up a study that a power cut had ended. | [A boot line](down-succeeds-though-host-would-boot.md), [a missed edit](host-that-missed-an-edit-relabels-counted-runs.md), [a failed start](failed-start-stops-other-hosts.md) |
+| | A rank that was borrowed with a copy of its folder is drained into a new one. | [Another folder](rank-is-borrowed-with-another-folder.md) |
 | Statistics | A study file draws other parameters. For one smooth model, the real error of p99 is twice what it was. With Sobol's points, intervals are about 1.4 times as wide. | [Drawn parameters](drawn-parameters-follow-tables-pattern.md), [intervals](default-design-breaks-confidence-intervals.md) |
 | | Sensitivity's margins are several times wider for skewed responses. | [Heavy tails](margins-leave-out-heavy-tails.md) |
 | Feeding | A `.vtu` of a million cells took 1.1 s a step for 0.45, on a busy machine. Files with doubtful axes or times are refused. | [Meshes](only-one-fields-files-are-checked-for-mesh.md), [axes](netcdf-grid-is-fed-upside-down.md), [times](numbered-files-are-fed-in-reverse.md) |
 | | Feeding files afterwards needs `--own-files` wherever another run might have written them. | [Another run's file](feed-afterwards-sends-another-runs-file.md) |
+| | Coordinates beside an array must agree with the mesh. VTK's XML is read twice, which takes two or three times as long. | [Coordinates](coordinates-beside-an-array-are-not-followed.md), [pieces](vtk-pieces-are-not-held-to-their-parallel-file.md) |
+| | An OpenFOAM run adds about 170 bytes a field to the ledger, and one with other times is refused only at its end. | [Edited times](edited-times-mix-two-times-in-a-map.md) |
 | Formats | **An earlier release's study is refused.** The directory, the roster, `witness/`, the locks, etcd's keys and a stated error's state have all changed. The roster can no longer be edited by hand. | [The directory](edits-in-studys-directory-go-unchecked.md), [the roster](damaged-roster-spreads-to-every-host.md), [the mark](damaged-high-water-mark.md), [the ledger](ledger-with-large-entries-cannot-be-read.md) |
 | | So have a rank's `stamp`, `NAME.timeline`, the launchers' posts, the ledger's fences and the nodes' specs. | [Copies](copy-takes-data-of-original-it-cannot-find.md), [posts](damaged-origin-or-group-needs-a-person.md), [excuses](run-is-excused-without-limit.md), [killed jobs](killed-batch-job-stops-study.md) |
 | Protocol | Every link uses TLS, and opens with one more round trip. The hello, reports, directives and routes have changed, so solvers need this release's library. | [TLS](relay-takes-over-authenticated-link.md) |
