@@ -15,6 +15,8 @@ All four were faults of the simulation. None gave a wrong answer, or lost a run.
 | 3200213778 | etcd held up a `Commit` while a disk was damaged and its rank restarted. The keepsake made the rank caught up at once, so the checker took the disk for repaired, and then missed a copy. | As before there were keepsakes, a disk is lost until its new process is registered. |
 | 3200215623 | Two of three ledger files had a bad block, which is more than two replicas bear. The study stopped, and named them. The checker had read each file up to that block, and so saw no excuse. | Like a rank, it takes nothing from such a file. |
 
+Later seeds, from 3200500000, found two bugs of Quorra's: [a crash](status-crashes-leader-as-full-rank-joins.md) and [a repair without end](unreadable-archive-is-repaired-into-itself.md).
+
 **Cost.** None to Quorra.
 
 **Test.** The seeds above, at the commits that they failed on. Of 200 variations of every scenario, two failed. One found [a bug](shard-whose-holders-are-all-shed-stays-put.md). In

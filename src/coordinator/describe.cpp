@@ -6,7 +6,12 @@ namespace quorra::coordinator {
 
 std::string describe_ranks(const protocol::LedgerState& ledger, std::span<const RankName> ranks) {
   std::vector<protocol::NodeCard> cards;
-  for (const RankName& rank : ranks) cards.push_back(ledger.members().at(rank).card);
+  for (const RankName& rank : ranks) {
+    const auto member = ledger.members().find(rank);
+    cards.push_back(member != ledger.members().end()
+                        ? member->second.card
+                        : protocol::NodeCard{.name = rank, .host = "joining"});
+  }
   return describe_ranks(cards);
 }
 

@@ -489,6 +489,9 @@ void Leader::describe(Health& health) const {
   health.fully_replicated =
       context_.serving() && placement_.fully_replicated() && placement_.spans_hosts() &&
       voters_.settled() &&
+      std::ranges::all_of(
+          registrations_,
+          [this](const auto& last) { return sequencer_.is_published(last.second); }) &&
       std::ranges::all_of(context_.appended().loads(), [this](const auto& holder) {
         const RankView& rank = sessions_.at(holder.first);
         return rank.up() && rank.channel_id != 0 && !rank.report.disk_hangs;

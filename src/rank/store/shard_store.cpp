@@ -464,11 +464,13 @@ void ShardStore::scrub() {
   }
   for (const auto& [name, stored] : files) {
     const bool vanished = listed && std::ranges::count(*listed, name) == 0;
-    for (Tail* tail : {&log_, &archive_}) {
-      if (!vanished) break;
-      const std::lock_guard writing(tail->writing);
-      if (name == tail->name) tail->file.reset();
-    }
+    const auto close = [&, &closed = name] {
+      for (Tail* tail : {&log_, &archive_}) {
+        const std::lock_guard writing(tail->writing);
+        if (closed == tail->name) tail->file.reset();
+      }
+    };
+    if (vanished) close();
     if (stored.file) stored.file->drop_cache();
     for (const SegmentPtr& segment : stored.segments) {
       if (vanished) {
@@ -480,6 +482,8 @@ void ShardStore::scrub() {
         ++volume_.damage_found;
       }
     }
+    // What repairs it must go elsewhere, or might be fetched and lost again without end.
+    if (stored.unreadable()) close();
     if (stored.partly_unscanned && !vanished) scan_again(name, stored);
   }
 }

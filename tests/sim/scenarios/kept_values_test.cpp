@@ -70,6 +70,24 @@ TEST(KeptValues, ADrainDownToOneCopyLeavesASoundOne) {
   }
 }
 
+TEST(KeptValues, AnArchiveThatCannotBeReadIsRepairedInAnotherFile) {
+  SimulatedStudy study({.ranks = 2, .shards = 1, .keep_values = true, .checkpoint_log_ratio = 0.1});
+  study.complete_runs(0, 8);
+  const Snapshot maps = study.query();
+  study.await_rest();
+  for (RankMachine& rank : study.ranks) {
+    study.checker.harm(rank);
+    for (const std::string& name : rank.disk().list()) {
+      if (name.ends_with(".archive")) rank.disk().make_unreadable(name);
+    }
+    const uint64_t before = rank.disk().used_bytes();
+    study.world.run_for(60s);
+    EXPECT_LT(rank.disk().used_bytes(), 3 * before);
+    study.await_rest();
+  }
+  EXPECT_EQ(study.query().maps, maps.maps);
+}
+
 // A run counts by its handoffs, while the primary loads. The primary's record of it is then
 // damaged, before the backup has that. The primary has the epoch in memory, and the handoffs have
 // its values.

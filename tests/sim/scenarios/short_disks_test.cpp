@@ -332,6 +332,22 @@ TEST(ShortDisks, NothingIsLostWithADiskWhileShardsMoveOnTightOnes) {
   }
 }
 
+TEST(ShortDisks, StatusNamesAFullRankThatIsNotYetAMember) {
+  constexpr uint64_t kReserve = 200'000;
+  SimulatedStudy study({.ranks = 3, .disk_reserve = kReserve});
+  study.complete_runs(0, 3);
+  for (RankMachine& rank : study.ranks) rank.disk().capacity = kReserve / 2;
+  study.world.run_for(10s);
+  study.launch(3);
+  await_disks_named(study);
+
+  RankMachine& newcomer = study.add_rank();
+  newcomer.disk().capacity = kReserve / 2;
+  newcomer.start();
+  study.await("it to be named",
+              [&] { return study.complaint().find(newcomer.dir()) != std::string::npos; });
+}
+
 TEST(ShortDisks, NewRanksFreeTheStudy) {
   constexpr uint64_t kReserve = 200'000;
   SimulatedStudy study({.ranks = 3, .disk_reserve = kReserve});
