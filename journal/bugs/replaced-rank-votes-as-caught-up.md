@@ -12,7 +12,7 @@ showed that the rank had since been registered elsewhere. Reads had a like flaw:
 seen that entry published. A stand-in votes as a doubted rank until then, so every later quorum has another voter that knows of the move.
 Where voters span hosts, a read needs the echoes of a quorum.
 
-**Cost.** No format changes. On several hosts, exactly half of the voters no longer show maps. They never could commit. A replaced rank that takes its place again
+**Cost.** No format changes. On several hosts, exactly half of the voters no longer show maps. Nor do two of three with `replicas = 3`, since both might have been replaced. They never could commit. A replaced rank that takes its place again
 needs as many other voters as one that has rebooted.
 
 **Test.** `Hosts.OldProcessOfAReplacedRankIsDoubted`, `Hosts.TwoOfFourShowNothingOnceOneOfThemMayHaveBeenReplaced`, and

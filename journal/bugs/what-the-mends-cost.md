@@ -68,7 +68,7 @@ Sizes are for 4,000 runs with `error = 2`. Lockgate's are from `quorra plan`, an
 | | A study on one named host resumes up to 2 s later. A start waits 10 s after one whose machine died, and 60 s, not 30, for a listed host that hangs. | [A lone host](host-that-was-alone-serves-before-it-listens.md), [two starts](slower-of-two-starts-stops-the-study.md), [failed looks](host-that-could-not-look-is-taken-to-lack-data.md) |
 | | After a power cut, a node with a `--data-dir` starts 3 s later, and a member of etcd copies its files once. | [Copies](copy-takes-data-of-original-it-cannot-find.md), [a frozen etcd](frozen-etcd-writes-in-successors-files.md) |
 | | A drain waits rather than leave every copy on one host. Acknowledgments pause during a drain back to one rank. | [The last host](drain-leaves-every-copy-on-one-host.md), [one rank](dead-host-cannot-be-drained-back-to-one-rank.md) |
-| | On several hosts, exactly half of the voters no longer show maps. | [A replaced rank](replaced-rank-votes-as-caught-up.md) |
+| | On several hosts, exactly half of the voters no longer show maps, nor do two ranks of three with `replicas = 3`. | [A replaced rank](replaced-rank-votes-as-caught-up.md) |
 | | If the job of one of two hosts that share no directory is killed, the study waits for `quorra drain`. Two drains at once may both be refused. | [Two hosts](two-hosts-drain-each-other.md), [two drains](two-drains-leave-too-few-ranks.md) |
 | Operation | After a host has lost power, `quorra down` exits with 1 until it is back or drained, or its nodes run elsewhere. | [A frozen host](down-takes-frozen-host-for-one-that-is-off.md) |
 | | A lent host is drained once it has been cut off for 30 s, or dead for 10 s if it shares the directory. A host with ranks may run a coordinator and a member of etcd that it did not offer. | [Killed jobs](killed-batch-job-stops-study.md), [hosts with only ranks](hosts-with-only-ranks-leave-etcd-on-one.md) |

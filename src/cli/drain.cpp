@@ -270,6 +270,22 @@ void warn_of_launcher(const cluster::Roster& roster, const std::vector<cluster::
              launcher->host_config.host);
 }
 
+// Hosts with their own directories cannot take turns, so each may have retired what another counted
+// on. The last to tell the others sees that.
+void make_up_for_other_drains(const study::StudyDirectory& directory, cluster::Roster& roster,
+                              const study::ServerSpec& server) {
+  for (const cluster::Role role : {cluster::Role::kCoordinator, cluster::Role::kEtcd}) {
+    if (!cluster::active(roster, role).empty() ||
+        (role == cluster::Role::kEtcd && !server.etcd.empty()))
+      continue;
+    for (const cluster::NodeSpec& host : cluster::active(roster, cluster::Role::kSupervisor)) {
+      fmt::print(stderr, "warning: added {}, since other drains have left no such node\n",
+                 cluster::add_node(roster, role, host.host_config, true));
+    }
+    cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
+  }
+}
+
 int drain(const std::string& path, const std::vector<std::string>& names, Decided decided) {
   const study::StudyDirectory directory = open_original(path);
   study::check_owner(path);
@@ -314,6 +330,7 @@ int drain(const std::string& path, const std::vector<std::string>& names, Decide
     if (spec.role == cluster::Role::kSupervisor) roster.set_joining(spec.host_config.host, {});
   }
   cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
+  make_up_for_other_drains(directory, roster, server);
   cluster::stop_nodes(roster, leaving);
   await_handover(directory, roster, watched, hosts_up, was_serving);
 

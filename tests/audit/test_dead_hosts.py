@@ -303,3 +303,12 @@ def test_the_nodes_of_drained_hosts_can_be_deleted_though_another_had_borrowed_t
         shutil.rmtree(folder)
     n01.must("up", site.file, "--timeout", 20, timeout=60)
     assert n01.manifest() == [0, 1]
+
+
+def test_drains_on_hosts_with_their_own_directories_leave_a_member_of_etcd(site):
+    machines = site.three_apart()
+    wait_until(lambda: len(machines[0].nodes("etcd")) == 3, "three of them")
+    names = {node["host"]: node["name"] for node in machines[0].nodes("etcd")}
+    drains = [one.start("quorra", "drain", names[one.name], "--dir", site.dir) for one in machines]
+    codes = [drain.wait(150) for drain in drains]
+    assert machines[0].counts(2), codes

@@ -14,7 +14,7 @@ using nlohmann::json;
 
 const json kMap = {{"field", "depth"}, {"epoch", 2}, {"dtype", "float32"}, {"shape", {1, 2, 1, 3}}};
 
-struct Route {
+struct Question {
   const char* target;
   const char* example;
   void (*use)(json answer);
@@ -39,7 +39,7 @@ void plan_export(json snapshot) {
   QUORRA_CHECK(pin >= 0s);
 }
 
-const Route kRoutes[] = {
+const Question kRoutes[] = {
     {"/v1/status",
      R"({"name":"a","serving":true,"waiting_for":"","epoch":2,"committed":3,"fully_replicated":true,
      "late_shards":[{"rank":"rank-0","shards":[0,1,5],"seconds":2.5}],
@@ -85,7 +85,7 @@ void fuzz(ByteView input) {
 
 std::vector<Bytes> fuzz_seeds() {
   std::vector<Bytes> seeds;
-  for (const Route& route : kRoutes) {
+  for (const Question& route : kRoutes) {
     api::read_answer(route.target, route.example);  // or the example is out of date
     seeds.push_back(joined({encode<uint8_t>(seeds.size()), bytes_of(route.example)}));
   }

@@ -4,7 +4,7 @@ import contextlib
 import hmac
 import time
 import urllib.request
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
@@ -35,7 +35,7 @@ WRAP(int, fdatasync, (int fd), (fd))
 
 
 def started(make_cluster, tmp_path, **server) -> Cluster:
-    server |= {"threads": 1, "checkpoint_log_ratio": 50}
+    server = {"threads": 1, "checkpoint_log_ratio": 50} | server
     changes = {"server": server, "fields": {"depth": {"keep_values": True}}}
     cluster = make_cluster(synthetic_study(6, changes=changes))
     cluster.environment |= preload(HANG, tmp_path / "hang.so") | {"HUNG": f"{tmp_path}/hung"}
@@ -64,6 +64,27 @@ def test_another_copy_answers_for_it_while_no_runs_arrive(make_cluster, tmp_path
             assert urllib.request.urlopen(f"{url}{route}", timeout=40).read()
         assert check_live(cluster) == [0, 1, 2, 3]
         cluster.quorra("export", timeout=40)
+
+
+def test_a_stuck_read_goes_elsewhere_while_others_are_answered(make_cluster, tmp_path):
+    cluster = started(make_cluster, tmp_path, ranks=2, threads=4)
+    token = hmac.new(cluster.secret.encode(), b"quorra viewer", "sha256").hexdigest()[:32]
+    url = f"{cluster.status()['url']}/view/{token}/v1/"
+    cells = cluster.study["cells"]
+
+    def read(route: str) -> float:
+        began = time.monotonic()
+        urllib.request.urlopen(url + route, timeout=45).read()
+        return time.monotonic() - began
+
+    def read_until_one_is_stuck() -> bool:
+        return any(read(f"values/depth?cells={cell}") > 3 for cell in range(0, cells, cells // 8))
+
+    with ThreadPoolExecutor() as pool, hung(tmp_path):
+        values, percentile = pool.submit(read_until_one_is_stuck), 0
+        while not wait([values], 2).done:
+            read(f"maps/depth?statistics=p{(percentile := percentile + 1)}")
+        assert values.result()
 
 
 def waits_to_take_over(status) -> bool:

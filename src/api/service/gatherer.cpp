@@ -104,7 +104,7 @@ void Gatherer::send_queued(uint64_t job) {
       read.proposal = running.job.proposal;
       Peer& peer = peer_at(address);
       if (peer.sent.empty()) peer.busy_since = loop_.now();
-      peer.sent[read.id] = {job, part};
+      peer.sent[read.id] = {job, part, loop_.now()};
       peer.channel->send(read);
     }
   }
@@ -128,7 +128,9 @@ Gatherer::Peer& Gatherer::peer_at(const Address& address) {
 void Gatherer::receive(const Address& address, const wire::Answer& answer, const Buffer& payload) {
   const auto entry = peers_.at(address).sent.extract(answer.id);
   if (entry.empty()) return;
-  peers_.at(address).busy_since = loop_.now();
+  Peer& peer = peers_.at(address);
+  peer.busy_since = loop_.now();
+  peer.newest_answered = std::max(peer.newest_answered, answer.id);
   take_answer(address, entry.mapped(), answer, payload);
   send_queued(entry.mapped().job);
 }
@@ -199,8 +201,14 @@ bool Gatherer::is_stalled(const Address& address) const {
          loop_.now() - peer->second.busy_since > study::kGatherElsewhereAfter;
 }
 
-void Gatherer::pass_over(const Address& address) {
-  for (auto& [id, sent] : peers_.at(address).sent) {
+// A rank whose disk hangs may still answer other reads from memory.
+void Gatherer::pass_over_stuck_reads(const Address& address) {
+  Peer& peer = peers_.at(address);
+  const bool all = is_stalled(address);
+  for (auto& [id, sent] : peer.sent) {
+    const bool overtaken =
+        id < peer.newest_answered && loop_.now() - sent.at > study::kGatherElsewhereAfter;
+    if (!all && !overtaken) continue;
     if (std::exchange(sent.overdue, true) || !jobs_.contains(sent.job)) continue;
     Running& running = jobs_.at(sent.job);
     --running.windows.at(address).sent;
@@ -246,9 +254,7 @@ void Gatherer::tick() {
     silent_.insert(address);
     peer_at(address);  // to hear when it is back
   }
-  for (const auto& [address, peer] : peers_) {
-    if (is_stalled(address)) pass_over(address);
-  }
+  for (const auto& [address, peer] : peers_) pass_over_stuck_reads(address);
 
   for (auto& [job, running] : jobs_) {
     for (const size_t part : std::exchange(running.resting, {})) begin_round(running, part);

@@ -67,12 +67,14 @@ class Gatherer {
   struct Sent {
     uint64_t job = 0;
     size_t part = 0;
+    Time at;
     bool overdue = false;  // it has left its window
   };
   struct Peer {
     std::optional<protocol::Channel> channel;
     std::map<uint64_t, Sent> sent;  // by Read id
     Time busy_since;                // or its last answer, if that is later
+    uint64_t newest_answered = 0;   // Read id
   };
 
   void begin_round(Running& running, size_t part);
@@ -83,7 +85,7 @@ class Gatherer {
                    const Buffer& payload);
   void retry(uint64_t job, size_t part, bool gone, const std::string& reason);
   bool is_stalled(const Address& address) const;
-  void pass_over(const Address& address);
+  void pass_over_stuck_reads(const Address& address);
   void lose(const Address& address, const std::string& reason);
   void end(uint64_t job, std::optional<http::Error> error);
   void tick();

@@ -6,6 +6,7 @@ This must run inside private mount, network and process namespaces: see scenario
 
 import collections
 import contextlib
+import errno
 import fcntl
 import functools
 import hmac
@@ -218,7 +219,7 @@ class Host:
 
     def fill(self, but=0):
         # Another fault may have cut its power, or have unmounted its disk from the machine's own.
-        with contextlib.suppress(OSError), open(self.home / "filler", "ab") as file:
+        with self.unless_powered_off(), open(self.home / "filler", "ab") as file:
             if os.fstat(file.fileno()).st_dev == self.lab.home.stat().st_dev:
                 return self.lab.say(
                     f"{self.home} has no disk of its own just now, so it was not filled"
@@ -233,8 +234,17 @@ class Host:
                     piece //= 2
 
     def unfill(self):
-        with contextlib.suppress(OSError):
-            (self.home / "filler").unlink()
+        with self.unless_powered_off():
+            (self.home / "filler").unlink(missing_ok=True)
+
+    @contextlib.contextmanager
+    def unless_powered_off(self):
+        try:
+            yield
+        except OSError as error:
+            if error.errno not in (errno.EIO, errno.EROFS, errno.ENOENT, errno.ENOSPC):
+                raise
+            self.lab.say(f"{self.home} is off, or full already: {error}")
 
     def ignore(self, others):
         self.deaf_to = set(others) - {self}
