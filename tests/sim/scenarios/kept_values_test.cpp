@@ -71,12 +71,14 @@ TEST(KeptValues, ADrainDownToOneCopyLeavesASoundOne) {
 }
 
 TEST(KeptValues, AnArchiveThatCannotBeReadIsRepairedInAnotherFile) {
-  SimulatedStudy study({.ranks = 2, .shards = 1, .keep_values = true, .checkpoint_log_ratio = 0.1});
-  study.complete_runs(0, 8);
+  SimulatedStudy study(
+      {.ranks = 2, .runs = 40, .shards = 1, .keep_values = true, .checkpoint_log_ratio = 0.01});
+  study.complete_runs(0, 40);
   const Snapshot maps = study.query();
   study.await_rest();
   for (RankMachine& rank : study.ranks) {
     study.checker.harm(rank);
+    ASSERT_THAT(rank.disk().list(), testing::Contains(testing::EndsWith(".archive")));
     for (const std::string& name : rank.disk().list()) {
       if (name.ends_with(".archive")) rank.disk().make_unreadable(name);
     }
