@@ -305,10 +305,15 @@ def test_the_nodes_of_drained_hosts_can_be_deleted_though_another_had_borrowed_t
     assert n01.manifest() == [0, 1]
 
 
-def test_drains_on_hosts_with_their_own_directories_leave_a_member_of_etcd(site):
+def test_drains_on_hosts_with_their_own_directories_leave_a_member_of_etcd(site, faults):
+    site.environment |= faults.environment
     machines = site.three_apart()
     wait_until(lambda: len(machines[0].nodes("etcd")) == 3, "three of them")
     names = {node["host"]: node["name"] for node in machines[0].nodes("etcd")}
-    drains = [one.start("quorra", "drain", names[one.name], "--dir", site.dir) for one in machines]
+    with faults.during("rename", HOLD, "quorra_drain", "/roster/etcd-"):
+        drains = [
+            one.start("quorra", "drain", names[one.name], "--dir", site.dir) for one in machines
+        ]
+        wait_until(lambda: faults.struck() == 3, "each to have counted on the others")
     codes = [drain.wait(150) for drain in drains]
     assert machines[0].counts(2), codes
