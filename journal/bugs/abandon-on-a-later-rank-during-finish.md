@@ -8,8 +8,8 @@ and the run counted two seconds later.
 **Cause.** Only the first rank looked at the request. The others slept in a reduction until the outcome was known.
 
 **Fix.** The first rank joins that reduction twice a second, and any rank can then end the wait, and tell the study. The
-same holds for an unbuffered send that waits for room.
+same holds for an unbuffered send that waits for room. Every rank also polls `interrupted`, by which Python's handlers end a wait.
 
 **Cost.** Two small reductions a second while finish waits.
 
-**Test.** `test_a_handler_on_a_later_rank_ends_the_attempt_for_all`.
+**Test.** `test_a_handler_on_a_later_rank_ends_the_attempt_for_all` and `test_an_exception_on_a_later_rank_ends_any_wait`.

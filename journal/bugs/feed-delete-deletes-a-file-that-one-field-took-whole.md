@@ -11,4 +11,5 @@
 
 **Cost.** None.
 
-**Test.** `test_delete_spares_a_file_of_which_any_field_left_steps_out`, in `tests/system/test_feed_mistakes.py`.
+**Test.** `test_delete_spares_a_file_of_which_any_field_left_steps_out`, in `tests/system/test_feed_mistakes.py`. A tester showed the same for the components of one array:
+`test_delete_spares_a_file_of_which_one_component_was_left_out`.

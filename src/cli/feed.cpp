@@ -159,6 +159,7 @@ int feed(const std::string& path, const FeedOptions& options) {
       {"check_mesh", !options.any_mesh},
       {"own_place", {{"name", study.places[0].name}, {"cells", study.places[0].cells}}}};
   job["start_timeout"] = options.start_timeout.value_or(usual_start_timeout(study).count());
+  job["step_timeout"] = Seconds(study.runs.step_timeout).count();
   job["close_timeout"] = std::min<Seconds>(kMostTimeToClose, study.runs.step_timeout).count();
   for (size_t index = 0; index < study.sources.size(); ++index)
     job["fields"][study.sources[index].name] = describe_source(index, study);

@@ -306,7 +306,7 @@ void RunWriter::wait_for_room() {
   for (bool all_ready = false; !all_ready;) {
     bool ready = true;
     const Result failure = failure_of([&] {
-      waiter ? waiter->check() : check_not_given_up(asked_to_abandon_);
+      waiter ? waiter->check() : check_not_given_up(asked_to_abandon_, options_);
       if (sends()) ready = transport_->wait(kRoomPoll, has_room);
     });
     all_ready = agree(failure, 0, ready).ready;
@@ -404,7 +404,7 @@ Epoch RunWriter::wait_for_outcome() {
   Epoch epoch = 0;
   while (epoch == 0) {
     const Result failure = failure_of([&] {
-      if (!waiter) return check_not_given_up(asked_to_abandon_);
+      if (!waiter) return check_not_given_up(asked_to_abandon_, options_);
       const Time until = group_.size() > 1 ? Clock::now() + kBetweenRollCalls : Time::max();
       waiter->until([&](const AsyncTransport::News& news) {
         if (news.outcome) epoch = news.outcome->epoch;

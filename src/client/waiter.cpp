@@ -20,14 +20,14 @@ void check_not_refused(AsyncTransport& transport) {
   });
 }
 
-void check_not_given_up(bool given_up) {
-  if (given_up) throw Failure{QUORRA_UNKNOWN, "it was interrupted while it waited for the study"};
+void check_not_given_up(bool given_up, const quorra_options& options) {
+  if (given_up || (options.interrupted && options.interrupted(options.interrupted_context)))
+    throw Failure{QUORRA_UNKNOWN, "it was interrupted while it waited for the study"};
 }
 
 void Waiter::check() {
   check_not_refused(transport_);
-  check_not_given_up(given_up_ ||
-                     (options_.interrupted && options_.interrupted(options_.interrupted_context)));
+  check_not_given_up(given_up_, options_);
   if (transport_.wait({}, [](const AsyncTransport::News& news) { return news.study_gone; })) {
     throw Failure{QUORRA_UNKNOWN,
                   fmt::format("{} has been deleted, moved or restored since the run "

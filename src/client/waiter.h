@@ -34,7 +34,7 @@ class Waiter {
 
 // Throws Failure if the study has refused the attempt.
 void check_not_refused(AsyncTransport& transport);
-// Throws Failure if it is set.
-void check_not_given_up(bool given_up);
+// Throws Failure if it is set, or the solver asks for an interruption.
+void check_not_given_up(bool given_up, const quorra_options& options);
 
 }  // namespace quorra::client

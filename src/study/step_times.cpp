@@ -8,6 +8,7 @@ namespace quorra::study {
 MeshFingerprint fingerprint_of_times(std::span<const double> times) {
   Fingerprinter fingerprinter;
   double shortest = times.size() > 1 ? INFINITY : std::abs(times[0]) / 1000;
+  if (times[0] != 0) shortest = std::min(shortest, std::abs(times[0]));
   for (size_t step = 0; step < times.size(); ++step) {
     fingerprinter.add(step, times.subspan(step, 1));
     if (step > 0) shortest = std::min(shortest, std::abs(times[step] - times[step - 1]));

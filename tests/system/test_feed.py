@@ -228,6 +228,15 @@ def test_an_early_field_does_not_start_the_step_timeout(
     np.testing.assert_array_equal(sent, file_writer.ALL[:early_steps])
 
 
+def test_a_solver_that_sticks_while_its_steps_are_held_is_ended(make_cluster: MakeCluster) -> None:
+    late = "--field=level=levels.h5:H"
+    command = ["quorra", "feed", VTU, late, "--", "sh", "-c", f"{WRITE} vtu; sleep 999"]
+    runs = {"count": 1, "max_attempts": 1, "step_timeout": 4, "command": command}
+    fields = {"depth": {"steps": 4}, "level": {"steps": 100}}
+    done = make_cluster(STUDY | {"runs": runs, "fields": fields}).run(check=False)
+    assert done.returncode != 0 and "no step was whole within 4 s" in done.stdout + done.stderr
+
+
 def test_solver_that_hangs_before_its_first_output_is_ended(make_cluster: MakeCluster) -> None:
     command = ["quorra", "feed", VTU, "--", "sleep", "999"]
     runs = {"count": 1, "max_attempts": 1, "step_timeout": 4, "command": command}

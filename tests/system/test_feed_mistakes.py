@@ -789,3 +789,13 @@ def test_a_number_that_the_solver_itself_puts_in_a_shared_path_names_no_run(
         subprocess.run([sys.executable, "-c", WRITER, file, str(run)], check=True)
     feed(cluster, 0, f"--field=depth={file}")
     assert_right_or_refused(cluster, 0, np.full((3, 20), 0))
+
+
+def test_delete_spares_a_file_of_which_one_component_was_left_out(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster(GRID | {"fields": {"u": {"steps": 1}, "v": {}}}).up()
+    with h5py.File(out := folder_of(cluster, 0) / "out.h5", "w") as file:
+        file["U"] = np.arange(120.0).reshape(3, 20, 2)
+    done = feed(cluster, 0, "--field=u=out.h5:U[0]@last", "--field=v=out.h5:U[1]", "--delete")
+    assert done.returncode == 0 and out.exists(), done.stderr

@@ -1,5 +1,6 @@
 """What a solver may do, and what it is told when it does something else."""
 
+import ctypes
 import json
 import os
 import re
@@ -201,3 +202,20 @@ def test_missing_settings_are_named(tmp_path: Path, monkeypatch: pytest.MonkeyPa
         quorra.attach(ALL_CELLS, run=3)
     with pytest.raises(quorra.BadInput, match=re.escape(str(tmp_path))):
         quorra.attach(ALL_CELLS, dir=tmp_path, run=3)
+
+
+def test_runs_that_declare_another_early_time_are_not_mixed(make_cluster) -> None:
+    cluster = make_cluster({"cells": 10, "steps": 3}).up()
+    declare = ctypes.CFUNCTYPE(
+        ctypes.c_int, ctypes.c_void_p, ctypes.c_char_p, ctypes.c_void_p, ctypes.c_size_t
+    )(("quorra_declare_times", quorra._native.library()))
+
+    def play(run: int, *times: float) -> None:
+        with quorra.attach(np.arange(10), dir=cluster.dir, run=run) as attempt:
+            assert declare(attempt._handle, b"depth", (ctypes.c_double * 3)(*times), 3) == 0
+            for step in range(3):
+                attempt.send("depth", step, np.zeros(10))
+
+    play(0, 1, 3600, 7200)
+    with pytest.raises(quorra.QuorraError, match="times"):
+        play(1, 5, 3600, 7200)

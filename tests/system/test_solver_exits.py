@@ -267,3 +267,33 @@ def test_python_leaves_signals_as_they_were(make_cluster: MakeCluster, setup: st
         sys.exit(action() != before)
     """
     assert ending_of(make_cluster(ONE_RANK).up(), 0, [*python(solver), setup], 45) == 0
+
+
+@pytest.mark.parametrize("cells", [1000, 2_000_000], ids=["finish", "unbuffered send"])
+def test_an_exception_on_a_later_rank_ends_any_wait(make_cluster: MakeCluster, cells: int) -> None:
+    cluster = make_cluster(ONE_RANK | {"cells": cells, "steps": 8}).up()
+    cluster.environment |= {"QUORRA_MEMORY_MB": "8"}
+    rank = cluster.nodes("rank")[0]["pid"]
+    solver = """
+        import os, sys, numpy, quorra
+        from mpi4py import MPI
+        me = MPI.COMM_WORLD.rank
+        ids = numpy.arange(me, int(sys.argv[2]), 2)
+        run = quorra.attach(ids, MPI.COMM_WORLD)
+        if me == 0:
+            os.kill(int(sys.argv[1]), signal.SIGSTOP)
+        else:
+            signal.signal(signal.SIGUSR1, signal.default_int_handler)
+            os.system(f"(sleep 2; kill -USR1 {os.getpid()}) &")
+        try:
+            with run:
+                for step in range(run.steps):
+                    run.send("depth", step, ids * 1.0)
+        except (KeyboardInterrupt, quorra.QuorraError):
+            MPI.Finalize()
+            sys.exit(7)
+    """
+    try:
+        assert ending_of(cluster, 0, [*TWO_RANKS, *python(solver), str(rank), str(cells)], 45) == 7
+    finally:
+        os.kill(rank, signal.SIGCONT)

@@ -61,6 +61,12 @@ class Sender:
     def has_begun(self) -> bool:
         return any(self._sent.values())
 
+    def is_part_way(self) -> bool:
+        """Whether some field has begun, and has more steps to come."""
+        return any(
+            0 < sent < self._job["fields"][name]["steps"] for name, sent in self._sent.items()
+        )
+
     def send(self, source: Source, values: Any) -> None:
         if self._sent[source.field] == source.steps:
             raise BadInput(
@@ -191,9 +197,14 @@ class Patience:
     def note_progress(self) -> None:
         self._progressed = time.monotonic()
 
-    def check_solver(self) -> None:
-        """Call while it runs, and nothing has been sent."""
-        if 0 < (limit := self._job["start_timeout"]) < time.monotonic() - self._progressed:
+    def check_solver(self, sender: Sender) -> None:
+        """Call while it runs, and the run has not attached."""
+        limit, between_steps = self._job["start_timeout"], self._job["step_timeout"]
+        if sender.is_part_way():
+            limit = between_steps
+        elif limit and sender.has_begun():
+            limit = max(limit, between_steps)
+        if 0 < limit < time.monotonic() - self._progressed:
             raise BadInput(
                 f"no step was whole within {limit:g} s, so the solver was ended.\n  If it needs "
                 "longer, give --start-timeout, or raise runs.step_timeout."
@@ -230,7 +241,7 @@ def _watch(
         if ended:
             patience.check_leftovers(list(sources))
         elif not sender.run:
-            patience.check_solver()
+            patience.check_solver(sender)
 
 
 def _check_solver_is_over(job: dict[str, Any], all_series: list[Series], child: Child) -> None:
@@ -251,12 +262,12 @@ def _sharing(job: dict[str, Any]) -> Sharing:
 
 def _spare_unsent(sources: dict[Series, list[Source]]) -> None:
     """Keeps each file in which an array has a step that no field took, whichever pattern has it."""
-    whole: set[tuple[Path, str]] = set()
-    partly: set[tuple[Path, str]] = set()
+    whole: set[tuple[Path, object]] = set()
+    partly: set[tuple[Path, object]] = set()
     for one in (one for its_own in sources.values() for one in its_own):
         for path in {*one.taken, *one.left_out}:
             found = partly if path in one.left_out else whole
-            found.update((path.resolve(), name) for name in one.arrays)
+            found.update((path.resolve(), (name, one.component)) for name in one.arrays)
     sent = {path for path, _ in whole} - {path for path, _ in partly - whole}
     unsent = {file for series in sources for file in series.files_but(sent)}
     for series in sources:

@@ -54,10 +54,10 @@ class Source:
         self.taken: list[Path] = []
         self.left_out: set[Path] = set()
         self._norm = bool(parts["norm"])
-        self._component = int(parts["component"]) if parts["component"] else None
+        self.component = int(parts["component"]) if parts["component"] else None
         names = parts["norm"].split(",") if self._norm else [parts["array"] or self.field]
         self.arrays = [name.strip() for name in names]
-        vector = len(names) == 1 and (self._norm or self._component is not None)
+        vector = len(names) == 1 and (self._norm or self.component is not None)
         facts = field.get("fill_value"), tuple(field.get("grid", ())), field.get("in_degrees")
         checks = any_mesh, functools.partial(misfit, self.place), field.get("positions")
         self._wanted = [Wanted(name, self.cells, vector, *facts, *checks) for name in self.arrays]
@@ -121,8 +121,8 @@ class Source:
             missing = np.ma.getmaskarray(parts) | holds(parts.data, [self._wanted[0].fill_value])
             squares = np.square(np.where(missing, 0, parts.data), dtype=float)
             values = np.ma.array(np.sqrt(sum(squares.T)), mask=missing.any(axis=1))
-        elif self._component is not None:
-            if self._component >= values.shape[1]:
+        elif self.component is not None:
+            if self.component >= values.shape[1]:
                 raise BadInput(f"'{self._wanted[0].name}' has only {values.shape[1]} components.")
-            values = values[:, self._component]
+            values = values[:, self.component]
         return values
