@@ -1,4 +1,4 @@
-# `quorra down` succeeded though a host's boot line would start it again
+# `quorra down` did not say that a host's boot line would start it again
 
 **How it showed.** A host with its own directory had rebooted, and not yet run `quorra boot`. It did so during the backup.
 
@@ -6,8 +6,9 @@
 
 **Cause.** A host whose ports were closed counted as stopped, though nobody was left to tell it.
 
-**Fix.** `down` names such hosts, and fails. If no host at all was running, they may have been told already, so it only warns.
+**Fix.** `down` names such hosts, and says to give the command there too. No more is possible. When such a host boots, it has the same disk, and hears the
+same silence, as after a power cut, from which it must resume. We first made `down` fail, but that failed every stop of a study with a dead host, whose nodes had all ended.
 
-**Cost.** One more call to each host.
+**Cost.** One more call to each host. A repeated `down` names hosts that were told the first time.
 
-**Test.** `test_down_does_not_succeed_if_a_boot_line_would_undo_it`.
+**Test.** `test_down_names_a_host_whose_boot_line_would_undo_it`.

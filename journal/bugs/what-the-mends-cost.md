@@ -75,7 +75,7 @@ Sizes are for 4,000 runs with `error = 2`. Lockgate's are from `quorra plan`, an
 | | Restoring only the directory can take a second command, `quorra restore --force`, although no run is newer. | [Copies](copy-takes-data-of-original-it-cannot-find.md), [live backups](missed-restore-of-live-backup-goes-unnoticed.md) |
 | | A sound run that is lost eleven times, in ways that it might have caused, is charged for it. | [Excuses](run-is-excused-without-limit.md) |
 | | The solver's library needs `/proc`. Below a folder that others can write, Slurm's own remarks no longer reach `solver.log`. | [An exchanged study](study-is-exchanged-after-its-check.md) |
-| | Where hosts have their own directories, `quorra down` fails if one is idle but has not been told, a start calls each once more, and `quorra run` leaves up a study that a power cut had ended. | [A boot line](down-succeeds-though-host-would-boot.md), [a missed edit](host-that-missed-an-edit-relabels-counted-runs.md), [a failed start](failed-start-stops-other-hosts.md) |
+| | Where hosts have their own directories, a start and a stop call each once more, and `quorra run` leaves up a study that a power cut had ended. | [A boot line](down-succeeds-though-host-would-boot.md), [a missed edit](host-that-missed-an-edit-relabels-counted-runs.md), [a failed start](failed-start-stops-other-hosts.md) |
 | | A rank that was borrowed with a copy of its folder is drained into a new one. | [Another folder](rank-is-borrowed-with-another-folder.md) |
 | Statistics | A study file draws other parameters. For one smooth model, the real error of p99 is twice what it was. With Sobol's points, intervals are about 1.4 times as wide. | [Drawn parameters](drawn-parameters-follow-tables-pattern.md), [intervals](default-design-breaks-confidence-intervals.md) |
 | | Sensitivity's margins are several times wider for skewed responses. | [Heavy tails](margins-leave-out-heavy-tails.md) |

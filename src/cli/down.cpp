@@ -45,33 +45,26 @@ void list_data_folders(const study::StudyDirectory& directory) {
     fmt::print("Its results are in {:?}, on {}.\n", folder, fmt::join(hosts, ", "));
 }
 
-// Hosts with directories of their own that are not running, and so cannot be told.
-struct Unreached {
+// If one of these is not running, it cannot be told.
+std::set<std::string> hosts_with_own_directories(const study::StudyDirectory& directory) {
+  const cluster::Roster roster(directory);
   std::set<std::string> hosts;
-  bool would_boot = false;  // for sure, since some host is running and has missed no stop
-};
-
-Unreached find_unreached(const study::StudyDirectory& directory) {
-  cluster::Roster roster(directory, cluster::Roster::Changes::kInMemory);
-  Unreached found;
   for (const cluster::NodeSpec& spec : cluster::active(roster, cluster::Role::kSupervisor)) {
     if (!cluster::uses_this_directory(roster, spec.host_config.host))
-      found.hosts.insert(spec.host_config.host);
+      hosts.insert(spec.host_config.host);
   }
-  if (found.hosts.empty()) return {};
-  const std::set<std::string> answering = cluster::gossip_once(directory, roster).answering;
-  for (const std::string& host : answering) found.hosts.erase(host);
-  found.would_boot = !answering.empty() && roster.mode().kind != cluster::ServerMode::Kind::kDown;
-  return found;
+  return hosts;
 }
 
 int down(const std::string& path, const std::string& host) {
   const study::StudyDirectory directory = open_original(path);
   study::check_owner(path);
   if (!host.empty()) return stop_host(directory, host);
-  Unreached unreached = find_unreached(directory);
+  std::set<std::string> untold = hosts_with_own_directories(directory);
+  const auto on_heard = [&](const std::string& heard) { untold.erase(heard); };
+  if (cluster::Roster roster(directory, cluster::Roster::Changes::kInMemory); !untold.empty())
+    std::ranges::for_each(cluster::gossip_once(directory, roster).answering, on_heard);
   cluster::stop_processes(cluster::Roster(directory), {cluster::Roster::kRunLock});
-  const auto on_heard = [&](const std::string& heard) { unreached.hosts.erase(heard); };
   if (const auto left = bring_down(directory, Jobs::kEnded, on_heard); !left.empty()) {
     fmt::print(stderr,
                "error: {} may still be running on {}, which did not answer. It is stopped "
@@ -82,14 +75,12 @@ int down(const std::string& path, const std::string& host) {
   }
   fmt::print("{} is stopped.\n", directory.identity().name);
   list_data_folders(directory);
-  if (unreached.hosts.empty()) return 0;
+  if (untold.empty()) return 0;
   fmt::print(stderr,
-             "{}: {} could not be told, so `quorra boot` {} start the study there.\n  Give this "
-             "command there too before you make a backup{}.\n",
-             unreached.would_boot ? "error" : "warning", fmt::join(unreached.hosts, ", "),
-             unreached.would_boot ? "would" : "may",
-             unreached.would_boot ? "" : ", unless you have");
-  return unreached.would_boot ? Command::kIncomplete : 0;
+             "warning: {} could not be told, so `quorra boot` may start the study there.\n  Give "
+             "this command there too before you make a backup, unless you have.\n",
+             fmt::join(untold, ", "));
+  return 0;
 }
 
 Command::Action define(CLI::App& app) {

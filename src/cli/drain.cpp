@@ -315,7 +315,11 @@ int drain(const std::string& path, const std::vector<std::string>& names, Decide
   std::ranges::stable_sort(leaving, {}, &cluster::NodeSpec::role);
   take_turn(directory.path(), [&] {
     roster.refresh();  // another drain may have counted on these nodes meanwhile
-    if (named_nodes(roster, names).size() != named.size()) {
+    const auto is_new = [&](const cluster::NodeSpec& spec) {
+      return spec.state == cluster::NodeSpec::State::kActive &&
+             std::ranges::count(named, spec.name, &cluster::NodeSpec::name) == 0;
+    };
+    if (std::ranges::any_of(named_nodes(roster, names), is_new)) {
       throw UserError(
           fmt::format("{} was given further nodes while it was being drained.\n  It stays in the "
                       "study. If it is to leave, give this command again.",

@@ -448,13 +448,12 @@ def test_a_rank_is_not_borrowed_with_a_folder_that_it_has_left(site):
     assert n01.manifest() == [0, 1, 2, 3, *counted]
 
 
-def test_down_does_not_succeed_if_a_boot_line_would_undo_it(site):
+def test_down_names_a_host_whose_boot_line_would_undo_it(site):
     n01, n02, _ = site.three_apart()
     n02.off()
     n02.on()
-    stop = n01.quorra("down")
-    assert stop.returncode != 0 and "n02" in stop.stderr
-    assert "n02" in n01.quorra("down").stderr
+    for _ in range(2):
+        assert "n02" in n01.quorra("down").stderr
     n02.must("down")
     n02.must("boot", "--host", "n02")
     assert not n02.processes()
