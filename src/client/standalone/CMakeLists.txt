@@ -11,7 +11,7 @@ target_sources(quorra_client_standalone INTERFACE ${sources})
 
 include(CheckLinkerFlag)
 check_linker_flag(CXX "-static-libstdc++;-static-libgcc" QUORRA_STATIC_RUNTIME)
-if(QUORRA_STATIC_RUNTIME)
+if(QUORRA_STATIC_RUNTIME AND NOT QUORRA_SANITIZE)  # which must see the runtime's own locks
   target_link_options(quorra_client_standalone INTERFACE -static-libstdc++ -static-libgcc)
 endif()
 # OpenSSL leaves handlers for the end of each thread, so the library must never be unloaded.
