@@ -134,6 +134,12 @@ void SimulatedDisk::restore(const Image& image) {
   state_.durable_names = state_.names;
 }
 
+void SimulatedDisk::cut_short(const std::string& name, size_t bytes) {
+  Inode& inode = *state_.names.at(name);
+  inode.data.resize(inode.data.size() - bytes);
+  inode.synced = std::min(inode.synced, inode.data.size());
+}
+
 bool SimulatedDisk::flip_bit(const std::string& name) {
   const auto found = state_.names.find(name);
   if (found == state_.names.end() || found->second->data.empty()) return false;

@@ -28,6 +28,8 @@ class SimulatedDisk final : public Disk {
   void restore(const Image& image);
   // False if there is no such file, or it is empty.
   bool flip_bit(const std::string& name);
+  // The file loses its last bytes, even for those who have it open.
+  void cut_short(const std::string& name, size_t bytes);
   uint64_t used_bytes() const;
 
   // Appends beyond this write what fits and throw.

@@ -215,6 +215,7 @@ void LedgerFile::write(const Update& update) {
 }
 
 void LedgerFile::append(ByteView frame) try {
+  if (file_->size() != bytes_) throw DiskError("its copy of the ledger was changed while it ran");
   file_->append({&frame, 1});
   file_->sync();
   bytes_ += frame.size();
@@ -234,7 +235,7 @@ void LedgerFile::check_present() const {
     throw DiskError("its copy of the ledger can be read again, and will be used on a restart");
   try {
     const uint64_t size = disk_.open(kName)->size();
-    if (!file_ || size == file_->size()) return;
+    if (!file_ || size == bytes_) return;
   } catch (const CorruptData&) {
     // There is no such file.
   }

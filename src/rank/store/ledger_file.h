@@ -48,7 +48,7 @@ class LedgerFile {
   // Renews the room that is set aside, if half is used and there is more.
   void keep_room();
   uint64_t bytes() const { return bytes_; }
-  // Throws DiskError if the file has been removed or replaced under the running rank, or if
+  // Throws DiskError if the file has been removed, cut or replaced under the running rank, or if
   // one that was set aside can be read now, so that the rank should start again.
   void check_present() const;
   // Rereads it from the medium, and throws DiskError if it is damaged.

@@ -56,6 +56,16 @@ uint64_t find_magic(const File& file, uint64_t size, uint64_t offset, bool& read
   return size;
 }
 
+// Of the file that has this name now, which need not be the one that is open. The greatest possible
+// if that cannot be told.
+uint64_t present_size(Disk& disk, const std::string& name) try {
+  return disk.open(name)->size();
+} catch (const CorruptData&) {
+  return UINT64_MAX;
+} catch (const DiskFault&) {
+  return UINT64_MAX;
+}
+
 }  // namespace
 
 void Volume::discard(const std::string& name) const try {
@@ -131,6 +141,7 @@ void ShardStore::recover_file(const std::string& name) {
     // It is sound throughout. Archives are never removed, so each restart would add a file.
     archive_.file = file;
     archive_.name = name;
+    archive_.bytes = found.file_bytes;
   }
 }
 
@@ -151,17 +162,20 @@ ShardStore::Scan ShardStore::scan(const std::string& name, const std::shared_ptr
   for (uint64_t offset = 0; offset < scan.file_bytes;) {
     const std::optional<SegmentHeader> header =
         header_at(*file, offset, volume_.study_id, scan.read_all);
-    if (!header) {  // torn or damaged; later records may still be sound
+    if (!header || header->total_bytes() > scan.file_bytes - offset) {
+      // It is torn or damaged, but later records may still be sound.
       offset = find_magic(*file, scan.file_bytes, offset + 1, scan.read_all);
       continue;
     }
-    if (header->total_bytes() > scan.file_bytes - offset) break;
     auto segment = std::make_shared<StoredSegment>(file, name, offset, *header, volume_.study_id);
     offset += segment->bytes();
     if (known_offsets.contains(segment->offset())) continue;
     if (!volume_.fits(*header, shard_) || !segment->verify()) {
       scan.read_all &= !segment->unreadable();
       volume_.damage_found += !segment->unreadable();  // or it would be counted at every try
+      // It may lack its end, and the next may then begin sooner than its header says.
+      if (!segment->unreadable())
+        offset = find_magic(*file, scan.file_bytes, segment->offset() + 1, scan.read_all);
       continue;
     }
     index(file, std::move(segment));
@@ -385,7 +399,8 @@ void ShardStore::append_to(Tail& tail, std::span<const SegmentHeader> headers,
                            std::span<const Buffer> pieces, uint64_t file_limit) {
   if (destroyed_) return;
   std::shared_ptr<File> log = std::move(tail.file);  // if anything fails, it is never used again
-  if (!log) {
+  // What followed a cut would lie inside the segment that was cut.
+  if (!log || log->size() != tail.bytes) {
     const std::string name = new_file_name(tail.suffix);
     log = volume_.disk.create(name);
     try {
@@ -396,8 +411,9 @@ void ShardStore::append_to(Tail& tail, std::span<const SegmentHeader> headers,
     }
     const std::lock_guard lock(mutex_);
     tail.name = name;
+    tail.bytes = 0;
   }
-  uint64_t offset = log->size();
+  uint64_t offset = tail.bytes;
   try {
     log->append(views_of(pieces));
     log->sync();
@@ -414,6 +430,7 @@ void ShardStore::append_to(Tail& tail, std::span<const SegmentHeader> headers,
   }
   if (offset < file_limit) {
     tail.file = std::move(log);
+    tail.bytes = offset;
   } else {
     const std::lock_guard lock(mutex_);
     tail.name.clear();
@@ -470,10 +487,15 @@ void ShardStore::scrub() {
         if (closed == tail->name) tail->file.reset();
       }
     };
-    if (vanished) close();
+    const uint64_t size = vanished ? 0 : present_size(volume_.disk, name);
+    const auto is_cut = [size](const SegmentPtr& segment) {
+      return segment->offset() + segment->bytes() > size;
+    };
+    if (vanished || std::ranges::any_of(stored.segments, is_cut)) close();
     if (stored.file) stored.file->drop_cache();
     for (const SegmentPtr& segment : stored.segments) {
-      if (vanished) {
+      if (is_cut(segment)) {
+        volume_.damage_found += !vanished && !segment->damaged();
         segment->set_damaged();
       } else if (segment->unreadable()) {
         segment->try_again();

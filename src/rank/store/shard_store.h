@@ -132,7 +132,8 @@ class ShardStore {
     std::string_view suffix;
     std::mutex writing;  // held across disk writes; taken before mutex_
     std::shared_ptr<File> file;
-    std::string name;  // changed only under both mutexes
+    std::string name;    // changed only under both mutexes
+    uint64_t bytes = 0;  // that the file should have
   };
 
   void append_to(Tail& tail, std::span<const SegmentHeader> headers, std::span<const Buffer> pieces,

@@ -97,6 +97,37 @@ TEST_F(ShardStoreTest, ScrubbingFindsDamageAndLostFilesWithoutARestart) {
   EXPECT_EQ(store->stored(state()), 1);
 }
 
+TEST_F(ShardStoreTest, WhatIsWrittenAfterALogWasCutShortSurvivesARestart) {
+  log_through(3, kOneFile);
+  const uint64_t whole = disk.used_bytes();
+  for (size_t lost = 1; lost <= whole; ++lost) {
+    disk.restore({});
+    restart();
+    log_through(3, kOneFile);
+    disk.cut_short(disk.list().front(), lost);
+    log(4, proposal_of(4), kOneFile);  // before the damage is found
+    store->scrub();
+    for (Epoch epoch = store->stored(state()) + 1; epoch <= 3; ++epoch)
+      log(epoch, proposal_of(epoch), kOneFile);
+    restart();
+    ASSERT_EQ(store->stored(state()), 4) << lost << " bytes lost";
+  }
+}
+
+TEST_F(ShardStoreTest, ARecordThatLacksItsEndHidesNoLaterOne) {
+  log_through(2, kOneFile);
+  const auto sound = disk.image();
+  const auto& [name, contents] = *sound.begin();
+  const size_t each = contents.size() / 2;
+  for (size_t lost = 1; lost < each; ++lost) {
+    auto damaged = sound;
+    damaged[name].erase(damaged[name].begin() + each - lost, damaged[name].begin() + each);
+    disk.restore(damaged);
+    restart();
+    ASSERT_TRUE(store->record(2, proposal_of(2))) << lost << " bytes lost";
+  }
+}
+
 TEST_F(ShardStoreTest, WhatCouldNotBeReadIsKeptAndCountsAgainOnceItCanBe) {
   log_through(4, kOneFilePerRecord);
   for (const bool restarting : {false, true}) {
@@ -145,6 +176,15 @@ TEST_F(ShardStoreTest, AnUnreadableLedgerIsSetAsideAndTakenBackIfItIsStillWanted
   EXPECT_THROW(second.check_present(), DiskError);
   EXPECT_THAT(start(), testing::Pair(ledger.head().index, 7));
   EXPECT_THAT(disk.list(), testing::ElementsAre(LedgerFile::kName));
+}
+
+TEST_F(ShardStoreTest, ALedgerThatWasCutShortBetweenTwoFramesIsNotBelieved) {
+  LedgerFile file(disk, kStudy, "rank-0", ledger);
+  const uint64_t before = file.bytes();
+  file.write({.promised = 7});
+  disk.cut_short(LedgerFile::kName, file.bytes() - before);
+  EXPECT_THROW(file.check_present(), DiskError);
+  EXPECT_THROW(file.write({.promised = 8}), DiskError);
 }
 
 TEST_F(ShardStoreTest, ARecordWhoseSyncFailedIsNotBelievedAfterARestart) {
@@ -209,6 +249,16 @@ TEST_F(ArchiveTest, AnyFlippedBitCostsOneArchive) {
     archive(before, before + 2);
     ASSERT_EQ(store->archived(state()), 6) << "bit " << bit;
   }
+}
+
+TEST_F(ArchiveTest, TheRepairOfOneThatWasCutShortSurvivesARestart) {
+  archive(0, 4);
+  disk.cut_short(disk.list().front(), 1);
+  store->scrub();
+  ASSERT_EQ(store->archived(state()), 0);
+  archive(0, 4);
+  restart();
+  EXPECT_EQ(store->archived(state()), 4);
 }
 
 TEST_F(ArchiveTest, NeitherRestartsNorRepeatsAddToTheFiles) {
