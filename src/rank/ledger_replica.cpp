@@ -92,18 +92,24 @@ void LedgerReplica::receive(const protocol::Excerpt& excerpt) {
 
 bool LedgerReplica::hangs() const { return busy_ && checks_missed_ >= kChecksMissedInAHang; }
 
+void LedgerReplica::set_relied_on(bool relied_on) {
+  if (!std::exchange(relied_on_, relied_on) && relied_on) ++rereadings_asked_;
+  if (!is_reread() && !busy_) check_disk();
+}
+
 void LedgerReplica::check_disk() {
   checks_missed_ = busy_ ? checks_missed_ + 1 : 0;
   if (std::exchange(busy_, true)) return;
   context_.run(
       Lane::kCommitDisk,
-      [this, scrub = ++checks_ % kChecksPerScrub == 0] {
+      [this, scrub = ++checks_ % kChecksPerScrub == 0 || !is_reread()] {
         file_.check_present();
         file_.keep_room();
         if (scrub) file_.scrub();
       },
-      [this](bool) {
+      [this, asked = rereadings_asked_](bool sound) {
         busy_ = false;
+        if (sound) rereadings_done_ = asked;
         write_if_behind();
       });
 }
@@ -132,7 +138,7 @@ void LedgerReplica::write_if_behind() {
         synced_promise_ = promised;
         persisted_ = head;
         update_keepsake();
-        write_if_behind();
+        is_reread() ? write_if_behind() : check_disk();
       });
 }
 

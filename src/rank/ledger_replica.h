@@ -21,6 +21,9 @@ class LedgerReplica {
   void receive(const protocol::Excerpt& excerpt);
   // Checks, in the background, that the ledger file is still there and undamaged.
   void check_disk();
+  // Whenever this turns true, the file is reread, since it may be about to be the only one.
+  void set_relied_on(bool relied_on);
+  bool is_reread() const { return rereadings_done_ == rereadings_asked_; }
 
   // The rank is sure that it has forgotten no promise and no entry that it ever reported: this
   // process has caught up, or has found on its disk all that the last one had, which was sure too.
@@ -53,6 +56,9 @@ class LedgerReplica {
   bool busy_ = false;
   uint64_t refusals_ = 0;  // in a row
   Time retry_at_;
+  bool relied_on_ = false;
+  uint64_t rereadings_asked_ = 0;
+  uint64_t rereadings_done_ = 0;
   uint64_t checks_ = 0;
   uint64_t checks_missed_ = 0;  // counted and not timed, since the process itself may be paused
 };

@@ -191,6 +191,7 @@ class RankNode : public Rank {
   void reconcile() {
     if (problem_.empty()) {
       take_up_and_drop_shards();
+      replica_.set_relied_on(std::ranges::any_of(context_.directive.copies, &wire::Copy::reread));
       residence_.reconcile();
       for (auto& [id, shard] : shards_) shard.reconcile();
       intake_.reconcile(has_folded(), loading(), most_senders());
@@ -378,6 +379,7 @@ class RankNode : public Rank {
     for (const auto& [id, shard] : shards_) {
       context_.stats.overflow_bytes += shard.overflow_bytes();
       report.holdings.push_back(shard.holding());
+      report.holdings.back().reread &= replica_.is_reread();
       report.holdings.back().downloaded = fetcher_.downloaded(shard);
       report.holdings.back().awaits_checkpoint =
           shard.log_overgrown() && (shard.checkpoint_due() || fetcher_.is_downloading(id));

@@ -2,6 +2,7 @@
 // checker compares each with what the counted attempt sent.
 #include <gmock/gmock.h>
 
+#include "rank/store/ledger_file.h"
 #include "sim/autopsy.h"
 #include "sim/simulated_study.h"
 
@@ -66,6 +67,31 @@ TEST(KeptValues, ADrainDownToOneCopyLeavesASoundOne) {
     study.await("the drain", [&] { return leaves.retired(); });
     study.ranks[stays].start();
 
+    EXPECT_EQ(study.query().maps, before.maps);
+  }
+}
+
+TEST(KeptValues, ADrainDownToOneRankLeavesASoundLedger) {
+  for (const size_t stays : {0, 1}) {
+    SimulatedStudy study({.ranks = 2,
+                          .ranks_per_host = 2,
+                          .may_keep_one_copy = true,
+                          .keep_values = true,
+                          .checkpoint_log_ratio = 0.1});
+    study.complete_runs(0, 8);
+    const Snapshot before = study.query();
+    study.await_rest();
+    RankMachine& last = study.ranks[stays];
+    study.checker.harm(last);
+    last.disk().flip_bit(rank::LedgerFile::kName);
+    const Bytes damaged = last.disk().image().at(rank::LedgerFile::kName);
+
+    RankMachine& leaves = study.ranks[1 - stays];
+    study.submit({protocol::Drain{leaves.name(), true}});
+    study.await("the drain", [&] { return leaves.retired(); });
+
+    const Bytes left = last.disk().durable_image().at(rank::LedgerFile::kName);
+    EXPECT_FALSE(text_of(left).starts_with(text_of(damaged))) << "it has not been rewritten";
     EXPECT_EQ(study.query().maps, before.maps);
   }
 }
