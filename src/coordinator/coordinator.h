@@ -28,6 +28,7 @@ struct CoordinatorConfig {
   // by `replicas`, so the others may be lost at any point on their way out.
   bool may_keep_one_copy = false;
   protocol::Settings settings;  // at founding; later changes are submitted
+  protocol::Rows rows;          // likewise
   Duration rank_timeout = study::kDefaultRankTimeout;
   Duration least_hedge = study::kLeastHedge;
   Duration silence_timeout = study::kDefaultSilenceTimeout;
@@ -80,6 +81,7 @@ struct Health {
   uint32_t committed = 0;
   protocol::Settings settings;
   protocol::Settings settings_of_study_file;
+  protocol::Rows rows;
   uint32_t replicas = 0;  // the copies that it keeps
   bool fully_replicated = false;
   // These two are left to amend_health.
@@ -112,9 +114,9 @@ class Coordinator {
   virtual ~Coordinator() = default;
 
   virtual void read(Reader reader) = 0;
-  // Appends the operations (Claim, Fence, Cancel, ResetFailures, Drain, Settings or Amend), and
-  // then does a read(). If the reader gets null they may yet take effect; repeating them is
-  // harmless.
+  // Appends the operations (Claim, Fence, Cancel, ResetFailures, Drain, FixRows, Settings or
+  // Amend), and then does a read(). If the reader gets null they may yet take effect; repeating
+  // them is harmless.
   virtual void submit(std::vector<protocol::Operation> operations, Reader reader) = 0;
   // Asks the ranks to keep a published epoch readable for `lifetime` from now. That is sure to
   // succeed for a Reader's own epoch, from inside the Reader, and for a pin that is renewed in

@@ -195,6 +195,8 @@ void Leader::step_after_takeover() {
     founding_ = true;
     spdlog::info("founding the study on {} ranks", ranks.size());
     sequencer_.submit(context_.config.settings);
+    if (context_.config.rows.count > 0)
+      sequencer_.submit(protocol::FixRows{.after = context_.config.rows});
     placement_.found();
   }
   sequencer_.append_if_due();
@@ -485,6 +487,7 @@ void Leader::describe(Health& health) const {
   health.committed = context_.published().at(health.epoch).runs;
   health.settings = context_.published().settings();
   health.settings_of_study_file = context_.published().settings_of_study_file();
+  health.rows = context_.published().rows();
   // Whoever waits for this goes on to take a rank or a host away.
   health.fully_replicated =
       context_.serving() && placement_.fully_replicated() && placement_.spans_hosts() &&

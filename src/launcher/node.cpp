@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "api/client/access.h"
+#include "api/client/rows.h"
 #include "launcher/doorbell.h"
 #include "launcher/launcher.h"
 #include "launcher/packed_scheduler.h"
@@ -22,6 +23,38 @@ std::filesystem::path jobs_flag_file(const study::StudyDirectory& directory) {
 
 class StudyChanged : public std::exception {};
 
+// A launcher learns of its runs only from answers that also have the ledger's rows. So this throws
+// UserError before it could start one from a table that lacks them.
+class RowCheck {
+ public:
+  RowCheck(const study::Study& study, const std::atomic<bool>& stop) : study_(study), stop_(stop) {}
+
+  nlohmann::json operator()(nlohmann::json answer) {
+    const protocol::Rows rows = api::rows_in(answer);
+    if (rows.count == 0 || rows == checked_ || stop_) return answer;
+    api::check_rows(study_.design.given, rows);
+    checked_ = rows;
+    return answer;
+  }
+
+ private:
+  const study::Study& study_;
+  const std::atomic<bool>& stop_;
+  protocol::Rows checked_;
+};
+
+// Once `stop` is set, calls give up after two seconds: frozen servers must not delay it.
+std::unique_ptr<Servers> servers_of_same_rows(const study::StudyDirectory& directory,
+                                              const study::Study& study,
+                                              const std::atomic<bool>& stop) {
+  const auto client = std::make_shared<api::ApiClient>(api::api_access(directory), 0ms,
+                                                       [&stop] { return stop.load(); });
+  return servers_through([client, checked = RowCheck(study, stop)](
+                             const std::string& target, const nlohmann::json& body) mutable {
+    return checked(body.is_null() ? client->get(target) : client->post(target, body));
+  });
+}
+
 // A further launcher may outlive a `quorra run` that is killed, and the next may bring another
 // file. So these calls throw StudyChanged before they show anything that could start a job: a
 // claim, more runs, or the ledger after a call that failed, whose claim may yet have been granted.
@@ -36,18 +69,19 @@ std::unique_ptr<Servers> servers_of_same_study(const study::StudyDirectory& dire
         study::StudyDirectory(path).identity().home != home)
       throw StudyChanged();
   };
-  return servers_through([client, check, &stop, sure = false, runs = nlohmann::json()](
-                             const std::string& target, const nlohmann::json& body) mutable {
-    bool doubt = !std::exchange(sure, false);
-    nlohmann::json answer = body.is_null() ? client->get(target) : client->post(target, body);
-    if (answer.contains("settings") && answer["settings"]["run_count"] != runs) {
-      runs = answer["settings"]["run_count"];
-      doubt = true;
-    }
-    if ((doubt && !stop) || (answer.contains("granted") && !answer["granted"].empty())) check();
-    sure = true;
-    return answer;
-  });
+  return servers_through(
+      [client, check, checked = RowCheck(study, stop), &stop, sure = false,
+       runs = nlohmann::json()](const std::string& target, const nlohmann::json& body) mutable {
+        bool doubt = !std::exchange(sure, false);
+        nlohmann::json answer = body.is_null() ? client->get(target) : client->post(target, body);
+        if (answer.contains("settings") && answer["settings"]["run_count"] != runs) {
+          runs = answer["settings"]["run_count"];
+          doubt = true;
+        }
+        if ((doubt && !stop) || (answer.contains("granted") && !answer["granted"].empty())) check();
+        sure = true;
+        return checked(std::move(answer));
+      });
 }
 
 // A launcher, put together on the real operating system.
@@ -60,8 +94,7 @@ class Shift {
         stop_(stop),
         stop_is_doubtful_(site.stop_is_doubtful),
         servers_(further ? servers_of_same_study(directory, study, stop)
-                         : servers_over_http(api::api_access(directory),
-                                             [&stop] { return stop.load(); })),
+                         : servers_of_same_rows(directory, study, stop)),
         work_dirs_(study, directory.path(), directory.credentials(),
                    directory.layout().estimator.planned_runs),
         scheduler_(make_scheduler(study.runs, site.allocation)),

@@ -119,11 +119,4 @@ std::unique_ptr<Servers> servers_through(ApiCall call) {
   return std::make_unique<HttpServers>(std::move(call));
 }
 
-std::unique_ptr<Servers> servers_over_http(api::ApiAccess access, std::function<bool()> hurry) {
-  const auto client = std::make_shared<api::ApiClient>(std::move(access), 0ms, std::move(hurry));
-  return servers_through([client](const std::string& target, const json& body) {
-    return body.is_null() ? client->get(target) : client->post(target, body);
-  });
-}
-
 }  // namespace quorra::launcher

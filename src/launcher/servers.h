@@ -50,7 +50,5 @@ class Servers {
 using ApiCall =
     std::function<nlohmann::json(const std::string& target, const nlohmann::json& body)>;
 std::unique_ptr<Servers> servers_through(ApiCall call);
-// While `hurry` says so, calls give up after two seconds: frozen servers must not delay a stop.
-std::unique_ptr<Servers> servers_over_http(api::ApiAccess access, std::function<bool()> hurry);
 
 }  // namespace quorra::launcher

@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -87,6 +88,57 @@ def test_an_export_on_a_host_that_missed_an_edit_has_the_new_rows(site):
     assert n04.call(sys.executable, "-c", FILE, site.dir / "maps.nc").stdout.strip() == str(TRUE)
 
 
+def signal_supervisors(machines, signal):
+    for machine in machines:
+        pid = next(pid for name, pid in machine.processes().items() if "supervisor" in name)
+        machine.shell(f"kill -{signal} {pid}")
+
+
+def test_a_stale_edit_does_not_win_while_the_supervisors_are_paused(site):
+    n01, n02, n03, n04, n05 = edit_without_n04(site)
+    signal_supervisors([n01, n02, n03, n05], "STOP")
+    n04.on()
+    own = site.local / "study.toml"
+    n04.shell(f"echo '# resumed' >> {own}")
+    refused = n04.quorra("up", own, timeout=70)
+    signal_supervisors([n01, n02, n03, n05], "CONT")
+    assert refused.returncode == 2
+    time.sleep(8)  # for the hosts to exchange their texts
+    assert n01.inflows() == TRUE
+
+
+def test_a_stale_export_has_no_old_rows_while_the_supervisors_are_paused(site):
+    n01, n02, n03, n04, n05 = edit_without_n04(site)
+    signal_supervisors([n01, n02, n03, n05], "STOP")
+    n04.on()
+    assert not n04.accepts("export", timeout=70)
+    signal_supervisors([n01, n02, n03, n05], "CONT")
+    n04.must("export", timeout=70)
+    assert n04.call(sys.executable, "-c", FILE, site.dir / "maps.nc").stdout.strip() == str(TRUE)
+
+
+def test_a_table_that_the_ledger_lacks_is_not_served_and_can_be_put_right(make_cluster):
+    cluster = make_cluster(synthetic_study(2))
+    table = cluster.home / "cases.csv"
+    table.write_text("inflow\n1\n2\n3\n4\n")
+    cluster.revise({"design": {"table": "cases.csv"}})
+    cluster.up().down()
+    texts = ["definition", "spare/definition", "roster/study", "spare/roster/study"]
+    old = {name: (cluster.dir / name).read_bytes() for name in texts}
+    table.write_text("inflow\n1\n2\n30\n40\n")
+    cluster.revise({"runs": {"count": 4}})
+    cluster.up().down()
+    for name, contents in old.items():  # as if every host that had the edit had been lost
+        (cluster.dir / name).write_bytes(contents)
+    table.write_text("inflow\n1\n2\n3\n4\n")
+    cluster.up("--no-wait").wait_until_healthy()
+    assert "missed an edit" in cluster.quorra("export", check=False).stderr
+    assert "missed an edit" in cluster.quorra("runs", check=False).stderr
+    table.write_text("inflow\n1\n2\n30\n40\n")
+    cluster.up()
+    assert "inflow=40" in cluster.quorra("runs").stdout
+
+
 @pytest.mark.parametrize("waits", [True, False])
 def test_a_count_that_is_refused_can_be_lowered_again(site, waits):
     site.revise(cells=100_000, steps=1, fields={"depth": {"keep_values": True}}, runs={"count": 4})
@@ -150,3 +202,13 @@ def test_a_start_that_does_not_wait_applies_the_edited_file(make_cluster):
     cluster.up("--no-wait").wait_until_healthy()
     edited = {"run_count": 8, "concurrency": 2}.items()
     cluster.wait_for(lambda status: edited <= (status["settings"] or {}).items(), "the settings")
+
+
+def test_a_command_after_a_start_that_did_not_wait_stands(make_cluster):
+    cluster = make_cluster(synthetic_study(4, changes={"server": {"ranks": 4}})).up()
+    cluster.down()
+    cluster.revise({"runs": {"count": 8, "concurrency": 50}})
+    cluster.up("--no-wait")
+    cluster.quorra("concurrency", 1)
+    cluster.wait_for(lambda status: (status["settings"] or {}).get("run_count") == 8, "the edit")
+    assert cluster.status()["settings"]["concurrency"] == 1

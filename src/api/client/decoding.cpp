@@ -84,6 +84,12 @@ void check_settings(const json& settings) {
   flag(settings, "paused");
 }
 
+void check_table(const json& answer) {
+  if (!answer.contains("table")) return;
+  whole(object(answer, "table"), "rows", kMostRuns);
+  text(answer["table"], "digest");
+}
+
 void check_counts(const json& runs) {
   uint64_t left = whole(runs, "total", kMostRuns);
   for (const char* state : {"committed", "failed", "running", "waiting"}) {
@@ -160,6 +166,7 @@ void check_status(const json& status) {
 }
 
 void check_snapshot(const json& snapshot) {
+  check_table(snapshot);
   whole(snapshot, "epoch");
   real(snapshot, "pin_seconds", kHuge);
   if (snapshot.contains("epoch_bookmark")) text(snapshot, "epoch_bookmark");
@@ -211,6 +218,7 @@ void check_runs(const json& page) {
 }
 
 void check_news(const json& news) {
+  check_table(news);
   whole(news, "cursor", UINT64_MAX);
   real(news, "commit_capacity", kHuge);
   check_counts(member(news, "runs"));
@@ -241,6 +249,7 @@ const std::map<std::string_view, void (*)(const json&)> kChecks = {
     {"/v1/settings", check_settings},
     {"/v1/snapshot", check_snapshot},
     {"/v1/status", check_status},
+    {"/v1/table", check_table},
     {"/v1/tolerances",
      [](const json& answer) {
        whole(answer, "runs", kMostRuns);

@@ -11,6 +11,7 @@
 
 #include "api/client/access.h"
 #include "api/client/decoding.h"
+#include "api/client/rows.h"
 #include "api/export/file_seal.h"
 #include "api/export/flat_maps.h"
 #include "api/export/gauges.h"
@@ -466,6 +467,7 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   const ApiAccess access = api_access(directory);
   const study::Layout& layout = directory.layout();
   const nlohmann::json snapshot = ApiClient(access, kTimeout).get("/v1/snapshot");
+  check_rows(study.design.given, rows_in(snapshot));
   snapshot.at("epoch").get_to(contents.epoch);
   snapshot.at("manifest").get_to(contents.manifest);
   check_room(options.file, map_bytes(contents));

@@ -5,6 +5,7 @@
 #include "api/service/answer_cache.h"
 #include "api/service/ledger_json.h"
 #include "api/service/long_lists.h"
+#include "api/service/other_hosts.h"
 #include "api/service/study_info.h"
 #include "platform/os/os_network.h"
 
@@ -54,7 +55,7 @@ class RouteContext {
   const AnswerCache::Counts& answer_counts() const { return answer_cache_.counts(); }
 
   const StudyInfo& study_info;
-  std::function<void(uint32_t runs)> before_extension;  // see QueryService::serve()
+  OtherHosts other_hosts;
   const Credentials credentials;
   LongLists long_lists;
   std::vector<std::weak_ptr<const Call>> waiting_viewers;  // for news of attempts

@@ -15,6 +15,7 @@ Json status_without_ledger(const StudyInfo& study_info, const coordinator::Healt
 void get_snapshot(RouteContext& context, const CallPtr& call);
 void get_holders(RouteContext& context, const CallPtr& call);
 void get_epochs(RouteContext& context, const CallPtr& call);
+void get_table(RouteContext& context, const CallPtr& call);
 void get_runs(RouteContext& context, const CallPtr& call);
 void get_attempts(RouteContext& context, const CallPtr& call);
 

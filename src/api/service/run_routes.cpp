@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "api/client/rows.h"
 #include "api/service/routes.h"
 #include "platform/http/text.h"
 #include "platform/os/descriptor_limit.h"
@@ -65,10 +66,10 @@ void show_run(RouteContext& context, const CallPtr& call, const protocol::Ledger
   const uint32_t count = ledger.settings().run_count;
   const RunId run = parse_whole(call->argument, "the run id", UINT32_MAX);
   if (run >= count) throw http::Error(404, fmt::format("the study has only {} runs.", count));
-  context.offload(call,
-                  [&study_info = context.study_info, call, count, one = record_of(run, ledger)] {
-                    call->reply(run_json(one, study_info, *call, *study_info.parameters(count)));
-                  });
+  context.offload(call, [&study_info = context.study_info, call, count, rows = ledger.rows(),
+                         one = record_of(run, ledger)] {
+    call->reply(run_json(one, study_info, *call, *study_info.parameters(count, rows)));
+  });
 }
 
 // Adds a list to `page`, item by item: as one tree, it would take many times the room of its text.
@@ -114,12 +115,13 @@ void show_runs(RouteContext& context, const CallPtr& call, const protocol::Ledge
                      {"cursor", ledger.ended().size()},
                      {"next", chosen.next < count ? Json(chosen.next) : Json()},
                      {"settings", settings_json(ledger.settings())}};
-  context.offload(call, [&study_info = context.study_info, call, count, records, page] {
-    const auto parameters = study_info.parameters(count);
-    call->reply(with_list(page, "runs", *records, [&](const RunRecord& record) {
-      return run_json(record, study_info, *call, *parameters);
-    }));
-  });
+  context.offload(
+      call, [&study_info = context.study_info, call, count, rows = ledger.rows(), records, page] {
+        const auto parameters = study_info.parameters(count, rows);
+        call->reply(with_list(page, "runs", *records, [&](const RunRecord& record) {
+          return run_json(record, study_info, *call, *parameters);
+        }));
+      });
 }
 
 void list_runs(RouteContext& context, const CallPtr& call, const protocol::LedgerState& ledger) {
@@ -153,6 +155,7 @@ void show_attempts(RouteContext& context, const CallPtr& call, const protocol::L
                {"runs", context.count_runs(ledger)},
                {"settings", settings_json(ledger.settings())},
                {"open", Json::array()}};
+  add_rows(page, ledger.rows());
   const uint32_t slabs = context.study_info.layout.sends();
   context.offload(call, [call, slabs, page, ended, open, renewed_s_ago]() mutable {
     for (const protocol::Attempt& one : open) {
@@ -218,6 +221,7 @@ void get_snapshot(RouteContext& context, const CallPtr& call) {
                     {"pin_seconds", seconds(lifetime)},
                     {"planned_runs", ledger.settings().run_count},
                     {"failed", context.failed_runs(ledger)}};
+    add_rows(members, ledger.rows());
     context.offload(call, [call, snapshot = std::move(snapshot), members = std::move(members)] {
       Json answer = snapshot.describe(true);
       answer.update(members);
@@ -254,6 +258,14 @@ void get_epochs(RouteContext& context, const CallPtr& call) {
     std::vector<uint32_t> runs;
     for (Epoch epoch = 0; epoch <= ledger.epoch(); ++epoch) runs.push_back(ledger.at(epoch).runs);
     context.offload(call, [call, runs = std::move(runs)] { call->reply(Json{{"runs", runs}}); });
+  });
+}
+
+void get_table(RouteContext& context, const CallPtr& call) {
+  context.read(call, [call](const protocol::LedgerState& ledger) {
+    Json answer = Json::object();
+    add_rows(answer, ledger.rows());
+    call->reply(answer);
   });
 }
 

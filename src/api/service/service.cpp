@@ -60,6 +60,7 @@ const std::vector<Route> kRoutes = {
     {"GET", "/v1/snapshot", {"epoch", "brief"}, get_snapshot},
     {"GET", "/v1/holders", {"epoch"}, get_holders},
     {"GET", "/v1/epochs", {}, get_epochs},
+    {"GET", "/v1/table", {}, get_table},
     {"GET",
      "/v1/maps/",
      {"statistics", "planes", "steps", "cells", "box", "manifest", "format", "epoch"},
@@ -155,11 +156,10 @@ class QueryService::Router {
 
   const std::string& url() const { return server_.url(); }
 
-  void serve(Loop& loop, coordinator::Coordinator& coordinator,
-             std::function<void(uint32_t)> before_extension) {
+  void serve(Loop& loop, coordinator::Coordinator& coordinator, OtherHosts other_hosts) {
     context_.emplace(study_info_, credentials_, loop, coordinator,
                      [this] { server_.reclaim_payload(); });
-    context_->before_extension = std::move(before_extension);
+    context_->other_hosts = std::move(other_hosts);
     server_.start({[this](http::Request& request) { admit(request); },
                    [this](http::Request request, http::Reply reply) {
                      const auto call = std::make_shared<Call>(std::move(request), std::move(reply));
@@ -235,8 +235,8 @@ QueryService::~QueryService() = default;
 const std::string& QueryService::url() const { return router_->url(); }
 
 void QueryService::serve(Loop& loop, coordinator::Coordinator& coordinator,
-                         std::function<void(uint32_t)> before_extension) {
-  router_->serve(loop, coordinator, std::move(before_extension));
+                         OtherHosts other_hosts) {
+  router_->serve(loop, coordinator, std::move(other_hosts));
 }
 
 }  // namespace quorra::api

@@ -5,6 +5,7 @@
 #include <memory>
 #include <string>
 
+#include "api/service/other_hosts.h"
 #include "coordinator/coordinator.h"
 #include "study/directory/directory.h"
 
@@ -22,11 +23,8 @@ class QueryService {
 
   // For the coordinator's NodeCard.
   const std::string& url() const;
-  // Starts answering. `loop` is the coordinator's. `before_extension` is told, on another thread,
-  // before the study is given more runs along its table. It may block, and may refuse by throwing
-  // UserError.
-  void serve(Loop& loop, coordinator::Coordinator& coordinator,
-             std::function<void(uint32_t runs)> before_extension);
+  // Starts answering. `loop` is the coordinator's.
+  void serve(Loop& loop, coordinator::Coordinator& coordinator, OtherHosts other_hosts);
 
  private:
   class Router;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "api/client/rows.h"
 #include "platform/http/framing.h"
 #include "study/config/study_file.h"
 #include "study/mesh/study_fingerprint.h"
@@ -166,14 +167,23 @@ Json StudyInfo::describe() const {
   return description;
 }
 
-std::shared_ptr<const study::ParameterTable> StudyInfo::parameters(uint32_t runs) const {
+std::shared_ptr<const study::ParameterTable> StudyInfo::parameters(
+    uint32_t runs, const protocol::Rows& rows) const {
   // Other hosts may have added to the table, or changed its spare rows, since this node began.
   const auto now = study.design.given.names.empty() ? nullptr : latest();
   const std::lock_guard lock(parameters_mutex_);
-  if (!parameters_ || parameters_->rows.size() < runs || now != parameters_of_) {
+  if (std::exchange(parameters_of_, now) != now) {
+    parameters_.reset();
+    rows_checked_ = {};
+  }
+  const study::Design& design = (now ? *now : study).design;
+  if (rows.count > 0 && rows != rows_checked_) {
+    check_rows(design.given, rows);
+    rows_checked_ = rows;
+  }
+  if (!parameters_ || parameters_->rows.size() < runs) {
     parameters_ = std::make_shared<study::ParameterTable>(
-        study::draw_parameters((now ? *now : study).design, layout.estimator.planned_runs, runs));
-    parameters_of_ = now;
+        study::draw_parameters(design, layout.estimator.planned_runs, runs));
   }
   return parameters_;
 }

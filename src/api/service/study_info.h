@@ -32,8 +32,9 @@ class StudyInfo {
 
   // These may take a second when first called, so keep them off the loops.
   Json describe() const;
-  // Has at least `runs` rows.
-  std::shared_ptr<const study::ParameterTable> parameters(uint32_t runs) const;
+  // Has at least `runs` rows. Throws UserError if this host's table lacks the ledger's `rows`.
+  std::shared_ptr<const study::ParameterTable> parameters(uint32_t runs,
+                                                          const protocol::Rows& rows = {}) const;
   // The body of /v1/mesh, for the place of this name, or else the study's own.
   std::shared_ptr<const Buffer> mesh(const std::optional<std::string>& place = {}) const;
 
@@ -55,6 +56,7 @@ class StudyInfo {
   mutable std::mutex parameters_mutex_;
   mutable std::shared_ptr<const study::ParameterTable> parameters_;
   mutable std::shared_ptr<const study::Study> parameters_of_;
+  mutable protocol::Rows rows_checked_;  // in that
   mutable std::mutex order_mutex_;
   mutable std::shared_ptr<const std::vector<RunId>> order_;
   mutable std::mutex mesh_mutex_;

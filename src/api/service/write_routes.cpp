@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "api/client/rows.h"
 #include "api/service/routes.h"
 #include "platform/base/readable.h"
 #include "study/config/study_file.h"
@@ -85,13 +86,13 @@ void submit_claims(RouteContext& context, const CallPtr& call,
                                          {"reason", why_refused(claim, ledger)}});
           }
         }
-        context.offload(call,
-                        [call, answer, &study_info, runs = ledger.settings().run_count]() mutable {
-                          const auto table = study_info.parameters(runs);
-                          for (Json& one : answer["granted"])
-                            one["parameters"] = parameters_json(*table, one["run"]);
-                          call->reply(answer);
-                        });
+        context.offload(call, [call, answer, &study_info, runs = ledger.settings().run_count,
+                               rows = ledger.rows()]() mutable {
+          const auto table = study_info.parameters(runs, rows);
+          for (Json& one : answer["granted"])
+            one["parameters"] = parameters_json(*table, one["run"]);
+          call->reply(answer);
+        });
       });
 }
 
@@ -300,27 +301,38 @@ void check_room_for_kept_values(uint32_t count, const protocol::LedgerState& led
 
 namespace {
 
-// Checks the count, and then does `submit`.
-void prepare_to_grow(uint32_t count, const protocol::LedgerState& ledger, RouteContext& context,
-                     const CallPtr& call, const Task& submit) {
+using Operations = std::vector<protocol::Operation>;
+
+// Checks the count, and then gives `submit` what must go before it in the ledger. `expected` are
+// the rows that the caller has for these runs, if it has said.
+void prepare_to_grow(uint32_t count, const protocol::Rows& expected,
+                     const protocol::LedgerState& ledger, RouteContext& context,
+                     const CallPtr& call, const std::function<void(Operations)>& submit) {
   check_run_count(count, ledger.settings(), context.study_info);
   check_room_for_kept_values(count, ledger, context);
   check_memory(count, ledger, context);
   check_room_for_markers(count, ledger, context);
-  if (context.study_info.study.design.given.names.empty() || count == ledger.settings().run_count)
-    return submit();
-  context.offload(call, [=, &context] {
-    context.before_extension(count);
-    context.after({}, call, submit);
+  if (context.study_info.study.design.given.names.empty() ||
+      count <= std::max(ledger.settings().run_count, ledger.rows().count))
+    return submit({});
+  context.offload(call, [=, &context, present = ledger.rows()] {
+    const protocol::FixRows fix{present, context.other_hosts.before_extension(present, count)};
+    if (expected.count > 0 && expected != fix.after) {
+      throw http::Error(503,
+                        "the leader has other rows in design.table for the new runs. Try again "
+                        "once all hosts answer.");
+    }
+    context.after({}, call, [=] { submit({fix}); });
   });
 }
 
 // If the file has changed nothing, nothing is written, so that a study starts on full disks too.
 void take_study_file(RouteContext& context, const CallPtr& call, const Json& body) {
-  check_members(body, {"from_study_file", "run_count", "concurrency", "max_attempts"});
+  check_members(body, {"from_study_file", "run_count", "concurrency", "max_attempts", "table"});
   const protocol::Settings wanted = {whole_member(body, "run_count"),
                                      whole_member(body, "concurrency", 1),
                                      whole_member(body, "max_attempts", 1)};
+  const protocol::Rows expected = rows_in(body);
   const auto is_applied = [wanted](const protocol::LedgerState& ledger) {
     return ledger.settings().run_count >= wanted.run_count &&
            ledger.settings_of_study_file().concurrency == wanted.concurrency &&
@@ -334,22 +346,49 @@ void take_study_file(RouteContext& context, const CallPtr& call, const Json& bod
     if (is_applied(ledger)) return confirm(ledger);
     protocol::Settings settings = wanted;
     settings.run_count = std::max(wanted.run_count, ledger.settings().run_count);
-    const auto submit = [=, &context] { context.submit(call, {settings}, confirm); };
-    if (settings.run_count == ledger.settings().run_count) return submit();
-    prepare_to_grow(settings.run_count, ledger, context, call, submit);
+    const auto submit = [=, &context](Operations operations) {
+      operations.emplace_back(settings);
+      context.submit(call, std::move(operations), confirm);
+    };
+    if (settings.run_count == ledger.settings().run_count) return submit({});
+    prepare_to_grow(settings.run_count, expected, ledger, context, call, submit);
+  });
+}
+
+// `of_file` may be an edit that the ledger has yet to be given. It goes first, since it was made
+// first, and would otherwise undo the amendment when it came.
+void amend_settings(RouteContext& context, const CallPtr& call, const protocol::Amend& amend,
+                    const std::optional<protocol::Settings>& of_file,
+                    const RouteContext::LedgerStep& confirm) {
+  context.read(call, [=, &context](const protocol::LedgerState& ledger) {
+    Operations edits;
+    if (const protocol::Settings& given = ledger.settings_of_study_file();
+        of_file && (of_file->concurrency != given.concurrency ||
+                    of_file->max_attempts != given.max_attempts)) {
+      edits.emplace_back(protocol::Settings{ledger.settings().run_count, of_file->concurrency,
+                                            of_file->max_attempts});
+    }
+    const auto submit = [=, &context](Operations operations) {
+      operations.insert(operations.end(), edits.begin(), edits.end());
+      operations.emplace_back(amend);
+      context.submit(call, std::move(operations), confirm);
+    };
+    if (!amend.run_count) return submit({});
+    prepare_to_grow(*amend.run_count, {}, ledger, context, call, submit);
   });
 }
 
 }  // namespace
 
 void post_settings(RouteContext& context, const CallPtr& call) {
-  const Json changes =
-      call->body({"run_count", "concurrency", "max_attempts", "paused", "from_study_file"});
+  const Json changes = call->body(
+      {"run_count", "concurrency", "max_attempts", "paused", "from_study_file", "table"});
   if (changes.contains("from_study_file")) {
     if (changes["from_study_file"] != true)
       throw http::Error(400, "'from_study_file' must be true, or be left out.");
     return take_study_file(context, call, changes);
   }
+  check_members(changes, {"run_count", "concurrency", "max_attempts", "paused"});
   const auto confirm = [call, changes](const protocol::LedgerState& ledger) {
     const Json settings = settings_json(ledger.settings());
     for (const auto& [name, value] : changes.items()) {
@@ -359,10 +398,14 @@ void post_settings(RouteContext& context, const CallPtr& call) {
     call->reply(settings);
   };
   const protocol::Amend amend = amend_in(changes);
+  if ((!amend.concurrency && !amend.max_attempts) || !context.other_hosts.settings)
+    return amend_settings(context, call, amend, std::nullopt, confirm);
   context.read(call, [=, &context](const protocol::LedgerState& ledger) {
-    const auto submit = [=, &context] { context.submit(call, {amend}, confirm); };
-    if (!amend.run_count) return submit();
-    prepare_to_grow(*amend.run_count, ledger, context, call, submit);
+    context.offload(call, [=, &context, rows = ledger.rows()] {
+      const std::optional<protocol::Settings> of_file = context.other_hosts.settings(rows);
+      context.after({}, call,
+                    [=, &context] { amend_settings(context, call, amend, of_file, confirm); });
+    });
   });
 }
 

@@ -4,7 +4,9 @@
 
 #include <condition_variable>
 
+#include "api/client/rows.h"
 #include "cli/operate/revision.h"
+#include "study/config/study_file.h"
 
 namespace quorra::cli {
 namespace {
@@ -26,7 +28,7 @@ void Revisions::look(const coordinator::Health& health, Time now) {
   const std::lock_guard lock(mutex_);
   seen_.reset();
   if (health.serving) {
-    seen_ = {health.settings, health.settings_of_study_file,
+    seen_ = {health.settings, health.settings_of_study_file, health.rows,
              health.settled || now - last_not_serving_ > kGraceForStragglers};
   } else {
     last_not_serving_ = now;
@@ -53,19 +55,39 @@ void Revisions::work(const std::stop_token& stop) {
 void Revisions::follow(const Seen& seen, const std::stop_token& stop) {
   if (!roster_) roster_.emplace(directory_);
   roster_->refresh();
+  keep_table(seen.rows);
   const bool has_grown = roster_->study_texts_version() != 0 &&
                          seen.present.run_count > roster_->runs_of_study_texts();
   if (!has_grown && !has_changes(seen)) return;
   agree_on_texts(*roster_);  // first, since this host may have missed an edit
-  roster_->note_runs(seen.present.run_count);
+  announce_runs(*roster_, seen.present.run_count, seen.rows);
+  const study::Study study = study_with(*roster_, seen.rows);
   if (!has_changes(seen)) return;
   try {
     api::ApiClient api(api::api_access(directory_), 0ms, [&] { return stop.stop_requested(); });
-    hand_over(api, *wanted_);
+    hand_over(api, study);
   } catch (const api::ApiError& error) {
     if (!error.temporary()) wanted_.reset();
     throw;
   }
+}
+
+// Fetches texts that have the ledger's rows, or else puts back the last that had.
+void Revisions::keep_table(const protocol::Rows& rows) {
+  if (rows.count == 0 || compared_ == std::pair(roster_->study_texts_version(), rows)) return;
+  try {
+    study_with(*roster_, rows);
+  } catch (const UserError&) {
+    if (!sound_ || compared_.second != rows) throw;
+    roster_->set(*sound_);
+    agree_on_texts(*roster_);
+    study_with(*roster_, rows);
+  }
+  sound_ = roster_->study_texts();
+  // The supervisor does this too, unless it is held up.
+  if (sound_ && !api::has_rows(study::read_study(directory_).design.given, rows))
+    directory_.store_texts({sound_->study, sound_->table, sound_->times});
+  compared_ = {roster_->study_texts_version(), rows};
 }
 
 // `quorra run` hands its settings over itself, and a reader must change none.

@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "api/client/access.h"
+#include "api/client/rows.h"
 #include "api/service/service.h"
 #include "cli/node/departures.h"
 #include "cli/node/host_watch.h"
@@ -184,6 +185,7 @@ void be_coordinator(Node& node) {
        .replicas = study.server.replicas,
        .may_keep_one_copy = study::fewest_replicas(study.server) == 1,
        .settings = settings_of(study),
+       .rows = api::rows_of(study.design.given, settings_of(study).run_count),
        .rank_timeout = study.server.rank_timeout,
        .silence_timeout = study.runs.silence_timeout,
        .step_timeout = study.runs.step_timeout,
@@ -194,12 +196,10 @@ void be_coordinator(Node& node) {
   const Departures departures(loop, *coordinator, node);
   const Revisions revisions(loop, *coordinator, node.directory());
   const auto served = std::move(service);  // so that it is destroyed before the coordinator
-  served->serve(loop, *coordinator, [&node](uint32_t runs) {
-    cluster::Roster roster(node.directory());
-    roster.note_extension(node.spec().name, runs);
-    agree_on_texts(roster);  // or the note could make texts win that have been replaced
-    announce_runs(roster, runs);
-  });
+  served->serve(
+      loop, *coordinator,
+      {.before_extension = std::bind_front(prepare_extension, node.directory(), node.spec().name),
+       .settings = std::bind_front(settings_as_agreed, node.directory())});
   node.announce(card);
   node.run(loop, [&] { coordinator->step_down(); });
 }

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "api/client/rows.h"
+#include "cli/operate/revision.h"
 #include "cli/start/scout.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/host_config.h"
@@ -183,6 +185,16 @@ void borrow_to_read(cluster::Roster& roster, const HostStart& start) {
   if (!start.decision.was_up) cluster::borrow_nodes(roster, here, start.decision.running);
 }
 
+// Whether the ledger says that `study` has the runs' rows, and that `before` has not.
+bool puts_rows_right(const study::StudyDirectory& directory, const study::Study& before,
+                     const study::Study& study) try {
+  api::ApiClient api(api::api_access(directory), 0ms);
+  const protocol::Rows rows = ledgers_rows(api);
+  return api::has_rows(study.design.given, rows) && !api::has_rows(before.design.given, rows);
+} catch (const api::ApiError&) {
+  return false;
+}
+
 }  // namespace
 
 void check_same_study(const study::StudyDirectory& directory, const cluster::Roster& roster,
@@ -192,12 +204,18 @@ void check_same_study(const study::StudyDirectory& directory, const cluster::Ros
   study::check_revision(before, study, directory.path(), taken);
   const auto& old_rows = before.design.given.rows;
   const auto& new_rows = study.design.given.rows;
+  const auto changed = std::ranges::mismatch(old_rows, new_rows).in1;
+  if (changed != old_rows.end() && puts_rows_right(directory, before, study)) {
+    study::Study mended = before;
+    mended.design.given = study.design.given;
+    return study::check_parameters_unchanged(
+        mended, study, directory.layout().estimator.planned_runs, study.runs.count);
+  }
   const uint32_t extended = std::min<size_t>(taken, old_rows.size());
   study::check_parameters_unchanged(
       before, study, directory.layout().estimator.planned_runs,
       std::max(std::min(before.runs.count, study.runs.count), extended));
   // They could be asked at any moment to extend the study along the table that they know.
-  const auto changed = std::ranges::mismatch(old_rows, new_rows).in1;
   if (!servers_run || changed == old_rows.end()) return;
   throw UserError(fmt::format(
       "the row of design.table for run {} has changed, while the servers are up with the old one.\n"

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "api/client/access.h"
+#include "api/client/rows.h"
 #include "cli/operate/revision.h"
 #include "cli/operate/stopping.h"
 #include "cli/operate/turn.h"
@@ -257,18 +258,29 @@ void StartedStudy::check_file_stands() {
       directory_->path().string()));
 }
 
+// The hosts that have the right one may not have answered.
+void StartedStudy::check_table(const protocol::Rows& rows) {
+  if (api::has_rows(study_.design.given, rows)) return;
+  take_back_file();
+  api::check_rows(study_.design.given, rows);
+}
+
 void StartedStudy::apply_changes() {
   check_file_stands();
   api::ApiClient api(api::api_access(*directory_));
   try {
-    announce_runs(*roster_, hand_over(api, settings_of(study_)));
+    check_table(ledgers_rows(api));
+    const uint32_t runs = hand_over(api, study_);
+    const protocol::Rows rows = ledgers_rows(api);  // again, since the study may have grown
+    check_table(rows);
+    announce_runs(*roster_, runs, rows);
   } catch (const api::ApiError& error) {
     if (!error.temporary()) take_back_file();
     throw;
   }
 }
 
-// The servers have refused its count, for which every node would otherwise go on planning.
+// The ledger has refused its table, or its count, for which every node would go on planning.
 void StartedStudy::take_back_file() {
   agree_on_texts(*roster_);
   // Unless the study has more runs than the old table is known to be right for.

@@ -8,6 +8,7 @@
 #include "cli/operate/supervisors.h"
 #include "cli/start/host_start.h"
 #include "cli/start/opening.h"
+#include "protocol/ledger/entry.h"
 
 namespace quorra::cli {
 
@@ -39,6 +40,7 @@ class StartedStudy {
   void take_run_lock(const cluster::Roster& roster);
   void borrow_from_absent_hosts();
   void check_file_stands();
+  void check_table(const protocol::Rows& rows);
   void apply_changes();
   void take_back_file();
   std::optional<cluster::ServerMode> mode_of_the_others();

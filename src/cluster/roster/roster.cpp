@@ -271,12 +271,15 @@ uint32_t Roster::runs_of_study_texts() const {
 }
 
 // The time stays that of the edit, so a note cannot make old texts win over newer ones.
-void Roster::note_runs(uint32_t runs) {
+bool Roster::note_runs(uint32_t runs) {
+  const std::optional<StudyTexts> compared = study_texts();
   map_.refresh(kStudyKey);
+  if (study_texts() != compared) return false;
   const uint64_t version = study_texts_version();
-  if (version == 0 || runs <= runs_of_study_texts()) return;
+  if (version == 0 || runs <= runs_of_study_texts()) return true;
   const auto edited = static_cast<uint32_t>(version & kHasRuns ? version : version / 1'000'000);
   map_.merge({{kStudyKey, version_of_texts(runs, edited), map_.items().at(kStudyKey).text}});
+  return true;
 }
 
 std::map<Role, uint32_t> Roster::joining(const std::string& host) const {

@@ -137,8 +137,9 @@ class Roster {
   // edit on a host that has missed some runs can replace the table that those were launched with.
   uint64_t study_texts_version() const;  // 0 if there are none
   uint32_t runs_of_study_texts() const;  // at least those with which the study was created
-  // Says that the ledger has so many runs, or is about to. Hear the other hosts first.
-  void note_runs(uint32_t runs);
+  // Says that the ledger has so many runs, or is about to. Hear the other hosts first, and compare
+  // the texts with the ledger's rows. Does nothing, and is false, if they have since been replaced.
+  bool note_runs(uint32_t runs);
   // How many nodes of each role a host will have, while a command is adding them; or else empty.
   std::map<Role, uint32_t> joining(const std::string& host) const;
   void set_joining(const std::string& host, const std::map<Role, uint32_t>& counts);

@@ -150,6 +150,22 @@ struct Amend {
   QUORRA_FIELDS(run_count, concurrency, max_attempts, paused)
 };
 
+// The first rows of design.table, which are the parameters of the study's runs.
+struct Rows {
+  uint32_t count = 0;  // 0 if the study has no table
+  uint64_t digest = 0;
+  bool operator==(const Rows&) const = default;
+  QUORRA_FIELDS(count, digest)
+};
+
+// Fixes more of the table's rows for good. Valid only if `before` is what was fixed so far, which
+// its sender has compared with the same table. The run count cannot then pass the fixed rows.
+struct FixRows {
+  Rows before;
+  Rows after;
+  QUORRA_FIELDS(before, after)
+};
+
 // Nominates the ranks that are to vote on the ledger. Until the first, the founding holders do.
 struct Appoint {
   std::vector<RankName> voters;
@@ -182,9 +198,9 @@ struct SilenceTimer {
   QUORRA_FIELDS(rank, silent_ms)
 };
 
-using Operation =
-    std::variant<Register, Drain, Place, Settings, Claim, Admit, Fence, Commit, ResetFailures,
-                 Amend, Appoint, AttemptTimer, CopyTimer, SilenceTimer, Cancel, ComparePlaces>;
+using Operation = std::variant<Register, Drain, Place, Settings, Claim, Admit, Fence, Commit,
+                               ResetFailures, Amend, Appoint, AttemptTimer, CopyTimer, SilenceTimer,
+                               Cancel, ComparePlaces, FixRows>;
 
 struct Entry {
   Term term = 0;

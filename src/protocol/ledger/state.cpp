@@ -127,8 +127,19 @@ void LedgerState::apply(const Place& place) {
   placement_version_ = index_;
 }
 
+bool LedgerState::may_have(uint32_t run_count) const {
+  return run_count >= settings_.run_count && (rows_.count == 0 || run_count <= rows_.count);
+}
+
+void LedgerState::apply(const FixRows& fix) {
+  if (fix.before == rows_ && fix.after.count > rows_.count &&
+      fix.after.count >= settings_.run_count) {
+    rows_ = fix.after;
+  }
+}
+
 void LedgerState::apply(const Settings& settings) {
-  if (settings.run_count < settings_.run_count) return;
+  if (!may_have(settings.run_count)) return;
   const Settings before = std::exchange(settings_of_study_file_, settings);
   const auto if_changed = [&](auto member) {
     return settings.*member != before.*member ? std::optional(settings.*member) : std::nullopt;
@@ -138,7 +149,7 @@ void LedgerState::apply(const Settings& settings) {
 }
 
 void LedgerState::apply(const Amend& amend) {
-  if (amend.run_count.value_or(settings_.run_count) < settings_.run_count) return;
+  if (!may_have(amend.run_count.value_or(settings_.run_count))) return;
   settings_ = {amend.run_count.value_or(settings_.run_count),
                amend.concurrency.value_or(settings_.concurrency),
                amend.max_attempts.value_or(settings_.max_attempts),

@@ -60,6 +60,7 @@ class LedgerState {
   uint64_t index() const { return index_; }
   const Settings& settings() const { return settings_; }
   const Settings& settings_of_study_file() const { return settings_of_study_file_; }
+  const Rows& rows() const { return rows_; }
 
   Epoch epoch() const { return static_cast<Epoch>(epochs_.size() - 1); }
   const EpochRecord& at(Epoch epoch) const { return epochs_.at(epoch); }
@@ -121,6 +122,8 @@ class LedgerState {
   void apply(const Place& place);
   void apply(const Settings& settings);
   void apply(const Amend& amend);
+  void apply(const FixRows& fix);
+  bool may_have(uint32_t run_count) const;
   void apply(const Claim& claim);
   void apply(const Admit& admit);
   void apply(const ComparePlaces& compare);
@@ -142,6 +145,7 @@ class LedgerState {
   uint64_t index_ = 0;
   Settings settings_;
   Settings settings_of_study_file_;
+  Rows rows_;
   std::vector<EpochRecord> epochs_{1};
   std::vector<RunId> manifest_;
   std::map<uint32_t, Epoch> first_rounded_;  // by field

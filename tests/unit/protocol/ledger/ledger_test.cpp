@@ -93,6 +93,15 @@ TEST_F(LedgerTest, AStudyFileChangesOnlyTheSettingsThatItHasChanged) {
   EXPECT_THAT(state().settings(), testing::FieldsAre(12, 4, 3, true));
 }
 
+TEST_F(LedgerTest, OfTwoExtensionsAlongDifferentTablesOnlyTheFirstCounts) {
+  const Rows ten{10, 1}, twelve{12, 2}, other{14, 3};
+  append({FixRows{{}, ten}});
+  append({FixRows{ten, twelve}, Amend{.run_count = 12}});
+  append({FixRows{ten, other}, Amend{.run_count = 14}, Settings{.run_count = 14}});
+  EXPECT_EQ(state().rows(), twelve);
+  EXPECT_EQ(state().settings().run_count, 12);
+}
+
 TEST_F(LedgerTest, ALaterLeaderReplacesOnlyWhatWasNeverPublished) {
   Ledger rival = ledger;
   append({Admit{1, 100}, Commit{1, 7, {100}}});
