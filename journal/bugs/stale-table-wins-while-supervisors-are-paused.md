@@ -18,5 +18,6 @@ the right table now fails, and a leader that cannot answers requests for paramet
 
 **Test.** `test_a_stale_edit_does_not_win_while_the_supervisors_are_paused`,
 `test_a_stale_export_has_no_old_rows_while_the_supervisors_are_paused` and
-`test_a_table_that_the_ledger_lacks_is_not_served_and_can_be_put_right`, in `tests/audit/test_revisions.py`; and
+`test_a_table_that_the_ledger_lacks_is_not_served_and_can_be_put_right`, in `tests/audit/test_revisions.py`;
+`test_a_launcher_starts_no_run_from_a_table_that_the_ledger_lacks`; and
 `LedgerTest.OfTwoExtensionsAlongDifferentTablesOnlyTheFirstCounts`.

@@ -136,7 +136,7 @@ def test_a_table_that_the_ledger_lacks_is_not_served_and_can_be_put_right(make_c
     assert "missed an edit" in cluster.quorra("runs", check=False).stderr
     table.write_text("inflow\n1\n2\n30\n40\n")
     cluster.up()
-    assert "inflow=40" in cluster.quorra("runs").stdout
+    assert cluster.quorra("runs").stdout.split()[-1] == "40"
 
 
 @pytest.mark.parametrize("waits", [True, False])

@@ -381,3 +381,27 @@ def test_an_allocation_that_outlives_a_killed_run_launches_the_edited_study(make
     finally:
         further.terminate()
         further.wait()
+
+
+def test_a_launcher_starts_no_run_from_a_table_that_the_ledger_lacks(make_cluster):
+    cluster = echo_study(make_cluster, [1, 2, 3, 4])
+    cluster.run()
+    definitions = cluster.dir / "definition", cluster.dir / "spare/definition"
+    old = {file: file.read_bytes() for file in definitions}
+    write_table(cluster, [1, 2, 30, 40])
+    cluster.revise({"runs": {"count": 4}})
+    cluster.up().quorra("pause")
+    running = cluster.start_run()
+    wait_until(lambda: cluster.processes("launcher"), "the launcher")
+    new = {file: file.read_bytes() for file in definitions}
+    for file, contents in old.items():  # as on a host that has missed the edit
+        file.write_bytes(contents)
+    cluster.kill("launcher")
+    cluster.quorra("resume")
+    log = cluster.dir / "logs/launcher.log"
+    wait_until(lambda: "missed an edit" in log.read_text(), "the launcher's refusal")
+    assert len(studies.attempts_started(cluster.dir)) == 2
+    for file, contents in new.items():
+        file.write_bytes(contents)
+    assert running.wait(60) == 0
+    assert_parameters_are_what_the_solvers_got(cluster)
