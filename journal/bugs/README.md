@@ -31,6 +31,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A destroyed spare kept its vote, and displaced a live rank](destroyed-spare-keeps-its-vote.md)
 - [A drain could leave every copy on one host](drain-leaves-every-copy-on-one-host.md)
 - [A drain down to one rank deleted the only sound copy](drain-keeps-the-damaged-copy.md)
+- [A drain down to one rank left only a damaged ledger](drain-keeps-the-damaged-ledger.md)
 - [A drain from a cut-off host retired the others' servers](drain-from-cut-off-host-retires-others-servers.md)
 - [A drain that left too few live ranks waited for ever](drain-counts-dead-ranks.md)
 - [A fed solver that hung before its first file was never ended](fed-solver-that-hangs-early-is-never-ended.md)
@@ -128,7 +129,9 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A wall that was numbered differently entered the maps](places-numbering-is-not-checked.md)
 - [After its locks were dropped, a study never ended, and `quorra down` did not stop it](study-with-dropped-locks-never-ends.md)
 - [An allocation that outlived a killed `quorra run` launched the old study](further-allocation-launches-the-old-study.md)
+- [An archive that could not be read was repaired into itself](unreadable-archive-is-repaired-into-itself.md)
 - [An attempt that a signal handler abandoned during `finish` stayed open](abandon-during-finish-tells-nobody.md)
+- [An earlier edit of the study file undid `quorra concurrency`](earlier-edit-undoes-quorra-concurrency.md)
 - [An early field made the feed's healthy run time out](an-early-field-starts-the-step-timeout.md)
 - [An edit of `[time]` mixed two times in one map](edited-times-mix-two-times-in-a-map.md)
 - [An ended study did not open while a shard was down](ended-study-does-not-open-with-a-shard-down.md)
@@ -141,6 +144,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An extension that was not declared broke the stated error](undeclared-extension-breaks-stated-error.md)
 - [An inherited access list showed the secret](inherited-access-lists-are-kept.md)
 - [An input that was never used got 44% of the variance](default-design-gives-unused-input-share.md)
+- [An old table relabelled counted runs while the other hosts' supervisors were paused](stale-table-wins-while-supervisors-are-paused.md)
 - [An open dataset expired as soon as ranks joined](snapshot-expires-when-ranks-join.md)
 - [An open dataset read another threshold's map](open-dataset-reads-another-threshold.md)
 - [An unbuffered run was blamed if its job's time ran out in an outage](unbuffered-run-is-blamed-for-outage.md)
@@ -228,10 +232,13 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The plan of memory left out a long ledger, and the links' encryption](plan-leaves-out-ledger-and-tls.md)
 - [The plan's disk left out overflow](plan-leaves-overflow-off-the-disk.md)
 - [The plan's least memory was too little](plans-least-memory-is-too-little.md)
+- [The repair of a file that was cut short did not survive a restart](repair-inside-a-cut-segment.md)
 - [The roster's spares were empty after a power cut](rosters-spare-is-empty-after-power-cut.md)
 - [The rows of runs that `quorra extend` added could be edited](rows-added-by-extend-can-be-edited.md)
 - [The slower of two starts stopped the study, or replaced it](slower-of-two-starts-stops-the-study.md)
+- [The status crashed the leader as a rank with a full disk joined](status-crashes-leader-as-full-rank-joins.md)
 - [The status said "fully replicated" as a second host arrived](fully-replicated-as-second-host-arrives.md)
+- [The status said "fully replicated" while a rank's registration was under way](fully-replicated-while-a-registration-is-under-way.md)
 - [The study file's settings were taken for applied when they were not](settings-of-the-study-file-are-not-applied.md)
 - [The study stopped if a host left just as another returned](absent-host-loses-its-votes-too-soon.md)
 - [Three ranks needed a person if one was lost as another restarted](restart-during-a-loss-needs-a-person.md)
@@ -263,8 +270,8 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [`finish` spun for ever after `MPI.Finalize()`](finish-spins-after-mpi-finalize.md)
 - [`finish` waited in silence for descriptors](finish-waits-in-silence-for-descriptors.md)
 - [`mustConverge` took any early stop for convergence](mustconverge-takes-any-stop-for-convergence.md)
+- [`quorra down` did not say that a host's boot line would start it again](down-succeeds-though-host-would-boot.md)
 - [`quorra down` said that a host did not answer, though it did](down-blames-host-that-has-just-joined.md)
-- [`quorra down` succeeded though a host's boot line would start it again](down-succeeds-though-host-would-boot.md)
 - [`quorra down` succeeded while nodes went on running](down-succeeds-while-nodes-go-on.md)
 - [`quorra down` took a frozen host for one that is off](down-takes-frozen-host-for-one-that-is-off.md)
 - [`quorra drain` passed over a dead host's nodes if another had borrowed them](drain-passes-over-borrowed-nodes.md)
