@@ -28,7 +28,6 @@ constexpr const char* kFiles[] = {"identity",
                                   "launcher/ending.json",
                                   "roster/tenure",
                                   "roster/study",
-                                  "roster/settings",
                                   "roster/rank-0.duty",
                                   "roster/rank-0.presence",
                                   "roster/supervisor-a.duty"};
