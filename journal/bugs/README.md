@@ -57,9 +57,11 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A late shard could not leave holders that were wholly full](late-shard-cannot-leave-full-holders.md)
 - [A launcher of your own got altered parameters](outside-launcher-gets-altered-parameters.md)
 - [A leader that could not raise its mark was elected again at once](leader-with-failed-witness-is-elected-again.md)
+- [A leader that had missed an edit brought the old settings back](stale-leader-brings-old-settings-back.md)
 - [A leader that heard half of the voters never made way](leader-with-half-voters-never-yields.md)
 - [A leader whose host dropped full-size packets led for ever](leader-that-drops-full-packets-leads-for-ever.md)
 - [A ledger with large entries could be written, but not read](ledger-with-large-entries-cannot-be-read.md)
+- [A longer table was refused on any host but the leader's](longer-table-is-refused-on-other-hosts.md)
 - [A new leader showed no map if most ranks could not write](new-leader-shows-no-map-if-ranks-cannot-write.md)
 - [A new study deleted the user's files](new-study-deletes-users-files.md)
 - [A node whose lock had a bad sector was never restarted](bad-sector-in-lock-stops-restart.md)

@@ -212,3 +212,43 @@ def test_a_command_after_a_start_that_did_not_wait_stands(make_cluster):
     cluster.quorra("concurrency", 1)
     cluster.wait_for(lambda status: (status["settings"] or {}).get("run_count") == 8, "the edit")
     assert cluster.status()["settings"]["concurrency"] == 1
+
+
+def test_a_table_and_its_count_grow_together_on_a_host_that_does_not_lead(site):
+    site.table(1, 2)
+    site.revise(design={"table": "cases.csv"}, runs={"count": 2})
+    machines = site.three_apart()
+    leader = machines[0].status()["leader"]
+    here = next(machine for machine in machines if leader not in machine.processes())
+    for count in range(3, 7):
+        site.table(*range(1, count + 1))
+        site.revise(runs={"count": count})
+        here.must("up", site.file)
+
+
+@pytest.mark.xfail(reason="a leader takes any other settings in its file for an edit")
+def test_a_leader_that_missed_an_edit_changes_no_setting(site):
+    n01, n02, n03 = site.three_apart()
+    n03.off()
+    time.sleep(6)
+    site.revise(runs={"max_attempts": 9, "concurrency": 7})
+    n01.must("up", site.file)
+    n01.must("concurrency", 1)
+    signal_supervisors([n01, n02], "STOP")
+    n03.on()
+    n03.must("boot", "--host", "n03")
+    time.sleep(8)
+    held = [(m, p) for m in (n01, n02) for n, p in m.processes().items() if "coordinator" in n]
+    for signal, seconds in ("STOP", 8), ("CONT", 14):  # so that n03 leads
+        for machine, pid in held:
+            machine.shell(f"kill -{signal} {pid}")
+        time.sleep(seconds)
+    during = n01.status()
+    assert "n03" in during["leader"]
+    signal_supervisors([n01, n02], "CONT")
+    time.sleep(10)
+    seen = [
+        (s["settings"]["concurrency"], s["settings"]["max_attempts"])
+        for s in (during, n01.status())
+    ]
+    assert seen == [(1, 9), (1, 9)]

@@ -308,6 +308,8 @@ using Operations = std::vector<protocol::Operation>;
 void prepare_to_grow(uint32_t count, const protocol::Rows& expected,
                      const protocol::LedgerState& ledger, RouteContext& context,
                      const CallPtr& call, const std::function<void(Operations)>& submit) {
+  if (expected.count > context.study_info.latest()->design.given.rows.size())
+    throw http::Error(503, "the leader has yet to store the new rows of design.table. Try again.");
   check_run_count(count, ledger.settings(), context.study_info);
   check_room_for_kept_values(count, ledger, context);
   check_memory(count, ledger, context);

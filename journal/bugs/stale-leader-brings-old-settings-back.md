@@ -1,0 +1,14 @@
+# A leader that had missed an edit brought the old settings back
+
+**How it showed.** A host was off during an edit. It booted and came to lead while the other supervisors were paused. The ledger then got the old
+`concurrency`, and later the file's, in place of what `quorra concurrency` had set.
+
+**Found by.** A tester who tried to break [the mend for missed edits](host-that-missed-an-edit-relabels-counted-runs.md).
+
+**Cause.** A leader takes any settings in its file that differ from the ledger's for a newer edit.
+
+**Fix.** None yet. The ledger could record the version of the texts that its settings came from.
+
+**Cost.** None.
+
+**Test.** `test_a_leader_that_missed_an_edit_changes_no_setting`, which is expected to fail.
