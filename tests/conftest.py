@@ -12,9 +12,16 @@ from audit.rig.site import Site
 from audit.rig.stranger import why_no_stranger
 from support.cluster import Cluster, MakeCluster
 from support.mounts import Mount, small_disk, why_no_mounts
+from support.order import arrange
 from support.preload import FailingCalls
 from support.slurm import Slurm
 from support.users import can_become_ordinary, ordinary_user
+
+
+@pytest.hookimpl(tryfirst=True)  # before xdist reads the marks
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Function]) -> None:
+    if config.getoption("loadgroup", False):
+        arrange(items)
 
 
 @pytest.fixture

@@ -1,0 +1,42 @@
+"""The order in which workers take the tests, one at a time, under `--dist loadgroup`."""
+
+import itertools
+from pathlib import Path
+
+import pytest
+
+# The system tests of these files may take minutes, as may any test outside tests/system.
+LONG_SYSTEM_TESTS = {
+    "test_install",
+    "test_large_studies",
+    "test_openfoam",
+    "test_openfoam_mistakes",
+    "test_planned_resources",
+}
+
+
+def shares_a_fixture(test: pytest.Function) -> bool:
+    fixtures = test._fixtureinfo.name2fixturedefs.values()
+    return any(definitions[-1].scope == "module" for definitions in fixtures)
+
+
+def is_long(file: Path) -> bool:
+    return file.parent.name != "system" or file.stem in LONG_SYSTEM_TESTS
+
+
+def arrange(tests: list[pytest.Function]) -> None:
+    """Long tests come first, so that no worker is left with one when the others have finished.
+
+    Those of a file are spread out, since together they might want all the memory or all the cores.
+    But those that share a fixture go to one worker, in their own order, which makes one long test.
+    """
+    places = {}
+    for file, group in itertools.groupby(tests, lambda test: test.path):
+        of_file = list(group)
+        for index, test in enumerate(of_file):
+            if shares_a_fixture(test):
+                test.add_marker(pytest.mark.xdist_group(file.stem))
+                places[test] = 0.0
+            else:
+                places[test] = (index + 0.5) / len(of_file) + (0 if is_long(file) else 1)
+    tests.sort(key=places.__getitem__)
