@@ -7,8 +7,9 @@
 
 **Cause.** A leader takes any settings in its file that differ from the ledger's for a newer edit.
 
-**Fix.** None yet. The ledger could record the version of the texts that its settings came from.
+**Fix.** The ledger records when the file that its settings came from was edited. A leader gives it no older file, whether by itself or
+ahead of an amendment. A file that the user starts is always taken.
 
-**Cost.** None.
+**Cost.** The ledger's `Settings` has one more number.
 
-**Test.** `test_a_leader_that_missed_an_edit_changes_no_setting`, which is expected to fail.
+**Test.** `test_a_leader_that_missed_an_edit_changes_no_setting`.

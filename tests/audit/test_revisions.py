@@ -226,7 +226,6 @@ def test_a_table_and_its_count_grow_together_on_a_host_that_does_not_lead(site):
         here.must("up", site.file)
 
 
-@pytest.mark.xfail(reason="a leader takes any other settings in its file for an edit")
 def test_a_leader_that_missed_an_edit_changes_no_setting(site):
     n01, n02, n03 = site.three_apart()
     n03.off()

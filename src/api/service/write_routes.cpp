@@ -330,10 +330,13 @@ void prepare_to_grow(uint32_t count, const protocol::Rows& expected,
 
 // If the file has changed nothing, nothing is written, so that a study starts on full disks too.
 void take_study_file(RouteContext& context, const CallPtr& call, const Json& body) {
-  check_members(body, {"from_study_file", "run_count", "concurrency", "max_attempts", "table"});
-  const protocol::Settings wanted = {whole_member(body, "run_count"),
-                                     whole_member(body, "concurrency", 1),
-                                     whole_member(body, "max_attempts", 1)};
+  check_members(body,
+                {"from_study_file", "run_count", "concurrency", "max_attempts", "edited", "table"});
+  const protocol::Settings wanted = {
+      .run_count = whole_member(body, "run_count"),
+      .concurrency = whole_member(body, "concurrency", 1),
+      .max_attempts = whole_member(body, "max_attempts", 1),
+      .edited = body.contains("edited") ? whole_member(body, "edited") : 0};
   const protocol::Rows expected = rows_in(body);
   const auto is_applied = [wanted](const protocol::LedgerState& ledger) {
     return ledger.settings().run_count >= wanted.run_count &&
@@ -364,11 +367,10 @@ void amend_settings(RouteContext& context, const CallPtr& call, const protocol::
                     const RouteContext::LedgerStep& confirm) {
   context.read(call, [=, &context](const protocol::LedgerState& ledger) {
     Operations edits;
-    if (const protocol::Settings& given = ledger.settings_of_study_file();
-        of_file && (of_file->concurrency != given.concurrency ||
-                    of_file->max_attempts != given.max_attempts)) {
-      edits.emplace_back(protocol::Settings{ledger.settings().run_count, of_file->concurrency,
-                                            of_file->max_attempts});
+    if (of_file && of_file->is_edit_of(ledger.settings_of_study_file())) {
+      protocol::Settings edit = *of_file;
+      edit.run_count = ledger.settings().run_count;
+      edits.emplace_back(edit);
     }
     const auto submit = [=, &context](Operations operations) {
       operations.insert(operations.end(), edits.begin(), edits.end());
@@ -384,7 +386,7 @@ void amend_settings(RouteContext& context, const CallPtr& call, const protocol::
 
 void post_settings(RouteContext& context, const CallPtr& call) {
   const Json changes = call->body(
-      {"run_count", "concurrency", "max_attempts", "paused", "from_study_file", "table"});
+      {"run_count", "concurrency", "max_attempts", "paused", "from_study_file", "edited", "table"});
   if (changes.contains("from_study_file")) {
     if (changes["from_study_file"] != true)
       throw http::Error(400, "'from_study_file' must be true, or be left out.");

@@ -65,7 +65,7 @@ void Revisions::follow(const Seen& seen, const std::stop_token& stop) {
   if (!has_changes(seen)) return;
   try {
     api::ApiClient api(api::api_access(directory_), 0ms, [&] { return stop.stop_requested(); });
-    hand_over(api, study);
+    hand_over(api, study, *roster_);
   } catch (const api::ApiError& error) {
     if (!error.temporary()) wanted_.reset();
     throw;
@@ -94,12 +94,12 @@ void Revisions::keep_table(const protocol::Rows& rows) {
 bool Revisions::has_changes(const Seen& seen) {
   if (!seen.is_ready || roster_->mode().kind != cluster::ServerMode::Kind::kUp) return false;
   if (const uint64_t version = roster_->study_texts_version(); version != version_) {
-    wanted_ = settings_of(cluster::last_started(*roster_));
+    wanted_ = settings_of(cluster::last_started(*roster_), *roster_);
     version_ = version;
   }
-  return wanted_ && (wanted_->run_count > seen.present.run_count ||
-                     wanted_->concurrency != seen.from_study_file.concurrency ||
-                     wanted_->max_attempts != seen.from_study_file.max_attempts);
+  return wanted_ && (wanted_->is_edit_of(seen.from_study_file) ||
+                     (wanted_->edited >= seen.from_study_file.edited &&
+                      wanted_->run_count > seen.present.run_count));
 }
 
 }  // namespace quorra::cli

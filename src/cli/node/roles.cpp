@@ -178,14 +178,16 @@ void be_coordinator(Node& node) {
   });
   card.url = service->url();
   HostWatch hosts(loop, *network, node);
+  const protocol::Settings settings =
+      settings_of(study, cluster::Roster(node.directory(), cluster::Roster::Changes::kInMemory));
   const auto coordinator = coordinator::start_coordinator(
       loop, *network, *store, high_water_mark,
       {.card = card,
        .layout = node.directory().layout(),
        .replicas = study.server.replicas,
        .may_keep_one_copy = study::fewest_replicas(study.server) == 1,
-       .settings = settings_of(study),
-       .rows = api::rows_of(study.design.given, settings_of(study).run_count),
+       .settings = settings,
+       .rows = api::rows_of(study.design.given, settings.run_count),
        .rank_timeout = study.server.rank_timeout,
        .silence_timeout = study.runs.silence_timeout,
        .step_timeout = study.runs.step_timeout,

@@ -60,7 +60,8 @@ std::optional<protocol::Settings> settings_as_agreed(const study::StudyDirectory
   cluster::Roster roster(directory, cluster::Roster::Changes::kInMemory);
   agree_on_texts(roster);
   const study::Study study = cluster::last_started(roster);
-  return api::has_rows(study.design.given, rows) ? std::optional(settings_of(study)) : std::nullopt;
+  if (!api::has_rows(study.design.given, rows)) return std::nullopt;
+  return settings_of(study, roster);
 } catch (const UserError&) {
   return std::nullopt;  // a running study does not need its file
 }
@@ -76,17 +77,21 @@ study::Study study_as_agreed(const study::StudyDirectory& directory) {
   return study;
 }
 
-protocol::Settings settings_of(const study::Study& study) {
+protocol::Settings settings_of(const study::Study& study, const cluster::Roster& roster) {
   // With stop_at, the launcher goes on from this count.
-  return {study.runs.count_after(0), study.runs.concurrency, study.runs.max_attempts};
+  return {.run_count = study.runs.count_after(0),
+          .concurrency = study.runs.concurrency,
+          .max_attempts = study.runs.max_attempts,
+          .edited = roster.study_texts_edited()};
 }
 
-uint32_t hand_over(api::ApiClient& api, const study::Study& study) {
-  const protocol::Settings settings = settings_of(study);
+uint32_t hand_over(api::ApiClient& api, const study::Study& study, const cluster::Roster& roster) {
+  const protocol::Settings settings = settings_of(study, roster);
   nlohmann::json body = {{"from_study_file", true},
                          {"run_count", settings.run_count},
                          {"concurrency", settings.concurrency},
-                         {"max_attempts", settings.max_attempts}};
+                         {"max_attempts", settings.max_attempts},
+                         {"edited", settings.edited}};
   api::add_rows(body, api::rows_of(study.design.given, settings.run_count));
   return api.post("/v1/settings", body).at("run_count");
 }

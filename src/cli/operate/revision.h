@@ -31,11 +31,11 @@ protocol::Rows ledgers_rows(api::ApiClient& api);
 // The study as it was last started, with the table that the other hosts have. It writes nothing.
 study::Study study_as_agreed(const study::StudyDirectory& directory);
 
-// What the study file asks of the ledger.
-protocol::Settings settings_of(const study::Study& study);
+// What the study file, which is that of the roster, asks of the ledger.
+protocol::Settings settings_of(const study::Study& study, const cluster::Roster& roster);
 
 // Gives those to the ledger, which applies those that the file has changed. Returns the number of
 // runs that the study then has. Throws ApiError.
-uint32_t hand_over(api::ApiClient& api, const study::Study& study);
+uint32_t hand_over(api::ApiClient& api, const study::Study& study, const cluster::Roster& roster);
 
 }  // namespace quorra::cli

@@ -270,7 +270,7 @@ void StartedStudy::apply_changes() {
   api::ApiClient api(api::api_access(*directory_));
   try {
     check_table(ledgers_rows(api));
-    const uint32_t runs = hand_over(api, study_);
+    const uint32_t runs = hand_over(api, study_, *roster_);
     const protocol::Rows rows = ledgers_rows(api);  // again, since the study may have grown
     check_table(rows);
     announce_runs(*roster_, runs, rows);

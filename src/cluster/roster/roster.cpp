@@ -264,6 +264,11 @@ uint64_t Roster::study_texts_version() const {
   return item == map_.items().end() ? 0 : item->second.version;
 }
 
+uint32_t Roster::study_texts_edited() const {
+  const uint64_t version = study_texts_version();
+  return static_cast<uint32_t>(version & kHasRuns ? version : version / 1'000'000);
+}
+
 uint32_t Roster::runs_of_study_texts() const {
   const uint64_t version = study_texts_version();
   const auto noted = static_cast<uint32_t>(version & kHasRuns ? (version & ~kHasRuns) >> 32 : 0);
@@ -275,10 +280,9 @@ bool Roster::note_runs(uint32_t runs) {
   const std::optional<StudyTexts> compared = study_texts();
   map_.refresh(kStudyKey);
   if (study_texts() != compared) return false;
-  const uint64_t version = study_texts_version();
-  if (version == 0 || runs <= runs_of_study_texts()) return true;
-  const auto edited = static_cast<uint32_t>(version & kHasRuns ? version : version / 1'000'000);
-  map_.merge({{kStudyKey, version_of_texts(runs, edited), map_.items().at(kStudyKey).text}});
+  if (study_texts_version() == 0 || runs <= runs_of_study_texts()) return true;
+  const uint64_t version = version_of_texts(runs, study_texts_edited());
+  map_.merge({{kStudyKey, version, map_.items().at(kStudyKey).text}});
   return true;
 }
 

@@ -136,6 +136,7 @@ class Roster {
   // Of two texts, those with which the ledger has had more runs win, and only then the later. So no
   // edit on a host that has missed some runs can replace the table that those were launched with.
   uint64_t study_texts_version() const;  // 0 if there are none
+  uint32_t study_texts_edited() const;   // in seconds, and later than any that these replaced
   uint32_t runs_of_study_texts() const;  // at least those with which the study was created
   // Says that the ledger has so many runs, or is about to. Hear the other hosts first, and compare
   // the texts with the ledger's rows. Does nothing, and is false, if they have since been replaced.

@@ -88,9 +88,9 @@ TEST_F(LedgerTest, ARunThatIsCancelledAfterFailingStaysFailedWhenAttemptsAreAdde
 
 TEST_F(LedgerTest, AStudyFileChangesOnlyTheSettingsThatItHasChanged) {
   append({Amend{.concurrency = 7, .paused = true}, Settings{.run_count = 12, .max_attempts = 3}});
-  EXPECT_THAT(state().settings(), testing::FieldsAre(12, 7, 3, true));
+  EXPECT_THAT(state().settings(), testing::FieldsAre(12, 7, 3, true, 0));
   append({Settings{.run_count = 12, .concurrency = 4, .max_attempts = 3}});
-  EXPECT_THAT(state().settings(), testing::FieldsAre(12, 4, 3, true));
+  EXPECT_THAT(state().settings(), testing::FieldsAre(12, 4, 3, true, 0));
 }
 
 TEST_F(LedgerTest, OfTwoExtensionsAlongDifferentTablesOnlyTheFirstCounts) {
