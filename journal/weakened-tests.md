@@ -123,7 +123,7 @@ Another reader, who wrote none of them, took the last changes.
 |---|---|
 | The faults of short disks lose their excuses for late shards, their restart of the ranks, and the acknowledgment that could stand for naming the disks | Stricter. |
 | Half of the simulation's full disks are quotas, and the checker bounds the file `room` apart | As strict, with the same draws. That file is an accepted cost, and the bound on the others is unchanged. |
-| `wait_until_healthy` accepts the weakness "etcd has no majority" (`has_every_copy`) | As strict for copies and voters, since no weakness is named until those are complete. **Slightly looser** than the status: that weakness hides those of coordinators and ranks on too few hosts. The audits' three rigs, which test the loss of hosts, still require `fully_replicated`. |
+| `wait_until_healthy` accepts the weakness "etcd has no majority" (`has_every_copy`) | As strict for copies and voters, since no weakness is named until those are complete. **Slightly looser** than the status: that weakness hides those of coordinators and ranks on too few hosts. The audits' three rigs, which test the loss of hosts, still require `fully_replicated`. It has since been taken back. |
 | Three planted bugs of handoffs have new anchors | As strict, by reading: the same sync, condition and order are broken. |
 | `LeaderKeepsItsPost…WhileMostVotersHearIt` has five ranks, not four | The old test was wrong: two of four are not most. Its stalls and limits stay, and `MakingWay.LeaderThatHearsHalfOfTheVoters` has the old case. |
 | `link_cut_and_leader_lost` waits 35 s, not 3, before the leader is lost | Stricter for its bug, which the shorter wait missed. Runs must count all the while, and the limit of 45 s stays. It no longer plays an election while the far host still votes. |
@@ -142,3 +142,30 @@ A reader found these changes to the simulation less strict than they had to be, 
 | `try_read` waits longer for large answers | As strict. It adds only the time for which the link must carry the answer, and `query` still has 60 s in all. |
 | `OutliveAnOutage` waits up to two hours for a solver | **Tightened.** Every solver must be computing before the outage, and the wait lasts only while it is. |
 | Seeds on tight hosts skip the last fault | **Tightened.** They lose a rank for good, and must count another run within 60 s of having the hosts that they need. The usual 10 s are not promised where shards take turns in memory. |
+
+## File by file, since b0ea716
+
+A reader who wrote none of it went through the whole difference of each of these files. Quorra passed every check that was put back.
+
+| File or change | Verdict |
+|---|---|
+| `sim/faults.cpp` | Stricter: no fault is gone, and those of disks also strike whole hosts. A drain is withheld only after such a strike. |
+| `sim/cluster.cpp` | As strict. A killed rank now keeps its keepsake, but a power cut, a stop or a move still leaves it doubted. |
+| `sim/checker.cpp` | As strict. A disk is lost until its rank is registered, which catching up implied before there were keepsakes. The other excuses are judged above. |
+| `sim/simulation.cpp` | **Looser:** on tight hosts, the 10 s before the operator looks were added to the limits of 240 s and 60 s. They now count. The floor under a link's speed matters only to new shapes. |
+| `ledger.pml` | As strict: with no hosts, keepsakes or stand-in, its quorums and assertions are the old ones. |
+| Its `STANDSTILL` | **Never searched with a stand-in,** with which the rule that it had, and the protocol's page gave, shows a stale ledger. The code asks for more. The model and the page now do too: that holds, and breaks without either of its two conditions. |
+| `test_planted_bugs.py` | As strict: no bug is gone, and none has more seeds. Those with new anchors break the same rule, or less of it. |
+| `host_faults.py` | Stricter: every disk must be named, ranks must stay up, and maps are owed throughout. |
+| `rig.py` | Stricter: a map is owed within 30 s, whoever leads. Waits end once a study has stopped at a count, but its faults await only runs, and the checker judges the stop. |
+| `checker/maps.py` | Stricter: the bound is in places, and the stated error is required of every answer. |
+| `checker/promises.py` excuses a map that the leader had kept | Right, but **no doctored record reached that check.** One now does. |
+| `test_strangers.py`, `test_slurm.py` | As strict. Their fixtures moved unchanged, and held connections now strike etcd's ports too. |
+| `test_stated_error.py` | Stricter: sorted runs must now keep the error, so the warning about retries is gone. A miss is forced in the ranks' memory, and must be owned up to as before. |
+| `test_operations.py`, `test_late_shards.py` | As strict, apart from the cost that two hosts need both. Each change is judged above. |
+| `test_copies.py`: a copy is refused once its hidden original has run (e2a4077) | **Dropped,** though true. It is back, and takes 15 s. |
+| `test_copies.py`: a launcher does not follow a rolled-back study (e2a4077) | **Looser:** it looked for solvers' logs, and would have missed a claim. The study is now restored, and must have no attempt. |
+| A lone host that a solver stops (e2a4077) | **Looser:** the checker was off to the end, and four runs sufficed. It is now off for 10 s, and all six must count, be read and have every copy. |
+| `test_restoring.py` merges its variants (e2a4077) | As strict: one rank loses the file and one keeps it, and each must be refused. |
+| c2b4fa3 | It only adds tests. |
+| `wait_until_healthy` | As at b0ea716. It requires `fully_replicated` again, and so refuses etcd on one of three hosts. |

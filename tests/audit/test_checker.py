@@ -400,6 +400,13 @@ def study_goes_on_without_copies(h: History) -> Event:
     return outage(h, 0, "shard 3 needs /data/rank-1")
 
 
+def map_is_shown_without_copies(h: History) -> Event:
+    """So long after every other answer that the leader cannot have kept it."""
+    answer = [a for a in h["answer"] if "cells" in a][-1]
+    answer["asked"], answer["at"] = h.final["at"] + 5, h.final["at"] + 6
+    return outage(h, h.final["at"], "shard 3 needs /data/rank-1") | {"at": h.final["at"] + 7}
+
+
 def refusal_names_nothing(h: History) -> Event:
     return outage(h, h.final["at"], "waiting")
 
@@ -484,7 +491,11 @@ DOCTORS: dict[str, list[Callable[[History], object]]] = {
     "cancelled_runs_stay_out": [cancelled_run_counts, run_fails_uncancelled],
     "no_run_lost_to_servers": [honest_solver_is_refused],
     "study_goes_on": [run_is_left_waiting, solver_hangs, study_never_answers_again],
-    "refuses_without_copies": [study_goes_on_without_copies, refusal_names_nothing],
+    "refuses_without_copies": [
+        study_goes_on_without_copies,
+        map_is_shown_without_copies,
+        refusal_names_nothing,
+    ],
     "waits_without_voters": [study_goes_on_without_voters, stall_names_no_remedy],
     "late_shards_are_explained": [late_rank_is_not_named],
     "budgets_are_kept": [rank_stages_too_much, rank_keeps_too_many_handoffs],

@@ -9,8 +9,10 @@ namespace quorra::simulated {
 void fail_one_node_for_good(SimulatedStudy& study);
 
 // The same for a rank of hosts that have little memory. The study may wait for `add_hosts` to do as
-// the status says, and shards then take turns in memory, so the run is given longer.
-void fail_one_rank_of_tight_hosts(SimulatedStudy& study, const Task& add_hosts);
+// the status says, and shards then take turns in memory, so the run is given longer. That time
+// runs from the last host that was needed, and `add_hosts` returns how much of it has passed.
+void fail_one_rank_of_tight_hosts(SimulatedStudy& study,
+                                  const std::function<Duration()>& add_hosts);
 
 // A host returns or joins. At the very moment when the status then says that all is well, any host
 // fails for good, and a run must still be acknowledged soon. Returns false, without that last step,

@@ -253,6 +253,7 @@ def test_of_two_directories_that_name_one_data_dir_only_one_can_use_it(make_clus
     hidden.up()
     assert "is in use by another copy" in second.run(check=False).stderr
     hidden.down()
+    assert "belongs to another copy" in second.run(check=False).stderr
     hidden.dir.rename(first.dir)  # out of sight again
     second.quorra("restore", "--force")
     first.dir.rename(hidden.dir)
@@ -460,6 +461,9 @@ def test_no_launcher_or_solver_follows_a_study_that_has_been_rolled_back(make_cl
     wait_until(lambda: "is behind" in (cluster.home / "run.log").read_text(), "the remedy")
     assert list(cluster.dir.glob("runs/*/*/solver.log")) == [solver_log]
     wait_until(lambda: "`quorra restore`" in cluster.status()["waiting_for"], "the study to stop")
+    cluster.down()
+    cluster.quorra("restore")
+    assert [run["attempts"] for run in runs_of(cluster.up())] == [[], [], []]
 
 
 def test_a_rank_that_missed_the_restore_cannot_bring_the_old_timeline_back(make_cluster):
