@@ -1,4 +1,4 @@
-! The solver's interface for Fortran 2008. Each procedure has the contract of its namesake in
+! The solver's interface for Fortran 2018. Each procedure has the contract of its namesake in
 ! quorra.h. Cell ids and steps count from 0, as in every other language. If `status` is left out,
 ! a failure prints its message and stops the program, as Fortran's own statements do.
 module quorra
@@ -194,24 +194,48 @@ contains
     field_cells = c_field_cells(self%handle, trim(field)//c_null_char)
   end function
 
+  ! `values` has one dimension. If it were declared so, gfortran would lose the stride of some
+  ! arguments: see journal/bugs/fortran-row-is-sent-with-its-neighbours.md.
   subroutine send_64(self, field, step, values, status)
     class(quorra_run), intent(in) :: self
     character(*), intent(in) :: field
     integer, intent(in) :: step
-    real(c_double), intent(in), contiguous, target :: values(:)
+    real(c_double), intent(in), target :: values(..)
     integer, intent(out), optional :: status
+    real(c_double), pointer :: row(:)
+    real(c_double), allocatable, target :: copy(:)
+
+    select rank (values)
+    rank (1)
+      row => values
+    rank default
+      error stop "quorra: send takes an array of one dimension"
+    end select
+    allocate (copy(max(size(row), 1)))
+    copy(:size(row)) = row
     call settle(c_send_64(self%handle, trim(field)//c_null_char, int(step, c_int64_t), &
-                          c_loc(values), size(values, kind=c_size_t)), status)
+                          c_loc(copy), size(row, kind=c_size_t)), status)
   end subroutine
 
   subroutine send_32(self, field, step, values, status)
     class(quorra_run), intent(in) :: self
     character(*), intent(in) :: field
     integer, intent(in) :: step
-    real(c_float), intent(in), contiguous, target :: values(:)
+    real(c_float), intent(in), target :: values(..)
     integer, intent(out), optional :: status
+    real(c_float), pointer :: row(:)
+    real(c_float), allocatable, target :: copy(:)
+
+    select rank (values)
+    rank (1)
+      row => values
+    rank default
+      error stop "quorra: send takes an array of one dimension"
+    end select
+    allocate (copy(max(size(row), 1)))
+    copy(:size(row)) = row
     call settle(c_send_32(self%handle, trim(field)//c_null_char, int(step, c_int64_t), &
-                          c_loc(values), size(values, kind=c_size_t)), status)
+                          c_loc(copy), size(row, kind=c_size_t)), status)
   end subroutine
 
   subroutine finish(self, status)

@@ -11,7 +11,7 @@ import xarray
 
 import quorra
 from support import flood
-from support.cluster import Cluster, merged, send_signal
+from support.cluster import Cluster, MakeCluster, merged, send_signal
 from support.reference import PERCENTILES, exact_quantiles, reference_maps
 from support.solvers import attempts_at, compile_solver, mpirun
 from support.studies import ENSEMBLE, synthetic_study
@@ -186,3 +186,13 @@ def test_compiled_solvers_send_a_place_from_several_ranks(make_cluster, source):
     maps = quorra.open(cluster.dir)
     assert maps["p_max"].values.tolist() == [[0, 1, 2, 3, 4, 5], [0, -1, -2, -3, -4, -5]]
     assert maps["suction_max"].values.tolist() == [0, -1, -2, -3, -4, -5]
+
+
+def test_a_fortran_array_is_sent_as_it_is_however_it_lies_in_memory(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    command = [str(compile_solver("strided.f90", tmp_path))]
+    cluster = make_cluster({"cells": 6, "steps": 10, "runs": {"count": 1, "command": command}})
+    cluster.run()
+    with quorra.open(cluster.dir) as maps:
+        assert maps.depth_max.values.tolist() == [[1, 2, 3, 4, 5, 6]] * 10
