@@ -24,7 +24,7 @@ namespace fs = std::filesystem;
 
 // Raise the number with any change to the files or to the estimators' bits. Otherwise ranks would
 // take an older study's files for damaged ones.
-constexpr std::string_view kIdentityHeading = "quorra identity, format 6\n";
+constexpr std::string_view kIdentityHeading = "quorra identity, format 7\n";
 constexpr size_t kShortestSecret = 32;
 constexpr Entry kSpared[] = {Entry::kSecret,     Entry::kIdentity,    Entry::kEarlierTimelines,
                              Entry::kDefinition, Entry::kFingerprint, Entry::kGroup,
@@ -85,12 +85,14 @@ Identity read_identity(const fs::path& path) {
     }
   }
   if (contents.starts_with("quorra study, format ") ||
-      contents.starts_with("quorra identity, format 5\n")) {
-    throw UserError(fmt::format(
-        "the study in {} was made by Quorra 0.3 or earlier, whose files this version cannot use.\n "
-        " "
-        "Nothing was changed. Finish or export it with that version. Its maps.nc needs no Quorra.",
-        path.string()));
+      contents.starts_with("quorra identity, format 5\n") ||
+      contents.starts_with("quorra identity, format 6\n")) {
+    throw UserError(
+        fmt::format("the study in {} was made by an earlier version of Quorra, whose files this "
+                    "one cannot use.\n"
+                    "  Nothing was changed. Finish or export it with that version. Its maps.nc "
+                    "needs no Quorra.",
+                    path.string()));
   }
   refuse_without(path, Entry::kIdentity, "damaged, or from another version of Quorra");
 }

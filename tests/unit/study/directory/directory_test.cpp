@@ -98,10 +98,13 @@ TEST_F(Directory, RefusesAnIdentityWithAnyByteChangedIfItHasNoSpare) {
   }
 }
 
-TEST_F(Directory, RefusesAStudyOfTheFirstFormatAndSaysWhy) {
+TEST_F(Directory, RefusesAStudyOfAnEarlierFormatAndSaysWhy) {
+  const std::string identity = *read_file(path_ / "identity");
   fs::remove_all(path_ / "spare");
-  replace_file(path_ / "identity", "quorra study, format 1\n");
-  expect_refusal("made by Quorra 0.3 or earlier");
+  for (const std::string heading : {"study, format 1", "identity, format 6"}) {
+    replace_file(path_ / "identity", "quorra " + heading + identity.substr(identity.find('\n')));
+    expect_refusal("made by an earlier version");
+  }
 }
 
 TEST_F(Directory, ACopyIsKnownForOneUnlessTheUserSaysOtherwise) {
