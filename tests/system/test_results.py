@@ -19,7 +19,7 @@ import xarray
 import quorra
 from support import meshes
 from support.cluster import TIMEOUT_S, Cluster, MakeCluster, send_signal, wait_until
-from support.studies import check_file, check_maps, play
+from support.studies import check_file, check_maps, play, synthetic_study
 from support.viewer import Viewer, page_link
 
 pytestmark = pytest.mark.ordinary
@@ -321,3 +321,19 @@ def test_unstructured_mesh_in_any_encoding_reaches_every_tool(
         copy.write_bytes(copy.read_bytes()[:-900])
     assert "cannot use the mesh" in cluster.quorra("export", "x.xmf", check=False).stderr
     assert "without the cells' positions" in cluster.quorra("export").stderr
+
+
+def test_a_slow_export_does_not_replace_later_maps(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(synthetic_study(6)).up()
+    play(cluster, range(3))
+    stops = ["strace", "-D", "-o", "/dev/null", "-e", "inject=fsync:signal=STOP:when=1"]
+    with subprocess.Popen(stops + cluster.command("export"), stderr=subprocess.PIPE) as slow:
+        try:
+            wait_until(lambda: list(cluster.dir.glob("maps.nc.*.partial")), "its draft")
+            cluster.run()
+        finally:
+            while slow.poll() is None:
+                slow.send_signal(signal.SIGCONT)
+                time.sleep(0.1)
+        assert slow.stderr and b"later maps" in slow.stderr.read()
+    assert xarray.load_dataset(cluster.dir / "maps.nc").sizes["run"] == 6

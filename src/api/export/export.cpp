@@ -66,16 +66,23 @@ class Draft {
 
   void seal() const { append_seal(file_.get()); }
 
-  void move_into_place() const {
+  void sync() const {
     if (fsync(file_.get()) != 0) throw std::runtime_error(error_text());
-    fs::rename(reach(name_), reach(final_));
   }
+
+  void move_into_place() const { fs::rename(reach(name_), reach(final_)); }
 
  private:
   const fs::path name_;
   const fs::path final_;
   const Descriptor file_;
 };
+
+// It differs once the file has been replaced.
+fs::file_time_type version_of(const fs::path& file) {
+  std::error_code absent;
+  return fs::last_write_time(reach(file), absent);
+}
 
 // A GIS would go on showing them, from the file that is about to be replaced.
 void set_pyramids_aside(const fs::path& tiff) {
@@ -466,6 +473,7 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   Contents contents = plan_contents(directory, study, options, format);
   const ApiAccess access = api_access(directory);
   const study::Layout& layout = directory.layout();
+  const fs::file_time_type replaces = version_of(options.file);
   const nlohmann::json snapshot = ApiClient(access, kTimeout).get("/v1/snapshot");
   check_rows(study.design.given, rows_in(snapshot));
   snapshot.at("epoch").get_to(contents.epoch);
@@ -517,6 +525,12 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   BlockFetcher(contents, plan_blocks(contents, layout), *file, options.progress).run(directory);
   file->close();
   if (!format.flat) draft.seal();
+  draft.sync();
+  if (format.create == create_netcdf && version_of(options.file) != replaces &&
+      has_sound_seal(options.file) && netcdf_is_later(options.file, contents)) {
+    throw UserError(fmt::format("{} has been written with later maps meanwhile, and is left so.",
+                                options.file.string()));
+  }
   if (format.create == create_geotiff) set_pyramids_aside(options.file);
   if (as_xdmf) fs::remove(reach(options.file));  // it describes other arrays
   draft.move_into_place();

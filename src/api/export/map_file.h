@@ -205,6 +205,8 @@ class MapFile {
 std::unique_ptr<MapFile> create_netcdf(const std::filesystem::path& path, const Contents& contents);
 // Empty if the file is missing, or was made from something else.
 std::string netcdf_bookmark(const std::filesystem::path& path, const std::string& made_from);
+// Whether it has more runs, or as many and more that have failed.
+bool netcdf_is_later(const std::filesystem::path& path, const Contents& contents);
 // The rest need contents as flat_maps.h prepares them. The first two throw UserError if the mesh
 // does not suit them.
 std::unique_ptr<MapFile> create_geotiff(const std::filesystem::path& path,

@@ -167,4 +167,18 @@ std::string netcdf_bookmark(const std::filesystem::path& path, const std::string
   return bookmark;
 }
 
+bool netcdf_is_later(const std::filesystem::path& path, const Contents& contents) {
+  int file = 0;
+  if (nc_open(reach(path).c_str(), NC_NOWRITE, &file) != NC_NOERR) return false;
+  const auto length_of = [file](const char* name) {
+    int dimension = 0;
+    size_t length = 0;
+    if (nc_inq_dimid(file, name, &dimension) == NC_NOERR) nc_inq_dimlen(file, dimension, &length);
+    return length;
+  };
+  const std::pair runs(length_of("run"), length_of("failed_run"));
+  nc_close(file);
+  return runs > std::pair(contents.manifest.size(), contents.failed.size());
+}
+
 }  // namespace quorra::api
