@@ -291,8 +291,12 @@ class QuorraStream : public fvMeshFunctionObject {
     }
     const auto has_all = [this](const scalarList& times) { return times.size() == run_->steps(); };
     const bool is_timed = listed.empty() && std::any_of(known.begin(), known.end(), has_all);
-    const scalarList own = !listed.empty() || is_timed ? listed : even_times();
+    const scalarList own = !listed.empty() || is_timed ? listed : even_times(run_->steps());
     if (!own.empty()) known.push_back(own);
+    const auto lacks_times = [](const Source& source) { return source.times.empty(); };
+    const bool must_spread = std::any_of(sources_.begin(), sources_.end(), lacks_times);
+    const label intervals = listed.empty() && must_spread ? intervals_if_longer(known) : 0;
+    if (intervals > 0) known.push_back(even_times(intervals));
     for (Source& source : sources_) {
       const int64_t steps = run_->steps(source.study_field);
       if (steps == 0) {
@@ -300,10 +304,27 @@ class QuorraStream : public fvMeshFunctionObject {
                       " for a run to send. Correct `fields` in controlDict");
       }
       if (source.times.empty()) {
-        source.times = steps == own.size() ? own : spread(source.study_field, steps, known);
+        const bool is_own = steps == own.size() && intervals == 0;
+        source.times = is_own ? own : spread(source.study_field, steps, known);
       }
       run_->declare_times(source.study_field, {source.times.begin(), source.times.end()});
     }
+  }
+
+  // The number of output times up to the study's own end, if no field goes on so long; or 0.
+  label intervals_if_longer(const std::vector<scalarList>& known) const {
+    const scalar start = time_.startTime().value();
+    label intervals = 0;
+    if (Pstream::master()) {
+      const auto [steps, end] = run_->study_end();
+      const bool is_longer = steps > run_->steps();
+      intervals = std::isnan(end) ? is_longer * steps : std::lround((end - start) / interval_);
+    }
+    Pstream::scatter(intervals);
+    const auto lasts = [&](const scalarList& times) {
+      return (times.last() - start) / interval_ > intervals - 0.5;
+    };
+    return std::any_of(known.begin(), known.end(), lasts) ? 0 : intervals;
   }
 
   // Evenly over the longest of the `known` lists that go on to the run's end.
@@ -335,7 +356,7 @@ class QuorraStream : public fvMeshFunctionObject {
     return times;
   }
 
-  scalarList even_times() const {
+  scalarList even_times(label steps) const {
     const bool may_resume =
         time_.controlDict().lookupOrDefault<word>("startFrom", "latestTime") == "latestTime";
     if (may_resume && time_.startTime().value() != 0) {
@@ -343,7 +364,7 @@ class QuorraStream : public fvMeshFunctionObject {
                     ", so its steps may not be those of the other runs. Use startFrom startTime, "
                     "or give the study a [time] table");
     }
-    scalarList times(run_->steps());
+    scalarList times(steps);
     forAll(times, step) times[step] = time_.startTime().value() + (step + 1) * interval_;
     return times;
   }

@@ -206,6 +206,9 @@ QUORRA_API int quorra_field_takes_nan(const quorra_run* run, const char* field);
  * directory, and a failure does not end the attempt. */
 QUORRA_API quorra_status quorra_field_times(const quorra_run* run, const char* field,
                                             double* seconds, size_t* count);
+/* Gives the study's own `steps`, which none of its fields need have, and the time of the last, or
+ * NaN if it has no [time]. Otherwise like quorra_field_times. */
+QUORRA_API quorra_status quorra_study_end(const quorra_run* run, int64_t* steps, double* seconds);
 /* Tells the times at which this run sends a field's steps, in the units of quorra_field_times. A
  * solver that chooses its steps by those should call it, since the study's times can be edited.
  * quorra_finish then refuses the run if another that is live or counted declared other times.

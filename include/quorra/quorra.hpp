@@ -9,6 +9,7 @@
 #include <memory>
 #include <stdexcept>
 #include <string>
+#include <utility>
 #include <vector>
 
 namespace quorra {
@@ -102,6 +103,12 @@ class Run {
     check(quorra_field_times(run_.get(), field.c_str(), seconds.data(), &count));
     seconds.resize(count);
     return seconds;
+  }
+  // The study's own number of steps, and the time of the last, or NaN.
+  std::pair<int64_t, double> study_end() const {
+    std::pair<int64_t, double> end;
+    check(quorra_study_end(run_.get(), &end.first, &end.second));
+    return end;
   }
   // Collective. The run is refused if others sent that field at other times than these.
   void declare_times(const std::string& field, const std::vector<double>& seconds) {

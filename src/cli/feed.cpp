@@ -79,7 +79,7 @@ nlohmann::json describe_source(size_t index, const study::Study& study) {
   if (source.fill_value) field["fill_value"] = *source.fill_value;
   if (place.mesh) field["in_degrees"] = place.mesh->in_degrees();
   if (place.mesh && place.mesh->is_grid()) field["grid"] = place.mesh->value_shape();
-  if (const std::optional<study::TimeSpec>& time = study.source_times[index]) {
+  if (const std::optional<study::TimeSpec>& time = study.source_times.of_sources[index]) {
     field["time"] = {{"start", time->start},
                      {"step", time->step},
                      {"times", time->times},

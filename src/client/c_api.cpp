@@ -1,5 +1,7 @@
 #include <quorra/quorra.h>
 
+#include <cmath>
+
 #include "client/centres.h"
 #include "client/run_writer.h"
 #include "platform/os/files.h"
@@ -60,6 +62,10 @@ const quorra::study::Source* source_of(const quorra_run* run, const char* field)
     if (field && source.name == field) return &source;
   }
   return nullptr;
+}
+
+double seconds_at(const quorra::study::TimeSpec& time, uint32_t step) {
+  return time.at(step) * quorra::study::TimeUnits(time.units).seconds.value_or(1);
 }
 
 }  // namespace
@@ -186,12 +192,20 @@ quorra_status quorra_field_times(const quorra_run* run, const char* field, doubl
     const auto* source = source_of(run, field);
     if (!source) return;
     const auto times = quorra::study::read_definition(run->study_path()).times;
-    const auto& time = times.at(source - run->layout().sources.data());
+    const auto& time = times.of_sources.at(source - run->layout().sources.data());
     if (!time) return;
     if (!seconds) throw quorra::UserError("an argument is NULL.");
-    const double unit = quorra::study::TimeUnits(time->units).seconds.value_or(1);
-    for (uint32_t step = 0; step < source->steps; ++step) seconds[step] = time->at(step) * unit;
+    for (uint32_t step = 0; step < source->steps; ++step) seconds[step] = seconds_at(*time, step);
     *count = source->steps;
+  });
+}
+
+quorra_status quorra_study_end(const quorra_run* run, int64_t* steps, double* seconds) {
+  return answer_about_directory([&] {
+    if (!run || !steps || !seconds) throw quorra::UserError("an argument is NULL.");
+    const auto times = quorra::study::read_definition(run->study_path()).times;
+    *steps = times.steps;
+    *seconds = times.of_study ? seconds_at(*times.of_study, times.steps - 1) : NAN;
   });
 }
 

@@ -176,8 +176,15 @@ struct TimeSpec {
   QUORRA_FIELDS(start, step, times, units)
 };
 
-// For each of the fields that a solver sends, the times that the study gives it.
-using SourceTimes = std::vector<std::optional<TimeSpec>>;
+// What a solver's library needs of the study's times.
+struct SourceTimes {
+  std::vector<std::optional<TimeSpec>> of_sources;  // the fields that a solver sends
+  uint32_t steps = 0;                               // the study's own, which no field need have
+  std::optional<TimeSpec> of_study;
+
+  bool operator==(const SourceTimes&) const = default;
+  QUORRA_FIELDS(of_sources, steps, of_study)
+};
 
 // [fields.NAME], with what may be corrected after the study has begun.
 struct FieldSpec : Field {

@@ -132,6 +132,22 @@ def test_a_single_step_is_the_final_state_though_an_early_field_has_more(tmp_pat
 
 
 @pytest.mark.timeout(900)
+def test_a_single_step_is_the_final_state_though_no_field_has_the_studys_steps(
+    tmp_path: Path,
+) -> None:
+    changes = {"steps": 8, "fields": {"speed": {"steps": 1}}, "runs": {"count": 1}}
+    with dam_break(tmp_path, changes) as cluster:
+        del cluster.study["places"]
+        cluster.revise({})
+        keep_own_output(tmp_path / "case")
+        edit_controls(tmp_path / "case", r"endTime +1;", "endTime 0.4;")
+        edit_controls(tmp_path / "case", r"fields\s+\{.*?\}", "fields { speed U mag; }")
+        cluster.run()
+        sent = quorra.open(cluster.dir)["speed_max"].values
+        assert np.array_equal(sent, own_output(cluster, 0, "speed", 7).astype("f4"))
+
+
+@pytest.mark.timeout(900)
 @pytest.mark.parametrize("had_times", [True, False])
 def test_an_edit_of_the_times_does_not_mix_two_times_in_a_map(
     tmp_path: Path, had_times: bool

@@ -171,7 +171,7 @@ FieldSpec read_sent(const std::string& name, TomlTable table, Study& study) {
                  "has no meaning with keep = false.\n  Give it to a field that is mapped.");
   }
   study.sources.push_back(source);
-  study.source_times.push_back(field.time);
+  study.source_times.of_sources.push_back(field.time);
   if (keep) study.fields.push_back(field);
   return field;
 }

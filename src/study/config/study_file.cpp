@@ -153,6 +153,8 @@ Study parse_study(const std::string& text, const std::string& file,
   top.finish({"name", top.has("nodes") ? "nodes" : "cells", "steps"});
 
   if (top.has("time")) study.time = read_time_table(time, study.steps);
+  study.source_times.steps = study.steps;
+  study.source_times.of_study = study.time;
   study.runs = read_runs(runs);
   read_design(design, parameters, table_text, study);
   plan_run_counts(runs, study);
