@@ -8,6 +8,7 @@ import sys
 from pathlib import Path
 from typing import Any, Iterator
 
+import h5py
 import numpy as np
 import pytest
 
@@ -133,6 +134,27 @@ def test_step_waits_for_the_next_and_for_its_file_to_be_closed(tmp_path: Path) -
         assert steps_now(series, "H") == [100]
     file_writer.with_meshio(f"{tmp_path}/2.vtu", 2)
     assert steps_now(series, "H", ended=True) == [200]
+
+
+def test_a_virtual_dataset_is_whole_only_with_its_sources(tmp_path: Path) -> None:
+    def write(step: int, rank: int) -> None:
+        with h5py.File(tmp_path / f"part-{step}-{rank}.h5", "w") as file:
+            file["H"] = np.full(10, 100.0 * step + rank)
+
+    for step in range(3):
+        layout = h5py.VirtualLayout((20,), "f8")
+        for rank, cells in enumerate([slice(10, 20), slice(10)]):
+            layout[cells] = h5py.VirtualSource(f"part-{step}-{rank}.h5", "H", (10,))
+        with h5py.File(tmp_path / f"out-{step}.h5", "w") as file:
+            file.create_virtual_dataset("H", layout)
+        write(step, 0)
+    series = Series(f"{tmp_path}/out-*.h5", delete=False, ids="", since=0, arrays=["H"])
+    write(0, 1)
+    assert steps_now(series, "H") == []  # rank 1 has not gone on
+    write(1, 1)
+    assert steps_now(series, "H") == [1]
+    with pytest.raises(quorra.BadInput, match="part-2-1.h5, which is missing"):
+        steps_now(series, "H", ended=True)
 
 
 def test_files_are_in_the_order_of_a_fortran_time_or_else_refused(tmp_path: Path) -> None:

@@ -454,6 +454,8 @@ def test_a_run_may_write_in_a_shared_folder_under_its_parameters_name(
         ("until [ -e stop ]; do sleep 1; done", True),
         ("sleep 3; cp out-1.vtu out-2.vtu", False),
         ("until [ -e stop ]; do :; done", False),
+        ("exec timeout 60 sh -c 'until [ -e stop ]; do :; done'", False),
+        ("cp /bin/sh srun; exec setsid ./srun -c 'until [ -e stop ]; do sleep 1; done'", False),
     ],
 )
 def test_the_last_step_is_not_taken_while_the_solver_goes_on_in_the_background(
@@ -756,6 +758,26 @@ def test_a_templates_old_output_does_not_complete_a_run_that_stopped_early(
     cluster.up().run(check=False)
     assert counted_runs(cluster) == [0]
     assert_control(cluster, 0, TRUE)
+
+
+@pytest.mark.parametrize("choice, steps", [("@last", 1), ("", 3)])
+def test_old_files_in_a_runs_own_scratch_folder_do_not_complete_it(
+    make_cluster: MakeCluster, tmp_path_factory: pytest.TempPathFactory, choice: str, steps: int
+) -> None:
+    """Run 0 replaces them all, run 1 stops early, and run 2 only sends what is there."""
+    scratch = tmp_path_factory.mktemp("scratch")
+    solver = "case {run} in 0) n='0 1 2';; 1) n='0 1';; *) n=;; esac; for i in $n; do "
+    solver += f"cp {{home}}/made/out-$i.vtu {scratch}/run-{{run}}; done"
+    line = f"{solver}; {QUORRA} feed --field 'depth={scratch}/run-{{run}}/out-*.vtu:H{choice}'"
+    runs = {"count": 3, "max_attempts": 1, "command": ["sh", "-c", line]}
+    cluster = make_cluster(KEPT | {"steps": steps, "runs": runs})
+    cluster.environment["QUORRA_PYTHON"] = sys.executable
+    for folder in cluster.home / "made", *(scratch / f"run-{run}" for run in range(3)):
+        folder.mkdir()
+        for step, values in enumerate(TRUE):
+            write_mesh(folder / f"out-{step}.vtu", values)
+    cluster.up().run(check=False)
+    assert sorted(counted_runs(cluster)) == [0, 2]
 
 
 def test_a_shared_path_is_refused_once_the_concurrency_has_been_raised(

@@ -5,6 +5,8 @@ from __future__ import annotations
 import contextlib
 import ctypes
 import os
+import re
+import secrets
 import signal
 import subprocess
 import sys
@@ -17,6 +19,9 @@ from quorra.errors import BadInput
 STOP_SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
 _PR_SET_PDEATHSIG = 1
 _TIME_TO_END_S = 1.5  # less than the launcher gives us
+_MARK = "QUORRA_FEED"  # in the environment of all that the solver starts, whatever their groups
+# These are idle while their work goes on, perhaps on other machines.
+_STARTERS = re.compile(r"mpirun.*|mpiexec.*|orterun|prterun|srun|aprun|jsrun|ibrun|sbatch|qsub")
 
 
 class SolverFailed(Exception):
@@ -33,15 +38,24 @@ def _prepare() -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGTERM)
 
 
-def _busy_seconds(group: int) -> dict[Path, float]:
-    """Of each living process in it."""
-    found = {}
+def _offspring(group: int, mark: str) -> dict[int, tuple[str, float]]:
+    """The name and busy seconds of each living process with that group or mark, or below one."""
+    everyone, parents, found = {}, {}, set()
     for file in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError, IndexError):
-            facts = (file / "stat").read_bytes().rpartition(b")")[2].split()
-            if facts[0] != b"Z" and int(facts[2]) == group:
-                found[file] = sum(map(int, facts[11:15])) / os.sysconf("SC_CLK_TCK")
-    return found
+            head, _, tail = (file / "stat").read_bytes().rpartition(b")")
+            pid, facts = int(file.name), tail.split()
+            if facts[0] == b"Z":
+                continue
+            busy = sum(map(int, facts[11:15])) / os.sysconf("SC_CLK_TCK")
+            everyone[pid], parents[pid] = (os.fsdecode(head.partition(b"(")[2]), busy), int(
+                facts[1]
+            )
+            if int(facts[2]) == group or mark.encode() in (file / "environ").read_bytes():
+                found.add(pid)
+    while below := {pid for pid, parent in parents.items() if parent in found} - found:
+        found |= below
+    return {pid: everyone[pid] for pid in found}
 
 
 @contextlib.contextmanager
@@ -64,6 +78,7 @@ class Child:
 
     def __init__(self) -> None:
         self._process: subprocess.Popen[bytes] | None = None
+        self._mark = secrets.token_hex(16)
 
     def start(self, command: list[str]) -> None:
         """Call `end` afterwards, even if this raises."""
@@ -73,7 +88,9 @@ class Child:
         try:
             stdin = subprocess.DEVNULL if terminal else None
             with _signals_put_off():  # or we could be stopped before we knew whom to end
-                self._process = subprocess.Popen(command, stdin=stdin, preexec_fn=_prepare)
+                self._process = subprocess.Popen(
+                    command, stdin=stdin, preexec_fn=_prepare, env=os.environ | {_MARK: self._mark}
+                )
         except OSError as error:
             raise BadInput(f"cannot run the solver {command[0]}: {error.strerror}.") from None
 
@@ -92,11 +109,12 @@ class Child:
         if not self._process:
             return False
         deadline = time.monotonic() + patience
-        before = now = _busy_seconds(self._process.pid)
+        before = now = _offspring(self._process.pid, self._mark)
         while now and time.monotonic() < deadline:
             time.sleep(0.1)
-            now = _busy_seconds(self._process.pid)
-        return sum(busy - before.get(one, 0) for one, busy in now.items()) > patience / 20
+            now = _offspring(self._process.pid, self._mark)
+        spent = sum(busy - before.get(pid, ("", 0))[1] for pid, (_, busy) in now.items())
+        return spent > patience / 20 or any(_STARTERS.fullmatch(name) for name, _ in now.values())
 
     def end(self) -> None:
         for number in (signal.SIGTERM, signal.SIGKILL):

@@ -150,6 +150,22 @@ class Provenance(Sharing):
                         "every run is to send this file, give --own-files."
                     )
 
+    def check_follows(self, file: Path, earlier: Path) -> None:
+        """By the time of its inode, since a copy may keep that of its contents."""
+        changed = file.stat().st_ctime
+        if changed + changed.is_integer() < self._script_began < earlier.stat().st_mtime:
+            raise BadInput(
+                f"{file} is from before this run began, and {earlier}, which comes before it, is "
+                "not. So it is left from another run or attempt.\n  Let the script empty that "
+                "folder first. If it is this run's all the same, give --own-files."
+            )
+
+    @functools.cached_property
+    def _script_began(self) -> float:
+        """By the disk's clock."""
+        began = min(one.began for one in (Process(os.getpid()), *self._script()))
+        return time_on_disk() - (time.clock_gettime(time.CLOCK_BOOTTIME) - began) - _TICK_S
+
     def note_sent(self) -> None:
         for folder, versions in self._sent.items():
             note = _Note(self._study_dir, folder)

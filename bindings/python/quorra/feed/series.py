@@ -18,6 +18,7 @@ from xml.etree import ElementTree
 from quorra.errors import BadInput
 from quorra.feed import selafin, vtk_files, xdmf
 from quorra.feed.array_files import HDF5_SUFFIXES, NETCDF_SUFFIXES, Hdf5, Netcdf
+from quorra.feed.hdf5_sources import arrays_behind
 from quorra.feed.order import OrderUnknown, in_order
 from quorra.feed.output import Output, Part
 from quorra.feed.sharing import Sharing
@@ -151,6 +152,13 @@ class Series:
         for path in taken[1:] or taken:
             for file in self._sent_from[path] - {path} or {path}:
                 self._sharing.check_is_new(file)
+        newest, wanted = None, set(taken)
+        for path, written in self._done.items():
+            if newest and path in wanted:
+                for file in self._sent_from[path]:
+                    self._sharing.check_follows(file, newest)
+            if not newest or written > self._done[newest]:
+                newest = path
 
     def files_but(self, sent: Collection[Path]) -> set[Path]:
         """The real paths of its other files, and of those with their values."""
@@ -232,19 +240,59 @@ class Series:
         if self.held_by:
             return False
 
+        behind = self._whole_files_behind(path, parts, following, later_parts, ended)
+        if behind is None:
+            return False
+
         sent_from = {path} | {one.file for one in parts if one in sent}
-        for file in sent_from:
+        for file in sent_from | behind:
             self._sharing.check_is_own(file, self.pattern)
-        read = {path} | own | {one.file for one in parts if one.array in self._arrays}
+        read = {path} | own | behind | {one.file for one in parts if one.array in self._arrays}
         self._stamps |= {file: _stamp(file) for file in read if file not in self._stamps}
         self._done[path] = path.stat().st_mtime_ns
-        self._sent_from[path] = sent_from
+        self._sent_from[path] = sent_from | behind
         self._last_parts = parts
         shown_again = {one.file for one in parts if shown[one] > 1} - sent_from
         spent = ({path} | own) - {one.file for one in later_parts} - shown_again
         if self._delete:
             self._spent |= {one for one in spent if self._is_ours(one, path, one in sent_from)}
         return True
+
+    def _files_behind(self, path: Path | None, parts: list[Part]) -> Iterator[Path]:
+        arrays = [(path, name) for name in self._arrays] if path else []
+        arrays += [(one.file, one.where) for one in parts if one.array in self._arrays]
+        for file, name in arrays:
+            yield from (one for one, _ in arrays_behind(file, name) if one != file)
+
+    def _whole_files_behind(
+        self, path: Path, parts: list[Part], following: Path | None, later: list[Part], ended: bool
+    ) -> set[Path] | None:
+        """Those to which its HDF5 arrays refer, which are like pieces. None until all are whole."""
+        own: set[Path] = set()
+        try:
+            for file in self._files_behind(path, parts):
+                own.add(file)
+            if not own:
+                return own
+            its_next = set(self._files_behind(following, later))
+        except OSError:  # as of a file that is still being written
+            self.held_by = _writer_of(own)
+            if ended and not self.held_by:
+                raise
+            return None
+        if ended:
+            for file in sorted(own):
+                if not file.exists():
+                    raise BadInput(f"{path} has its values in {file}, which is missing.")
+                is_input = file in its_next or file in self._stamps or not (following or self._done)
+                if self._is_older_than_solver(file) and not is_input:
+                    raise BadInput(f"{file} is from before the solver began. Remove it.")
+        elif own & its_next or not its_next:
+            return None
+        elif any(not one.exists() or self._is_older_than_solver(one) for one in own | its_next):
+            return None
+        self.held_by = _writer_of(own)
+        return None if self.held_by else own
 
     def _is_ours(self, file: Path, step: Path, was_sent: bool) -> bool:
         """A solver may write to its inputs too, so a new time does not make a file an output."""

@@ -111,6 +111,9 @@ class Sharing:
     def check_is_new(self, file: Path) -> None:
         """Raises BadInput if it came with a template. Series sees to that, given a command."""
 
+    def check_follows(self, file: Path, earlier: Path) -> None:
+        """Raises BadInput if it is left from a longer run than the one that wrote `earlier`."""
+
     def unspelt(self, path: Path) -> Path:
         """Without the names that the command spells out, which are the same for every run."""
         names = list(path.parts)

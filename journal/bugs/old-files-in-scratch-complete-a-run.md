@@ -1,0 +1,14 @@
+# Old files in a run's own scratch folder counted
+
+**How it showed.** `./solver && quorra feed` used `/scratch/run-{run}`. An attempt that converged sooner than a failed one, or than its namesake in an earlier
+study, counted with that one's last file.
+
+**Found by.** A tester of the clients.
+
+**Cause.** A path that named the run was trusted, and [the check for old output](templates-old-output-completes-a-run.md) looked only in the work directory.
+
+**Fix.** Wherever the files are, none from before the run's script began may follow one that was written since. A series that is wholly old, or begins with old files, may be fed.
+
+**Cost.** A script that writes only an early step again, and means the old later ones to count, needs `--own-files`.
+
+**Test.** `test_old_files_in_a_runs_own_scratch_folder_do_not_complete_it`, in `tests/system/test_feed_mistakes.py`.
