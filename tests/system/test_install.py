@@ -13,6 +13,7 @@ import pytest
 import xarray as xr
 
 from support.cluster import BUILD, ROOT, Argument, MakeCluster
+from support.preload import preload
 from support.solvers import assert_maps_hold_exactly, mpirun
 from support.users import USER
 
@@ -32,7 +33,8 @@ def assert_trial_is_whole(directory: Path) -> None:
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can change the root")
 def test_an_ordinary_user_runs_a_study_from_the_bundle_where_there_is_only_a_shell(tmp_path: Path):
     archive = tmp_path / "quorra.tar.gz"
-    run(ROOT / "scripts" / "bundle", archive, BUILD)
+    preloaded = preload("", tmp_path / "monitor.so")  # as some sites do for every process
+    run(ROOT / "scripts" / "bundle", archive, BUILD, env=os.environ | preloaded)
     with tempfile.TemporaryDirectory() as folder:  # tmp_path is closed to other users
         root, home = Path(folder), Path(folder, "my home")
         root.chmod(0o755)
