@@ -372,20 +372,27 @@ def assert_finishes_on_a_small_machine(cluster, values, in_turn: int = 0) -> Non
         [sys.executable, "-c", FINISHER, *arguments], env=cluster.environment
     )
     try:
-        waits = 0
-        while waits < 10:  # seconds in a row; pytest's own timeout bounds the rest
+        waits, standstill, committed = 0, 0, 0  # the first two are seconds in a row
+        while waits < 10 and standstill < 30:
             with contextlib.suppress(subprocess.TimeoutExpired):
                 assert solvers.wait(1) == 0
                 return
             status = cluster.status()
             waits = waits + 1 if "memory" in status["waiting_for"] else 0
+            before, committed = committed, max(committed, status["committed"] or 0)
+            standstill = standstill + 1 if committed == before else 0
         pytest.fail(f"it has stopped at {status['committed']} runs, for {status['waiting_for']}")
     finally:
         solvers.kill()
         solvers.wait()
 
 
+# Thousands of epochs take as long as their syncs do. It is a standstill that fails the test.
+many_epochs = pytest.mark.timeout(900)
+
+
 @needs_mounts
+@many_epochs
 @pytest.mark.parametrize(
     "slow",
     [
@@ -417,6 +424,7 @@ def test_a_study_finishes_although_its_largest_floods_are_slow(make_cluster, slo
 
 
 @needs_mounts
+@many_epochs
 @pytest.mark.parametrize(
     "percentiles",
     [
