@@ -229,4 +229,10 @@ void end_orphaned_jobs(const study::StudyDirectory& directory, const study::Stud
         "the scheduler could not be told to end them.\n  Give `quorra down` once it answers.");
 }
 
+void end_jobs_left_here(const study::StudyDirectory& directory, const study::Study& study) {
+  end_orphaned_jobs(directory, study);
+  if (study.runs.scheduler == study::SchedulerKind::kLocal)
+    LocalScheduler(directory.timeline()).cancel_all();
+}
+
 }  // namespace quorra::launcher

@@ -42,5 +42,7 @@ double launching_since(const study::StudyDirectory& directory);
 // For a stop that comes when the first launcher has been killed: does what it would have done. Call
 // it once that is not running. It does nothing if the last one ended in good order.
 void end_orphaned_jobs(const study::StudyDirectory& directory, const study::Study& study);
+// The same, on each host, for a stop that was given on another, which cannot see its processes.
+void end_jobs_left_here(const study::StudyDirectory& directory, const study::Study& study);
 
 }  // namespace quorra::launcher

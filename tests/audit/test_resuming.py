@@ -3,15 +3,16 @@
 import os
 import shutil
 import signal
+import subprocess
 import sys
 import time
 
 import pytest
 
 from audit.rig.site import READ, only_child
-from support.cluster import wait_until
+from support.cluster import private_network, wait_until
 from support.preload import preload
-from support.studies import play, solver
+from support.studies import check_file, play, solver, synthetic_study
 
 SERVERS = ("rank", "coordinator", "etcd")
 
@@ -555,3 +556,32 @@ def test_run_stops_a_host_that_joined_with_a_slow_clock(site):
     os.kill(only_child(run), signal.SIGTERM)
     run.wait(60)
     wait_until(lambda: not n02.processes(), "n02 to stop", 15)
+
+
+def test_a_run_that_is_killed_as_it_takes_over_a_hosts_nodes_resumes(make_cluster):
+    net = private_network()
+    cluster = make_cluster(synthetic_study(6, changes={"server": {"threads": 1}}))
+    play(cluster.up("--host", net + "1"), [0, 1])
+    cluster.down()
+    words = "run", cluster.study_file, "--host", net + "2"
+    slowly = "strace", "-o", "/dev/null", "-e", "inject=rename,renameat,renameat2:delay_exit=200ms"
+    with subprocess.Popen([*slowly, *cluster.command(*words)]) as tracer:
+        wait_until((cluster.dir / f"roster/supervisor-{net}2.duty").exists, "the new host")
+        os.kill(only_child(tracer), signal.SIGKILL)
+    cluster.quorra(*words)
+    assert len(check_file(cluster)) == 6
+
+
+def test_a_stop_on_another_host_ends_the_solvers_of_a_killed_launcher(site):
+    site.revise(runs={"count": 3, "command": ["sh", "-c", "touch {home}/began; exec sleep 600"]})
+    n01, n02, _ = site.three_apart()
+    command = n01.start("quorra", "run", site.file, "--dir", site.dir)
+    wait_until((site.home / "began").exists, "the solver")
+    launcher = n01.processes()["launcher"]
+    n01.shell(f"kill -STOP {launcher}")
+    os.kill(only_child(command), signal.SIGKILL)
+    n01.shell(f"kill -KILL {launcher}")
+    solvers = "sh", "-c", "grep -qs QUORRA_JO[B]= /proc/[0-9]*/environ"
+    assert n01.call(*solvers).returncode == 0
+    n02.must("down")
+    wait_until(lambda: n01.call(*solvers).returncode != 0, "the solver's end", 30)

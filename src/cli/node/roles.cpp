@@ -246,6 +246,9 @@ void be_supervisor(Node& node) {
   std::future<void> stopped = supervisor.stop_host([&] { loop.stop(); });
   loop.run();
   stopped.get();
+  const cluster::Roster roster(node.directory(), cluster::Roster::Changes::kInMemory);
+  if (roster.mode().ends_jobs && !node.directory().is_replaced())
+    launcher::end_jobs_left_here(node.directory(), node.study());
 }
 
 // The present allocation, less the cores of the servers in it.

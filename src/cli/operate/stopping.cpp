@@ -153,8 +153,9 @@ std::set<std::string> bring_down(const study::StudyDirectory& directory, Jobs jo
   const bool has_others = cluster::active(roster, cluster::Role::kSupervisor).size() > 1;
   std::set<std::string> heard;
   if (has_others) heard = cluster::gossip_once(directory, roster).answering;
+  const cluster::ServerMode down = {.ends_jobs = has_others && jobs == Jobs::kEnded};
   try {
-    roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kDown});
+    roster.set(down);
     if (study::examine_origin(directory.path()) == study::Origin::kInPlace)
       study::renew_origin(directory.path());
   } catch (const UserError& error) {
@@ -166,7 +167,7 @@ std::set<std::string> bring_down(const study::StudyDirectory& directory, Jobs jo
   for (const auto deadline = Clock::now() + kWaitForOtherHosts;;
        std::this_thread::sleep_for(kPoll)) {
     // A reader that found its own host stopped has started it again, and would keep it running.
-    if (roster.mode().reading) roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kDown});
+    if (roster.mode().reading) roster.set(down);
     const Survey now = survey(directory, roster, cluster::Tell::kMode);
     heard.insert(now.running.begin(), now.running.end());
     std::set<std::string> left = now.running;

@@ -48,7 +48,7 @@ void from_json(const nlohmann::json& json, HostConfig& config) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Home, host_config, port, starts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, url, dir, pid, problem, recovering,
                                    bytes_read)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServerMode, kind, host, reading, was_up)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServerMode, kind, host, reading, was_up, ends_jobs)
 
 // Not by the macro, because on disk the host config is called "site".
 void to_json(nlohmann::json& json, const NodeSpec& spec) {
@@ -393,10 +393,18 @@ void Roster::share_with(const std::string& host) {
 
 void Roster::store(const Roster& draft) {
   for (const std::string& host : draft.sharing_) share_with(host);
-  // Hosts first: the next start can finish the work only if each node's host is known.
+  // Hosts first, and those that retire last: the next start can finish the work only if each
+  // node's host is known, and active.
   std::vector<MapItem> items = draft.map_.list();
   std::ranges::stable_partition(
       items, [](const MapItem& item) { return item.key.starts_with(supervisor_name("")); });
+  std::set<std::string> retired;
+  for (const NodeSpec& spec : draft.specs()) {
+    if (spec.role == Role::kSupervisor && spec.state == NodeSpec::State::kRetired)
+      retired.insert(spec.name + kSpecSuffix);
+  }
+  std::ranges::stable_partition(items,
+                                [&](const MapItem& item) { return !retired.contains(item.key); });
   // The study's texts last, since a start applies only what differs from them.
   std::ranges::stable_partition(items, [](const MapItem& item) { return item.key != kStudyKey; });
   map_.merge(items);

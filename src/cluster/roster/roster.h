@@ -81,6 +81,7 @@ struct ServerMode {
   bool reading =
       false;            // for kRun: it is `view` or `export`, for which a stopped study was started
   bool was_up = false;  // for `reading`: the study was not stopped, but had lost its hosts' power
+  bool ends_jobs = false;  // for kDown: each host is to end those that a killed launcher has left
 };
 
 // A study file, and what a host needs of the files that it names.
