@@ -1,5 +1,6 @@
 import contextlib
 import itertools
+import locale
 import os
 import tempfile
 from pathlib import Path
@@ -22,6 +23,14 @@ from support.users import can_become_ordinary, ordinary_user
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Function]) -> None:
     if config.getoption("loadgroup", False):
         arrange(items)
+
+
+@pytest.fixture(autouse=True)
+def own_locale() -> Iterator[None]:
+    """VTK's legacy reader leaves it at "C", in which this worker's later tests read only ASCII."""
+    before = locale.setlocale(locale.LC_ALL)
+    yield
+    locale.setlocale(locale.LC_ALL, before)
 
 
 @pytest.fixture

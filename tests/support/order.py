@@ -7,11 +7,16 @@ import pytest
 
 # The system tests of these files may take minutes, as may any test outside tests/system.
 LONG_SYSTEM_TESTS = {
+    "test_designs",
+    "test_error_bounds",
     "test_install",
     "test_large_studies",
+    "test_launcher_endings",
     "test_openfoam",
     "test_openfoam_mistakes",
+    "test_operations",
     "test_planned_resources",
+    "test_site",
 }
 
 
