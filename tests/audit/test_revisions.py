@@ -251,3 +251,25 @@ def test_a_leader_that_missed_an_edit_changes_no_setting(site):
         for s in (during, n01.status())
     ]
     assert seen == [(1, 9), (1, 9)]
+
+
+def hosts_of_ranks(machine):
+    return {node["name"]: node["host"] for node in machine.nodes("rank")}
+
+
+def test_a_host_that_missed_more_ranks_does_not_make_them_again(site):
+    n01, n02, n03 = site.three_apart()
+    n03.must("down", "--host", "n03")
+    for machine, ranks in (n01, 4), (n02, 5):
+        site.revise(server={"ranks": ranks})
+        machine.must("up", site.file, "--host", machine.name)
+    assert n01.is_replicated() and n01.counts(2, 3)
+    before = hosts_of_ranks(n01)
+    n01.must("down")
+
+    n03.must("up", site.file, "--host", "n03", "--no-wait")
+    for machine in n01, n02:
+        machine.must("boot", "--host", machine.name)
+    assert n01.counts(4, timeout=45), n01.status()["waiting_for"]
+    assert n01.manifest() == [0, 1, 2, 3, 4]
+    wait_until(lambda: before.items() <= hosts_of_ranks(n01).items(), "each rank on its host", 30)

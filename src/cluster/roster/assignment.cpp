@@ -164,7 +164,11 @@ void lend(Roster& roster, const std::string& host) {
 }
 
 std::string add_node(Roster& roster, Role role, const HostConfig& host_config, bool joining) {
-  const std::string name = unused_name(roster, role, joining ? host_config.host : "");
+  const auto shares = [&](const NodeSpec& spec) {
+    return uses_this_directory(roster, spec.host_config.host);
+  };
+  const bool knows_all = !joining && std::ranges::all_of(active(roster, Role::kSupervisor), shares);
+  const std::string name = unused_name(roster, role, knows_all ? "" : host_config.host);
   add_spec(roster, {name, role, host_config});
   return name;
 }

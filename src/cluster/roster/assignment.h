@@ -22,7 +22,7 @@ void configure_host(Roster& roster, const HostConfig& host_config);
 // Notes that the host is only a batch job's, until it is configured again.
 void lend(Roster& roster, const std::string& host);
 // Adds a node, and returns its name. Hosts that add nodes at the same time cannot agree on numbers,
-// so a `joining` node's name has its host in it.
+// so a `joining` node's name has its host in it. So has any, if some host has another directory.
 std::string add_node(Roster& roster, Role role, const HostConfig& host_config, bool joining);
 // Gives a host that is to have ranks a coordinator and an etcd member of last resort, where it has
 // no other. Their data is kept out of its data folder, which may have room only for the ranks.

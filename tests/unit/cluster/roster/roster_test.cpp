@@ -50,6 +50,24 @@ TEST_F(RosterTest, EtcdGetsThreeMembersOnThreeHostsAndNoMore) {
   EXPECT_THAT(wanted_hosts(Role::kEtcd), ElementsAre("a", "c", "d"));
 }
 
+TEST_F(RosterTest, AHostThatMissedAMoveOrARetirementUndoesNeither) {
+  add_host({"a"});
+  add_host({"b"});
+  Roster stale(study::StudyDirectory::create(scratch_.path / "other", study_));
+  stale.store(roster_);
+  replace_rank(roster_, *roster_.spec("rank-b-0"), {"a"});
+  NodeSpec member = *roster_.spec("etcd-b-0");
+  member.state = NodeSpec::State::kRetired;
+  roster_.set(member);
+  set_absent(roster_, "b", Absence::kSilent);
+
+  configure_host(stale, {.host = "b", .base_port = 7000});
+  roster_.store(stale);
+  EXPECT_EQ(roster_.spec("rank-b-0")->host_config.host, "a");
+  EXPECT_EQ(roster_.spec("etcd-b-0")->state, NodeSpec::State::kRetired);
+  EXPECT_EQ(roster_.spec("coordinator-b-0")->host_config.base_port, 7000);
+}
+
 TEST_F(RosterTest, ALastResortIsChosenOnlyToReachThreeHosts) {
   const auto add_rank_host = [this](const std::string& host) {
     configure_host(roster_, {.host = host, .data_dir = "/for-ranks"});
