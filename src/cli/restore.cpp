@@ -38,10 +38,15 @@ std::optional<cluster::HostConfig> host_to_start(const cluster::Roster& roster,
 
 // On a machine with another name, the host keeps its nodes, its ports and its data folder.
 void rename_host(cluster::Roster roster, const std::string& name) {
-  if (!cluster::active(roster, cluster::Role::kSupervisor, name).empty()) return;
+  // If nothing has been added since, a restore that was killed may have added it.
+  if (!cluster::active(roster, cluster::Role::kSupervisor, name).empty() &&
+      roster.specs().back().name != cluster::supervisor_name(name)) {
+    return;
+  }
   cluster::HostConfig renamed = hosts_of(roster, true).front().host_config;
   renamed.host = name;
   if (renamed.listen != "0.0.0.0") renamed.listen.clear();
+  roster.share_with(name);  // first, or it could be taken for a host with another directory
   cluster::configure_host(roster, renamed);
   cluster::adopt_abandoned_nodes(roster, {renamed}, {});
 }

@@ -305,3 +305,20 @@ def test_newer_results_are_kept_though_hosts_were_added_after_the_backup(site):
         machine.quorra("server", "--host", machine.name, *site.data, "--no-wait")
     assert n01.is_replicated(30), n01.status()["waiting_for"]
     assert n01.manifest() == [0, 1, 2]
+
+
+@pytest.mark.parametrize("renames", [14, 20], ids=["host_recorded", "nodes_moving"])
+def test_a_restore_under_a_new_name_that_is_killed_can_be_repeated(site, renames):
+    old, new = site.three_apart(), site.add("m01", "m02", "m03")
+    old[0].must("down")
+    for before, after in zip(old, new):
+        before.off()
+        subprocess.run(["cp", "-a", before.disk / "D", after.disk / "D"], check=True)
+    kill = f"inject=rename,renameat,renameat2:signal=KILL:when={renames}"
+    restore = "quorra", "restore", "--host", "m01", "--dir", site.dir
+    assert new[0].call("strace", "-o", "/dev/null", "-e", kill, *restore).returncode != 0
+    new[0].must("restore", "--host", "m01")
+    new[0].shell(f"cp {site.dir}/invitation restored")
+    for machine in new[1:]:
+        machine.must("restore", "--host", machine.name, "--invitation", "restored")
+    assert new[0].counts(2, timeout=40) and new[0].is_replicated()
