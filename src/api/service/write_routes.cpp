@@ -438,6 +438,9 @@ void post_drain(RouteContext& context, const CallPtr& call) {
                      {"votes", ledger.voters().contains(rank)}});
   };
   context.read(call, [=, &context](const protocol::LedgerState& ledger) {
+    // It has waited for a takeover, so its sender may have given up, and be taken to have failed.
+    if (!call->health.serving)
+      throw http::Error(503, "the study has just begun to serve. Ask again.");
     if (!ledger.members().contains(drain.rank)) {
       throw http::Error(404, fmt::format("no rank is called '{}'. See the status.", drain.rank));
     }
