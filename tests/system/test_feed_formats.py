@@ -37,7 +37,8 @@ def in_empty_folder(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
 
 def read(text: str, any_mesh: bool = False, series: Any = {}, **field: Any) -> tuple[Any, Any]:
     """The values, with NaN where they are missing, and the centres."""
-    source = Source(f"depth={text}", {"depth": FIELD | field}, any_mesh)
+    misfit = field.pop("misfit", lambda centres: "")
+    source = Source(f"depth={text}", {"depth": FIELD | field}, any_mesh, lambda _, at: misfit(at))
     options = {"delete": False, "ids": "", "since": 0, "arrays": source.arrays} | series
     files = Series(source.files, **options)
     steps = [step for output in files.whole_outputs(True) for step in source.steps_in(output)]
@@ -323,6 +324,51 @@ def test_a_raster_of_any_size_follows_the_order_of_a_mesh_in_a_file(rows: int) -
     assert_reads("out.nc", TRUE[:, cells], **options)
     with pytest.raises(BadInput, match="one of those orders"):
         read("out.nc", **options | {"positions": CENTRES[::-1]})
+
+
+def fits_only(centres: Any) -> Any:
+    return lambda found: "" if np.allclose(found[:, :2], centres[:, :2]) else "another mesh"
+
+
+@pytest.mark.parametrize("any_mesh", [False, True])
+@pytest.mark.parametrize(
+    "longitudes, studys, columns",
+    [
+        ((X - 2) % 360, X - 2, "01234"),
+        ((X - 2) % 360, X + 358, "01234"),
+        ((X[::-1] - 2) % 360, X - 2, "43210"),
+        ((X + 358) % 360 - 180, X + 178, "01234"),
+        ((X * 72 + 144) % 360, X * 72, "34012"),  # all round the world, so the mesh must decide
+        ((X * 72 + 144) % 360, X * 72 + 144, "01234"),
+        ((X * 72 + 72) % 360, X * 72 - 144, "23401"),
+    ],
+)
+def test_longitudes_that_wrap_keep_their_places(
+    longitudes: Any, studys: Any, columns: str, any_mesh: bool
+) -> None:
+    write_netcdf("time lat lon", FLIPPED, lon=("lon", longitudes, EAST), lat=("lat", Y[::-1]))
+    centres = np.stack(np.meshgrid(studys, Y), -1).reshape(20, 2)
+    true = GRIDS[..., list(map(int, columns))].reshape(3, 20)
+    options: Any = {"any_mesh": any_mesh, "in_degrees": True, "misfit": fits_only(centres)}
+    assert_reads("out.nc", true, **options)
+    assert any_mesh or not options["misfit"](read("out.nc", **options)[1])
+
+
+def test_longitudes_that_wrap_need_no_grid_to_compare_with() -> None:
+    longitudes = (X - 2) % 360
+    write_netcdf("time lat lon", FLIPPED, lon=("lon", longitudes), lat=("lat", Y[::-1]))
+    assert_reads("out.nc", grid=[], in_degrees=None)
+    mesh = np.stack([*np.meshgrid(longitudes, Y), 0 * XX], -1).reshape(20, 3)
+    options: Any = {"grid": [], "in_degrees": True, "misfit": fits_only(mesh), "positions": mesh}
+    for any_mesh in False, True:
+        assert_reads("out.nc", any_mesh=any_mesh, **options)
+    curved: Any = {
+        "lon": ("j i", (2 - XX + YY / 9) % 360, EAST),
+        "lat": ("j i", YY + XX / 9, NORTH),
+    }
+    write_netcdf("time j i", GRIDS, attributes={"coordinates": "lon lat"}, **curved)
+    with pytest.raises(BadInput, match="from west to east"):
+        read("out.nc")
 
 
 def test_xdmf_needs_its_ids_wherever_it_has_a_mesh() -> None:

@@ -42,6 +42,7 @@ class Dimension:
     units: str = ""
     calendar: str = ""
     is_comparable: bool = True  # with the study's mesh, which may not be in degrees as these are
+    unwrapped: Any = None  # longitudes that go on past 180 or 360, where the coordinates jump back
 
     @classmethod
     def of(cls, name: str, size: int, variable: Variable | None) -> Dimension:
@@ -51,6 +52,10 @@ class Dimension:
         numbers = np.ma.filled(values.astype(float), np.nan) if values.dtype.kind in "iuf" else None
         units, calendar = variable.text("units"), variable.text("calendar")
         return cls(name, size, role_of(name, variable), numbers, units, calendar)
+
+    def keys(self) -> Any:
+        """What it is sorted by."""
+        return self.coordinates if self.unwrapped is None else self.unwrapped
 
 
 @dataclasses.dataclass
@@ -85,6 +90,8 @@ class Grid:
         if ("x" in roles and "y" in roles) or set(roles) <= {"x", "y", "z"}:
             self._axes.sort(key=lambda axis: "zyx".find(roles[axis] or "?"))
         self._points = self._points_in(others) if self._axis_of("x") is None else None
+        if not self.doubt and (axis := self._axis_of("x")) is not None:
+            self._read_longitudes(dimensions[axis])
         shape = [dimensions[axis].size for axis in reversed(self._axes)]
         studys = [size for size in wanted.grid if size > 1]
         if len(shape) == len(studys) and shape != studys:
@@ -111,7 +118,7 @@ class Grid:
     def _turned(self, values: Any) -> Any:
         for axis, one in enumerate(self._dimensions):
             if self._sorts and one.role in ("x", "y", "z") and one.coordinates is not None:
-                values = values.take(np.argsort(one.coordinates, kind="stable"), axis)
+                values = values.take(np.argsort(one.keys(), kind="stable"), axis)
         return values.transpose(*self._axes, -1).reshape(self._wanted.cells, -1)
 
     def _spread(self, values: Any, axes: list[int]) -> Any:
@@ -130,6 +137,26 @@ class Grid:
     def _is_in_order(self) -> bool:
         ids = np.arange(self._wanted.cells).reshape(*self._shape(), 1)
         return np.array_equal(self._turned(ids), ids.reshape(-1, 1))
+
+    def _read_longitudes(self, x: Dimension) -> None:
+        """They mean the same after a whole turn, so the study's mesh says where the rows begin."""
+        given = x.coordinates
+        may_be = not x.units and ("lon" in x.name.lower() or not _is_monotonic(given))
+        if not (180 < np.ptp(given) <= 360 and ("degree" in x.units.lower() or may_be)):
+            return
+        unwrapped = np.unwrap(given, period=360)
+        if not _is_monotonic(unwrapped):
+            return
+        readings = [given, given % 360, (given + 180) % 360 - 180, 180 - (180 - given) % 360]
+        readings += [unwrapped + turn for turn in (0, -360, 360)]
+        for x.coordinates in readings if self._wanted.in_degrees is not None else ():
+            if (centres := self.centres()) is not None and not self._wanted.misfit(centres):
+                return
+        x.coordinates, x.unwrapped = given, unwrapped
+        is_global = np.ptp(unwrapped) + 1.5 * abs(np.diff(unwrapped)).max() > 360
+        is_in_file = self._wanted.in_degrees is not None and not self._wanted.grid
+        if is_global and not (is_in_file or _is_monotonic(given)):
+            self.doubt = "its longitudes go round the world, and begin again on the way"
 
     def _check_guess(self) -> None:
         """Guessed coordinates turn an array only if the study's mesh agrees."""
@@ -168,9 +195,10 @@ class Grid:
         for at, one in enumerate(self._dimensions[axis] for axis in self._axes):
             if one.role not in ("x", "y", "z"):
                 continue
-            own = np.arange(one.size) if one.coordinates is None else one.coordinates
+            own = np.arange(one.size) if one.coordinates is None else one.keys()
             lines = np.moveaxis(mesh[..., "xyz".index(one.role)], at, -1)
-            ways = np.diff(lines) * np.diff(np.sort(own) if self._sorts else own)
+            ways = _steps(lines, self._wanted.in_degrees and one.role == "x")
+            ways = ways * np.diff(np.sort(own) if self._sorts else own)
             if np.mean(ways > 0) < _MOST and (one.role != "z" or ways.any()):
                 return False
         return True
@@ -204,6 +232,7 @@ class Grid:
                 self._may_turn_by_guess |= other.is_guessed and not (one.role and (steps > 0).all())
                 one.role, one.coordinates = other.role, line
                 one.is_comparable = self._is_comparable(other)
+                one.units = {True: "degrees", False: "length", None: ""}[other.in_degrees]
 
     def _check_coordinates(self) -> None:
         unplaced = [one for one in self._dimensions if one.role not in ("x", "y", "z")]
@@ -233,9 +262,19 @@ class Grid:
         if self._wanted.grid and len(self._dimensions) == 2:
             x, y = points
             slow, fast = self._axes
-            if not np.nansum(np.diff(x, axis=fast)) > 0 < np.nansum(np.diff(y, axis=slow)):
+            eastward = _steps(np.moveaxis(x, fast, -1), pair[0].in_degrees)
+            if not np.nansum(eastward) > 0 < np.nansum(np.diff(y, axis=slow)):
                 self.doubt = "its rows do not run from west to east, and from south to north"
         return None
+
+
+def _steps(lines: Any, are_longitudes: bool | None) -> Any:
+    """Along the last axis, by the shorter way round the world."""
+    return (np.diff(lines) + 180) % 360 - 180 if are_longitudes else np.diff(lines)
+
+
+def _is_monotonic(coordinates: Any) -> bool:
+    return bool((np.diff(coordinates) > 0).all() or (np.diff(coordinates) < 0).all())
 
 
 def _are_indices(coordinates: Any) -> bool:
