@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <fstream>
 #include <iterator>
 #include <set>
@@ -27,6 +28,11 @@ constexpr std::string_view kLogName = "solver.log";
 constexpr std::string_view kLateMark = ".attaches-late";
 constexpr size_t kMostRemovals = 8;
 constexpr size_t kBytesPerQuotedLine = 160;
+constexpr uintmax_t kMostCopiedBytes = 1 << 20;
+// An interpreter follows a link to such a file, and looks for its modules there.
+constexpr std::array<std::string_view, 14> kProgramSuffixes = {
+    ".py", ".pyc", ".sh", ".bash", ".js", ".mjs", ".cjs",
+    ".jl", ".R",   ".m",  ".pl",   ".rb", ".jar", ".so"};
 
 // Any word of a command is tried as a path, so one that this user cannot follow is simply no
 // path. Throws fs::filesystem_error if that cannot be told.
@@ -106,13 +112,64 @@ std::vector<std::string> words_in(std::string line) {
   for (char& letter : line) {
     if (std::string_view("=\"';&|()<").find(letter) != line.npos) letter = ' ';
   }
+  for (size_t at = 0; (at = line.find_first_not_of('>', line.find('>', at))) != line.npos;) {
+    line.insert(at, " ");
+  }
   std::istringstream stream(line);
   return {std::istream_iterator<std::string>(stream), {}};
 }
 
+std::vector<std::string> words_in(const std::vector<std::string>& command) {
+  return words_in(fmt::to_string(fmt::join(command, " ")));
+}
+
+// Whether a line for the shell has > or >> before it.
+bool is_redirected_to(const fs::path& path, const std::vector<std::string>& command) {
+  const std::vector<std::string> words = words_in(command);
+  return std::ranges::adjacent_find(words, [&](const std::string& one, const fs::path& next) {
+           return one.ends_with('>') && next.lexically_normal() == path.lexically_normal();
+         }) != words.end();
+}
+
+// The files that it redirects to by one name in every run, and names again, or their folders.
+std::set<fs::path> inputs_written_by(const std::vector<std::string>& command) {
+  std::set<fs::path> written, inputs;
+  fs::path folder;
+  std::string last;
+  for (const std::string& word : words_in(command)) {
+    const fs::path path = (folder / word).lexically_normal();
+    const std::string before = std::exchange(last, word);
+    if (before == "cd") folder = path;
+    if (path.string().find_first_of("{$`") != word.npos || path.is_absolute()) continue;
+    if (before.ends_with('>')) written.insert(path);
+    for (const fs::path& file : written) {
+      const bool is_named = file == path || file.string().starts_with((path / "").string());
+      if (is_named && !before.ends_with('>')) inputs.insert(file);
+    }
+  }
+  return inputs;
+}
+
+// Such a file may be what a trial by hand has left, and be written anew in each run.
+bool is_small_input(const fs::path& file) {
+  if (fs::file_size(reach(file)) > kMostCopiedBytes || is_executable(file)) return false;
+  const std::optional<std::string> text = try_read_file(file);
+  return text && !text->starts_with("#!") &&
+         std::ranges::count(kProgramSuffixes, file.extension().string()) == 0;
+}
+
+// With its time, or make would take it for new.
+void copy_unfilled(const fs::path& from, const fs::path& to) {
+  fs::copy_file(reach(from), reach(to));
+  fs::permissions(reach(to), fs::perms::owner_write, fs::perm_options::add);
+  fs::permissions(reach(to), fs::perms::group_write | fs::perms::others_write,
+                  fs::perm_options::remove);
+  fs::last_write_time(reach(to), fs::last_write_time(reach(from)));
+}
+
 // Whether `quorra feed` is to read this file in every run, which makes it each run's own output.
 bool is_fed(const fs::path& path, const std::vector<std::string>& command) {
-  const std::vector<std::string> words = words_in(fmt::to_string(fmt::join(command, " ")));
+  const std::vector<std::string> words = words_in(command);
   for (auto word = std::ranges::find(words, "feed"); words.end() - word > 2 && *word != "--";
        ++word) {
     const fs::path files = word[2].substr(0, word[2].find_first_of(":@"));
@@ -193,7 +250,8 @@ JobSpec WorkDirs::prepare(JobId id) try {
   } else if (program.find('/') == program.npos && is_executable(spec.work_dir / program)) {
     program.insert(0, "./");
   }
-  for (const std::string& argument : spec.command) link_paths_named_in(argument, spec.work_dir);
+  bring_paths_named_in(spec.command, spec.work_dir);
+  check_inputs_are_own(spec.work_dir);
   for (const auto& [name, value] : study_.runs.environment) {
     spec.environment[name] = study::fill(value, values);
   }
@@ -307,24 +365,51 @@ std::string WorkDirs::anchored(const std::string& argument, const fs::path& work
   const size_t start = argument.starts_with('-') ? argument.find('=') + 1 : 0;
   const std::string path = argument.substr(start);
   const bool outside = path.starts_with("../");
-  if (!outside && (present(work_dir / path) || is_fed(path, study_.runs.command))) return argument;
+  const bool is_written =
+      is_fed(path, study_.runs.command) || is_redirected_to(path, study_.runs.command);
+  if (!outside && (present(work_dir / path) || is_written)) return argument;
   const fs::path target = study_.home / path;
   if (!is_beside_the_study_file(path) || !(outside || fs::is_regular_file(reach(target))))
     return argument;
   return argument.substr(0, start) + (outside ? target : target.lexically_normal()).string();
 }
 
-// Whatever else an argument names beside the study file, such as a folder, or a program within a
-// line for the shell, is linked into the work directory under the same name.
-void WorkDirs::link_paths_named_in(const std::string& argument, const fs::path& work_dir) const {
+// Whatever else the command names beside the study file, such as a folder, or a program within a
+// line for the shell, gets the same name in the work directory, unless the command begins by
+// replacing it.
+void WorkDirs::bring_paths_named_in(const std::vector<std::string>& command,
+                                    const fs::path& work_dir) const {
+  std::set<fs::path> replaced;
   std::string last;
-  for (const std::string& word : words_in(argument)) {
-    if (std::exchange(last, word).ends_with('>') || is_fed(word, study_.runs.command)) continue;
+  for (const std::string& word : words_in(command)) {
     const fs::path path = fs::path(word).lexically_normal();
     const fs::path name = *path.begin();
-    if (path.is_absolute() || name == "." || name == "..") continue;
-    if (is_beside_the_study_file(path) && !present(work_dir / name) && name != kLogName) {
-      fs::create_symlink(study_.home / name, reach(work_dir / name));
+    const std::string before = std::exchange(last, word);
+    if (before.ends_with('>') && !before.ends_with(">>") && path == name) replaced.insert(path);
+    if (path.is_absolute() || name == "." || name == ".." || name == kLogName) continue;
+    if (before.ends_with('>') && path != name) continue;
+    if (replaced.contains(path) || is_fed(word, study_.runs.command)) continue;
+    if (!is_beside_the_study_file(path) || present(work_dir / name)) continue;
+    const fs::path original = study_.home / name;
+    if (fs::is_regular_file(reach(original)) &&
+        (is_redirected_to(name, command) || is_small_input(original))) {
+      copy_unfilled(original, work_dir / name);
+    } else {
+      fs::create_symlink(original, reach(work_dir / name));
+    }
+  }
+}
+
+// A copy of the folder would be no remedy, since the user may be collecting results in it.
+void WorkDirs::check_inputs_are_own(const fs::path& work_dir) const {
+  for (const fs::path& file : inputs_written_by(study_.runs.command)) {
+    const fs::path name = *file.begin();
+    if (fs::is_symlink(reach(work_dir / name)) &&
+        is_same_file(work_dir / name, study_.home / name)) {
+      throw UserError(fmt::format(
+          "its command writes {} and then uses it, but all the runs share {}, so one could take "
+          "another's.\n  List {} in runs.templates, or put {{run}} in the file's name.",
+          file.string(), (study_.home / name).string(), name.string()));
     }
   }
 }

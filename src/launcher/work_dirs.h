@@ -34,8 +34,9 @@ class WorkDirs : public Workspace {
   void place_inputs(const std::filesystem::path& work_dir, const study::Placeholders& values) const;
   bool is_beside_the_study_file(const std::filesystem::path& path) const;
   std::string anchored(const std::string& argument, const std::filesystem::path& work_dir) const;
-  void link_paths_named_in(const std::string& argument,
-                           const std::filesystem::path& work_dir) const;
+  void bring_paths_named_in(const std::vector<std::string>& command,
+                            const std::filesystem::path& work_dir) const;
+  void check_inputs_are_own(const std::filesystem::path& work_dir) const;
 
   study::Study study_;
   std::filesystem::path study_dir_;

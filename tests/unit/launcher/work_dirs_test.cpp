@@ -47,6 +47,48 @@ TEST_F(WorkDirsTest, AShellLineFindsItsProgramButDoesNotOverwriteTheUsersFiles) 
   EXPECT_FALSE(exists(spec.work_dir / "in.txt"));
 }
 
+TEST_F(WorkDirsTest, AnInputThatAShellLineWritesIsEachRunsOwn) {
+  const std::vector<std::pair<std::string, std::string>> lines_and_output = {
+      {"echo {q} > deck && cat deck", "1.50\n"},
+      {"echo {q}>./in.txt && cat $0", "1.50\n"},
+      {"cat deck && echo {q} >deck", "old\n"},
+      {"echo {q} >> deck && cat deck", "old\n1.50\n"},
+      {"echo {q} | tee deck && cat deck", "1.50\n1.50\n"},
+      {"./prepare {q} && cat deck", "1.50\n"}};
+  replace_file(study_.home / "prepare", "echo $1 > deck", 0755);
+  for (const auto& [line, output] : lines_and_output) {
+    const auto inputs = {at_home("deck"), at_home("in.txt")};
+    for (const std::string& input : inputs) replace_file(input, "old\n", 0644);
+    study_.runs.command = {"sh", "-c", line, "in.txt"};
+    const JobSpec spec = work_dirs().prepare({0, 1});
+    const std::string job = "cd " + shell_line({spec.work_dir}) + " && " + shell_line(spec.command);
+    ASSERT_EQ(std::system((job + " > output").c_str()), 0) << line;
+    EXPECT_EQ(read_file(spec.work_dir / "output"), output) << line;
+    for (const std::string& input : inputs) EXPECT_EQ(read_file(input), "old\n") << line;
+  }
+}
+
+TEST_F(WorkDirsTest, AShellLineMayNotWriteItsInputInAFolderThatTheRunsShare) {
+  for (const char* line : {"echo {q} > mesh/a && cat mesh/a", "echo {q} > mesh/b && ./solver mesh/",
+                           "cd mesh && echo {q} > b && cat b"}) {
+    study_.runs.command = {"sh", "-c", line};
+    study_.runs.templates = {};
+    EXPECT_THROW(work_dirs().prepare({0, 1}), StartRefused) << line;
+    study_.runs.templates = {"mesh"};
+    EXPECT_NO_THROW(work_dirs().prepare({0, 1})) << line;
+  }
+}
+
+TEST_F(WorkDirsTest, ScriptsLargeFilesAndFoldersOfTheRunsResultsStayWhereTheyAre) {
+  replace_file(study_.home / "model.py", "import neighbour", 0644);
+  replace_file(study_.home / "terrain", std::string(2 << 20, 'x'), 0644);
+  study_.runs.command = {
+      "sh", "-c", "ls mesh; python3 model.py terrain 2> mesh/log > mesh/{run} && cat mesh/{run}"};
+  const JobSpec spec = work_dirs().prepare({0, 1});
+  for (const char* name : {"model.py", "terrain", "mesh"})
+    EXPECT_TRUE(is_symlink(spec.work_dir / name)) << name;
+}
+
 TEST_F(WorkDirsTest, AFileThatIsFedIsEachRunsOwnAlthoughOneOfItsNameIsBesideTheStudyFile) {
   study_.runs.command = {"quorra", "feed",   "--field", "depth=./in.txt:H", "--",
                          "sh",     "in.txt", "--field", "bed=mesh"};
