@@ -9,6 +9,7 @@
 #include <memory>
 #include <stdexcept>
 #include <string>
+#include <type_traits>
 #include <utility>
 #include <vector>
 
@@ -61,10 +62,18 @@ class Run {
   void send(const std::string& field, int64_t step, const float* values, size_t count) {
     check(quorra_send_f32(run_.get(), field.c_str(), step, values, count));
   }
-  // The same, for a vector, an array or a span.
+  // The same, for a vector, an array, a span or a strided view, from its begin() to its end().
+  // Nothing says how one without those lies in memory, so pass its data() and size() yourself.
   template <class Values>
   void send(const std::string& field, int64_t step, const Values& values) {
-    send(field, step, values.data(), values.size());
+    size_t count = 0;
+    bool is_packed = true;
+    for (const auto& value : values) is_packed &= &value == values.data() + count++;
+    if (is_packed) return send(field, step, values.data(), count);
+    std::vector<typename std::decay<decltype(*values.data())>::type> packed;
+    packed.reserve(count);
+    for (const auto& value : values) packed.push_back(value);
+    send(field, step, packed.data(), count);
   }
 
   // Collective. Returns once the run counts, with the epoch from which it does.

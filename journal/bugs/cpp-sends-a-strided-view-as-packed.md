@@ -1,0 +1,14 @@
+# C++ sent a strided view as if it were packed
+
+**How it showed.** `run.send("depth", step, state.row(0))`, of an Eigen matrix, counted with the first numbers in the matrix's memory.
+
+**Found by.** A developer, following a lead of a tester of the clients.
+
+**Cause.** The template took anything with `data()` and `size()` for an array of neighbours.
+
+**Fix.** It goes from `begin()` to `end()`, and packs a copy unless the elements lie side by side.
+
+**Cost.** A type without those, such as a whole Eigen matrix, no longer compiles: pass its `data()` and `size()`. Each call compares one
+address for each value.
+
+**Test.** `test_a_strided_view_is_sent_as_its_elements`, in `tests/system/test_cpp_arrays.py`.
