@@ -107,6 +107,28 @@ def test_dataset_is_lazy_and_any_slice_matches(make_cluster: MakeCluster) -> Non
         np.testing.assert_array_equal(maps.depth.isel(key), whole.isel(key))
 
 
+def test_reversed_and_transposed_selections_match_whether_or_not_the_study_runs(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster().up()
+    play(cluster, range(3))
+    whole = quorra.open(cluster.dir).depth.load()
+    selections: list[Any] = [
+        lambda depth: depth[:, :, 9:2:-3],
+        lambda depth: depth[3:2:-2],
+        lambda depth: depth[:, 1:2:-1],
+        lambda depth: depth.T[17, 2, 1],
+        lambda depth: depth.T[5:9].T[1, 2, -1],
+        lambda depth: depth.T[4:4],
+    ]
+    for stops in False, True:
+        if stops:
+            cluster.down()
+        maps = quorra.open(cluster.dir)
+        for select in selections:
+            np.testing.assert_array_equal(select(maps.depth).values, select(whole).values)
+
+
 def test_exports_and_large_reads_bypass_the_coordinator_and_a_frozen_rank(
     make_cluster: MakeCluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:

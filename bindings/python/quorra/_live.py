@@ -13,11 +13,11 @@ from urllib.parse import quote
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
-from xarray.backends import BackendArray, BackendEntrypoint
-from xarray.core import indexing
+from xarray.backends import BackendEntrypoint
 
 from quorra._answers import positions_of, read_gauge, read_warnings, require, value_shape
 from quorra._api import Api, Stopped
+from quorra._lazy import Indices, LazyArray, Selection
 from quorra._stopped import read_saved
 from quorra.errors import QuorraError, Unavailable
 
@@ -98,8 +98,6 @@ _SENSITIVITY = [
 ]
 _IN_FIELD_UNITS = {"percentile", "min", "max", "mean", "sd"}
 
-Indices = NDArray[np.int64]
-
 
 class Snapshot:
     """Keeps the newest epoch pinned, until it is closed or nothing refers to it."""
@@ -140,46 +138,9 @@ def _renew(api: Api, epoch: int, period: float, closed: threading.Event) -> None
                 api.json(f"/v1/snapshot?epoch={epoch}")
 
 
-def _indices(key: Any, size: int) -> Indices:
-    if isinstance(key, slice):
-        return np.arange(*key.indices(size))
-    if np.any((key < -size) | (key >= size)):
-        raise IndexError(f"index {key} is out of bounds for a dimension of size {size}")
-    return np.asarray(key % size)
-
-
-class _LazyArray(BackendArray):
-    """`read` gets distinct ascending indices for each axis, none of them empty."""
-
-    def __init__(self, shape: tuple[int, ...], dtype: str, read: Callable[..., Any]) -> None:
-        self.shape = shape
-        self.dtype = np.dtype(dtype)
-        self._read = read
-
-    def __deepcopy__(self, memo: Any) -> _LazyArray:
-        return self  # it never changes
-
-    def __getitem__(self, key: Any) -> Any:
-        if not isinstance(key, indexing.VectorizedIndexer):
-            return self._outer(key.tuple)  # xarray 2023.1's adapter gets reversed slices wrong
-        support = indexing.IndexingSupport.OUTER
-        return indexing.explicit_indexing_adapter(key, self.shape, support, self._outer)
-
-    def _outer(self, key: tuple[Any, ...]) -> NDArray[Any]:
-        wanted = [_indices(one, size) for one, size in zip(key, self.shape)]
-        shape = tuple(one.size for one in wanted if one.ndim > 0)
-        if 0 in shape:
-            return np.empty(shape, self.dtype)
-        flat = [one.ravel() for one in wanted]
-        distinct = [one if np.all(one[1:] > one[:-1]) else np.unique(one) for one in flat]
-        values = self._read(*distinct)
-        for axis, (asked, read) in enumerate(zip(flat, distinct)):
-            if asked is not read:
-                values = values.take(np.searchsorted(read, asked), axis)
-        return np.asarray(values).reshape(shape)
-
+class _LazyArray(LazyArray):
     def variable(self, dimensions: tuple[str, ...], meaning: str, units: str) -> xr.Variable:
-        return xr.Variable(dimensions, indexing.LazilyIndexedArray(self), _labels(meaning, units))
+        return xr.Variable(dimensions, Selection(self), _labels(meaning, units))
 
 
 def _labels(meaning: str, units: str = "") -> dict[str, str]:

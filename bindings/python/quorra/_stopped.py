@@ -19,6 +19,7 @@ from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
 from quorra._command import find_program
 from quorra._folder import held
+from quorra._lazy import Indices, LazyArray, Selection
 from quorra.errors import Expired, QuorraError, Unavailable
 
 
@@ -101,9 +102,33 @@ def _open_maps(file: Path, **options: Any) -> xr.Dataset:
     return dataset
 
 
+def _read_part(variable: xr.Variable, *indices: Indices) -> NDArray[Any]:
+    whole = (slice(one[0], one[-1] + 1) for one in indices)
+    keys = (cut if cut.stop - cut.start == one.size else one for cut, one in zip(whole, indices))
+    return variable[tuple(keys)].values
+
+
+class _SavedStudy(xr.backends.BackendEntrypoint):
+    """xarray's own backend for NetCDF leaves values out of a reversed slice."""
+
+    open_dataset_parameters = ("filename_or_obj", "drop_variables")
+
+    def open_dataset(self, filename_or_obj: Any, drop_variables: Any = None, **_: Any) -> Any:
+        saved = _open_maps(Path(filename_or_obj), cache=False)
+        lazy = {}
+        for name, one in saved.variables.items():
+            if one.ndim and name not in saved.dims:
+                array = LazyArray(one.shape, one.dtype, functools.partial(_read_part, one))
+                lazy[name] = xr.Variable(one.dims, Selection(array), one.attrs, one.encoding)
+        maps = xr.Dataset({**saved.variables, **lazy}, attrs=saved.attrs).set_coords(saved.coords)
+        maps.encoding = saved.encoding
+        maps.set_close(saved.close)
+        return maps
+
+
 def current_maps(directory: Path) -> xr.Dataset:
     _quorra(directory, "export", "--if-stale")
-    return _open_maps(directory / "maps.nc")
+    return xr.open_dataset(directory / "maps.nc", engine=_SavedStudy)
 
 
 @functools.lru_cache(maxsize=64)
