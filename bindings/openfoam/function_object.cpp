@@ -153,6 +153,35 @@ label solvers_first_change(const fvMesh& mesh, label since) {
   return first;
 }
 
+// The fields that controlDict's function objects make this one from, by the names that they give to
+// their results: mag(U), add(U,V), Ux, or whatever `result` says.
+wordList inputs_of(const word& name, const Time& time) {
+  wordList inputs;
+  const dictionary functions = time.controlDict().subOrEmptyDict("functions");
+  for (const entry& function : functions) {
+    if (!function.isDict() || !function.dict().lookupOrDefault("enabled", true)) continue;
+    const dictionary& maker = function.dict();
+    const word type = maker.lookupOrDefault("type", word());
+    const std::string operands =
+        name.find(type + "(") == 0
+            ? "," + name.substr(type.size() + 1, name.size() - type.size() - 2) + ","
+            : "";
+    for (const char* key : {"field", "fields"}) {
+      const entry* given = maker.findEntry(key, keyType::LITERAL);
+      if (!given || !given->isStream()) continue;
+      for (const token& one : given->stream()) {
+        if (!one.isStringType() || one.stringToken() == name) continue;
+        const std::string& input = one.stringToken();
+        const bool is_operand = operands.find("," + input + ",") != operands.npos;
+        const bool is_whole = type == "components" && name.find(input) == 0;
+        if (maker.found("result") ? maker.get<word>("result") == name : is_operand || is_whole)
+          inputs.append(word(input));
+      }
+    }
+  }
+  return inputs;
+}
+
 }  // namespace
 
 class QuorraStream : public fvMeshFunctionObject {
@@ -416,6 +445,7 @@ class QuorraStream : public fvMeshFunctionObject {
     const auto& field = lookupObject<VolField<Type>>(source.solver_field);
     if (!source.patch) check_lives_in_cells(field);
     check_up_to_date(field);
+    check_inputs_of(field);
     if (source.patch) return field.boundaryField()[*source.patch];
     return field.primitiveField();
   }
@@ -431,6 +461,29 @@ class QuorraStream : public fvMeshFunctionObject {
     throw Mistake(field.name() + " has not been computed for time " + time_.timeName() +
                   ", so its maps would show an earlier one. In controlDict, put the function "
                   "object that makes it before Quorra's, and let it execute at every time step");
+  }
+
+  // What is made at every time step may still be made from something older.
+  void check_inputs_of(const regIOobject& result) const {
+    for (const word& name : inputs_of(result.name(), time_)) {
+      const regIOobject* input = mesh_.findObject<regIOobject>(name);
+      if (!input || !input->ownedByRegistry() || !result.ownedByRegistry()) continue;
+      if (on_any_rank(input->eventNo() > result.eventNo())) {
+        throw Mistake(result.name() + " was made before " + name + " had been computed for time " +
+                      time_.timeName() +
+                      ", so its maps would show an earlier one. In controlDict, list each function "
+                      "object after the one whose result it uses");
+      }
+      check_up_to_date_if<scalar, vector, symmTensor, tensor>(name);
+      check_inputs_of(*input);  // which is older, so this ends
+    }
+  }
+
+  template <class... Types>
+  void check_up_to_date_if(const word& name) const {
+    ((foundObject<VolField<Types>>(name) ? check_up_to_date(lookupObject<VolField<Types>>(name))
+                                         : void()),
+     ...);
   }
 
   void finish() {

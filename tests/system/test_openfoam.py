@@ -68,6 +68,27 @@ def test_steady_runs_count_whenever_they_converge_and_only_then(tmp_path: Path):
         assert len(ends) == 2
 
 
+def test_a_field_is_out_of_date_if_what_it_is_made_from_is(tmp_path: Path):
+    def sending(field: str, *makers: str) -> str:
+        library = 'libs ("libfieldFunctionObjects.so");'
+        made = " ".join(f"m{at} {{ {library} type {one}; }}" for at, one in enumerate(makers))
+        edits = controls("alpha.water;", f"{field};"), controls("^    quorra$", f"{made} quorra")
+        return " && ".join([*edits, "interFoam"])
+
+    size = "mag; field vorticity"
+    seldom = "vorticity; executeControl timeStep; executeInterval 7; writeControl none"
+    expected = {
+        sending("mag(vorticity)", "vorticity", size): "",
+        sending("mag(U)", "mag; field U"): "",
+        sending("mag(vorticity)", seldom, size): "vorticity has not been computed",
+        sending("spin", size + "; result spin", "vorticity"): "spin was made before vorticity",
+    }
+    with short_study(tmp_path, list(expected)) as cluster:
+        found = endings(cluster)
+    for reason, complaint in zip(found, expected.values()):
+        assert complaint in reason if complaint else not reason
+
+
 def test_example_writes_no_time_directories(tmp_path: Path):
     with dam_break(tmp_path, {"runs": {"count": 1}}) as cluster:
         cluster.run()
