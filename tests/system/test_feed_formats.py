@@ -672,6 +672,17 @@ def test_delete_spares_a_model_to_which_the_solver_adds_its_results() -> None:
     assert os.listdir() == ["out.h5"]
 
 
+def test_a_file_that_the_solver_has_opened_again_is_not_deleted() -> None:
+    write_mesh("out-1.vtu")
+    series = Series("*.vtu", delete=True, ids="", since=0)
+    assert len(list(series.whole_outputs(True))) == 1
+    with open("out-1.vtu", "a") as again:
+        series.delete_spent()
+        again.write("a correction")
+    with pytest.raises(BadInput, match="wrote to out-1.vtu again"):
+        series.check_unchanged()
+
+
 def test_a_file_is_not_deleted_while_another_pattern_has_yet_to_read_it() -> None:
     write_mesh("out-1.vtu")
     one, other = (Series(name, delete=True, ids="", since=0) for name in ("*.vtu", "./out*"))
@@ -825,6 +836,23 @@ def test_a_name_that_ends_like_an_infinity_is_not_respelt(name: str) -> None:
     mesh = meshio.Mesh(CORNERS, [("quad", QUADS)], cell_data={name: [TRUE[0]]})
     mesh.write("out.vtk", binary=False)
     assert_reads(f"out.vtk:{name}", TRUE[:1])
+
+
+@pytest.mark.parametrize(
+    "file, name, respelt",
+    [
+        ("out.vtk", "Inf", "inf"),
+        ("out.vtk", "H0.5-100", "H0.5E-100"),
+        ("out.vtu", "a Inf b", "a inf b"),
+    ],
+)
+def test_no_array_takes_anothers_name_as_numbers_are_respelt(
+    file: str, name: str, respelt: str
+) -> None:
+    for data in {name: [TRUE[0]], respelt: [TRUE[1]]}, {respelt: [TRUE[1]], name: [TRUE[0]]}:
+        meshio.Mesh(CORNERS, [("quad", QUADS)], cell_data=data).write(file, binary=False)
+        assert_reads(f"{file}:{respelt}", TRUE[1:2])
+        assert_reads(f"{file}:{name}", TRUE[:1])
 
 
 @pytest.mark.parametrize("ending", [b"AInf", b"+Inf", b"/Inf"])

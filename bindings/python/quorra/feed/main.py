@@ -315,9 +315,11 @@ def _feed(job: dict[str, Any], sender: Sender) -> None:
         _spare_unsent(sources)
     for series in sources:
         try:
-            series.delete_spent()
+            why = series.delete_spent()
         except (BadInput, OSError) as error:
-            print(f"quorra feed: not all of {series.pattern} was deleted: {error}", file=sys.stderr)
+            why = str(error)
+        if why:
+            print(f"quorra feed: not all of {series.pattern} was deleted: {why}", file=sys.stderr)
 
 
 def _stop(number: int, _: object) -> None:

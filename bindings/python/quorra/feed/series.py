@@ -43,9 +43,9 @@ def _parts_of(path: Path | None) -> list[Part]:
     return xdmf.parts_of(path) if path and path.suffix.lower() in xdmf.SUFFIXES else []
 
 
-def _writer_of(files: set[Path]) -> str:
+def _writer_of(files: set[Path], deleted: bool = False) -> str:
     """Says which of this user's processes on this machine has one open for writing, if any has."""
-    names = {os.path.realpath(file) for file in files}
+    names = {os.path.realpath(file) + " (deleted)" * deleted for file in files}
     for process in filter(str.isdigit, os.listdir("/proc")):
         with contextlib.suppress(OSError):
             if os.stat(f"/proc/{process}").st_uid != os.getuid():
@@ -168,19 +168,27 @@ class Series:
     def spare(self, real_paths: Collection[Path]) -> None:
         self._spent = {file for file in self._spent if file.resolve() not in real_paths}
 
-    def delete_spent(self, others: Collection[Series] = ()) -> None:
-        """Deletes what has been sent, unless one of `others` has yet to read it."""
+    def delete_spent(self, others: Collection[Series] = ()) -> str:
+        """Deletes what has been sent, unless one of `others` has yet to read it.
+
+        If a process has opened some of that for writing, it deletes nothing yet, and says which.
+        """
         needed: set[Path] = set()
         for path in (path for other in others if self._spent for path in other.unread()):
             with contextlib.suppress(ElementTree.ParseError):
                 needed.update(part.file.resolve() for part in _parts_of(path))
             needed.add(path.resolve())
         files = {file for file in self._spent if file.resolve() not in needed}
+        if writer := _writer_of(files) if files else "":
+            return writer
         self.check_unchanged(files & self._stamps.keys())
         for file in files:
             file.unlink(missing_ok=True)
             self._stamps[file] = None
         self._spent -= files
+        if files and _writer_of(files, deleted=True):  # no stamp would show what it writes
+            raise _written_again(min(files))
+        return ""
 
     def _unread_in_order(self, ended: bool) -> list[Path]:
         # A listing may miss a file that is made meanwhile, but not one that was made before it.

@@ -23,6 +23,11 @@ _FORTRAN_EXPONENT = re.compile(rb"(\.\d+)(?:[dD]|(?=[-+][1-3]\d\d[-\s<]))(?=[-+]
 _INFINITY = re.compile(
     rb"(?:\+(?<=[\s>]\+)Inf|Inf(?:(?<=[\s>]Inf)|(?<=[\s>\dfyN]-Inf)))(?:inity)?(?=[-\s<])"
 )
+# Where arrays are named: in a tag, or in a legacy file on the line that gives their type.
+_NAMES_IN_XML = re.compile(rb"<[^>]*>")
+_NAMES_IN_LEGACY = re.compile(
+    rb"(?im)^.*[ \t](?:float|double|bit|string|vtk\w+|\w*(?:char|short|int|long))\b"
+)
 _TAG = re.compile(
     r"<(VTKFile|Piece|/?(?:CellData|PointData|Points|Coordinates)|DataArray|Array)\b([^>]*)>([^<]*)"
 )
@@ -74,9 +79,16 @@ def text_of(path: Path) -> tuple[bytes, bytes]:
 
 
 def with_plain_numbers(text: bytes) -> bytes:
+    plain = text
     if re.search(rb"-(?<=\d-)|\+(?<=\d\+)|D(?<=\dD)|d(?<=\dd)", text):  # which is far quicker
-        text = _FORTRAN_EXPONENT.sub(rb"\1E", text)
-    return _INFINITY.sub(b"inf", text) if b"Inf" in text else text
+        plain = _FORTRAN_EXPONENT.sub(rb"\1E", plain)
+    if b"Inf" in text:
+        plain = _INFINITY.sub(b"inf", plain)
+    if plain == text:
+        return text
+    names = _NAMES_IN_LEGACY if text.startswith(b"#") else _NAMES_IN_XML
+    originals = names.finditer(text)
+    return names.sub(lambda _: next(originals)[0], plain)
 
 
 def _sizes(piece: dict[str, str]) -> dict[str, int]:
