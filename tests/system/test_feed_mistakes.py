@@ -590,6 +590,19 @@ def test_rasters_of_any_size_keep_the_order_of_a_mesh_that_is_read_from_a_file(
         assert_control(cluster, run, TRUE)
 
 
+def test_an_edit_of_the_mesh_does_not_turn_later_rasters_over(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(KEPT | {"mesh": {"file": "mesh.vtu"}})
+    for run, rows in enumerate([-1, 1, -1]):
+        cells = np.arange(20).reshape(4, 5)[::rows].ravel()
+        write_mesh(cluster.home / "mesh.vtu", TRUE[0], cells)
+        with h5py.File(folder_of(cluster.up(), run) / "out.h5", "w") as file:
+            file["x"], file["y"] = np.arange(5.0) * (run + 2), np.arange(4.0)[::-1]
+            file["depth"] = TRUE.reshape(3, 4, 5)
+        feed(cluster, run, "--field=depth=out.h5", "--any-mesh")
+        assert_right_or_refused(cluster, run, TRUE)
+    assert counted_runs(cluster) == [0, 2]
+
+
 # Both runs write, `last` after the other. Its solver goes on until the other's feed has ended.
 RACER = """
 import pathlib, sys, time, h5py, numpy
@@ -728,6 +741,59 @@ def test_a_pools_command_may_list_the_runs_own_folders(
     """
     done = run_script(cluster, script)
     assert len(counted_runs(cluster)) == 2 * counts, done.stderr
+
+
+@pytest.mark.ordinary
+@pytest.mark.parametrize("solved_before", [False, True])
+def test_a_pools_workers_that_have_had_no_task_wrote_none_of_its_files(
+    make_cluster: MakeCluster, solved_before: bool
+) -> None:
+    """A file from before the pool may be any run's, in a folder that they all share."""
+    cluster = make_cluster(KEPT).up()
+    solve = 'subprocess.run([sys.executable, "writer.py", "run_0/out.h5", "0"])\n    feed = '
+    pool = FORKING_POOL.replace("range(2)", "range(1)")
+    (cluster.home / "pool.py").write_text(pool if solved_before else pool.replace("feed = ", solve))
+    script = f"mkdir run_0; solve 1 run_0/out.h5; {sys.executable} pool.py {QUORRA} ./run_0"
+    done = run_script(cluster, script)
+    assert counted_runs(cluster) == ([] if solved_before else [0]), done.stderr
+    assert_right_or_refused(cluster, 0, np.full((3, 20), 0))
+
+
+OWN = "at=$(mktemp -d -p .)"
+IN_TURN = "turn $run; feed $run $at/out.h5; over $run"
+
+
+@pytest.mark.ordinary
+@pytest.mark.parametrize(
+    "before, job, counts",
+    [
+        ("", f"({OWN}; {IN_TURN}) >/dev/null", True),
+        (f"one() {{ {OWN}; {IN_TURN}; }}", "one", True),
+        (OWN, f"({IN_TURN})", False),
+        (OWN, f"(spare=$(mktemp -d -p .); {IN_TURN})", False),
+        ("at=tmp.AbCdEfGhi0; mkdir -m 700 $at", f"({IN_TURN})", False),
+        ("", "run=$run sh one.sh", True),
+        (f"{OWN}; export AT=$at", "run=$run sh one.sh", False),
+    ],
+    ids=["subshell", "function", "shared", "and spare", "ends in 0", "script", "shared by scripts"],
+)
+def test_jobs_of_one_shell_may_each_make_a_temporary_folder(
+    make_cluster: MakeCluster, before: str, job: str, counts: bool
+) -> None:
+    """Run 0 is fed once both have written, while run 1's job is waiting."""
+    cluster = make_cluster(KEPT).up()
+    (cluster.home / "both.sh").write_text(
+        f"feed() {{ QUORRA_RUN=$1 {QUORRA} feed --field depth=$2; }}\n"
+        "after() { until [ -e $1 ]; do sleep 0.1; done; }\n"
+        f"turn() {{ [ $1 = 0 ] || after wrote0; {sys.executable} writer.py $at/out.h5 $1\n"
+        "  touch wrote$1; after wrote1; [ $1 = 0 ] || after over0; }\n"
+        "over() { touch over$1; }\n"
+    )
+    (cluster.home / "one.sh").write_text(f". ./both.sh; {OWN}; at=${{AT:-$at}}; {IN_TURN}")
+    done = run_script(cluster, f". ./both.sh\n{before}\nfor run in 0 1; do {job} & done; wait")
+    assert len(counted_runs(cluster)) == 2 * counts, done.stderr
+    for run in range(2):
+        assert_right_or_refused(cluster, run, np.full((3, 20), run))
 
 
 def test_a_file_that_two_runs_have_tried_to_send_stays_refused(

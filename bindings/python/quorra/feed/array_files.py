@@ -66,12 +66,12 @@ class _ArrayFile(Output):
                 f'{grid.doubt}.\n  Give its axes coordinates, with the attribute axis = "X", "Y" '
                 'or "Z". If it is in the order of the cells\' ids as it is, add --any-mesh.'
             )
-        centres = functools.cache(grid.centres)
+        centres, ways = functools.cache(grid.centres), grid.directions()
         for step in range(time.size):
             index = ... if axis is None else (*[slice(None)] * axis, step)
             when = None if time.coordinates is None else time.coordinates[step]
             values = grid.turn(array.read(index, wanted.fill_value))
-            yield Step(values, centres, when, time.units, calendar=time.calendar)
+            yield Step(values, centres, when, time.units, calendar=time.calendar, directions=ways)
 
     def _time_axis(self, wanted: Wanted, dimensions: list[Dimension]) -> int | None:
         """The one that is called so; or else the first, if the others hold a step."""

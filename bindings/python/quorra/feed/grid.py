@@ -112,6 +112,15 @@ class Grid:
         placed = [one for one in self._dimensions if one.role in ("x", "y")]
         return self._positions() if all(one.is_comparable for one in placed) else None
 
+    def directions(self) -> dict[str, str]:
+        """Of its axes once it is turned, from the slowest, as far as their coordinates say."""
+        found = {}
+        for one in () if self.doubt else (self._dimensions[axis] for axis in self._axes):
+            if one.role in ("x", "y", "z") and (keys := one.keys()) is not None:
+                if self._sorts or _is_monotonic(keys):
+                    found[one.role] = "rising" if self._sorts or keys[0] < keys[-1] else "falling"
+        return found
+
     def _shape(self) -> list[int]:
         return [one.size for one in self._dimensions]
 

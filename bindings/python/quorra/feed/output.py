@@ -39,6 +39,7 @@ class Step(NamedTuple):
     time_units: str = ""
     corners: Callable[[], Any] = lambda: None  # of all the cells, in any form
     calendar: str = ""  # of the time, by CF's names
+    directions: dict[str, str] = {}  # in which the axes of a raster run
 
 
 class Part(NamedTuple):

@@ -47,6 +47,15 @@ class Process:
         is_alike = self.command[:2] == other.command[:2]
         return is_alike and (is_a_script or self.session == other.session)
 
+    def is_untouched(self) -> bool:
+        """It has not read or written a byte, nor has a child that it has waited for."""
+        with contextlib.suppress(OSError):
+            return Path(f"/proc/{self.pid}/io").read_text().startswith("rchar: 0\nwchar: 0\n")
+        return False
+
+    def was_told(self, name: str) -> bool:
+        return any(name in one for one in (*self.command, *self.environment.values()))
+
     def sees(self, folder: Path) -> bool:
         """Each job may have a /tmp of its own."""
         return os.path.exists(its := f"/proc/{self.pid}/root{folder}") and folder.samefile(its)

@@ -18,13 +18,14 @@ from typing import Any
 
 from quorra.errors import BadInput, QuorraError
 from quorra.feed.processes import Process, ancestors, readers_of, relatives, words_in
-from quorra.feed.sharing import Sharing, machine_and_device, names_run, time_on_disk
+from quorra.feed.sharing import Sharing, leave_note, machine_and_device, names_run, time_on_disk
+from quorra.feed.shell_jobs import only_jobs_make_the_fed_folder
 
 _JOB_IDS = "SLURM_JOB_ID", "JOB_ID", "PBS_JOBID", "LSB_JOBID", "OAR_JOB_ID"
-# The names that each way of making a temporary folder gives by default.
+# The names that each way of making a temporary folder gives by default. The group is random.
 _TEMPORARY_NAMES = {
-    "mktemp": r"tmp\.[A-Za-z0-9]{10}",
-    "mkdtemp|TemporaryDirectory": "tmp[a-z0-9_]{8}",
+    "mktemp": r"tmp\.([A-Za-z0-9]{10})",
+    "mkdtemp|TemporaryDirectory": "tmp([a-z0-9_]{8})",
 }
 _LEAST_TELLING_PID = 1000  # a lower number may well be in a path by chance
 _SERVERS = "quorra", "etcd"
@@ -48,13 +49,6 @@ def _name_for(path: Path) -> str:
     return hashlib.sha256(name).hexdigest()[:24]
 
 
-def _leave(file: Path, facts: Any) -> None:
-    with contextlib.suppress(OSError):
-        flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_NOFOLLOW
-        with open(os.open(file, flags, 0o644), "w") as stream:
-            json.dump(facts, stream)
-
-
 class _Note:
     """What the last feed from a folder has left for the next, beside the study's locks.
 
@@ -70,7 +64,7 @@ class _Note:
             self.run, self.versions, self.contested = json.loads(self._file.read_text())
 
     def write(self) -> None:
-        _leave(self._file, [self.run, self.versions, self.contested])
+        leave_note(self._file, [self.run, self.versions, self.contested])
 
 
 def _version_of(file: Path) -> str:
@@ -93,6 +87,10 @@ def _text_of_script(file: Path) -> str:
             if "\0" not in text and (text.startswith("#!") or "feed" in text):
                 return re.sub(r"(?m)(^|\s)#.*", "", text)
     return ""
+
+
+def _text_of(script: Process) -> str:
+    return "\n".join([" ".join(script.command), *map(_text_of_script, script.paths_in_command())])
 
 
 def _without_lists(paths: set[Path]) -> set[Path]:
@@ -130,7 +128,7 @@ class Provenance(Sharing):
                 )
         except BadInput:
             # A run's own refusal must not hide another's from its next attempt.
-            _leave(self._refusal_of(real), "several" if self._was_refused(real) else self._id)
+            leave_note(self._refusal_of(real), "several" if self._was_refused(real) else self._id)
             raise
 
     def check_is_new(self, file: Path) -> None:
@@ -173,11 +171,14 @@ class Provenance(Sharing):
             note.write()
 
     def _is_written_by_script(self, file: Path) -> bool:
-        """By their ages, since the disk may have a clock of its own."""
         script = Process(os.getpid()), *self._ancestors  # a shell may exec its last command
         began = min((one.began for one in script if one.run == self._id), default=None)
+        return began is not None and self._is_written_since(file, began)
+
+    def _is_written_since(self, file: Path, began: float) -> bool:
+        """By their ages, since the disk may have a clock of its own."""
         age = time_on_disk() - (written := file.stat().st_mtime) + written.is_integer()
-        return began is not None and age + _TICK_S < time.clock_gettime(time.CLOCK_BOOTTIME) - began
+        return age + _TICK_S < time.clock_gettime(time.CLOCK_BOOTTIME) - began
 
     def _why_doubtful(self, file: Path, wildcards: dict[str, str]) -> str:
         if file.parent not in self._notes:
@@ -208,7 +209,7 @@ class Provenance(Sharing):
         for at in [*reversed(file.parents), file][1:]:
             is_common = at in self._common_paths or at.name in self._common_names
             if at.name in names.parts and not (is_common or self._is_shared_temporary(at)):
-                kept.append(wildcards.get(at.name, at.name))
+                kept.append(self._without_chance(wildcards.get(at.name, at.name)))
             elif at == file:
                 kept.append("-")  # or a folder would lose what looks like a suffix
         return Path(*kept)
@@ -281,11 +282,7 @@ class Provenance(Sharing):
 
     @functools.cached_property
     def _script_text(self) -> str:
-        texts = []
-        for script in [*self._script(), *self._ancestors[1:2]]:
-            texts.append(" ".join(script.command))
-            texts += map(_text_of_script, script.paths_in_command())
-        return "\n".join(texts)
+        return "\n".join(map(_text_of, [*self._script(), *self._ancestors[1:2]]))
 
     @functools.cached_property
     def _shapes_made(self) -> list[str]:
@@ -295,12 +292,19 @@ class Provenance(Sharing):
         for line in re.findall(r"mktemp.*", text):
             for before, random, after in re.findall(r"""([^\s/"'=]*?)(X{3,})([\w.-]*)""", line):
                 fixed = [re.escape(one) for one in re.split(r"\$\{\w+\}|\$\w+|\$\$", before)]
-                shapes.append(f"{'.*'.join(fixed)}[A-Za-z0-9]{{{len(random)}}}{re.escape(after)}")
+                shapes.append(f"{'.*'.join(fixed)}([A-Za-z0-9]{{{len(random)}}}){re.escape(after)}")
         return shapes
 
     @functools.cached_property
     def _temporary_names(self) -> re.Pattern[str]:
         return re.compile("|".join([*_TEMPORARY_NAMES.values(), *self._shapes_made]))
+
+    def _without_chance(self, name: str) -> str:
+        """One in 62 of mktemp's names ends in a given run's digit."""
+        if not (found := self._temporary_names.fullmatch(name)):
+            return name
+        start, end = found.span(found.lastindex or 0)
+        return f"{name[:start]}-{name[end:]}"
 
     def _is_shared_temporary(self, path: Path) -> bool:
         """It has the name that mktemp gives, but was not made by that for this run alone."""
@@ -381,6 +385,18 @@ class Provenance(Sharing):
             ancestor.pid > 1 and ancestor.session == os.getsid(0)
         )
 
+    def _is_made_apart_from(self, file: Path, ancestor: Process | None) -> bool:
+        """Whether mktemp made its place below that ancestor, whose other children thus lack it."""
+        made = [name for name in file.parts if self._temporary_names.fullmatch(name)]
+        for one, parent in zip(self._ancestors, [*self._ancestors[1:], None]) if made else ():
+            is_fork = parent is not None and parent.command == one.command
+            may_make = one.is_shell() and not (is_fork or one.was_told(made[-1]))
+            if one is ancestor:
+                return may_make and only_jobs_make_the_fed_folder(_text_of(one))
+            if may_make and "mktemp" in _text_of(one):
+                return True
+        return False
+
     def _why_contested(self, file: Path, is_here: bool, is_temporary: bool, jobs: set[str]) -> str:
         """All who could write there are on this machine. Is one of them at another run?"""
         folder, note = file.parent, self._notes[file.parent]
@@ -393,15 +409,16 @@ class Provenance(Sharing):
             is_kin = ancestor is not None and other.session == os.getsid(0)
             if is_kin and file in other.paths_in_command() and "feed" not in other.command:
                 return True
-            if self._is_driver(ancestor):
-                if is_temporary:  # a driver's child has only what it is told
-                    told = {
-                        *other.paths_in_command(),
-                        *map(Path, [other.folder, *other.settings()]),
-                    }
-                    return any(path.is_relative_to(folder) for path in told)
-                if other.folder in (str(folder), os.getcwd()):
-                    return True
+            is_driven = self._is_driver(ancestor)  # so it has only what it is told
+            if is_temporary and (is_driven or self._is_made_apart_from(file, ancestor)):
+                told = {*other.paths_in_command(), *map(Path, [other.folder, *other.settings()])}
+                return any(path.is_relative_to(folder) for path in told)
+            if is_driven and ancestor and other.command == ancestor.command:
+                if other.is_untouched() and self._is_written_since(file, other.began):
+                    self._searched.discard(folder)  # its next file may be older
+                    return False  # a pool's spare worker
+            if is_driven and other.folder in (str(folder), os.getcwd()):
+                return True
             if other.folder == os.getcwd():
                 return bool(other.run) or any(map(other.is_twin_of, self._ancestors[:1]))
             return bool(other.run) and not is_here and self._is_in_study(other)

@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import fcntl
 import hashlib
+import json
 import os
 import re
 import struct
@@ -36,6 +37,13 @@ def machine_and_device(device: int) -> str:
         if is_its and _NETWORK_FILE_SYSTEMS.fullmatch(line.partition(" - ")[2].split()[0]):
             return ""
     return f"{Path('/proc/sys/kernel/random/boot_id').read_text()} {device}"
+
+
+def leave_note(file: Path, facts: Any) -> None:
+    with contextlib.suppress(OSError):
+        flags = os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_NOFOLLOW
+        with open(os.open(file, flags, 0o644), "w") as stream:
+            json.dump(facts, stream)
 
 
 def reserve(pattern: str, study_dir: str, run: int) -> None:

@@ -28,6 +28,7 @@ class Source:
 
     Attributes:
         centres: those of the first step that it has given, if its files say and they matter.
+        directions: those of the last, if it is a raster.
         taken: the files from which it has given a step, in order.
         left_out: the files that have a step which it has not given.
     """
@@ -51,6 +52,7 @@ class Source:
         self.steps: int = field["steps"]
         self.only_last = bool(parts["last"])
         self.centres: Any = None
+        self.directions: dict[str, str] = {}
         self.taken: list[Path] = []
         self.left_out: set[Path] = set()
         self._norm = bool(parts["norm"])
@@ -80,6 +82,7 @@ class Source:
                 self.left_out.add(self.taken.pop())
             self.taken.append(output.path)
             self._times.add(arrays[0])
+            self.directions = arrays[0].directions
             self._check_cells(output, arrays[0])
             if self.only_last:  # its file may be gone by the end
                 self._newest = [self._combined(arrays)]
