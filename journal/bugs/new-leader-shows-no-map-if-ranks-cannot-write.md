@@ -14,7 +14,7 @@ checks for that under six sets of faults, and finds it if the voters need not be
 
 **What is left.** After a stop or a reboot no rank is caught up, and none knows whether its last entry was published. Nor does any, if the leader died between an entry's last sync and its next word.
 Showing the ledger without that entry might be stale, and showing it with the entry is a decision that has to be written down. It could sometimes be inferred from every voter's disk,
-but we have no proof of such a rule for disks that may be old. That remains a known issue.
+but we have no proof of such a rule for disks that may be old. So [ranks now write over room that they own](restart-on-full-disks-shows-no-map.md).
 
 **Cost.** `Lead` and `Report` each gain a number. Nothing changes unless some rank has no room for its ledger. A leader then no longer makes way for another on that account.
 

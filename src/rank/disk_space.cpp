@@ -4,13 +4,15 @@
 
 #include <algorithm>
 
+#include "rank/store/ledger_file.h"
+
 namespace quorra::rank {
 namespace {
 
-constexpr char kTrialFile[] = "room.trial";
 // After a refusal, the disk must take as much as the reserve, within these bounds.
 constexpr double kLeastTrialBytes = 4096;
 constexpr double kMostTrialBytes = 16e6;
+constexpr uint64_t kFilledAtOnce = 64 << 10;  // the plan has no memory for a whole file of noise
 
 }  // namespace
 
@@ -21,15 +23,21 @@ void DiskSpace::measure() {
   if (config_.reserve_for) reserve_ = std::max<double>(reserve_, config_.reserve_for(free_bytes));
 }
 
-void DiskSpace::give_up_spare() {
+std::shared_ptr<File> DiskSpace::take_spare(const std::string& name) {
   const std::lock_guard lock(spare_mutex_);
-  volume_.discard(kTrialFile);
-  volume_.discard(kSpareFile);
   spare_bytes_ = 0;
+  try {
+    volume_.disk.open(kSpareFile);
+  } catch (const CorruptData&) {
+    return nullptr;
+  } catch (const DiskFault&) {
+    return nullptr;
+  }
+  volume_.disk.rename(kSpareFile, name);
+  return volume_.disk.open(name);
 }
 
 void DiskSpace::note_refusal() {
-  give_up_spare();
   refused_ = true;
   measure();
 }
@@ -37,29 +45,39 @@ void DiskSpace::note_refusal() {
 void DiskSpace::renew_spare() {
   const std::lock_guard lock(spare_mutex_);
   const uint64_t wanted = config_.disk_spare > 0 ? config_.disk_spare + ledger_bytes_ : 0;
+  const bool is_due = spare_bytes_ + config_.disk_spare / 2 < wanted;
   const double trial =
       refused_ ? std::clamp<double>(reserve_, kLeastTrialBytes, kMostTrialBytes) : 0;
-  if (free() < double(wanted) + trial) return;
-  if (spare_bytes_ + config_.disk_spare / 2 < wanted) {
+  if (free() < double(is_due ? wanted : 0) + trial) return;
+  if (is_due) {
+    // The old one stays until the new one is whole. So its room is never free for others to take,
+    // and no frozen process can still be writing to a file of that name.
     try {
-      write_filler(kSpareFile, wanted);
+      write_trial(wanted);
+      volume_.disk.rename(kTrialFile, kSpareFile);
+      volume_.disk.sync_names();
     } catch (const DiskFault& fault) {  // nothing that counts is in it
       spdlog::warn(fault.what());
+      volume_.discard(kTrialFile);
     }
     spare_bytes_ = wanted;
   }
   if (trial == 0) return;
-  write_filler(kTrialFile, uint64_t(trial));
+  write_trial(uint64_t(trial));
   volume_.disk.remove(kTrialFile);
   refused_ = false;
 }
 
-// Zeros would take no room on a file system that compresses.
-void DiskSpace::write_filler(const std::string& name, uint64_t bytes) {
-  std::vector<uint64_t> noise((bytes + 7) / 8);
-  for (uint64_t i = 0; i < noise.size(); ++i) noise[i] = checksum(std::as_bytes(std::span(&i, 1)));
-  const ByteView pieces[] = {std::as_bytes(std::span(noise))};
-  write_new_file(volume_.disk, name, pieces);
+void DiskSpace::write_trial(uint64_t bytes) try {
+  const std::shared_ptr<File> file = volume_.disk.create(kTrialFile);
+  for (uint64_t first = 0; first < bytes; first += kFilledAtOnce) {
+    const Bytes noise = filler(first, std::min(first + kFilledAtOnce, bytes));
+    file->append({{noise}});
+  }
+  file->sync();
+} catch (const DiskFull&) {
+  volume_.discard(kTrialFile);
+  throw;
 }
 
 }  // namespace quorra::rank

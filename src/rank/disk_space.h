@@ -14,18 +14,19 @@ namespace quorra::rank {
 // (journal/disk-budget.md). Only checkpoints and the ledger may use the reserve.
 //
 // A quota cannot be measured, and others may take the reserve. So a spare file holds room for the
-// ledger, and is given up when a write is refused. Thread-safe.
+// ledger, which is written over it if no new file can be made. Thread-safe.
 class DiskSpace {
  public:
   static constexpr char kSpareFile[] = "room";
+  static constexpr char kTrialFile[] = "room.trial";
 
   DiskSpace(Volume& volume, const RankConfig& config)
       : volume_(volume), config_(config), reserve_(double(config.disk_reserve)) {}
 
   // Asks the file system, since others write to it too. Blocks.
   void measure();
-  // Frees the spare file's room. Blocks.
-  void give_up_spare();
+  // Gives the spare file that name, and returns it. Null if there is none. Blocks.
+  std::shared_ptr<File> take_spare(const std::string& name);
   // A write has met DiskFull. The disk is exhausted until renew_spare() has found room. Blocks.
   void note_refusal();
   // Makes the spare file large enough for a second copy of the ledger, if there is room. Blocks,
@@ -42,7 +43,7 @@ class DiskSpace {
   double free() const { return full_at_ - double(volume_.bytes_written); }
 
  private:
-  void write_filler(const std::string& name, uint64_t bytes);
+  void write_trial(uint64_t bytes);
 
   Volume& volume_;
   const RankConfig& config_;
@@ -50,8 +51,8 @@ class DiskSpace {
   std::atomic<double> full_at_ = 0;  // in terms of the volume's bytes_written
   std::atomic<bool> refused_ = false;
   std::atomic<uint64_t> ledger_bytes_ = 0;
-  std::mutex spare_mutex_;  // held across disk writes
-  uint64_t spare_bytes_ = 0;
+  std::mutex spare_mutex_;    // held across disk writes
+  uint64_t spare_bytes_ = 0;  // 0 unless this process has made it
 };
 
 }  // namespace quorra::rank

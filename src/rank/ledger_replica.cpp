@@ -27,7 +27,7 @@ Bytes with_checksum(const Synced& synced) {
 LedgerReplica::LedgerReplica(RankContext& context)
     : context_(context),
       file_(context.volume.disk, context.config.study_id, context.name(), context.ledger,
-            context.config.ledger_room),
+            context.config.ledger_room, std::bind_front(&DiskSpace::take_spare, &context.space)),
       promised_(std::max(file_.recovered_promise(), context.ledger.head().term)),
       synced_promise_(promised_),
       early_promises_(file_.recovered_promises()),
@@ -128,7 +128,7 @@ void LedgerReplica::write_if_behind() {
       },
       [this, head, promised = promised_, started = context_.loop.now()](bool sound) {
         busy_ = false;
-        // The first refusal frees the spare file, so it is worth trying again at once.
+        // After a refused append, a new file may still be made, so it is tried at once.
         refusals_ = sound ? 0 : refusals_ + 1;
         if (refused()) retry_at_ = context_.loop.now() + kRetryPause;
         if (!sound) return write_if_behind();

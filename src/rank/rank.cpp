@@ -71,7 +71,7 @@ class RankNode : public Rank {
     for (auto& [id, store] : ShardStore::recover(context_.volume)) {
       if (id < context_.config.layout.shards()) shards.try_emplace(id, context_, id, store);
     }
-    context_.space.give_up_spare();
+    context_.volume.discard(DiskSpace::kTrialFile);
     context_.space.measure();
     return shards;
   }

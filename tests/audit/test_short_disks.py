@@ -242,6 +242,42 @@ def test_maps_can_be_read_after_restarts_without_a_free_block(tmp_path, mount, q
         assert check_live(study) == [0, 1, 2, 3]
 
 
+# With $FULL no file can grow, as if others always took what is freed before anyone else could.
+AS_ON_NFS = """
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+
+int fallocate(int file, int mode, off_t at, off_t count) { return errno = EOPNOTSUPP, -1; }
+ssize_t pwrite(int file, const void* from, size_t count, off_t at) {
+  ssize_t (*real)(int, const void*, size_t, off_t) = dlsym(RTLD_NEXT, "pwrite");
+  struct stat status;
+  if (getenv("FULL") && fstat(file, &status) == 0 && at + count > status.st_size)
+    return errno = ENOSPC, -1;
+  return real(file, from, count, at);
+}
+"""
+
+
+def test_maps_can_be_read_after_a_reboot_on_a_full_disk_that_sets_no_room_aside(tmp_path, mount):
+    disk = mount(tmp_path / "disk", 400e6)
+    with Cluster(disk / "home", synthetic_study(8)) as study:
+        study.environment |= preload(AS_ON_NFS, tmp_path / "nfs.so")
+        play(study.up(), range(3))
+        study.kill_everything()
+        for permit in list(study.dir.glob("nodes/*/.writer-*")):  # as of another boot
+            permit.rename(permit.with_name(".writer-0000000000000001-2-3-in-4-5"))
+        study.environment["FULL"] = "1"
+        with kept_full(disk):
+            for _ in range(2):
+                assert check_live(study.up("--timeout", 20)) == [0, 1, 2]
+                study.down()
+        del study.environment["FULL"]
+        play(study.up(), [3])
+        assert check_live(study) == [0, 1, 2, 3]
+
+
 def test_a_new_leader_shows_maps_though_no_rank_can_write_its_ledger(make_faulty_cluster, faults):
     study = make_faulty_cluster(synthetic_study(8)).up()
     play(study, range(3))

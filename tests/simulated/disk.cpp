@@ -1,6 +1,7 @@
 #include "simulated/disk.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "platform/base/errors.h"
 
@@ -37,12 +38,19 @@ class SimulatedDisk::Handle final : public File {
   }
 
   void reserve(uint64_t bytes) override {
+    if (!disk_.can_reserve) return;
     if (bytes > room()) throw DiskFull("no space left on device");
     inode_->reserved = std::max(inode_->reserved, size() + bytes);
   }
 
   void overwrite(uint64_t offset, ByteView bytes) override {
-    QUORRA_CHECK(offset >= inode_->synced && offset + bytes.size() <= size());
+    QUORRA_CHECK(offset + bytes.size() <= size());
+    if (offset < inode_->synced) {
+      if (disk_.copies_on_write && bytes.size() > disk_.room())
+        throw DiskFull("no space left on device");
+      const auto first = inode_->data.begin() + offset;
+      inode_->unsynced_changes.emplace_back(offset, Bytes(first, first + std::ssize(bytes)));
+    }
     const auto middle = bytes.begin() + std::ssize(bytes) / 2;
     const auto rest = std::copy(bytes.begin(), middle, inode_->data.begin() + offset);
     disk_.count_change();
@@ -51,9 +59,11 @@ class SimulatedDisk::Handle final : public File {
 
   void sync() override {
     disk_.count_change();
-    refused_ |= disk_.full_at_sync && inode_->synced < size();
+    const Undo changes = std::exchange(inode_->unsynced_changes, {});
+    refused_ |= disk_.full_at_sync && (inode_->synced < size() || !changes.empty());
     failed_ |= disk_.failing_syncs || refused_;
     if (failed_) inode_->never_stored.emplace_back(inode_->synced, size());
+    if (failed_) std::ranges::copy(changes, std::back_inserter(inode_->lost_changes));
     inode_->synced = size();
     if (refused_) throw DiskFull("no space left on device");
     if (failed_) throw DiskFault("input/output error");
@@ -73,7 +83,14 @@ class SimulatedDisk::Handle final : public File {
   bool refused_ = false;
 };
 
+void SimulatedDisk::Inode::undo(const Undo& changes) {
+  for (const auto& [offset, old] : changes | std::views::reverse) {
+    for (size_t i = 0; i < old.size() && offset + i < data.size(); ++i) data[offset + i] = old[i];
+  }
+}
+
 void SimulatedDisk::Inode::drop_cache() {
+  undo(std::exchange(lost_changes, {}));
   for (const auto& [first, end] : std::exchange(never_stored, {})) {
     std::fill(data.begin() + first, data.begin() + end, std::byte{0});
   }
@@ -90,6 +107,10 @@ void SimulatedDisk::cut_power() {
 }
 
 void SimulatedDisk::tear(Inode& inode) {
+  for (auto& [offset, old] : inode.unsynced_changes) {
+    if (world_.chance(0.5)) old.resize(world_.chance(0.5) ? 0 : world_.below(old.size() + 1));
+  }
+  inode.undo(std::exchange(inode.unsynced_changes, {}));
   inode.drop_cache();
   const size_t point = inode.synced + world_.below(inode.data.size() - inode.synced + 1);
   switch (world_.below(5)) {
@@ -118,6 +139,7 @@ SimulatedDisk::Image SimulatedDisk::durable_image() const {
   Image image;
   for (const auto& [name, inode] : (at_crash_ ? *at_crash_ : state_).durable_names) {
     Inode stored = *inode;
+    stored.undo(stored.unsynced_changes);
     stored.drop_cache();
     stored.data.resize(stored.synced);
     image[name] = readable(stored);

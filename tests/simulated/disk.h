@@ -18,7 +18,8 @@ class SimulatedDisk final : public Disk {
   explicit SimulatedDisk(World& world) : world_(world) {}
 
   // Each unsynced creation, rename and removal may or may not have happened. The unsynced end of
-  // each file is kept, dropped, cut short or left with a hole.
+  // each file is kept, dropped, cut short or left with a hole. What was written over synced bytes
+  // is undone, wholly or in part, or is kept.
   void cut_power();
   // What a reader would see now. In both images, bytes that cannot be read are wrong ones.
   Image image() const;
@@ -51,6 +52,10 @@ class SimulatedDisk final : public Disk {
   }
   // While set, syncs of a file with new contents fail as failing_syncs does, for lack of room.
   bool full_at_sync = false;
+  // The kind of file system. NFS cannot set room aside, and ZFS also needs room to overwrite.
+  bool can_reserve = true;
+  bool copies_on_write = false;
+  bool late_writes = false;  // what may_get_late_writes() says, as after a real reboot
 
   // Calls `crash` after `changes` more changes, halfway through the next. It should end the
   // process. Whatever is then still done to the disk is undone by reopen() or cut_power().
@@ -58,6 +63,7 @@ class SimulatedDisk final : public Disk {
   // Call between one process and the next. Also calls off a crash that has not come.
   void reopen();
 
+  bool may_get_late_writes() const override { return late_writes; }
   std::vector<std::string> list() const override;
   uint64_t free_bytes() const override { return capacity - std::min(capacity, used_bytes()); }
   std::shared_ptr<File> open(const std::string& name) override;
@@ -68,14 +74,18 @@ class SimulatedDisk final : public Disk {
 
  private:
   class Handle;
+  // Where synced bytes were overwritten, and what they were. The oldest comes first.
+  using Undo = std::vector<std::pair<size_t, Bytes>>;
   struct Inode {
     Bytes data;
     size_t synced = 0;
     size_t reserved = 0;  // the size that it can reach without more room
     std::vector<std::pair<size_t, size_t>> never_stored;  // ranges whose sync failed
+    Undo unsynced_changes, lost_changes;                  // the sync of the latter failed
     std::pair<size_t, size_t> unreadable;
     uint64_t spoilt_after = 0;  // this many healings
     void drop_cache();
+    void undo(const Undo& changes);
   };
   using Names = std::map<std::string, std::shared_ptr<Inode>>;
   struct State {

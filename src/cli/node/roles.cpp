@@ -36,10 +36,9 @@ namespace quorra::cli {
 namespace {
 
 constexpr size_t kTrialBytes = 64 << 10;
-constexpr uint64_t kSpareBytes = 256 << 10;  // some hundreds of entries in the ledger
 constexpr Duration kMemoryCheckPeriod = 1s;
 constexpr double kMemoryKeptIdle = 0.9;  // of its part: beyond this, a rank keeps nothing for reuse
-constexpr uint64_t kLedgerRoom = 1 << 20;
+constexpr uint64_t kLedgerRoom = 1 << 20;  // some thousands of entries
 
 study::RankDisk divide_disk(const Node& node, const study::Needs& needs,
                             const study::Machine& machine, study::Share share) {
@@ -111,7 +110,7 @@ void be_rank(Node& node) {
              const double room = free_bytes / std::max(share.here, 1u);
              return double(study::disk_of_rank(study, needs, share.all, room).reserve);
            },
-       .disk_spare = kSpareBytes,
+       .disk_spare = kLedgerRoom,
        .ledger_room = kLedgerRoom,
        .descriptor_limit = descriptor_limit(),
        .most_open_files = open_files,

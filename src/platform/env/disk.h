@@ -45,7 +45,8 @@ class File {
   // Sets room aside for so many more bytes, if the file system can, so that nobody else can take
   // it. The file's size does not change. Throws DiskFull.
   virtual void reserve(uint64_t /*bytes*/) {}
-  // Replaces bytes that have been appended, and never synced.
+  // Replaces bytes that the file has. Until the next sync, a power cut may leave any of the old
+  // ones. It needs no room, unless the file system copies what it changes.
   virtual void overwrite(uint64_t offset, ByteView bytes) = 0;
   // Makes the contents survive a power cut. Once it has failed, it always fails.
   virtual void sync() = 0;

@@ -72,41 +72,52 @@ bool has_only_sound_frames(ByteView contents) try {
   return false;
 }
 
-// Returns whether all of the file was used. If it is missing, torn or damaged, that is no harm: no
+// Returns how many bytes were used. If the file is missing, torn or damaged, that is no harm: no
 // new process is trusted to remember until it has caught up.
-bool replay(ByteView contents, uint64_t study_id, const RankName& rank, protocol::Ledger& ledger,
-            std::vector<Term>& promises) try {
-  Decoder decoder(contents);
-  skip_owner(decoder, study_id, rank);
-  while (!decoder.rest().empty()) {
-    const auto update = decode<LedgerFile::Update>(next_frame(decoder));
-    if (update.promised > (promises.empty() ? 0 : promises.back()))
-      promises.push_back(update.promised);
-    if (!ledger.merge(update.excerpt)) return false;
+size_t replay(ByteView contents, uint64_t study_id, const RankName& rank, protocol::Ledger& ledger,
+              std::vector<Term>& promises) {
+  size_t used = 0;
+  try {
+    Decoder decoder(contents);
+    skip_owner(decoder, study_id, rank);
+    while ((used = contents.size() - decoder.rest().size()) < contents.size()) {
+      const auto update = decode<LedgerFile::Update>(next_frame(decoder));
+      if (update.promised > (promises.empty() ? 0 : promises.back()))
+        promises.push_back(update.promised);
+      if (!ledger.merge(update.excerpt)) break;
+    }
+  } catch (const CorruptData&) {
+    // The rest is filler, or is lost.
   }
-  return true;
-} catch (const CorruptData&) {
-  return false;
+  return used;
 }
 
-// A disk that can read nothing has no damage that could be repaired, and must not count as a copy.
-void check_that_reads_work(Disk& disk) {
-  const std::string name = "reading-test";
-  const ByteView pieces[] = {std::as_bytes(std::span(name))};
-  write_new_file(disk, name, pieces)->drop_cache();
-  const bool readable = contents_of(disk, name).has_value();
-  disk.remove(name);
-  if (!readable) throw DiskError("its disk cannot read even what has just been written");
+// Over what the file has from `offset` on, and beyond if that is too little.
+void write_at(File& file, uint64_t offset, ByteView bytes) {
+  const size_t within = std::min(file.size() - offset, bytes.size());
+  const ByteView beyond = bytes.subspan(within);
+  if (within > 0) file.overwrite(offset, bytes.first(within));
+  if (!beyond.empty()) file.append({&beyond, 1});
 }
 
 }  // namespace
 
+Bytes filler(uint64_t first, uint64_t end) {
+  std::vector<uint64_t> words;
+  for (uint64_t i = first / 8; 8 * i < end; ++i)
+    words.push_back(checksum(std::as_bytes(std::span(&i, 1))));
+  const ByteView wanted = std::as_bytes(std::span(words)).subspan(first % 8, end - first);
+  return {wanted.begin(), wanted.end()};
+}
+
 LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
-                       protocol::Ledger& ledger, uint64_t room)
-    : disk_(disk), room_(room) {
+                       protocol::Ledger& ledger, uint64_t room, TakeSpare take_spare)
+    : disk_(disk), room_(room), take_spare_(std::move(take_spare)) {
   const std::optional<Bytes> contents = contents_of(disk, kName);
+  const ByteView found = contents ? ByteView(*contents) : ByteView();
+  const size_t used = replay(found, study_id, rank, ledger, recovered_promises_);
   const bool whole =
-      replay(contents.value_or(Bytes()), study_id, rank, ledger, recovered_promises_);
+      used > 0 && std::ranges::equal(found.subspan(used), filler(used, found.size()));
   set_aside_ = std::ranges::count(disk.list(), kAsideName) > 0;
   bool taken_back = false;
   if (set_aside_ && ledger.head().index == 0) {
@@ -119,7 +130,7 @@ LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
     }
   }
   if (!contents && !std::exchange(set_aside_, true)) {
-    check_that_reads_work(disk);
+    check_that_reads_work();
     spdlog::warn("its copy of the ledger cannot be read, and will be fetched again");
     disk.rename(kName, kAsideName);
     disk.sync_names();
@@ -132,17 +143,30 @@ LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
   const bool may_go_on = whole && !set_aside_ && !disk.may_get_late_writes();
   std::shared_ptr<File> fresh;
   try {
-    fresh =
-        put_in_place({}, may_go_on ? room_ : 0);  // the old file's room is not given up for less
+    const ByteView pieces[] = {to_rewrite_};
+    std::shared_ptr<File> draft =
+        may_go_on ? draft_with_room(found.size() - used) : write_somehow(kDraftName, pieces);
+    disk_.rename(kDraftName, kName);  // until now, the old file is unharmed
+    fresh = std::move(draft);
   } catch (const DiskError&) {
     const std::shared_ptr<File> old =
         set_aside_ || contents->empty() ? nullptr : confirm_old_file(*contents);
     if (!old) throw;
-    if (may_go_on) adopt(old);
+    if (may_go_on) adopt(old, used);
   }
-  if (fresh) adopt(fresh);
+  if (fresh) adopt(fresh, to_rewrite_.size());
   keep_room();
   if (taken_back || ledger.head().index > 0) remove_aside();
+}
+
+// A disk that can read nothing has no damage that could be repaired, and must not count as a copy.
+void LedgerFile::check_that_reads_work() {
+  const std::string name = "reading-test";
+  const ByteView pieces[] = {std::as_bytes(std::span(name))};
+  write_somehow(name, pieces)->drop_cache();
+  const bool readable = contents_of(disk_, name).has_value();
+  disk_.remove(name);
+  if (!readable) throw DiskError("its disk cannot read even what has just been written");
 }
 
 // The last process may have died before its sync, or after one that failed. Null unless these
@@ -156,24 +180,49 @@ std::shared_ptr<File> LedgerFile::confirm_old_file(const Bytes& contents) {
   return contents_of(disk_, kName) == contents ? old : nullptr;
 }
 
-void LedgerFile::rewrite(ByteView more) { adopt(put_in_place(more, 0)); }
-
-std::shared_ptr<File> LedgerFile::put_in_place(ByteView more, uint64_t room) {
+void LedgerFile::rewrite(ByteView more) {
   const ByteView pieces[] = {to_rewrite_, more};
+  std::shared_ptr<File> draft = write_somehow(kDraftName, pieces);
+  disk_.rename(kDraftName, kName);
+  adopt(std::move(draft), to_rewrite_.size() + more.size());
+}
+
+std::shared_ptr<File> LedgerFile::write_somehow(const std::string& name,
+                                                std::span<const ByteView> pieces) {
+  try {
+    return write_new_file(disk_, name, pieces);
+  } catch (const DiskFull&) {
+    const std::shared_ptr<File> spare = take_spare_ ? take_spare_(name) : nullptr;
+    if (!spare) throw;
+    try {
+      for (uint64_t offset = 0; const ByteView piece : pieces)
+        write_at(*spare, std::exchange(offset, offset + piece.size()), piece);
+      spare->sync();
+      return spare;
+    } catch (const DiskFull&) {
+      disk_.remove(name);  // where even overwriting takes room, this makes some
+    }
+  }
+  return write_new_file(disk_, name, pieces);
+}
+
+std::shared_ptr<File> LedgerFile::draft_with_room(uint64_t filled) {
+  const Bytes rest = filler(to_rewrite_.size(), to_rewrite_.size() + filled);
+  const ByteView pieces[] = {to_rewrite_, rest};
   std::shared_ptr<File> draft = write_new_file(disk_, kDraftName, pieces);
   try {
-    if (room > 0) draft->reserve(room);
+    if (room_ > 0) draft->reserve(room_);
   } catch (const DiskFull&) {
     disk_.remove(kDraftName);
     throw;
   }
-  disk_.rename(kDraftName, kName);
   return draft;
 }
 
-void LedgerFile::adopt(std::shared_ptr<File> file) {
+void LedgerFile::adopt(std::shared_ptr<File> file, uint64_t bytes) {
   disk_.sync_names();
-  bytes_ = room_ends_at_ = file->size();
+  bytes_ = bytes;
+  size_ = room_ends_at_ = file->size();
   file_ = std::move(file);
   to_rewrite_ = {};
 }
@@ -215,10 +264,11 @@ void LedgerFile::write(const Update& update) {
 }
 
 void LedgerFile::append(ByteView frame) try {
-  if (file_->size() != bytes_) throw DiskError("its copy of the ledger was changed while it ran");
-  file_->append({&frame, 1});
+  if (!is_as_left(*file_)) throw DiskError("its copy of the ledger was changed while it ran");
+  write_at(*file_, bytes_, frame);
   file_->sync();
   bytes_ += frame.size();
+  size_ = std::max(size_, bytes_);
 } catch (const DiskFull&) {
   // Whatever followed a torn frame would be lost.
   to_rewrite_ = contents_of(disk_, kName).value_or(Bytes());
@@ -230,12 +280,23 @@ void LedgerFile::append(ByteView frame) try {
   throw;
 }
 
+// An older copy that ends in filler may have the same size.
+bool LedgerFile::is_as_left(const File& file) const try {
+  if (file.size() != size_) return false;
+  if (size_ == bytes_) return true;
+  Bytes last(sizeof(uint64_t));
+  file.read(bytes_ - last.size(), last);
+  return last != filler(bytes_ - last.size(), bytes_);
+} catch (const CorruptData&) {
+  return false;
+}
+
 void LedgerFile::check_present() const {
   if (set_aside_ && contents_of(disk_, kAsideName))
     throw DiskError("its copy of the ledger can be read again, and will be used on a restart");
   try {
-    const uint64_t size = disk_.open(kName)->size();
-    if (!file_ || size == bytes_) return;
+    const std::shared_ptr<File> named = disk_.open(kName);
+    if (!file_ || is_as_left(*named)) return;
   } catch (const CorruptData&) {
     // There is no such file.
   }
@@ -246,7 +307,9 @@ void LedgerFile::scrub() const {
   if (!file_) return;
   try {
     file_->drop_cache();
-    if (has_only_sound_frames(contents_of(*file_))) return;
+    const Bytes contents = contents_of(*file_);  // a start would read the filler too
+    if (contents.size() >= bytes_ && has_only_sound_frames(ByteView(contents).first(bytes_)))
+      return;
   } catch (const CorruptData&) {
     // It cannot be read.
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -8,6 +9,10 @@
 #include "protocol/ledger/ledger.h"
 
 namespace quorra::rank {
+
+// What a file that holds room has from `first` up to `end`. Zeros would take no room on a file
+// system that compresses.
+Bytes filler(uint64_t first, uint64_t end);
 
 // A rank's own copy of the ledger, and the highest term that it has promised to follow. While the
 // ledger is empty, it keeps the earlier promises too.
@@ -20,6 +25,9 @@ class LedgerFile {
     QUORRA_FIELDS(promised, excerpt)
   };
 
+  // Gives that name to a file whose contents do not matter, and returns it; or null.
+  using TakeSpare = std::function<std::shared_ptr<File>(const std::string& name)>;
+
   // Merges all that is sound into `ledger`, and rewrites the file in one piece. What follows a torn
   // or damaged frame is lost, as on an old disk. A file that cannot be read is set aside, and is
   // used after all if it can be before the rank has been given any entries. Throws UserError if the
@@ -27,9 +35,10 @@ class LedgerFile {
   // If it cannot be rewritten, the old file stands. That is appended to if it is sound throughout,
   // and otherwise the rewriting is left to write().
   //
-  // `room` is kept set aside at the file's end, so that the rank can vote on a full disk.
+  // So that the rank can vote on a full disk, `room` is kept set aside at the file's end. Where
+  // that fails, or the file must be replaced, the ledger is written over a spare file.
   LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank, protocol::Ledger& ledger,
-             uint64_t room = 0);
+             uint64_t room = 0, TakeSpare take_spare = nullptr);
 
   // Throws that UserError too, and writes nothing.
   static void check_owner(Disk& disk, uint64_t study_id, const RankName& rank);
@@ -47,7 +56,7 @@ class LedgerFile {
   void write(const Update& update);
   // Renews the room that is set aside, if half is used and there is more.
   void keep_room();
-  uint64_t bytes() const { return bytes_; }
+  uint64_t bytes() const { return file_ ? bytes_ : to_rewrite_.size(); }  // without any filler
   // Throws DiskError if the file has been removed, cut or replaced under the running rank, or if
   // one that was set aside can be read now, so that the rank should start again.
   void check_present() const;
@@ -56,19 +65,25 @@ class LedgerFile {
 
  private:
   void rewrite(ByteView more);
-  // Its two halves. Until the first has ended, the old file is unharmed.
-  std::shared_ptr<File> put_in_place(ByteView more, uint64_t room);
-  void adopt(std::shared_ptr<File> file);
+  // A new file with as much room as the old, which has so much filler.
+  std::shared_ptr<File> draft_with_room(uint64_t filled);
+  void adopt(std::shared_ptr<File> file, uint64_t bytes);  // which has the name by now
+  // Like write_new_file(), but uses the spare file if there is no room. Filler may then follow.
+  std::shared_ptr<File> write_somehow(const std::string& name, std::span<const ByteView> pieces);
+  void check_that_reads_work();
+  bool is_as_left(const File& file) const;
   std::shared_ptr<File> confirm_old_file(const Bytes& contents);
   void append(ByteView frame);
   void remove_aside();
 
   Disk& disk_;
   const uint64_t room_;
+  const TakeSpare take_spare_;
   uint64_t room_ends_at_ = 0;
   std::shared_ptr<File> file_;  // null while it must be rewritten,
   Bytes to_rewrite_;            // with this
   uint64_t bytes_ = 0;          // that are synced
+  uint64_t size_ = 0;           // what lies between the two is filler
   bool set_aside_ = false;
   std::vector<Term> recovered_promises_;
 };

@@ -1,12 +1,14 @@
 // A rank that is short of disk stays up and serves its maps, and room anywhere frees the study.
 #include <gmock/gmock.h>
 
+#include "rank/store/ledger_file.h"
 #include "sim/known_issue.h"
 #include "sim/simulated_study.h"
 
 namespace quorra::simulated {
 namespace {
 
+using testing::Ge;
 using testing::SizeIs;
 
 void await_disks_named(SimulatedStudy& study) {
@@ -172,7 +174,92 @@ TEST(ShortDisks, NoLeaderShowsAnOldLedgerAsDisksFillAndEmpty) {
   }
 }
 
+// Every byte is taken, and whatever is freed.
+void fill_disks(SimulatedStudy& study) {
+  for (RankMachine& rank : study.ranks) rank.disk().quota = 0;
+}
+
+void restart_as_on_nfs(SimulatedStudy& study) {
+  for (RankMachine& rank : study.ranks) rank.disk().can_reserve = false;
+  study.cut_all_power();
+  study.start_all();
+}
+
 TEST(ShortDisks, StudyResumesToShowMapsWhereNoRoomCanBeSetAside) {
+  SimulatedStudy study({.ranks = 3, .disk_spare = 20'000});
+  restart_as_on_nfs(study);
+  study.complete_runs(0, 3);
+  fill_disks(study);
+  Solver& solver = study.launch(3);
+  await_disks_named(study);
+  for (int round = 0; round < 4; ++round) {
+    study.cut_all_power();
+    // Once there is room for a new ledger file, but not for a spare one too.
+    for (RankMachine& rank : study.ranks)
+      rank.disk().quota = round == 2 ? rank.disk().used_bytes() + 10'000 : 0;
+    study.start_all();
+    study.world.run_for(10s);
+    fill_disks(study);
+    EXPECT_THAT(study.query().manifest, SizeIs(Ge(3)));
+  }
+
+  free_disks(study);
+  study.finish(solver);
+  study.complete_runs(4, 10);
+  study.await_rest();
+}
+
+// Some ranks have the leader's last entry, and none knows whether it was published.
+TEST(ShortDisks, MapsAreShownThoughTheLeaderDiesJustAsTheDisksFill) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedStudy study({.seed = seed, .ranks = 3, .disk_spare = 20'000});
+    restart_as_on_nfs(study);
+    study.complete_runs(0, 3);
+    Solver& solver = study.launch(3);
+    const auto has_the_run = [&] {
+      protocol::Ledger ledger(study.layout.shards());
+      RankMachine& rank = study.ranks[0];
+      rank::LedgerFile::read(rank.disk().durable_image().at(rank::LedgerFile::kName), kStudyId,
+                             rank.name(), ledger);
+      return ledger.appended().at(ledger.appended().epoch()).runs == 4;
+    };
+    while (!has_the_run()) study.world.run_for(100us);
+    fill_disks(study);
+    study.leader()->start();
+    EXPECT_THAT(study.query().manifest, SizeIs(Ge(3)));
+
+    free_disks(study);
+    if (!study.finish(solver).counted) study.complete_runs(3, 4);
+    study.cut_all_power();
+    study.start_all();
+    EXPECT_THAT(study.query().manifest, SizeIs(4));
+  }
+}
+
+// A rank cannot tell a machine that has rebooted from one that is frozen, so it needs a new file.
+TEST(ShortDisks, MapsAreShownAfterARebootOnWhollyFullDisks) {
+  SimulatedStudy study({.ranks = 3, .disk_spare = 20'000});
+  study.complete_runs(0, 3);
+  study.cut_all_power();
+  fill_disks(study);
+  for (RankMachine& rank : study.ranks) rank.disk().late_writes = true;
+  study.start_all();
+  EXPECT_THAT(study.query().manifest, SizeIs(3));
+}
+
+TEST(ShortDisks, SpareFileIsKeptUntilTheLedgerNeedsItWhereOverwritingTakesRoom) {
+  SimulatedStudy study({.ranks = 3, .disk_spare = 20'000});
+  for (RankMachine& rank : study.ranks) rank.disk().copies_on_write = true;
+  restart_as_on_nfs(study);
+  study.complete_runs(0, 3);
+  study.cut_all_power();
+  for (RankMachine& rank : study.ranks) rank.disk().quota = rank.disk().used_bytes();
+  study.start_all();
+  EXPECT_THAT(study.query().manifest, SizeIs(3));
+}
+
+TEST(ShortDisks, StudyResumesToShowMapsWhereNotAByteCanBeWritten) {
   known_issue("ranks that have rebooted must write before they are believed", [] {
     SimulatedStudy study({.ranks = 3});
     study.complete_runs(0, 3);

@@ -187,6 +187,56 @@ TEST_F(ShardStoreTest, ALedgerThatWasCutShortBetweenTwoFramesIsNotBelieved) {
   EXPECT_THROW(file.write({.promised = 8}), DiskError);
 }
 
+TEST_F(ShardStoreTest, ALedgerInTheSpareFileKeepsWhatWasSyncedThroughACrashAtAnyMoment) {
+  const auto take_spare = [&](const std::string& name) -> std::shared_ptr<File> {
+    disk.rename("spare", name);
+    return disk.open(name);
+  };
+  disk.can_reserve = false;
+  { const LedgerFile first(disk, kStudy, "rank-0", ledger); }
+  simulated::SimulatedDisk::Image image = disk.image();
+  image["spare"] = filler(0, image[LedgerFile::kName].size() + 1000);
+  for (uint32_t changes = 0; changes < 200; ++changes) {
+    disk.restore(image);
+    disk.quota = 0;
+    bool crashed = false;
+    Term synced = 0;
+    {
+      protocol::Ledger recovered(1);
+      LedgerFile file(disk, kStudy, "rank-0", recovered, 0, take_spare);
+      const Term first = file.recovered_promise() + 1;
+      EXPECT_THROW(file.write({.promised = first}), DiskFull);
+      disk.crash_after(changes % 20, [&] { crashed = true; });
+      for (Term term = first; term < first + 5; ++term) {
+        file.write({.promised = term});
+        if (!crashed) synced = term;
+      }
+      file.check_present();
+      file.scrub();
+    }
+    disk.cut_power();
+    protocol::Ledger recovered(1);
+    EXPECT_GE(LedgerFile(disk, kStudy, "rank-0", recovered).recovered_promise(), synced);
+    EXPECT_EQ(recovered.head(), ledger.head());
+  }
+}
+
+TEST_F(ShardStoreTest, AnOlderLedgerOfTheSameSizeIsNotBelieved) {
+  const Bytes noise = filler(0, 100'000);
+  const ByteView pieces[] = {noise};
+  write_new_file(disk, "spare", pieces);
+  disk.quota = 0;
+  LedgerFile file(disk, kStudy, "rank-0", ledger, 0, [&](const std::string& name) {
+    disk.rename("spare", name);
+    return disk.open(name);
+  });
+  const Bytes older = disk.image().at(LedgerFile::kName);
+  file.write({.promised = 7});
+  disk.open(LedgerFile::kName)->overwrite(0, older);
+  EXPECT_THROW(file.check_present(), DiskError);
+  EXPECT_THROW(file.write({.promised = 8}), DiskError);
+}
+
 TEST_F(ShardStoreTest, ARecordWhoseSyncFailedIsNotBelievedAfterARestart) {
   log_through(1, kOneFile);
   disk.failing_syncs = true;
