@@ -43,7 +43,7 @@ Sizes are for 4,000 runs with `error = 2`. Lockgate's are from `quorra plan`, an
 |---|---|---|
 | Memory | A series takes 482 bytes for 258, and 578 for 309 at its peak. With retries the peak fell, from 3,878 to 924. | [Failed runs](failed-runs-break-stated-error.md) |
 | | Lockgate's least memory is 1.75 TB for 394 GB. It rose to 1.48 TB when the plan began to count overflow, and then by what else the plan had left out. So a machine accepts a study of under a quarter the size, unless `overflow_memory` is lowered. | [Slow extreme runs](slow-extreme-runs-spend-overflow-budget.md), [the least memory](plans-least-memory-is-too-little.md) |
-| | A link holds 64 KiB in the middle of a record. The plan allows 112 kB for each link. | [TLS](relay-takes-over-authenticated-link.md) |
+| | A link holds 64 KiB in the middle of a record. The plan allows 112 kB for such a link, and 40 kB for an idle one. | [TLS](relay-takes-over-authenticated-link.md) |
 | | A field with a tolerance keeps the values of up to twice as many series. | [Too few series](tolerance-is-judged-on-too-few-series.md) |
 | | Every rank is planned as if it had the first shards, where the small places lie. | [Small places](small-place-with-many-steps-outgrows-plan.md) |
 | | On a disk without a free block, a member of etcd holds up to three logs of 64 MB in memory. | [No free block](no-map-on-disk-without-free-block.md) |

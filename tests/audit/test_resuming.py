@@ -136,7 +136,7 @@ def test_a_start_that_is_refused_changes_nothing(site, refused):
         machine.limit_memory(1_500_000)
     n01 = machines[0]
     if refused == "more ranks":
-        server = {"ranks": 2, "staging_memory": "150 MB"}
+        server = {"ranks": 2, "staging_memory": "200 MB"}
         site.revise(cells=400_000, runs={"count": 4000, "concurrency": 300}, server=server)
         n01.must("up", site.file)
         n01.must("down")

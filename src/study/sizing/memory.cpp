@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "platform/base/readable.h"
+#include "study/descriptors.h"
 #include "study/staged_runs.h"
 #include "study/state_memory.h"
 
@@ -37,7 +38,8 @@ constexpr double kBookkeepingOfStagedSlab = 256;
 constexpr double kProgramBytes = 72e6;  // code, the ledger, messages, and the threads for the disk
 constexpr double kRunsWithinProgram = 10'000;
 constexpr double kLedgerBytesOfRun = 1500;    // measured: 900, without claims or lost attempts
-constexpr double kTlsLinkBytes = 112e3;       // its session, and 64 KiB that it reads ahead
+constexpr double kTlsLinkBytes = 40e3;        // measured: 33 kB, while it is idle
+constexpr double kTlsReadingBytes = 72e3;     // it reads 64 KiB ahead while values arrive
 constexpr double kTlsPeerWriteBytes = 600e3;  // what is being encrypted for another rank
 constexpr double kStackBytes = 1e6;
 // A small study needs no more of either than a few times its state.
@@ -61,8 +63,16 @@ MemoryPlan::MemoryPlan(const Study& study, const Layout& layout, uint32_t runs)
     widest_slab_ = std::max(widest_slab_, double(place.shard_cells * value_bytes(field.precision)));
   }
   const double peers = 2.0 * study.server.ranks;
-  const auto links = peers + double(most_links(study, layout, solver_ranks_in(study.runs.command)));
-  links_ = links * kTlsLinkBytes + peers / 2 * kTlsPeerWriteBytes;
+  solvers_links_ = double(most_links(study, layout, solver_ranks_in(study.runs.command)));
+  peers_links_ = peers * (kTlsLinkBytes + kTlsReadingBytes) + peers / 2 * kTlsPeerWriteBytes;
+}
+
+// Only a run that has a slot in staging sends values, apart from a few that are handed off.
+double MemoryPlan::links(double slots) const {
+  const double runs = std::max(std::min(study_.runs.concurrency, study_.runs.count), 1u);
+  const double reading =
+      std::min(solvers_links_ * slots / runs + kKeeperDescriptors, solvers_links_);
+  return peers_links_ + solvers_links_ * kTlsLinkBytes + reading * kTlsReadingBytes;
 }
 
 void MemoryPlan::add(Load& load, ShardRange shards) const {
@@ -137,7 +147,8 @@ double MemoryPlan::most(const Load& load, double staging, unsigned threads) cons
       kStackBytes + std::min(kScratchBytes, in_transit) + kWorstRecordGrowth * unpacked;
   const double ledger = kLedgerBytesOfRun * std::max(runs_ - kRunsWithinProgram, 0.0);
   return ledger + buffers + std::min<double>(kLeastBufferSlack, buffers / 8) + load.bookkeeping +
-         std::min(kTransferBytes, in_transit) + kProgramBytes + links_ + threads * of_thread;
+         std::min(kTransferBytes, in_transit) + kProgramBytes + links(staging / load.slot) +
+         threads * of_thread;
 }
 
 double MemoryPlan::most(uint32_t primaries, double staging, unsigned threads) const {

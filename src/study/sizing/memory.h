@@ -66,6 +66,7 @@ class MemoryPlan {
   double worst_records_of_run(const Load& load) const;
   double records(const Load& load, double staging) const;
   double with_codes(double records) const;
+  double links(double slots) const;
   double most(const Load& load, double staging, unsigned threads) const;
   // Up to `wanted`, but at least one run's.
   double staging_within(double memory, const Load& load, double wanted, unsigned threads) const;
@@ -76,7 +77,8 @@ class MemoryPlan {
   uint32_t runs_;
   std::vector<OfCell> cells_;  // by field
   double widest_slab_ = 0;     // in one run
-  double links_ = 0;
+  double solvers_links_ = 0;   // how many
+  double peers_links_ = 0;
 };
 
 }  // namespace quorra::study

@@ -65,6 +65,21 @@ TEST_F(Lockgate, LinksAreEncryptedWhateverThePageIs) {
   EXPECT_EQ(MemoryPlan(with_https, layout, study.runs.count).least(1), plan.least(1));
 }
 
+// A link was seen to take 33 kB while idle, and 99 kB while values arrived.
+TEST(MemoryPlan, OnlyTheLinksOfStagedRunsAreReading) {
+  Study few = study_of(400'000, 4, 2), many = few;
+  few.runs.concurrency = 100;
+  const Layout layout = few.fresh_layout();
+  const auto of_a_link = [&](double staging) {
+    const auto most = [&](const Study& study) {
+      return MemoryPlan(study, layout, study.runs.count).most(layout.shards() / 2, staging, 1);
+    };
+    return (most(many) - most(few)) / (many.runs.concurrency - few.runs.concurrency);
+  };
+  EXPECT_NEAR(of_a_link(200e6), 43e3, 10e3);
+  EXPECT_GE(of_a_link(2e9), 99e3);
+}
+
 TEST(MemoryPlan, SmallStudyFitsASmallMachineWithManyCores) {
   const Study study = study_of(1000, 4, 2);
   const Layout layout = study.fresh_layout();
