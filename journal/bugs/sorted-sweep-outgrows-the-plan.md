@@ -28,6 +28,7 @@ A second attempt tried thirteen orders on the scalar definition, with `error = 2
 None comes within the plan, so none was kept. The gap that values are entering fills by counting alone, whatever is dropped, and to stop that they would have to be logged whole.
 Nor can any summary keep an error in every order with a fixed size: one that compares values needs room that grows with the logarithm of their number, even for
 one median (Cormode and Veselý, 2020). At 4,000 runs, with the default percentiles, every order but closing in stayed within the plan.
+So [a state that outgrows its memory is now left on disk](study-waits-for-memory.md).
 
 **Cost.** The state's bits changed, and a drop's price takes a second pass over the percentiles. Values that close in from both ends take 3% more. Random order takes the same.
 

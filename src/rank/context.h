@@ -32,9 +32,11 @@ struct RankContext {
   std::map<Lane, size_t> jobs_running;
   DiskSpace space{volume, config};
   Time checkpoints_resume_at;  // after a write that was refused
-  // Residence sets these two. The shards are those that should be loaded and may not; ascending.
+  // Residence sets these three. The shards are those that should be loaded and may not; ascending.
   study::MemoryBudget memory;
   std::vector<ShardId> without_memory;
+  // By shard, how much overflow its state may have and stay in memory. Negative if it may not stay.
+  std::vector<double> overflow_room = std::vector<double>(config.layout.shards(), -1);
 
   const RankName& name() const { return config.card.name; }
   const protocol::LedgerState& appended() const { return ledger.appended(); }

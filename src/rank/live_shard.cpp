@@ -22,6 +22,7 @@ struct Codes {
   std::vector<Section> table;
   std::vector<std::vector<Buffer>> pieces;  // by group
   std::atomic<uint64_t> bytes = 0;          // of all the codes, kept or not
+  std::atomic<uint64_t> overflow = 0;       // of the slabs that were folded, if they are on disk
 };
 
 }  // namespace
@@ -42,10 +43,11 @@ std::optional<Label> LiveShard::label_before_fold() const {
   return undoable_ ? std::optional(former_.front()->label) : std::nullopt;
 }
 
-void LiveShard::load(Recipe recipe, Label target, bool urgent, RankContext::Done done) {
+void LiveShard::load(Recipe recipe, Label target, bool urgent, RankContext::Done done,
+                     double room) {
   QUORRA_CHECK(!busy_);
   StatePtr base;
-  if (last_ && last_->label.epoch + recipe.records.size() >= target.epoch) {
+  if (last_ && !on_disk() && last_->label.epoch + recipe.records.size() >= target.epoch) {
     base = last_;
     recipe.checkpoint.reset();
     std::erase_if(recipe.records, [&](const SegmentPtr& record) {
@@ -59,26 +61,23 @@ void LiveShard::load(Recipe recipe, Label target, bool urgent, RankContext::Done
   const ShardArithmetic& arithmetic = context_.arithmetic;
   const auto state = std::make_shared<ShardState>(ShardState{target});
   state->slabs.resize(arithmetic.layout().slabs());
-  const std::vector<SlabGroup> groups = arithmetic.groups(id_, kRunsOfWork);
-  const auto rebuild = [&arithmetic, id = id_, base, recipe, state, groups,
+  const std::vector<SlabGroup> groups =
+      room < 0 ? arithmetic.small_groups(id_) : arithmetic.groups(id_, kRunsOfWork);
+  const auto rebuild = [&arithmetic, id = id_, base, recipe, state, groups, room,
                         loading = loading_](size_t part) {
     if (loading->unwanted) return;
-    const SlabRebuilder rebuilder(arithmetic, id, base, recipe);
-    std::vector<SlabIndex> slabs;
-    for (SlabIndex index = groups[part].first; index < groups[part].end; ++index) {
-      if (arithmetic.has_cells(id, index)) slabs.push_back(index);
-    }
-    for (size_t i = 0; auto& slab : rebuilder.rebuild(slabs)) {
-      QUORRA_CHECK(slab.runs() == state->label.runs);
-      state->slabs[slabs[i++]] = std::move(slab);
-    }
+    SlabRebuilder(arithmetic, id, base, recipe).rebuild(groups[part], *state);
+    if (double(loading->overflow += arithmetic.overflow_bytes(id, groups[part], *state)) > room)
+      forget(groups[part], *state);
     loading->slabs += groups[part].end - groups[part].first;
   };
-  const auto finish = [this, state, done = std::move(done), began = context_.loop.now(),
+  const auto finish = [this, state, room, done = std::move(done), began = context_.loop.now(),
                        epochs = recipe.records.size()](bool sound) {
     busy_ = false;
-    if (std::exchange(loading_, nullptr)->unwanted) return;
+    const std::shared_ptr<Loading> loading = std::exchange(loading_, nullptr);
+    if (loading->unwanted) return;
     if (sound) {
+      if (double(loading->overflow) > room) *state = {state->label, {}, loading->overflow};
       last_ = state;
       foresight_ = std::make_shared<std::vector<estimator::Foresight>>(state->slabs.size());
     }
@@ -92,15 +91,20 @@ void LiveShard::load(Recipe recipe, Label target, bool urgent, RankContext::Done
 }
 
 uint64_t LiveShard::overflow_bytes() const {
-  const ShardArithmetic& arithmetic = context_.arithmetic;
-  if (!last_ || arithmetic.layout().estimator.kind != estimator::EstimatorKind::kStated) return 0;
-  if (overflow_.of.lock() == last_) return overflow_.bytes;
-  overflow_ = {last_};
-  for (SlabIndex index = 0; index < last_->slabs.size(); ++index) {
-    overflow_.bytes += arithmetic.estimator(index).overflow_bytes(
-        arithmetic.layout().slab(id_, index), last_->slabs[index]);
+  if (!last_) return 0;
+  if (on_disk()) return last_->overflow_on_disk;
+  if (overflow_.of.lock() != last_) {
+    const SlabGroup all{0, SlabIndex(last_->slabs.size())};
+    overflow_ = {last_, context_.arithmetic.overflow_bytes(id_, all, *last_)};
   }
   return overflow_.bytes;
+}
+
+void LiveShard::leave_on_disk() {
+  QUORRA_CHECK(!busy_ && last_);
+  const auto state = std::make_shared<ShardState>(ShardState{last_->label, {}, overflow_bytes()});
+  unload();
+  last_ = state;
 }
 
 void LiveShard::unload() {
@@ -112,7 +116,7 @@ void LiveShard::unload() {
 }
 
 void LiveShard::fold(Label next, const std::vector<RunValues>& runs, uint64_t most_bytes,
-                     std::function<void(Folded)> done) {
+                     std::function<void(Folded)> done, const Recipe& recipe) {
   QUORRA_CHECK(!busy_ && last_ && next.epoch == last_->label.epoch + 1);
   QUORRA_CHECK(next.runs == last_->label.runs + runs.size());
   undoable_ = false;
@@ -123,24 +127,45 @@ void LiveShard::fold(Label next, const std::vector<RunValues>& runs, uint64_t mo
   const uint64_t values = runs.size() * layout.run_values({id_, id_ + 1});
   const auto after = std::make_shared<ShardState>(ShardState{next});
   after->slabs.resize(layout.slabs());
-  const std::vector<SlabGroup> groups = arithmetic.groups(id_, std::max<size_t>(runs.size(), 1));
+  const std::vector<SlabGroup> groups =
+      on_disk() ? arithmetic.small_groups(id_)
+                : arithmetic.groups(id_, std::max<size_t>(runs.size(), 1));
   const size_t kept = layout.kept_bytes({id_, id_ + 1}) > 0 ? runs.size() : 0;
   const size_t parts = groups.size() + (kept > 0);
   const auto codes = std::make_shared<Codes>(layout.slabs() + kept, parts);
 
-  auto fold = [&arithmetic, id = id_, before = last_, after, ahead = ahead_of(runs), runs,
-               foresight = foresight_, groups, codes, most_bytes](size_t part) {
-    auto pieces = part < groups.size() ? arithmetic.fold(id, groups[part], runs, ahead, *foresight,
-                                                         *before, *after, codes->table)
-                                       : kept_sections(arithmetic.layout(), id, runs,
-                                                       std::span(codes->table).last(runs.size()));
+  std::function<std::vector<Buffer>(SlabGroup)> fold_group;
+  if (on_disk()) {
+    const auto before = std::make_shared<ShardState>(ShardState{last_->label, after->slabs});
+    const auto foresight = std::make_shared<std::vector<estimator::Foresight>>(layout.slabs());
+    fold_group = [&arithmetic, id = id_, before, after, runs, foresight, codes,
+                  recipe](SlabGroup group) {
+      SlabRebuilder(arithmetic, id, nullptr, recipe).rebuild(group, *before);
+      auto pieces = arithmetic.fold(id, group, runs, {}, *foresight, *before, *after, codes->table);
+      codes->overflow += arithmetic.overflow_bytes(id, group, *after);
+      forget(group, *before), forget(group, *after);
+      return pieces;
+    };
+  } else {
+    fold_group = [&arithmetic, id = id_, before = last_, after, ahead = ahead_of(runs), runs,
+                  foresight = foresight_, codes](SlabGroup group) {
+      return arithmetic.fold(id, group, runs, ahead, *foresight, *before, *after, codes->table);
+    };
+  }
+  auto fold = [&layout, id = id_, fold_group = std::move(fold_group), runs, groups, codes,
+               most_bytes](size_t part) {
+    auto pieces = part < groups.size()
+                      ? fold_group(groups[part])
+                      : kept_sections(layout, id, runs, std::span(codes->table).last(runs.size()));
     for (const Buffer& piece : pieces) codes->bytes += piece.size();
     if (codes->bytes <= most_bytes) codes->pieces[part] = std::move(pieces);
   };
-  const auto finish = [this, next, after, codes, values, most_bytes,
+  const auto finish = [this, next, after, codes, values, most_bytes, from_disk = on_disk(),
                        done = std::move(done)](bool sound) {
-    QUORRA_CHECK(sound);
+    QUORRA_CHECK(sound || from_disk);
     busy_ = false;
+    if (!sound) return unload();
+    if (from_disk) *after = {next, {}, codes->overflow};
     context_.stats.values_folded += values;
     context_.stats.code_bytes += codes->bytes;
     Folded folded{.code_bytes = codes->bytes};

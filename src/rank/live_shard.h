@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <cmath>
 #include <deque>
 #include <functional>
 #include <memory>
@@ -13,6 +14,9 @@ namespace quorra::rank {
 // One shard's estimators in memory, and the work that changes them. It knows nothing of the ledger,
 // the links or the placement: its caller says which epoch comes next, and whether the last one
 // stands. Its methods are called on the loop, and do their work on other threads.
+//
+// A state for which there is no memory is on disk: only its label is here, and each fold rebuilds a
+// few slabs at a time. That is many times slower, and gives the same bits.
 class LiveShard {
  public:
   struct Folded {
@@ -26,21 +30,27 @@ class LiveShard {
   std::optional<Label> label() const;
   // What undo() would return to. Null unless label() is of a fold that is not yet published.
   std::optional<Label> label_before_fold() const;
+  bool on_disk() const { return last_ && last_->on_disk(); }
   // Whether a load, a fold or a settling is under way. No other may begin meanwhile, nor an undo().
   bool busy() const { return busy_; }
 
   // Takes the state to `target`: onwards from label() if the recipe's records reach back that far,
-  // and otherwise from its checkpoint. `done` is not called if unload() comes first.
-  void load(Recipe recipe, Label target, bool urgent, RankContext::Done done);
+  // and otherwise from its checkpoint. `done` is not called if unload() comes first. The state
+  // is left on disk if its overflow proves to be more than `room`.
+  void load(Recipe recipe, Label target, bool urgent, RankContext::Done done,
+            double room = INFINITY);
   uint32_t slabs_loaded() const { return loading_ ? loading_->slabs.load() : 0; }
   void unload();
-  // What its series hold beyond their plan, to keep a stated error.
+  // The files must rebuild label(), which can then no longer be undone.
+  void leave_on_disk();
+  // What its series hold beyond their plan, to keep a stated error, even if they are on disk.
   uint64_t overflow_bytes() const;
 
   // Folds the runs of the epoch after label(), which can then no longer be undone. If their codes
-  // would take more than `most_bytes`, label() stays as it is.
+  // would take more than `most_bytes`, label() stays as it is. A state on disk needs its `recipe`.
+  // If that proves damaged, the shard is unloaded, and `done` is not called.
   void fold(Label next, const std::vector<RunValues>& runs, uint64_t most_bytes,
-            std::function<void(Folded)> done);
+            std::function<void(Folded)> done, const Recipe& recipe = {});
   void undo();
   // Says that label() will never be undone. Slabs whose round or counts are due are then settled,
   // so that no acknowledgment waits for that.
@@ -50,13 +60,15 @@ class LiveShard {
   void foresee(const std::vector<RunValues>& staged);
 
   // The state of label(), of label_before_fold() or of a recent epoch that costs little to keep, or
-  // else null. Nothing changes it, so any thread may read it for as long as it likes.
+  // else null. It may be on disk. Nothing changes it, so any thread may read it for as long as it
+  // likes.
   StatePtr snapshot(Epoch epoch, ProposalId proposal) const;
 
  private:
   // Shared with the threads that load the state.
   struct Loading {
     std::atomic<uint32_t> slabs = 0;
+    std::atomic<uint64_t> overflow = 0;
     std::atomic<bool> unwanted = false;
   };
 

@@ -285,8 +285,7 @@ class RankNode : public Rank {
   bool has_folded() const {
     const protocol::Commit* proposal = context_.proposal();
     return proposal && std::ranges::all_of(shards_, [&](const auto& shard) {
-             return !context_.is_primary(shard.first) ||
-                    shard.second.in_memory(proposal->epoch, proposal->proposal);
+             return !context_.is_primary(shard.first) || shard.second.has_folded(*proposal);
            });
   }
 
@@ -375,9 +374,10 @@ class RankNode : public Rank {
                         .without_room = fetcher_.without_room(),
                         .unreachable = fetcher_.unreachable(),
                         .problem = problem_};
-    context_.stats.overflow_bytes = 0;
+    context_.stats.overflow_bytes = context_.stats.shards_on_disk = 0;
     for (const auto& [id, shard] : shards_) {
-      context_.stats.overflow_bytes += shard.overflow_bytes();
+      context_.stats.overflow_bytes += shard.on_disk() ? 0 : shard.overflow_bytes();
+      context_.stats.shards_on_disk += shard.on_disk();
       report.holdings.push_back(shard.holding());
       report.holdings.back().reread &= replica_.is_reread();
       report.holdings.back().downloaded = fetcher_.downloaded(shard);
@@ -387,7 +387,8 @@ class RankNode : public Rank {
       report.record_bytes_per_run =
           std::max(report.record_bytes_per_run, shard.record_bytes_per_run());
     }
-    report.overflow_spent = context_.stats.overflow_bytes > context_.memory.overflow;
+    report.overflow_spent = context_.stats.overflow_bytes > context_.memory.overflow &&
+                            (context_.memory.waits_at_overflow || context_.space.exhausted());
     const std::vector<Token> folded =
         has_folded() ? context_.proposal()->tokens : std::vector<Token>{};
     for (Token token : directive.sealed) {

@@ -6,6 +6,7 @@ namespace quorra::rank {
 
 // Keeps a rank within its part of its host's memory, whatever it is given: it sets the context's
 // budget, and says which shards may be loaded. The others are read from disk, as a backup's are.
+// Of those that are loaded, it says which must leave their states on disk, and be slow to fold.
 class Residence {
  public:
   Residence(RankContext& context, const Shards& shards)
@@ -16,6 +17,7 @@ class Residence {
 
  private:
   uint32_t ranks_on_host();
+  void share_out_overflow();
   bool awaits_a_fold(const Shard& shard) const;
 
   RankContext& context_;

@@ -64,12 +64,35 @@ void Shard::reconcile() {
   if (!wanted || context_.lacks_memory_for(id_)) return live_.unload();
   const std::optional<Label> label = loaded(context_.appended());
   if (live_.label() && !label) live_.unload();  // a new leader replaced its epoch
+  if (label) fit_into_room(*label);
   // Only now, so that a state which is no longer wanted is dropped even while it is being folded.
   if (live_.busy()) return;
   if (label && must_fold_again(label->epoch)) live_.unload();
-  if (!loaded_epoch() || label->epoch < stored_)
+  if (!loaded_epoch() || label->epoch < stored_ || may_return_to_memory(*label))
     return load(context_.is_primary(id_) || order->urgent);
   if (live_.label() == loaded(context_.ledger.published())) live_.published(*label);
+}
+
+// A state that has outgrown its room is left on disk between two epochs, once the files have it.
+void Shard::fit_into_room(Label label) {
+  const bool is_stored = label.epoch <= stored_;
+  if (on_disk()) {
+    if (!is_stored && logging_ == 0) live_.unload();  // it is nowhere
+  } else if (double(overflow_bytes()) > context_.overflow_room[id_]) {
+    if (is_stored && !live_.busy() && live_.label() == label) {
+      spdlog::warn("it has no memory for shard {}, which it goes on with from disk, slowly", id_);
+      live_.leave_on_disk();
+    } else if (context_.memory.states_in_memory) {
+      live_.unload();  // its room is already another's
+    }
+  }
+}
+
+// Not while it has a fold that may yet be appended, since a load would undo that.
+bool Shard::may_return_to_memory(Label label) const {
+  return on_disk() && double(overflow_bytes()) <= context_.overflow_room[id_] &&
+         label.epoch == stored_ &&
+         (live_.label() == label || label.epoch < context_.appended().epoch());
 }
 
 // A damaged record had kept values, so memory cannot make it good. But a handoff can, once memory
@@ -88,18 +111,20 @@ void Shard::load(bool urgent) {
   if (!recipe) return;
   undo_failed_fold();
   const protocol::EpochRecord target = ledger.at(stored_);
-  live_.load(std::move(*recipe), {stored_, target.proposal, target.runs}, urgent,
-             [this](bool sound) {
-               if (!sound) spdlog::warn("shard {} is damaged here, and will be repaired", id_);
-             });
+  live_.load(
+      std::move(*recipe), {stored_, target.proposal, target.runs}, urgent,
+      [this](bool sound) {
+        if (!sound) spdlog::warn("shard {} is damaged here, and will be repaired", id_);
+      },
+      context_.overflow_room[id_]);
 }
 
 bool Shard::can_prepare(const protocol::Commit& proposal) const {
   const std::optional<Label> label = loaded(context_.appended());
-  if (live_.busy() || !label || label->epoch + 1 != proposal.epoch ||
-      in_memory(proposal.epoch, proposal.proposal)) {
+  if (live_.busy() || !label || label->epoch + 1 != proposal.epoch || has_folded(proposal)) {
     return false;
   }
+  if (on_disk() && (stored_ < label->epoch || context_.space.exhausted())) return false;
   if (context_.space.exhausted()) return proposal.epoch <= context_.appended().epoch();
   return !(log_overgrown() && checkpoint_due());
 }
@@ -110,18 +135,22 @@ Epoch Shard::folded() const {
 
 void Shard::prepare(const protocol::Commit& proposal, const std::vector<RunValues>& runs,
                     uint64_t most_record_bytes) {
+  const std::optional<Recipe> recipe =
+      on_disk() ? store_->recipe(context_.appended(), proposal.epoch - 1) : Recipe{};
+  if (!recipe) return;  // it has just been found damaged
   undo_failed_fold();
   fresh_record_ = {};
   const auto count = static_cast<uint32_t>(runs.size());
   const Label next{proposal.epoch, proposal.proposal, live_.label()->runs + count};
-  live_.fold(next, runs, count > 1 ? most_record_bytes : UINT64_MAX,
-             [this, next, count, logs = !context_.space.exhausted()](LiveShard::Folded folded) {
-               record_bytes_per_run_ = folded.code_bytes / count + 1;
-               if (!logs && next.epoch <= context_.appended().epoch())
-                 return hold_unlogged(folded.record);
-               if (!folded.record.empty()) return log(next.proposal, std::move(folded.record));
-               overflowed_ = next.proposal;
-             });
+  live_.fold(
+      next, runs, count > 1 ? most_record_bytes : UINT64_MAX,
+      [this, next, count, logs = !context_.space.exhausted()](LiveShard::Folded folded) {
+        record_bytes_per_run_ = folded.code_bytes / count + 1;
+        if (!logs && next.epoch <= context_.appended().epoch()) return hold_unlogged(folded.record);
+        if (!folded.record.empty()) return log(next.proposal, std::move(folded.record));
+        overflowed_ = next.proposal;
+      },
+      *recipe);
 }
 
 void Shard::foresee(const Staging& staging) {
@@ -228,7 +257,7 @@ bool Shard::checkpoint_due() const {
   if (!state || state->epoch <= last) return false;
   // The files are damaged, but memory is not; unless a late fold's record is still being synced.
   if (store_->stored(context_.appended()) < state->epoch) {
-    if (!unarchived(state->epoch)) return false;  // only another holder has those values
+    if (on_disk() || !unarchived(state->epoch)) return false;  // only another holder has it all
     if (logging_ == 0) return true;
   }
   return log_long_enough() || outgrown_elsewhere_ == last ||
@@ -237,10 +266,12 @@ bool Shard::checkpoint_due() const {
 
 void Shard::write_checkpoint(Task done) {
   const Label label = loaded(context_.ledger.published()).value();
-  const auto write = [store = store_, state = in_memory(label.epoch, label.proposal), id = id_,
+  const auto write = [store = store_, state = live_.snapshot(label.epoch, label.proposal), id = id_,
+                      recipe =
+                          on_disk() ? store_->recipe(context_.appended(), label.epoch) : Recipe{},
                       records = unarchived(label.epoch), &arithmetic = context_.arithmetic,
-                      study_id = context_.config.study_id] {
-    if (!records) return;  // one has just been found damaged
+                      &volume = context_.volume, study_id = context_.config.study_id] {
+    if (!records || !recipe) return;  // one has just been found damaged
     archive_kept_values(arithmetic.layout(), study_id, *records, *store);
     const auto [epoch, proposal, runs] = state->label;
     std::vector<Section> table(arithmetic.layout().slabs());
@@ -250,10 +281,16 @@ void Shard::write_checkpoint(Task done) {
         };
     // The preface has its final size by the first write, but its checksums only after the last.
     const ShardStore::Draft draft = store->begin_checkpoint();
-    arithmetic.save(id, *state, table, [&](std::span<const Buffer> pieces) {
+    const auto extend = [&](std::span<const Buffer> pieces) {
       if (draft.file->size() == 0) store->extend(draft, {{zeros(preface().size())}});
       store->extend(draft, pieces);
-    });
+    };
+    try {
+      arithmetic.save(id, *state, table, extend, *recipe);
+    } catch (const CorruptData&) {
+      volume.discard(draft.name);
+      throw;
+    }
     draft.file->overwrite(0, preface().view());
     store->adopt(draft);
   };

@@ -40,6 +40,8 @@ class Shard {
   // In the last fold, even if it overflowed.
   uint64_t record_bytes_per_run() const { return record_bytes_per_run_; }
   uint64_t overflow_bytes() const { return live_.overflow_bytes(); }
+  // It counts as loaded, but its state is rebuilt for each fold.
+  bool on_disk() const { return live_.on_disk(); }
   // Checks and stores records, or archives, from another holder. `done` is told whether they were
   // sound.
   void append(SegmentKind kind, Buffer segments, Lane lane, RankContext::Done done);
@@ -75,7 +77,11 @@ class Shard {
   Epoch checkpoint_epoch() const;
   // The state in memory for this proposal, or null.
   StatePtr in_memory(Epoch epoch, ProposalId proposal) const {
-    return live_.snapshot(epoch, proposal);
+    const StatePtr state = live_.snapshot(epoch, proposal);
+    return state && !state->on_disk() ? state : nullptr;
+  }
+  bool has_folded(const protocol::Commit& proposal) const {
+    return live_.snapshot(proposal.epoch, proposal.proposal) != nullptr;
   }
   // The records with kept values that have been folded, but for which the disk had no room.
   const std::vector<SegmentPtr>& unlogged() const { return unlogged_; }
@@ -88,6 +94,8 @@ class Shard {
   void reread_if_relied_on();
   bool must_fold_again(Epoch in_memory) const;
   void load(bool urgent);
+  void fit_into_room(Label label);
+  bool may_return_to_memory(Label label) const;
   void log(ProposalId proposal, std::vector<Buffer> record);
   void hold_unlogged(std::span<const Buffer> record);
   uint64_t log_file_limit() const;

@@ -16,6 +16,7 @@ constexpr uint32_t kRunsPerReplay = 200;
 // once, while they are still in the cache. A round waits for the publication, as ever.
 constexpr size_t kLongEpoch = 64;
 constexpr size_t kSavedAtOnce = 2 << 20;
+constexpr size_t kRunsOfSmallGroup = 256;
 
 class SlabRuns final : public estimator::RunSource {
  public:
@@ -74,6 +75,19 @@ std::vector<SlabGroup> ShardArithmetic::groups(ShardId shard, size_t runs) const
   return groups;
 }
 
+std::vector<SlabGroup> ShardArithmetic::small_groups(ShardId shard) const {
+  return groups(shard, kRunsOfSmallGroup);
+}
+
+uint64_t ShardArithmetic::overflow_bytes(ShardId shard, SlabGroup group,
+                                         const ShardState& state) const {
+  if (layout_.estimator.kind != estimator::EstimatorKind::kStated) return 0;
+  uint64_t bytes = 0;
+  for (SlabIndex index = group.first; index < group.end; ++index)
+    bytes += estimator(index).overflow_bytes(layout_.slab(shard, index), state.slabs[index]);
+  return bytes;
+}
+
 std::vector<Buffer> ShardArithmetic::fold(ShardId shard, SlabGroup group,
                                           std::span<const RunValues> runs,
                                           std::span<const RunValues> ahead,
@@ -114,13 +128,21 @@ void ShardArithmetic::settle_unless_round(ShardId shard, SlabIndex index,
 }
 
 void ShardArithmetic::save(ShardId shard, const ShardState& state, std::span<Section> table,
-                           const std::function<void(std::span<const Buffer>)>& write) const {
+                           const std::function<void(std::span<const Buffer>)>& write,
+                           const Recipe& recipe) const {
   SectionWriter sections(table.first(layout_.slabs()), section_scratch());
-  for (SlabIndex index = 0; index < layout_.slabs(); ++index) {
-    QUORRA_CHECK(state.slabs[index].runs() == (has_cells(shard, index) ? state.label.runs : 0));
-    estimator(index).save(layout_.slab(shard, index), state.slabs[index], sections.out());
-    sections.end_section();
-    if (const auto pieces = sections.take(kSavedAtOnce); !pieces.empty()) write(pieces);
+  const SlabRebuilder rebuilder(*this, shard, nullptr, recipe);
+  ShardState rebuilt{state.label, std::vector<estimator::SlabState>(layout_.slabs())};
+  for (const SlabGroup group : small_groups(shard)) {
+    if (state.on_disk()) rebuilder.rebuild(group, rebuilt);
+    for (SlabIndex index = group.first; index < group.end; ++index) {
+      const estimator::SlabState& slab = (state.on_disk() ? rebuilt : state).slabs[index];
+      QUORRA_CHECK(slab.runs() == (has_cells(shard, index) ? state.label.runs : 0));
+      estimator(index).save(layout_.slab(shard, index), slab, sections.out());
+      sections.end_section();
+      if (const auto pieces = sections.take(kSavedAtOnce); !pieces.empty()) write(pieces);
+    }
+    forget(group, rebuilt);
   }
   write(sections.finish());
 }
@@ -159,6 +181,17 @@ std::vector<estimator::SlabState> SlabRebuilder::rebuild(std::span<const SlabInd
       }
   }
   return states;
+}
+
+void SlabRebuilder::rebuild(SlabGroup group, ShardState& state) const {
+  std::vector<SlabIndex> slabs;
+  for (SlabIndex index = group.first; index < group.end; ++index) {
+    if (arithmetic_.has_cells(shard_, index)) slabs.push_back(index);
+  }
+  for (size_t i = 0; auto& slab : rebuild(slabs)) {
+    QUORRA_CHECK(slab.runs() == state.label.runs);
+    state.slabs[slabs[i++]] = std::move(slab);
+  }
 }
 
 estimator::SlabState SlabRebuilder::start(SlabIndex index) const {

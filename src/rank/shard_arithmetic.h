@@ -24,6 +24,10 @@ struct Label {
 struct ShardState {
   Label label;
   std::vector<estimator::SlabState> slabs;
+  uint64_t overflow_on_disk = 0;  // what the slabs would take beyond their plan, if on_disk()
+
+  // There was no memory for its slabs, so whoever needs them rebuilds them from the files.
+  bool on_disk() const { return slabs.empty(); }
 };
 using StatePtr = std::shared_ptr<const ShardState>;
 
@@ -32,6 +36,10 @@ struct SlabGroup {
   SlabIndex first = 0;
   SlabIndex end = 0;
 };
+
+inline void forget(SlabGroup group, ShardState& state) {
+  for (SlabIndex index = group.first; index < group.end; ++index) state.slabs[index] = {};
+}
 
 // Applies the estimators to whole shards. Immutable; its methods run on any thread.
 class ShardArithmetic {
@@ -50,6 +58,9 @@ class ShardArithmetic {
   uint64_t state_bytes(ShardId shard, uint32_t runs) const;
   // For work that takes each series through about so many runs.
   std::vector<SlabGroup> groups(ShardId shard, size_t runs) const;
+  // For a state that is on disk, of which little may be in memory at a time.
+  std::vector<SlabGroup> small_groups(ShardId shard) const;
+  uint64_t overflow_bytes(ShardId shard, SlabGroup group, const ShardState& state) const;
 
   // Takes the group's slabs from `before` through `runs`, fills its rows of `table`, and returns
   // its codes in pieces. `ahead` are likely to follow. `foresight` has an entry for each slab.
@@ -60,8 +71,10 @@ class ShardArithmetic {
 
   // Gives a checkpoint's sections to `write` a few megabytes at a time, so that the state is never
   // copied whole. It fills each slab's row of `table` before it gives out any of that slab.
+  // `recipe` is used if the state is on disk.
   void save(ShardId shard, const ShardState& state, std::span<Section> table,
-            const std::function<void(std::span<const Buffer>)>& write) const;
+            const std::function<void(std::span<const Buffer>)>& write,
+            const Recipe& recipe = {}) const;
 
  private:
   void settle_unless_round(ShardId shard, SlabIndex index, estimator::SlabState& state) const;
@@ -79,6 +92,7 @@ class SlabRebuilder {
   // It reads each record once for all of these slabs, which have cells. They should be no more than
   // a group.
   std::vector<estimator::SlabState> rebuild(std::span<const SlabIndex> slabs) const;
+  void rebuild(SlabGroup group, ShardState& state) const;
 
  private:
   estimator::SlabState start(SlabIndex index) const;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "study/ids.h"
@@ -14,18 +15,24 @@ struct MemoryDemand {
   uint32_t runs = 0;           // the study's count; 0 before it is founded
   std::vector<ShardId> primaries;
   std::vector<ShardId> arriving;  // to be loaded, so that it can become their primary
+  bool disk_exhausted = false;
   bool operator==(const MemoryDemand&) const = default;
 };
 
 struct MemoryBudget {
   uint64_t whole = 0;                 // its part
   uint32_t most_loaded = UINT32_MAX;  // shards; at least 1
+  // Set if it has more primaries than that, and can go on all the same by leaving the states of all
+  // but so many on disk.
+  std::optional<uint32_t> states_in_memory;
   // Of runs' values. It is exceeded only if a single run's share is larger.
   uint64_t staging = 0;
   uint64_t buffered_staging = UINT64_MAX;  // the most of that for runs that their solvers keep
   uint64_t records = 0;                    // for an epoch's, its own and others'; likewise
-  // For series that outgrow their slots. Once it is spent, the leader proposes no more runs.
+  // For series that outgrow their slots. Beyond it states are left on disk, unless the user has set
+  // it: the leader then proposes no more runs.
   uint64_t overflow = UINT64_MAX;
+  bool waits_at_overflow = true;
 };
 
 }  // namespace quorra::study

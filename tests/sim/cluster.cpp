@@ -36,10 +36,17 @@ void RankMachine::start() {
            .layout = cluster_.layout,
            .divide_memory =
                [this, overflow = overflow_bytes](const study::MemoryDemand& demand) {
-                 return study::MemoryBudget{.most_loaded = most_loaded(demand.ranks_on_host),
-                                            .staging = cluster_.shape.staging_bytes(),
-                                            .records = cluster_.shape.record_bytes,
-                                            .overflow = overflow};
+                 const uint32_t most = most_loaded(demand.ranks_on_host);
+                 const bool from_disk = cluster_.shape.from_disk;
+                 const bool squeezes =
+                     from_disk && demand.primaries.size() > most && !demand.disk_exhausted;
+                 return study::MemoryBudget{
+                     .most_loaded = most,
+                     .states_in_memory = squeezes ? std::optional(most - 1) : std::nullopt,
+                     .staging = cluster_.shape.staging_bytes(),
+                     .records = cluster_.shape.record_bytes,
+                     .overflow = std::min(overflow, cluster_.shape.overflow_bytes),
+                     .waits_at_overflow = !from_disk};
                },
            .handoff_bytes = cluster_.shape.handoff_bytes,
            .checkpoint_log_ratio =

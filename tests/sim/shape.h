@@ -39,8 +39,10 @@ struct Shape {
   uint32_t staged_runs = 8;  // each rank's budget, in runs of its share at the start
   // A host has memory for so many shards for each rank that it begins with; otherwise for all.
   std::optional<uint32_t> loaded_shards;
-  uint64_t record_bytes = 1 << 30;   // each rank's budget
-  uint64_t handoff_bytes = 1 << 30;  // likewise
+  bool from_disk = false;  // states without memory are rebuilt for each fold, or else commits wait
+  uint64_t overflow_bytes = UINT64_MAX;  // each rank's budget
+  uint64_t record_bytes = 1 << 30;       // each rank's budget
+  uint64_t handoff_bytes = 1 << 30;      // likewise
   uint64_t disk_reserve = 0;
   uint64_t disk_spare = 0;
   double checkpoint_log_ratio = 0.5;

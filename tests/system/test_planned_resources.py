@@ -73,6 +73,14 @@ def was_refused(done):
     return done.returncode != 0
 
 
+def shards_on_disk(status):
+    return sum(
+        node["stats"]["shards_on_disk"]
+        for node in status["nodes"]
+        if node["role"] == "rank" and node["state"] != "down"
+    )
+
+
 def memory_of(pid, key="VmRSS"):
     with contextlib.suppress(OSError):
         for line in Path(f"/proc/{pid}/status").read_text().splitlines():
@@ -148,7 +156,9 @@ def test_a_pause_of_one_host_does_not_exhaust_the_others_memory(make_large_clust
 
 
 @needs_mounts
-def test_a_study_that_lacks_a_hosts_memory_says_so_and_goes_on_with_another(make_large_cluster):
+def test_a_study_that_lacks_a_hosts_memory_goes_on_from_disk_until_it_has_another(
+    make_large_cluster,
+):
     ensemble = Ensemble("normal", cells=300_000, steps=4, seed=3)
     size: dict[str, Any] = {"cells": ensemble.cells, "steps": ensemble.steps}
     cluster = make_large_cluster({**size, "server": {"ranks": 3, "threads": 1}})
@@ -164,11 +174,15 @@ def test_a_study_that_lacks_a_hosts_memory_says_so_and_goes_on_with_another(make
     drain = cluster.quorra("drain", "rank-2", check=False)
     assert drain.returncode != 0 and "memory" in drain.stderr, drain.stderr
     with cluster.held_down("rank-2"):
-        cluster.wait_for(lambda status: "memory" in status["waiting_for"], "memory to be named")
+        cluster.wait_for(shards_on_disk, "states to be left on disk")
         np.testing.assert_array_equal(quorra.open(cluster.dir).depth_max.values, before)
+        assert many_runs(cluster, ensemble, 6, 120, "--first-run=3")
+        for name in ("rank-0", "rank-1"):
+            assert 0 < max(memory_of(pid, "VmHWM") for pid in cluster.processes(name)) <= memory
         join = start_within(cluster, "server", "--host", network + "4", memory=memory)
         assert join.returncode == 0, join.stderr
-        assert many_runs(cluster, ensemble, 6, 120, "--first-run=3")
+        cluster.wait_for(lambda status: not shards_on_disk(status), "them to be back in memory")
+        assert many_runs(cluster, ensemble, 9, 120, "--first-run=6")
 
 
 @needs_mounts

@@ -37,6 +37,7 @@ constexpr RankFigure kRankFigures[] = {
     {"handoff_budget", &RankStats::handoff_budget, "handoff_budget_bytes", "Handoff budget."},
     {"overflow_bytes", &RankStats::overflow_bytes, "overflow_bytes", "State beyond the plan."},
     {"overflow_budget", &RankStats::overflow_budget, "overflow_budget_bytes", "Overflow budget."},
+    {"shards_on_disk", &RankStats::shards_on_disk, "shards_on_disk", "States without memory."},
 };
 
 const std::vector<std::string> kRankStates = {"up",   "catching-up", "slow",

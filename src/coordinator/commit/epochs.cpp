@@ -222,7 +222,12 @@ std::vector<RankName> Epochs::overloaded() const {
   std::vector<RankName> names;
   for (const auto& [name, shards] : context_.appended().primaries()) {
     const RankView& rank = sessions_.at(name);
-    if (rank.up() && shards.size() > rank.report.most_primaries) names.push_back(name);
+    if (!rank.up() || shards.size() <= rank.report.most_primaries) continue;
+    // It may have left the states of the others on disk, and fold them there.
+    if (!sessions_.informed(rank) ||
+        std::ranges::any_of(shards, std::bind_front(&RankView::lacks_memory_for, &rank))) {
+      names.push_back(name);
+    }
   }
   return names;
 }

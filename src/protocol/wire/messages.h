@@ -349,14 +349,16 @@ struct RankStats {
   uint64_t handoff_budget = 0;
   uint64_t overflow_bytes = 0;
   uint64_t overflow_budget = 0;
-  uint64_t memory_budget = 0;  // its part of its host's
+  uint64_t shards_on_disk = 0;  // that it has loaded, but whose states it rebuilds for each epoch
+  uint64_t memory_budget = 0;   // its part of its host's
   uint32_t threads = 0;
   std::optional<uint64_t> free_bytes;  // on its disk, which other ranks may share
   uint64_t disk_identity = 0;          // of the folder above its own, on any host; 0 if unknown
   QUORRA_FIELDS(values_folded, code_bytes, syncs, sync_ns, bytes_received, bytes_written,
                 checkpoints, evictions, repairs, reads, reads_replayed, staged_bytes,
                 staging_budget, stored_bytes, senders, values_kept, handoff_bytes, handoff_budget,
-                overflow_bytes, overflow_budget, memory_budget, threads, free_bytes, disk_identity)
+                overflow_bytes, overflow_budget, shards_on_disk, memory_budget, threads, free_bytes,
+                disk_identity)
 };
 
 // All that a rank has to tell the leader.

@@ -60,6 +60,7 @@ MemoryPlan::MemoryPlan(const Study& study, const Layout& layout, uint32_t runs)
     const auto [growth, overflow] = beyond_slots(layout, field, runs);
     cells_.push_back(
         {state_bytes(layout, field, runs) / cells, growth / cells, allowed * overflow / cells});
+    widest_state_ = std::max(widest_state_, cells_.back().state * place.shard_cells / field.steps);
     widest_slab_ = std::max(widest_slab_, double(place.shard_cells * value_bytes(field.precision)));
   }
   const double peers = 2.0 * study.server.ranks;
@@ -101,6 +102,26 @@ MemoryPlan::Load MemoryPlan::largest(uint32_t shards) const {
   Load load;
   add(load, {0, std::min(shards, layout_.shards())});
   return load;
+}
+
+MemoryPlan::Load MemoryPlan::with_states_of(uint32_t shards, Load load) const {
+  const Load resident = largest(shards);
+  load.state = resident.state, load.growth = resident.growth, load.overflow = resident.overflow;
+  return load;
+}
+
+// In shards' worth of memory, since each thread has a slab.
+uint32_t MemoryPlan::being_rebuilt(unsigned threads) const {
+  return uint32_t(std::ceil(threads * std::min(widest_state_ / largest(1).state, 1.0)));
+}
+
+std::optional<uint32_t> MemoryPlan::states_in_memory(const Load& load, uint32_t most_loaded,
+                                                     double memory, unsigned threads) const {
+  for (uint32_t shards = most_loaded; shards >= being_rebuilt(threads); --shards) {
+    if (most(with_states_of(shards, load), 0, threads) <= memory)
+      return shards - being_rebuilt(threads);
+  }
+  return std::nullopt;
 }
 
 uint32_t MemoryPlan::primaries_among(uint32_t ranks) const {
@@ -200,9 +221,18 @@ MemoryBudget MemoryPlan::divide(double memory, unsigned threads, const MemoryDem
   for (const ShardId shard : demand.primaries) add(load, {shard, shard + 1});
   // Staging is counted in values, and arriving shards have none staged yet.
   const double values_share = demand.primaries.empty() ? 1 : load.run / load.slot;
-  for (const ShardId shard : demand.arriving) add(load, {shard, shard + 1});
-  const size_t wanted = demand.primaries.size() + demand.arriving.size();
-  if (wanted == 0 || wanted > most_loaded) load = largest(wanted == 0 ? 1 : most_loaded);
+  // On an exhausted disk, late shards must take turns in memory to be read at all.
+  const std::optional<uint32_t> in_memory =
+      demand.primaries.size() > most_loaded && !demand.disk_exhausted
+          ? states_in_memory(load, most_loaded, memory, threads)
+          : std::nullopt;
+  if (in_memory) {
+    load = with_states_of(*in_memory + being_rebuilt(threads), load);
+  } else {
+    for (const ShardId shard : demand.arriving) add(load, {shard, shard + 1});
+    const size_t wanted = demand.primaries.size() + demand.arriving.size();
+    if (wanted == 0 || wanted > most_loaded) load = largest(wanted == 0 ? 1 : most_loaded);
+  }
 
   const ServerSpec& server = study_.server;
   const double needed = most(load, 0, threads), spare = std::max(memory - needed, 0.0);
@@ -217,10 +247,12 @@ MemoryBudget MemoryPlan::divide(double memory, unsigned threads, const MemoryDem
   const auto of_values = [&](double bytes) { return uint64_t(std::ceil(bytes * values_share)); };
   return {.whole = uint64_t(memory),
           .most_loaded = most_loaded,
+          .states_in_memory = in_memory,
           .staging = of_values(staging),
           .buffered_staging = of_values(buffered_staging(primaries_among(server.ranks))),
           .records = uint64_t(records(load, staging)),
-          .overflow = uint64_t(load.growth + overflow)};
+          .overflow = uint64_t(load.growth + overflow),
+          .waits_at_overflow = server.overflow_memory != 0};
 }
 
 void MemoryPlan::check(const Machine& machine, Share share) const {

@@ -63,6 +63,12 @@ class MemoryPlan {
 
   void add(Load& load, ShardRange shards) const;
   Load largest(uint32_t shards) const;
+  // `load`, but with the states of only so many shards.
+  Load with_states_of(uint32_t shards, Load load) const;
+  // How many of the shards of `load` can be in memory while the rest are rebuilt from disk.
+  std::optional<uint32_t> states_in_memory(const Load& load, uint32_t most_loaded, double memory,
+                                           unsigned threads) const;
+  uint32_t being_rebuilt(unsigned threads) const;
   double worst_records_of_run(const Load& load) const;
   double records(const Load& load, double staging) const;
   double with_codes(double records) const;
@@ -76,6 +82,7 @@ class MemoryPlan {
   const Layout& layout_;
   uint32_t runs_;
   std::vector<OfCell> cells_;  // by field
+  double widest_state_ = 0;    // of a slab
   double widest_slab_ = 0;     // in one run
   double solvers_links_ = 0;   // how many
   double peers_links_ = 0;

@@ -42,6 +42,57 @@ TEST(ShortMemory, StudyThatNoLongerFitsWaitsServesItsMapsAndGoesOnWithANewHost) 
   study.await_rest();
 }
 
+uint64_t shards_on_disk(SimulatedStudy& study) {
+  uint64_t shards = 0;
+  for (const coordinator::RankHealth& rank : study.status().ranks)
+    shards += rank.state == State::kDown ? 0 : rank.stats.shards_on_disk;
+  return shards;
+}
+
+TEST(ShortMemory, StudyThatNoLongerFitsGoesOnFromDiskUntilThereIsANewHost) {
+  SimulatedStudy study(
+      {.ranks = 4, .runs = 40, .shards = 8, .loaded_shards = 2, .from_disk = true});
+  study.complete_runs(0, 3);
+  study.checker.harm(study.ranks[0]);
+  study.ranks[0].destroy();
+  study.complete_runs(3, 30);
+  EXPECT_THAT(study.query().manifest, SizeIs(30));
+  EXPECT_GT(shards_on_disk(study), 0);
+
+  study.add_rank();
+  study.await("every state to be in memory", [&] { return shards_on_disk(study) == 0; });
+  study.complete_runs(30, 40);
+  study.await_rest();
+  study.query();
+}
+
+TEST(ShortMemory, StatesThatOutgrowTheirOverflowAreFoldedFromDiskThroughRestartsAndDamage) {
+  constexpr uint64_t kBudget = 2000;
+  SimulatedStudy study({.runs = 60,
+                        .estimator = estimator::EstimatorKind::kStated,
+                        .rising = true,
+                        .from_disk = true,
+                        .overflow_bytes = kBudget});
+  uint64_t most_on_disk = 0;
+  for (RunId run = 0; run < 60; ++run) {
+    study.complete_runs(run, run + 1);
+    if (run % 20 == 15) study.cut_all_power(), study.start_all();
+    if (run % 20 == 10) {
+      study.await_rest();
+      for (const std::string& name : study.ranks[0].disk().list()) {
+        if (name.starts_with("shard-")) study.ranks[0].disk().flip_bit(name);
+      }
+    }
+    EXPECT_THAT(study.query().manifest, SizeIs(run + 1));
+    study.world.run_for(2s);
+    for (const coordinator::RankHealth& rank : study.status().ranks)
+      EXPECT_LE(rank.stats.overflow_bytes, kBudget);
+    most_on_disk = std::max(most_on_disk, shards_on_disk(study));
+  }
+  EXPECT_GT(most_on_disk, 0);
+  study.await_rest();
+}
+
 TEST(ShortMemory, ShardsThatWereLateTakeTurnsInMemoryUntilTheyCanBeRead) {
   SimulatedStudy study({.ranks = 4, .shards = 8, .loaded_shards = 2, .rank_timeout = 20s});
   study.complete_runs(0, 3);

@@ -225,7 +225,7 @@ TEST(StatedError, ABlurredSweepAfterAPilotStaysWithinThePlan) {
   const double share = share_of_plan(50, sweep_after_pilot(30'000, 600));
   ASSERT_LE(share, 3);
   ASSERT_GT(share, 1) << "it is mended: remove the known issue";
-  GTEST_SKIP() << "Known issue: some orders take more memory than is planned";
+  GTEST_SKIP() << "Known issue: some orders take more room than is planned";
 }
 
 // Only a bug can make one miss, so this reads a state by a stricter error than it was made with.

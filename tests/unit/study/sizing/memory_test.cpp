@@ -51,6 +51,20 @@ TEST_F(Lockgate, StagingMakesWayForInheritedShards) {
   }
 }
 
+TEST_F(Lockgate, RankWithTheLeastMemoryGoesOnWithoutAHostByLeavingStatesOnDisk) {
+  const uint32_t share = plan.primaries_among(48);
+  MemoryDemand demand;
+  while (demand.primaries.size() < plan.primaries_among(left_by_a_host(48))) {
+    EXPECT_EQ(plan.divide(plan.least(share), 1, demand).states_in_memory.has_value(),
+              demand.primaries.size() > share);
+    demand.primaries.push_back(demand.primaries.size());
+  }
+  const MemoryBudget budget = plan.divide(plan.least(share), 1, demand);
+  EXPECT_LT(budget.states_in_memory.value(), share);
+  EXPECT_GE(budget.staging, layout.run_bytes({0, ShardId(demand.primaries.size())}));
+  EXPECT_FALSE(budget.waits_at_overflow);
+}
+
 // A rank of such a study was seen to hold 142 MB.
 TEST(MemoryPlan, CountsTheLedgerOfALongStudy) {
   Study study = study_of(16, 1, 3);
