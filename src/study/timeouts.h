@@ -190,6 +190,9 @@ constexpr Duration kGatherElsewhereAfter = 5s;
 // A rank without shards may have lost them to a hung disk, so its heartbeats are not enough: the
 // gatherer waits this long for its answer.
 constexpr Duration kGatherHungAfter = 20s;
+// If no other holder can answer, it waits this long; or twice as long as the rank has been seen to
+// need, so that a read which is only slow succeeds when it is asked again.
+constexpr Duration kGatherPatience = 2min;
 // How long a command waits for one answer, before it checks that the leader is alive.
 constexpr std::chrono::seconds kAnswerTimeout = 15s;
 

@@ -131,6 +131,7 @@ void Gatherer::receive(const Address& address, const wire::Answer& answer, const
   Peer& peer = peers_.at(address);
   peer.busy_since = loop_.now();
   peer.newest_answered = std::max(peer.newest_answered, answer.id);
+  peer.slowest = std::max(peer.slowest, loop_.now() - entry.mapped().at);
   take_answer(address, entry.mapped(), answer, payload);
   send_queued(entry.mapped().job);
 }
@@ -209,8 +210,19 @@ void Gatherer::pass_over_stuck_reads(const Address& address) {
     const bool overtaken =
         id < peer.newest_answered && loop_.now() - sent.at > study::kGatherElsewhereAfter;
     if (!all && !overtaken) continue;
-    if (std::exchange(sent.overdue, true) || !jobs_.contains(sent.job)) continue;
+    const bool was_overdue = std::exchange(sent.overdue, true);
+    if (!jobs_.contains(sent.job)) continue;
     Running& running = jobs_.at(sent.job);
+    if (!running.tries[sent.part].taken &&
+        loop_.now() - sent.at > std::max(study::kGatherPatience, 2 * peer.slowest)) {
+      end(sent.job,
+          http::Error(503,
+                      fmt::format("no copy of shard {} answers. The rank at {} is running, but its "
+                                  "disk may hang. Ask again; `quorra status` shows the ranks.",
+                                  running.job.parts[sent.part].shard, address)));
+      continue;
+    }
+    if (was_overdue) continue;
     --running.windows.at(address).sent;
     running.tries[sent.part].overdue.insert(address);
     retry(sent.job, sent.part, false, fmt::format("{}: it does not answer", address));

@@ -20,7 +20,7 @@ struct Placement {
 // goes to its shard's primary, then to the backups, and round again until a failover has had time
 // to finish. If they no longer keep the epoch, the shard's former holders are asked too. A rank
 // that speaks but answers nothing may have a hung disk, or just much to do. So the round goes on
-// without it, and whichever answer comes first is taken.
+// without it, and whichever answer comes first is taken, unless none comes for minutes.
 class Gatherer {
  public:
   struct Job {
@@ -75,6 +75,7 @@ class Gatherer {
     std::map<uint64_t, Sent> sent;  // by Read id
     Time busy_since;                // or its last answer, if that is later
     uint64_t newest_answered = 0;   // Read id
+    Duration slowest{};             // of its answers
   };
 
   void begin_round(Running& running, size_t part);

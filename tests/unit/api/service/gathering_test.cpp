@@ -167,6 +167,24 @@ TEST_F(Gathering, SlowHolderIsAskedOnceAndAwaitedWhateverTheOtherSays) {
   }
 }
 
+TEST_F(Gathering, ReadThatOnlyAHungRankCanAnswerIsRefusedInTheEnd) {
+  a.hung = true;
+  b.node.kill();
+  ask();
+  ASSERT_THAT(outcomes_after(3min), ElementsAre("503"));
+  EXPECT_THAT(responses[0].text, HasSubstr("its disk may hang"));
+}
+
+TEST_F(Gathering, ReadThatIsOnlyVerySlowIsAwaitedWhenItIsAskedAgain) {
+  a.delay = 10min;
+  b.node.kill();
+  ask();
+  world.run_for(a.delay + 1s);
+  responses.clear();
+  ask("again");
+  EXPECT_THAT(outcomes_after(a.delay + 1s), ElementsAre("01"));
+}
+
 TEST_F(Gathering, PartThatIsAnsweredTwiceDoesNotStandInForAnother) {
   gatherer.learn(std::make_shared<Placement>(Placement{2, {{"a", "b"}, {"c"}}}));
   a.delay = 10s;
