@@ -66,6 +66,7 @@ class Readers {
   uint64_t rounds_done_ = 0;
   std::map<Epoch, Pin> pins_;
   std::map<Time, wire::EpochSpan> unlisted_pins_;  // by when they end
+  std::map<Epoch, Pin> displaced_;                 // those again, for a read that renews one
 };
 
 }  // namespace quorra::coordinator

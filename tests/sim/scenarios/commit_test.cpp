@@ -292,6 +292,23 @@ TEST(Reading, PinIsKeptHoweverManyOthersThereAre) {
   EXPECT_EQ(study.try_read(pinned).value().maps, before.maps);
 }
 
+TEST(Reading, ReadRenewsAPinInFullHoweverManyOthersThereAre) {
+  SimulatedStudy study({.runs = 280, .shards = 3, .steps = 1, .checkpoint_log_ratio = 0.01});
+  study.complete_runs(0, 3);
+  const View pinned = study.try_view(5s, 600s).value();
+  const Snapshot before = study.try_read(pinned).value();
+  study.complete_runs(3, 280);
+
+  study.leader()->call([&](coordinator::Coordinator& leader) {
+    for (Epoch epoch = 20; epoch < 276; ++epoch) leader.pin(epoch, 600s);
+  });
+  study.world.run_for(300s);
+  study.leader()->call([&](coordinator::Coordinator& leader) { leader.pin(pinned.epoch, 1s); });
+  study.world.run_for(500s);
+
+  EXPECT_EQ(study.try_read(pinned).value().maps, before.maps);
+}
+
 TEST(Reading, PinnedEpochOutlivesCheckpointsUntilThePinEnds) {
   SimulatedStudy study({.runs = 40, .checkpoint_log_ratio = 0.01});
   study.complete_runs(0, 3);
