@@ -278,6 +278,15 @@ def test_maps_can_be_read_after_a_reboot_on_a_full_disk_that_sets_no_room_aside(
         assert check_live(study) == [0, 1, 2, 3]
 
 
+def test_maps_can_be_read_though_etcd_has_no_room_for_its_folder(make_faulty_cluster, faults):
+    study = make_faulty_cluster(synthetic_study(8)).up()
+    play(study, range(3))
+    study.down()
+    shutil.rmtree(study.dir / "nodes" / "etcd-0")
+    with faults.during("create", EDQUOT, "quorra", "/nodes/etcd-0"):
+        assert check_live(study.up("--timeout", 20)) == [0, 1, 2]
+
+
 def test_a_new_leader_shows_maps_though_no_rank_can_write_its_ledger(make_faulty_cluster, faults):
     study = make_faulty_cluster(synthetic_study(8)).up()
     play(study, range(3))

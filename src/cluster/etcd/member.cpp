@@ -57,12 +57,22 @@ std::string ip_of(const std::string& host) {
   return ip;
 }
 
+std::unique_ptr<SocketFolder> makeshift_for(const std::filesystem::path& directory) {
+  if (make_folder(directory) || !lacks_room(errno)) return nullptr;
+  auto folder = std::make_unique<SocketFolder>(SocketFolder::InMemory{});
+  spdlog::warn("there is no room to make {}, so {} stands in for it", directory.string(),
+               folder->path().string());
+  return folder;
+}
+
 }  // namespace
 
 MemberProcess::MemberProcess(OsLoop& loop, const ManagerOptions& options)
     : loop_(loop),
       name_(options.name),
-      directory_(std::filesystem::absolute(options.directory)),
+      makeshift_(makeshift_for(options.directory)),
+      directory_(makeshift_ ? makeshift_->path() / "member"
+                            : std::filesystem::absolute(options.directory)),
       program_(std::filesystem::absolute(find_etcd(options.program))),
       host_(options.listen.empty() ? ip_of(options.host) : options.host),
       ip_(options.listen.empty() ? host_ : ip_of(options.listen)),

@@ -69,6 +69,7 @@ class MemberProcess {
 
   OsLoop& loop_;
   const std::string name_;
+  const std::unique_ptr<SocketFolder> makeshift_;  // if there was no room to make its directory
   const std::filesystem::path directory_;
   const std::filesystem::path program_;
   const std::string host_;
