@@ -21,6 +21,8 @@ constexpr Duration kSoleCheckPeriod = 5s;
 constexpr Duration kFoundingGrace = 2s;
 // After a member has failed without ever serving.
 constexpr Duration kRest = 500ms;
+// How long a member that was restarted on its data may have a leader, and yet take no write.
+constexpr Duration kFirstWriteWithin = 5s;
 
 struct RaftStatus {
   uint64_t member_id = 0;
@@ -103,6 +105,8 @@ class MemberManager::Impl {
 
   void watch_member(const ManagerView& view) {
     const bool exited = !member_.running();
+    if (unproven_ && waited_ - led_after_.value_or(waited_) >= kFirstWriteWithin)
+      return wipe("it takes no writes, so its data must be damaged");
     if (exited || view.should_give_up(waited_)) {
       // Killed during its first start, etcd can leave data on which it never elects a leader.
       const bool keep_data = member_.was_alone() && peers_.size() == 1 &&
@@ -124,7 +128,7 @@ class MemberManager::Impl {
   void start(JoinTicket ticket) {
     spdlog::info("starting etcd in generation {}: {}", ticket.generation.number, ticket.cluster);
     forget_process();
-    clean_ = false;
+    unproven_ = !std::exchange(clean_, false);
     member_.start(ticket, peers_.size() == 1 && ticket.founding);
     client_.emplace(loop_, EtcdOptions{options_.credentials,
                                        [this] { return std::vector{member_.client_url()}; }});
@@ -150,13 +154,16 @@ class MemberManager::Impl {
     client_.reset();
     status_.serving = has_served_ = asking_ = false;
     waited_ = {};
+    led_after_.reset();
   }
 
   void check_member() {
     member_.trim_log();
     next_check_ = loop_.now() + (member_.was_alone() ? kSoleCheckPeriod : kCheckPeriod);
     ask("maintenance/status", Json::object(), raft_status_in, [this](auto raft) {
-      status_.serving = raft && raft->leader_id != 0;
+      const bool has_leader = raft && raft->leader_id != 0;
+      if (has_leader && unproven_) return try_a_write();
+      status_.serving = has_leader;
       if (!status_.serving) return;
       if (!std::exchange(has_served_, true)) {
         member_.note_served();
@@ -169,6 +176,18 @@ class MemberManager::Impl {
         if (members) change_members(*members, raft->member_id);
       });
     });
+  }
+
+  // If damage has cut etcd's log behind its database, it takes each new entry for one that it has
+  // applied, and never answers. This deletes a key that is never there.
+  void try_a_write() {
+    if (!led_after_) led_after_ = waited_;
+    ask(
+        "kv/deleterange", {{"key", "AA=="}}, [](const Json&) { return true; },
+        [this](auto done) {
+          unproven_ = !done;
+          if (done) check_member();
+        });
   }
 
   // Only the leader's member manager does this, so that changes come one at a time.
@@ -215,7 +234,9 @@ class MemberManager::Impl {
   ManagerStatus status_;
   JoinTicket taken_;
   pid_t pid_ = 0;
-  bool clean_ = false;  // whether the member is known to have no data
+  bool clean_ = false;                 // whether the member is known to have no data
+  bool unproven_ = false;              // it was started on old data, and has yet to take a write
+  std::optional<Duration> led_after_;  // `waited_`, when such a member first had a leader
   bool has_served_ = false;
   bool asking_ = false;
   int failures_ = 0;

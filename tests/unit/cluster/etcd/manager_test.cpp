@@ -5,6 +5,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "platform/etcd/client.h"
 #include "platform/os/process.h"
 #include "unit/cluster/etcd/managers.h"
 
@@ -49,6 +50,28 @@ TEST_F(SoleManager, RestartsOnItsDataUnlessThatIsDamaged) {
   }
   start("a");
   EXPECT_EQ(everything(), Values{});
+}
+
+// etcd cuts its log at a zeroed sector. It then has a leader, and yet answers no write.
+TEST_F(SoleManager, BeginsAfreshIfItsLogHasFallenBehindItsDatabase) {
+  const fs::path log = scratch.path / "a" / "data" / "member" / "wal";
+  start("a");
+  for (int i = 0; i < 400; ++i) put("k", std::string(100, 'v'));
+  EtcdClient client(loop, {credentials, [this] { return urls(); }});
+  bool database_written = false;
+  client.call(
+      {.method = "maintenance/hash"}, [](const Json&) { return true; },
+      [&](auto reply) { database_written = reply.has_value(); });
+  ASSERT_TRUE(run_until(loop, [&] { return database_written; }));
+  nodes.clear();
+  for (const auto& file : fs::directory_iterator(log)) {
+    if (file.path().extension() == ".wal")
+      std::fstream(file.path()).seekp(4096) << std::string(4096, '\0');
+  }
+
+  start("a");
+  put("new", "1");
+  EXPECT_EQ(everything(), (Values{{"new", "1"}}));
 }
 
 TEST_F(SoleManager, KeepsItsDataFromAMemberOnAMachineThatWasOnlyFrozen) {
