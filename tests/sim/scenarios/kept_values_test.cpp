@@ -96,6 +96,28 @@ TEST(KeptValues, ADrainDownToOneRankLeavesASoundLedger) {
   }
 }
 
+TEST(KeptValues, ADrainWithOneReplicaLeavesASoundLedger) {
+  for (const size_t stays : {0, 1}) {
+    SimulatedStudy study(
+        {.ranks = 2, .replicas = 1, .keep_values = true, .checkpoint_log_ratio = 0.1});
+    study.complete_runs(0, 8);
+    const Snapshot before = study.query();
+    study.await_rest();
+    RankMachine& last = study.ranks[stays];
+    study.checker.harm(last);
+    last.disk().flip_bit(rank::LedgerFile::kName);
+    const Bytes damaged = last.disk().image().at(rank::LedgerFile::kName);
+
+    RankMachine& leaves = study.ranks[1 - stays];
+    study.submit({protocol::Drain{leaves.name(), true}});
+    study.await("the drain", [&] { return leaves.retired(); });
+
+    const Bytes left = last.disk().durable_image().at(rank::LedgerFile::kName);
+    EXPECT_FALSE(text_of(left).starts_with(text_of(damaged))) << "it has not been rewritten";
+    EXPECT_EQ(study.query().maps, before.maps);
+  }
+}
+
 TEST(KeptValues, AnArchiveThatCannotBeReadIsRepairedInAnotherFile) {
   SimulatedStudy study(
       {.ranks = 2, .runs = 40, .shards = 1, .keep_values = true, .checkpoint_log_ratio = 0.01});
