@@ -343,9 +343,11 @@ void Launcher::take_over_lapsed_claims() {
         book_.is_kept_waiting(run))
       continue;
     const JobId id = {run, attempt.number};
-    claims[id] = others_claims_.try_emplace(id, now_).first->second;
-    if (now_ - claims[id] > config_.runs.step_timeout &&
-        !book_.was_renewed_within(run, config_.runs.step_timeout))
+    TimePoint& since = claims[id] = others_claims_.try_emplace(id, now_).first->second;
+    // Kept here too, since the next leader will not know of it.
+    if (const auto ago = book_.renewed_s_ago(run); ago && *ago < seconds(last_answer_ - since))
+      since = last_answer_ - std::chrono::round<LauncherClock::duration>(std::max(*ago, 0.0) * 1s);
+    if (now_ - since > config_.runs.step_timeout)
       fences.push_back({run, attempt.number, "its launcher never started it", false});
   }
   others_claims_ = std::move(claims);

@@ -121,7 +121,7 @@ class Launcher {
   PeerNews peers_;
   std::set<JobId> inherited_;                 // the predecessor's jobs that were gone when we came
   std::set<JobId> victims_;                   // of sick nodes, until they have been excused
-  std::map<JobId, TimePoint> others_claims_;  // since when each has been all that we wait for
+  std::map<JobId, TimePoint> others_claims_;  // since when each, unrenewed, is all that we wait for
   std::deque<LauncherClock::duration> run_lengths_;  // of the last few that were counted
   // Failed runs that can no longer be excused, and those that will be so at next_settling_.
   uint32_t settled_failures_ = 0;

@@ -35,8 +35,8 @@ void RunBook::claimed(const protocol::Attempt& attempt) {
   open_[attempt.run] = attempt;
 }
 
-bool RunBook::was_renewed_within(RunId run, LauncherClock::duration span) const {
-  return renewed_s_ago_.contains(run) && renewed_s_ago_.at(run) <= seconds(span);
+std::optional<double> RunBook::renewed_s_ago(RunId run) const {
+  return renewed_s_ago_.contains(run) ? std::optional(renewed_s_ago_.at(run)) : std::nullopt;
 }
 
 const protocol::Attempt* RunBook::open_attempt(JobId id) const {

@@ -51,8 +51,8 @@ class RunBook {
   const std::set<Turn>& waiting() const { return waiting_; }
   const std::map<RunId, protocol::Attempt>& open() const { return open_; }
   bool is_kept_waiting(RunId run) const { return kept_waiting_.contains(run); }
-  // Whether the owner of the run's claim has been heard from within this time.
-  bool was_renewed_within(RunId run, LauncherClock::duration span) const;
+  // How long before its last answer the leader heard from the owner of the run's claim, if it has.
+  std::optional<double> renewed_s_ago(RunId run) const;
   // The job's attempt if it is open, or null.
   const protocol::Attempt* open_attempt(JobId id) const;
   bool committed(JobId id) const;

@@ -254,8 +254,19 @@ TEST(Launcher, LeavesAQueuedJobsClaimAloneWhileItsOwnerRenewsIt) {
   study.renewed_s_ago[3] = 60;
   EXPECT_FALSE(study.run_for(5h));
   EXPECT_TRUE(study.ledger.attempts_at(3)[0].open());
-  study.renewed_s_ago[3] = 2 * 3600;
-  EXPECT_TRUE(study.run_for(1min));
+  study.renewed_s_ago[3] = 2 * 3600;  // from a leader that was not the last to hear
+  EXPECT_FALSE(study.run_for(58min));
+  EXPECT_TRUE(study.run_for(2min));
+}
+
+TEST(Launcher, LeavesARenewedClaimAloneThoughANewLeaderHasNotHeardFromItsOwner) {
+  ModelStudy study({5, 2, 1});
+  study.submit(protocol::Claim{3, 1, "the lab's own"});
+  study.renewed_s_ago[3] = 60;
+  EXPECT_FALSE(study.run_for(5h));
+  study.renewed_s_ago.clear();
+  EXPECT_FALSE(study.run_for(10min));
+  EXPECT_TRUE(study.run_for(2h));
 }
 
 TEST(Launcher, TakesOverLapsedClaimsThatHoldEveryPlace) {
