@@ -270,15 +270,27 @@ void warn_of_launcher(const cluster::Roster& roster, const std::vector<cluster::
              launcher->host_config.host);
 }
 
+// Those with ranks, since the others only run solvers; and of them those that are `up`, if any is.
+std::vector<cluster::NodeSpec> hosts_for_servers(const cluster::Roster& roster,
+                                                 const std::set<std::string>& up) {
+  std::vector<cluster::NodeSpec> hosts = cluster::active(roster, cluster::Role::kSupervisor);
+  std::erase_if(hosts, [&](const cluster::NodeSpec& spec) {
+    return cluster::active(roster, cluster::Role::kRank, spec.host_config.host).empty();
+  });
+  const auto is_silent = [&](const auto& spec) { return !up.contains(spec.host_config.host); };
+  if (!std::ranges::all_of(hosts, is_silent)) std::erase_if(hosts, is_silent);
+  return hosts;
+}
+
 // Hosts with their own directories cannot take turns, so each may have retired what another counted
 // on. The last to tell the others sees that.
 void make_up_for_other_drains(const study::StudyDirectory& directory, cluster::Roster& roster,
-                              const study::ServerSpec& server) {
+                              const study::ServerSpec& server, const std::set<std::string>& up) {
   for (const cluster::Role role : {cluster::Role::kCoordinator, cluster::Role::kEtcd}) {
     if (!cluster::active(roster, role).empty() ||
         (role == cluster::Role::kEtcd && !server.etcd.empty()))
       continue;
-    for (const cluster::NodeSpec& host : cluster::active(roster, cluster::Role::kSupervisor)) {
+    for (const cluster::NodeSpec& host : hosts_for_servers(roster, up)) {
       fmt::print(stderr, "warning: added {}, since other drains have left no such node\n",
                  cluster::add_node(roster, role, host.host_config, true));
     }
@@ -333,8 +345,8 @@ int drain(const std::string& path, const std::vector<std::string>& names, Decide
   for (const cluster::NodeSpec& spec : leaving) {
     if (spec.role == cluster::Role::kSupervisor) roster.set_joining(spec.host_config.host, {});
   }
-  cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
-  make_up_for_other_drains(directory, roster, server);
+  const cluster::Replies told = cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
+  make_up_for_other_drains(directory, roster, server, told.answering);
   cluster::stop_nodes(roster, leaving);
   await_handover(directory, roster, watched, hosts_up, was_serving);
 

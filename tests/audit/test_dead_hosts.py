@@ -308,6 +308,8 @@ def test_the_nodes_of_drained_hosts_can_be_deleted_though_another_had_borrowed_t
 def test_drains_on_hosts_with_their_own_directories_leave_a_member_of_etcd(site, faults):
     site.environment |= faults.environment
     machines = site.three_apart()
+    only_solvers = "--ranks", 0, "--coordinators", 0, "--etcd", 0
+    site.add("n04")[0].must("server", "--invitation", "invitation", "--host", "n04", *only_solvers)
     wait_until(lambda: len(machines[0].nodes("etcd")) == 3, "three of them")
     names = {node["host"]: node["name"] for node in machines[0].nodes("etcd")}
     with faults.during("rename", HOLD, "quorra_drain", "/roster/etcd-"):
@@ -317,3 +319,4 @@ def test_drains_on_hosts_with_their_own_directories_leave_a_member_of_etcd(site,
         wait_until(lambda: faults.struck() == 3, "each to have counted on the others")
     codes = [drain.wait(150) for drain in drains]
     assert machines[0].counts(2), codes
+    assert not list(machines[0].disk.glob("D/roster/etcd-n04-*"))
