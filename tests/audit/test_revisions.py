@@ -1,5 +1,6 @@
 """A study's file is edited. No counted run's parameters change, and no refusal leaves a mark."""
 
+import socket
 import subprocess
 import sys
 import time
@@ -136,6 +137,26 @@ def test_a_table_that_the_ledger_lacks_is_not_served_and_can_be_put_right(make_c
     assert "missed an edit" in cluster.quorra("runs", check=False).stderr
     table.write_text("inflow\n1\n2\n30\n40\n")
     cluster.up()
+    assert cluster.quorra("runs").stdout.split()[-1] == "40"
+
+
+def test_rows_that_a_failed_start_never_gave_to_the_ledger_can_be_corrected(make_cluster):
+    cluster = make_cluster(synthetic_study(2))
+    table = cluster.home / "cases.csv"
+    table.write_text("inflow\n1\n2\n")
+    cluster.revise({"design": {"table": "cases.csv"}})
+    cluster.up().down()
+    table.write_text("inflow\n1\n2\n3\n4\n")
+    cluster.revise({"runs": {"count": 4}})
+    with socket.create_server(("127.0.0.1", 0)) as nobody:
+        cluster.revise({"server": {"etcd": [f"http://127.0.0.1:{nobody.getsockname()[1]}"]}})
+        assert cluster.quorra("up", cluster.study_file, "--timeout", 1, check=False).returncode
+    assert (cluster.dir / "design.csv").read_text() == table.read_text()
+    cluster.revise({"server": {"etcd": []}})
+    table.write_text("inflow\n1\n2\n30\n40\n")
+    cluster.up().down()
+    table.write_text("inflow\n1\n2\n3\n4\n")
+    assert "run 2" in cluster.quorra("up", cluster.study_file, check=False).stderr
     assert cluster.quorra("runs").stdout.split()[-1] == "40"
 
 

@@ -200,8 +200,7 @@ bool puts_rows_right(const study::StudyDirectory& directory, const study::Study&
 void check_same_study(const study::StudyDirectory& directory, const cluster::Roster& roster,
                       const study::Study& study, bool servers_run) {
   const study::Study before = cluster::last_started(roster);
-  const uint32_t taken = roster.runs_taken();
-  study::check_revision(before, study, directory.path(), taken);
+  study::check_revision(before, study, directory.path(), roster.runs_taken());
   const auto& old_rows = before.design.given.rows;
   const auto& new_rows = study.design.given.rows;
   const auto changed = std::ranges::mismatch(old_rows, new_rows).in1;
@@ -211,10 +210,14 @@ void check_same_study(const study::StudyDirectory& directory, const cluster::Ros
     return study::check_parameters_unchanged(
         mended, study, directory.layout().estimator.planned_runs, study.runs.count);
   }
-  const uint32_t extended = std::min<size_t>(taken, old_rows.size());
+  // Rows are noted on their table before the ledger takes them. The last file's count says less,
+  // since its start may have failed.
+  const uint32_t noted = std::min<size_t>(roster.runs_of_study_texts(), old_rows.size());
+  const uint32_t counted = std::min(before.runs.count, study.runs.count);
+  const uint32_t taken = std::min<size_t>(roster.runs_taken(), old_rows.size());
   study::check_parameters_unchanged(
       before, study, directory.layout().estimator.planned_runs,
-      std::max(std::min(before.runs.count, study.runs.count), extended));
+      noted > 0 && roster.study_texts() ? noted : std::max(counted, taken));
   // They could be asked at any moment to extend the study along the table that they know.
   if (!servers_run || changed == old_rows.end()) return;
   throw UserError(fmt::format(
