@@ -11,7 +11,7 @@ then noted on whichever texts the host had.
 **Fix.** The ledger holds a digest of the rows that its runs have, from the founding on, and the count grows only together with it.
 A table is compared with it before a start succeeds, a count is noted on it, a run is launched, parameters are served, or maps are
 exported. A leader whose table differs fetches another, or puts back the last that it saw agree. A command refuses.
-If no host has the right table, `quorra up` takes it from the user while the servers are up.
+If no host has the right table, `quorra up` takes it from the user.
 
 **Cost.** A new operation in the ledger, `FixRows`, and a route, `/v1/table`, which a start calls twice. A command that cannot fetch
 the right table now fails, and a leader that cannot answers requests for parameters with 503.

@@ -6,6 +6,7 @@ import sys
 import time
 
 import pytest
+import xarray
 
 from audit.rig.site import ECHO
 from support.cluster import wait_until
@@ -135,6 +136,9 @@ def test_a_table_that_the_ledger_lacks_is_not_served_and_can_be_put_right(make_c
     cluster.up("--no-wait").wait_until_healthy()
     assert "missed an edit" in cluster.quorra("export", check=False).stderr
     assert "missed an edit" in cluster.quorra("runs", check=False).stderr
+    assert "parameters" in cluster.quorra("export", cluster.home / "bare.nc").stderr
+    with xarray.open_dataset(cluster.home / "bare.nc") as bare:
+        assert "depth" in bare and "parameter_inflow" not in bare
     table.write_text("inflow\n1\n2\n30\n40\n")
     cluster.up()
     assert cluster.quorra("runs").stdout.split()[-1] == "40"

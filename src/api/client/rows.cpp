@@ -24,7 +24,8 @@ void check_rows(const study::ParameterTable& table, const protocol::Rows& rows) 
   throw UserError(fmt::format(
       "the study's {} runs have other parameters than the first rows of design.table as this host "
       "has it, so that table was not used.\n  This host has missed an edit. Try again once the "
-      "other hosts answer, or give `quorra up` the right table while the servers are up.",
+      "other hosts answer, or give `quorra up` the right table. If that is lost, `quorra export "
+      "NAME.nc` still writes the maps.",
       rows.count));
 }
 

@@ -475,15 +475,22 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   const study::Layout& layout = directory.layout();
   const fs::file_time_type replaces = version_of(options.file);
   const nlohmann::json snapshot = ApiClient(access, kTimeout).get("/v1/snapshot");
-  check_rows(study.design.given, rows_in(snapshot));
+  // The maps need no table. But maps.nc may have the last record of the runs' parameters.
+  contents.lacks_parameters = !has_rows(study.design.given, rows_in(snapshot));
+  if (contents.lacks_parameters &&
+      fs::weakly_canonical(options.file) == fs::weakly_canonical(maps_file(directory)))
+    check_rows(study.design.given, rows_in(snapshot));
   snapshot.at("epoch").get_to(contents.epoch);
   snapshot.at("manifest").get_to(contents.manifest);
   check_room(options.file, map_bytes(contents));
-  contents.parameters = parameters_of(contents.manifest, study, layout.estimator.planned_runs);
   snapshot.at("planned_runs").get_to(contents.planned_runs);
   snapshot.at("uncounted_runs").get_to(contents.uncounted_runs);
   snapshot.at("failed").get_to(contents.failed);
-  contents.failed_parameters = parameters_of(contents.failed, study, layout.estimator.planned_runs);
+  if (!contents.lacks_parameters) {
+    const uint32_t planned = layout.estimator.planned_runs;
+    contents.parameters = parameters_of(contents.manifest, study, planned);
+    contents.failed_parameters = parameters_of(contents.failed, study, planned);
+  }
   ApiClient client(access, kTimeout);
   const nlohmann::json accuracy = fetch_accuracy(directory, contents);
   contents.verdict = {accuracy.at("statement"), accuracy.at("verdict"), accuracy.at("outside")};
@@ -495,7 +502,7 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   }
   contents.sensitivity_warning = fetch_sensitivity_warning(client, contents);
   if (options.fields.empty() && options.percentiles.empty() && !options.step && !format.flat &&
-      !options.without_values) {
+      !options.without_values && !contents.lacks_parameters) {
     contents.study_id = directory.id();
     contents.made_from =
         digest_of_sources(directory, study, {contents.planned_runs, contents.failed});

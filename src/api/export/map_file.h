@@ -92,6 +92,7 @@ struct Contents {
   std::vector<double> thresholds;  // of the fields that have none of their own
   Epoch epoch = 0;
   std::vector<RunId> manifest;
+  bool lacks_parameters = false;     // because this host's table is not that of the runs
   study::ParameterTable parameters;  // with a row for each run in the manifest, in its order
   uint32_t planned_runs = 0;
   uint32_t uncounted_runs = 0;  // that confidence intervals allow for
@@ -137,9 +138,13 @@ struct Contents {
   }
 };
 
-// For whoever has only the file. Empty if no run has failed, and no cell misses the stated error.
+// For whoever has only the file. Empty if it lacks nothing, and no cell misses the stated error.
 inline std::string warning_about(const Contents& contents) {
   std::string warning = contents.verdict.outside > 0 ? contents.verdict.text : "";
+  if (contents.lacks_parameters) {
+    warning += warning.empty() ? "" : " ";
+    warning += "The runs' parameters are left out, since their design.table could not be found.";
+  }
   if (contents.failed.empty()) return warning;
   return fmt::format(
       "{}{}{} of the {} planned runs failed: see failed_run. The maps leave them out, which biases "
