@@ -4,7 +4,6 @@
 #include "cli/operate/original.h"
 #include "cli/operate/stopping.h"
 #include "cluster/roster/assignment.h"
-#include "cluster/roster/gossip.h"
 #include "cluster/roster/host_config.h"
 #include "cluster/supervisor/processes.h"
 #include "study/directory/trust.h"
@@ -45,27 +44,13 @@ void list_data_folders(const study::StudyDirectory& directory) {
     fmt::print("Its results are in {:?}, on {}.\n", folder, fmt::join(hosts, ", "));
 }
 
-// If one of these is not running, it cannot be told.
-std::set<std::string> hosts_with_own_directories(const study::StudyDirectory& directory) {
-  const cluster::Roster roster(directory);
-  std::set<std::string> hosts;
-  for (const cluster::NodeSpec& spec : cluster::active(roster, cluster::Role::kSupervisor)) {
-    if (!cluster::uses_this_directory(roster, spec.host_config.host))
-      hosts.insert(spec.host_config.host);
-  }
-  return hosts;
-}
-
 int down(const std::string& path, const std::string& host) {
   const study::StudyDirectory directory = open_original(path);
   study::check_owner(path);
   if (!host.empty()) return stop_host(directory, host);
-  std::set<std::string> untold = hosts_with_own_directories(directory);
-  const auto on_heard = [&](const std::string& heard) { untold.erase(heard); };
-  if (cluster::Roster roster(directory, cluster::Roster::Changes::kInMemory); !untold.empty())
-    std::ranges::for_each(cluster::gossip_once(directory, roster).answering, on_heard);
   cluster::stop_processes(cluster::Roster(directory), {cluster::Roster::kRunLock});
-  if (const auto left = bring_down(directory, Jobs::kEnded, on_heard); !left.empty()) {
+  const auto [left, untold] = bring_down(directory);
+  if (!left.empty()) {
     fmt::print(stderr,
                "error: {} may still be running on {}, which did not answer. It is stopped "
                "everywhere else.\n  Unless those machines are off, give this command there too "
@@ -73,13 +58,17 @@ int down(const std::string& path, const std::string& host) {
                directory.identity().name, fmt::join(left, ", "));
     return Command::kIncomplete;
   }
+  if (!untold.empty()) {
+    fmt::print(stderr,
+               "error: {} is not running on any host that this one knows of, but {} could not be "
+               "told. `quorra boot` would start it there, and hosts that joined meanwhile may be "
+               "running.\n  Before you make a backup, give this command there too. To be sure, "
+               "boot those hosts, and give it here again.\n",
+               directory.identity().name, fmt::join(untold, ", "));
+    return Command::kIncomplete;
+  }
   fmt::print("{} is stopped.\n", directory.identity().name);
   list_data_folders(directory);
-  if (untold.empty()) return 0;
-  fmt::print(stderr,
-             "warning: {} could not be told, so `quorra boot` may start the study there.\n  Give "
-             "this command there too before you make a backup, unless you have.\n",
-             fmt::join(untold, ", "));
   return 0;
 }
 

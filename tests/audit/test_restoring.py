@@ -241,7 +241,7 @@ def test_a_host_whose_backup_was_not_put_back_does_not_ruin_the_restore(site, en
         for step in "off", "on":
             for machine in site.machines:
                 getattr(machine, step)()
-    n02.must("down")
+    assert n02.accepts("down") == (ending != "power cut")  # after which it can tell nobody
 
     put_back = f"mv {site.dir} {site.dir}.old; cp -a {site.local}/backup {site.dir}"
     for machine in n01, n03:

@@ -454,10 +454,39 @@ def test_down_names_a_host_whose_boot_line_would_undo_it(site):
     n02.off()
     n02.on()
     for _ in range(2):
-        assert "n02" in n01.quorra("down").stderr
-    n02.must("down")
+        done = n01.quorra("down")
+        assert done.returncode == 1 and "n02" in done.stderr
+    assert "n01, n03 could not be told" in n02.quorra("down").stderr
     n02.must("boot", "--host", "n02")
     assert not n02.processes()
+
+
+def test_down_fails_on_a_host_that_knows_none_of_those_that_run(site):
+    n01, n02, n03 = site.three_apart()
+    n01.must("down", "--host", "n01")
+    n02.must("invite", "invitation")
+    n04, n05 = site.add("n04", "n05")
+    for machine in n04, n05:
+        machine.must("server", "--invitation", "invitation", "--host", machine.name, "--no-wait")
+    for machine in n02, n03:
+        machine.must("down", "--host", machine.name)
+    assert not n01.accepts("down")
+    assert n04.processes()
+
+
+def test_down_may_be_repeated_on_any_host_that_was_told(site):
+    n01, n02, n03 = site.three_apart()
+    for machine in n01, n01, n02:
+        done = machine.quorra("down")
+        assert (done.returncode, done.stderr) == (0, "")
+    n01.must("up", site.file, "--no-wait")
+    n01.must("down")  # the others have not run meanwhile
+    n01.must("up", site.file, "--no-wait")
+    for machine in n02, n03:
+        machine.must("boot", "--host", machine.name)
+    assert n01.is_replicated()
+    n02.must("down", "--host", "n02")
+    assert not n01.accepts("down")
 
 
 def behind_links(site, link):

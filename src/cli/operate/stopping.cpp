@@ -115,6 +115,46 @@ Survey survey(const study::StudyDirectory& directory, cluster::Roster& roster, c
   return found;
 }
 
+// Those that do not find the order to stop in this directory.
+std::set<std::string> hosts_apart(const cluster::Roster& roster) {
+  std::set<std::string> hosts;
+  for (const cluster::NodeSpec& spec : cluster::active(roster, cluster::Role::kSupervisor)) {
+    if (!cluster::uses_this_directory(roster, spec.host_config.host))
+      hosts.insert(spec.host_config.host);
+  }
+  return hosts;
+}
+
+// Also those that only the first answers tell of, which might otherwise get the order from a third
+// host, and stop unseen.
+std::set<std::string> hosts_that_answer(const study::StudyDirectory& directory,
+                                        cluster::Roster& roster) {
+  std::set<std::string> answering;
+  for (std::set<Address> called;;) {
+    bool is_news = false;
+    for (const cluster::NodeSpec& spec : cluster::active(roster, cluster::Role::kSupervisor)) {
+      if (!answering.contains(spec.host_config.host))
+        is_news |= called.insert(roster.node_status(spec.name).address).second;
+    }
+    if (!is_news) return answering;
+    answering.merge(cluster::gossip_once(directory, roster).answering);
+  }
+}
+
+// So that a later stop, here or on a host that has the order, need not doubt these.
+void note_told(cluster::Roster& roster, const std::set<std::string>& heard,
+               const std::set<std::string>& still_running) try {
+  const std::set<std::string> apart = hosts_apart(roster);
+  if (apart.empty()) return;
+  for (const cluster::NodeSpec& spec : cluster::active(roster, cluster::Role::kSupervisor)) {
+    const std::string& host = spec.host_config.host;
+    if (heard.contains(host) || !apart.contains(host))
+      roster.set_told_to_stop(host, !still_running.contains(host));
+  }
+} catch (const UserError&) {
+  // A full disk must not keep the study from stopping.
+}
+
 }  // namespace
 
 void stop_launching(const study::StudyDirectory& directory, const cluster::Roster& roster) {
@@ -145,15 +185,15 @@ bool may_be_running(const study::StudyDirectory& directory, const std::string& h
   return found.running.contains(host) || found.silent.contains(host);
 }
 
-std::set<std::string> bring_down(const study::StudyDirectory& directory, Jobs jobs,
-                                 const std::function<void(const std::string& host)>& on_heard) {
+Unstopped bring_down(const study::StudyDirectory& directory, Jobs jobs) {
   cluster::Roster roster(directory);
   if (jobs == Jobs::kEnded) stop_launching(directory, roster);
   // Asked first, so that the order is newer than any start that they know of.
   const bool has_others = cluster::active(roster, cluster::Role::kSupervisor).size() > 1;
   std::set<std::string> heard;
-  if (has_others) heard = cluster::gossip_once(directory, roster).answering;
   const cluster::ServerMode down = {.ends_jobs = has_others && jobs == Jobs::kEnded};
+  if (has_others) heard = hosts_that_answer(directory, roster);
+  note_told(roster, heard, {});  // first, so that it travels with the order
   try {
     roster.set(down);
     if (study::examine_origin(directory.path()) == study::Origin::kInPlace)
@@ -176,8 +216,12 @@ std::set<std::string> bring_down(const study::StudyDirectory& directory, Jobs jo
     const bool stopping =
         std::ranges::any_of(left, [&](auto& host) { return heard.contains(host); });
     if (stopping && Clock::now() < deadline) continue;
-    if (on_heard) std::ranges::for_each(heard, on_heard);
-    return left;
+    note_told(roster, heard, left);
+    std::set<std::string> untold = hosts_apart(roster);
+    std::erase_if(untold, [&](const std::string& host) {
+      return heard.contains(host) || roster.was_told_to_stop(host);
+    });
+    return {left, untold};
   }
 }
 

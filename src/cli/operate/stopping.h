@@ -1,7 +1,6 @@
 // Stops a study's servers. Everything here throws UserError.
 #pragma once
 
-#include <functional>
 #include <set>
 #include <string>
 
@@ -12,10 +11,16 @@ namespace quorra::cli {
 // What becomes of the jobs that a launcher has started.
 enum class Jobs : uint8_t { kEnded, kLeftAlone };
 
-// Stops the whole study, and waits for that. Returns the hosts that may still be running.
-// `on_heard` is told of those that were seen running, and so had the order.
-std::set<std::string> bring_down(const study::StudyDirectory& directory, Jobs jobs = Jobs::kEnded,
-                                 const std::function<void(const std::string& host)>& on_heard = {});
+// The hosts on which a stop is in doubt.
+struct Unstopped {
+  std::set<std::string> running;  // or so they may be
+  // These have their own directories, and were not running. Their boot lines would start them, and
+  // they may know of hosts that this one does not.
+  std::set<std::string> untold;
+};
+
+// Stops the whole study, and waits for that.
+Unstopped bring_down(const study::StudyDirectory& directory, Jobs jobs = Jobs::kEnded);
 // False only if the host, wherever it is, is known to have stopped.
 bool may_be_running(const study::StudyDirectory& directory, const std::string& host);
 // Stops the nodes that run on this machine; those of one host, if it is named.

@@ -250,6 +250,19 @@ ServerMode Roster::mode() const { return read<ServerMode>(kModeKey).value_or(Ser
 
 void Roster::set(const ServerMode& mode) { map_.post_anew(kModeKey, to_text(mode)); }
 
+uint64_t Roster::version_of_supervisors_status(const std::string& host) const {
+  const auto item = map_.items().find(supervisor_name(host) + kNodeStatusSuffix);
+  return item == map_.items().end() ? 0 : item->second.version;
+}
+
+bool Roster::was_told_to_stop(const std::string& host) const {
+  return read<uint64_t>(host + kToldSuffix).value_or(0) == version_of_supervisors_status(host);
+}
+
+void Roster::set_told_to_stop(const std::string& host, bool told) {
+  map_.post(host + kToldSuffix, to_text(told ? version_of_supervisors_status(host) : 0));
+}
+
 std::optional<ProcessId> Roster::runner(const std::string& host) const {
   return ProcessId::parse(read<std::string>(runner_key(host)).value_or(""));
 }

@@ -106,9 +106,10 @@ class Roster {
   // open still remembers it.
   static void forget_processes(const study::StudyDirectory& directory);
 
-  // How the keys of the node specs and of the absences end, and two other keys.
+  // How the keys of three kinds of item end, and two other keys.
   static constexpr char kSpecSuffix[] = ".duty";
   static constexpr char kAbsenceSuffix[] = ".absence";
+  static constexpr char kToldSuffix[] = ".told.presence";
   static constexpr char kModeKey[] = "tenure";
   static constexpr char kStudyKey[] = "study";
 
@@ -127,6 +128,9 @@ class Roster {
   void set(const std::string& host, Absence absence);
   ServerMode mode() const;
   void set(const ServerMode& mode);
+  // Whether the host has been told to stop, and its supervisor has not been heard of since.
+  bool was_told_to_stop(const std::string& host) const;
+  void set_told_to_stop(const std::string& host, bool told);
   // The `quorra run`, or the reader, that last took kRunLock on this host, until it is known to
   // have ended.
   std::optional<ProcessId> runner(const std::string& host) const;
@@ -201,6 +205,7 @@ class Roster {
   bool run_has_ended(const std::string& host) const;
 
  private:
+  uint64_t version_of_supervisors_status(const std::string& host) const;
   template <class T>
   std::optional<T> read(const std::string& key) const;
 
