@@ -59,6 +59,15 @@ def test_the_leaders_host_can_be_switched_off_once_it_is_drained(make_cluster, c
             send_signal(pid, signal.SIGKILL)
 
 
+def test_a_drained_coordinator_stays_away_after_a_restart(make_cluster):
+    cluster = make_cluster().up()
+    cluster.quorra("drain", "coordinator-1")
+    cluster.down()
+    assert len(cluster.up().nodes("coordinator")) == 1
+    cluster.revise({"server": {"coordinators": 3}})
+    assert len(cluster.up().nodes("coordinator")) == 3
+
+
 @pytest.mark.parametrize("role", ["coordinator", "etcd"])
 def test_a_node_drained_by_name_is_no_longer_needed(make_cluster, role):
     hosts = hosts_without_a_shared_disk(make_cluster, 2)

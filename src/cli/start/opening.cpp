@@ -70,6 +70,15 @@ void set_count(cluster::Roster& roster, cluster::Role role, size_t wanted,
   }
 }
 
+// The file's count, less those that were drained from hosts that stay, unless the file has changed.
+size_t count_wanted(const cluster::Roster& roster, cluster::Role role, size_t now, size_t before) {
+  const size_t drained = std::ranges::count_if(roster.specs(), [&](const cluster::NodeSpec& spec) {
+    return spec.role == role && spec.state == cluster::NodeSpec::State::kRetired &&
+           !cluster::active(roster, cluster::Role::kSupervisor, spec.host_config.host).empty();
+  });
+  return now == before ? now - std::min(now, drained) : now;
+}
+
 // Where runs are packed beside the servers, a host without a rank would only cost them a core.
 size_t hosts_to_use(const study::Study& study, const HostOptions& host_options) {
   constexpr uint32_t kFewestThatSurviveALoss = 3;
@@ -161,12 +170,13 @@ void deal(cluster::Roster& roster, const study::ServerSpec& server, bool recount
   if (!host_options.ranks && (listed || on_new_host))
     cluster::adopt_abandoned_nodes(roster, host_configs, start.decision.running, finds_data);
   cluster::configure_host(roster, start.host_config);
-  set_count(roster, cluster::Role::kCoordinator,
-            std::max<size_t>(server.coordinators, host_configs.size()), host_configs);
-  if (server.etcd.empty()) {
-    set_count(roster, cluster::Role::kEtcd,
-              std::max<size_t>(server.etcd_members, host_configs.size()), host_configs);
-  }
+  const study::ServerSpec before = cluster::last_started(roster).server;
+  const auto top_up = [&](cluster::Role role, size_t now, size_t was) {
+    const size_t wanted = std::max(count_wanted(roster, role, now, was), host_configs.size());
+    set_count(roster, role, wanted, host_configs);
+  };
+  top_up(cluster::Role::kCoordinator, server.coordinators, before.coordinators);
+  if (server.etcd.empty()) top_up(cluster::Role::kEtcd, server.etcd_members, before.etcd_members);
   if (recount) set_count(roster, cluster::Role::kRank, server.ranks, host_configs);
   if (!listed) return;
   cluster::spread_nodes(roster, host_configs, start.decision.running, finds_data,
