@@ -256,6 +256,80 @@ def test_a_host_whose_backup_was_not_put_back_does_not_ruin_the_restore(site, en
     assert n01.manifest() == [0, 1]
 
 
+def test_a_host_without_ranks_brings_nothing_from_after_the_backup(site):
+    n01, n02, n03 = site.three_apart()
+    (login,) = site.add("login")
+    only_solvers = "--ranks", 0, "--coordinators", 0, "--etcd", 0
+    login.must("server", "--invitation", "invitation", "--host", "login", *only_solvers)
+    n01.must("down")
+    for machine in n01, n02, n03:
+        machine.shell(f"cp -a {site.dir} {site.local}/backup")
+    n01.must("up", site.file, "--no-wait")
+    for machine in n02, n03, login:
+        machine.must("boot", "--host", machine.name)
+    n02.must("drain", "rank-n02-0")
+    n01.must("down")
+
+    put_back = f"mv {site.dir} {site.dir}.old; cp -a {site.local}/backup {site.dir}"
+    n01.shell(put_back)
+    n01.must("restore", "--host", "n01")
+    n01.shell(f"cp {site.dir}/invitation .")
+    assert not n02.accepts("restore", "--host", "n02", "--invitation", "invitation")
+    login.must("restore", "--host", "login", "--invitation", "invitation")
+    for machine in n02, n03:
+        machine.shell(put_back)
+        machine.must("restore", "--host", machine.name, "--invitation", "invitation")
+    assert login.is_replicated() and login.counts(2)
+    assert "rank-n02-0" in [node["name"] for node in login.nodes("rank")]
+
+
+def test_data_that_went_back_to_before_a_drain_can_be_served(make_cluster):
+    cluster = make_cluster(synthetic_study(4))
+    play(cluster.up("--data-dir", cluster.home / "data"), [0, 1])
+    cluster.down()
+    subprocess.run("cp -a data snapshot", shell=True, check=True, cwd=cluster.home)
+    cluster.up().quorra("server", "--ranks", 1)
+    cluster.quorra("drain", "rank-0")
+    cluster.down()
+    subprocess.run("rm -r data; cp -a snapshot data", shell=True, check=True, cwd=cluster.home)
+    cluster.quorra("restore")
+    cluster.quorra("server", "--replace", "rank-0")
+    play(cluster, [2])
+    assert cluster.status()["committed"] == 3
+    wait_until(lambda: len(cluster.nodes("rank")) == 2, "rank-0 to leave again")
+
+
+def test_a_restore_that_has_pointed_at_the_copied_data_can_be_repeated(make_cluster, faults):
+    cluster, copy = make_cluster(), make_cluster()
+    cluster.up("--data-dir", cluster.home / "data").down()
+    script = f"cp -a {cluster.dir} {copy.dir}; cp -a data copied"
+    subprocess.run(script, shell=True, check=True, cwd=cluster.home)
+    restore = "restore", "--data-dir", cluster.home / "copied"
+    with faults.during("rename", HOLD, "quorra_restore", "/restoring"):
+        killed = subprocess.Popen(copy.command(*restore), env=copy.environment | faults.environment)
+        wait_until(faults.struck, "the restore to have written the roster")
+        killed.kill()
+        killed.wait()
+    copy.quorra(*restore)
+
+
+def test_what_was_moved_aside_does_not_take_the_restored_data(make_cluster):
+    cluster = make_cluster(synthetic_study(4))
+    play(cluster.up("--data-dir", cluster.home / "data"), [0])
+    cluster.down()
+    script = """
+        mv study study.old; cp -a study.old study
+        id=$(ls data); mv data/$id data/$id.old; cp -a data/$id.old data/$id"""
+    subprocess.run(["sh", "-ec", script], check=True, cwd=cluster.home)
+    cluster.quorra("restore")
+    up = [
+        *cluster.command("up", cluster.study_file, "--timeout", 5)[:-1],
+        cluster.home / "study.old",
+    ]
+    assert subprocess.run(up, env=cluster.environment).returncode != 0
+    assert cluster.up().status()["committed"] == 1
+
+
 def test_newer_results_are_kept_though_ranks_were_added_after_the_backup(make_cluster):
     cluster = make_cluster(synthetic_study(8))
     data = "--data-dir", cluster.home / "data"

@@ -41,6 +41,20 @@ bool inherits(const study::DataOwner& us, const study::DataOwner& original) {
          us.study.has_numbers_of(original.study);
 }
 
+// Whether this study has been moved aside for a restored one, which inherits that data but may not
+// have started yet.
+bool has_an_heir(const study::DataOwner& us, const study::DataOwner& recorded,
+                 const std::string& rank) try {
+  if (recorded.study.path == us.study.path) return false;
+  const study::StudyDirectory heir(recorded.study.path);
+  if (!std::ranges::count(heir.earlier_timelines(), us.timeline)) return false;
+  const cluster::Roster roster(heir, cluster::Roster::Changes::kInMemory);
+  const std::optional<cluster::NodeSpec> spec = roster.spec(rank);
+  return spec && is_same_file(roster.data_dir(*spec), us.data.path);
+} catch (const UserError&) {
+  return false;
+}
+
 }  // namespace
 
 Node::Node(const study::StudyDirectory& directory, const std::string& name)
@@ -100,7 +114,8 @@ void Node::take_data_dir() {
   const std::optional<study::DataOwner> owner = recorded ? recorded : stamped_owner(place);
   const bool ours = owner && owner->timeline == us.timeline;
   // etcd keeps each timeline's keys apart, and may forget them, so its data needs no owner.
-  const bool may_take = spec_.role == cluster::Role::kEtcd || !owner || ours ||
+  const bool may_take = spec_.role == cluster::Role::kEtcd || !owner ||
+                        (ours && !has_an_heir(us, *owner, spec_.name)) ||
                         (std::ranges::count(directory_.earlier_timelines(), owner->timeline) &&
                          inherits(us, *owner)) ||
                         roster_.starts(spec_.name) == cluster::Roster::kAnyStarts;

@@ -140,10 +140,26 @@ std::vector<cluster::NodeSpec> restored_specs(const cluster::Roster& roster,
   return specs;
 }
 
+// A restore that was cut short may have changed the copy's own record of that.
+fs::path originals_folder(const fs::path& original, const cluster::Roster& copy,
+                          const cluster::NodeSpec& rank) {
+  try {
+    const cluster::Roster roster(study::StudyDirectory(original),
+                                 cluster::Roster::Changes::kInMemory);
+    if (const auto spec = roster.spec(rank.name)) return roster.data_dir(*spec);
+  } catch (const UserError&) {
+    // The copy's record is the cautious guess.
+  }
+  return copy.data_dir(rank);
+}
+
 void check_data(const cluster::Roster& roster, const cluster::NodeSpec& spec,
                 const RestoreOptions& options, const std::optional<fs::path>& original) {
   const cluster::NodeSpec before = roster.spec(spec.name).value();
-  const fs::path was = roster.data_dir(before), now = roster.data_dir(spec);
+  const fs::path now = roster.data_dir(spec);
+  const fs::path was = original && !options.data_dir.empty() && roster.data_dir(before) == now
+                           ? originals_folder(*original, roster, before)
+                           : roster.data_dir(before);
   if (options.gathered && !fs::exists(now)) {
     throw UserError(
         fmt::format("{} is missing.\n  Nothing was changed. Copy the folder of {} there, from the "
@@ -196,9 +212,10 @@ void check_was_put_back(const study::StudyDirectory& backup, const RestoreOption
   if (options.force || study::examine_origin(backup.path()) == study::Origin::kMaybeCopy) return;
   const cluster::Roster own(backup, cluster::Roster::Changes::kInMemory);
   const std::vector<cluster::MapItem> invited = roster_in(options.invitation, backup.path());
-  for (const cluster::NodeSpec& rank : cluster::active(own, cluster::Role::kRank)) {
+  for (const cluster::NodeSpec& rank : own.specs()) {  // it may have been drained since, too
     const uint64_t starts = own.starts(rank.name);
-    if (!cluster::uses_this_directory(own, rank.host_config.host) ||
+    if (rank.role != cluster::Role::kRank ||
+        !cluster::uses_this_directory(own, rank.host_config.host) ||
         starts == cluster::Roster::kAnyStarts)
       continue;
     // The count of the last stop may not have reached the other hosts.
@@ -215,6 +232,27 @@ void check_was_put_back(const study::StudyDirectory& backup, const RestoreOption
                     "because its host was off, add --force.",
                     backup.path().string(), rank.name));
   }
+}
+
+// A directory without ranks has no ledger to show that it is of the backup's time. What it knows of
+// later times, such as a drain, would win over the restored roster. So it keeps only its `own`
+// nodes.
+void take_invitations_roster(const study::StudyDirectory& backup,
+                             const std::vector<cluster::NodeSpec>& own,
+                             const fs::path& invitation) {
+  std::set<std::string> later;
+  const cluster::Roster roster(backup, cluster::Roster::Changes::kInMemory);
+  for (const auto& [key, item] : roster.map().items()) later.insert(key);
+  for (const cluster::NodeSpec& spec : own) later.erase(spec.name + cluster::Roster::kSpecSuffix);
+  std::vector<cluster::MapItem> items = roster_in(invitation, backup.path());
+  std::erase_if(items, [&](const cluster::MapItem& item) {
+    if (!later.contains(item.key)) return true;
+    if (roster.map().items().at(item.key).version <= item.version) later.erase(item.key);
+    return false;
+  });
+  cluster::Roster::forget(backup, [&](const std::string& key) { return later.contains(key); });
+  cluster::Roster(backup).map().merge(items);
+  study::FileHighWaterMark::lower(backup);
 }
 
 study::Lineage new_lineage(const study::StudyDirectory& directory) {
@@ -248,6 +286,9 @@ void restore(const study::StudyDirectory& backup, const RestoreOptions& options)
     // It then counts as a host that has stopped, whose nodes the next start may take over.
     if (spec.role == cluster::Role::kSupervisor) roster.share_with(spec.host_config.host);
   }
+  if (!options.invitation.empty() &&
+      !std::ranges::count(specs, cluster::Role::kRank, &cluster::NodeSpec::role))
+    take_invitations_roster(backup, specs, options.invitation);
   const fs::path stale = backup.path() / study::Entry::kInvitation;
   if (!is_same_file(stale, options.invitation)) withdraw_invitation(stale);
   replace_file(backup.path() / study::Entry::kRestoring, study::timeline_of(next.secret));

@@ -117,8 +117,9 @@ void check_data(const Request& request, const Observation& seen) {
   std::map<std::string, std::string> lost = seen.lost_ranks;
   for (const std::string& rank : request.to_replace) {
     lost.erase(rank);
-    if (std::ranges::any_of(seen.hosts,
-                            [&](auto& host) { return host.second.ranks.contains(rank); }))
+    if (seen.retired_ranks.contains(rank) || std::ranges::any_of(seen.hosts, [&](auto& host) {
+          return host.second.ranks.contains(rank);
+        }))
       continue;
     throw UserError(fmt::format(
         "the study has no rank called {}, so it was not replaced.\n  `quorra status` lists them.",

@@ -58,6 +58,7 @@ struct Observation {
   uint32_t replicas = 2;
   // This host's ranks, if the study has begun and the folder above theirs is gone; and that folder.
   std::map<std::string, std::string> lost_ranks;
+  std::set<std::string> retired_ranks;
 };
 
 struct Decision {

@@ -56,7 +56,9 @@ Observation observe(const study::StudyDirectory& directory, cluster::Roster& ros
       host.uses_this_directory = cluster::uses_this_directory(roster, name);
       if (locked || answering.contains(name))
         host.supervisor = here ? HostState::Supervisor::kHere : HostState::Supervisor::kElsewhere;
-    } else if (spec.role == cluster::Role::kRank && !retired) {
+    } else if (spec.role == cluster::Role::kRank && retired) {
+      seen.retired_ranks.insert(spec.name);
+    } else if (spec.role == cluster::Role::kRank) {
       host.ranks.insert(spec.name);
       const std::filesystem::path above = roster.data_dir(spec).parent_path();
       if (name == seen.host && has_begun && is_absent(above)) seen.lost_ranks[spec.name] = above;

@@ -187,6 +187,7 @@ void add_last_resorts(Roster& roster, HostConfig host_config) {
 void replace_rank(Roster& roster, NodeSpec rank, const HostConfig& host_config) {
   rank.host_config.data_dir = host_config.data_dir;
   rank.home.reset();
+  rank.state = std::min(rank.state, NodeSpec::State::kLeaving);
   move_to(roster, rank, host_config);
 }
 

@@ -28,6 +28,8 @@ std::string add_node(Roster& roster, Role role, const HostConfig& host_config, b
 // no other. Their data is kept out of its data folder, which may have room only for the ranks.
 void add_last_resorts(Roster& roster, HostConfig host_config);
 // Moves a rank whose machine is gone to `host_config`, with its name and its vote but not its data.
+// One that had retired, which a ledger that has gone back may need, returns until it can leave
+// again.
 void replace_rank(Roster& roster, NodeSpec rank, const HostConfig& host_config);
 
 // Whether that host would find the data of this rank, which has a data folder. Where this is

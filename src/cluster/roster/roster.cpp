@@ -176,12 +176,18 @@ Roster::Roster(const study::StudyDirectory& directory, Changes changes)
            [=] { return changes == Changes::kStored && !directory.is_replaced(); }) {}
 
 void Roster::forget_processes(const study::StudyDirectory& directory) {
+  forget(directory, [](const std::string& key) {
+    return key.ends_with(kNodeStatusSuffix) || key.ends_with(kAbsenceSuffix) || key == kModeKey;
+  });
+}
+
+void Roster::forget(const study::StudyDirectory& directory,
+                    const std::function<bool(const std::string& key)>& chosen) {
   for (const std::filesystem::path& folder :
        {study::spare_of(directory.path(), study::Entry::kRoster),
         directory.path() / study::Entry::kRoster}) {
     for (const auto& [key, text] : read_folder(folder, [](const std::string&) { return true; })) {
-      if (key.ends_with(kNodeStatusSuffix) || key.ends_with(kAbsenceSuffix) || key == kModeKey)
-        std::filesystem::remove(reach(folder / key));
+      if (chosen(key)) std::filesystem::remove(reach(folder / key));
     }
   }
 }

@@ -2,6 +2,7 @@
 // roster/.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <set>
@@ -105,6 +106,9 @@ class Roster {
   // Removes what a copy of the directory says of its original's processes. A roster that is
   // open still remembers it.
   static void forget_processes(const study::StudyDirectory& directory);
+  // Likewise, the items whose keys are `chosen`.
+  static void forget(const study::StudyDirectory& directory,
+                     const std::function<bool(const std::string& key)>& chosen);
 
   // How the keys of three kinds of item end, and two other keys.
   static constexpr char kSpecSuffix[] = ".duty";
