@@ -3,10 +3,12 @@
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
 from support.cluster import Cluster, send_signal, wait_until
+from support.given_values import one_run
 from support.studies import check_live, synthetic_study
 from system.test_operations import ENDLESS, expect_progress, private_network
 
@@ -104,3 +106,13 @@ def test_drains_at_the_same_time_leave_a_node_of_each_role(make_cluster, role):
     drains = [subprocess.Popen(cluster.command("drain", name)) for name in names]
     assert any([drain.wait(150) for drain in drains])
     cluster.wait_for(lambda status: status["serving"], "the study to serve")
+
+
+def test_a_study_that_is_up_goes_on_with_fewer_etcd_members(make_cluster):
+    cluster = make_cluster({"server": {"etcd_members": 3}}).up()
+    cluster.wait_until_healthy()
+    members = [Path(f"/proc/{node['pid']}") for node in cluster.nodes("etcd")]
+    cluster.revise({"server": {"etcd_members": 1}})
+    cluster.up("--no-wait")
+    wait_until(lambda: sum(map(Path.exists, members)) <= 1, "two members to stop")
+    assert one_run(cluster, 0, 40), cluster.status()["waiting_for"]

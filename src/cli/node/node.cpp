@@ -66,6 +66,7 @@ Node::Node(const study::StudyDirectory& directory, const std::string& name)
       last_status_(roster_.node_status(name)),
       stop_requested_(cluster::catch_stop_signals()) {
   hold_data_folder();
+  server_ = study_.server;
   if (spec_.role == cluster::Role::kCoordinator) {  // a host's own copy of the file may trail
     texts_ = roster_.study_texts();
     study_.server = server_ = cluster::last_started(roster_).server;
@@ -255,14 +256,22 @@ void Node::await_round(const std::stop_token& stop) {
 
 void Node::exchange_with_roster() {
   const std::lock_guard roster_lock(roster_mutex_);
-  if (spec_.role == cluster::Role::kCoordinator || spec_.role == cluster::Role::kEtcd)
-    roster_.refresh();
+  const bool is_chosen =
+      spec_.role == cluster::Role::kCoordinator || spec_.role == cluster::Role::kEtcd;
+  if (is_chosen) roster_.refresh();
+  // The supervisors start and stop nodes by the newest texts, so the members must count by those.
+  if (is_chosen && changes_seen_ != roster_.map().changes()) {
+    if (auto texts = roster_.study_texts(); texts != texts_) {
+      server_ = cluster::last_started(roster_).server;
+      texts_ = std::move(texts);
+    }
+  }
   std::unique_lock lock(mutex_);
   if (std::exchange(changes_seen_, roster_.map().changes()) != roster_.map().changes()) {
     disturbed_ = Time::clock::now();
-    if (spec_.role == cluster::Role::kCoordinator) host_plan_ = {roster_, study_.server};
+    if (spec_.role == cluster::Role::kCoordinator) host_plan_ = {roster_, server_};
     etcd_members_.clear();
-    for (const cluster::NodeSpec& spec : roster_.wanted_nodes(study_.server)) {
+    for (const cluster::NodeSpec& spec : roster_.wanted_nodes(server_)) {
       if (spec.role == cluster::Role::kEtcd)
         etcd_members_[spec.name] = roster_.node_status(spec.name);
     }
@@ -280,10 +289,6 @@ bool Node::is_outdated() {
   if (spec_.role != cluster::Role::kCoordinator ||
       std::exchange(changes_examined_, changes_seen_) == changes_seen_) {
     return false;
-  }
-  if (auto texts = roster_.study_texts(); texts != texts_) {
-    server_ = cluster::last_started(roster_).server;
-    texts_ = std::move(texts);
   }
   if (cluster::replicas_now(roster_, server_) == study_.server.replicas &&
       study::fewest_replicas(server_) == study::fewest_replicas(study_.server)) {

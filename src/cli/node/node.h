@@ -76,8 +76,8 @@ class Node {
   cluster::NodeStatus last_status_;
   const std::atomic<bool>& stop_requested_;
   uint64_t changes_seen_ = 0;
-  // These three are as is_outdated() last saw them.
-  uint64_t changes_examined_ = 0;
+  uint64_t changes_examined_ = 0;  // by is_outdated()
+  // The roster's newest, for a coordinator or an etcd member.
   std::optional<cluster::StudyTexts> texts_;
   study::ServerSpec server_;
 
