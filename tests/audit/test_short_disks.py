@@ -11,10 +11,18 @@ from typing import Any, Mapping
 import pytest
 
 from audit.lab.scenario import assert_promises_hold
-from support.cluster import QUORRA, Cluster, merged, private_network, send_signal, within
+from support.cluster import (
+    QUORRA,
+    Cluster,
+    merged,
+    private_network,
+    send_signal,
+    wait_until,
+    within,
+)
 from support.given_values import lockgate_like
 from support.mounts import Mount, fill, kept_full, needs_mounts
-from support.preload import preload
+from support.preload import HOLD, preload
 from support.studies import HOST, check_live, plan_of, play, synthetic_study
 from support.synthetic import Ensemble
 from support.viewer import Viewer
@@ -364,3 +372,19 @@ def test_an_export_that_fails_at_its_close_does_not_crash(make_faulty_cluster, f
 
         assert result.returncode >= 0, f"it was killed by signal {-result.returncode}"
         assert list(cluster.home.glob("*.partial")) == []
+
+
+@needs_mounts
+def test_the_draft_of_a_killed_export_makes_way_for_the_next(make_cluster, mount, faults, tmp_path):
+    cluster = make_cluster({"cells": 20_000, "steps": 4}).up()  # whose maps take 7 MB
+    export = "export", mount(tmp_path / "small", 11e6) / "flood.nc"
+    with faults.during("rename", HOLD, "quorra_export", "/flood.nc"):
+        environment = cluster.environment | faults.environment
+        with subprocess.Popen(cluster.command(*export), env=environment) as first:
+            try:
+                wait_until(faults.struck, "its draft to be whole")
+                assert "GB free" in cluster.quorra(*export, check=False).stderr
+            finally:
+                first.kill()
+    cluster.quorra(*export)
+    assert [file.name for file in (tmp_path / "small").iterdir()] == ["flood.nc"]

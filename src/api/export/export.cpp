@@ -33,6 +33,7 @@ using Clock = std::chrono::steady_clock;
 constexpr size_t kBlockBytes = 24 << 20;
 constexpr size_t kFetchers = 8;
 constexpr auto kTimeout = 2min;  // longer than a failover
+constexpr auto kLongestIdleDraft = 5 * kTimeout;
 
 // HDF5 locks each file that it opens, and fails if anyone who can read it has done so first. No
 // lock is needed, since a file never changes once it has its name. NetCDF offers no other switch.
@@ -58,8 +59,32 @@ class Draft {
         final_(file),
         file_(open_file(name_.c_str(), O_RDWR | O_CREAT | O_EXCL, 0644)) {
     if (!file_) throw std::runtime_error(error_text());
+    struct flock lock = {.l_type = F_WRLCK};
+    ::fcntl(file_.get(), F_OFD_SETLK, &lock);  // only for remove_abandoned()
   }
   ~Draft() { unlink(reach(name_).c_str()); }
+
+  // Removes the drafts of `file` whose writers were killed. Locks may be local to each machine, so
+  // one that has been written within `idle` is left too.
+  static void remove_abandoned(const fs::path& file, std::chrono::seconds idle) try {
+    const std::string stem = file.filename().string() + ".";
+    for (const fs::path& entry : list_folder(fs::absolute(file).parent_path())) {
+      const std::string name = entry.filename();
+      if (!name.starts_with(stem) || !name.ends_with(".partial") ||
+          name.find_first_not_of("0123456789abcdef", stem.size()) != stem.size() + 8 ||
+          name.size() != stem.size() + 16)
+        continue;
+      const Descriptor draft(open_file(entry.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW));
+      struct stat facts = {};
+      struct flock lock = {.l_type = F_RDLCK};
+      if (draft && ::fstat(draft.get(), &facts) == 0 && facts.st_uid == ::geteuid() &&
+          std::time(nullptr) - facts.st_mtime >= idle.count() &&
+          ::fcntl(draft.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type == F_UNLCK)
+        ::unlink(reach(entry).c_str());
+    }
+  } catch (const FileError&) {
+    // A folder may be written that cannot be listed.
+  }
 
   // For libraries that take only a path.
   fs::path path() const { return fmt::format("/proc/self/fd/{}", file_.get()); }
@@ -214,8 +239,10 @@ uint64_t map_bytes(const Contents& contents) {
   return bytes;
 }
 
-void check_room(const fs::path& file, uint64_t bytes) {
-  const uint64_t available = fs::space(reach(fs::absolute(file).parent_path())).available;
+void make_room(const fs::path& file, uint64_t bytes) {
+  const fs::path folder = reach(fs::absolute(file).parent_path());
+  Draft::remove_abandoned(file, bytes > fs::space(folder).available ? 0s : kLongestIdleDraft);
+  const uint64_t available = fs::space(folder).available;
   if (bytes <= available) return;
   throw std::runtime_error(fmt::format("it needs {:.3g} GB, and its disk has {:.3g} GB free",
                                        bytes / 1e9, available / 1e9));
@@ -482,7 +509,8 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
     check_rows(study.design.given, rows_in(snapshot));
   snapshot.at("epoch").get_to(contents.epoch);
   snapshot.at("manifest").get_to(contents.manifest);
-  check_room(options.file, map_bytes(contents));
+  const fs::path arrays = as_xdmf ? fs::path(options.file).replace_extension(".h5") : options.file;
+  make_room(arrays, map_bytes(contents));
   snapshot.at("planned_runs").get_to(contents.planned_runs);
   snapshot.at("uncounted_runs").get_to(contents.uncounted_runs);
   snapshot.at("failed").get_to(contents.failed);
@@ -509,7 +537,6 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
     contents.bookmark = snapshot.value("epoch_bookmark", "");
   }
 
-  const fs::path arrays = as_xdmf ? fs::path(options.file).replace_extension(".h5") : options.file;
   guard_against_strangers();
   calm_hdf5();
   if (as_xdmf && is_there(arrays) && !holds_xdmf_arrays(arrays)) {
@@ -541,6 +568,7 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   if (format.create == create_geotiff) set_pyramids_aside(options.file);
   if (as_xdmf) fs::remove(reach(options.file));  // it describes other arrays
   draft.move_into_place();
+  Draft::remove_abandoned(arrays, kLongestIdleDraft);
   if (as_xdmf) replace_file(fs::absolute(options.file), xdmf_text(contents, arrays.filename()));
   return {contents.epoch,
           contents.manifest.size(),
