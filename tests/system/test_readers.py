@@ -172,6 +172,12 @@ def test_a_dataset_keeps_its_epoch_when_ranks_join(
         primaries = [node for node in status["nodes"] if node.get("primaries")]
         return status["fully_replicated"] and len(primaries) == 6
 
+    def take_port(node: dict) -> socket.socket | None:
+        host, port = node["address"].rsplit(":", 1)
+        with contextlib.suppress(OSError):  # a dying process loses its lock before its sockets
+            return socket.create_server((host, int(port)))
+        return None
+
     def has_moved(node: dict) -> bool:
         return cluster.node(node["name"])["address"] != node["address"]
 
@@ -185,9 +191,8 @@ def test_a_dataset_keeps_its_epoch_when_ranks_join(
     if on_new_ports:
         assert np.array_equal(maps.depth_min.values.ravel(), values[:150].min(axis=0))
         for node in founders:
-            host, port = node["address"].rsplit(":", 1)
             with cluster.held_down(node["name"]):
-                squatter = socket.create_server((host, int(port)))
+                squatter = wait_until(partial(take_port, node), "its port to be free")
             with squatter:
                 wait_until(partial(has_moved, node), "another port")
                 cluster.wait_until_healthy()
