@@ -72,3 +72,14 @@ its nodes start another, and a stop first waits for nodes to take their locks ag
 The test of a full directory failed in 1 of 65 tries, because `quorra up` succeeded: one free block is enough to replace
 small files in turn. We suppose that a file was being replaced just as the disk was filled. The test now fills it again once
 the study has stopped.
+
+## A test that depends on those before it
+
+Workers used to take the tests in blocks, and a few were left with long ones for the last 7 of 20 minutes. Now they take one at a
+time, the long ones first (`tests/support/order.py`). That mixed the files, and four tests that read documents failed to decode them.
+VTK's legacy reader leaves its process in the "C" locale, so it mattered which worker had read a `.vtk` file. Each test now gives the
+locale back. We compared each worker's folder, environment, limits, umask and signal handlers before and after every system test, and found
+nothing else that lasts.
+
+Four tests count 4,000 or 6,000 runs, and had no bound but pytest's 300 s. They took up to 192 s on a busy machine, and up to 502 s under
+`scripts/shake`, without ever standing still. They now fail after 30 s without a counted run, and pytest gives them 900 s.
