@@ -15,4 +15,4 @@ or its folder, is refused: to copy the folder would hide the results of a user w
 **Cost.** Up to 1 MiB in each work directory for each such file. One that the runs are meant to share, such as a lock, must be listed in `links`.
 A larger file, and one that is a whole argument, is still shared if only the program knows that it writes it.
 
-**Test.** `AnInputThatAShellLineWritesIsEachRunsOwn` and the two after it, in `tests/unit/launcher/work_dirs_test.cpp`.
+**Test.** `AnInputThatAShellLineWritesIsEachRunsOwn` and the three after it, in `tests/unit/launcher/work_dirs_test.cpp`.

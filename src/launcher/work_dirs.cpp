@@ -131,23 +131,102 @@ bool is_redirected_to(const fs::path& path, const std::vector<std::string>& comm
          }) != words.end();
 }
 
-// The files that it redirects to by one name in every run, and names again, or their folders.
-std::set<fs::path> inputs_written_by(const std::vector<std::string>& command) {
-  std::set<fs::path> written, inputs;
-  fs::path folder;
-  std::string last;
-  for (const std::string& word : words_in(command)) {
+// One of the simple commands of a line for the shell.
+struct Statement {
+  fs::path folder;  // after the `cd`s before it
+  std::vector<std::string> words;
+
+  // Nothing, unless it is relative, and the same in every run.
+  std::optional<fs::path> path_of(const std::string& word) const {
     const fs::path path = (folder / word).lexically_normal();
-    const std::string before = std::exchange(last, word);
-    if (before == "cd") folder = path;
-    if (path.string().find_first_of("{$`") != word.npos || path.is_absolute()) continue;
-    if (before.ends_with('>')) written.insert(path);
-    for (const fs::path& file : written) {
-      const bool is_named = file == path || file.string().starts_with((path / "").string());
-      if (is_named && !before.ends_with('>')) inputs.insert(file);
+    const bool is_fixed = path.string().find_first_of("{$`~") == word.npos && path.is_relative();
+    return is_fixed ? std::optional(path) : std::nullopt;
+  }
+
+  // The words after that program's name, up to any redirection.
+  std::vector<std::string> arguments_of(std::string_view program) const {
+    auto first = std::ranges::find(words, program);
+    if (first == words.end()) return {};
+    const auto redirects = [](const std::string& word) { return word.ends_with('>'); };
+    return {first + 1, std::find_if(first + 1, words.end(), redirects)};
+  }
+};
+
+std::vector<Statement> statements_in(const std::vector<std::string>& command) {
+  std::vector<Statement> statements;
+  for (const std::string& line : command) {
+    std::vector<fs::path> folders(1);  // one for each subshell
+    std::string text;
+    char quote = 0;
+    for (const char letter : line + '\n') {
+      if ((letter == '"' || letter == '\'') && (!quote || quote == letter)) quote ^= letter;
+      if (quote || std::string_view(";&|()\n").find(letter) == text.npos) {
+        text += letter;
+        continue;
+      }
+      statements.push_back({folders.back(), words_in(std::exchange(text, {}))});
+      for (const std::string& to : statements.back().arguments_of("cd")) {
+        folders.back() /= to == "-" ? "$OLDPWD" : to;
+      }
+      if (letter == '(') folders.push_back(folders.back());
+      if (letter == ')' && folders.size() > 1) folders.pop_back();
+    }
+  }
+  return statements;
+}
+
+bool has_option(const std::vector<std::string>& arguments, std::string_view letters,
+                std::initializer_list<std::string_view> names) {
+  return std::ranges::any_of(arguments, [&](const std::string& word) {
+    if (word.starts_with("--")) return std::ranges::count(names, word) > 0;
+    return word.starts_with('-') && word.find_first_of(letters) != word.npos;
+  });
+}
+
+// The files in folders that it edits with `sed -i`; and those that it redirects to and then names
+// again, or whose folders it does.
+std::set<fs::path> inputs_written_by(const std::vector<Statement>& statements) {
+  std::set<fs::path> written, inputs;
+  for (const Statement& statement : statements) {
+    const std::vector<std::string> edit = statement.arguments_of("sed");
+    if (has_option(edit, "i", {"--in-place"})) {
+      const std::optional<fs::path> file = statement.path_of(edit.back());
+      if (file && file->has_parent_path()) inputs.insert(*file);
+    }
+    std::string last;
+    for (const std::string& word : statement.words) {
+      const bool is_target = std::exchange(last, word).ends_with('>');
+      const std::optional<fs::path> path = statement.path_of(word);
+      if (!path) continue;
+      for (const fs::path& file : written) {
+        const bool is_named = file == *path || file.string().starts_with((*path / "").string());
+        if (is_named && !is_target) inputs.insert(file);
+      }
+      if (is_target) written.insert(*path);
     }
   }
   return inputs;
+}
+
+// What it copies in a way that makes a link of a link.
+std::set<fs::path> copied_unfollowed_by(const std::vector<Statement>& statements) {
+  std::set<fs::path> sources;
+  for (const Statement& statement : statements) {
+    for (const std::string_view program : {"cp", "rsync"}) {
+      std::vector<std::string> words = statement.arguments_of(program);
+      const bool keeps_links = has_option(words, "rRa", {"--recursive", "--archive"}) &&
+                               !has_option(words, program == "cp" ? "LH" : "Lk",
+                                           {"--dereference", "--copy-links", "--copy-dirlinks"});
+      if (!keeps_links) continue;
+      words.pop_back();
+      std::string last;
+      for (const std::string& word : words) {
+        if (std::exchange(last, word) == "--exclude") continue;
+        if (const auto path = statement.path_of(word)) sources.insert(*path);
+      }
+    }
+  }
+  return sources;
 }
 
 // Such a file may be what a trial by hand has left, and be written anew in each run.
@@ -402,14 +481,25 @@ void WorkDirs::bring_paths_named_in(const std::vector<std::string>& command,
 
 // A copy of the folder would be no remedy, since the user may be collecting results in it.
 void WorkDirs::check_inputs_are_own(const fs::path& work_dir) const {
-  for (const fs::path& file : inputs_written_by(study_.runs.command)) {
-    const fs::path name = *file.begin();
-    if (fs::is_symlink(reach(work_dir / name)) &&
-        is_same_file(work_dir / name, study_.home / name)) {
+  const auto is_shared = [&](const fs::path& name) {
+    return is_beside_the_study_file(name) && fs::is_symlink(reach_name(work_dir / name)) &&
+           is_same_file(work_dir / name, study_.home / name);
+  };
+  const std::vector<Statement> statements = statements_in(study_.runs.command);
+  for (const fs::path& file : inputs_written_by(statements)) {
+    if (const fs::path name = *file.begin(); is_shared(name)) {
       throw UserError(fmt::format(
           "its command writes {} and then uses it, but all the runs share {}, so one could take "
           "another's.\n  List {} in runs.templates, or put {{run}} in the file's name.",
           file.string(), (study_.home / name).string(), name.string()));
+    }
+  }
+  for (const fs::path& name : copied_unfollowed_by(statements)) {
+    if (!name.has_parent_path() && is_shared(name) && fs::is_directory(reach(work_dir / name))) {
+      throw UserError(fmt::format(
+          "its command copies {0}, which is a link in the work directory, so the copy would be the "
+          "original too.\n  Write {{home}}/{0} there, or list {0} in runs.templates.",
+          name.string()));
     }
   }
 }

@@ -79,6 +79,27 @@ TEST_F(WorkDirsTest, AShellLineMayNotWriteItsInputInAFolderThatTheRunsShare) {
   }
 }
 
+TEST_F(WorkDirsTest, AShellLineMayNotTakeALinkForItsOwnCopyOfTheCase) {
+  for (const char* line :
+       {"cp -r mesh run-{run} && cd run-{run}", "true; cp -av mesh here >log", "rsync -a mesh here",
+        "sed -i 's|Q|{q}|;s/R/1/' mesh/a && ./solver", "cd mesh && sed -i.old s/Q/{q}/ a"}) {
+    study_.runs.command = {"sh", "-c", line};
+    study_.runs.templates = {};
+    EXPECT_THROW(work_dirs().prepare({0, 1}), StartRefused) << line;
+    study_.runs.templates = {"mesh"};
+    EXPECT_NO_THROW(work_dirs().prepare({0, 1})) << line;
+  }
+  study_.runs.templates = {};
+  for (const char* line :
+       {"cp -r {home}/mesh here", "cp -r mesh/ mesh/. mesh/a here", "cp -rL mesh here",
+        "cp -r out-{run} mesh 2>/dev/null; ls", "cp solver here", "sed s/Q/{q}/ mesh/a > a",
+        "sed -i s/Q/{q}/ in.txt", "ls mesh; cd mesh; cd ..; sed -i s/Q/{q}/ in.txt",
+        "(cd mesh && ls); sed -i s/Q/{q}/ in.txt; echo {q} > deck; cat deck"}) {
+    study_.runs.command = {"sh", "-c", line};
+    EXPECT_NO_THROW(work_dirs().prepare({0, 1})) << line;
+  }
+}
+
 TEST_F(WorkDirsTest, ScriptsLargeFilesAndFoldersOfTheRunsResultsStayWhereTheyAre) {
   replace_file(study_.home / "model.py", "import neighbour", 0644);
   replace_file(study_.home / "terrain", std::string(2 << 20, 'x'), 0644);

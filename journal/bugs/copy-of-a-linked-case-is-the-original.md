@@ -1,0 +1,15 @@
+# A run's copy of its case was the original
+
+**How it showed.** With `sh -c "cp -r case run-{run} && cd run-{run} && sed -i ..."`, the first run edited the user's own case, and all the
+others counted with its parameter.
+
+**Found by.** A tester who tried to break [the fix for shared inputs](runs-share-an-input-that-their-command-writes.md).
+
+**Cause.** The launcher links a folder that the command names, and `cp -r` copies a link as a link.
+
+**Fix.** A line that copies such a link with `cp` or `rsync` is refused, and so is one that has `sed -i` inside it. The message offers
+`{home}/case` and `templates`.
+
+**Cost.** A line that only reads its copy must be changed too. What a script does with a linked folder cannot be seen from the command.
+
+**Test.** `AShellLineMayNotTakeALinkForItsOwnCopyOfTheCase`, in `tests/unit/launcher/work_dirs_test.cpp`.
