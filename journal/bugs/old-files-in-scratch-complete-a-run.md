@@ -8,7 +8,9 @@ study, counted with that one's last file.
 **Cause.** A path that named the run was trusted, and [the check for old output](templates-old-output-completes-a-run.md) looked only in the work directory.
 
 **Fix.** Wherever the files are, none from before the run's script began may follow one that was written since. A series that is wholly old, or begins with old files, may be fed.
+A tester then found that the script's own copy of a trial, or its own longer try, got past that. So a series is also refused if its last files are
+all over a second older than those before them, the first aside. Files that were slowly copied in the order of their names are not.
 
-**Cost.** A script that writes only an early step again, and means the old later ones to count, needs `--own-files`.
+**Cost.** A script that writes only an early step again, and means the old later ones to count, needs `--own-files`. So may a slow copy of a few files in no order.
 
-**Test.** `test_old_files_in_a_runs_own_scratch_folder_do_not_complete_it`, in `tests/system/test_feed_mistakes.py`.
+**Test.** `test_old_files_in_a_runs_own_scratch_folder_do_not_complete_it` and the next, in `tests/system/test_feed_mistakes.py`.

@@ -1,6 +1,7 @@
 """docs/guide/feed.md: solvers that only write files."""
 
 import itertools
+import contextlib
 import os
 import signal
 import subprocess
@@ -155,6 +156,45 @@ def test_a_virtual_dataset_is_whole_only_with_its_sources(tmp_path: Path) -> Non
     assert steps_now(series, "H") == [1]
     with pytest.raises(quorra.BadInput, match="part-2-1.h5, which is missing"):
         steps_now(series, "H", ended=True)
+
+
+@pytest.mark.parametrize(
+    "fault", ["", "empty", "short", "short of all", "short of many", "missing"]
+)
+def test_a_virtual_dataset_with_a_gap_is_refused(tmp_path: Path, fault: str) -> None:
+    grows = fault in ("", "short of many")
+    layout = h5py.VirtualLayout((3, 20), "f8", maxshape=(None, 20) if grows else None)
+    for rank, cells in enumerate([slice(10), slice(10, 20)]):
+        with h5py.File(part := tmp_path / f"part-{rank}.h5", "w") as file:
+            values = np.full((2 if rank and "short" in fault else 3, 10), 5.0)
+            file.create_dataset("H", data=values, maxshape=(None, 10))
+        source = h5py.VirtualSource(part.name, "H", (3, 10), maxshape=(None, 10))
+        steps = slice(h5py.h5s.UNLIMITED if grows else 3)
+        layout[steps, cells] = source if fault == "short of all" else source[steps, :]
+    with h5py.File(tmp_path / "out.h5", "w", userblock_size=1024) as file:
+        file.create_virtual_dataset("H", layout)
+    if fault == "empty":
+        part.write_bytes(b"")
+    if fault == "missing":
+        part.unlink()
+    series = Series(f"{tmp_path}/out.h5", delete=False, ids="", since=0, arrays=["H"])
+    refusal: Any = pytest.raises((OSError, quorra.BadInput))
+    with refusal if fault else contextlib.nullcontext():
+        assert steps_now(series, "H", ended=True) == [5] * 3
+
+
+@pytest.mark.parametrize("linked", [[0], [0, 1], [1]])
+def test_only_a_first_step_or_a_constant_may_be_an_input(tmp_path: Path, linked: list[int]) -> None:
+    with h5py.File(start := tmp_path / "start.h5", "w") as file:
+        file["H"] = np.full(20, 5.0)
+    for step in range(2):
+        with h5py.File(tmp_path / f"out-{step}.h5", "w") as file:
+            file["H"] = h5py.ExternalLink(start.name, "H") if step in linked else np.full(20, 5.0)
+    since = start.stat().st_ctime + 1.5
+    series = Series(f"{tmp_path}/out-*.h5", delete=False, ids="", since=since, arrays=["H"])
+    refusal: Any = pytest.raises(quorra.BadInput)
+    with contextlib.nullcontext() if 0 in linked else refusal:
+        assert steps_now(series, "H", ended=True) == [5, 5]
 
 
 def test_files_are_in_the_order_of_a_fortran_time_or_else_refused(tmp_path: Path) -> None:

@@ -846,6 +846,21 @@ def test_old_files_in_a_runs_own_scratch_folder_do_not_complete_it(
     assert sorted(counted_runs(cluster)) == [0, 2]
 
 
+def test_a_longer_try_of_the_runs_own_script_does_not_complete_it(
+    make_cluster: MakeCluster,
+) -> None:
+    """The files' ages are in seconds. Those of run 2 were copied together, and out of order."""
+    cluster = make_cluster(KEPT).up()
+    for run, ages in enumerate([(2, 1, 9), (20, 1, 9), (3, 1, 2), (3, 2, 1)]):
+        for step, age in enumerate(ages):
+            write_mesh(file := folder_of(cluster, run) / f"out-{step}.vtu", TRUE[step])
+            os.utime(file, (1e9 - age,) * 2)
+        feed(cluster, run, "--field=depth=out-*.vtu:H")
+    assert counted_runs(cluster) == [2, 3]
+    feed(cluster, 0, "--field=depth=out-*.vtu:H", "--own-files")
+    assert_control(cluster, 0, TRUE)
+
+
 def test_a_shared_path_is_refused_once_the_concurrency_has_been_raised(
     make_cluster: MakeCluster, tmp_path: Path
 ) -> None:

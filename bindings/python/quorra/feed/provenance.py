@@ -158,6 +158,13 @@ class Provenance(Sharing):
                 "folder first. If it is this run's all the same, give --own-files."
             )
 
+    def doubt_order(self, file: Path, earlier: Path) -> None:
+        raise BadInput(
+            f"{file} is older than {earlier}, which comes before it, so it may be left from a "
+            "trial, or from a try that went further.\n  Let the script remove such files before it "
+            "starts the solver. If it is this run's all the same, give --own-files."
+        )
+
     @functools.cached_property
     def _script_began(self) -> float:
         """By the disk's clock."""

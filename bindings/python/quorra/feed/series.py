@@ -9,6 +9,7 @@ from __future__ import annotations
 import collections
 import contextlib
 import glob
+import itertools
 import os
 import stat
 from pathlib import Path
@@ -153,12 +154,25 @@ class Series:
             for file in self._sent_from[path] - {path} or {path}:
                 self._sharing.check_is_new(file)
         newest, wanted = None, set(taken)
+        behind = [files - {path} for path, files in self._sent_from.items()]
+        is_linked = self.pattern.lower().endswith(HDF5_SUFFIXES + NETCDF_SUFFIXES)
+        constant = set().union(*behind) if is_linked and all(behind) else set()
         for path, written in self._done.items():
             if newest and path in wanted:
-                for file in self._sent_from[path]:
+                for file in self._sent_from[path] - (constant if len(constant) == 1 else set()):
                     self._sharing.check_follows(file, newest)
             if not newest or written > self._done[newest]:
                 newest = path
+        self._check_end_is_not_older(wanted)
+
+    def _check_end_is_not_older(self, wanted: set[Path]) -> None:
+        """Than all before it, but for an initial state. A copy in the names' order is never so."""
+        paths, times = list(self._done), list(self._done.values())
+        earliest: list[int] = [*times[:1], *itertools.accumulate(times[1:], min)]
+        latest: list[int] = [*itertools.accumulate(reversed(times), max)][::-1]
+        for at in range(1, len(paths)):
+            if latest[at] < earliest[at - 1] - _COPYING_NS and not wanted.isdisjoint(paths[at:]):
+                self._sharing.doubt_order(paths[at], paths[at - 1])
 
     def files_but(self, sent: Collection[Path]) -> set[Path]:
         """The real paths of its other files, and of those with their values."""
@@ -292,8 +306,10 @@ class Series:
             for file in sorted(own):
                 if not file.exists():
                     raise BadInput(f"{path} has its values in {file}, which is missing.")
-                is_input = file in its_next or file in self._stamps or not (following or self._done)
-                if self._is_older_than_solver(file) and not is_input:
+            # An initial state or a constant is wholly old, unlike a step that one rank has missed.
+            old = set(filter(self._is_older_than_solver, own))
+            for file in sorted(old):
+                if old != own or not (file in its_next or file in self._stamps or not self._done):
                     raise BadInput(f"{file} is from before the solver began. Remove it.")
         elif own & its_next or not its_next:
             return None

@@ -122,6 +122,9 @@ class Sharing:
     def check_follows(self, file: Path, earlier: Path) -> None:
         """Raises BadInput if it is left from a longer run than the one that wrote `earlier`."""
 
+    def doubt_order(self, file: Path, earlier: Path) -> None:
+        """It and all after it are older than `earlier`. Raises BadInput, if that may matter."""
+
     def unspelt(self, path: Path) -> Path:
         """Without the names that the command spells out, which are the same for every run."""
         names = list(path.parts)
