@@ -62,18 +62,12 @@ class Run {
   void send(const std::string& field, int64_t step, const float* values, size_t count) {
     check(quorra_send_f32(run_.get(), field.c_str(), step, values, count));
   }
-  // The same, for a vector, an array, a span or a strided view, from its begin() to its end().
-  // Nothing says how one without those lies in memory, so pass its data() and size() yourself.
+  // The same, for a vector, an array, a span or a strided view, from its begin() to its end(); or
+  // for one of Eigen's, in its storage order. Nothing says how any other lies in memory, so pass
+  // its data() and size() yourself.
   template <class Values>
   void send(const std::string& field, int64_t step, const Values& values) {
-    size_t count = 0;
-    bool is_packed = true;
-    for (const auto& value : values) is_packed &= &value == values.data() + count++;
-    if (is_packed) return send(field, step, values.data(), count);
-    std::vector<typename std::decay<decltype(*values.data())>::type> packed;
-    packed.reserve(count);
-    for (const auto& value : values) packed.push_back(value);
-    send(field, step, packed.data(), count);
+    send_elements(field, step, values, 0);
   }
 
   // Collective. Returns once the run counts, with the epoch from which it does.
@@ -131,6 +125,34 @@ class Run {
   }
 
  private:
+  template <class Values>
+  using Packed = std::vector<typename std::decay<decltype(*std::declval<Values&>().data())>::type>;
+
+  template <class Values>
+  auto send_elements(const std::string& field, int64_t step, const Values& values, int)
+      -> decltype(void(values.outerStride())) {
+    const int64_t lines = values.outerSize(), length = values.innerSize();
+    if (values.innerStride() == 1 && (lines == 1 || values.outerStride() == length))
+      return send(field, step, values.data(), static_cast<size_t>(lines * length));
+    Packed<Values> packed;
+    for (int64_t line = 0; line < lines; ++line) {
+      for (int64_t at = 0; at < length; ++at)
+        packed.push_back(values.data()[line * values.outerStride() + at * values.innerStride()]);
+    }
+    send(field, step, packed.data(), packed.size());
+  }
+
+  template <class Values>
+  void send_elements(const std::string& field, int64_t step, const Values& values, long) {
+    size_t count = 0;
+    bool is_packed = true;
+    for (const auto& value : values) is_packed &= &value == values.data() + count++;
+    if (is_packed) return send(field, step, values.data(), count);
+    Packed<Values> packed;
+    for (const auto& value : values) packed.push_back(value);
+    send(field, step, packed.data(), count);
+  }
+
   static void check(quorra_status status) {
     if (status != QUORRA_OK) throw Error(status, quorra_error());
   }

@@ -6,9 +6,8 @@
 
 **Cause.** The template took anything with `data()` and `size()` for an array of neighbours.
 
-**Fix.** It goes from `begin()` to `end()`, and packs a copy unless the elements lie side by side.
+**Fix.** It follows Eigen's strides, or else goes from `begin()` to `end()`. It packs a copy unless the elements lie side by side.
 
-**Cost.** A type without those, such as a whole Eigen matrix, no longer compiles: pass its `data()` and `size()`. Each call compares one
-address for each value.
+**Cost.** A type with neither no longer compiles: pass its `data()` and `size()`. Each call may compare one address for each value.
 
 **Test.** `test_a_strided_view_is_sent_as_its_elements`, in `tests/system/test_cpp_arrays.py`.

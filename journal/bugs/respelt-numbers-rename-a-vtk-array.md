@@ -7,7 +7,7 @@
 
 **Cause.** The feed respells Fortran's numbers all through the text, in names too.
 
-**Fix.** Tags, and a legacy file's lines that declare arrays, are put back as they were.
+**Fix.** The names in tags, and a legacy file's lines that declare arrays, are put back as they were.
 
 **Cost.** Two more passes over a file that needs respelling.
 

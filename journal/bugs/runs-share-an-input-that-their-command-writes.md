@@ -12,7 +12,8 @@ So did `tee`, `cp`, or a program that prepares the input.
 to 1 MiB, but for programs and scripts, which find their neighbours through the link. A line that redirects into a linked folder, and then names that file
 or its folder, is refused: to copy the folder would hide the results of a user who collects them there.
 
-**Cost.** Up to 1 MiB in each work directory for each such file. One that the runs are meant to share, such as a lock, must be listed in `links`.
+**Cost.** Up to 1 MiB in each work directory for each such file. One that the runs are meant to share, unless `flock` is given it, must be listed in `links`.
+So must one whose reader follows the link to find its neighbours.
 A larger file, and one that is a whole argument, is still shared if only the program knows that it writes it.
 
 **Test.** `AnInputThatAShellLineWritesIsEachRunsOwn` and the three after it, in `tests/unit/launcher/work_dirs_test.cpp`.

@@ -193,16 +193,21 @@ std::set<fs::path> inputs_written_by(const std::vector<Statement>& statements) {
       const std::optional<fs::path> file = statement.path_of(edit.back());
       if (file && file->has_parent_path()) inputs.insert(*file);
     }
+    const bool collects =
+        !statement.arguments_of("cp").empty() || !statement.arguments_of("mv").empty();
     std::string last;
     for (const std::string& word : statement.words) {
-      const bool is_target = std::exchange(last, word).ends_with('>');
+      const std::string before = std::exchange(last, word);
+      const bool is_target = before.ends_with('>');
       const std::optional<fs::path> path = statement.path_of(word);
       if (!path) continue;
       for (const fs::path& file : written) {
-        const bool is_named = file == *path || file.string().starts_with((*path / "").string());
+        const bool is_its_folder = file.string().starts_with((*path / "").string());
+        const bool is_named =
+            file == *path || (is_its_folder && !(collects && &word == &statement.words.back()));
         if (is_named && !is_target) inputs.insert(file);
       }
-      if (is_target) written.insert(*path);
+      if (is_target && !before.starts_with("2>")) written.insert(*path);
     }
   }
   return inputs;
@@ -227,6 +232,17 @@ std::set<fs::path> copied_unfollowed_by(const std::vector<Statement>& statements
     }
   }
   return sources;
+}
+
+// Whether `flock` is given it, so that the runs may take turns.
+bool is_lock(const fs::path& name, const std::vector<std::string>& command) {
+  return std::ranges::any_of(statements_in(command), [&](const Statement& statement) {
+    for (const std::string& word : statement.arguments_of("flock")) {
+      if (word.find_first_not_of("0123456789.") != word.npos && !word.starts_with('-'))
+        return statement.path_of(word) == name;
+    }
+    return false;
+  });
 }
 
 // Such a file may be what a trial by hand has left, and be written anew in each run.
@@ -470,7 +486,7 @@ void WorkDirs::bring_paths_named_in(const std::vector<std::string>& command,
     if (replaced.contains(path) || is_fed(word, study_.runs.command)) continue;
     if (!is_beside_the_study_file(path) || present(work_dir / name)) continue;
     const fs::path original = study_.home / name;
-    if (fs::is_regular_file(reach(original)) &&
+    if (fs::is_regular_file(reach(original)) && !is_lock(name, command) &&
         (is_redirected_to(name, command) || is_small_input(original))) {
       copy_unfilled(original, work_dir / name);
     } else {

@@ -855,6 +855,11 @@ def test_no_array_takes_anothers_name_as_numbers_are_respelt(
         assert_reads(f"{file}:{name}", TRUE[:1])
 
 
+def test_the_numbers_in_a_tag_are_respelt_too() -> None:
+    tag = b'<ImageData Name="0.1D+03 m" Origin="0.1%s+03 0 0">'
+    assert with_plain_numbers(tag % b"D") == tag % b"E"
+
+
 @pytest.mark.parametrize("ending", [b"AInf", b"+Inf", b"/Inf"])
 def test_base64_that_ends_like_an_infinity_is_not_respelt(ending: bytes) -> None:
     text = b'<DataArray format="binary">AAAA%s</DataArray>' % ending

@@ -92,8 +92,10 @@ TEST_F(WorkDirsTest, AShellLineMayNotTakeALinkForItsOwnCopyOfTheCase) {
   study_.runs.templates = {};
   for (const char* line :
        {"cp -r {home}/mesh here", "cp -r mesh/ mesh/. mesh/a here", "cp -rL mesh here",
-        "cp -r out-{run} mesh 2>/dev/null; ls", "cp solver here", "sed s/Q/{q}/ mesh/a > a",
-        "sed -i s/Q/{q}/ in.txt", "ls mesh; cd mesh; cd ..; sed -i s/Q/{q}/ in.txt",
+        "cp -r out-{run} mesh 2>/dev/null; ls", "cp solver here", "cd mesh && ls 2>&1 || exit 1",
+        "./solver 2> mesh/errors && ./solver mesh", "./solver >> mesh/log && cp out-{run} mesh/",
+        "sed s/Q/{q}/ mesh/a > a", "sed -i s/Q/{q}/ in.txt",
+        "ls mesh; cd mesh; cd ..; sed -i s/Q/{q}/ in.txt",
         "(cd mesh && ls); sed -i s/Q/{q}/ in.txt; echo {q} > deck; cat deck"}) {
     study_.runs.command = {"sh", "-c", line};
     EXPECT_NO_THROW(work_dirs().prepare({0, 1})) << line;
@@ -101,12 +103,14 @@ TEST_F(WorkDirsTest, AShellLineMayNotTakeALinkForItsOwnCopyOfTheCase) {
 }
 
 TEST_F(WorkDirsTest, ScriptsLargeFilesAndFoldersOfTheRunsResultsStayWhereTheyAre) {
+  replace_file(study_.home / "gpu", "", 0644);
   replace_file(study_.home / "model.py", "import neighbour", 0644);
   replace_file(study_.home / "terrain", std::string(2 << 20, 'x'), 0644);
-  study_.runs.command = {
-      "sh", "-c", "ls mesh; python3 model.py terrain 2> mesh/log > mesh/{run} && cat mesh/{run}"};
+  study_.runs.command = {"sh", "-c",
+                         "ls mesh; flock -w 9 gpu python3 model.py terrain 2> mesh/log > "
+                         "mesh/{run} && cat mesh/{run}"};
   const JobSpec spec = work_dirs().prepare({0, 1});
-  for (const char* name : {"model.py", "terrain", "mesh"})
+  for (const char* name : {"model.py", "terrain", "mesh", "gpu"})
     EXPECT_TRUE(is_symlink(spec.work_dir / name)) << name;
 }
 

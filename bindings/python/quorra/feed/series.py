@@ -13,7 +13,7 @@ import itertools
 import os
 import stat
 from pathlib import Path
-from typing import Collection, Iterator
+from typing import Any, Collection, Iterator
 from xml.etree import ElementTree
 
 from quorra.errors import BadInput
@@ -168,8 +168,8 @@ class Series:
     def _check_end_is_not_older(self, wanted: set[Path]) -> None:
         """Than all before it, but for an initial state. A copy in the names' order is never so."""
         paths, times = list(self._done), list(self._done.values())
-        earliest: list[int] = [*times[:1], *itertools.accumulate(times[1:], min)]
-        latest: list[int] = [*itertools.accumulate(reversed(times), max)][::-1]
+        earliest: list[Any] = [*times[:1], *itertools.accumulate(times[1:], min)]
+        latest: list[Any] = [*itertools.accumulate(reversed(times), max)][::-1]
         for at in range(1, len(paths)):
             if latest[at] < earliest[at - 1] - _COPYING_NS and not wanted.isdisjoint(paths[at:]):
                 self._sharing.doubt_order(paths[at], paths[at - 1])

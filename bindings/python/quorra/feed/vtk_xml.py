@@ -23,8 +23,8 @@ _FORTRAN_EXPONENT = re.compile(rb"(\.\d+)(?:[dD]|(?=[-+][1-3]\d\d[-\s<]))(?=[-+]
 _INFINITY = re.compile(
     rb"(?:\+(?<=[\s>]\+)Inf|Inf(?:(?<=[\s>]Inf)|(?<=[\s>\dfyN]-Inf)))(?:inity)?(?=[-\s<])"
 )
-# Where arrays are named: in a tag, or in a legacy file on the line that gives their type.
-_NAMES_IN_XML = re.compile(rb"<[^>]*>")
+# Where arrays are named: in an attribute, or in a legacy file on the line that gives their type.
+_NAMES_IN_XML = re.compile(rb"""\b(?:Name|Source)\s*=\s*(?:"[^"]*"|'[^']*')""")
 _NAMES_IN_LEGACY = re.compile(
     rb"(?im)^.*[ \t](?:float|double|bit|string|vtk\w+|\w*(?:char|short|int|long))\b"
 )
