@@ -590,7 +590,13 @@ def test_rasters_of_any_size_keep_the_order_of_a_mesh_that_is_read_from_a_file(
         assert_control(cluster, run, TRUE)
 
 
-def test_an_edit_of_the_mesh_does_not_turn_later_rasters_over(make_cluster: MakeCluster) -> None:
+NO_NOTE = pytest.mark.xfail(strict=True, reason="only the feed's own directory has the note")
+
+
+@pytest.mark.parametrize("has_note", [True, pytest.param(False, marks=NO_NOTE)])
+def test_an_edit_of_the_mesh_does_not_turn_later_rasters_over(
+    make_cluster: MakeCluster, has_note: bool
+) -> None:
     cluster = make_cluster(KEPT | {"mesh": {"file": "mesh.vtu"}})
     for run, rows in enumerate([-1, 1, -1]):
         cells = np.arange(20).reshape(4, 5)[::rows].ravel()
@@ -600,7 +606,21 @@ def test_an_edit_of_the_mesh_does_not_turn_later_rasters_over(make_cluster: Make
             file["depth"] = TRUE.reshape(3, 4, 5)
         feed(cluster, run, "--field=depth=out.h5", "--any-mesh")
         assert_right_or_refused(cluster, run, TRUE)
+        for note in () if has_note else cluster.dir.glob("locks/directions-*"):
+            note.unlink()  # as if the next run were on a host that has just joined
     assert counted_runs(cluster) == [0, 2]
+
+
+@pytest.mark.xfail(strict=True, reason="the command does not show that the script writes it")
+def test_a_script_may_write_an_input_that_is_one_of_its_arguments(
+    make_cluster: MakeCluster,
+) -> None:
+    runs = {"count": 1, "max_attempts": 1, "command": ["sh", "job.sh", "input.dat", "{run}"]}
+    cluster = make_cluster(KEPT | {"runs": runs})
+    (cluster.home / "job.sh").write_text('echo "$2" > "$1"')
+    (cluster.home / "input.dat").write_text("from a trial")
+    cluster.run(check=False)
+    assert (cluster.home / "input.dat").read_text() == "from a trial"
 
 
 # Both runs write, `last` after the other. Its solver goes on until the other's feed has ended.
