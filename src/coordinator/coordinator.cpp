@@ -37,6 +37,10 @@ class CoordinatorNode : public Coordinator {
     if (leader_) leader_->pin(epoch, lifetime);
   }
 
+  void note_unreadable(const std::vector<Address>& holders, Time since) override {
+    if (leader_) leader_->note_unreadable(holders, since);
+  }
+
   std::optional<protocol::Head> published_head(uint64_t index) const override {
     return leader_ ? leader_->published_head(index) : std::nullopt;
   }
@@ -112,11 +116,8 @@ class CoordinatorNode : public Coordinator {
     note_what_is_published();
     witness_.every_second();
     // Another host may have a disk of its own. If not, the leader must stay, to show the maps.
-    const auto is_elsewhere = [this](const protocol::NodeCard& card) {
-      return card.host != config_.card.host;
-    };
     if (!leader_ || witness_.problem().empty() || loop_.now() < may_make_way_at_ ||
-        std::ranges::none_of(election_.coordinators(), is_elsewhere)) {
+        !election_.has_standby_elsewhere()) {
       return;
     }
     spdlog::warn("no longer leading: the high-water mark cannot be raised here");

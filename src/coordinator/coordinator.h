@@ -123,6 +123,10 @@ class Coordinator {
   // time. Pins are bounded in the disk that they hold: those that end soonest are
   // dropped first, and reads of their epochs then fail with Answer::kGone.
   virtual void pin(Epoch epoch, Duration lifetime) = 0;
+  // A read has failed at all these holders of a shard, of which this process's readers have heard
+  // nothing since then. If that goes on although one is up, the leader makes way for another
+  // host's.
+  virtual void note_unreadable(const std::vector<Address>& holders, Time since) = 0;
   // The head of the published ledger as it was at that index. Nothing if it is not yet that long,
   // or if another coordinator leads.
   virtual std::optional<protocol::Head> published_head(uint64_t index) const = 0;

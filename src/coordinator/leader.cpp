@@ -309,6 +309,21 @@ void Leader::yield_if_without_quorum() {
   }
 }
 
+// Ranks dial the leader, but it dials them to read, so either may work without the other.
+void Leader::note_unreadable(const std::vector<Address>& holders, Time since) {
+  const std::vector<RankName> up = ranks_that(sessions_.views(), [&](const RankView& rank) {
+    return rank.channel_id != 0 && sessions_.heard_lately(rank) &&
+           std::ranges::count(holders, rank.hello.card.address) > 0;
+  });
+  if (up.empty()) return;
+  unreadable_ = up;
+  Grievance& grievance = election_.unreadable_ranks();
+  grievance.note(context_.now(), since);
+  if (!grievance.is_due(context_.now()) || !election_.has_standby_elsewhere()) return;
+  grievance.acted_on(context_.now());
+  resign(fmt::format("it cannot call {}, to read maps", fmt::join(up, ", ")), study::kAbstention);
+}
+
 std::vector<protocol::NodeCard> Leader::awaited_disks() const {
   const auto is_awaited = [this](const RankView& rank) {
     if (takeover_.complete())
@@ -425,6 +440,12 @@ std::string Leader::missing_link() const {
         "solvers to reach {}, before more runs are acknowledged. The other servers can. Mend the "
         "route or firewall between the solvers' machines and there, or drain that host",
         describe_ranks(ledger, ranks));
+  }
+  if (election_.unreadable_ranks().has_lasted(context_.now())) {
+    return fmt::format(
+        "{} to reach {}, before maps can be shown. They are all running. Mend the route or "
+        "firewall between them, or add a coordinator on a host that can call the ranks",
+        context_.config.card.name, describe_ranks(ledger, unreadable_));
   }
   if (!epochs_.proposal_is_stuck() && !epochs_.held_up()) return {};
   const auto is_heard = [&](const RankName& name) {

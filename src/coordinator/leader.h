@@ -29,6 +29,7 @@ class Leader {
 
   void submit(std::vector<protocol::Operation> operations, Coordinator::Reader reader);
   void pin(Epoch epoch, Duration lifetime) { readers_.pin(epoch, lifetime); }
+  void note_unreadable(const std::vector<Address>& holders, Time since);
   void describe(Health& health) const;
   uint64_t published_index() const { return context_.published().index(); }
   std::optional<protocol::Head> published_head(uint64_t index) const;
@@ -79,7 +80,8 @@ class Leader {
   Time last_tick_;
   Time last_in_company_;
   Time last_with_quorum_ = context_.now();
-  uint64_t head_with_quorum_ = 0;  // the ledger's length then
+  uint64_t head_with_quorum_ = 0;     // the ledger's length then
+  std::vector<RankName> unreadable_;  // those of the last note_unreadable() that were up
   Deferred step_;
   Ticker ticker_;
 };

@@ -208,6 +208,14 @@ static_assert(kConfirmationTimeout + kRankSilence + kGatherTimeout <= kAnswerTim
 static_assert(kRankSilence < kGatherElsewhereAfter && kGatherElsewhereAfter < kGatherHungAfter,
               "A rank that still speaks deserves more time than one that does not.");
 
+// Trouble that only clients of the API notice changes the leader once it has lasted this long. It
+// shows only when a request fails, so it is taken to go on through gaps that are much longer.
+constexpr Duration kGrievanceToDepose = 5s;
+constexpr Duration kGrievanceForgotten = 15s;
+
+static_assert(kRecentReport < kGrievanceToDepose && kGrievanceToDepose < kGatherTimeout,
+              "A rank that dies must not cost the leader its post, but one failed map should.");
+
 // A solver that has waited this long for the study says so on its standard error.
 constexpr Duration kMentionOutageAfter = 15s;
 

@@ -29,3 +29,7 @@ def test_a_leader_whose_host_drops_full_packets_makes_way(tmp_path):
 
 def test_a_leader_that_hears_half_the_voters_makes_way(tmp_path):
     assert_promises_hold(tmp_path, "2,2,2", "", "link_cut_and_leader_lost")
+
+
+def test_a_leader_that_cannot_call_the_ranks_makes_way(tmp_path):
+    assert_promises_hold(tmp_path, "1,1,1", "", "leader_cannot_call")

@@ -32,6 +32,7 @@ class EagerCoordinator final : public coordinator::Coordinator {
     read(std::move(reader));
   }
   void pin(Epoch, Duration) override {}
+  void note_unreadable(const std::vector<Address>&, Time) override {}
   std::optional<protocol::Head> published_head(uint64_t index) const override {
     return index <= ledger_.head().index ? std::optional(ledger_.head_at(index)) : std::nullopt;
   }

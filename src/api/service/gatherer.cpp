@@ -31,8 +31,11 @@ void take_all(const Gatherer::Job& job, size_t part, const wire::Answer& answer,
 
 }  // namespace
 
-Gatherer::Gatherer(Loop& loop, Network& network, Task refresh)
-    : loop_(loop), network_(network), refresh_(std::move(refresh)) {}
+Gatherer::Gatherer(Loop& loop, Network& network, Task refresh, OnUnreadable on_unreadable)
+    : loop_(loop),
+      network_(network),
+      refresh_(std::move(refresh)),
+      on_unreadable_(std::move(on_unreadable)) {}
 
 void Gatherer::learn(std::shared_ptr<const Placement> placement) {
   if (placement_ && placement->version <= placement_->version) return;
@@ -61,6 +64,7 @@ void Gatherer::learn(std::shared_ptr<const Placement> placement) {
     if (!holding_.contains(address) && peers_.contains(address))
       lose(address, "it no longer holds any shard");
   }
+  std::erase_if(lost_since_, [this](const auto& lost) { return !holding_.contains(lost.first); });
 }
 
 void Gatherer::start(Job job) {
@@ -115,6 +119,7 @@ Gatherer::Peer& Gatherer::peer_at(const Address& address) {
   if (peer.channel) return peer;
   const auto on_message = [this, address](wire::Message& message, Buffer payload) {
     silent_.erase(address);
+    lost_since_.erase(address);
     if (const auto* answer = std::get_if<wire::Answer>(&message))
       receive(address, *answer, payload);
   };
@@ -182,6 +187,7 @@ void Gatherer::retry(uint64_t job, size_t part, bool gone, const std::string& re
     return running.windows[tries.order[tries.count]].queued.push_back(part);
   }
 
+  failed_shards_.insert(shard);
   // A shard that has moved meanwhile may be back with a rank that this round has missed.
   if (tries.gone == tries.holders && tries.placement_version == placement_->version &&
       tries.overdue.empty()) {
@@ -232,6 +238,7 @@ void Gatherer::pass_over_stuck_reads(const Address& address) {
 void Gatherer::lose(const Address& address, const std::string& reason) {
   const auto lost = peers_.extract(address);
   silent_.erase(address);
+  if (holding_.contains(address)) lost_since_.try_emplace(address, loop_.now());
   const wire::Answer failure{.status = Status::kUnavailable, .reason = reason};
   std::vector<uint64_t> jobs;
   for (const auto& [job, running] : jobs_) jobs.push_back(job);
@@ -249,6 +256,17 @@ void Gatherer::lose(const Address& address, const std::string& reason) {
 void Gatherer::end(uint64_t job, std::optional<http::Error> error) {
   loop_.after({}, [done = std::move(jobs_.at(job).job.done), error] { done(error); });
   jobs_.erase(job);
+}
+
+void Gatherer::report_unreadable_shards() {
+  for (const ShardId shard : std::exchange(failed_shards_, {})) {
+    const std::vector<Address>& holders = placement_->holders[shard];
+    const auto is_lost = [this](const Address& rank) { return lost_since_.contains(rank); };
+    if (!on_unreadable_ || !std::ranges::all_of(holders, is_lost)) continue;
+    Time since;
+    for (const Address& rank : holders) since = std::max(since, lost_since_.at(rank));
+    on_unreadable_(holders, since);
+  }
 }
 
 void Gatherer::tick() {
@@ -272,6 +290,7 @@ void Gatherer::tick() {
     for (const size_t part : std::exchange(running.resting, {})) begin_round(running, part);
     send_queued(job);
   }
+  report_unreadable_shards();
   if (std::exchange(troubled_, false)) refresh_();
 }
 

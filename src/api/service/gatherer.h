@@ -33,8 +33,11 @@ class Gatherer {
     std::function<void(std::optional<http::Error>)> done;
   };
 
+  // A round has failed, and none of the shard's holders has been heard since that time.
+  using OnUnreadable = std::function<void(const std::vector<Address>& holders, Time since)>;
+
   // `refresh` asks for a call to learn(), if the placement can be had.
-  Gatherer(Loop& loop, Network& network, Task refresh);
+  Gatherer(Loop& loop, Network& network, Task refresh, OnUnreadable on_unreadable = nullptr);
 
   // Call before the first job. Ignores a placement older than the one that it knows.
   void learn(std::shared_ptr<const Placement> placement);
@@ -89,15 +92,19 @@ class Gatherer {
   void pass_over_stuck_reads(const Address& address);
   void lose(const Address& address, const std::string& reason);
   void end(uint64_t job, std::optional<http::Error> error);
+  void report_unreadable_shards();
   void tick();
 
   Loop& loop_;
   Network& network_;
   Task refresh_;
+  OnUnreadable on_unreadable_;
   std::shared_ptr<const Placement> placement_;
   std::vector<std::vector<Address>> former_holders_;  // of each shard, the latest first
   std::set<Address> holding_;                         // any shard
   std::set<Address> silent_;                          // asked last, until they are heard again
+  std::map<Address, Time> lost_since_;  // holders whose links have failed, until they are heard
+  std::set<ShardId> failed_shards_;     // of which a round has failed since the last tick
   std::map<uint64_t, Running> jobs_;
   std::map<Address, Peer> peers_;
   uint64_t next_id_ = 1;

@@ -37,7 +37,9 @@ RouteContext::RouteContext(const StudyInfo& study_info, const Credentials& crede
       coordinator_loop_(coordinator_loop),
       coordinator_(coordinator),
       network_(loop_, credentials),
-      gatherer_(loop_, network_, [this] { refresh_placement(); }),
+      gatherer_(
+          loop_, network_, [this] { refresh_placement(); },
+          std::bind_front(&RouteContext::note_unreadable, this)),
       answer_cache_(loop_, gatherer_, kAnswerBudget, std::move(reclaim)),
       thread_([this] { loop_.run(); }) {}
 
@@ -152,6 +154,11 @@ std::shared_ptr<const Placement> RouteContext::share_placement(
   }
   loop_.after({}, [this, placement] { gatherer_.learn(placement); });
   return placement_ = placement;
+}
+
+void RouteContext::note_unreadable(const std::vector<Address>& holders, Time since) {
+  coordinator_loop_.after(
+      {}, lifetime_.guard([=, this] { coordinator_.note_unreadable(holders, since); }));
 }
 
 void RouteContext::refresh_placement() {

@@ -65,6 +65,7 @@ class RouteContext {
   void gather(const CallPtr& call, MakeQuery make, Snapshot snapshot);
   coordinator::Coordinator::Reader reader(const CallPtr& call, LedgerStep step, Task otherwise);
   void refresh_placement();
+  void note_unreadable(const std::vector<Address>& holders, Time since);
 
   Loop& coordinator_loop_;
   coordinator::Coordinator& coordinator_;

@@ -64,14 +64,16 @@ void Election::resign(Duration pause) {
   set_leadership(std::nullopt);
 }
 
+bool Election::has_standby_elsewhere() const {
+  return std::ranges::any_of(
+      coordinators_, [this](const protocol::NodeCard& card) { return card.host != card_.host; });
+}
+
 bool Election::should_make_way(Duration without_quorum) {
   if (std::exchange(made_way_at_index_, published_) != published_) times_made_way_ = 0;
-  const auto is_elsewhere = [this](const protocol::NodeCard& card) {
-    return card.host != card_.host;
-  };
   if (without_quorum <=
           study::kNoQuorumTimeout * (1 << std::min(times_made_way_, kMostDoublings)) ||
-      std::ranges::none_of(coordinators_, is_elsewhere)) {
+      !has_standby_elsewhere()) {
     return false;
   }
   ++times_made_way_;
@@ -230,6 +232,7 @@ void Election::observe(const MetaStore::Result& result) {
   if (std::exchange(holder_, holder) != holder) {
     holder_since_ = loop_.now();
     votes_.clear();
+    unreadable_ranks_.drop();
   }
   if (leadership_ && holder != leadership_) bid_.clear();
   set_leadership(holder == bid_ ? holder : std::nullopt);

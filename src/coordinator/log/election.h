@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "coordinator/coordinator.h"
+#include "coordinator/log/grievance.h"
 #include "protocol/wire/messages.h"
 
 namespace quorra::coordinator {
@@ -37,6 +38,9 @@ class Election {
   // Whether a leader that has reached no quorum for this long should let another host try. If so,
   // it must resign, and will be given longer next time unless something is published meanwhile.
   bool should_make_way(Duration without_quorum);
+  bool has_standby_elsewhere() const;
+  // That the leader cannot read from ranks that are up. It is kept here, to outlast a term.
+  Grievance& unreadable_ranks() { return unreadable_ranks_; }
 
   // A solver reaches this coordinator but not `leader`. If that goes on, this one takes its place.
   void hear_complaint(const Address& leader, uint64_t solver);
@@ -107,6 +111,7 @@ class Election {
   uint32_t times_made_way_ = 0;
   uint64_t made_way_at_index_ = 0;
   Complaints complaints_;
+  Grievance unreadable_ranks_;
   std::map<RankName, HeardVote> votes_;  // against the holder
   std::set<RankName> stranded_;
   MetaStore::Lease registered_ = 0;

@@ -95,6 +95,19 @@ def narrow_path(lab, *whom):
         host.shell("nft delete table inet narrow")
 
 
+def leader_cannot_call(lab):
+    """A stateful firewall on its host: links that are open stay, and so do calls to it."""
+    host = pick(lab, "leader")
+    rule = "oifname wire tcp flags & (syn|ack) == syn drop;"
+    chain = f"type filter hook output priority 0; {rule}"
+    host.shell(f"nft 'table inet mute {{ chain output {{ {chain} }}; }}'")
+    for other in rest(lab, host):  # so that the links for reading must be opened again
+        other.signal(SIGKILL, "rank")
+        sleep(3)
+    keeps_going(lab, f"{host} could open no link", 5)
+    host.shell("nft delete table inet mute")
+
+
 def ports_of_ranks(lab, host):
     ranks = [one for one in lab.status()["nodes"] if one["name"].startswith("rank")]
     return ",".join(one["address"].rpartition(":")[2] for one in ranks if one["host"] == host.ip)

@@ -86,6 +86,43 @@ TEST(SlowRank, LosesItsShardsAndGetsThemBackWhenAnotherRankFails) {
   study.complete_runs(30, 32);
 }
 
+// For that long, whoever leads is told each second that it cannot read from the first rank.
+int changes_of_leader_while_unreadable(SimulatedStudy& study, Duration time, Time since) {
+  int changes = 0;
+  CoordinatorMachine* last = study.leader();
+  for (const Time end = study.world.now() + time; study.world.now() < end;) {
+    if (CoordinatorMachine* leader = study.leader()) {
+      changes += std::exchange(last, leader) != leader;
+      leader->call([since, rank = study.ranks[0].node().address()](coordinator::Coordinator& it) {
+        it.note_unreadable({rank}, since);
+      });
+    }
+    study.world.run_for(1s);
+  }
+  return changes;
+}
+
+TEST(Leadership, LeadersThatCannotReadMakeWayEverLessOften) {
+  SimulatedStudy study({.coordinators = 2});
+  study.complete_runs(0, 2);
+  const Time since = study.world.now();
+  EXPECT_EQ(changes_of_leader_while_unreadable(study, 10s, since), 1);
+  changes_of_leader_while_unreadable(study, 200s, since);
+  EXPECT_THAT(study.complaint(), testing::HasSubstr("before maps can be shown"));
+  EXPECT_LE(changes_of_leader_while_unreadable(study, 100s, since), 2);
+}
+
+TEST(Leadership, LeaderStaysIfReadsFailOnlyNowAndThenOrAtARankThatIsDown) {
+  SimulatedStudy study({.coordinators = 2});
+  study.complete_runs(0, 2);
+  const Term term = study.status().term;
+  for (int hiccup = 0; hiccup < 5; ++hiccup)
+    changes_of_leader_while_unreadable(study, 4s, study.world.now());
+  study.ranks[0].node().pause();
+  changes_of_leader_while_unreadable(study, 20s, study.world.now());
+  EXPECT_EQ(study.status().term, term);
+}
+
 TEST(Leadership, SilentLeaderIsVotedOutBeforeItsLeaseEnds) {
   const std::function<void(SimulatedStudy&, Node&)> faults[] = {
       [](SimulatedStudy&, Node& leader) { leader.kill(); },

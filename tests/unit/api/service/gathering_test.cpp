@@ -93,7 +93,9 @@ struct Gathering : testing::Test {
   Node node{fabric, "service"};
   FakeRank a{fabric, "a"}, b{fabric, "b"}, c{fabric, "c"};
   std::shared_ptr<Placement> placement{new Placement{1, {{"a", "b"}, {"b", "a"}}}};
-  Gatherer gatherer{node, node, [this] { gatherer.learn(placement); }};
+  std::set<Time> unreadable_since;
+  Gatherer gatherer{node, node, [this] { gatherer.learn(placement); },
+                    [this](const auto&, Time since) { unreadable_since.insert(since); }};
   Epoch newest = 1;
   Task reclaim = [] {};
   AnswerCache answers{node, gatherer, kBudget, [this] { reclaim(); }};
@@ -200,6 +202,19 @@ TEST_F(Gathering, RequestOutlastsAFailover) {
   world.run_for(study::kGatherTimeout / 2);
   move_every_shard_to_c();
   EXPECT_THAT(outcomes_after(1s), ElementsAre("01"));
+}
+
+TEST_F(Gathering, LeaderIsBlamedOnlyIfNoHolderCanBeHeard) {
+  a.node.pause();
+  b.status = Status::kUnavailable;
+  ask();
+  EXPECT_THAT(outcomes_after(20s), ElementsAre("503"));
+  EXPECT_THAT(unreadable_since, SizeIs(0));
+
+  b.node.pause();
+  ask();
+  world.run_for(20s);
+  EXPECT_THAT(unreadable_since, SizeIs(1));
 }
 
 TEST_F(Gathering, ShardWithNoCopyGivesNoPartOfTheMap) {
