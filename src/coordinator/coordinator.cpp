@@ -41,6 +41,10 @@ class CoordinatorNode : public Coordinator {
     if (leader_) leader_->note_unreadable(holders, since);
   }
 
+  void note_unreachable(const std::string& leader_url) override {
+    election_.hear_complaint_of_client(leader_url);
+  }
+
   std::optional<protocol::Head> published_head(uint64_t index) const override {
     return leader_ ? leader_->published_head(index) : std::nullopt;
   }

@@ -127,6 +127,9 @@ class Coordinator {
   // nothing since then. If that goes on although one is up, the leader makes way for another
   // host's.
   virtual void note_unreadable(const std::vector<Address>& holders, Time since) = 0;
+  // A client of the API has been turned away here for want of the leader at that URL, which it
+  // cannot reach either. If that goes on, this coordinator takes the leader's place.
+  virtual void note_unreachable(const std::string& leader_url) = 0;
   // The head of the published ledger as it was at that index. Nothing if it is not yet that long,
   // or if another coordinator leads.
   virtual std::optional<protocol::Head> published_head(uint64_t index) const = 0;

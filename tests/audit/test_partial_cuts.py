@@ -33,3 +33,7 @@ def test_a_leader_that_hears_half_the_voters_makes_way(tmp_path):
 
 def test_a_leader_that_cannot_call_the_ranks_makes_way(tmp_path):
     assert_promises_hold(tmp_path, "1,1,1", "", "leader_cannot_call")
+
+
+def test_a_leader_that_the_launcher_cannot_reach_is_replaced(tmp_path):
+    assert_promises_hold(tmp_path, "1,1,1", "", "leaders_api_is_shut")

@@ -101,6 +101,7 @@ std::string ApiClient::call(const std::string& target, const nlohmann::json* bod
           Clock::now() - asked >= study::kAnswerTimeout) {
         deadline = Clock::now() + timeout_;
       }
+      if (error.status == 503 && !missed_leader_.empty()) complain();
       leads_ = false;
       if (out_of_time()) throw;
       if (!fresh && error.status == 0) continue;  // the leader that we knew has gone
@@ -139,17 +140,18 @@ bool ApiClient::out_of_time() const {
   return hurry_ && Clock::now() - call_began_ >= kTimeoutInAHurry && hurry_();
 }
 
-bool ApiClient::says_it_leads(curl::Transfer& transfer, const std::string& url) {
+nlohmann::json ApiClient::greet(curl::Transfer& transfer, const std::string& url,
+                                const std::string& query) {
   static const std::string kGreeting = "/v1/leader";
   const auto frozen = [](Clock::duration silence) { return silence >= kGreetingTimeout; };
-  return decoded(kGreeting, ask(transfer, url, kGreeting, nullptr, frozen))["leading"];
+  return decoded(kGreeting, ask(transfer, url, kGreeting + query, nullptr, frozen));
 }
 
 // This runs inside libcurl, through which nothing may be thrown.
 bool ApiClient::has_new_leader() try {
   return std::ranges::any_of(access_.urls(), [this](const std::string& url) {
     try {
-      return !(leads_ && url == url_) && says_it_leads(lookout_, url);
+      return !(leads_ && url == url_) && greet(lookout_, url)["leading"] == true;
     } catch (const ApiError&) {
       return false;
     }
@@ -164,17 +166,35 @@ void ApiClient::find_leader() {
   std::ranges::stable_partition(urls, [this](const std::string& url) { return url != url_; });
   std::string trouble = "no coordinator of this study is running";
   bool answered = false;
+  nlohmann::json named;
+  std::vector<std::string> silent;
   for (const std::string& url : urls) {
     try {
-      leads_ = says_it_leads(transfer_, url);
+      nlohmann::json opinion = greet(transfer_, url);
+      leads_ = opinion["leading"];
+      named = opinion["leader"];
       url_ = url;
       answered = true;
-      if (leads_) return;
+      if (leads_) break;
     } catch (const ApiError& error) {
       trouble = error.what();
+      silent.push_back(url);
     }
   }
+  const auto leader = std::ranges::find_if(silent, [&](const auto& url) { return named == url; });
+  const std::string missed = leads_ || leader == silent.end() ? "" : *leader;
+  if (std::exchange(missed_leader_, missed) != missed) turned_away_since_.reset();
   if (!answered) throw ApiError(0, trouble);
+}
+
+// Solvers and ranks call the leader on another port, and may have no trouble. A standby cannot
+// judge by its own failures either, for the fault could be its own.
+void ApiClient::complain() try {
+  if (!turned_away_since_) turned_away_since_ = Clock::now();
+  if (Clock::now() - *turned_away_since_ < study::kGrievanceToDepose) return;
+  greet(transfer_, url_, "?unreachable=" + http::percent_encoded(missed_leader_));
+} catch (const ApiError&) {
+  return;  // the call's own error says more
 }
 
 }  // namespace quorra::api

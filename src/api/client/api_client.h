@@ -4,6 +4,7 @@
 #include <chrono>
 #include <functional>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <stdexcept>
 #include <string>
 #include <vector>
@@ -65,12 +66,14 @@ class ApiClient {
   std::string call(const std::string& target, const nlohmann::json* body);
   std::string ask(curl::Transfer& transfer, const std::string& url, const std::string& target,
                   const nlohmann::json* body, const curl::Transfer::GiveUp& give_up);
-  bool says_it_leads(curl::Transfer& transfer, const std::string& url);
+  nlohmann::json greet(curl::Transfer& transfer, const std::string& url,
+                       const std::string& query = "");
   // Whether a coordinator leads that did not when the present request was sent.
   bool has_new_leader();
   nlohmann::json read(const std::string& target, const std::string& body);
   bool out_of_time() const;
   void find_leader();
+  void complain();
 
   ApiAccess access_;
   std::chrono::milliseconds timeout_;
@@ -81,6 +84,8 @@ class ApiClient {
   std::string url_;
   std::string bookmark_;  // the latest
   bool leads_ = false;
+  std::string missed_leader_;  // the one that the standby at url_ names, if it does not answer
+  std::optional<Clock::time_point> turned_away_since_;  // for want of that one
 };
 
 }  // namespace quorra::api

@@ -32,7 +32,11 @@ void answer_query(RouteContext& context, const CallPtr& call) {
   context.answer_query(call, make);
 }
 
-void get_leader(RouteContext&, const CallPtr& call) {
+void get_leader(RouteContext& context, const CallPtr& call) {
+  if (const auto leader = call->text("unreachable")) {
+    if (call->request.from_guest) throw http::Error(403, "a viewer's token may only read.");
+    context.note_unreachable(*leader);
+  }
   const coordinator::Health& health = call->health;
   call->reply(Json{{"leading", health.leading},
                    {"leader", health.leader ? Json(health.leader->url) : Json()},
@@ -51,7 +55,7 @@ void get_mesh(RouteContext& context, const CallPtr& call) {
 }
 
 const std::vector<Route> kRoutes = {
-    {"GET", "/v1/leader", {}, get_leader, false},
+    {"GET", "/v1/leader", {"unreachable"}, get_leader, false},
     {"GET", "/v1/study", {}, get_study, false},
     {"GET", "/v1/mesh", {"place"}, get_mesh, false},
     {"GET", "/v1/status", {}, get_status},

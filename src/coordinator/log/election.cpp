@@ -90,7 +90,12 @@ void Election::hear_complaint(const Address& leader, uint64_t solver) {
   complaints_.from_several |= solver != complaints_.first_solver;
 }
 
+void Election::hear_complaint_of_client(const std::string& leader_url) {
+  if (!leadership_ && leader_ && leader_->url == leader_url) unreachable_leader_.note(loop_.now());
+}
+
 bool Election::leader_is_cut_off() const {
+  if (unreachable_leader_.is_due(loop_.now())) return true;
   return leader_->address == complaints_.about &&
          loop_.now() - complaints_.last < study::kComplaintsForgotten &&
          complaints_.last - complaints_.first >= (complaints_.from_several
@@ -233,6 +238,8 @@ void Election::observe(const MetaStore::Result& result) {
     holder_since_ = loop_.now();
     votes_.clear();
     unreadable_ranks_.drop();
+    if (unreachable_leader_.is_due(loop_.now())) unreachable_leader_.acted_on(loop_.now());
+    unreachable_leader_.drop();
   }
   if (leadership_ && holder != leadership_) bid_.clear();
   set_leadership(holder == bid_ ? holder : std::nullopt);

@@ -22,9 +22,9 @@ inline const std::string kPublished = "cluster/published";
 }  // namespace keys
 
 // Picks the leader by a key in etcd, and keeps the list of coordinators. A standby bids for the key
-// when its lease ends, when most voters hear no leader, or when solvers keep complaining. The
-// winner may only try to lead: answers stay correct even if two coordinators believe that they have
-// won.
+// when its lease ends, when most voters hear no leader, or when solvers or clients keep
+// complaining. The winner may only try to lead: answers stay correct even if two coordinators
+// believe that they have won.
 class Election {
  public:
   // `changed` is called whenever leadership() may have changed.
@@ -44,6 +44,8 @@ class Election {
 
   // A solver reaches this coordinator but not `leader`. If that goes on, this one takes its place.
   void hear_complaint(const Address& leader, uint64_t solver);
+  // Likewise a client of the API, such as the launcher.
+  void hear_complaint_of_client(const std::string& leader_url);
   void hear_vote(const wire::WhoLeads::Vote& vote);
   // Someone is looking for the leader, so read soon who that is.
   void hurry() { sought_ = true; }
@@ -112,6 +114,7 @@ class Election {
   uint64_t made_way_at_index_ = 0;
   Complaints complaints_;
   Grievance unreadable_ranks_;
+  Grievance unreachable_leader_;
   std::map<RankName, HeardVote> votes_;  // against the holder
   std::set<RankName> stranded_;
   MetaStore::Lease registered_ = 0;

@@ -39,14 +39,6 @@ std::string_view advice(int status) {
   return status == 503 ? "Retry-After: 1\r\n" : "";
 }
 
-std::string percent_encoded(std::string_view path) {
-  std::string encoded;
-  for (const unsigned char c : path) {
-    encoded += std::isalnum(c) || c == '/' ? std::string(1, c) : fmt::format("%{:02x}", c);
-  }
-  return encoded;
-}
-
 }  // namespace
 
 Connection::Connection(Owner& owner, uint64_t id, std::unique_ptr<Socket> socket)

@@ -41,6 +41,14 @@ std::string json_text(const nlohmann::json& value) {
 
 Response json_response(const nlohmann::json& value) { return {.text = json_text(value) + "\n"}; }
 
+std::string percent_encoded(std::string_view text) {
+  std::string encoded;
+  for (const unsigned char c : text) {
+    encoded += std::isalnum(c) || c == '/' ? std::string(1, c) : fmt::format("%{:02x}", c);
+  }
+  return encoded;
+}
+
 void parse_target(std::string_view target, Request& request) {
   constexpr size_t kMostParameters = 64;  // each takes far more memory than its text
   const auto [path, query] = cut(target, '?');

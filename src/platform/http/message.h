@@ -66,6 +66,8 @@ class Error : public std::runtime_error {
 std::string json_text(const nlohmann::json& value);
 Response json_response(const nlohmann::json& value);
 
+// For a path, or a parameter's value.
+std::string percent_encoded(std::string_view text);
 // Sets the request's path, query and parameters. Throws Error.
 void parse_target(std::string_view target, Request& request);
 

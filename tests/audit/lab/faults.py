@@ -108,6 +108,18 @@ def leader_cannot_call(lab):
     host.shell("nft delete table inet mute")
 
 
+def leaders_api_is_shut(lab, to="all"):
+    """Only its HTTP port cannot be reached: by all other hosts, or by the client's."""
+    host = pick(lab, "leader")
+    port = next(url for url in lab.urls() if f"{host.ip}:" in url).rpartition(":")[2]
+    source = "iifname wire" if to == "all" else f"ip saddr {lab.client.ip}"
+    chain = f"type filter hook input priority 0; {source} tcp dport {port} drop;"
+    host.shell(f"nft 'table inet shut {{ chain input {{ {chain} }}; }}'")
+    lab.wait(lambda: lab.leader() != host, "another leader", 90)
+    lab.goes_on(f"the HTTP port of {host} was shut")
+    host.shell("nft delete table inet shut")
+
+
 def ports_of_ranks(lab, host):
     ranks = [one for one in lab.status()["nodes"] if one["name"].startswith("rank")]
     return ",".join(one["address"].rpartition(":")[2] for one in ranks if one["host"] == host.ip)

@@ -123,6 +123,28 @@ TEST(Leadership, LeaderStaysIfReadsFailOnlyNowAndThenOrAtARankThatIsDown) {
   EXPECT_EQ(study.status().term, term);
 }
 
+TEST(Leadership, ClientsThatReachOnlyStandbysChangeTheLeaderEverLessOften) {
+  SimulatedStudy study({.coordinators = 2});
+  study.complete_runs(0, 2);
+  const auto terms_in = [&](Duration time, Duration between_complaints) {
+    std::set<Term> terms;
+    for (Duration passed{}; passed < time; passed += between_complaints) {
+      for (CoordinatorMachine& machine : study.coordinators) {
+        machine.call([](coordinator::Coordinator& it) {
+          if (const auto leader = it.health().leader) it.note_unreachable(leader->url);
+        });
+      }
+      if (study.status().serving) terms.insert(study.status().term);
+      study.world.run_for(between_complaints);
+    }
+    return terms.size();
+  };
+  EXPECT_EQ(terms_in(60s, 20s), 1);
+  EXPECT_EQ(terms_in(14s, 2s), 2);
+  terms_in(200s, 2s);
+  EXPECT_LE(terms_in(100s, 2s), 3);
+}
+
 TEST(Leadership, SilentLeaderIsVotedOutBeforeItsLeaseEnds) {
   const std::function<void(SimulatedStudy&, Node&)> faults[] = {
       [](SimulatedStudy&, Node& leader) { leader.kill(); },
