@@ -209,6 +209,12 @@ Unstopped bring_down(const study::StudyDirectory& directory, Jobs jobs) {
     // A reader that found its own host stopped has started it again, and would keep it running.
     if (roster.mode().reading) roster.set(down);
     const Survey now = survey(directory, roster, cluster::Tell::kMode);
+    // A host that is slow to answer may know of a start that the order did not override.
+    const auto is_late = [&](const std::string& host) {
+      return !heard.contains(host) && !cluster::uses_this_directory(roster, host);
+    };
+    if (roster.mode().kind != down.kind && std::ranges::any_of(now.running, is_late))
+      roster.set(down);
     heard.insert(now.running.begin(), now.running.end());
     std::set<std::string> left = now.running;
     left.insert(now.silent.begin(), now.silent.end());

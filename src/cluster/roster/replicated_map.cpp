@@ -150,6 +150,12 @@ void ReplicatedMap::post_anew(const std::string& key, const std::string& text,
   store({key, version, text});
 }
 
+void ReplicatedMap::post_successor(const std::string& key, const std::string& text) {
+  refresh();
+  const auto known = items_.find(key);
+  store({key, known == items_.end() ? 1 : known->second.version + 1, text});
+}
+
 void ReplicatedMap::merge(const std::vector<MapItem>& items) {
   refresh();
   for (const MapItem& item : items) {

@@ -48,6 +48,8 @@ class ReplicatedMap {
   void post(const std::string& key, const std::string& text, uint64_t least_version = 0);
   // Gives it a new version even so, for an order that must win over any that we have not heard of.
   void post_anew(const std::string& key, const std::string& text, uint64_t least_version = 0);
+  // Gives it the very next version, so that it loses to any later one that we have not heard of.
+  void post_successor(const std::string& key, const std::string& text);
   // Takes in another host's items. Throws UserError, and CorruptData for an impossible key.
   void merge(const std::vector<MapItem>& items);
   // Writes again each file that is missing or damaged, and names it on standard error. With

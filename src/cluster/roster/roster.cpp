@@ -254,7 +254,12 @@ void Roster::set(const std::string& host, Absence absence) {
 
 ServerMode Roster::mode() const { return read<ServerMode>(kModeKey).value_or(ServerMode{}); }
 
-void Roster::set(const ServerMode& mode) { map_.post_anew(kModeKey, to_text(mode)); }
+// A stop overrides only the starts that are known here. Nobody may be left to hear of it, so if it
+// went by a clock that is ahead, it would also override the next start on another host.
+void Roster::set(const ServerMode& mode) {
+  if (mode.kind != ServerMode::Kind::kDown) return map_.post_anew(kModeKey, to_text(mode));
+  map_.post_successor(kModeKey, to_text(mode));
+}
 
 uint64_t Roster::version_of_supervisors_status(const std::string& host) const {
   const auto item = map_.items().find(supervisor_name(host) + kNodeStatusSuffix);

@@ -68,6 +68,22 @@ TEST_F(RosterTest, AHostThatMissedAMoveOrARetirementUndoesNeither) {
   EXPECT_EQ(roster_.spec("coordinator-b-0")->host_config.base_port, 7000);
 }
 
+TEST_F(RosterTest, StopDoesNotOverrideALaterStartOnAHostWhoseClockIsBehind) {
+  const MapItem start = [&] {
+    Roster other(study::StudyDirectory::create(scratch_.path / "other", study_));
+    other.set(ServerMode{ServerMode::Kind::kUp});
+    return other.map().items().at(Roster::kModeKey);
+  }();
+  constexpr uint64_t kMinute = 60'000'000;
+  roster_.map().merge({{start.key, start.version - 2 * kMinute, start.text}});
+  roster_.set(ServerMode{ServerMode::Kind::kDown});
+  roster_.set(ServerMode{ServerMode::Kind::kDown});
+  EXPECT_EQ(roster_.mode().kind, ServerMode::Kind::kDown);
+
+  roster_.map().merge({{start.key, start.version - kMinute, start.text}});
+  EXPECT_EQ(roster_.mode().kind, ServerMode::Kind::kUp);
+}
+
 TEST_F(RosterTest, ALastResortIsChosenOnlyToReachThreeHosts) {
   const auto add_rank_host = [this](const std::string& host) {
     configure_host(roster_, {.host = host, .data_dir = "/for-ranks"});
