@@ -45,6 +45,10 @@ class CoordinatorNode : public Coordinator {
     election_.hear_complaint_of_client(leader_url);
   }
 
+  void note_launcher(const std::string& owner) override {
+    if (leader_ && owner == config_.local_launcher) leader_->hear_local_launcher();
+  }
+
   std::optional<protocol::Head> published_head(uint64_t index) const override {
     return leader_ ? leader_->published_head(index) : std::nullopt;
   }

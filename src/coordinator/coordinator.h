@@ -33,6 +33,8 @@ struct CoordinatorConfig {
   Duration least_hedge = study::kLeastHedge;
   Duration silence_timeout = study::kDefaultSilenceTimeout;
   Duration step_timeout = 1h;  // an attempt that sends nothing for this long is fenced
+  // If not empty, the attempts of this owner run on its own machine, and may die with it.
+  std::string local_launcher;
   size_t descriptor_limit = SIZE_MAX;
   uint32_t earlier_timelines = 0;  // how many times the study has been restored
   // If set, it says what room this host lacks, if any. That may be why etcd does not answer.
@@ -130,6 +132,9 @@ class Coordinator {
   // A client of the API has been turned away here for want of the leader at that URL, which it
   // cannot reach either. If that goes on, this coordinator takes the leader's place.
   virtual void note_unreachable(const std::string& leader_url) = 0;
+  // The owner of some attempts has called. A run whose solver falls silent together with the
+  // local_launcher is not blamed for that.
+  virtual void note_launcher(const std::string& owner) = 0;
   // The head of the published ledger as it was at that index. Nothing if it is not yet that long,
   // or if another coordinator leads.
   virtual std::optional<protocol::Head> published_head(uint64_t index) const = 0;

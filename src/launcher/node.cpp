@@ -49,10 +49,12 @@ std::unique_ptr<Servers> servers_of_same_rows(const study::StudyDirectory& direc
                                               const std::atomic<bool>& stop) {
   const auto client = std::make_shared<api::ApiClient>(api::api_access(directory), 0ms,
                                                        [&stop] { return stop.load(); });
-  return servers_through([client, checked = RowCheck(study, stop)](
-                             const std::string& target, const nlohmann::json& body) mutable {
-    return checked(body.is_null() ? client->get(target) : client->post(target, body));
-  });
+  return servers_through(
+      [client, checked = RowCheck(study, stop)](const std::string& target,
+                                                const nlohmann::json& body) mutable {
+        return checked(body.is_null() ? client->get(target) : client->post(target, body));
+      },
+      kFirstOwner);
 }
 
 // A further launcher may outlive a `quorra run` that is killed, and the next may bring another

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "platform/http/message.h"
+
 namespace quorra::launcher {
 namespace {
 
@@ -32,10 +34,12 @@ std::vector<protocol::Attempt> attempts_in(const json& list) {
 
 class HttpServers : public Servers {
  public:
-  explicit HttpServers(ApiCall call) : call_(std::move(call)) {}
+  HttpServers(ApiCall call, std::string_view owner)
+      : call_(std::move(call)),
+        as_owner_(owner.empty() ? "" : "&owner=" + http::percent_encoded(owner)) {}
 
   AttemptNews follow(uint64_t cursor) override {
-    const json answer = call_("/v1/attempts?cursor=" + std::to_string(cursor), nullptr);
+    const json answer = call_("/v1/attempts?cursor=" + std::to_string(cursor) + as_owner_, nullptr);
     const json& settings = answer.at("settings");
     std::set<RunId> kept_waiting;
     std::map<RunId, double> renewed_s_ago;
@@ -111,12 +115,13 @@ class HttpServers : public Servers {
   }
 
   ApiCall call_;
+  const std::string as_owner_;
 };
 
 }  // namespace
 
-std::unique_ptr<Servers> servers_through(ApiCall call) {
-  return std::make_unique<HttpServers>(std::move(call));
+std::unique_ptr<Servers> servers_through(ApiCall call, std::string_view owner) {
+  return std::make_unique<HttpServers>(std::move(call), owner);
 }
 
 }  // namespace quorra::launcher

@@ -49,6 +49,7 @@ class Servers {
 // Does what ApiClient::post() does; or get(), if the body is null.
 using ApiCall =
     std::function<nlohmann::json(const std::string& target, const nlohmann::json& body)>;
-std::unique_ptr<Servers> servers_through(ApiCall call);
+// With an `owner`, each follow() tells the leader that this one is still there.
+std::unique_ptr<Servers> servers_through(ApiCall call, std::string_view owner = {});
 
 }  // namespace quorra::launcher

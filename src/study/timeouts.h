@@ -163,6 +163,8 @@ static_assert(std::max(kRankSilence, kDefaultRankTimeout) < kRankRedialAfter,
 constexpr Duration kSolverSilence = 3s;
 // The default of runs.silence_timeout: an attempt that is silent for this long is fenced.
 constexpr Duration kDefaultSilenceTimeout = 30s;
+// A launcher calls at least every 5 s. One that has not for this long may have died with its jobs.
+constexpr Duration kLauncherSilence = 10s;
 // After an outage a solver has this long to find the leader, however little of its time was left.
 // So has a rank, within first_word_within.
 constexpr Duration kTimeToReconnect = 5s;

@@ -33,6 +33,7 @@ class EagerCoordinator final : public coordinator::Coordinator {
   }
   void pin(Epoch, Duration) override {}
   void note_unreadable(const std::vector<Address>&, Time) override {}
+  void note_launcher(const std::string&) override {}
   void note_unreachable(const std::string&) override {}
   std::optional<protocol::Head> published_head(uint64_t index) const override {
     return index <= ledger_.head().index ? std::optional(ledger_.head_at(index)) : std::nullopt;

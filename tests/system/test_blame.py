@@ -220,6 +220,20 @@ def test_a_second_quorra_run_on_another_host_fails_no_run(site):
     assert (runs["committed"], runs["resubmitted"]) == (8, 0), runs
 
 
+def test_runs_that_die_with_their_launcher_are_not_blamed(make_cluster: MakeCluster) -> None:
+    runs = {"count": 2, "max_attempts": 1, "silence_timeout": 3}
+    cluster = make_cluster({"runs": runs})
+    script_solver(cluster, "hold()")
+    running = cluster.up().start_run()
+    wait_until_holding(cluster, 2)
+    victims = [running.pid, cluster.node("launcher")["pid"], *job_processes(cluster)]
+    for how in signal.SIGSTOP, signal.SIGKILL:  # as if their machine had lost its power
+        for pid in victims:
+            send_signal(pid, how)
+    wait_until(lambda: "running" not in [run["state"] for run in runs_of(cluster)], "the fences")
+    assert [run["state"] for run in runs_of(cluster)] == ["waiting"] * 2
+
+
 def test_cancelling_runs_does_not_stop_the_study(make_cluster: MakeCluster) -> None:
     cluster = make_cluster({"runs": {"count": 12, "concurrency": 10}})
     script_solver(cluster, "if run >= 12: hold()")

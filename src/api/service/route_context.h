@@ -48,6 +48,7 @@ class RouteContext {
   void after(Duration delay, const CallPtr& call, Task step);
 
   coordinator::Health health() const { return coordinator_.health(); }
+  void note_launcher(const std::string& owner) { coordinator_.note_launcher(owner); }
   void note_unreachable(const std::string& leader) { coordinator_.note_unreachable(leader); }
   Json count_runs(const protocol::LedgerState& ledger) { return tally_.count(ledger, health()); }
   std::vector<RunId> failed_runs(const protocol::LedgerState& ledger) {

@@ -276,6 +276,8 @@ void get_runs(RouteContext& context, const CallPtr& call) {
 }
 
 void get_attempts(RouteContext& context, const CallPtr& call) {
+  if (const auto owner = call->text("owner"); owner && !call->request.from_guest)
+    context.note_launcher(*owner);
   const double wait = parse_real(call->text("wait").value_or("0"), "wait");
   const double longest = wait > 0 && may_wait(context, call) ? kLongestWaitSeconds : 0;
   const std::chrono::duration<double> held(std::clamp<double>(wait, 0, longest));

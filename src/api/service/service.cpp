@@ -79,7 +79,7 @@ const std::vector<Route> kRoutes = {
     {"GET", "/v1/convergence/", {"epoch"}, answer_query<convergence_query>},
     {"GET", "/v1/runs", {"state", "first", "limit"}, get_runs},
     {"GET", "/v1/runs/", {}, get_runs},
-    {"GET", "/v1/attempts", {"cursor", "wait"}, get_attempts},
+    {"GET", "/v1/attempts", {"cursor", "wait", "owner"}, get_attempts},
     {"POST", "/v1/claims", {}, post_claims},
     {"POST", "/v1/fences", {}, post_fences},
     {"POST", "/v1/cancellations", {}, post_cancellations},

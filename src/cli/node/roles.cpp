@@ -18,6 +18,7 @@
 #include "cluster/roster/node_lock.h"
 #include "cluster/supervisor/supervisor.h"
 #include "launcher/node.h"
+#include "launcher/peers.h"
 #include "platform/base/readable.h"
 #include "platform/etcd/etcd_store.h"
 #include "platform/os/descriptor_limit.h"
@@ -190,6 +191,8 @@ void be_coordinator(Node& node) {
        .rank_timeout = study.server.rank_timeout,
        .silence_timeout = study.runs.silence_timeout,
        .step_timeout = study.runs.step_timeout,
+       .local_launcher = std::string(
+           study.runs.scheduler == study::SchedulerKind::kSlurm ? "" : launcher::kFirstOwner),
        .descriptor_limit = descriptor_limit(),
        .earlier_timelines = static_cast<uint32_t>(node.directory().earlier_timelines().size()),
        .missing_room = [&node] { return missing_room(node); },

@@ -435,12 +435,7 @@ Time Attempts::fence_if_overdue(Token token, const Watch& watch) {
       std::max(config.step_timeout, watch.sealed_at ? 10 * config.silence_timeout : Duration{});
   const bool stalled = context_.now() - watch.last_progress > stall;
   if (context_.now() - watch.silent_since > config.silence_timeout) {
-    // One that this leader has never heard may have died of the outage that brought it to power.
-    fence(token, {.reason = fmt::format("its solver was silent for {:g} s, after {} of {} sends",
-                                        seconds(config.silence_timeout), watch.slabs_sent,
-                                        config.layout.sends()),
-                  .counts = watch.last_heard && !watch.outlived_its_seal(),
-                  .doubtful = !watch.last_heard});
+    fence_for_silence(token, watch);
   } else if (watch.sealed_at && stalled) {
     fence(token, {.reason = fmt::format(
                       "it had finished, but its values did not reach the servers in {:g} s",
@@ -461,6 +456,24 @@ Time Attempts::fence_if_overdue(Token token, const Watch& watch) {
                       seconds(stall), watch.slabs_sent, config.layout.sends())});
   }
   return std::min(watch.silent_since + config.silence_timeout, watch.last_progress + stall);
+}
+
+// A solver may have died of the outage that brought this leader to power, or with its launcher's
+// machine. A later launcher could not tell that from the ledger.
+void Attempts::fence_for_silence(Token token, const Watch& watch) {
+  const CoordinatorConfig& config = context_.config;
+  bool doubtful = !watch.last_heard;
+  if (!doubtful && !watch.outlived_its_seal() && !config.local_launcher.empty() &&
+      context_.appended().find(token)->owner == config.local_launcher) {
+    const Duration away = context_.now() - launcher_heard_.value_or(watch.began);
+    doubtful = !launcher_heard_ || away > config.silence_timeout / 2;
+    if (doubtful && away < study::kLauncherSilence) return;  // it may only be slow
+  }
+  fence(token, {.reason = fmt::format("its solver was silent for {:g} s, after {} of {} sends",
+                                      seconds(config.silence_timeout), watch.slabs_sent,
+                                      config.layout.sends()),
+                .counts = !doubtful && !watch.outlived_its_seal(),
+                .doubtful = doubtful});
 }
 
 // Only a live solver can be fenced for its lack of progress, so it can keep that timer itself.

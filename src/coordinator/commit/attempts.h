@@ -24,6 +24,7 @@ class Attempts {
   void forget(protocol::ChannelId channel_id);
   // The attempt waits_for_ranks(), and some of them do not answer it.
   void hear_complaint(Token token);
+  void hear_local_launcher() { launcher_heard_ = context_.now(); }
 
   // Tells the solvers that have seen more than this ledger has to look for another leader.
   void turn_away_those_ahead();
@@ -127,6 +128,7 @@ class Attempts {
   void look_for_the_overdue();
   // Returns when it will be overdue, unless it is heard from.
   Time fence_if_overdue(Token token, const Watch& watch);
+  void fence_for_silence(Token token, const Watch& watch);
   Duration rest_for(Token token, const Watch& watch) const;
   void offer_rest(Token token, Watch& watch);
   void send_step_timer(const Watch& watch);
@@ -138,6 +140,7 @@ class Attempts {
 
   LeaderContext& context_;
   const RankSessions& sessions_;
+  std::optional<Time> launcher_heard_;  // the local one, by this leader
   Sequencer& sequencer_;
   std::map<protocol::ChannelId, Caller> callers_;
   std::map<Token, Watch> watches_;
