@@ -199,6 +199,20 @@ def test_a_batch_job_that_is_killed_is_drained_by_the_host_that_stays(site):
     assert n01.manifest() == [0, 1]
 
 
+def test_a_batch_job_that_is_suspended_is_drained_by_the_host_that_stays(site):
+    n01, n02 = site.add("n01", "n02")
+    n01.must("up", site.file, "--host", "n01")
+    lend(site, n02, "--ranks", 2)
+    wait_until(lambda: len(n01.nodes("rank")) == 4, "its ranks")
+    assert n01.is_replicated() and n01.counts(0)
+    job = " ".join(n02.processes().values())
+    n02.shell(f"kill -STOP {job}")
+    assert n01.counts(1, timeout=150), n01.status()["waiting_for"]
+    n02.shell(f"kill -CONT {job}")
+    wait_until(lambda: not n02.processes(), "its nodes to stop")
+    assert n01.counts(2, timeout=60) and n01.manifest() == [0, 1, 2]
+
+
 @pytest.mark.parametrize("at", [".duty", "coordinator-n02-0.duty"])
 def test_a_batch_job_that_is_killed_as_it_drains_comes_back_with_its_ranks(site, faults, at):
     site.environment |= faults.environment

@@ -6,10 +6,12 @@
 #include <thread>
 
 #include "api/client/access.h"
+#include "cli/operate/turn.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
 #include "cluster/supervisor/processes.h"
 #include "platform/os/files.h"
+#include "platform/os/held_folder.h"
 #include "platform/os/os_network.h"
 #include "protocol/wire/messages.h"
 #include "study/config/study_file.h"
@@ -141,15 +143,53 @@ void retire_servers_that_are_cut_off(cluster::Roster& roster, const std::set<std
   }
 }
 
+// The process of a rank that has been replaced here is suspended on its old host, and keeps both
+// its lock and its folder. It is left with them under other names, as if it had a directory of its
+// own.
+void set_aside_if_suspended(const cluster::Roster& roster, const cluster::NodeSpec& rank) {
+  const std::string& heir = rank.host_config.host;
+  if (rank.home || !cluster::local_pid(roster, cluster::supervisor_name(heir)) ||
+      !roster.is_running(rank.name) ||
+      roster.node_status(rank.name).address.starts_with(heir + ":")) {
+    return;
+  }
+  const std::filesystem::path lock = roster.lock_file(rank.name), folder = roster.data_dir(rank);
+  const std::string heartbeat = FileLock::examine(lock).note;
+  std::this_thread::sleep_for(kTimeToAnswer);
+  if (heartbeat.empty() || FileLock::examine(lock).note != heartbeat) return;
+  const std::filesystem::path aside = folder.string() + ".replaced";
+  std::error_code error;
+  if (is_there(folder)) std::filesystem::rename(reach_name(folder), reach_name(aside), error);
+  if (error) return;
+  remove_file(lock);
+  fmt::print("Moved the folder of the suspended {} to {}, to be deleted after the drain\n",
+             rank.name, aside.string());
+}
+
 }  // namespace
 
 void stand_in_for_the_dead(const study::StudyDirectory& directory, cluster::Roster& roster,
                            const std::vector<cluster::NodeSpec>& leaving,
                            const std::set<std::string>& up, Decided decided) {
-  roster.refresh();
-  const std::optional<cluster::HostConfig> heir = choose_heir(roster, up, leaving);
+  std::optional<cluster::HostConfig> heir;
+  // Two hosts that are cut apart, but share the directory, may each be draining the other. The
+  // first to retire the other's coordinators wins.
+  take_turn(directory.path(), [&] {
+    roster.refresh();
+    const auto stays_here = [&](const cluster::NodeSpec& spec) {
+      return up.contains(spec.host_config.host);
+    };
+    const auto is_cut_off = [&](const cluster::NodeSpec& spec) {
+      return !stays_here(spec) &&
+             roster.is_running(cluster::supervisor_name(spec.host_config.host));
+    };
+    const bool has_lost =
+        std::ranges::any_of(leaving, is_cut_off) &&
+        std::ranges::none_of(cluster::active(roster, cluster::Role::kCoordinator), stays_here);
+    heir = has_lost ? std::nullopt : choose_heir(roster, up, leaving);
+    if (heir) retire_servers_that_are_cut_off(roster, up, leaving);
+  });
   if (!heir) return;
-  retire_servers_that_are_cut_off(roster, up, leaving);
 
   std::vector<MissingVote> missing = missing_votes(directory, roster, decided);
   // No rank is given up while another that stands in is still starting, since that may be enough.
@@ -164,6 +204,8 @@ void stand_in_for_the_dead(const study::StudyDirectory& directory, cluster::Rost
       fmt::print("Started {} on {}, since its vote is needed\n", rank.name, heir->host);
       rank = roster.spec(rank.name).value();
     }
+    if (host == heir->host && vote.may_replace && is_among(rank, leaving))
+      set_aside_if_suspended(roster, rank);
     one_is_starting |=
         rank.host_config.host == heir->host && (rank.home || is_among(rank, leaving));
   }

@@ -226,22 +226,27 @@ void Supervisor::drain_dead_lenders() {
   });
   if (first == hosts.end() || first->host_config.host != host_) return;
 
+  const bool only_lenders_are_silent = std::ranges::all_of(hosts, [&](const NodeSpec& spec) {
+    return spec.lent || spec.host_config.host == host_ ||
+           !unanswered.contains(spec.host_config.host);
+  });
   std::vector<std::string> dead;
   for (const NodeSpec& spec : hosts) {
     const std::string& host = spec.host_config.host;
     if (!spec.lent || !unanswered.contains(host)) continue;
     gossip_.call_host(host);
-    // Its heartbeat in a shared directory tells whether it is dead, or this host is cut off.
-    // Otherwise only a majority can, or the other side might be draining this one meanwhile.
+    // One that holds its lock in a shared directory may be suspended or cut off, and then the other
+    // side might be draining this one. The directory settles which wins, and otherwise only a
+    // majority can.
     const Duration silence = now - unanswered.at(host);
-    if (uses_this_directory(roster_, host)
-            ? silence >= kHostSilence / 3 && !roster_.is_running(spec.name)
-            : silence >= kHostSilence && hears_a_majority()) {
+    const bool shares = uses_this_directory(roster_, host);
+    if ((shares && silence >= kHostSilence / 3 && !roster_.is_running(spec.name)) ||
+        (silence >= kHostSilence && ((shares && only_lenders_are_silent) || hears_a_majority()))) {
       dead.push_back(host);
     }
   }
   if (dead.empty()) return;
-  spdlog::warn("draining {}, whose batch job has ended without doing so", fmt::join(dead, ", "));
+  spdlog::warn("draining {}, whose batch job has ended or fallen silent", fmt::join(dead, ", "));
   std::vector<std::string> command = {own_program(), "drain", "--unattended", "--dir",
                                       directory_.path()};
   command.insert(command.end(), dead.begin(), dead.end());
