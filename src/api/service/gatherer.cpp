@@ -182,6 +182,12 @@ void Gatherer::retry(uint64_t job, size_t part, bool gone, const std::string& re
   if (++tries.count == tries.holders && tries.gone > 0) {
     std::ranges::copy_if(former_holders_[shard], std::back_inserter(tries.order),
                          [&](const Address& rank) { return !tries.overdue.contains(rank); });
+    // Placements are learnt only when somebody reads, so any rank may have held it in between.
+    const std::set<Address> listed(tries.order.begin(), tries.order.end());
+    for (const auto& [name, rank] : placement_->ranks) {
+      if (!listed.contains(rank) && !tries.overdue.contains(rank) && !silent_.contains(rank))
+        tries.order.push_back(rank);
+    }
   }
   if (tries.count < tries.order.size()) {
     return running.windows[tries.order[tries.count]].queued.push_back(part);

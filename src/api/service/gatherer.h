@@ -18,7 +18,7 @@ struct Placement {
 
 // Sends the Reads of a query to the ranks, and collects their answers, all for one epoch. Each Read
 // goes to its shard's primary, then to the backups, and round again until a failover has had time
-// to finish. If they no longer keep the epoch, the shard's former holders are asked too. A rank
+// to finish. If they no longer keep the epoch, its former holders are asked, and then all. A rank
 // that speaks but answers nothing may have a hung disk, or just much to do. So the round goes on
 // without it, and whichever answer comes first is taken, unless none comes for minutes.
 class Gatherer {

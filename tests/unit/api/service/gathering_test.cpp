@@ -138,6 +138,15 @@ TEST_F(Gathering, OldEpochIsFoundThoughItsShardMovesBackDuringTheSearch) {
   EXPECT_THAT(outcomes_after(1s), ElementsAre("01"));
 }
 
+TEST_F(Gathering, OldEpochIsFoundAtARankThatHeldItWhileNobodyRead) {
+  placement = std::make_shared<Placement>(
+      Placement{3, {{"b"}, {"b"}}, {{"a", "a"}, {"b", "b"}, {"c", "c"}}});
+  gatherer.learn(placement);
+  a.status = b.status = Status::kGone;
+  ask();
+  EXPECT_THAT(outcomes_after(1s), ElementsAre("01"));
+}
+
 TEST_F(Gathering, RankWithAHungDiskHoldsUpNoViewerOnceItsShardsHaveMoved) {
   a.hung = true;
   for (; newest <= AnswerCache::kMostRecentEpochs; ++newest) ask();
