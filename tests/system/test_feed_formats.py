@@ -15,9 +15,12 @@ import pytest
 
 from quorra import BadInput
 from quorra._arrays import Cells
+from quorra.feed import vtk_files
 from quorra.feed.agreement import are_ordered_unlike, is_renumbered
+from quorra.feed.array_files import Hdf5
 from quorra.feed.clock import seconds_in
 from quorra.feed.order import in_order
+from quorra.feed.output import Wanted
 from quorra.feed.series import Series
 from quorra.feed.sharing import Sharing, time_on_disk
 from quorra.feed.source import Source
@@ -877,6 +880,44 @@ def test_pieces_are_read_as_their_own_type_whatever_the_parallel_file_says(kinds
             read("out.pvtu")
     else:
         assert_reads("out.pvtu", TRUE[:1], placed=True)
+
+
+def test_pieces_are_read_from_the_current_folder_whatever_takes_its_name(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The index declares another type than its piece has, so VTK is given a mended copy."""
+    for folder, values in ("theirs", TRUE[1]), ("ours", TRUE[0]):
+        (tmp_path / folder).mkdir()
+        os.chdir(tmp_path / folder)
+        data = {"depth": [values.astype("f4")], "id": [np.arange(20)]}
+        meshio.Mesh(CORNERS, [("quad", QUADS)], cell_data=data).write("a.vtu")
+        write_index("a.vtu")
+    read_file = vtk_files._read
+
+    def exchange_and_read(path: Path) -> Any:
+        assert path.is_absolute(), "it is not a mended copy"
+        (tmp_path / "ours").rename(tmp_path / "aside")
+        (tmp_path / "theirs").rename(tmp_path / "ours")
+        return read_file(path)
+
+    monkeypatch.setattr(vtk_files, "_read", exchange_and_read)
+    assert_reads("out.pvtu", TRUE[:1])
+
+
+def test_a_virtual_datasets_sources_are_read_from_the_current_folder_too(tmp_path: Path) -> None:
+    for folder, values in ("theirs", TRUE[1]), ("ours", TRUE[0]):
+        (tmp_path / folder).mkdir()
+        os.chdir(tmp_path / folder)
+        with h5py.File("part.h5", "w") as file:
+            file["depth"] = values
+    layout = h5py.VirtualLayout((20,), "f8")
+    layout[:] = h5py.VirtualSource("part.h5", "depth", (20,))
+    with h5py.File("out.h5", "w") as file:
+        file.create_virtual_dataset("depth", layout)
+    with contextlib.closing(Hdf5(Path("out.h5"), "")) as output:
+        (tmp_path / "ours").rename(tmp_path / "aside")
+        (tmp_path / "theirs").rename(tmp_path / "ours")
+        np.testing.assert_array_equal(next(output.steps(Wanted("depth", 20))).values, TRUE[0])
 
 
 def test_xdmfs_text_may_have_fortrans_exponents() -> None:

@@ -66,6 +66,17 @@ def write_mesh(path: Path, values: Any, cells: Any = slice(None)) -> None:
     meshio.Mesh(file_writer.CORNERS, quads, cell_data=data).write(path)
 
 
+def test_no_netcdf_settings_are_read_from_the_current_folder(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(KEPT).up()
+    with netCDF4.Dataset(folder_of(cluster, 0) / "out.nc", "w") as file:
+        for name, size in ("time", 3), ("cell", 20):
+            file.createDimension(name, size)
+        file.createVariable("depth", "f4", ("time", "cell"))[:] = TRUE
+    os.mkfifo(folder_of(cluster, 0) / ".ncrc")  # to open it is to hang
+    feed(cluster, 0, "--field=depth=out.nc")
+    assert_control(cluster, 0, TRUE)
+
+
 def test_delete_leaves_the_solvers_inputs_alone(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(KEPT).up()
     (inputs := cluster.home / "inputs").mkdir()

@@ -15,7 +15,7 @@ from quorra.feed import classic_netcdf
 from quorra.feed.beside import Candidate, auxiliaries_among, time_among
 from quorra.feed.decoding import Variable
 from quorra.feed.grid import Dimension, Grid, role_of
-from quorra.feed.output import Output, Step, Wanted
+from quorra.feed.output import Output, Step, Wanted, from_here
 
 HDF5_SUFFIXES = (".h5", ".hdf", ".hdf5")
 NETCDF_SUFFIXES = (".nc", ".nc4", ".cdf")
@@ -120,7 +120,7 @@ class Hdf5(_ArrayFile):
         import h5py
 
         super().__init__(path, ids)
-        self._file = h5py.File(path, "r")
+        self._file = h5py.File(from_here(path), "r")
 
     def _find(self, name: str, beside: Variable | None = None) -> Variable | None:
         group = beside.stored.parent if beside else self._file
@@ -161,7 +161,7 @@ class Netcdf(_ArrayFile):
         import netCDF4
 
         super().__init__(path, ids)
-        self._file = netCDF4.Dataset(path)
+        self._file = netCDF4.Dataset(from_here(path))
         classic_netcdf.check_length(path)
 
     def _find(self, name: str, beside: Variable | None = None) -> Variable | None:

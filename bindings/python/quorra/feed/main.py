@@ -299,6 +299,7 @@ def _feed(job: dict[str, Any], sender: Sender) -> None:
         child.start(job["command"])
         # Our locks could stop the solver from opening its own files. It keeps its own setting.
         os.environ["HDF5_USE_FILE_LOCKING"] = "FALSE"
+        os.environ["NCRCENV_IGNORE"] = "1"  # or NetCDF takes settings from the current folder
         _watch(job, sources, child, sender)
         if any(source.only_last for source in all_sources):
             _check_solver_is_over(job, list(sources), child)

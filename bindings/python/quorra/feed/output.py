@@ -13,6 +13,11 @@ from quorra.errors import BadInput
 _ROUND_OFF = 1e-5  # of a text file with six digits
 
 
+def from_here(path: Path) -> Path:
+    """For a library that would go by the current folder's name, which a stranger may take."""
+    return "/proc/self/cwd" / path
+
+
 class Wanted(NamedTuple):
     """An array, with a value or a vector for each of `cells` cells or nodes."""
 

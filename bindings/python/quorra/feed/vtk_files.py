@@ -15,7 +15,7 @@ import numpy as np
 
 from quorra.errors import BadInput
 from quorra.feed import vtk_xml
-from quorra.feed.output import Output, Part, Step, Wanted
+from quorra.feed.output import Output, Part, Step, Wanted, from_here
 from quorra.feed.vtk_xml import GHOSTS
 
 PIECED_SUFFIXES = (".pvtu", ".pvtp", ".pvti", ".pvtr", ".pvts")
@@ -155,7 +155,7 @@ class Vtk(Output):
         index, pieces, arrays = ElementTree.parse(self.path).getroot(), [], []
         for piece in (one for one in index.iter("Piece") if one.get("Source")):
             file = self.path.parent / piece.attrib["Source"]
-            piece.set("Source", str((readable := self._readable(file)).absolute()))
+            piece.set("Source", str(from_here(readable := self._readable(file))))
             pieces.append((readable, piece.get("Extent", "")))
             arrays.append(self._arrays[file])
         try:

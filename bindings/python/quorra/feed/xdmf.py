@@ -12,7 +12,7 @@ import numpy as np
 
 from quorra.errors import BadInput
 from quorra.feed.decoding import Variable
-from quorra.feed.output import Output, Part, Step, Wanted
+from quorra.feed.output import Output, Part, Step, Wanted, from_here
 from quorra.feed.vtk_xml import with_plain_numbers
 
 SUFFIXES = (".xmf", ".xdmf")
@@ -181,7 +181,7 @@ class Xdmf(Output):
             import h5py
 
             file, where = self._place_of(item)
-            with h5py.File(file, "r") as arrays:
+            with h5py.File(from_here(file), "r") as arrays:
                 return Variable.of_hdf5(arrays[where]).read(fill_value=fill_value)
         kind = item.get("NumberType") or item.get("DataType") or "Float"
         size = 1 if "Char" in kind else item.get("Precision", 4)
