@@ -49,6 +49,10 @@ void rename_host(cluster::Roster roster, const std::string& name) {
   roster.share_with(name);  // first, or it could be taken for a host with another directory
   cluster::configure_host(roster, renamed);
   cluster::adopt_abandoned_nodes(roster, {renamed}, {});
+  for (const cluster::NodeSpec& spec : roster.specs()) {  // other hosts' backups may be later
+    if (spec.host_config.host == name && spec.role != cluster::Role::kSupervisor)
+      roster.set_anew(spec);
+  }
 }
 
 void invite_the_others(const study::StudyDirectory& restored) {

@@ -189,6 +189,7 @@ void replace_rank(Roster& roster, NodeSpec rank, const HostConfig& host_config) 
   rank.home.reset();
   rank.state = std::min(rank.state, NodeSpec::State::kLeaving);
   move_to(roster, rank, host_config);
+  roster.set_anew(roster.spec(rank.name).value());
 }
 
 void adopt_abandoned_nodes(Roster& roster, const std::vector<HostConfig>& host_configs,

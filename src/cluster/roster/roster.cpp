@@ -83,9 +83,9 @@ uint64_t version_of_texts(uint32_t runs, uint32_t seconds) {
   return kHasRuns | uint64_t{runs} << 32 | seconds;
 }
 
-// Only a node's move has its time for a version. A lesser change adds a little to the last, so
-// that one made on a host that has missed a greater change does not undo it.
-constexpr uint64_t kMoveOutweighs = 1 << 22;
+// Only a node that is given other data has the time for a version. A lesser change adds a little to
+// the last, so that one made on a host that has missed a greater change does not undo it.
+constexpr uint64_t kAnewOutweighs = 1 << 22;
 
 uint64_t weight_of_change(const NodeSpec& before, const NodeSpec& after) {
   return after.state != before.state ? 1 << 20 : after.queue == before.queue ? 1 << 10 : 1;
@@ -225,15 +225,19 @@ void Roster::set(const NodeSpec& spec) {
   const std::optional<NodeSpec> before = this->spec(spec.name);
   if (before && spec.role != Role::kSupervisor) {
     if (to_text(spec) == to_text(*before)) return;
+    if (spec.host_config.data_dir != before->host_config.data_dir) return set_anew(spec);
     const uint64_t known = map_.items().at(key).version;
-    const bool moves = spec.host_config.host != before->host_config.host ||
-                       spec.host_config.data_dir != before->host_config.data_dir;
-    if (moves) return map_.post(key, to_text(spec), known + kMoveOutweighs);
     return map_.merge({{key, known + weight_of_change(*before, spec), to_text(spec)}});
   }
   // So a host that joins is recorded after the start that it joins, however slow its clock.
   const auto mode = map_.items().find(kModeKey);
   map_.post(key, to_text(spec), mode == map_.items().end() ? 0 : mode->second.version);
+}
+
+void Roster::set_anew(const NodeSpec& spec) {
+  const std::string key = spec.name + kSpecSuffix;
+  map_.refresh(key);
+  map_.post_anew(key, to_text(spec), map_.items().at(key).version + kAnewOutweighs);
 }
 
 NodeStatus Roster::node_status(const std::string& name) const {

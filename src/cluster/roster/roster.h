@@ -126,6 +126,8 @@ class Roster {
   std::vector<NodeSpec> specs() const;
   std::optional<NodeSpec> spec(const std::string& name) const;
   void set(const NodeSpec& spec);
+  // For a node that the user has given other data. It wins over what any host has done before.
+  void set_anew(const NodeSpec& spec);
   NodeStatus node_status(const std::string& name) const;
   void set(const std::string& name, const NodeStatus& node_status);
   Absence absence(const std::string& host) const;

@@ -66,6 +66,13 @@ TEST_F(RosterTest, AHostThatMissedAMoveOrARetirementUndoesNeither) {
   EXPECT_EQ(roster_.spec("rank-b-0")->host_config.host, "a");
   EXPECT_EQ(roster_.spec("etcd-b-0")->state, NodeSpec::State::kRetired);
   EXPECT_EQ(roster_.spec("coordinator-b-0")->host_config.base_port, 7000);
+
+  configure_host(stale, {"login"});
+  for (const char* name : {"rank-b-0", "etcd-b-0"})
+    borrow_node(stale, *stale.spec(name), {"login"});
+  roster_.store(stale);
+  EXPECT_EQ(roster_.spec("rank-b-0")->host_config.host, "a");
+  EXPECT_EQ(roster_.spec("etcd-b-0")->state, NodeSpec::State::kRetired);
 }
 
 TEST_F(RosterTest, StopDoesNotOverrideALaterStartOnAHostWhoseClockIsBehind) {
