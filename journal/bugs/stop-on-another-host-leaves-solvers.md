@@ -7,6 +7,8 @@
 **Cause.** Only the machine on which the command was given looked for jobs.
 
 **Fix.** The order to stop says whether jobs are to end, and each supervisor then ends those on its own host.
+If the killed `quorra run` had started the study, its host has no process left that could be told. Ending the jobs sooner would keep the next
+launcher from adopting them, so the stop only names that host.
 
 **Cost.** The roster's mode has one more member.
 

@@ -6,6 +6,7 @@
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/host_config.h"
 #include "cluster/supervisor/processes.h"
+#include "launcher/node.h"
 #include "study/directory/trust.h"
 
 namespace quorra::cli {
@@ -44,11 +45,28 @@ void list_data_folders(const study::StudyDirectory& directory) {
     fmt::print("Its results are in {:?}, on {}.\n", folder, fmt::join(hosts, ", "));
 }
 
+// Call it before the stop, which forgets that a launcher was killed.
+void warn_of_jobs_out_of_reach(const study::StudyDirectory& directory) {
+  const cluster::Roster roster(directory);
+  const std::optional<cluster::NodeSpec> launcher = roster.spec(cluster::kLauncherName);
+  if (!launcher || launcher::launching_since(directory) == 0) return;
+  const std::string& host = launcher->host_config.host;
+  if (cluster::is_this_machine(host) || roster.is_running(cluster::kLauncherName) ||
+      roster.is_running(cluster::supervisor_name(host))) {
+    return;
+  }
+  fmt::print(stderr,
+             "warning: the launcher on {} was killed, and no server runs there to end its local "
+             "solvers. They fail once they find the study gone, unless you end them first.\n",
+             host);
+}
+
 int down(const std::string& path, const std::string& host) {
   const study::StudyDirectory directory = open_original(path);
   study::check_owner(path);
   if (!host.empty()) return stop_host(directory, host);
   cluster::stop_processes(cluster::Roster(directory), {cluster::Roster::kRunLock});
+  warn_of_jobs_out_of_reach(directory);
   const auto [left, untold] = bring_down(directory);
   if (!left.empty()) {
     fmt::print(stderr,
