@@ -465,7 +465,8 @@ def test_a_run_may_write_in_a_shared_folder_under_its_parameters_name(
         ("until [ -e stop ]; do sleep 1; done", True),
         ("sleep 3; cp out-1.vtu out-2.vtu", False),
         ("until [ -e stop ]; do :; done", False),
-        ("exec timeout 60 sh -c 'until [ -e stop ]; do :; done'", False),
+        ("ulimit -t 4; while :; do :; done", False),
+        ("exec env -i timeout 60 sh -c 'until [ -e stop ]; do :; done'", False),
         ("cp /bin/sh srun; exec setsid ./srun -c 'until [ -e stop ]; do sleep 1; done'", False),
     ],
 )
@@ -481,6 +482,22 @@ def test_the_last_step_is_not_taken_while_the_solver_goes_on_in_the_background(
         (folder_of(cluster, 0) / "stop").touch()
     time.sleep(1.5)  # for it to see that, before the folder goes
     assert counted_runs(cluster) == [0] * counts, done.stderr
+
+
+def test_the_last_step_is_not_fed_afterwards_while_the_solver_goes_on(
+    make_cluster: MakeCluster,
+) -> None:
+    """Run 0 leaves an idle process behind, and run 1 a busy one."""
+    line = (
+        "cp {home}/made.vtu out-1.vtu; if [ {run} = 0 ]; then sleep 600; else yes >/dev/null; fi & "
+    )
+    line += f"{QUORRA} feed --field depth=out-*.vtu:H@last"
+    runs = {"count": 2, "max_attempts": 1, "command": ["sh", "-c", line]}
+    cluster = make_cluster(KEPT | {"steps": 1, "runs": runs})
+    cluster.environment["QUORRA_PYTHON"] = sys.executable
+    write_mesh(cluster.home / "made.vtu", TRUE[0])
+    cluster.up().run(check=False)
+    assert counted_runs(cluster) == [0]
 
 
 @pytest.mark.parametrize("rows", [1, -1], ids=["south_first", "north_first"])

@@ -12,9 +12,10 @@ import subprocess
 import sys
 import time
 from pathlib import Path
-from typing import Iterator
+from typing import Collection, Iterator
 
 from quorra.errors import BadInput
+from quorra.feed.processes import ancestors
 
 STOP_SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
 _PR_SET_PDEATHSIG = 1
@@ -22,6 +23,8 @@ _TIME_TO_END_S = 1.5  # less than the launcher gives us
 _MARK = "QUORRA_FEED"  # in the environment of all that the solver starts, whatever their groups
 # These are idle while their work goes on, perhaps on other machines.
 _STARTERS = re.compile(r"mpirun.*|mpiexec.*|orterun|prterun|srun|aprun|jsrun|ibrun|sbatch|qsub")
+_GLANCE_S = 0.5
+_Processes = dict[int, tuple[str, float]]  # the name and the busy seconds of each
 
 
 class SolverFailed(Exception):
@@ -38,24 +41,34 @@ def _prepare() -> None:
     ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGTERM)
 
 
-def _offspring(group: int, mark: str) -> dict[int, tuple[str, float]]:
-    """The name and busy seconds of each living process with that group or mark, or below one."""
+def _has_mark(process: Path, mark: str) -> bool:
+    if mark.encode() in (process / "environ").read_bytes():
+        return True
+    return any(mark in os.readlink(one) for one in (process / "fd").iterdir())
+
+
+def _offspring(group: int | None, mark: str, but: Collection[int] = ()) -> _Processes:
+    """Those that live, and have that group or mark, or are below one that has."""
     everyone, parents, found = {}, {}, set()
     for file in Path("/proc").glob("[0-9]*"):
         with contextlib.suppress(OSError, IndexError):
             head, _, tail = (file / "stat").read_bytes().rpartition(b")")
             pid, facts = int(file.name), tail.split()
-            if facts[0] == b"Z":
+            if facts[0] == b"Z" or pid in but:
                 continue
             busy = sum(map(int, facts[11:15])) / os.sysconf("SC_CLK_TCK")
             everyone[pid], parents[pid] = (os.fsdecode(head.partition(b"(")[2]), busy), int(
                 facts[1]
             )
-            if int(facts[2]) == group or mark.encode() in (file / "environ").read_bytes():
+            if int(facts[2]) == group or _has_mark(file, mark):
                 found.add(pid)
     while below := {pid for pid, parent in parents.items() if parent in found} - found:
         found |= below
     return {pid: everyone[pid] for pid in found}
+
+
+def _spent(before: _Processes, after: _Processes) -> float:
+    return sum(busy - before.get(pid, ("", 0))[1] for pid, (_, busy) in after.items())
 
 
 @contextlib.contextmanager
@@ -87,10 +100,16 @@ class Child:
         terminal = sys.stdin and sys.stdin.isatty()  # which only our own group may read
         try:
             stdin = subprocess.DEVNULL if terminal else None
+            marked = os.memfd_create(self._mark)  # for what empties its environment
             with _signals_put_off():  # or we could be stopped before we knew whom to end
                 self._process = subprocess.Popen(
-                    command, stdin=stdin, preexec_fn=_prepare, env=os.environ | {_MARK: self._mark}
+                    command,
+                    stdin=stdin,
+                    preexec_fn=_prepare,
+                    pass_fds=[marked],
+                    env=os.environ | {_MARK: self._mark},
                 )
+            os.close(marked)
         except OSError as error:
             raise BadInput(f"cannot run the solver {command[0]}: {error.strerror}.") from None
 
@@ -105,16 +124,28 @@ class Child:
         return True
 
     def leaves_work_behind(self, patience: float) -> bool:
-        """Once it has ended, waits for what it has started. Is that still computing by then?"""
-        if not self._process:
-            return False
-        deadline = time.monotonic() + patience
-        before = now = _offspring(self._process.pid, self._mark)
+        """Once it has ended, waits for what it has started. Has that gone on computing?
+
+        If so, it may have been the solver, and nothing says that it has ended well.
+        """
+        before = now = self._left_behind()
+        if not self._process:  # the script's other processes may well be idle until we end
+            time.sleep(_GLANCE_S * bool(now))
+            if _spent(before, now := self._left_behind()) < _GLANCE_S / 10:
+                return False
+        last_seen, deadline = dict(now), time.monotonic() + patience
         while now and time.monotonic() < deadline:
             time.sleep(0.1)
-            now = _offspring(self._process.pid, self._mark)
-        spent = sum(busy - before.get(pid, ("", 0))[1] for pid, (_, busy) in now.items())
-        return spent > patience / 20 or any(_STARTERS.fullmatch(name) for name, _ in now.values())
+            last_seen |= (now := self._left_behind())
+        is_waiting = self._process and any(_STARTERS.fullmatch(name) for name, _ in now.values())
+        return _spent(before, last_seen) > patience / 20 or bool(is_waiting)
+
+    def _left_behind(self) -> _Processes:
+        if self._process:
+            return _offspring(self._process.pid, self._mark)
+        claim = os.environ.get("QUORRA_CLAIM")
+        script = {os.getpid(), *(one.pid for one in ancestors())}
+        return _offspring(None, f"QUORRA_CLAIM={claim}\0", script) if claim else {}
 
     def end(self) -> None:
         for number in (signal.SIGTERM, signal.SIGKILL):
