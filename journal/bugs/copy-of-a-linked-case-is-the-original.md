@@ -10,6 +10,7 @@ others counted with its parameter.
 **Fix.** A line that copies such a link with `cp` or `rsync` is refused, and so is one that has `sed -i` inside it. The message offers
 `{home}/case` and `templates`.
 
-**Cost.** A line that only reads its copy must be changed too. What a script does with a linked folder cannot be seen from the command.
+**Cost.** A line that only reads its copy must be changed too. A shell script that the command names is read for such a copy too,
+with its arguments. One in another language, or that reaches the name by a longer way, cannot be seen.
 
-**Test.** `AShellLineMayNotTakeALinkForItsOwnCopyOfTheCase`, in `tests/unit/launcher/work_dirs_test.cpp`.
+**Test.** `AShellLineMayNotTakeALinkForItsOwnCopyOfTheCase` and the next, in `tests/unit/launcher/work_dirs_test.cpp`.

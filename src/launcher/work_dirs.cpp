@@ -7,6 +7,7 @@
 #include <array>
 #include <fstream>
 #include <iterator>
+#include <map>
 #include <set>
 #include <sstream>
 
@@ -232,6 +233,51 @@ std::set<fs::path> copied_unfollowed_by(const std::vector<Statement>& statements
     }
   }
   return sources;
+}
+
+// Without comments, and with the values of `variables`, and of those that are set to one word.
+std::string expanded(const std::string& script, std::map<std::string, std::string> variables) {
+  constexpr char kInNames[] = "0123456789_abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ";
+  std::string text;
+  std::istringstream lines(script);
+  for (std::string line; std::getline(lines, line);) {
+    line.resize(std::min({line.size(), (" " + line).find(" #"), line.find("\t#")}));
+    for (size_t at = 0; (at = line.find('$', at)) != line.npos; ++at) {
+      const bool braced = line[at + 1] == '{';
+      const size_t first = at + 1 + braced;
+      const size_t end = std::min(line.find_first_not_of(kInNames, first), line.size());
+      const auto found = variables.find(line.substr(first, end - first));
+      if (found == variables.end() || (braced && line[end] != '}')) continue;
+      line.replace(at, end + braced - at, found->second);
+    }
+    const std::vector<std::string> words = words_in(line);
+    if (words.size() == 2 && line.find(words[0] + "=") != line.npos) {
+      variables.erase(words[0]);
+      if (words[1].find('$') == line.npos) variables[words[0]] = words[1];
+    }
+    text += line.ends_with('\\') ? line.substr(0, line.size() - 1) : line + '\n';
+  }
+  return text;
+}
+
+// The texts of the shell scripts that are among its arguments, each with those that follow it.
+std::vector<std::string> scripts_in(const std::vector<std::string>& command, const fs::path& home) {
+  std::vector<std::string> scripts;
+  for (size_t at = 0; at < command.size(); ++at) {
+    const fs::path file = home / study::fill(command[at], {{"home", home}});
+    std::error_code error;
+    if (fs::file_size(reach(file), error) > kMostCopiedBytes) continue;  // as is any but a file's
+    const std::string text = try_read_file(file).value_or("");
+    const bool names_shell = text.starts_with("#!") && text.find("sh") < text.find('\n');
+    if (!names_shell && file.extension() != ".sh") continue;
+    std::map<std::string, std::string> arguments;
+    for (size_t next = at + 1; next < command.size(); ++next) {
+      if (command[next].find('$') == text.npos)
+        arguments[std::to_string(next - at)] = command[next];
+    }
+    scripts.push_back(expanded(text, arguments));
+  }
+  return scripts;
 }
 
 // Whether `flock` is given it, so that the runs may take turns.
@@ -510,11 +556,13 @@ void WorkDirs::check_inputs_are_own(const fs::path& work_dir) const {
           file.string(), (study_.home / name).string(), name.string()));
     }
   }
-  for (const fs::path& name : copied_unfollowed_by(statements)) {
+  std::set<fs::path> copied = copied_unfollowed_by(statements);
+  copied.merge(copied_unfollowed_by(statements_in(scripts_in(study_.runs.command, study_.home))));
+  for (const fs::path& name : copied) {
     if (!name.has_parent_path() && is_shared(name) && fs::is_directory(reach(work_dir / name))) {
       throw UserError(fmt::format(
           "its command copies {0}, which is a link in the work directory, so the copy would be the "
-          "original too.\n  Write {{home}}/{0} there, or list {0} in runs.templates.",
+          "original too.\n  Write {{home}}/{0} in the command, or list {0} in runs.templates.",
           name.string()));
     }
   }

@@ -102,6 +102,21 @@ TEST_F(WorkDirsTest, AShellLineMayNotTakeALinkForItsOwnCopyOfTheCase) {
   }
 }
 
+TEST_F(WorkDirsTest, NorMayItsScript) {
+  const auto prepare = [&](const std::string& script, const char* argument) {
+    replace_file(study_.home / "job", "#!/bin/sh -e\n# It's a job.\n" + script, 0755);
+    study_.runs.command = {"./job", "{q}", argument};
+    work_dirs().prepare({0, 1});
+  };
+  for (const char* copy : {"cp -r \"$2\" work", "at=\"${2}\"\ncp -a \\\n $at work"}) {
+    EXPECT_THROW(prepare(copy, "mesh"), StartRefused) << copy;
+    EXPECT_NO_THROW(prepare(copy, "{home}/mesh")) << copy;
+  }
+  EXPECT_NO_THROW(prepare("# cp -r $2 work\ncp -r $2/. $2x work\ncd ..; cp -r $2 work", "mesh"));
+  study_.runs.links = {"mesh"};
+  EXPECT_THROW(prepare("cp -r mesh work", "-v"), StartRefused);
+}
+
 TEST_F(WorkDirsTest, ScriptsLargeFilesAndFoldersOfTheRunsResultsStayWhereTheyAre) {
   replace_file(study_.home / "gpu", "", 0644);
   replace_file(study_.home / "model.py", "import neighbour", 0644);
