@@ -72,7 +72,6 @@ namespace {
 constexpr char kExtensionSuffix[] = ".extension";
 constexpr char kJoiningSuffix[] = ".joining";
 constexpr char kStartsSuffix[] = ".starts";
-constexpr char kNodeStatusSuffix[] = ".presence";
 // The map passes over names that begin with a dot.
 constexpr char kSharingPrefix[] = ".used-by-";
 
@@ -91,9 +90,13 @@ uint64_t weight_of_change(const NodeSpec& before, const NodeSpec& after) {
   return after.state != before.state ? 1 << 20 : after.queue == before.queue ? 1 << 10 : 1;
 }
 
-std::string runner_key(const std::string& host) { return "run-" + host + kNodeStatusSuffix; }
+std::string runner_key(const std::string& host) {
+  return "run-" + host + Roster::kNodeStatusSuffix;
+}
 
-std::string alone_key(const std::string& host) { return "alone-" + host + kNodeStatusSuffix; }
+std::string alone_key(const std::string& host) {
+  return "alone-" + host + Roster::kNodeStatusSuffix;
+}
 
 std::string to_text(const nlohmann::json& value) {
   return value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n";

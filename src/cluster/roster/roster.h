@@ -112,6 +112,7 @@ class Roster {
 
   // How the keys of three kinds of item end, and two other keys.
   static constexpr char kSpecSuffix[] = ".duty";
+  static constexpr char kNodeStatusSuffix[] = ".presence";
   static constexpr char kAbsenceSuffix[] = ".absence";
   static constexpr char kToldSuffix[] = ".told.presence";
   static constexpr char kModeKey[] = "tenure";
