@@ -15,3 +15,6 @@ A standby does not act on its own failures to pass requests on, since the fault 
 standby's 5 s double each time, up to 11 minutes.
 
 **Test.** `test_a_leader_that_the_launcher_cannot_reach_is_replaced` and `Leadership.ClientsThatReachOnlyStandbysChangeTheLeaderEverLessOften`.
+
+**Still open.** Python and the live page never complain, so while they are the only clients the leader stays.
+`test_a_leader_that_a_python_reader_cannot_reach_is_replaced` is expected to fail.

@@ -14,3 +14,6 @@ other hosts first, and repeats the order if one that answers late knows of a new
 the hosts that it could not tell.
 
 **Test.** `RosterTest.StopDoesNotOverrideALaterStartOnAHostWhoseClockIsBehind`.
+
+**Still open.** If the fast clock dated the last start too, the next start only counts on by one, as does a stop that nobody heard, and the stop wins the tie.
+`test_a_host_whose_fast_clock_dated_the_last_start_boots_after_the_next` is expected to fail.

@@ -15,3 +15,6 @@ leaves the old process where it would be on a host with its own directory.
 **Cost.** A job that resumes after 30 s finds that its host has left the study. The folder `nodes/RANK.replaced` is left for the user to delete.
 
 **Test.** `test_a_batch_job_that_is_suspended_is_drained_by_the_host_that_stays`.
+
+**Still open.** If suspended jobs are most of the hosts, the drain takes their locks for a sign that its own host is cut off, and refuses.
+`test_suspended_batch_jobs_are_drained_though_they_are_most_of_the_hosts` is expected to fail.

@@ -213,6 +213,22 @@ def test_a_batch_job_that_is_suspended_is_drained_by_the_host_that_stays(site):
     assert n01.counts(2, timeout=60) and n01.manifest() == [0, 1, 2]
 
 
+@pytest.mark.xfail(reason="the drain takes their locks for a sign that its own host is cut off")
+def test_suspended_batch_jobs_are_drained_though_they_are_most_of_the_hosts(site):
+    n01, n02, n03 = site.add("n01", "n02", "n03")
+    n01.must("up", site.file, "--host", "n01")
+    lend(site, n02)
+    lend(site, n03, "--ranks", 0)  # so that every shard has a copy on n01
+    wait_until(lambda: len(n01.nodes("rank")) == len(n01.nodes("etcd")) == 3, "their nodes")
+    assert n01.is_replicated() and n01.counts(0)
+    for lender in n02, n03:
+        lender.shell(f"kill -STOP {' '.join(lender.processes().values())}")
+    said = (site.dir / "logs/supervisor-n01.log").read_text
+    wait_until(lambda: "Retired" in said() or "Nothing was drained" in said(), "a drain", 150)
+    assert "Nothing was drained" not in said()
+    assert n01.counts(1, timeout=60), n01.status()["waiting_for"]
+
+
 @pytest.mark.parametrize("at", [".duty", "coordinator-n02-0.duty"])
 def test_a_batch_job_that_is_killed_as_it_drains_comes_back_with_its_ranks(site, faults, at):
     site.environment |= faults.environment

@@ -37,3 +37,14 @@ def test_a_leader_that_cannot_call_the_ranks_makes_way(tmp_path):
 
 def test_a_leader_that_the_launcher_cannot_reach_is_replaced(tmp_path):
     assert_promises_hold(tmp_path, "1,1,1", "", "leaders_api_is_shut")
+
+
+@pytest.mark.xfail(reason="only commands and launchers complain to a standby")
+def test_a_leader_that_a_python_reader_cannot_reach_is_replaced(site):
+    machines = site.three_sharing()
+    (leader,) = [node for node in machines[0].nodes("coordinator") if node["state"] == "leader"]
+    *others, host = sorted(machines, key=lambda machine: machine.name == leader["host"])
+    rule = f"iifname wire tcp dport {leader['url'].rpartition(':')[2]} reject with tcp reset;"
+    chain = f"type filter hook input priority 0; {rule}"
+    host.shell(f"nft 'table inet shut {{ chain input {{ {chain} }}; }}'")
+    assert others[0].manifest() == [0, 1]

@@ -587,6 +587,21 @@ def test_run_stops_a_host_that_joined_with_a_slow_clock(site):
     wait_until(lambda: not n02.processes(), "n02 to stop", 15)
 
 
+@pytest.mark.xfail(reason="the second stop and the next start take the same version")
+def test_a_host_whose_fast_clock_dated_the_last_start_boots_after_the_next(site):
+    fast = preload(SLOW_CLOCK.replace("-= 30", "+= 600"), site.root / "fast.so")
+    site.dir = site.local / "D"
+    n01, n02 = site.add("n01", "n02")
+    n02.must("up", site.file, "--host", "n02", "--ranks", 1, "--no-wait", **fast)
+    n02.must("invite", "invitation", **fast)
+    n01.must("server", "--invitation", "invitation", "--host", "n01")
+    n01.must("down")
+    n02.must("down", **fast)
+    n01.must("up", site.file, "--host", "n01", "--no-wait")
+    n02.must("boot", "--host", "n02", **fast)
+    assert n02.processes() and n01.counts(0)
+
+
 def test_a_run_that_is_killed_as_it_takes_over_a_hosts_nodes_resumes(make_cluster):
     net = private_network()
     cluster = make_cluster(synthetic_study(6, changes={"server": {"threads": 1}}))
