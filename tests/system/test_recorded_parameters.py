@@ -396,27 +396,22 @@ def test_a_launcher_starts_no_run_from_a_table_that_the_ledger_lacks(make_cluste
     wait_until(lambda: cluster.processes("launcher"), "the launcher")
     new = {file: file.read_bytes() for file in definitions}
 
-    # As on a host that has missed the edit. The servers look at these files only once after an
-    # edit, but may yet do so, and put them right. The test then begins again.
-    def is_stale() -> bool:
-        return all(file.read_bytes() == contents for file, contents in old.items())
+    def miss_the_edit(*nodes: str) -> None:
+        for file, contents in old.items():
+            replace = file.with_suffix(".old")
+            replace.write_bytes(contents)
+            replace.rename(file)
+        for pid in [pid for name in nodes for pid in cluster.processes(name)]:
+            send_signal(pid, signal.SIGKILL)
 
-    def refusals() -> int:
-        return (cluster.dir / "logs/launcher.log").read_text().count("missed an edit")
-
-    def has_refused() -> bool:
-        if not is_stale():
-            for file, contents in old.items():
-                file.write_bytes(contents)
-            for pid in cluster.processes("launcher"):
-                send_signal(pid, signal.SIGKILL)
-        return refusals() > 0
-
-    wait_until(has_refused, "the launcher's refusal")
+    # Each leader looks at these files once, and puts them right. That must be over first.
+    miss_the_edit("coordinator-0", "coordinator-1")
+    wait_until(lambda: all(file.read_bytes() == new[file] for file in new), "the leader's look")
+    miss_the_edit("launcher")
     cluster.quorra("resume")
-    before = refusals()
-    wait_until(lambda: refusals() > before or not is_stale(), "its refusal after the pause")
-    assert len(studies.attempts_started(cluster.dir)) == 2 or not is_stale()
+    log = cluster.dir / "logs/launcher.log"
+    wait_until(lambda: "missed an edit" in log.read_text(), "the launcher's refusal")
+    assert len(studies.attempts_started(cluster.dir)) == 2
     for file, contents in new.items():
         file.write_bytes(contents)
     assert running.wait(60) == 0
