@@ -14,6 +14,7 @@ The noise depends only on the offset, so a restart can tell it from a torn frame
 Either it was published, and a second rank is on an old disk; or it was not, and the first rank may be lost next. A map without it may be stale, and one with it may be taken back.
 
 A spare file serves once, and is renewed when there is room. So a second reboot, while the disks are still wholly full, shows no map either.
+Without `fallocate` the ledger's own growth may spend it, and then the first reboot shows none.
 
 **Cost.** The spare file has 1 MB more than the ledger, in place of 256 kB, and exists twice for a moment when it is renewed. A ledger file may end in noise.
 

@@ -15,5 +15,5 @@ the hosts that it could not tell.
 
 **Test.** `RosterTest.StopDoesNotOverrideALaterStartOnAHostWhoseClockIsBehind`.
 
-**Still open.** If the fast clock dated the last start too, the next start only counts on by one, as does a stop that nobody heard, and the stop wins the tie.
-`test_a_host_whose_fast_clock_dated_the_last_start_boots_after_the_next` is expected to fail.
+A tester of this mend found that a repeated stop could still tie with the next start. So a start adds at least 1,000 to the version
+(`AStartOutweighsRepeatsOfTheStopBeforeItWhateverTheClocks`, and `test_a_host_whose_fast_clock_dated_the_last_start_boots_after_the_next`).

@@ -350,3 +350,15 @@ def test_drains_on_hosts_with_their_own_directories_leave_a_member_of_etcd(site,
     codes = [drain.wait(150) for drain in drains]
     assert machines[0].counts(2), codes
     assert not list(machines[0].disk.glob("D/roster/etcd-n04-*"))
+
+
+def test_a_dead_rank_is_not_replaced_on_the_last_host_while_another_reboots(site):
+    n01, n02, n03 = site.three_apart()
+    n01.must("server", "--host", "n01", "--ranks", 1)
+    n02.must("down", "--host", "n02")
+    n03.off()
+    refused = n01.quorra("server", "--host", "n01", "--replace", "rank-n03-0")
+    assert "would leave every copy on n01" in refused.stderr
+    n02.must("boot", "--host", "n02")
+    n01.must("server", "--host", "n01", "--replace", "rank-n03-0", timeout=90)
+    assert n01.counts(2, timeout=60)

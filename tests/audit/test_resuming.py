@@ -587,7 +587,6 @@ def test_run_stops_a_host_that_joined_with_a_slow_clock(site):
     wait_until(lambda: not n02.processes(), "n02 to stop", 15)
 
 
-@pytest.mark.xfail(reason="the second stop and the next start take the same version")
 def test_a_host_whose_fast_clock_dated_the_last_start_boots_after_the_next(site):
     fast = preload(SLOW_CLOCK.replace("-= 30", "+= 600"), site.root / "fast.so")
     site.dir = site.local / "D"

@@ -214,6 +214,8 @@ void stand_in_for_the_dead(const study::StudyDirectory& directory, cluster::Rost
     if (one_is_starting || !may_replace || !is_among(rank, leaving)) continue;
     if (lost.value_or(rank.host_config.host) != rank.host_config.host) continue;
     lost = rank.host_config.host;
+    if (cluster::last_started(roster).server.replicas > 1)
+      cluster::check_keeps_second_host(roster, leaving, heir->host, up);
     // In one write with the move, so that the rank leaves even if this command is killed.
     rank.state = cluster::NodeSpec::State::kLeaving;
     cluster::replace_rank(roster, rank, *heir);

@@ -69,6 +69,10 @@ std::map<cluster::Role, uint32_t> nodes_to_add(const study::Study& study, const 
     fmt::print("Starting the nodes that {} had. To add more, repeat this once it is serving.\n",
                host_config.host);
   }
+  std::vector<cluster::NodeSpec> replaced;
+  for (const std::string& name : request.to_replace) replaced.push_back(roster.spec(name).value());
+  if (study.server.replicas > 1)
+    cluster::check_keeps_second_host(roster, replaced, host_config.host, start.decision.running);
   check_room(roster.directory(), roster, study, host_config,
              to_add[cluster::Role::kRank] + arriving(roster, request, start));
   return to_add;

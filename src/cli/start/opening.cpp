@@ -59,15 +59,11 @@ void check_vacant(const fs::path& path, const study::Study& study) {
 
 void set_count(cluster::Roster& roster, cluster::Role role, size_t wanted,
                const std::vector<cluster::HostConfig>& host_configs) {
-  std::vector<cluster::NodeSpec> present = cluster::active(roster, role);
-  for (size_t count = present.size(); count < wanted; ++count) {
+  for (size_t count = cluster::active(roster, role).size(); count < wanted; ++count) {
     cluster::add_node(roster, role, cluster::least_busy(roster, role, host_configs), false);
   }
   // Coordinators and etcd members that are not needed simply become spares.
-  for (; role == cluster::Role::kRank && present.size() > wanted; present.pop_back()) {
-    present.back().state = cluster::NodeSpec::State::kLeaving;
-    roster.set(present.back());
-  }
+  if (role == cluster::Role::kRank) cluster::keep_only_ranks(roster, wanted);
 }
 
 // The file's count, less those that were drained from hosts that stay, unless the file has changed.

@@ -192,6 +192,40 @@ void replace_rank(Roster& roster, NodeSpec rank, const HostConfig& host_config) 
   roster.set_anew(roster.spec(rank.name).value());
 }
 
+void keep_only_ranks(Roster& roster, size_t count) {
+  std::vector<NodeSpec> ranks = active(roster, Role::kRank);
+  std::map<std::string, size_t> load;
+  for (const NodeSpec& rank : ranks) ++load[rank.host_config.host];
+  const auto crowding = [&](const NodeSpec& rank) { return load[rank.host_config.host]; };
+  std::ranges::reverse(ranks);
+  while (ranks.size() > count) {
+    const auto next = std::ranges::max_element(ranks, {}, crowding);
+    --load[next->host_config.host];
+    next->state = NodeSpec::State::kLeaving;
+    roster.set(*next);
+    ranks.erase(next);
+  }
+}
+
+void check_keeps_second_host(const Roster& roster, const std::vector<NodeSpec>& given_up,
+                             const std::string& heir, const std::set<std::string>& up) {
+  std::set<std::string> others, lost;
+  for (const NodeSpec& rank : active(roster, Role::kRank)) others.insert(rank.host_config.host);
+  for (const NodeSpec& spec : given_up) {
+    if (spec.role == Role::kRank) lost.insert(spec.host_config.host);
+  }
+  lost.erase(heir);
+  std::erase_if(others, [&](const std::string& host) {
+    return host == heir || (lost.contains(host) && !up.contains(host));
+  });
+  const auto is_up = [&](const std::string& host) { return up.contains(host); };
+  if (lost.empty() || others.empty() || std::ranges::any_of(others, is_up)) return;
+  throw UserError(fmt::format(
+      "that would leave every copy on {}, since {} does not answer.\n  No rank was replaced. Bring "
+      "that back first. If it is gone too, name it, or its ranks, in the same command.",
+      heir, fmt::join(others, ", ")));
+}
+
 void adopt_abandoned_nodes(Roster& roster, const std::vector<HostConfig>& host_configs,
                            const std::set<std::string>& answering, const FindsData& finds_data) {
   std::set<std::string> left = stopped_hosts(roster, answering);

@@ -31,6 +31,12 @@ void add_last_resorts(Roster& roster, HostConfig host_config);
 // One that had retired, which a ledger that has gone back may need, returns until it can leave
 // again.
 void replace_rank(Roster& roster, NodeSpec rank, const HostConfig& host_config);
+// Has the others leave: from the hosts that have most, and there the last in the queue.
+void keep_only_ranks(Roster& roster, size_t count);
+// Call it before those ranks are replaced on `heir`. Refuses if every copy would then go there,
+// while a host that is not `up`, and is not being given up, has ranks too.
+void check_keeps_second_host(const Roster& roster, const std::vector<NodeSpec>& given_up,
+                             const std::string& heir, const std::set<std::string>& up);
 
 // Whether that host would find the data of this rank, which has a data folder. Where this is
 // optional, the hosts are taken to be this machine.

@@ -264,8 +264,13 @@ ServerMode Roster::mode() const { return read<ServerMode>(kModeKey).value_or(Ser
 // A stop overrides only the starts that are known here. Nobody may be left to hear of it, so if it
 // went by a clock that is ahead, it would also override the next start on another host.
 void Roster::set(const ServerMode& mode) {
-  if (mode.kind != ServerMode::Kind::kDown) return map_.post_anew(kModeKey, to_text(mode));
-  map_.post_successor(kModeKey, to_text(mode));
+  if (mode.kind == ServerMode::Kind::kDown) return map_.post_successor(kModeKey, to_text(mode));
+  // Whatever the clocks say, it is later than any repeats of the stop that it follows.
+  constexpr uint64_t kRepeats = 1000;
+  map_.refresh(kModeKey);
+  const auto known = map_.items().find(kModeKey);
+  map_.post_anew(kModeKey, to_text(mode),
+                 known == map_.items().end() ? 0 : known->second.version + kRepeats);
 }
 
 uint64_t Roster::version_of_supervisors_status(const std::string& host) const {

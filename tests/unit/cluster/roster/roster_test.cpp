@@ -91,6 +91,31 @@ TEST_F(RosterTest, StopDoesNotOverrideALaterStartOnAHostWhoseClockIsBehind) {
   EXPECT_EQ(roster_.mode().kind, ServerMode::Kind::kUp);
 }
 
+TEST_F(RosterTest, FewerRanksStayOnAsManyHostsAsTheyCan) {
+  add_host({"a"});
+  for (int more = 0; more < 2; ++more) add_node(roster_, Role::kRank, {"a"}, true);
+  add_host({"b"});
+  add_host({"c"});
+  keep_only_ranks(roster_, 3);
+  std::vector<std::string> names;
+  for (const NodeSpec& rank : active(roster_, Role::kRank)) names.push_back(rank.name);
+  EXPECT_THAT(names, ElementsAre("rank-a-0", "rank-b-0", "rank-c-0"));
+}
+
+TEST_F(RosterTest, AStartOutweighsRepeatsOfTheStopBeforeItWhateverTheClocks) {
+  roster_.set(ServerMode{ServerMode::Kind::kUp});
+  MapItem start = roster_.map().items().at(Roster::kModeKey);
+  start.version += 600'000'000;
+  roster_.map().merge({start});
+  roster_.set(ServerMode{});
+  Roster fast(study::StudyDirectory::create(scratch_.path / "other", study_));
+  fast.store(roster_);
+  for (int repeat = 0; repeat < 2; ++repeat) fast.set(ServerMode{});
+  roster_.set(ServerMode{ServerMode::Kind::kUp});
+  roster_.store(fast);
+  EXPECT_EQ(roster_.mode().kind, ServerMode::Kind::kUp);
+}
+
 TEST_F(RosterTest, ALastResortIsChosenOnlyToReachThreeHosts) {
   const auto add_rank_host = [this](const std::string& host) {
     configure_host(roster_, {.host = host, .data_dir = "/for-ranks"});
