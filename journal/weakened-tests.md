@@ -169,3 +169,15 @@ A reader who wrote none of it went through the whole difference of each of these
 | `test_restoring.py` merges its variants (e2a4077) | As strict: one rank loses the file and one keeps it, and each must be refused. |
 | c2b4fa3 | It only adds tests. |
 | `wait_until_healthy` | As at b0ea716. It requires `fully_replicated` again, and so refuses etcd on one of three hosts. |
+
+## Since the format became 7
+
+A second reader went through each of these changes too.
+
+| Change | Verdict |
+|---|---|
+| The launcher with a stale table raced the leader's one look at the files, and failed now and then | The first replacement could skip its count of attempts. The test now provokes that look and awaits it, and has its old assertions. |
+| Tests of thousands of epochs fail after 30 s without a counted run, and had 900 s in all | **Looser** in all. They have their 300 s again, except under `scripts/shake`. |
+| Five tests require `quorra down` to fail where it could not tell a host | Right. Four of their calls looked only at the message, and now require the exit code too. |
+| A study that lacks a host's memory must go on from disk, where it had to wait | Right. But the simulation's bound on memory now trusts a rank's own count of its states on disk, and only a scenario still requires the status to name memory. |
+| A launcher remembers a claim's last renewal; a test awaits a dead rank's port; the bundle is made under a preloaded library | As strict. |

@@ -6,6 +6,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 
 - ["Fully replicated" did not look at etcd](fully-replicated-does-not-look-at-etcd.md)
 - [A 95% confidence interval missed every time](default-design-breaks-confidence-intervals.md)
+- [A Fortran array's row was sent with its neighbours' values](fortran-row-is-sent-with-its-neighbours.md)
 - [A GeoTIFF showed an earlier export when zoomed out](old-pyramids-show-earlier-export.md)
 - [A NetCDF grid was fed upside down, and not checked](netcdf-grid-is-fed-upside-down.md)
 - [A SELAFIN frame that was written again counted with its old values](rewritten-selafin-frame-keeps-its-old-values.md)
@@ -16,6 +17,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A bad sector in `roster/` or `witness/` kept a study from starting](bad-sector-in-small-file-stops-start.md)
 - [A bad sector in a lock's file kept a study from starting](bad-sector-in-lock-stops-start.md)
 - [A batch job that was killed stopped the study](killed-batch-job-stops-study.md)
+- [A batch job that was suspended stopped the study](suspended-batch-job-stops-study.md)
 - [A bit that flipped on the network entered the maps](values-on-network-have-no-checksum.md)
 - [A checkpoint's range was not checked](checkpoints-range-is-not-checked.md)
 - [A command on a host that could not hear the others stopped them all](failed-start-stops-other-hosts.md)
@@ -33,7 +35,10 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A drain down to one rank deleted the only sound copy](drain-keeps-the-damaged-copy.md)
 - [A drain down to one rank left only a damaged ledger](drain-keeps-the-damaged-ledger.md)
 - [A drain from a cut-off host retired the others' servers](drain-from-cut-off-host-retires-others-servers.md)
+- [A drain gave up a host that was only rebooting](drain-gives-up-a-host-that-is-rebooting.md)
+- [A drain that had been given up took effect afterwards](drain-that-was-given-up-takes-effect.md)
 - [A drain that left too few live ranks waited for ever](drain-counts-dead-ranks.md)
+- [A drained coordinator was made up for at the next start](drained-coordinator-returns-at-next-start.md)
 - [A fed solver that hung before its first file was never ended](fed-solver-that-hangs-early-is-never-ended.md)
 - [A feed without a command sent another run's file](feed-afterwards-sends-another-runs-file.md)
 - [A file of one step did not say which](a-file-of-one-step-does-not-say-which.md)
@@ -45,29 +50,37 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A host from before the study grew took the whole study back](host-from-before-study-grew-takes-it-back.md)
 - [A host that could not look was taken to lack the data](host-that-could-not-look-is-taken-to-lack-data.md)
 - [A host that had missed an edit put the old table back, and relabelled counted runs](host-that-missed-an-edit-relabels-counted-runs.md)
+- [A host that had missed new ranks made them again, empty](host-that-missed-more-ranks-makes-them-again.md)
 - [A host that solvers could not reach stalled every run](host-that-solvers-cannot-reach-stalls-runs.md)
 - [A host that was replaced while only cut off gave stale answers](replaced-host-gives-stale-answers.md)
 - [A host that went back to when it was alone served before it had listened](host-that-was-alone-serves-before-it-listens.md)
+- [A host without ranks retired the ranks of a restored study](host-without-ranks-ruins-restore.md)
 - [A hung disk stopped every acknowledgment, and the status said that all was well](hung-disk-stops-runs-in-silence.md)
 - [A job that was killed in its drain returned with fewer ranks](job-killed-in-its-drain-returns-with-fewer-ranks.md)
 - [A job that was pre-empted while no launcher ran was blamed](job-struck-while-no-launcher-ran-is-blamed.md)
 - [A job went on draining into hosts that had left](job-drains-into-hosts-that-have-left.md)
 - [A join that was killed came back without its rank](killed-join-comes-back-without-its-rank.md)
 - [A killed `quorra run` left its solvers running if its lock had been deleted](jobs-outlive-run-whose-lock-was-deleted.md)
+- [A killed export left its draft for ever](killed-export-leaves-its-draft.md)
 - [A late shard could not leave holders that were wholly full](late-shard-cannot-leave-full-holders.md)
 - [A launcher of your own got altered parameters](outside-launcher-gets-altered-parameters.md)
+- [A leader that could not call the ranks showed no map, and led for ever](leader-that-cannot-call-the-ranks-shows-no-map.md)
 - [A leader that could not raise its mark was elected again at once](leader-with-failed-witness-is-elected-again.md)
 - [A leader that had missed an edit brought the old settings back](stale-leader-brings-old-settings-back.md)
 - [A leader that heard half of the voters never made way](leader-with-half-voters-never-yields.md)
+- [A leader that the launcher could not reach led for ever](leader-that-the-launcher-cannot-reach-leads-for-ever.md)
 - [A leader whose host dropped full-size packets led for ever](leader-that-drops-full-packets-leads-for-ever.md)
 - [A ledger with large entries could be written, but not read](ledger-with-large-entries-cannot-be-read.md)
 - [A longer table was refused on any host but the leader's](longer-table-is-refused-on-other-hosts.md)
+- [A look at `D.old` took the restored study's data](study-moved-aside-takes-restored-data.md)
 - [A new leader showed no map if most ranks could not write](new-leader-shows-no-map-if-ranks-cannot-write.md)
 - [A new study deleted the user's files](new-study-deletes-users-files.md)
 - [A node whose lock had a bad sector was never restarted](bad-sector-in-lock-stops-restart.md)
 - [A path that all the runs shared passed for one run's own](shared-path-passes-for-a-runs-own.md)
 - [A pause on tight disks stops the study](pause-on-tight-disks-stops-study.md)
+- [A pin beyond the 256th was not renewed in full](pin-beyond-256-is-not-renewed.md)
 - [A pinned epoch was lost when its former holder came back on another port](former-holder-on-a-new-port.md)
+- [A queued job's claim was taken over as the leader changed](new-leader-lets-queued-jobs-claim-lapse.md)
 - [A queued job's claim was taken over, and dead claims could hold every place](queued-jobs-claim-is-taken-over.md)
 - [A rank that began on a full disk has no reserve](rank-that-began-on-full-disk-has-no-reserve.md)
 - [A rank that had recovered was never taken back](recovered-rank-is-never-taken-back.md)
@@ -76,17 +89,21 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A rank that returned just after its stand-in had called never voted again](returning-rank-is-never-registered.md)
 - [A rank was borrowed with another folder, and given back without its runs](rank-is-borrowed-with-another-folder.md)
 - [A rank's own files used up its descriptors](ranks-files-use-up-its-descriptors.md)
+- [A read that only a hung rank could answer waited for ever](read-waits-for-hung-rank-for-ever.md)
 - [A reader after a power cut kept the hosts from booting](reader-after-power-cut-keeps-hosts-from-booting.md)
 - [A reader on the login node made the next job fail](reader-makes-next-job-fail.md)
 - [A refused extension at a count of `stop_at` restarted the launcher for ever](refused-extension-restarts-the-launcher.md)
 - [A relay passed for a host that was down](relay-passes-for-host-that-is-down.md)
 - [A request for no cells in JSON escaped the limit on memory](empty-selection-escapes-memory-limit.md)
 - [A restore that was killed at its last step could not be repeated](killed-restore-cannot-be-repeated.md)
+- [A restore with `--data-dir` could not be repeated beside its original](killed-restore-takes-its-data-for-the-originals.md)
 - [A restored copy took the data of an original that had been renamed](restored-copy-takes-renamed-originals-data.md)
 - [A restored copy took the data of an original that it could not find](copy-takes-data-of-original-it-cannot-find.md)
+- [A reversed slice of a stopped study lacked values](reversed-slice-of-a-stopped-study-lacks-values.md)
 - [A roster that could not be read for a moment stopped a host for good](unreadable-roster-is-taken-for-none.md)
 - [A run could be excused without limit](run-is-excused-without-limit.md)
 - [A run that killed its node was retried for ever](run-that-kills-its-node-is-retried-for-ever.md)
+- [A run's copy of its case was the original](copy-of-a-linked-case-is-the-original.md)
 - [A second `quorra run` on another host made healthy runs fail](second-quorra-run-fails-healthy-runs.md)
 - [A shard stayed out of reach if all its holders were shed at once](shard-whose-holders-are-all-shed-stays-put.md)
 - [A shared primary group was taken for a private one](shared-primary-group-is-taken-for-private.md)
@@ -94,17 +111,21 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A signal handler that raised deadlocked the ranks](raising-signal-handler-deadlocks-ranks.md)
 - [A slab of over 4 GiB aborted its rank at every checkpoint](slab-of-over-4-gib-aborts-its-rank.md)
 - [A slab with no cells repeated its first thinning](slab-without-cells-repeats-first-thinning.md)
+- [A slow export replaced the final maps](slow-export-replaces-final-maps.md)
 - [A small place with many steps took many times the plan](small-place-with-many-steps-outgrows-plan.md)
+- [A snapshot was lost when its shards moved twice and nobody read](snapshot-is-lost-when-shards-move-twice-unread.md)
 - [A socket was still watched after libcurl had closed it](closed-socket-was-still-watched.md)
 - [A solver that exited with its attempt open could die of SIGSEGV](exit-with-open-attempt-crashes-solver.md)
 - [A sorted sweep took many times the planned memory](sorted-sweep-outgrows-the-plan.md)
 - [A spent quota kills every rank](spent-quota-kills-every-rank.md)
 - [A stalled link waited for a minute on kernels before Linux 6.15](stalled-link-waits-a-minute-on-older-kernels.md)
 - [A start gave up on a rank that was reading its disk](start-gives-up-on-rank-that-reads-slowly.md)
+- [A start that was killed as it took over a host's nodes never resumed](killed-takeover-never-resumes.md)
 - [A start that was refused had already changed the study](refused-start-changes-study.md)
 - [A start that was refused had already opened the study to a group](refused-start-opens-study-to-group.md)
 - [A start waited for ever for a disk that hung](start-waits-for-ever-for-hung-disk.md)
 - [A stop forgot the jobs that it could not cancel](stop-forgets-jobs-that-it-could-not-cancel.md)
+- [A stop on a host whose clock was ahead overrode the next start](stop-by-a-fast-clock-overrides-the-next-start.md)
 - [A stopped study's dataset mixed two epochs](stopped-studys-dataset-mixes-two-epochs.md)
 - [A stranger at the path that a study had left could keep it from starting](stranger-takes-path-that-study-has-left.md)
 - [A stranger could take a live node's port on the host's other address](hosts-other-address-is-left-free.md)
@@ -117,11 +138,14 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A study of one percentile spent its overflow budget on normal data](one-percentile-spends-overflow-budget.md)
 - [A study that grew from one rank kept one copy](study-grown-from-one-rank-keeps-one-copy.md)
 - [A study that had been made readable let strangers take its locks](readable-study-lets-strangers-take-its-locks.md)
+- [A study that was started again on full disks showed no map](restart-on-full-disks-shows-no-map.md)
+- [A study waited for memory that nobody would bring](study-waits-for-memory.md)
 - [A study was founded twice, and acknowledged runs vanished](study-can-be-founded-twice.md)
 - [A study with one replica on three hosts was "fully replicated"](fully-replicated-with-one-replica.md)
 - [A template that was not stored was run](template-that-was-not-stored-is-run.md)
 - [A template was copied into itself](template-is-copied-into-itself.md)
 - [A template's old output completed a run that had stopped early](templates-old-output-completes-a-run.md)
+- [A temporary folder's random name passed for a run's number](temporary-name-passes-for-a-runs-number.md)
 - [A threshold below every float was not always exceeded](threshold-beyond-every-float.md)
 - [A tolerance was judged on too few series](tolerance-is-judged-on-too-few-series.md)
 - [A tolerance was met in 95% of the series when 91% met it](tolerance-is-judged-for-each-percentile-apart.md)
@@ -129,13 +153,18 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A viewer could cut the owner's connections](viewer-displaces-the-owners-connections.md)
 - [A viewer's abandoned requests piled up without limit](abandoned-requests-pile-up.md)
 - [A wall that was numbered differently entered the maps](places-numbering-is-not-checked.md)
+- [After a rollback the study waited for a retired rank, which nothing could start](retired-rank-is-needed-after-rollback.md)
 - [After its locks were dropped, a study never ended, and `quorra down` did not stop it](study-with-dropped-locks-never-ends.md)
+- [An HDF5 virtual dataset counted with zeros](virtual-dataset-is-read-as-zeros.md)
+- [An OpenFOAM field that was made from a stale one passed as fresh](openfoam-field-made-from-a-stale-one-passes.md)
 - [An allocation that outlived a killed `quorra run` launched the old study](further-allocation-launches-the-old-study.md)
 - [An archive that could not be read was repaired into itself](unreadable-archive-is-repaired-into-itself.md)
 - [An attempt that a signal handler abandoned during `finish` stayed open](abandon-during-finish-tells-nobody.md)
+- [An earlier commit's ledger was taken for a damaged one](earlier-ledger-is-taken-for-damaged.md)
 - [An earlier edit of the study file undid `quorra concurrency`](earlier-edit-undoes-quorra-concurrency.md)
 - [An early field made the feed's healthy run time out](an-early-field-starts-the-step-timeout.md)
 - [An edit of `[time]` mixed two times in one map](edited-times-mix-two-times-in-a-map.md)
+- [An edit of the mesh turned the later rasters over](edit-of-the-mesh-turns-later-rasters-over.md)
 - [An ended study did not open while a shard was down](ended-study-does-not-open-with-a-shard-down.md)
 - [An estimate could lie one place outside its bound](estimate-is-one-place-outside-its-bound.md)
 - [An export crashed if its close failed](export-crashes-if-its-close-fails.md)
@@ -153,9 +182,11 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An unreadable handoff stayed for as long as no more runs came](unreadable-handoff-is-freed-late.md)
 - [Bad sectors in both copies of a small file kept a host from booting](bad-sectors-in-both-copies-stop-boot.md)
 - [By default no error was stated](by-default-no-error-is-stated.md)
+- [C++ sent a strided view as if it were packed](cpp-sends-a-strided-view-as-packed.md)
 - [Cancelling ten runs stopped the study](cancelling-ten-runs-stops-study.md)
 - [Correlated inputs got wrong shares with tight margins, and no warning](margins-leave-out-correlated-inputs.md)
 - [Dead hosts could not be drained while the study waited for etcd](dead-hosts-cannot-be-drained-without-etcd.md)
+- [Drains that had left no etcd member put new ones on every host](drains-put-etcd-on-solvers-hosts.md)
 - [Drawn parameters followed a table's pattern](drawn-parameters-follow-tables-pattern.md)
 - [Dropped locks started each rank twice](dropped-locks-start-each-rank-twice.md)
 - [Files named like `dam2d-0001.vtu` were fed in reverse](numbered-files-are-fed-in-reverse.md)
@@ -168,12 +199,17 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Kept values of late shards could not be read while the disks were short](kept-values-of-late-shards-cannot-be-read.md)
 - [Late shards cannot be read on short disks](late-shards-cannot-be-read-on-short-disks.md)
 - [Live maps repeated the stated error, and hid that it was broken](live-maps-hide-broken-stated-error.md)
+- [Longitudes that wrap rotated a raster](longitudes-that-wrap-rotate-a-raster.md)
 - [Looking at a killed study ended all its jobs](reading-killed-study-ends-its-jobs.md)
 - [Losing the larger of two hosts lost the study](larger-of-two-hosts-cannot-be-replaced.md)
+- [Lowering `etcd_members` stalled a study that was up](fewer-etcd-members-stall-running-study.md)
+- [Lowering `ranks` left them all on one host](fewer-ranks-are-all-on-one-host.md)
 - [Many stops by `pkill` failed a healthy run](many-stops-fail-a-healthy-run.md)
 - [Mode 2750 was taken for consent](mode-2750-is-taken-for-opened-to-group.md)
 - [New ranks do not relieve short disks](new-ranks-do-not-relieve-short-disks.md)
+- [No bundle could be made while a library was preloaded](bundle-fails-under-a-preloaded-library.md)
 - [No map was served on a disk without a free block](no-map-on-disk-without-free-block.md)
+- [Old files in a run's own scratch folder counted](old-files-in-scratch-complete-a-run.md)
 - [One Fortran exponent shifted the cells of a VTK file in text](fortran-exponent-shifts-cells-of-text-vtk.md)
 - [One TLS handshake from a stranger crashed etcd](one-tls-handshake-crashes-etcd.md)
 - [One connection without a credential filled a coordinator's memory](endless-headers-fill-coordinators-memory.md)
@@ -192,6 +228,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [One small file was the only key to the whole study](identity-file-has-no-second-copy.md)
 - [One unreadable block kept a rank out for ever](unreadable-block-is-never-repaired.md)
 - [One viewer could shut all other viewers out](one-viewer-shuts-out-the-others.md)
+- [One zeroed sector in a sole etcd member's log stopped the study](etcd-with-cut-log-takes-no-write.md)
 - [Only one field's files were checked against the mesh](only-one-fields-files-are-checked-for-mesh.md)
 - [OpenFOAM's single step was sent in the middle of the run](openfoams-single-step-is-not-the-final-state.md)
 - [OpenFOAM's steps were labelled with times that they did not have](openfoams-steps-get-times-that-they-lack.md)
@@ -201,11 +238,14 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Ranks that joined a study of one rank brought no second copy](ranks-that-join-bring-no-second-copy.md)
 - [Ranks that were added after a backup did not find their data](later-ranks-lose-their-folder-in-restore.md)
 - [Ranks were moved to hosts that could not see their data](ranks-are-moved-away-from-their-data.md)
+- [Respelling numbers renamed an array of VTK's](respelt-numbers-rename-a-vtk-array.md)
 - [Resuming on more hosts gave them no ranks](resuming-on-more-hosts-gives-them-no-ranks.md)
 - [Retried runs broke the stated error](retried-runs-break-stated-error.md)
 - [Retried runs that failed again blocked the rest](retried-runs-that-fail-again-block-rest.md)
 - [Running servers reported a table's old rows](running-servers-report-old-rows-of-table.md)
 - [Runs fed each other's output](runs-feed-each-others-output.md)
+- [Runs shared an input that their command wrote](runs-share-an-input-that-their-command-writes.md)
+- [Runs that died with their launcher's host were blamed](runs-that-die-with-their-launchers-host-are-blamed.md)
 - [Runs that failed for good broke the stated error](failed-runs-break-stated-error.md)
 - [Runs were blamed for waiting on the servers](runs-are-blamed-for-waiting-on-servers.md)
 - [Seeds of wider simulated shapes failed](wider-simulated-shapes-failed.md)
@@ -219,7 +259,9 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The built program loaded libraries from the current folder](libraries-are-loaded-from-current-folder.md)
 - [The cluster's faults counted against Slurm jobs](faults-of-cluster-count-against-slurm-runs.md)
 - [The feed did not follow coordinates that lay beside an array](coordinates-beside-an-array-are-not-followed.md)
+- [The feed read a stranger's piece, and a stranger's settings](feed-reads-a-strangers-piece.md)
 - [The feed refused a run's own temporary folder, and a loop with a pipe](feed-refuses-a-runs-own-temporary-folder.md)
+- [The feed refused a shell's jobs that each used `mktemp`, and a pool with one task](feed-refuses-jobs-that-each-use-mktemp.md)
 - [The feed refused three sound scripts, and forgot a refusal](feed-refuses-sound-scripts-and-forgets-a-refusal.md)
 - [The feed respelt a name that ended in `Inf`](feed-respells-a-name-that-ends-in-inf.md)
 - [The feed waited for ever after its solver had exited](feed-waits-for-ever-after-its-solver.md)
@@ -232,10 +274,12 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The page drew a chance as zero](page-draws-chance-as-zero.md)
 - [The page's *Change* said "never" where the water now arrives](change-says-never-where-water-now-arrives.md)
 - [The plan of memory left out a long ledger, and the links' encryption](plan-leaves-out-ledger-and-tls.md)
+- [The plan took every solver's link for a busy one](plan-takes-idle-links-for-busy.md)
 - [The plan's disk left out overflow](plan-leaves-overflow-off-the-disk.md)
 - [The plan's least memory was too little](plans-least-memory-is-too-little.md)
 - [The repair of a file that was cut short did not survive a restart](repair-inside-a-cut-segment.md)
 - [The roster's spares were empty after a power cut](rosters-spare-is-empty-after-power-cut.md)
+- [The rows of a start that had failed could not be corrected](failed-start-fixes-its-rows.md)
 - [The rows of runs that `quorra extend` added could be edited](rows-added-by-extend-can-be-edited.md)
 - [The slower of two starts stopped the study, or replaced it](slower-of-two-starts-stops-the-study.md)
 - [The status crashed the leader as a rank with a full disk joined](status-crashes-leader-as-full-rank-joins.md)
@@ -264,7 +308,9 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [With a tolerance, the logs had far more files than planned](tolerance-needs-more-descriptors-than-planned.md)
 - [With kept values, one damaged record stopped a shard for ever](damaged-record-stops-shard-with-kept-values.md)
 - [With many percentiles and stops, no leader kept its lease](many-stops-cost-leader-its-lease.md)
+- [With one replica, a drain left only a damaged ledger](drain-with-one-replica-keeps-the-damaged-ledger.md)
 - [Without its lock files, a study could not resume on other hosts](purged-locks-hide-which-hosts-share.md)
+- [Without the right table, whole maps could not be exported](lost-table-keeps-maps-from-being-exported.md)
 - [`--any-mesh` changed where the values went](any-mesh-changes-where-values-go.md)
 - [`-postProcess` made a steady OpenFOAM run that had crashed count](post-processing-counts-run-that-crashed.md)
 - [`@last` took an early step from a solver in the background](last-step-is-taken-from-solver-in-background.md)
@@ -273,12 +319,16 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [`finish` waited in silence for descriptors](finish-waits-in-silence-for-descriptors.md)
 - [`mustConverge` took any early stop for convergence](mustconverge-takes-any-stop-for-convergence.md)
 - [`quorra down` did not say that a host's boot line would start it again](down-succeeds-though-host-would-boot.md)
+- [`quorra down` on another host left solvers running](stop-on-another-host-leaves-solvers.md)
+- [`quorra down` overlooked a host that had just joined only to run solvers](down-overlooks-a-host-that-has-just-joined.md)
 - [`quorra down` said that a host did not answer, though it did](down-blames-host-that-has-just-joined.md)
+- [`quorra down` succeeded though it had told nobody, and the study ran on](down-succeeds-though-no-host-was-told.md)
 - [`quorra down` succeeded while nodes went on running](down-succeeds-while-nodes-go-on.md)
 - [`quorra down` took a frozen host for one that is off](down-takes-frozen-host-for-one-that-is-off.md)
 - [`quorra drain` passed over a dead host's nodes if another had borrowed them](drain-passes-over-borrowed-nodes.md)
 - [`quorra drain` returned while the drained etcd still served](drain-returns-while-etcd-still-serves.md)
 - [`quorra extend` does not check the disks](extend-does-not-check-disks.md)
+- [`quorra feed --delete` deleted a file that the solver had opened again](feed-deletes-a-file-that-is-open-again.md)
 - [`quorra feed --delete` deleted a file's unsent steps if another field took all of its own](feed-delete-deletes-a-file-that-one-field-took-whole.md)
 - [`quorra feed --delete` deleted steps that it had left out](feed-delete-deletes-steps-that-were-left-out.md)
 - [`quorra feed --delete` deleted the solver's inputs](feed-delete-deletes-solvers-inputs.md)
@@ -290,4 +340,5 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [`quorra up`, and even a read, took the other hosts' nodes away](up-takes-other-hosts-nodes-away.md)
 - [`quorra_abandon` in a signal handler crashed a solver in C](abandon-in-signal-handler-crashes-c.md)
 - [`restore --gathered` took the original's data through links](gathered-copy-takes-linked-data.md)
+- [etcd could not make its folder again on a full disk](etcd-cannot-remake-its-folder.md)
 - [etcd's members were put on hosts that were long dead](etcds-members-are-put-on-dead-hosts.md)

@@ -77,6 +77,11 @@ Sizes are for 4,000 runs with `error = 2`. Lockgate's are from `quorra plan`, an
 | | The solver's library needs `/proc`. Below a folder that others can write, Slurm's own remarks no longer reach `solver.log`. | [An exchanged study](study-is-exchanged-after-its-check.md) |
 | | Where hosts have their own directories, a start and a stop call each once more, and `quorra run` leaves up a study that a power cut had ended. | [A boot line](down-succeeds-though-host-would-boot.md), [a missed edit](host-that-missed-an-edit-relabels-counted-runs.md), [a failed start](failed-start-stops-other-hosts.md) |
 | | A rank that was borrowed with a copy of its folder is drained into a new one. | [Another folder](rank-is-borrowed-with-another-folder.md) |
+| | `quorra down` exits with 1 if a host with its own directory could not be told, until that is booted or drained. | [No host was told](down-succeeds-though-no-host-was-told.md) |
+| | A study goes down to one host only once every other has been drained, even one that has died. | [A rebooting host](drain-gives-up-a-host-that-is-rebooting.md) |
+| | A study whose states do not fit in memory goes on from disk, five to ten times more slowly. | [Memory](study-waits-for-memory.md) |
+| | Each run gets a copy of each input of up to 1 MiB that its shell line names, and some lines that write or copy shared folders are refused. | [Shared inputs](runs-share-an-input-that-their-command-writes.md), [linked cases](copy-of-a-linked-case-is-the-original.md) |
+| | The Fortran module needs Fortran 2018, and copies each step once more. | [Strides](fortran-row-is-sent-with-its-neighbours.md) |
 | Statistics | A study file draws other parameters. For one smooth model, the real error of p99 is twice what it was. With Sobol's points, intervals are about 1.4 times as wide. | [Drawn parameters](drawn-parameters-follow-tables-pattern.md), [intervals](default-design-breaks-confidence-intervals.md) |
 | | Sensitivity's margins are several times wider for skewed responses. | [Heavy tails](margins-leave-out-heavy-tails.md) |
 | Feeding | A `.vtu` of a million cells took 1.1 s a step for 0.45, on a busy machine. Files with doubtful axes or times are refused. | [Meshes](only-one-fields-files-are-checked-for-mesh.md), [axes](netcdf-grid-is-fed-upside-down.md), [times](numbered-files-are-fed-in-reverse.md) |

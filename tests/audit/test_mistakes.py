@@ -716,7 +716,8 @@ def test_a_machine_that_was_replaced_may_come_back(make_cluster: MakeCluster) ->
     accepts(old, "server", "--no-wait")
     play(study, [2])
     old.kill_everything()
-    assert "127.0.0.3 could not be told" in study.quorra("down", check=False).stderr
+    stop = study.quorra("down", check=False)
+    assert stop.returncode == 1 and "127.0.0.3 could not be told" in stop.stderr
     assert_holds(study, [0, 1, 2])
 
 
@@ -781,7 +782,8 @@ def test_a_host_left_behind_never_exports_old_maps_as_new(make_cluster: MakeClus
     other.quorra("export")
     other.quorra("down", "--host", "127.0.0.3")
     play(study, [1])
-    assert "127.0.0.3 could not be told" in study.quorra("down", check=False).stderr
+    stop = study.quorra("down", check=False)
+    assert stop.returncode == 1 and "127.0.0.3 could not be told" in stop.stderr
     with contextlib.suppress(quorra.QuorraError):
         assert check_live(other) == [0, 1]
 

@@ -456,7 +456,8 @@ def test_down_names_a_host_whose_boot_line_would_undo_it(site):
     for _ in range(2):
         done = n01.quorra("down")
         assert done.returncode == 1 and "n02" in done.stderr
-    assert "n01, n03 could not be told" in n02.quorra("down").stderr
+    stop = n02.quorra("down")
+    assert stop.returncode == 1 and "n01, n03 could not be told" in stop.stderr
     n02.must("boot", "--host", "n02")
     assert not n02.processes()
 

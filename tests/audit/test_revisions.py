@@ -290,7 +290,8 @@ def test_a_host_that_missed_more_ranks_does_not_make_them_again(site):
         machine.must("up", site.file, "--host", machine.name)
     assert n01.is_replicated() and n01.counts(2, 3)
     before = hosts_of_ranks(n01)
-    assert "n03 could not be told" in n01.quorra("down").stderr
+    stop = n01.quorra("down")
+    assert stop.returncode == 1 and "n03 could not be told" in stop.stderr
 
     n03.must("up", site.file, "--host", "n03", "--no-wait")
     for machine in n01, n02:

@@ -401,8 +401,8 @@ def assert_finishes_on_a_small_machine(cluster, values, in_turn: int = 0) -> Non
         solvers.wait()
 
 
-# Thousands of epochs take as long as their syncs do. It is a standstill that fails the test.
-many_epochs = pytest.mark.timeout(900)
+# The stalls that scripts/shake injects add up over thousands of epochs.
+many_epochs = pytest.mark.timeout(900 if "libshake" in os.environ.get("LD_PRELOAD", "") else 300)
 
 
 @needs_mounts
