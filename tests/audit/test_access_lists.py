@@ -167,3 +167,31 @@ def test_a_study_that_was_made_readable_lets_no_stranger_take_its_locks(
     assert as_stranger("cat", study.dir / "identity", "-v", group=DEPARTMENT).stdout  # the control
     for locked in study.dir / "locks/setup", study.dir / "locks/rank-0", data / "rank-0":
         assert as_stranger("test", "-r", locked, group=DEPARTMENT).returncode != 0
+
+
+@pytest.mark.parametrize("options", [("--group", LAB), ()], ids=["opened", "private"])
+def test_linked_folders_give_nothing_to_the_group_of_the_folder_above(make_cluster, options):
+    """They are in the department's scratch, and have had the `chmod go-w` that Quorra advises."""
+    study = make_cluster(synthetic_study(1))
+    study.dir.mkdir(0o700)
+    for name in "runs", "logs":
+        target = study.home / f"scratch-{name}"
+        target.mkdir()
+        os.chown(target, 0, DEPARTMENT)
+        target.chmod(0o2750)
+        os.setxattr(target, "system.posix_acl_default", access_list(DEPARTMENT, 7))
+        (study.dir / name).symlink_to(target)
+    study.run(*options)
+    log, node_log = "runs/0/1/solver.log", "logs/rank-0.log"
+
+    def may(right, path, group):
+        return (
+            as_stranger("test", right, study.home / f"scratch-{path}", group=group).returncode == 0
+        )
+
+    assert not may("-w", "runs/0/1", DEPARTMENT)
+    assert not may("-w", node_log, DEPARTMENT)
+    assert not may("-r", log, DEPARTMENT)
+    if options:
+        assert not may("-r", node_log, DEPARTMENT)
+        assert may("-r", log, LAB) and may("-r", node_log, LAB)

@@ -213,10 +213,12 @@ FileError::FileError(std::string_view action, const fs::path& path, int code)
           code) {}
 
 // A mode alone is no consent: `mkdir` gives that very one in a lab's folder, under a umask of 027.
-static bool is_within_an_opened_folder(fs::path folder) {
+// Nor is it consent to another `group`, which the target of a link may have.
+static bool is_within_an_opened_folder(fs::path folder, gid_t group) {
   for (; folder.has_relative_path(); folder = folder.parent_path()) {
     struct stat own, note;
-    if (::stat(reach(folder).c_str(), &own) != 0 || (own.st_mode & 07777) != kOpenToGroup)
+    if (::stat(reach(folder).c_str(), &own) != 0 || (own.st_mode & 07777) != kOpenToGroup ||
+        own.st_gid != group)
       return false;
     if (::lstat(reach(folder / kNoteOfOpening).c_str(), &note) == 0 && S_ISREG(note.st_mode) &&
         note.st_uid == own.st_uid &&
@@ -234,8 +236,8 @@ bool make_folder(const fs::path& folder) {
   struct stat status;
   if (above == folder || !make_folder(above) || ::stat(reach(above).c_str(), &status) != 0)
     return false;
-  const bool shared =
-      (status.st_mode & 07777) == kOpenToGroup && is_within_an_opened_folder(fs::absolute(above));
+  const bool shared = (status.st_mode & 07777) == kOpenToGroup &&
+                      is_within_an_opened_folder(fs::absolute(above), status.st_gid);
   if (::mkdir(reach(folder).c_str(), shared ? kOpenToGroup : S_IRWXU) != 0) return errno == EEXIST;
   return sync_name_of(folder);
 }

@@ -274,6 +274,27 @@ void Trust::close_to_strangers(const fs::path& folder) const {
   if (excess) ::chmod(reach(folder).c_str(), status.st_mode & 07777 & ~excess);
 }
 
+void Trust::take_linked_folders() const {
+  for (const EntryFacts& facts : kEntries) {
+    const fs::path entry = study_path_ / facts.entry;
+    std::error_code ignored;
+    if (facts.kind == EntryKind::kResult || !fs::is_symlink(reach_name(entry), ignored)) continue;
+    const auto target = status_of(entry);  // which is a link still, unless it is held
+    if (!target || !S_ISDIR(target->st_mode)) continue;
+    drop_default_access_list(entry);
+    // An opened study lets the group of each new file read it, whichever that is.
+    if (!opened_ || facts.entry == Entry::kNodes || !(target->st_mode & S_IRWXG) ||
+        (shares_with(target->st_gid) && !has_access_list(entry))) {
+      continue;
+    }
+    try {
+      let_group_read(entry, *opened_);
+    } catch (const UserError&) {  // its disk may not know the group
+      close_to_strangers(entry);
+    }
+  }
+}
+
 bool Trust::may_be_planted(const fs::path& entry) const {
   const auto folder = status_of(entry.parent_path() / ".");
   const auto status = status_of(entry);
@@ -327,6 +348,7 @@ void open_to_group(const fs::path& study_path, gid_t group) {
   }
   store_with_spare(study_path, Entry::kGroup,
                    fmt::format("{}{}\n", kOpeningWords, group_name(group)));
+  Trust(study_path).take_linked_folders();
   set_umask_for(study_path);
 }
 
@@ -358,6 +380,7 @@ HeldStudy take_directory(const fs::path& path) {
   }
   trust.check_entry(spare_of(path, Entry::kRoster), 1);
   HeldStudy held = hold_with_links(path, folder);
+  trust.take_linked_folders();
   for (const Entry entry : {Entry::kLocks, Entry::kNodes}) trust.close_to_strangers(path / entry);
   return held;
 }

@@ -53,6 +53,9 @@ class Trust {
   // Whoever can open a file or a folder can lock it, and so keep a node from starting. This takes
   // that right from all who are not trusted, if `folder` is this user's.
   void close_to_strangers(const std::filesystem::path& folder) const;
+  // Keeps the folders that the study's entries are links to, which must be held, from passing on
+  // rights that they have inherited: a default access list, or in an opened study another group.
+  void take_linked_folders() const;
   // Whether this is a stranger's entry in a folder like /tmp, where anyone may take a free name.
   bool may_be_planted(const std::filesystem::path& entry) const;
 
