@@ -208,3 +208,63 @@ def test_a_stranger_at_the_path_that_a_study_has_left_does_not_stop_it(make_clus
     stranger_runs("ln", "-s", study.dir / "secret", first / "secret")
     study.run()
     assert sorted(check_file(study)) == [0, 1]
+
+
+def with_linked_runs(study, target):
+    """`target` is spelt from a common folder. Returns that, and a private folder of the owner's."""
+    common, private = study.home / "common", study.home / "private"
+    common.mkdir()
+    common.chmod(0o777)
+    private.mkdir(0o700)
+    study.dir.mkdir(0o700)
+    os.symlink(f"{common}/{target}", study.dir / "runs")
+    return common, private
+
+
+@pytest.mark.parametrize(
+    "target",
+    [
+        "mine",
+        "mine/",
+        pytest.param(
+            "mine/runs",
+            marks=pytest.mark.xfail(strict=True, reason="a lab's own link looks just the same"),
+        ),
+    ],
+)
+def test_a_strangers_link_leads_no_launcher_into_another_folder(make_cluster, target):
+    study = make_cluster({"runs": {"count": 1, "command": ["true"], "max_attempts": 1}})
+    common, private = with_linked_runs(study, target)
+    (common / target).mkdir(0o700, parents=True)
+    study.up().down()
+    (private / "runs").mkdir(0o700)
+    stranger_runs("mv", common / "mine", common / "aside")
+    stranger_runs("ln", "-s", private, common / "mine")
+    refusal = study.run(check=False).stderr
+    assert list(private.rglob("*")) == [private / "runs"]
+    assert "belongs to another user" in refusal
+
+
+def test_a_job_checks_a_work_directory_that_it_reaches_by_way_of_a_common_folder(
+    make_cluster, tmp_path
+):
+    """Where it really lies is safe, but the job goes by the links."""
+    mark, note = tmp_path / "mark", tmp_path / "asked"
+    packed = {"ranks": 1, "launch": [sys.executable, "-c", LAUNCH, str(note)], "server_cores": 0}
+    runs = {"count": 1, "command": ["/bin/true"], "scheduler": "packed", "packed": packed}
+    study = make_cluster({"runs": runs})
+    (study.home / "nodes").write_text("a\n")
+    study.environment["PBS_NODEFILE"] = str(study.home / "nodes")
+    common, private = with_linked_runs(study, "mine")
+    (common / "mine").symlink_to(private)
+    study.start_run()
+    wait_until(note.exists, "the job to be handed over")
+    study.kill_everything()
+
+    words = json.loads(note.read_text())
+    with exchanged(common / "mine", "0/1"):
+        plant = f'echo touch {mark} > "$1/mine/0/1/quorra-rank.sh"'
+        stranger_runs("sh", "-c", plant, "-", common)
+        subprocess.run(words, cwd="/")
+    assert not mark.exists()
+    subprocess.run(words, cwd="/", check=True)

@@ -60,30 +60,41 @@ fs::path spelt_out(const Route& route) {
   return route.folder == AT_FDCWD ? route.rest : path_through(route.folder) + "/" + route.rest;
 }
 
+// With a last slash or dot, the kernel would follow a link there unseen.
+fs::path ending_in_a_name(fs::path path) {
+  while (path.has_relative_path() && path.has_parent_path() &&
+         (path.filename().empty() || path.filename() == "."))
+    path = path.parent_path();
+  return path;
+}
+
 // A link's owner and its target come from one look, or a stranger's could pass for our own.
 // Nothing if that fails; errno says why.
-Descriptor open_last(const fs::path& name, std::optional<uid_t>& link_owner) {
-  const auto open = [](const fs::path& path, int flags) {
-    const Route route = Route::to(path, false);
-    return Descriptor(open_file_at(route.folder, route.rest.c_str(), O_PATH | flags));
+Descriptor open_last(fs::path name, std::vector<uid_t>& link_owners) {
+  const auto open = [&](int flags) {
+    const Route route = Route::to(name, false);
+    return Descriptor(open_file_at(route.folder, route.rest.c_str(), O_PATH | O_NOFOLLOW | flags));
   };
-  if (Descriptor folder = open(name, O_DIRECTORY | O_NOFOLLOW); folder || errno != ENOTDIR)
-    return folder;
-  const Descriptor link = open(name, O_NOFOLLOW);
-  struct stat status;
-  char target[PATH_MAX];
-  if (!link || ::fstat(link.get(), &status) != 0) return Descriptor();
-  const ssize_t size = ::readlinkat(link.get(), "", target, sizeof target);
-  if (size < 0) return Descriptor();  // with ENOENT, if it is no link
-  link_owner = status.st_uid;
-  return open(name.parent_path() / std::string_view(target, size), O_DIRECTORY);
+  for (link_owners.clear(); link_owners.size() <= kMostLinks;) {
+    if (Descriptor folder = open(O_DIRECTORY); folder || errno != ENOTDIR) return folder;
+    const Descriptor link = open(0);
+    struct stat status;
+    char target[PATH_MAX];
+    if (!link || ::fstat(link.get(), &status) != 0) return Descriptor();
+    const ssize_t size = ::readlinkat(link.get(), "", target, sizeof target);
+    if (size < 0) return Descriptor();  // with ENOENT, if it is no link
+    link_owners.push_back(status.st_uid);
+    name = name.parent_path() / ending_in_a_name(std::string_view(target, size));
+  }
+  errno = ELOOP;
+  return Descriptor();
 }
 
 }  // namespace
 
 FolderOnTrial::FolderOnTrial(const fs::path& name)
     : name_(without_last_slashes(name.native())), outer_(innermost_trial) {
-  if (look([&] { return bool(folder_ = open_last(name_, link_owner_)); })) {
+  if (look([&] { return bool(folder_ = open_last(name_, link_owners_)); })) {
     std::error_code error;
     real_path_ = fs::read_symlink(path_through(folder_.get()), error);
     if (error) {

@@ -13,10 +13,14 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "platform/os/descriptor.h"
 
 namespace quorra::inline platform {
+
+// As many as the kernel follows in one path.
+constexpr size_t kMostLinks = 40;
 
 // The folder is held for as long as any copy of this lives.
 using HeldFolder = std::shared_ptr<const Descriptor>;
@@ -34,8 +38,8 @@ class FolderOnTrial {
   explicit operator bool() const { return bool(folder_); }
   // Absolute, and without links.
   const std::filesystem::path& real_path() const { return real_path_; }
-  // Whose link `name` was, if it was one.
-  std::optional<uid_t> link_owner() const { return link_owner_; }
+  // Whose link `name` was, if it was one, and whose that link's target, and so on.
+  const std::vector<uid_t>& link_owners() const { return link_owners_; }
   // Whether it is the very folder that real_path() led to already.
   bool is_held() const;
   bool is_same_as(const FolderOnTrial& other) const;
@@ -48,7 +52,7 @@ class FolderOnTrial {
 
   std::string name_;
   std::filesystem::path real_path_;
-  std::optional<uid_t> link_owner_;
+  std::vector<uid_t> link_owners_;
   Descriptor folder_;
   const FolderOnTrial* const outer_;
 };

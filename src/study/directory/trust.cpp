@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "platform/base/errors.h"
 #include "platform/os/accounts.h"
@@ -164,8 +165,12 @@ bool Trust::check(const fs::path& path) const {
 
 void Trust::check(const fs::path& name, const FolderOnTrial& folder) const {
   const fs::path named = name.has_filename() ? name : name.parent_path();
-  if (const auto owner = folder.link_owner(); owner && !trusts_user(*owner))
-    refuse(named, "belongs to another user, " + user_name(*owner));
+  const char* subject = "";
+  for (const uid_t owner : folder.link_owners()) {
+    if (!trusts_user(owner))
+      refuse(named, fmt::format("{}belongs to another user, {}", subject, user_name(owner)));
+    subject = "leads to a link that ";
+  }
   if (!check(name)) throw FileError("examine", name, errno);
 }
 
@@ -175,7 +180,8 @@ bool Trust::accepts(const FolderOnTrial& folder) const {
 
 bool Trust::trusts_owner_of(const FolderOnTrial& folder) const {
   const auto status = status_of(folder.real_path());
-  return status && trusts_user(status->st_uid) && trusts_user(folder.link_owner().value_or(0));
+  return status && trusts_user(status->st_uid) &&
+         std::ranges::all_of(folder.link_owners(), [&](uid_t user) { return trusts_user(user); });
 }
 
 HeldFolder Trust::hold(const fs::path& folder) const {
@@ -302,15 +308,39 @@ bool Trust::may_be_planted(const fs::path& entry) const {
          status->st_uid != folder->st_uid;
 }
 
+// It goes the way that the kernel does, since a link can be exchanged as well as its target. All
+// that comes before the first weak place is safe, so no stranger can lead it past that.
 std::string Trust::warning_about_folders_above(const fs::path& path) const {
-  for (fs::path folder = fs::weakly_canonical(fs::absolute(path)); folder.has_relative_path();) {
-    folder = folder.parent_path();
-    const std::string fact = who_else_can_change(folder, true);
-    if (fact.empty()) continue;
+  const auto warning = [](const fs::path& place, const std::string& fact) {
     return fmt::format(
         "warning: {} {}.\n  They cannot read or change the study, but could move it away while it "
         "runs, and put their own files in its place.\n",
-        folder.string(), fact);
+        place.string(), fact);
+  };
+  const fs::path whole = fs::absolute(path);
+  std::deque<fs::path> names(whole.begin(), whole.end());
+  fs::path folder;
+  for (size_t links = 0; !names.empty() && links <= kMostLinks;) {
+    const fs::path name = names.front();
+    names.pop_front();
+    if (name.empty() || name == ".") continue;
+    if (name.is_absolute() || name == "..") {
+      folder = name.is_absolute() ? name : folder.parent_path();
+      continue;
+    }
+    if (const std::string fact = who_else_can_change(folder, true); !fact.empty())
+      return warning(folder, fact);
+    const fs::path entry = folder / name;
+    std::error_code error;
+    const fs::path target = fs::read_symlink(reach_name(entry), error);
+    if (error && may_pass(error.value())) throw FileError("examine", entry, error.value());
+    if (error) {
+      folder = entry;
+      continue;
+    }
+    if (may_be_planted(entry)) return warning(entry, "is another user's link");
+    names.insert(names.begin(), target.begin(), target.end());
+    ++links;
   }
   return "";
 }
