@@ -268,3 +268,28 @@ def test_a_job_checks_a_work_directory_that_it_reaches_by_way_of_a_common_folder
         subprocess.run(words, cwd="/")
     assert not mark.exists()
     subprocess.run(words, cwd="/", check=True)
+
+
+def test_a_rank_takes_no_lock_by_a_name_that_its_folder_had_for_a_moment(make_cluster, tmp_path):
+    study = make_cluster({"server": {"ranks": 1}})
+    data = below_a_common_folder(study) / "data"
+    study.dir = study.home / "study"
+    victim = tmp_path / "victim"
+    victim.write_text("precious")
+    faults = FailingCalls(tmp_path)
+    study.environment |= faults.environment
+    study.up("--data-dir", data)
+    (folder,) = data.iterdir()
+    faults.begin("open", HOLD, "node_rank", "/rank-0/stamp", most=1)
+    study.kill("rank-0")
+    wait_until(faults.struck, "the new rank to have checked its folder")
+    aside = data.rename(data.with_name("aside"))
+    faults.begin("create", HOLD, "node_rank", "/rank-0.lock", most=1)
+    wait_until(faults.struck, "it to have chosen its lock")
+    aside.rename(data)
+    stranger_runs("mkdir", "-p", aside / folder.name)
+    stranger_runs("ln", "-s", victim, aside / folder.name / "rank-0.lock")
+    faults.end()
+    study.wait_until_healthy()
+    assert victim.read_text() == "precious"
+    assert os.listdir(aside / folder.name) == ["rank-0.lock"]

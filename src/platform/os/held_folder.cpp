@@ -187,6 +187,24 @@ fs::path reach(const fs::path& path) { return spelt_out(Route::to(path)); }
 
 fs::path reach_name(const fs::path& path) { return spelt_out(Route::to(path, false)); }
 
+fs::path real_path_of(const fs::path& path, std::error_code& error) {
+  const auto held_as = [&all = holdings()](std::string_view name) {
+    const std::lock_guard lock(all.mutex);
+    const auto entry = all.by_name.find(name);
+    return entry == all.by_name.end() || entry->second.folder.expired() ? ""
+                                                                        : entry->second.real_path;
+  };
+  const std::string_view whole = without_last_slashes(path.native());
+  for (std::string_view name = whole; !name.empty(); name = folder_above(name)) {
+    error.clear();
+    if (const std::string real = held_as(name); !real.empty())
+      return real + std::string(whole.substr(name.size()));
+    if (fs::is_symlink(reach(name), error)) break;
+    if (error && may_pass(error.value())) return {};
+  }
+  return fs::weakly_canonical(reach(path), error);
+}
+
 std::string with_ordinary_paths(std::string message) {
   const std::lock_guard lock(holdings().mutex);
   for (const auto& [name, holding] : holdings().by_name) {

@@ -73,6 +73,10 @@ std::filesystem::path reach(const std::filesystem::path& path);
 // The same, but if `path` is itself a held folder's name, for whatever has that name now.
 std::filesystem::path reach_name(const std::filesystem::path& path);
 
+// Like weakly_canonical(), but a held folder keeps the real path by which it is held. The name that
+// it has at this moment may be a stranger's at the next.
+std::filesystem::path real_path_of(const std::filesystem::path& path, std::error_code& error);
+
 // A library's message, with the ordinary paths in place of those that reach() gave it.
 std::string with_ordinary_paths(std::string message);
 

@@ -321,7 +321,7 @@ std::optional<fs::path> StudyDirectory::place_outside(const fs::path& entry) con
     above = above.parent_path();
   }
   if (above == path_) return std::nullopt;  // without a look at the folders above the study
-  const fs::path place = fs::weakly_canonical(reach(entry), error);
+  const fs::path place = real_path_of(entry, error);
   if (error && may_pass(error.value())) throw FileError("examine", entry, error.value());
   const bool within = std::ranges::mismatch(path_, place).in1 == path_.end();
   return error || within ? std::nullopt : std::optional(place);
