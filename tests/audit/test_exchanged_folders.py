@@ -293,3 +293,37 @@ def test_a_rank_takes_no_lock_by_a_name_that_its_folder_had_for_a_moment(make_cl
     study.wait_until_healthy()
     assert victim.read_text() == "precious"
     assert os.listdir(aside / folder.name) == ["rank-0.lock"]
+
+
+def test_a_host_that_is_asked_what_it_sees_signs_in_no_other_folder(site):
+    """Its command line, which anyone can read, names the folders. It is run again here."""
+    common, private, note = site.home / "common", site.home / "private", site.home / "asked"
+    common.mkdir()
+    common.chmod(0o777)
+    private.mkdir(0o700)
+    site.dir = common / "study"
+    ssh = site.root / "ssh.py"
+    noting = (
+        f"import sys\nif '.seen-by.' in sys.argv[-1]: open('{note}', 'w').write(sys.argv[-1])\n"
+    )
+    ssh.write_text(noting + ssh.read_text())
+    site.revise(server={"ranks": 2})
+    n01, n02, n03 = site.add("n01", "n02", "n03")
+    data = "--data-dir", site.home / "data"
+    n01.must("up", site.file, *site.over(n01, n02), *data)
+    assert n01.counts(0)
+    n01.must("down")
+    n01.must("up", site.file, *site.over(n01, n03), *data)
+    n01.must("down")
+
+    line, victim = note.read_text(), private / "victim"
+    victim.write_text("precious")
+    book = re.findall(r"\.seen-by\.\w+", line)[0]
+    with exchanged(site.dir, book):
+        stranger_runs("ln", "-s", victim, site.dir / book / "n03.errors.part")
+        subprocess.run(["sh", "-c", line], cwd="/")
+        stranger_runs("rm", "-r", site.dir / book)
+        stranger_runs("ln", "-s", private, site.dir / book)
+        subprocess.run(["sh", "-c", line], cwd="/")
+    assert victim.read_text() == "precious"
+    assert os.listdir(private) == ["victim"]
