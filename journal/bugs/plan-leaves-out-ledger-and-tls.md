@@ -6,7 +6,7 @@
 
 **Cause.** The ledger was part of a constant. Links counted as encrypted only with `tls = true`, although all of them now are.
 
-**Fix.** Each run beyond 10,000 adds 1.5 kB, and every link counts as encrypted.
+**Fix.** Each run beyond 10,000 adds 1.5 kB, and every link counts as encrypted. That was [still too little](plan-leaves-out-copies-of-ledger.md).
 
 **Cost.** Plans are larger.
 

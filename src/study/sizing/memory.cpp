@@ -36,8 +36,10 @@ constexpr double kPlaceOfStagedSlab = 16;
 constexpr double kBookkeepingOfStagedSlab = 256;
 
 constexpr double kProgramBytes = 72e6;  // code, the ledger, messages, and the threads for the disk
-constexpr double kRunsWithinProgram = 10'000;
-constexpr double kLedgerBytesOfRun = 1500;    // measured: 900, without claims or lost attempts
+constexpr double kRunsWithinProgram = 500;
+// The ledger takes three or four times its usual room while it is read, sent or fetched whole.
+constexpr double kLedgerBytesOfRun = 3800;    // measured: 7,600 with the fingerprint of one mesh,
+constexpr double kLedgerBytesOfPlace = 4300;  // and this much for each further one
 constexpr double kTlsLinkBytes = 40e3;        // measured: 33 kB, while it is idle
 constexpr double kTlsReadingBytes = 72e3;     // it reads 64 KiB ahead while values arrive
 constexpr double kTlsPeerWriteBytes = 600e3;  // what is being encrypted for another rank
@@ -166,7 +168,8 @@ double MemoryPlan::most(const Load& load, double staging, unsigned threads) cons
   const double unpacked = std::min<double>(staging / load.slot, kRunsDue) * widest_slab_;
   const double of_thread =
       kStackBytes + std::min(kScratchBytes, in_transit) + kWorstRecordGrowth * unpacked;
-  const double ledger = kLedgerBytesOfRun * std::max(runs_ - kRunsWithinProgram, 0.0);
+  const double ledger = (kLedgerBytesOfRun + kLedgerBytesOfPlace * double(layout_.places.size())) *
+                        std::max(runs_ - kRunsWithinProgram, 0.0);
   return ledger + buffers + std::min<double>(kLeastBufferSlack, buffers / 8) + load.bookkeeping +
          std::min(kTransferBytes, in_transit) + kProgramBytes + links(staging / load.slot) +
          threads * of_thread;

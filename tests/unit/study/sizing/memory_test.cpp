@@ -73,6 +73,16 @@ TEST(MemoryPlan, CountsTheLedgerOfALongStudy) {
   EXPECT_GT(MemoryPlan(study, layout, 96'000).least(1), 142e6);
 }
 
+// What a ledger was seen to take while it was fetched whole. The rest of a rank took 68 MB.
+TEST(MemoryPlan, CountsTheCopiesOfALedgerThatIsBeingFetched) {
+  const Study study = study_of(512, 1, 2);
+  Layout layout = study.fresh_layout();
+  for (const uint32_t runs : {4'000, 10'000, 33'000})
+    EXPECT_GT(MemoryPlan(study, layout, runs).least(1), 68e6 + 7'600.0 * runs);
+  layout.places.resize(3, layout.places.front());
+  EXPECT_GT(MemoryPlan(study, layout, 33'000).least(1), 68e6 + 16'000.0 * 33'000);
+}
+
 TEST_F(Lockgate, LinksAreEncryptedWhateverThePageIs) {
   Study with_https = study;
   with_https.server.tls = true;
