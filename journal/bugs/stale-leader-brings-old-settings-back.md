@@ -7,8 +7,8 @@
 
 **Cause.** A leader takes any settings in its file that differ from the ledger's for a newer edit.
 
-**Fix.** The ledger records when the file that its settings came from was edited. A leader gives it no older file, whether by itself or
-ahead of an amendment. A file that the user starts is always taken.
+**Fix.** The ledger records when the file that its settings came from was edited. A leader gives it no older file, whether by itself,
+ahead of an amendment, or [for a start](stale-start-brings-old-settings-back.md).
 
 **Cost.** The ledger's `Settings` has one more number.
 

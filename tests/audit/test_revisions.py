@@ -278,6 +278,22 @@ def test_a_leader_that_missed_an_edit_changes_no_setting(site):
     assert seen == [(1, 9), (1, 9)]
 
 
+def test_a_start_on_a_host_that_missed_an_edit_changes_no_setting(site):
+    n01, n02, n03 = site.three_apart()
+    old = site.file.read_text()
+    n03.must("down", "--host", "n03")
+    site.revise(runs={"max_attempts": 9, "concurrency": 7})
+    n01.must("up", site.file)
+    n01.must("concurrency", 1)
+    signal_supervisors([n01, n02], "STOP")
+
+    site.file.write_text(old)
+    n03.must("up", site.file, "--host", "n03")
+
+    settings = n01.status()["settings"]
+    assert (settings["concurrency"], settings["max_attempts"]) == (1, 9)
+
+
 def hosts_of_ranks(machine):
     return {node["name"]: node["host"] for node in machine.nodes("rank")}
 

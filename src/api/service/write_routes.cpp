@@ -332,16 +332,14 @@ void prepare_to_grow(uint32_t count, const protocol::Rows& expected,
 void take_study_file(RouteContext& context, const CallPtr& call, const Json& body) {
   check_members(body,
                 {"from_study_file", "run_count", "concurrency", "max_attempts", "edited", "table"});
-  const protocol::Settings wanted = {
-      .run_count = whole_member(body, "run_count"),
-      .concurrency = whole_member(body, "concurrency", 1),
-      .max_attempts = whole_member(body, "max_attempts", 1),
-      .edited = body.contains("edited") ? whole_member(body, "edited") : 0};
+  const protocol::Settings wanted = {.run_count = whole_member(body, "run_count"),
+                                     .concurrency = whole_member(body, "concurrency", 1),
+                                     .max_attempts = whole_member(body, "max_attempts", 1),
+                                     .edited = whole_member(body, "edited")};
   const protocol::Rows expected = rows_in(body);
   const auto is_applied = [wanted](const protocol::LedgerState& ledger) {
     return ledger.settings().run_count >= wanted.run_count &&
-           ledger.settings_of_study_file().concurrency == wanted.concurrency &&
-           ledger.settings_of_study_file().max_attempts == wanted.max_attempts;
+           !wanted.is_edit_of(ledger.settings_of_study_file());
   };
   const auto confirm = [=](const protocol::LedgerState& ledger) {
     if (!is_applied(ledger)) throw http::Error(503, "another change came between. Try again.");
@@ -349,7 +347,8 @@ void take_study_file(RouteContext& context, const CallPtr& call, const Json& bod
   };
   context.read(call, [=, &context](const protocol::LedgerState& ledger) {
     if (is_applied(ledger)) return confirm(ledger);
-    protocol::Settings settings = wanted;
+    const protocol::Settings& given = ledger.settings_of_study_file();
+    protocol::Settings settings = wanted.edited < given.edited ? given : wanted;
     settings.run_count = std::max(wanted.run_count, ledger.settings().run_count);
     const auto submit = [=, &context](Operations operations) {
       operations.emplace_back(settings);
