@@ -315,3 +315,22 @@ def test_a_host_that_missed_more_ranks_does_not_make_them_again(site):
     assert n01.counts(4, timeout=45), n01.status()["waiting_for"]
     assert n01.manifest() == [0, 1, 2, 3, 4]
     wait_until(lambda: before.items() <= hosts_of_ranks(n01).items(), "each rank on its host", 30)
+
+
+@pytest.mark.xfail(reason="a rank that was chosen to leave is never asked to stay")
+def test_a_host_that_missed_a_drain_leaves_no_rank_waiting_to_leave(site):
+    n01, n02, n03 = site.three_apart()
+    site.revise(server={"ranks": 4})
+    n01.must("up", site.file, "--host", "n01")
+    n03.must("down", "--host", "n03")
+    n01.must("drain", "rank-0")
+    n01.quorra("down")
+
+    site.revise(server={"ranks": 2})
+    n03.must("up", site.file, "--host", "n03", "--no-wait")
+    for machine in n01, n02:
+        machine.must("boot", "--host", machine.name)
+    wait_until(lambda: len(hosts_of_ranks(n01)) == 2, "one rank to leave", 60)
+    assert n01.is_replicated() and n01.counts(2)
+    for machine in n01, n03:
+        assert "still waiting" not in machine.quorra("up", site.file, "--host", machine.name).stderr
