@@ -48,7 +48,9 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A full disk is blamed on etcd](full-disk-is-blamed-on-etcd.md)
 - [A grid's pieces with halos were refused](grids-pieces-with-halos-are-refused.md)
 - [A host from before the study grew took the whole study back](host-from-before-study-grew-takes-it-back.md)
+- [A host signed in a stranger's folder](host-signs-in-a-strangers-folder.md)
 - [A host that could not look was taken to lack the data](host-that-could-not-look-is-taken-to-lack-data.md)
+- [A host that had missed a drain told one rank too many to leave](stale-host-tells-too-many-ranks-to-leave.md)
 - [A host that had missed an edit put the old table back, and relabelled counted runs](host-that-missed-an-edit-relabels-counted-runs.md)
 - [A host that had missed new ranks made them again, empty](host-that-missed-more-ranks-makes-them-again.md)
 - [A host that solvers could not reach stalled every run](host-that-solvers-cannot-reach-stalls-runs.md)
@@ -71,11 +73,13 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A leader that the launcher could not reach led for ever](leader-that-the-launcher-cannot-reach-leads-for-ever.md)
 - [A leader whose host dropped full-size packets led for ever](leader-that-drops-full-packets-leads-for-ever.md)
 - [A ledger with large entries could be written, but not read](ledger-with-large-entries-cannot-be-read.md)
+- [A linked folder of an opened study was open to another group](linked-folder-is-open-to-another-group.md)
 - [A longer table was refused on any host but the leader's](longer-table-is-refused-on-other-hosts.md)
 - [A look at `D.old` took the restored study's data](study-moved-aside-takes-restored-data.md)
 - [A new leader showed no map if most ranks could not write](new-leader-shows-no-map-if-ranks-cannot-write.md)
 - [A new study deleted the user's files](new-study-deletes-users-files.md)
 - [A node whose lock had a bad sector was never restarted](bad-sector-in-lock-stops-restart.md)
+- [A node wrote its lock's note into any file of the owner's](node-locks-a-strangers-file.md)
 - [A path that all the runs shared passed for one run's own](shared-path-passes-for-a-runs-own.md)
 - [A pause on tight disks stops the study](pause-on-tight-disks-stops-study.md)
 - [A pin beyond the 256th was not renewed in full](pin-beyond-256-is-not-renewed.md)
@@ -120,6 +124,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A spent quota kills every rank](spent-quota-kills-every-rank.md)
 - [A stalled link waited for a minute on kernels before Linux 6.15](stalled-link-waits-a-minute-on-older-kernels.md)
 - [A start gave up on a rank that was reading its disk](start-gives-up-on-rank-that-reads-slowly.md)
+- [A start on a host that had missed an edit brought the old settings back](stale-start-brings-old-settings-back.md)
 - [A start that was killed as it took over a host's nodes never resumed](killed-takeover-never-resumes.md)
 - [A start that was refused had already changed the study](refused-start-changes-study.md)
 - [A start that was refused had already opened the study to a group](refused-start-opens-study-to-group.md)
@@ -133,6 +138,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A stranger's file replaced a program](strangers-file-replaces-program.md)
 - [A stranger's folder in a `--data-dir` was used](strangers-folder-in-data-dir-is-used.md)
 - [A stranger's handshakes with etcd's ports unseated the leader](strangers-handshakes-unseat-leader.md)
+- [A stranger's link redirected a linked folder](strangers-link-redirects-linked-folder.md)
 - [A stranger's trickling handshakes could starve other callers of etcd](trickling-handshakes-starve-callers-of-etcd.md)
 - [A study could be created over one that had just begun](study-is-created-over-another.md)
 - [A study of one percentile spent its overflow budget on normal data](one-percentile-spends-overflow-budget.md)
@@ -273,6 +279,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The old process of a replaced rank voted as if it had missed nothing](replaced-rank-votes-as-caught-up.md)
 - [The page drew a chance as zero](page-draws-chance-as-zero.md)
 - [The page's *Change* said "never" where the water now arrives](change-says-never-where-water-now-arrives.md)
+- [The plan of memory allowed too little for the ledger](plan-leaves-out-copies-of-ledger.md)
 - [The plan of memory left out a long ledger, and the links' encryption](plan-leaves-out-ledger-and-tls.md)
 - [The plan took every solver's link for a busy one](plan-takes-idle-links-for-busy.md)
 - [The plan's disk left out overflow](plan-leaves-overflow-off-the-disk.md)

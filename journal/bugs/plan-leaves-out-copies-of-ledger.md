@@ -18,9 +18,10 @@ in kB for each of 33,000 runs, with each operation in an entry of its own:
 | A claim and a fingerprint | 2.4 | 5.0 | 6.4 | 7.6 |
 | A claim and three fingerprints | 4.2 | 9.5 | 13.3 | 16.1 |
 
-**Fix.** Each run beyond 500 adds 3.8 kB, and 4.3 kB for each place, since any solver may give the centres of its cells.
+**Fix.** The plan counts these figures, with a fingerprint for each place, since any solver may give the centres of its cells. A ledger that is
+being fetched takes the room of the staged runs first, and one that is being sent that of the answers, which wait for a leader.
 The plan still counts one attempt for each run.
 
-**Cost.** Plans are larger: by 28 MB for each rank at 4,000 runs, and by 660 MB at 100,000. To move the ledger in parts would win most of that back.
+**Cost.** Plans are larger: by up to 28 MB for each rank at 4,000 runs, and 670 MB at 100,000. To move the ledger in parts would win most of that back.
 
 **Test.** `MemoryPlan.CountsTheCopiesOfALedgerThatIsBeingFetched`.

@@ -133,7 +133,7 @@ def test_a_rank_is_not_moved_to_a_host_that_cannot_see_its_data(site):
 def test_a_start_that_is_refused_changes_nothing(site, refused):
     machines = site.add("n01", "n02", "n03", "n04")
     for machine in machines:
-        machine.limit_memory(1_560_000)
+        machine.limit_memory(1_500_000)
     n01 = machines[0]
     if refused == "more ranks":
         server = {"ranks": 2, "staging_memory": "200 MB"}

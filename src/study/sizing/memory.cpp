@@ -36,10 +36,12 @@ constexpr double kPlaceOfStagedSlab = 16;
 constexpr double kBookkeepingOfStagedSlab = 256;
 
 constexpr double kProgramBytes = 72e6;  // code, the ledger, messages, and the threads for the disk
-constexpr double kRunsWithinProgram = 500;
-// The ledger takes three or four times its usual room while it is read, sent or fetched whole.
-constexpr double kLedgerBytesOfRun = 3800;    // measured: 7,600 with the fingerprint of one mesh,
-constexpr double kLedgerBytesOfPlace = 4300;  // and this much for each further one
+constexpr double kLedgerWithinProgram = 5e6;  // the rest took 68 MB, with its links and threads
+// A ledger takes twice its usual room while it is sent to a leader, and three or four times while
+// it is read or fetched whole. These are measured for each run, and for each mesh's fingerprint.
+constexpr double kRestingLedgerBytes = 1500, kRestingFingerprintBytes = 900;
+constexpr double kSentLedgerBytes = 2750, kSentFingerprintBytes = 2250;
+constexpr double kFetchedLedgerBytes = 3800, kFetchedFingerprintBytes = 4300;
 constexpr double kTlsLinkBytes = 40e3;        // measured: 33 kB, while it is idle
 constexpr double kTlsReadingBytes = 72e3;     // it reads 64 KiB ahead while values arrive
 constexpr double kTlsPeerWriteBytes = 600e3;  // what is being encrypted for another rank
@@ -168,11 +170,17 @@ double MemoryPlan::most(const Load& load, double staging, unsigned threads) cons
   const double unpacked = std::min<double>(staging / load.slot, kRunsDue) * widest_slab_;
   const double of_thread =
       kStackBytes + std::min(kScratchBytes, in_transit) + kWorstRecordGrowth * unpacked;
-  const double ledger = (kLedgerBytesOfRun + kLedgerBytesOfPlace * double(layout_.places.size())) *
-                        std::max(runs_ - kRunsWithinProgram, 0.0);
+  // A rank stages no run until it has a ledger, and answers no read while it has no leader.
+  const double transfers = std::min(kTransferBytes, in_transit);
+  const auto places = double(layout_.places.size());
+  const double resting = runs_ * (kRestingLedgerBytes + kRestingFingerprintBytes * places);
+  const double sent = runs_ * (kSentLedgerBytes + kSentFingerprintBytes * places);
+  const double fetched = runs_ * (kFetchedLedgerBytes + kFetchedFingerprintBytes * places);
+  const double ledger =
+      std::max({resting, sent - transfers, fetched - staging, kLedgerWithinProgram}) -
+      kLedgerWithinProgram;
   return ledger + buffers + std::min<double>(kLeastBufferSlack, buffers / 8) + load.bookkeeping +
-         std::min(kTransferBytes, in_transit) + kProgramBytes + links(staging / load.slot) +
-         threads * of_thread;
+         transfers + kProgramBytes + links(staging / load.slot) + threads * of_thread;
 }
 
 double MemoryPlan::most(uint32_t primaries, double staging, unsigned threads) const {
