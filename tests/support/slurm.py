@@ -62,12 +62,17 @@ class Job(NamedTuple):
     node: str
 
 
+_CLAIMS: list[socket.socket] = []
+
+
 def free_ports(count: int) -> list[int]:
     """From below the kernel's own range, where any connection could take one before Slurm does."""
     ports: set[int] = set()
     while len(ports) < count:
         port = random.SystemRandom().randrange(20_000, 32_000)
         with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            name = f"\0quorra-test-port-{port}"  # or another worker could choose it meanwhile
+            _CLAIMS.append(socket.create_server(name, family=socket.AF_UNIX))
             ports.add(port)
     return list(ports)
 
