@@ -161,6 +161,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A wall that was numbered differently entered the maps](places-numbering-is-not-checked.md)
 - [After a rollback the study waited for a retired rank, which nothing could start](retired-rank-is-needed-after-rollback.md)
 - [After its locks were dropped, a study never ended, and `quorra down` did not stop it](study-with-dropped-locks-never-ends.md)
+- [Allocations together started one run too many](allocations-start-one-run-too-many.md)
 - [An HDF5 virtual dataset counted with zeros](virtual-dataset-is-read-as-zeros.md)
 - [An OpenFOAM field that was made from a stale one passed as fresh](openfoam-field-made-from-a-stale-one-passes.md)
 - [An allocation that outlived a killed `quorra run` launched the old study](further-allocation-launches-the-old-study.md)

@@ -14,3 +14,6 @@ Its predecessor's files need not survive a power cut, nor be on the same host.
 **Cost.** `GET /v1/attempts` has a parameter. While the launcher is away, a `silence_timeout` of under 10 s acts as 10 s, and a solver that crashes by itself gets another attempt.
 
 **Test.** `test_runs_that_die_with_their_launcher_are_not_blamed`.
+
+The audit of this mend found that a second launcher, started within 15 s, hid the first one's silence. So each names itself, and a run
+that fell silent before its launcher was replaced is excused too.

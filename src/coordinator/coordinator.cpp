@@ -46,7 +46,7 @@ class CoordinatorNode : public Coordinator {
   }
 
   void note_launcher(const std::string& owner) override {
-    if (leader_ && owner == config_.local_launcher) leader_->hear_local_launcher();
+    if (leader_ && owner.starts_with(config_.local_launcher)) leader_->hear_local_launcher(owner);
   }
 
   std::optional<protocol::Head> published_head(uint64_t index) const override {

@@ -133,7 +133,7 @@ class Coordinator {
   // cannot reach either. If that goes on, this coordinator takes the leader's place.
   virtual void note_unreachable(const std::string& leader_url) = 0;
   // The owner of some attempts has called. A run whose solver falls silent together with the
-  // local_launcher is not blamed for that.
+  // local_launcher is not blamed for that. Each of its processes adds a suffix of its own.
   virtual void note_launcher(const std::string& owner) = 0;
   // The head of the published ledger as it was at that index. Nothing if it is not yet that long,
   // or if another coordinator leads.

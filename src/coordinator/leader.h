@@ -30,7 +30,7 @@ class Leader {
   void submit(std::vector<protocol::Operation> operations, Coordinator::Reader reader);
   void pin(Epoch epoch, Duration lifetime) { readers_.pin(epoch, lifetime); }
   void note_unreadable(const std::vector<Address>& holders, Time since);
-  void hear_local_launcher() { attempts_.hear_local_launcher(); }
+  void hear_local_launcher(const std::string& process) { attempts_.hear_local_launcher(process); }
   void describe(Health& health) const;
   uint64_t published_index() const { return context_.published().index(); }
   std::optional<protocol::Head> published_head(uint64_t index) const;

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include <random>
+
 #include "api/client/access.h"
 #include "api/client/rows.h"
 #include "launcher/doorbell.h"
@@ -54,7 +56,7 @@ std::unique_ptr<Servers> servers_of_same_rows(const study::StudyDirectory& direc
                                                 const nlohmann::json& body) mutable {
         return checked(body.is_null() ? client->get(target) : client->post(target, body));
       },
-      kFirstOwner);
+      fmt::format("{} {:x}", kFirstOwner, std::random_device()()));
 }
 
 // A further launcher may outlive a `quorra run` that is killed, and the next may bring another

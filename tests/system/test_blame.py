@@ -220,7 +220,10 @@ def test_a_second_quorra_run_on_another_host_fails_no_run(site):
     assert (runs["committed"], runs["resubmitted"]) == (8, 0), runs
 
 
-def test_runs_that_die_with_their_launcher_are_not_blamed(make_cluster: MakeCluster) -> None:
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_runs_that_die_with_their_launcher_are_not_blamed(
+    make_cluster: MakeCluster, has_successor: bool
+) -> None:
     runs = {"count": 2, "max_attempts": 1, "silence_timeout": 3}
     cluster = make_cluster({"runs": runs})
     script_solver(cluster, "hold()")
@@ -230,7 +233,13 @@ def test_runs_that_die_with_their_launcher_are_not_blamed(make_cluster: MakeClus
     for how in signal.SIGSTOP, signal.SIGKILL:  # as if their machine had lost its power
         for pid in victims:
             send_signal(pid, how)
-    wait_until(lambda: "running" not in [run["state"] for run in runs_of(cluster)], "the fences")
+
+    def are_fenced() -> bool:
+        if has_successor:  # on another machine, which cannot know of these jobs
+            Viewer(cluster).json("/v1/attempts?owner=quorra%20launcher")
+        return "running" not in [run["state"] for run in runs_of(cluster)]
+
+    wait_until(are_fenced, "the fences")
     assert [run["state"] for run in runs_of(cluster)] == ["waiting"] * 2
 
 

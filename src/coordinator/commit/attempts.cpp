@@ -458,6 +458,12 @@ Time Attempts::fence_if_overdue(Token token, const Watch& watch) {
   return std::min(watch.silent_since + config.silence_timeout, watch.last_progress + stall);
 }
 
+void Attempts::hear_local_launcher(const std::string& process) {
+  if (std::exchange(launcher_process_, process) != process && launcher_heard_)
+    launcher_replaced_ = context_.now();
+  launcher_heard_ = context_.now();
+}
+
 // A solver may have died of the outage that brought this leader to power, or with its launcher's
 // machine. A later launcher could not tell that from the ledger.
 void Attempts::fence_for_silence(Token token, const Watch& watch) {
@@ -467,7 +473,8 @@ void Attempts::fence_for_silence(Token token, const Watch& watch) {
       context_.appended().find(token)->owner == config.local_launcher) {
     const Duration away = context_.now() - launcher_heard_.value_or(watch.began);
     doubtful = !launcher_heard_ || away > config.silence_timeout / 2;
-    if (doubtful && away < study::kLauncherSilence) return;  // it may only be slow
+    if (doubtful && away < study::kLauncherSilence) return;        // it may only be slow
+    doubtful = doubtful || launcher_replaced_ > watch.last_heard;  // it fell silent under another
   }
   fence(token, {.reason = fmt::format("its solver was silent for {:g} s, after {} of {} sends",
                                       seconds(config.silence_timeout), watch.slabs_sent,

@@ -24,7 +24,7 @@ class Attempts {
   void forget(protocol::ChannelId channel_id);
   // The attempt waits_for_ranks(), and some of them do not answer it.
   void hear_complaint(Token token);
-  void hear_local_launcher() { launcher_heard_ = context_.now(); }
+  void hear_local_launcher(const std::string& process);
 
   // Tells the solvers that have seen more than this ledger has to look for another leader.
   void turn_away_those_ahead();
@@ -141,6 +141,8 @@ class Attempts {
   LeaderContext& context_;
   const RankSessions& sessions_;
   std::optional<Time> launcher_heard_;  // the local one, by this leader
+  std::string launcher_process_;
+  std::optional<Time> launcher_replaced_;
   Sequencer& sequencer_;
   std::map<protocol::ChannelId, Caller> callers_;
   std::map<Token, Watch> watches_;
