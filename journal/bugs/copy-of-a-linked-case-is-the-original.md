@@ -13,4 +13,6 @@ others counted with its parameter.
 **Cost.** A line that only reads its copy must be changed too. A shell script that the command names is read for such a copy too,
 with its arguments. One in another language, or that reaches the name by a longer way, cannot be seen.
 
+**Still open.** A script with `cp -r "$1"/* .` is refused, though its copy is a true one, because the launcher ends a word at a quotation mark.
+
 **Test.** `AShellLineMayNotTakeALinkForItsOwnCopyOfTheCase` and the next, in `tests/unit/launcher/work_dirs_test.cpp`.

@@ -13,5 +13,7 @@ NetCDF to read no settings.
 **Cost.** A library's message may show that path. `quorra.open` leaves NetCDF's settings alone, since they are those of the user's whole
 program.
 
+**Still open.** A stranger's pipe called `.ncrc` therefore hangs `quorra.open`, as `test_python_reads_no_settings_from_the_current_folder` shows.
+
 **Test.** `test_pieces_are_read_from_the_current_folder_whatever_takes_its_name` and the next, in `tests/system/test_feed_formats.py`, and
 `test_no_netcdf_settings_are_read_from_the_current_folder`, in `tests/system/test_feed_mistakes.py`.

@@ -13,4 +13,6 @@ study, a linked folder that another group can enter is given to the study's grou
 
 **Cost.** New files there count against the quota of the study's group.
 
+**Still open.** A target that already has the study's group, or the owner's private one, keeps its mode, and with 755 or 2755 the members cannot read the runs in it.
+
 **Test.** `test_linked_folders_give_nothing_to_the_group_of_the_folder_above`, in `tests/audit/test_access_lists.py`.

@@ -195,3 +195,15 @@ def test_linked_folders_give_nothing_to_the_group_of_the_folder_above(make_clust
     if options:
         assert not may("-r", node_log, DEPARTMENT)
         assert may("-r", log, LAB) and may("-r", node_log, LAB)
+
+
+@pytest.mark.xfail(reason="only a folder of mode 2750 passes the group's rights on")
+def test_the_group_reads_runs_that_are_linked_into_its_own_scratch(make_cluster):
+    study = make_cluster(synthetic_study(1))
+    study.dir.mkdir(0o700)
+    (target := study.home / "scratch").mkdir()
+    os.chown(target, 0, LAB)
+    target.chmod(0o2755)  # as from `mkdir` in the lab's folder, under a umask of 022
+    (study.dir / "runs").symlink_to(target)
+    study.run("--group", LAB)
+    assert as_stranger("test", "-r", study.dir / "runs/0/1/solver.log", group=LAB).returncode == 0

@@ -5,6 +5,7 @@ import os
 import re
 import shutil
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -137,6 +138,15 @@ def test_an_export_reads_no_settings_from_the_current_folder(make_cluster, tmp_p
         stranger_runs("mkfifo", tmp_path / name)
     for words in ["--if-stale"], [study.home / "maps.nc"]:
         subprocess.run(study.command("export", *words), cwd=tmp_path, check=True, timeout=60)
+
+
+@pytest.mark.xfail(reason="NetCDF's settings are those of the user's whole program")
+def test_python_reads_no_settings_from_the_current_folder(make_cluster, tmp_path):
+    study = make_cluster(synthetic_study(1))
+    study.run()
+    stranger_runs("mkfifo", tmp_path / ".ncrc")  # to open it is to hang
+    read = [sys.executable, "-c", "import sys, quorra; quorra.open(sys.argv[1])", study.dir]
+    subprocess.run(read, cwd=tmp_path, env=study.environment, check=True, timeout=8)
 
 
 def test_a_directory_that_is_exchanged_after_its_check_is_not_believed(make_cluster, tmp_path):

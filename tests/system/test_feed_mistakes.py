@@ -500,6 +500,29 @@ def test_the_last_step_is_not_fed_afterwards_while_the_solver_goes_on(
     assert counted_runs(cluster) == [0]
 
 
+@pytest.mark.xfail(reason="without a command, the feed takes no notice of an idle srun")
+def test_the_last_step_is_not_fed_afterwards_while_srun_goes_on(make_cluster: MakeCluster) -> None:
+    line = "cp {home}/made.vtu out-1.vtu; cp /bin/sh srun; "
+    line += "./srun -c 'until [ -e fed ]; do sleep 1; done; cp out-1.vtu out-2.vtu' & "
+    line += f"{QUORRA} feed --field depth=out-*.vtu:H@last; touch fed; wait"
+    runs = {"count": 1, "max_attempts": 1, "step_timeout": "14s", "command": ["sh", "-c", line]}
+    cluster = make_cluster(KEPT | {"steps": 1, "runs": runs})
+    cluster.environment["QUORRA_PYTHON"] = sys.executable
+    write_mesh(cluster.home / "made.vtu", TRUE[0])
+    cluster.up().run(check=False)
+    assert counted_runs(cluster) == []
+
+
+@pytest.mark.xfail(reason="the feed marks the solver with os.memfd_create")
+def test_the_solver_starts_under_a_python_built_for_an_old_glibc(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(KEPT | {"steps": 1}).up()
+    (cluster.home / "sitecustomize.py").write_text("import os; del os.memfd_create")
+    cluster.environment["PYTHONPATH"] += f":{cluster.home}"
+    write_mesh(folder_of(cluster, 0) / "made.vtu", TRUE[0])
+    done = feed(cluster, 0, "--field=depth=out-*.vtu:H", "--", "cp", "made.vtu", "out-1.vtu")
+    assert counted_runs(cluster) == [0], done.stderr
+
+
 @pytest.mark.parametrize("rows", [1, -1], ids=["south_first", "north_first"])
 def test_a_raster_follows_a_mesh_that_is_read_from_a_file(make_cluster: MakeCluster, rows) -> None:
     cluster = make_cluster(KEPT | {"mesh": {"file": "mesh.vtu"}})
@@ -649,6 +672,17 @@ def test_a_script_may_write_an_input_that_is_one_of_its_arguments(
     (cluster.home / "input.dat").write_text("from a trial")
     cluster.run(check=False)
     assert (cluster.home / "input.dat").read_text() == "from a trial"
+
+
+@pytest.mark.xfail(reason="the launcher ends a word at a quotation mark")
+def test_a_script_may_copy_what_is_in_a_linked_case(make_cluster: MakeCluster) -> None:
+    runs = {"count": 1, "max_attempts": 1, "command": ["sh", "job.sh", "case"]}
+    cluster = make_cluster(KEPT | {"runs": runs})
+    (cluster.home / "job.sh").write_text('cp -r "$1"/* .')
+    (cluster.home / "case").mkdir()
+    (cluster.home / "case/input.dat").touch()
+    done = cluster.run(check=False)
+    assert (cluster.dir / "runs/0/1/input.dat").exists(), done.stderr
 
 
 # Both runs write, `last` after the other. Its solver goes on until the other's feed has ended.
