@@ -13,6 +13,6 @@ others counted with its parameter.
 **Cost.** A line that only reads its copy must be changed too. A shell script that the command names is read for such a copy too,
 with its arguments. One in another language, or that reaches the name by a longer way, cannot be seen.
 
-**Still open.** A script with `cp -r "$1"/* .` is refused, though its copy is a true one, because the launcher ends a word at a quotation mark.
+A tester of the first mend found that it refused `cp -r "$1"/* .`, whose copy is a true one (`test_a_script_may_copy_what_is_in_a_linked_case`).
 
 **Test.** `AShellLineMayNotTakeALinkForItsOwnCopyOfTheCase` and the next, in `tests/unit/launcher/work_dirs_test.cpp`.

@@ -110,6 +110,10 @@ void set_aside(const fs::path& path) {
 }
 
 std::vector<std::string> words_in(std::string line) {
+  bool quoted = false;
+  for (size_t at = 0; at < line.size(); ++at) {  // "case"/input is one word
+    if (line[at] == '"' && !(quoted = !quoted) && line[at + 1] == '/') line.erase(at, 1);
+  }
   for (char& letter : line) {
     if (std::string_view("=\"';&|()<").find(letter) != line.npos) letter = ' ';
   }
@@ -251,9 +255,12 @@ std::string expanded(const std::string& script, std::map<std::string, std::strin
       line.replace(at, end + braced - at, found->second);
     }
     const std::vector<std::string> words = words_in(line);
-    if (words.size() == 2 && line.find(words[0] + "=") != line.npos) {
+    if (std::ranges::count(words, "pushd")) break;  // beyond which its paths are not known
+    if (std::ranges::count(words, "shift"))
+      std::erase_if(variables, [](const auto& one) { return std::isdigit(one.first[0]); });
+    if (words.size() >= 2 && line.find(words[0] + "=") != line.npos) {
       variables.erase(words[0]);
-      if (words[1].find('$') == line.npos) variables[words[0]] = words[1];
+      if (words.size() == 2 && words[1].find('$') == line.npos) variables[words[0]] = words[1];
     }
     text += line.ends_with('\\') ? line.substr(0, line.size() - 1) : line + '\n';
   }

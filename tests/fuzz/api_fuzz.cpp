@@ -54,6 +54,7 @@ void ask(api::RouteContext& context, std::string_view line) try {
     QUORRA_CHECK(std::exchange(answered, true) || response.status < 500);
   };
   const auto call = std::make_shared<api::Call>(request, check);
+  call->health.serving = true;
   call->argument = request.path.substr(request.path.rfind('/') + 1);
   call->run_or_fail([&] { kRoutes.at(line[0])(context, call); });
   call->reply(api::Json{});  // it may be waiting for news

@@ -234,9 +234,11 @@ def test_runs_that_die_with_their_launcher_are_not_blamed(
         for pid in victims:
             send_signal(pid, how)
 
+    secret = Viewer(cluster).credentials.token(True)
+
     def are_fenced() -> bool:
         if has_successor:  # on another machine, which cannot know of these jobs
-            Viewer(cluster).json("/v1/attempts?owner=quorra%20launcher")
+            Viewer(cluster, token=secret).json("/v1/attempts?owner=quorra%20launcher")
         return "running" not in [run["state"] for run in runs_of(cluster)]
 
     wait_until(are_fenced, "the fences")

@@ -500,7 +500,6 @@ def test_the_last_step_is_not_fed_afterwards_while_the_solver_goes_on(
     assert counted_runs(cluster) == [0]
 
 
-@pytest.mark.xfail(reason="without a command, the feed takes no notice of an idle srun")
 def test_the_last_step_is_not_fed_afterwards_while_srun_goes_on(make_cluster: MakeCluster) -> None:
     line = "cp {home}/made.vtu out-1.vtu; cp /bin/sh srun; "
     line += "./srun -c 'until [ -e fed ]; do sleep 1; done; cp out-1.vtu out-2.vtu' & "
@@ -513,7 +512,6 @@ def test_the_last_step_is_not_fed_afterwards_while_srun_goes_on(make_cluster: Ma
     assert counted_runs(cluster) == []
 
 
-@pytest.mark.xfail(reason="the feed marks the solver with os.memfd_create")
 def test_the_solver_starts_under_a_python_built_for_an_old_glibc(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(KEPT | {"steps": 1}).up()
     (cluster.home / "sitecustomize.py").write_text("import os; del os.memfd_create")
@@ -674,7 +672,6 @@ def test_a_script_may_write_an_input_that_is_one_of_its_arguments(
     assert (cluster.home / "input.dat").read_text() == "from a trial"
 
 
-@pytest.mark.xfail(reason="the launcher ends a word at a quotation mark")
 def test_a_script_may_copy_what_is_in_a_linked_case(make_cluster: MakeCluster) -> None:
     runs = {"count": 1, "max_attempts": 1, "command": ["sh", "job.sh", "case"]}
     cluster = make_cluster(KEPT | {"runs": runs})

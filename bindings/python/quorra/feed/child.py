@@ -15,7 +15,7 @@ from pathlib import Path
 from typing import Collection, Iterator
 
 from quorra.errors import BadInput
-from quorra.feed.processes import ancestors
+from quorra.feed.processes import Process, ancestors
 
 STOP_SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
 _PR_SET_PDEATHSIG = 1
@@ -100,16 +100,17 @@ class Child:
         terminal = sys.stdin and sys.stdin.isatty()  # which only our own group may read
         try:
             stdin = subprocess.DEVNULL if terminal else None
-            marked = os.memfd_create(self._mark)  # for what empties its environment
+            marks = [os.memfd_create(self._mark)] if hasattr(os, "memfd_create") else []
             with _signals_put_off():  # or we could be stopped before we knew whom to end
                 self._process = subprocess.Popen(
                     command,
                     stdin=stdin,
                     preexec_fn=_prepare,
-                    pass_fds=[marked],
+                    pass_fds=marks,  # for what empties its environment
                     env=os.environ | {_MARK: self._mark},
                 )
-            os.close(marked)
+            for mark in marks:
+                os.close(mark)
         except OSError as error:
             raise BadInput(f"cannot run the solver {command[0]}: {error.strerror}.") from None
 
@@ -131,14 +132,25 @@ class Child:
         before = now = self._left_behind()
         if not self._process:  # the script's other processes may well be idle until we end
             time.sleep(_GLANCE_S * bool(now))
-            if _spent(before, now := self._left_behind()) < _GLANCE_S / 10:
+            now = self._left_behind()
+            if _spent(before, now) < _GLANCE_S / 10 and not self._awaits_solver(now):
                 return False
         last_seen, deadline = dict(now), time.monotonic() + patience
         while now and time.monotonic() < deadline:
             time.sleep(0.1)
             last_seen |= (now := self._left_behind())
-        is_waiting = self._process and any(_STARTERS.fullmatch(name) for name, _ in now.values())
-        return _spent(before, last_seen) > patience / 20 or bool(is_waiting)
+        return _spent(before, last_seen) > patience / 20 or self._awaits_solver(now)
+
+    def _awaits_solver(self, processes: _Processes) -> bool:
+        """Whether one is `srun` or the like, and is not that which started our own script."""
+        run = os.environ.get("QUORRA_RUN")
+        script = Process(os.getpid()), *(one for one in ancestors() if one.run == run)
+        began = 0 if self._process else min(one.began for one in script)
+        for pid, (name, _) in processes.items():
+            with contextlib.suppress(OSError):
+                if _STARTERS.fullmatch(name) and Process(pid).began >= began:
+                    return True
+        return False
 
     def _left_behind(self) -> _Processes:
         if self._process:
