@@ -24,6 +24,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A coordinator accepted the study's secret over plain HTTP](secret-is-accepted-over-plain-http.md)
 - [A copy of a study that was opened to one group was open to another](copy-of-opened-study-is-open-to-another-group.md)
 - [A count that the servers had refused could not be lowered](refused-count-cannot-be-lowered.md)
+- [A crowd's handshakes unseated each leader](handshakes-of-a-crowd-unseat-each-leader.md)
 - [A damaged `maps.nc` was read as other numbers](damaged-maps-file-is-read-as-other-numbers.md)
 - [A damaged `origin` or `group` needed a person, and other damage went unnoticed](damaged-origin-or-group-needs-a-person.md)
 - [A damaged high-water mark stopped the study, and blamed the ranks](damaged-high-water-mark.md)
@@ -86,6 +87,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A pinned epoch was lost when its former holder came back on another port](former-holder-on-a-new-port.md)
 - [A queued job's claim was taken over as the leader changed](new-leader-lets-queued-jobs-claim-lapse.md)
 - [A queued job's claim was taken over, and dead claims could hold every place](queued-jobs-claim-is-taken-over.md)
+- [A rank kept old checkpoints at rest](rank-keeps-old-checkpoints-at-rest.md)
 - [A rank that began on a full disk has no reserve](rank-that-began-on-full-disk-has-no-reserve.md)
 - [A rank that had recovered was never taken back](recovered-rank-is-never-taken-back.md)
 - [A rank that is short of disk kills itself](rank-that-is-short-of-disk-kills-itself.md)
