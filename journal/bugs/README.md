@@ -157,6 +157,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A threshold below every float was not always exceeded](threshold-beyond-every-float.md)
 - [A tolerance was judged on too few series](tolerance-is-judged-on-too-few-series.md)
 - [A tolerance was met in 95% of the series when 91% met it](tolerance-is-judged-for-each-percentile-apart.md)
+- [A trial of the disk left its file](trial-of-a-disk-leaves-its-file.md)
 - [A viewer could cut off an owner who had asked a standby](viewer-cuts-off-owner-through-standby.md)
 - [A viewer could cut the owner's connections](viewer-displaces-the-owners-connections.md)
 - [A viewer's abandoned requests piled up without limit](abandoned-requests-pile-up.md)

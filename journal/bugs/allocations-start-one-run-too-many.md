@@ -1,6 +1,6 @@
 # Allocations together started one run too many
 
-**How it showed.** Three allocations of two slots each served a study with `concurrency = 5`. Six runs computed at once for 0.5 s. It was seen once.
+**How it showed.** Three allocations of two slots each served a study with `concurrency = 5`. Six runs computed at once for 0.5 s. It showed in two trials of two, in which a job was cancelled and a leader killed, and not without those faults.
 
 **Found by.** The audit, in its study `batch`.
 

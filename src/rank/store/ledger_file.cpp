@@ -9,6 +9,7 @@
 namespace quorra::rank {
 namespace {
 
+constexpr char kReadingTestName[] = "reading-test";
 const std::string kDraftName = "marks.new";
 
 struct Owner {
@@ -118,7 +119,13 @@ LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
   const size_t used = replay(found, study_id, rank, ledger, recovered_promises_);
   const bool whole =
       used > 0 && std::ranges::equal(found.subspan(used), filler(used, found.size()));
-  set_aside_ = std::ranges::count(disk.list(), kAsideName) > 0;
+  const auto names = disk.list();
+  set_aside_ = std::ranges::count(names, kAsideName) > 0;
+  try {
+    if (std::ranges::count(names, kReadingTestName) > 0) disk.remove(kReadingTestName);
+  } catch (const DiskError&) {
+    // A process that was killed has left it, and the next may remove it.
+  }
   bool taken_back = false;
   if (set_aside_ && ledger.head().index == 0) {
     const std::optional<Bytes> aside = contents_of(disk, kAsideName);
@@ -161,7 +168,7 @@ LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
 
 // A disk that can read nothing has no damage that could be repaired, and must not count as a copy.
 void LedgerFile::check_that_reads_work() {
-  const std::string name = "reading-test";
+  const std::string name = kReadingTestName;
   const ByteView pieces[] = {std::as_bytes(std::span(name))};
   write_somehow(name, pieces)->drop_cache();
   const bool readable = contents_of(disk_, name).has_value();

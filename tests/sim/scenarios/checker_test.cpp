@@ -290,6 +290,10 @@ TEST(Checker, SolversTimeCountsUnlessItHasTheRoomThatOthersNeed) {
   }
 }
 
+TEST(Seeds, RankThatWasKilledAsItTriedItsDiskLeavesNoFile) {
+  EXPECT_EQ(simulate(3'500'070'424, false).violation, "");
+}
+
 TEST(Seeds, RankThatHadBadSectorsKeepsNoOldFilesAtRest) {
   const Verdict verdict = simulate(3'500'040'964, false);
   if (!verdict.violation.empty()) GTEST_SKIP() << "Known issue: " << verdict.violation;
