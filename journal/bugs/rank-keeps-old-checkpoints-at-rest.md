@@ -4,10 +4,10 @@
 
 **Found by.** Fresh seeds of the simulation.
 
-**Cause.** Not traced. The study had had many bad sectors, and a file that cannot be read is kept until a later checkpoint.
+**Cause.** All the extra files had bad sectors. A file that cannot be read may hold the next two epochs, so it was kept until a checkpoint two epochs later. In a study at rest that checkpoint never comes, and each restart began the count again.
 
-**Fix.** None yet.
+**Fix.** Shards now follow the rule that handoffs already had. Such a file also goes once the rank has caught up, no attempt is running, every epoch has all its copies, and the rank's other files hold the whole shard. A file that is known to hold a needed segment still waits for the checkpoint.
 
 **Cost.** None.
 
-**Test.** `Seeds.RankThatHadBadSectorsKeepsNoOldFilesAtRest`, which is expected to fail.
+**Test.** `Seeds.RankThatHadBadSectorsKeepsNoOldFilesAtRest`, and `ShardStoreTest.AtRestAnUnreadableFileGoesOnlyIfTheOthersHoldTheWholeShard`.

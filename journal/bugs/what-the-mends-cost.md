@@ -48,7 +48,7 @@ Sizes are for 4,000 runs with `error = 2`. Lockgate's are from `quorra plan`, an
 | | Every rank is planned as if it had the first shards, where the small places lie. | [Small places](small-place-with-many-steps-outgrows-plan.md) |
 | | On a disk without a free block, a member of etcd holds up to three logs of 64 MB in memory. | [No free block](no-map-on-disk-without-free-block.md) |
 | Disk | The log takes 1.05 bytes a value for 0.87. Lockgate's most disk is 2.4 TB for 1.3. | [Failed runs](failed-runs-break-stated-error.md) |
-| | Each rank keeps a reserve of 256 kB more than its ledger. An unreadable file stays until the next checkpoint. | [Short of disk](rank-that-is-short-of-disk-kills-itself.md), [unreadable blocks](unreadable-block-is-never-repaired.md) |
+| | Each rank keeps a reserve of 256 kB more than its ledger. An unreadable file stays until the next checkpoint, or until the study is at rest. | [Short of disk](rank-that-is-short-of-disk-kills-itself.md), [unreadable blocks](unreadable-block-is-never-repaired.md) |
 | | Each rank sets 1 MB aside for its ledger. A file that cannot be removed keeps its room. | [No free block](no-map-on-disk-without-free-block.md), [files that cannot be opened](file-that-cannot-be-opened-ends-rank.md) |
 | | `witness/` has twice the files, and each coordinator makes up to one more synced write a second. | [Bad sectors](bad-sector-in-small-file-stops-start.md) |
 | | `maps.nc` is a little larger, and a slice of it reads whole chunks. | [Damaged maps](damaged-maps-file-is-read-as-other-numbers.md) |

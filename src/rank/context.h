@@ -52,6 +52,11 @@ struct RankContext {
   bool has_room_for_checkpoints(double bytes) const {
     return loop.now() >= checkpoints_resume_at && bytes <= space.free();
   }
+  // No attempt is running, nothing waits to be published, and every epoch has all its copies.
+  bool study_is_at_rest() const {
+    return ledger.published().index() == appended().index() && appended().running().empty() &&
+           appended().epoch() <= directive.replicated;
+  }
   // The leader's proposal, if it is for the next epoch.
   const protocol::Commit* proposal() const;
   // The leader's order to copy this shard, if any.

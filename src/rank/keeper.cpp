@@ -164,8 +164,7 @@ bool Keeper::is_needless(UnreadableFile& file, bool caught_up) const {
   if (*file.last_epoch <= replicated) return true;
   if (!file.handoffs.empty())
     return std::ranges::all_of(file.handoffs, [this](auto id) { return spent(id, true); });
-  return context_.ledger.published().index() == ledger.index() && ledger.running().empty() &&
-         ledger.epoch() <= replicated;
+  return context_.study_is_at_rest();
 }
 
 void Keeper::retry_unreadable(bool caught_up) {

@@ -200,7 +200,7 @@ class RankNode : public Rank {
       keeper_.reconcile(is_caught_up(), inherited_bytes());
       supplier_.reconcile();
       fetcher_.reconcile(context_.proposal() || keeper_.busy());
-      upkeep_.reconcile();
+      upkeep_.reconcile(is_caught_up());
       retire_if_drained();
     }
     report();

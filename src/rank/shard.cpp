@@ -317,8 +317,9 @@ std::vector<Epoch> Shard::pins() const {
   return pins;
 }
 
-void Shard::truncate() {
-  const std::vector<std::string> names = store_->truncate(context_.ledger.published(), pins());
+void Shard::truncate(bool at_rest) {
+  const std::vector<std::string> names =
+      store_->truncate(context_.ledger.published(), pins(), at_rest);
   if (names.empty()) return;
   ++deletions_;
   context_.run(

@@ -60,7 +60,7 @@ class Shard {
   void write_checkpoint(Task done);
   // The epochs that should stay readable, the most wanted first. None if the disk is short.
   std::vector<Epoch> pins() const;
-  void truncate();
+  void truncate(bool at_rest);
   bool truncating() const { return deletions_ > 0; }
 
   ShardId id() const { return id_; }

@@ -24,7 +24,8 @@ Upkeep::Upkeep(RankContext& context, Shards& shards) : context_(context), shards
   context.volume.discard(kSpeedTestFile);  // left by a crash
 }
 
-void Upkeep::reconcile() {
+void Upkeep::reconcile(bool caught_up) {
+  caught_up_ = caught_up;
   const Epoch epoch = context_.ledger.published().epoch();
   if (std::exchange(seen_epoch_, epoch) != epoch) start_due_work();
 }
@@ -71,7 +72,8 @@ void Upkeep::measure_space() {
 }
 
 void Upkeep::truncate() {
-  for (auto& [id, shard] : shards_) shard.truncate();
+  const bool at_rest = caught_up_ && context_.study_is_at_rest();
+  for (auto& [id, shard] : shards_) shard.truncate(at_rest);
 }
 
 // One at a time: each holds a state that the rank could otherwise free.

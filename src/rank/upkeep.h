@@ -12,8 +12,8 @@ class Upkeep {
   // Starts whatever is due. Call it a few times a second.
   void start_due_work();
   // Calls start_due_work() as soon as an epoch is published, since that is when checkpoints fall
-  // due.
-  void reconcile();
+  // due. `caught_up`: the published ledger has this process's Register.
+  void reconcile(bool caught_up);
   // Does the work of a wire::SpeedTest, unless it is still at the last one.
   void speed_test(Bytes test_payload, Task done);
 
@@ -25,6 +25,7 @@ class Upkeep {
 
   RankContext& context_;
   Shards& shards_;
+  bool caught_up_ = false;
   bool testing_speed_ = false;
   bool checkpointing_ = false;
   Epoch seen_epoch_ = 0;

@@ -325,7 +325,8 @@ uint64_t ShardStore::total_bytes() const {
 }
 
 std::vector<std::string> ShardStore::truncate(const protocol::LedgerState& ledger,
-                                              std::span<const Epoch> pins) {
+                                              std::span<const Epoch> pins, bool at_rest) {
+  const bool whole_at_rest = at_rest && stored(ledger) == ledger.epoch();
   const Epoch newest = epoch_of(checkpoint(ledger, ledger.epoch()));
   std::map<Epoch, Epoch> kept;  // from a checkpoint's epoch, to the last that is read from it
   for (Epoch pin : pins) {
@@ -337,15 +338,17 @@ std::vector<std::string> ShardStore::truncate(const protocol::LedgerState& ledge
     }
   }
   kept[newest] = UINT32_MAX;
-  const auto needed = [&](const SegmentPtr& segment) {
+  const auto needed_if_sound = [&](const SegmentPtr& segment) {
     const Epoch epoch = segment->label().epoch;
-    if (segment->damaged()) return false;
     if (segment->label().kind == SegmentKind::kArchive) return true;
     if (segment->label().kind == SegmentKind::kCheckpoint) {
       return epoch > newest || kept.contains(epoch);
     }
     return std::ranges::any_of(
         kept, [&](auto span) { return span.first < epoch && epoch <= span.second; });
+  };
+  const auto needed = [&](const SegmentPtr& segment) {
+    return !segment->damaged() && needed_if_sound(segment);
   };
 
   const std::lock_guard lock(mutex_);
@@ -355,7 +358,10 @@ std::vector<std::string> ShardStore::truncate(const protocol::LedgerState& ledge
     if (std::ranges::any_of(stored.segments, needed)) continue;
     if (stored.unreadable()) {  // asked second, since a read may fail at any moment
       if (!stored.unreadable_since) stored.unreadable_since = ledger.epoch();
-      if (newest < *stored.unreadable_since + Volume::kMostEpochsAhead) continue;
+      const bool replaced =
+          newest >= *stored.unreadable_since + Volume::kMostEpochsAhead ||
+          (whole_at_rest && std::ranges::none_of(stored.segments, needed_if_sound));
+      if (!replaced) continue;
     }
     names.insert(name);
   }

@@ -73,9 +73,10 @@ class ShardStore {
   std::vector<SegmentPtr> archives(const protocol::LedgerState& ledger, uint32_t first_run) const;
   // Forgets the files that are needed neither from the newest checkpoint on nor for a pinned epoch,
   // and returns their names for removal. Pins are honoured in order, up to a bound. A file that
-  // could not be read stays until a sound checkpoint is later than anything that it can hold.
+  // could not be read stays until a sound checkpoint is later than anything that it can hold, or
+  // the others hold the whole shard while the study is `at_rest`, so that no later epoch can exist.
   std::vector<std::string> truncate(const protocol::LedgerState& ledger,
-                                    std::span<const Epoch> pins);
+                                    std::span<const Epoch> pins, bool at_rest);
 
   // These four never block either.
   SegmentPtr record(Epoch epoch, ProposalId proposal) const;

@@ -295,8 +295,7 @@ TEST(Seeds, RankThatWasKilledAsItTriedItsDiskLeavesNoFile) {
 }
 
 TEST(Seeds, RankThatHadBadSectorsKeepsNoOldFilesAtRest) {
-  const Verdict verdict = simulate(3'500'040'964, false);
-  if (!verdict.violation.empty()) GTEST_SKIP() << "Known issue: " << verdict.violation;
+  EXPECT_EQ(simulate(3'500'040'964, false).violation, "");
 }
 
 }  // namespace

@@ -44,8 +44,8 @@ class ShardStoreTest : public testing::Test {
     store->extend(draft, segment(SegmentKind::kCheckpoint, epoch, proposal_of(epoch)));
     ASSERT_TRUE(store->adopt(draft));
   }
-  void truncate(std::vector<Epoch> pins) {
-    for (const std::string& name : store->truncate(state(), pins)) disk.remove(name);
+  void truncate(std::vector<Epoch> pins, bool at_rest = false) {
+    for (const std::string& name : store->truncate(state(), pins, at_rest)) disk.remove(name);
   }
   void restart() {
     disk.cut_power();
@@ -156,6 +156,21 @@ TEST_F(ShardStoreTest, AnUnreadableFileGoesOnceALaterCheckpointHasReplacedIt) {
   checkpoint(10);
   truncate({});
   EXPECT_EQ(disk.list().size(), 1);
+}
+
+TEST_F(ShardStoreTest, AtRestAnUnreadableFileGoesOnlyIfTheOthersHoldTheWholeShard) {
+  log_through(8, kOneFilePerRecord);
+  const std::string name = store->record(8, proposal_of(8))->file_name();
+  disk.make_unreadable(name);
+  restart();
+  truncate({}, true);
+  EXPECT_THAT(disk.list(), testing::Contains(name)) << "nothing else has the record of 8";
+  log(8, proposal_of(8), kOneFilePerRecord);
+  truncate({}, false);
+  EXPECT_THAT(disk.list(), testing::Contains(name)) << "it may have the record of 9";
+  truncate({}, true);
+  EXPECT_THAT(disk.list(), testing::Not(testing::Contains(name)));
+  EXPECT_EQ(store->stored(state()), 8);
 }
 
 TEST_F(ShardStoreTest, AnUnreadableLedgerIsSetAsideAndTakenBackIfItIsStillWanted) {
