@@ -256,6 +256,34 @@ def test_a_host_whose_backup_was_not_put_back_does_not_ruin_the_restore(site, en
     assert n01.manifest() == [0, 1]
 
 
+def test_a_later_backup_of_one_host_does_not_ruin_the_restore(site):
+    n01, n02, n03 = site.three_apart()
+    n01.must("down")
+    for machine in site.machines:
+        machine.shell(f"cp -a {site.dir} {site.local}/monday")
+    n01.must("up", site.file, "--no-wait")
+    for machine in n02, n03:
+        machine.must("boot", "--host", machine.name)
+    assert n01.is_replicated() and n01.counts(2, 3)
+    n01.must("down")
+    n02.shell(f"cp -a {site.dir} {site.local}/tuesday")
+
+    def put_back(machine, day):
+        machine.shell(f"rm -r {site.dir}; cp -a {site.local}/{day} {site.dir}")
+
+    put_back(n01, "monday")
+    n01.must("restore", "--host", "n01")
+    n01.shell(f"cp {site.dir}/invitation .")
+    put_back(n02, "tuesday")
+    refusal = n02.quorra("restore", "--host", "n02", "--invitation", "invitation")
+    assert refusal.returncode != 0 and "is a later backup" in refusal.stderr
+    for machine in n02, n03:
+        put_back(machine, "monday")
+        machine.must("restore", "--host", machine.name, "--invitation", "invitation")
+    assert n01.is_replicated(), n01.status()["waiting_for"]
+    assert n01.manifest() == [0, 1]
+
+
 def test_a_host_without_ranks_brings_nothing_from_after_the_backup(site):
     n01, n02, n03 = site.three_apart()
     (login,) = site.add("login")

@@ -121,19 +121,24 @@ void check_links(const study::StudyDirectory& backup, const fs::path& original) 
       backup.path().string(), original.string(), list));
 }
 
+// Empty if the node's data is in the study's directory.
+std::string data_folder_now(const cluster::NodeSpec& spec, const RestoreOptions& options) {
+  const std::string& before = spec.host_config.data_dir;
+  if (options.gathered || before.empty()) return "";
+  if (options.data_dir.empty()) return before;
+  return fs::absolute(options.data_dir) / fs::path(before).filename();
+}
+
 // The nodes that this directory has the data of, as they will be once it is restored.
 std::vector<cluster::NodeSpec> restored_specs(const cluster::Roster& roster,
                                               const RestoreOptions& options, bool beside_original) {
   std::vector<cluster::NodeSpec> specs;
   for (cluster::NodeSpec spec : roster.specs()) {
-    std::string& data_dir = spec.host_config.data_dir;
     if (spec.state == cluster::NodeSpec::State::kRetired ||
         !(options.gathered || cluster::uses_this_directory(roster, spec.host_config.host))) {
       continue;
     }
-    if (options.gathered) data_dir.clear();
-    if (!data_dir.empty() && !options.data_dir.empty())
-      data_dir = fs::absolute(options.data_dir) / fs::path(data_dir).filename();
+    spec.host_config.data_dir = data_folder_now(spec, options);
     if (beside_original) spec.host_config.base_port = spec.port = 0;
     specs.push_back(spec);
   }
@@ -207,30 +212,31 @@ void accept_data(const study::StudyDirectory& backup, cluster::Roster& roster,
   }
 }
 
-// Its ranks' ledgers would win over the backups', whose shards could never catch up with them.
-void check_was_put_back(const study::StudyDirectory& backup, const RestoreOptions& options) {
-  if (options.force || study::examine_origin(backup.path()) == study::Origin::kMaybeCopy) return;
+// The ledgers and the roster of a later backup, or of a directory that was not put back, would win
+// over the other hosts', whose shards could never catch up with them.
+void check_is_no_later(const study::StudyDirectory& backup, const RestoreOptions& options) {
+  if (options.force) return;
   const cluster::Roster own(backup, cluster::Roster::Changes::kInMemory);
   const std::vector<cluster::MapItem> invited = roster_in(options.invitation, backup.path());
-  for (const cluster::NodeSpec& rank : own.specs()) {  // it may have been drained since, too
+  for (cluster::NodeSpec rank : own.specs()) {  // it may have been drained since, too
     const uint64_t starts = own.starts(rank.name);
     if (rank.role != cluster::Role::kRank ||
         !cluster::uses_this_directory(own, rank.host_config.host) ||
         starts == cluster::Roster::kAnyStarts)
       continue;
+    rank.host_config.data_dir = data_folder_now(rank, options);
     // The count of the last stop may not have reached the other hosts.
     const bool stopped =
         !may_read_data(backup, rank.host_config.data_dir) ||
         study::stamp_in(own.data_dir(rank)).value_or(study::Stamp{.stopped = true}).stopped;
     if (starts - (stopped && starts > 0) <= cluster::Roster::starts_in(invited, rank.name))
       continue;
-    throw UserError(
-        fmt::format("{} is no backup, and {} has run since the backup that the other host was "
-                    "restored from.\n  Nothing "
-                    "was changed. Put this host's backup in place first. If that other backup is "
-                    "the older only "
-                    "because its host was off, add --force.",
-                    backup.path().string(), rank.name));
+    const bool is_copy = study::examine_origin(backup.path()) == study::Origin::kMaybeCopy;
+    throw UserError(fmt::format(
+        "{} is {}, and {} has run since the backup that the other host was restored from.\n  "
+        "Nothing was changed. Put in place this host's backup from the same stop. If that other "
+        "backup is the older only because its host was off, add --force.",
+        backup.path().string(), is_copy ? "a later backup" : "no backup", rank.name));
   }
 }
 
@@ -268,7 +274,7 @@ void restore(const study::StudyDirectory& backup, const RestoreOptions& options)
   const study::Lineage next = options.invitation.empty()
                                   ? new_lineage(backup)
                                   : lineage_to_join(options.invitation, backup);
-  if (!options.invitation.empty()) check_was_put_back(backup, options);
+  if (!options.invitation.empty()) check_is_no_later(backup, options);
   cluster::Roster roster(backup);
   const std::optional<fs::path> original = find_original(backup, roster);
   if (original) check_links(backup, *original);
