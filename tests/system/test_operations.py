@@ -425,20 +425,43 @@ def test_etcd_comes_back_if_its_sockets_are_cleaned_away(make_cluster):
     cluster.run()
 
 
-def test_a_study_may_use_an_etcd_that_someone_else_runs(make_cluster, tmp_path):
+@pytest.fixture
+def others_etcd(tmp_path):
+    """Its client URL."""
     host = private_network() + "1"
     client, peer = f"http://{host}:10530", f"http://{host}:10531"
     options = {"listen-client-urls": client, "advertise-client-urls": client}
     options |= {"listen-peer-urls": peer, "data-dir": str(tmp_path / "etcd")}
     etcd = subprocess.Popen(["etcd", *(f"--{name}={value}" for name, value in options.items())])
-    try:
-        cluster = make_cluster(synthetic_study(5, changes={"server": {"etcd": [client]}}))
-        cluster.run()
-    finally:
-        etcd.kill()
-        etcd.wait()
+    yield client
+    etcd.kill()
+    etcd.wait()
+
+
+def test_a_study_may_use_an_etcd_that_someone_else_runs(others_etcd, make_cluster):
+    cluster = make_cluster(synthetic_study(5, changes={"server": {"etcd": [others_etcd]}}))
+    cluster.run()
     assert sorted(check_file(cluster)) == list(range(5))
     assert not list(cluster.dir.glob("nodes/etcd*"))
+
+
+def test_a_study_moves_to_another_etcd_only_while_it_is_stopped(others_etcd, make_cluster):
+    cluster = make_cluster(synthetic_study(5))
+    play(cluster.up(), [0])
+    cluster.revise({"server": {"etcd": [others_etcd]}})
+    assert "quorra down" in cluster.quorra("up", cluster.study_file, check=False).stderr
+    play(cluster, [1])
+    cluster.down()
+    play(cluster.up(), [2])
+
+    # A further address of the same one may be added. The coordinators restart, as one does that
+    # has missed a move.
+    before = cluster.leader()["pid"]
+    cluster.revise({"server": {"etcd": [others_etcd, others_etcd.replace(":10530", ":10532")]}})
+    cluster.up()
+    wait_until(lambda: before not in cluster.processes(), "the leader to restart")
+    play(cluster, [3])
+    assert check_live(cluster) == [0, 1, 2, 3]
 
 
 def test_plan_prices_the_lockgate_study_without_starting_it(make_cluster):

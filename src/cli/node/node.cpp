@@ -283,7 +283,8 @@ void Node::exchange_with_roster() {
   }
 }
 
-// A coordinator cannot change the study's replicas while it runs, so it is started afresh.
+// A coordinator cannot change the study's replicas or its etcd while it runs, so it is started
+// afresh.
 bool Node::is_outdated() {
   const std::lock_guard roster_lock(roster_mutex_);
   if (spec_.role != cluster::Role::kCoordinator ||
@@ -291,10 +292,11 @@ bool Node::is_outdated() {
     return false;
   }
   if (cluster::replicas_now(roster_, server_) == study_.server.replicas &&
-      study::fewest_replicas(server_) == study::fewest_replicas(study_.server)) {
+      study::fewest_replicas(server_) == study::fewest_replicas(study_.server) &&
+      server_.etcd == study_.server.etcd) {
     return false;
   }
-  spdlog::info("server.replicas has changed, so it restarts");
+  spdlog::info("server.replicas or server.etcd has changed, so it restarts");
   return true;
 }
 

@@ -201,12 +201,23 @@ bool puts_rows_right(const study::StudyDirectory& directory, const study::Study&
   return false;
 }
 
+// Coordinators that ask different ones would each be elected.
+void check_same_etcd(const study::ServerSpec& before, const study::ServerSpec& now) {
+  if (before.etcd == now.etcd ||
+      std::ranges::find_first_of(before.etcd, now.etcd) != before.etcd.end())
+    return;
+  throw UserError(
+      "server.etcd has changed, while the servers are up with the old etcd.\n  Nothing was "
+      "changed. Stop them with `quorra down`, and give this command again.");
+}
+
 }  // namespace
 
 void check_same_study(const study::StudyDirectory& directory, const cluster::Roster& roster,
                       const study::Study& study, bool servers_run) {
   const study::Study before = cluster::last_started(roster);
   study::check_revision(before, study, directory.path(), roster.runs_taken());
+  if (servers_run) check_same_etcd(before.server, study.server);
   const auto& old_rows = before.design.given.rows;
   const auto& new_rows = study.design.given.rows;
   const auto changed = std::ranges::mismatch(old_rows, new_rows).in1;
