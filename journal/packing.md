@@ -15,7 +15,8 @@ Allocations come and go, so something must run in each. These were weighed, and 
 
 The ledger already gives each attempt to one claimant, so the launchers need no other agreement. **The window of a stated error**
 seemed to need one, and does not. All take the runs in the same order, and an old view of the ledger only shows fewer of them as
-done. So none claims a run that lies more than the window beyond those that are truly done.
+done. So none claims a run that lies more than the window beyond those that are truly done. `concurrency` needs more: each launcher
+[looks again after it has claimed](bugs/allocations-start-one-run-too-many.md), and gives back what does not fit.
 
 What the ledger does not know goes into one small file for each launcher, its *post*: its slots, its jobs, its time left, and its
 cores' time. A post that stops changing means that its allocation has gone. The first launcher then gives up only the attempts that

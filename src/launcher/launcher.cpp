@@ -229,7 +229,7 @@ void Launcher::start_leftover_claims() {
       leftovers.push_back(attempt);
     }
   }
-  start(leftovers);
+  start(keep_to_places(leftovers));
 }
 
 void Launcher::fence_attempts_without_jobs(const Jobs& jobs) {
@@ -402,17 +402,21 @@ void Launcher::let_finishing_jobs_give_way() {
 }
 
 // A job holds its place until it gives way, or its last process has gone. Others' attempts hold
-// places too. We cannot tell which of those have given way, so we leave them out if the allocations
-// together have no more slots than there are places.
-size_t Launcher::places_taken() const {
-  const bool all_slots_fit = scheduler_.slots() && peers_.slots &&
-                             *scheduler_.slots() + *peers_.slots <= book_.settings().concurrency;
-  const auto holds_a_place = [&](const auto& open) {
-    const std::string& owner = open.second.owner;
-    return owner != config_.owner && !(all_slots_fit && owner.starts_with(kFirstOwner));
-  };
-  return std::ranges::count_if(watched_, [](const auto& job) { return !job.second.gave_way; }) +
-         std::ranges::count_if(book_.open(), holds_a_place);
+// places too. We cannot tell which of those have given way, but only as many as their allocation
+// has slots can be computing.
+size_t Launcher::free_places() const {
+  size_t taken =
+      std::ranges::count_if(watched_, [](const auto& job) { return !job.second.gave_way; });
+  std::map<std::string_view, size_t> open_by_owner;
+  for (const auto& [run, attempt] : book_.open()) {
+    if (attempt.owner != config_.owner) ++open_by_owner[attempt.owner];
+  }
+  for (const auto& [owner, open] : open_by_owner) {
+    const auto slots = peers_.most_slots.find(std::string(owner));
+    taken += slots == peers_.most_slots.end() ? open : std::min(open, slots->second);
+  }
+  const size_t places = book_.settings().concurrency;
+  return places - std::min(places, taken);
 }
 
 void Launcher::account_for(const Watch& seen, const JobStatus& status, bool counted) {
@@ -477,9 +481,26 @@ void Launcher::start_runs() {
   }
   if (claims.empty()) return;
   const std::vector<protocol::Attempt> granted = servers_.claim(claims);
-  if (granted.size() < claims.size()) next_follow_ = now_;
   for (const protocol::Attempt& attempt : granted) book_.claimed(attempt);
-  start(granted);
+  if (scheduler_.slots() && !granted.empty()) follow_the_ledger();
+  if (granted.size() < claims.size()) next_follow_ = now_;
+  start(keep_to_places(granted));
+}
+
+// Two allocations may claim different runs for one place. So each reads the ledger after its claims
+// are in it, and gives back what does not fit. The later to read sees the claims of both.
+std::vector<protocol::Attempt> Launcher::keep_to_places(std::vector<protocol::Attempt> granted) {
+  if (!scheduler_.slots() || granted.empty()) return granted;
+  std::vector<protocol::Fence> fences;
+  for (const size_t places = free_places(); granted.size() > places; granted.pop_back()) {
+    fences.push_back(excused({granted.back().run, granted.back().number},
+                             "it was not started, since its place had been taken", Excuse::kSure));
+  }
+  if (!fences.empty()) {
+    servers_.fence(fences);
+    follow_the_ledger();
+  }
+  return granted;
 }
 
 // A run that brings down its node or its launcher takes its neighbours along, and they are all
@@ -495,11 +516,9 @@ std::vector<protocol::Claim> Launcher::choose_runs() {
   pacer_.spend(book_.claims() - std::min(book_.claims(), paced_claims_.value_or(UINT64_MAX)));
   paced_claims_ = book_.claims();
   settle_failures();
-  const size_t taken = places_taken();
-  const size_t places = book_.settings().concurrency;
   const size_t wanted =
-      std::min({places - std::min(places, taken), scheduler_.room(),
-                pacer_.allowance(now_, book_.commit_capacity()), refusal_ ? size_t{1} : places});
+      std::min({free_places(), scheduler_.room(), pacer_.allowance(now_, book_.commit_capacity()),
+                refusal_ ? size_t{1} : SIZE_MAX});
   const std::vector<RunId>& failing_runs = streak_.failing_runs();
   std::vector<protocol::Claim> claims;
   uint32_t outstanding = book_.outstanding_runs() + book_.failed_runs() - settled_failures_;

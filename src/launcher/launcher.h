@@ -92,13 +92,14 @@ class Launcher {
   void take_over_lapsed_claims();
   void end_jobs_without_attempts(const Jobs& jobs);
   void let_finishing_jobs_give_way();
-  size_t places_taken() const;
+  size_t free_places() const;
   void account_for(const Watch& seen, const JobStatus& status, bool counted);
   LauncherClock::duration time_for_a_run() const;
   bool too_late_for(std::optional<TimePoint> end) const;
   Ending out_of_time() const;
   void settle_failures();
   void start_runs();
+  std::vector<protocol::Attempt> keep_to_places(std::vector<protocol::Attempt> granted);
   bool is_suspect(RunId run) const;
   std::vector<protocol::Claim> choose_runs();
   void start(const std::vector<protocol::Attempt>& granted);

@@ -67,7 +67,7 @@ void Peers::post(Post post, TimePoint now) {
   post.owner = own_.owner;
   post.beat = own_.beat + 1;
   post.slots_by_owner = slots_by_owner_;
-  post.slots_by_owner[post.owner] = post.slots;
+  post.slots_by_owner[post.owner] = most_slots_ = std::max(most_slots_, post.slots);
   if (post.run_length_s == 0) post.run_length_s = run_length_s_;
   if (post.left) mark_left(post);
   own_ = std::move(post);
@@ -125,9 +125,11 @@ PeerNews Peers::news_for_first(TimePoint now) {
       news.departed[post.owner] = post.jobs;
     } else {
       ++news.present;
-      *news.slots += slots_by_owner_[post.owner] = post.slots;
+      news.slots += post.slots;
+      slots_by_owner_[post.owner] = std::max(post.slots, post.slots_by_owner[post.owner]);
     }
   }
+  news.most_slots = slots_by_owner_;
   std::ranges::sort(run_lengths);
   if (!run_lengths.empty()) run_length_s_ = run_lengths[run_lengths.size() / 2];
   news.run_length = span_of(run_length_s_);
@@ -141,9 +143,8 @@ PeerNews Peers::news_for_further() const {
   for (const auto& [owner, slots] : first.slots_by_owner) {
     if (owner == own_.owner) continue;
     ++news.present;
-    *news.slots += slots;
+    news.slots += news.most_slots[owner] = slots;
   }
-  if (!first.slots_by_owner.contains(own_.owner)) news.slots.reset();
   if (first.time_left_s >= 0) news.servers_end = changed + span_of(first.time_left_s);
   return news;
 }

@@ -25,7 +25,8 @@ struct Post {
   CoreTime core_time;
   double in_flight_s = 0;  // that its jobs have used so far, and that are lost if it leaves
   std::string notify;      // its Doorbell's target
-  // From the first launcher, so that a further one need read no other post.
+  // The most that it has had, since a lost node may be back before the others hear of that. The
+  // first launcher adds the others', so that a further one need read no other post.
   std::map<std::string, size_t> slots_by_owner;
   uint64_t beat = 0;
 };
@@ -33,7 +34,8 @@ struct Post {
 // What a launcher needs to know of the others.
 struct PeerNews {
   size_t present = 0;
-  std::optional<size_t> slots = 0;  // unset until the first launcher has counted ours too
+  size_t slots = 0;
+  std::map<std::string, size_t> most_slots;  // by owner; a newcomer may be missing
   std::optional<LauncherClock::time_point> servers_end;
   LauncherClock::duration run_length{};
   // Only the first launcher is told these.
@@ -82,6 +84,7 @@ class Peers {
   Post own_;
   std::map<std::string, Heard> heard_;  // by the file's name
   std::map<std::string, size_t> slots_by_owner_;
+  size_t most_slots_ = 0;
   double run_length_s_ = 0;  // of the others, or else of our predecessor
   TimePoint next_post_;
   TimePoint next_read_;

@@ -79,6 +79,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
   std::optional<uint32_t> memory_for_waiting;  // in jobs; if unset, solvers send no notice
   std::optional<size_t> allocation;            // its slots
   bool loses_next_claim_answer = false;
+  std::function<void()> before_next_claim;  // happens while that is on its way
   std::optional<StartRefused> refusal;
   std::map<RunId, double> renewed_s_ago;
   size_t room_for_runs = SIZE_MAX;
@@ -158,6 +159,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
   }
   std::vector<protocol::Attempt> claim(const std::vector<protocol::Claim>& claims) override {
     require_servers();
+    if (before_next_claim) std::exchange(before_next_claim, {})();
     std::vector<protocol::Attempt> granted;
     for (const protocol::Claim& claim : claims) {
       submit(claim);

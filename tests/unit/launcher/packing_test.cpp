@@ -5,6 +5,7 @@
 
 #include "launcher/node_pool.h"
 #include "launcher/node_record.h"
+#include "study/sampling/design.h"
 #include "unit/launcher/model_study.h"
 
 namespace quorra::launcher {
@@ -105,7 +106,7 @@ TEST(Packing, AllocationsThatComeAndGoKeepToTheWindowAndCountEveryRunOnce) {
         further.emplace_back(first, std::to_string(tick), 1 + random() % 9).restart_launcher();
       }
       further.remove_if([&](ModelStudy& one) {
-        one.launcher().hear(PeerNews{.present = further.size(), .slots = std::nullopt});
+        one.launcher().hear(PeerNews{.present = further.size()});
         if (one.run_for(100ms)) return true;
         if (random() % 600 != 0) return false;
         ++kills;
@@ -137,6 +138,53 @@ TEST(Packing, AllocationsTogetherKeepToTheConcurrency) {
   further.run_for(1s);
   EXPECT_EQ(first.jobs(), 4);
   EXPECT_EQ(further.jobs(), 2);
+}
+
+// Launchers that see the same queue claim the same run. They differ once one of them sees a retry.
+TEST(Packing, TwoLaunchersDoNotBothTakeTheLastPlace) {
+  for (const bool answer_is_lost : {false, true}) {
+    ModelStudy first({8, 1, 1});
+    first.allocation = 1;
+    ModelStudy further(first, "A", 1);
+    first.loses_next_claim_answer = answer_is_lost;
+    first.before_next_claim = [&] {
+      const RunId last = study::launch_order(0, 8).back();
+      first.submit(protocol::Claim{last, 1, "another"});
+      first.submit(protocol::Fence{last, 1, "its allocation ended", false});
+      further.run_for(100ms);
+    };
+    first.run_for(2s);
+    EXPECT_EQ(further.jobs(), 1);
+    EXPECT_EQ(first.jobs(), 0);
+
+    while (!first.run_for(100ms)) {
+      further.run_for(100ms);
+      ASSERT_LE(first.ledger.running().size(), 1);
+    }
+    EXPECT_EQ(first.committed(), 8);
+    EXPECT_EQ(first.failed_attempts(), 0);
+  }
+}
+
+TEST(Packing, AttemptsBeyondTheirAllocationsSlotsHaveGivenWay) {
+  ModelStudy first({100, 4, 1});
+  first.allocation = 2;
+  for (const RunId run : {0, 1, 2, 3})
+    first.submit(protocol::Claim{run, 1, "quorra launcher in A"});
+  first.restart_launcher();
+  first.launcher().hear(PeerNews{.present = 1, .most_slots = {{"quorra launcher in A", 2}}});
+  first.run_for(1s);
+  EXPECT_EQ(first.jobs(), 2);
+}
+
+TEST(Packing, ALauncherCountsTheRunsOfAnAllocationThatItHasNotHeardOf) {
+  ModelStudy first({100, 3, 1});
+  first.allocation = 2;
+  ModelStudy further(first, "A", 2);
+  further.run_for(1s);
+  first.run_for(1s);
+  EXPECT_EQ(further.jobs(), 2);
+  EXPECT_EQ(first.jobs(), 1);
 }
 
 }  // namespace
