@@ -45,20 +45,13 @@ void list_data_folders(const study::StudyDirectory& directory) {
     fmt::print("Its results are in {:?}, on {}.\n", folder, fmt::join(hosts, ", "));
 }
 
-// Call it before the stop, which forgets that a launcher was killed.
-void warn_of_jobs_out_of_reach(const study::StudyDirectory& directory) {
-  const cluster::Roster roster(directory);
+// Whether the last launcher's host is still in the study, but has no server to hear of a stop.
+bool is_launchers_host_deaf(const cluster::Roster& roster) {
   const std::optional<cluster::NodeSpec> launcher = roster.spec(cluster::kLauncherName);
-  if (!launcher || launcher::launching_since(directory) == 0) return;
+  if (!launcher) return false;
   const std::string& host = launcher->host_config.host;
-  if (cluster::is_this_machine(host) || roster.is_running(cluster::kLauncherName) ||
-      roster.is_running(cluster::supervisor_name(host))) {
-    return;
-  }
-  fmt::print(stderr,
-             "warning: the launcher on {} was killed, and no server runs there to end its local "
-             "solvers. They fail once they find the study gone, unless you end them first.\n",
-             host);
+  return !cluster::active(roster, cluster::Role::kSupervisor, host).empty() &&
+         !roster.is_running(cluster::supervisor_name(host));
 }
 
 int down(const std::string& path, const std::string& host) {
@@ -66,7 +59,7 @@ int down(const std::string& path, const std::string& host) {
   study::check_owner(path);
   if (!host.empty()) return stop_host(directory, host);
   cluster::stop_processes(cluster::Roster(directory), {cluster::Roster::kRunLock});
-  warn_of_jobs_out_of_reach(directory);
+  const bool is_deaf = is_launchers_host_deaf(cluster::Roster(directory));
   const auto [left, untold] = bring_down(directory);
   if (!left.empty()) {
     fmt::print(stderr,
@@ -84,6 +77,18 @@ int down(const std::string& path, const std::string& host) {
                "boot those hosts, and give it here again.\n",
                directory.identity().name, fmt::join(untold, ", "));
     return Command::kIncomplete;
+  }
+  if (const std::string machine = launcher::other_machine_with_jobs(directory); !machine.empty()) {
+    if (is_deaf) {
+      fmt::print(
+          stderr,
+          "error: solvers may still be running on {}, whose launcher was killed, and where "
+          "no server runs to end them.\n  The servers are stopped, so none of their runs can "
+          "count. Unless that machine is off, give this command there too.\n",
+          machine);
+      return Command::kIncomplete;
+    }
+    launcher::forget_jobs(directory);
   }
   fmt::print("{} is stopped.\n", directory.identity().name);
   list_data_folders(directory);

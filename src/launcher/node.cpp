@@ -14,6 +14,7 @@
 #include "launcher/work_dirs.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
+#include "platform/os/process_id.h"
 
 namespace quorra::launcher {
 namespace {
@@ -21,6 +22,19 @@ namespace {
 // Exists from the first launcher's start until it has seen its last job end.
 std::filesystem::path jobs_flag_file(const study::StudyDirectory& directory) {
   return directory.path() / study::Entry::kLauncher / "may-have-jobs";
+}
+
+// The flag names this machine if the jobs are its processes, and no batch job's end will end them.
+void raise_jobs_flag(const study::StudyDirectory& directory, const study::Study& study) {
+  const BatchSystem* const system = present_batch_system();
+  const bool are_ours_to_end = study.runs.scheduler != study::SchedulerKind::kSlurm &&
+                               !(system && std::getenv(system->id_variable));
+  try {
+    replace_file(jobs_flag_file(directory), are_ours_to_end ? host_name() : "");
+  } catch (const FileError& error) {
+    if (!lacks_room(error.code())) throw;
+    replace_file(jobs_flag_file(directory), "");
+  }
 }
 
 class StudyChanged : public std::exception {};
@@ -190,14 +204,14 @@ class Shift {
 void run_launcher(const study::StudyDirectory& directory, const study::Study& study,
                   const Site& site, const std::atomic<bool>& stop) {
   Shift shift(directory, study, site, false, stop);
-  if (!stop) replace_file(jobs_flag_file(directory), "");
+  if (!stop) raise_jobs_flag(directory, study);
   std::string said = read_wait_reason(directory.path());
   const std::optional<Ending> ending = shift.work([&](const Peers&, const std::string& reason) {
     if (reason != said) write_wait_reason(directory.path(), said = reason);
     return true;
   });
   if (directory.is_replaced() || shift.has_left_jobs()) return;
-  std::filesystem::remove(reach(jobs_flag_file(directory)));
+  if (other_machine_with_jobs(directory).empty()) forget_jobs(directory);
   if (!ending) return;
   spdlog::info("the study has ended. {}", ending->message);
   write_ending(directory.path(), *ending);
@@ -224,11 +238,21 @@ double launching_since(const study::StudyDirectory& directory) {
   return double(status.st_mtim.tv_sec) + 1e-9 * double(status.st_mtim.tv_nsec);
 }
 
+std::string other_machine_with_jobs(const study::StudyDirectory& directory) {
+  const std::string machine = try_read_file(jobs_flag_file(directory)).value_or("");
+  return machine == host_name() ? "" : machine;
+}
+
+void forget_jobs(const study::StudyDirectory& directory) {
+  std::filesystem::remove(reach(jobs_flag_file(directory)));
+}
+
 void end_orphaned_jobs(const study::StudyDirectory& directory, const study::Study& study) {
   if (!std::filesystem::exists(reach(jobs_flag_file(directory)))) return;
   static const std::atomic<bool> kStopAtOnce = true;
   run_launcher(directory, study, {}, kStopAtOnce);
-  if (is_there(jobs_flag_file(directory)) && !directory.is_replaced())
+  if (is_there(jobs_flag_file(directory)) && other_machine_with_jobs(directory).empty() &&
+      !directory.is_replaced())
     throw UserError(
         "the scheduler could not be told to end them.\n  Give `quorra down` once it answers.");
 }

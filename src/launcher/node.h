@@ -44,5 +44,9 @@ double launching_since(const study::StudyDirectory& directory);
 void end_orphaned_jobs(const study::StudyDirectory& directory, const study::Study& study);
 // The same, on each host, for a stop that was given on another, which cannot see its processes.
 void end_jobs_left_here(const study::StudyDirectory& directory, const study::Study& study);
+// The name of another machine that has yet to do so; or else empty.
+std::string other_machine_with_jobs(const study::StudyDirectory& directory);
+// For jobs that have ended, or that no stop will ever reach.
+void forget_jobs(const study::StudyDirectory& directory);
 
 }  // namespace quorra::launcher

@@ -616,16 +616,44 @@ def test_a_run_that_is_killed_as_it_takes_over_a_hosts_nodes_resumes(make_cluste
     assert len(check_file(cluster)) == 6
 
 
-def test_a_stop_on_another_host_ends_the_solvers_of_a_killed_launcher(site):
+def has_solvers(machine):
+    return not machine.call("sh", "-c", "grep -qs QUORRA_JO[B]= /proc/[0-9]*/environ").returncode
+
+
+def leave_solvers_on(machine, site):
+    """Of a `quorra run` that is killed together with its launcher."""
     site.revise(runs={"count": 3, "command": ["sh", "-c", "touch {home}/began; exec sleep 600"]})
-    n01, n02, _ = site.three_apart()
-    command = n01.start("quorra", "run", site.file, "--dir", site.dir)
+    command = machine.start("quorra", "run", site.file, "--dir", site.dir)
     wait_until((site.home / "began").exists, "the solver")
-    launcher = n01.processes()["launcher"]
-    n01.shell(f"kill -STOP {launcher}")
+    launcher = machine.processes()["launcher"]
+    machine.shell(f"kill -STOP {launcher}")
     os.kill(only_child(command), signal.SIGKILL)
-    n01.shell(f"kill -KILL {launcher}")
-    solvers = "sh", "-c", "grep -qs QUORRA_JO[B]= /proc/[0-9]*/environ"
-    assert n01.call(*solvers).returncode == 0
+    machine.shell(f"kill -KILL {launcher}")
+    assert has_solvers(machine)
+
+
+def test_a_stop_on_another_host_ends_the_solvers_of_a_killed_launcher(site):
+    site.revise(runs={"count": 3})
+    n01, n02, _ = site.three_apart()
+    leave_solvers_on(n01, site)
     n02.must("down")
-    wait_until(lambda: n01.call(*solvers).returncode != 0, "the solver's end", 30)
+    wait_until(lambda: not has_solvers(n01), "the solver's end", 30)
+
+
+def test_a_stop_that_cannot_reach_a_killed_launchers_solvers_fails_until_they_are_ended(site):
+    n01, login = site.add("n01", "login")
+    leave_solvers_on(n01, site)
+    wait_until(lambda: not n01.processes(), "the servers to follow their `quorra run`")
+    for _ in range(2):
+        stop = login.quorra("down")
+        assert stop.returncode == 1 and "solvers may still be running on n01" in stop.stderr
+        assert "is stopped" not in stop.stdout
+    n01.must("down")
+    assert not has_solvers(n01)
+    login.must("down")
+
+    (site.home / "began").unlink()
+    n01.must("up", site.file)  # so that a server stays
+    leave_solvers_on(n01, site)
+    login.must("down")
+    assert not has_solvers(n01)

@@ -6,6 +6,7 @@
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
 #include "cluster/roster/node_lock.h"
+#include "launcher/node.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
 #include "study/directory/high_water_mark.h"
@@ -192,6 +193,7 @@ void forget_processes(const study::StudyDirectory& backup, const cluster::Roster
       fs::remove_all(reach_name(backup.path() / study::Entry::kNodes / spec.name));
   }
   cluster::Roster::forget_processes(backup);
+  launcher::forget_jobs(backup);
   fs::remove_all(reach_name(backup.path() / study::Entry::kCoordinators));
 }
 

@@ -191,7 +191,8 @@ Unstopped bring_down(const study::StudyDirectory& directory, Jobs jobs) {
   // Asked first, so that the order is newer than any start that they know of.
   const bool has_others = cluster::active(roster, cluster::Role::kSupervisor).size() > 1;
   std::set<std::string> heard;
-  const cluster::ServerMode down = {.ends_jobs = has_others && jobs == Jobs::kEnded};
+  const bool has_far_jobs = has_others || !launcher::other_machine_with_jobs(directory).empty();
+  const cluster::ServerMode down = {.ends_jobs = has_far_jobs && jobs == Jobs::kEnded};
   if (has_others) heard = hosts_that_answer(directory, roster);
   note_told(roster, heard, {});  // first, so that it travels with the order
   try {
