@@ -13,6 +13,8 @@ study, a linked folder that another group can enter is given to the study's grou
 
 **Cost.** New files there count against the quota of the study's group.
 
-**Still open.** A target that already has the study's group, or the owner's private one, keeps its mode, and with 755 or 2755 the members cannot read the runs in it.
+**A second bug.** Only mode 2750 passed the group's rights on, and a target that had the study's group, or the owner's private one, kept its mode. With 755, 2755
+or 2770 the members could not read the runs in it. Now any folder within the study that has its group, the setgid bit and the group's right to read passes
+them on. A start adds that bit, and gives a target of the owner's private group to the study's. A new folder drops any access list that it inherits.
 
-**Test.** `test_linked_folders_give_nothing_to_the_group_of_the_folder_above`, in `tests/audit/test_access_lists.py`.
+**Test.** `test_linked_folders_give_nothing_to_the_group_of_the_folder_above` and the next, in `tests/audit/test_access_lists.py`.

@@ -197,13 +197,23 @@ def test_linked_folders_give_nothing_to_the_group_of_the_folder_above(make_clust
         assert may("-r", log, LAB) and may("-r", node_log, LAB)
 
 
-@pytest.mark.xfail(reason="only a folder of mode 2750 passes the group's rights on")
-def test_the_group_reads_runs_that_are_linked_into_its_own_scratch(make_cluster):
+@pytest.mark.parametrize(
+    "group, mode, afterwards",
+    # The first is as from `mkdir` in the lab's folder, under a umask of 022.
+    [(LAB, 0o2755, 0o2755), (LAB, 0o770, 0o2770), (0, 0o755, 0o2750)],
+    ids=["2755", "770", "own group"],
+)
+def test_the_group_reads_runs_that_are_linked_into_its_own_scratch(
+    make_cluster, group, mode, afterwards
+):
     study = make_cluster(synthetic_study(1))
     study.dir.mkdir(0o700)
     (target := study.home / "scratch").mkdir()
-    os.chown(target, 0, LAB)
-    target.chmod(0o2755)  # as from `mkdir` in the lab's folder, under a umask of 022
+    os.chown(target, 0, group)
+    target.chmod(mode)
     (study.dir / "runs").symlink_to(target)
+    study.environment["QUORRA_GROUP"] = str(LAB)
     study.run("--group", LAB)
     assert as_stranger("test", "-r", study.dir / "runs/0/1/solver.log", group=LAB).returncode == 0
+    assert as_stranger("test", "-r", target / "0", group=DEPARTMENT).returncode != 0
+    assert target.stat().st_mode & 0o7777 == afterwards

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from audit.rig.stranger import stranger_runs
+from audit.rig.stranger import NOBODY, stranger_runs
 from support.cluster import QUORRA, TIMEOUT_S, wait_until
 from support.preload import HOLD, FailingCalls
 from support.studies import check_file, synthetic_study
@@ -221,17 +221,7 @@ def with_linked_runs(study, target):
     return common, private
 
 
-@pytest.mark.parametrize(
-    "target",
-    [
-        "mine",
-        "mine/",
-        pytest.param(
-            "mine/runs",
-            marks=pytest.mark.xfail(strict=True, reason="a lab's own link looks just the same"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("target", ["mine", "mine/", "mine/runs"])
 def test_a_strangers_link_leads_no_launcher_into_another_folder(make_cluster, target):
     study = make_cluster({"runs": {"count": 1, "command": ["true"], "max_attempts": 1}})
     common, private = with_linked_runs(study, target)
@@ -243,6 +233,45 @@ def test_a_strangers_link_leads_no_launcher_into_another_folder(make_cluster, ta
     refusal = study.run(check=False).stderr
     assert list(private.rglob("*")) == [private / "runs"]
     assert "belongs to another user" in refusal
+
+
+def test_a_strangers_link_in_the_middle_of_a_path_leads_no_command_to_another_study(make_cluster):
+    study = make_cluster().up()
+    common = study.home / "common"
+    common.mkdir()
+    common.chmod(0o777)
+    stranger_runs("ln", "-s", study.home, common / "mine")
+    (study.home / "short").symlink_to("common/mine")
+
+    def quorra(*words):
+        command = [QUORRA, *words]
+        return subprocess.run(command, cwd=study.home, capture_output=True, text=True)
+
+    for words in (
+        ("down", "--dir", "common/mine/study"),
+        ("down", "--dir", study.home / "short/study"),
+        ("up", study.study_file, "--dir", "common/mine/new/study"),
+        ("up", study.study_file, "--dir", "other", "--data-dir", "common/mine/new/data"),
+    ):
+        assert "a link that belongs to another user" in quorra(*words).stderr
+    assert not (study.home / "new").exists()
+
+    # The link of a colleague in a lab's folder, and that of a common folder's owner.
+    for owner, mode in (0, 0o2775), (NOBODY, 0o1777):
+        os.chown(common, owner, NOBODY)
+        common.chmod(mode)
+        assert quorra("status", "--dir", "short/study").returncode == 0
+
+
+@pytest.mark.xfail(strict=True, reason="the owner's own `mv` leaves just the same")
+def test_a_command_notices_that_a_stranger_has_exchanged_two_studies(make_cluster):
+    ours, other = make_cluster(), make_cluster()
+    other.dir = below_a_common_folder(ours) / "other"
+    for study in ours, other:
+        study.up().down()
+    swap = 'mv "$1" "$1.aside"; mv "$2" "$1"; mv "$1.aside" "$2"'
+    stranger_runs("sh", "-ec", swap, "-", ours.dir, other.dir)
+    assert ours.quorra("up", ours.study_file, check=False).returncode != 0
 
 
 def test_a_job_checks_a_work_directory_that_it_reaches_by_way_of_a_common_folder(

@@ -132,7 +132,10 @@ void check_options(const fs::path& path, const study::Study& study,
   const cluster::HostConfig asked = asked_host_config(study, host_options);
   cluster::check_first_host(asked);
   if (!host_options.group.empty()) study::group_to_open_to(path, host_options.group);
-  if (!asked.data_dir.empty()) study::Trust(path).check_data_dir(fs::absolute(asked.data_dir));
+  if (asked.data_dir.empty()) return;
+  const study::Trust trust(path);
+  trust.check_data_dir(fs::absolute(asked.data_dir));
+  trust.check_way_to_make(fs::path(asked.data_dir) / ".");
 }
 
 // Another host's directory might know better than this one's.

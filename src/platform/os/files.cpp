@@ -13,6 +13,7 @@
 #include <vector>
 
 #include "platform/base/errors.h"
+#include "platform/os/accounts.h"
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/held_folder.h"
@@ -217,10 +218,11 @@ FileError::FileError(std::string_view action, const fs::path& path, int code)
 static bool is_within_an_opened_folder(fs::path folder, gid_t group) {
   for (; folder.has_relative_path(); folder = folder.parent_path()) {
     struct stat own, note;
-    if (::stat(reach(folder).c_str(), &own) != 0 || (own.st_mode & 07777) != kOpenToGroup ||
+    if (::stat(reach(folder).c_str(), &own) != 0 || !passes_on_its_group(own.st_mode) ||
         own.st_gid != group)
       return false;
-    if (::lstat(reach(folder / kNoteOfOpening).c_str(), &note) == 0 && S_ISREG(note.st_mode) &&
+    if ((own.st_mode & 07777) == kOpenToGroup &&
+        ::lstat(reach(folder / kNoteOfOpening).c_str(), &note) == 0 && S_ISREG(note.st_mode) &&
         note.st_uid == own.st_uid &&
         try_read_file(folder / kNoteOfOpening).value_or("").starts_with(kOpeningWords)) {
       return true;
@@ -236,9 +238,10 @@ bool make_folder(const fs::path& folder) {
   struct stat status;
   if (above == folder || !make_folder(above) || ::stat(reach(above).c_str(), &status) != 0)
     return false;
-  const bool shared = (status.st_mode & 07777) == kOpenToGroup &&
+  const bool shared = passes_on_its_group(status.st_mode) &&
                       is_within_an_opened_folder(fs::absolute(above), status.st_gid);
   if (::mkdir(reach(folder).c_str(), shared ? kOpenToGroup : S_IRWXU) != 0) return errno == EEXIST;
+  if (shared) drop_access_lists(folder);  // which a linked folder of another user's may hand down
   return sync_name_of(folder);
 }
 

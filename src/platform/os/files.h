@@ -39,6 +39,8 @@ class FileError : public UserError {
 
 // The mode of a folder that has been opened to its group, which new entries inherit.
 constexpr unsigned kOpenToGroup = 02750;
+// Within such a folder, the target of a link may also let its group write, and others read.
+constexpr bool passes_on_its_group(unsigned mode) { return (mode & kOpenToGroup) == kOpenToGroup; }
 // The file in which its owner says so, and how that begins.
 constexpr char kNoteOfOpening[] = "group";
 constexpr std::string_view kOpeningWords = "This study is open to the group ";

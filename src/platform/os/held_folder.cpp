@@ -2,9 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 
 #include <climits>
+#include <deque>
 #include <map>
 #include <mutex>
 #include <set>
@@ -68,33 +71,100 @@ fs::path ending_in_a_name(fs::path path) {
   return path;
 }
 
-// A link's owner and its target come from one look, or a stranger's could pass for our own.
-// Nothing if that fails; errno says why.
-Descriptor open_last(fs::path name, std::vector<uid_t>& link_owners) {
-  const auto open = [&](int flags) {
-    const Route route = Route::to(name, false);
-    return Descriptor(open_file_at(route.folder, route.rest.c_str(), O_PATH | O_NOFOLLOW | flags));
-  };
-  for (link_owners.clear(); link_owners.size() <= kMostLinks;) {
-    if (Descriptor folder = open(O_DIRECTORY); folder || errno != ENOTDIR) return folder;
-    const Descriptor link = open(0);
-    struct stat status;
-    char target[PATH_MAX];
-    if (!link || ::fstat(link.get(), &status) != 0) return Descriptor();
-    const ssize_t size = ::readlinkat(link.get(), "", target, sizeof target);
-    if (size < 0) return Descriptor();  // with ENOENT, if it is no link
-    link_owners.push_back(status.st_uid);
-    name = name.parent_path() / ending_in_a_name(std::string_view(target, size));
+struct Link {
+  uid_t owner;
+  std::string target;
+};
+
+bool is_in_proc(int folder) {
+  struct statfs disk;
+  return (folder == AT_FDCWD ? ::statfs(".", &disk) : ::fstatfs(folder, &disk)) == 0 &&
+         disk.f_type == PROC_SUPER_MAGIC;
+}
+
+// The folder that has this name; or else, in `link`, the link. Neither if that fails; errno says
+// why. A link's owner and its target come from one look, or a stranger's could pass for our own.
+Descriptor open_entry(int above, const char* name, std::optional<Link>& link) {
+  constexpr int kFlags = O_PATH | O_NOFOLLOW;
+  Descriptor folder(open_file_at(above, name, kFlags | O_DIRECTORY));
+  if (folder || errno != ENOTDIR) return folder;
+  const Descriptor entry(open_file_at(above, name, kFlags));
+  struct stat status;
+  char target[PATH_MAX];
+  if (!entry || ::fstat(entry.get(), &status) != 0) return Descriptor();
+  const ssize_t size = ::readlinkat(entry.get(), "", target, sizeof target);
+  if (size >= 0) link = {status.st_uid, std::string(target, size)};  // or ENOENT, if it is no link
+  return Descriptor();
+}
+
+// Like open_entry(), but it goes there one name at a time, and so sees the links on the way.
+Descriptor walk_to_entry(const Route& route, std::optional<Link>& last,
+                         std::vector<uid_t>& stray_link_owners) {
+  const fs::path rest = route.rest.ends_with('/') ? route.rest + "." : route.rest;
+  std::deque<fs::path> names(rest.begin(), rest.end());
+  Descriptor reached;
+  for (size_t links = 0; links <= kMostLinks;) {
+    const int above = reached ? reached.get() : route.folder;
+    const fs::path name = names.front();
+    names.pop_front();
+    if (names.empty()) return open_entry(above, name.c_str(), last);
+    if (name.empty()) continue;
+    std::optional<Link> link;
+    Descriptor next = open_entry(above, name.c_str(), link);
+    if (link && is_in_proc(above)) {  // only the kernel knows where such a link leads
+      next = Descriptor(open_file_at(above, name.c_str(), O_PATH | O_DIRECTORY));
+    } else if (link) {
+      struct stat folder;
+      if (::fstatat(above, "", &folder, AT_EMPTY_PATH) != 0) return Descriptor();
+      if ((folder.st_mode & S_IWOTH) && link->owner != folder.st_uid)
+        stray_link_owners.push_back(link->owner);
+      const fs::path target = link->target;
+      names.insert(names.begin(), target.begin(), target.end());
+      ++links;
+      continue;
+    }
+    if (!next) return next;
+    reached = std::move(next);
   }
   errno = ELOOP;
   return Descriptor();
+}
+
+// It looks for stray links only if it is given a list for them. Nothing if it fails; errno says
+// why.
+Descriptor open_last(fs::path name, std::vector<uid_t>& link_owners,
+                     std::vector<uid_t>* stray_link_owners) {
+  for (link_owners.clear(); link_owners.size() <= kMostLinks;) {
+    const Route route = Route::to(name, false);
+    std::optional<Link> link;
+    Descriptor folder = stray_link_owners ? walk_to_entry(route, link, *stray_link_owners)
+                                          : open_entry(route.folder, route.rest.c_str(), link);
+    if (!link) return folder;
+    link_owners.push_back(link->owner);
+    name = name.parent_path() / ending_in_a_name(link->target);
+  }
+  errno = ELOOP;
+  return Descriptor();
+}
+
+// Whether no link can have been followed on the way.
+bool is_real_path_of(const Descriptor& folder, const fs::path& name) {
+  std::error_code error;
+  const fs::path real = fs::read_symlink(path_through(folder.get()), error);
+  return real == ending_in_a_name(fs::absolute(name, error));
 }
 
 }  // namespace
 
 FolderOnTrial::FolderOnTrial(const fs::path& name)
     : name_(without_last_slashes(name.native())), outer_(innermost_trial) {
-  if (look([&] { return bool(folder_ = open_last(name_, link_owners_)); })) {
+  const auto open = [&] {
+    folder_ = open_last(name_, link_owners_, nullptr);
+    if (folder_ && !is_real_path_of(folder_, name_))
+      folder_ = open_last(name_, link_owners_, &stray_link_owners_);
+    return bool(folder_);
+  };
+  if (look(open)) {
     std::error_code error;
     real_path_ = fs::read_symlink(path_through(folder_.get()), error);
     if (error) {

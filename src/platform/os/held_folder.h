@@ -40,6 +40,9 @@ class FolderOnTrial {
   const std::filesystem::path& real_path() const { return real_path_; }
   // Whose link `name` was, if it was one, and whose that link's target, and so on.
   const std::vector<uid_t>& link_owners() const { return link_owners_; }
+  // Likewise for the other links on the way that anyone could have made: they lie in a folder that
+  // all users can write, and are not that folder's owner's.
+  const std::vector<uid_t>& stray_link_owners() const { return stray_link_owners_; }
   // Whether it is the very folder that real_path() led to already.
   bool is_held() const;
   bool is_same_as(const FolderOnTrial& other) const;
@@ -53,6 +56,7 @@ class FolderOnTrial {
   std::string name_;
   std::filesystem::path real_path_;
   std::vector<uid_t> link_owners_;
+  std::vector<uid_t> stray_link_owners_;
   Descriptor folder_;
   const FolderOnTrial* const outer_;
 };

@@ -171,7 +171,28 @@ void Trust::check(const fs::path& name, const FolderOnTrial& folder) const {
       refuse(named, fmt::format("{}belongs to another user, {}", subject, user_name(owner)));
     subject = "leads to a link that ";
   }
+  check_way(named, folder);
   if (!check(name)) throw FileError("examine", name, errno);
+}
+
+// Other links in the middle of a path pass, since a lab's members make them for each other.
+void Trust::check_way(const fs::path& name, const FolderOnTrial& folder) const {
+  for (const uid_t owner : folder.stray_link_owners()) {
+    if (trusts_user(owner)) continue;
+    throw UserError(fmt::format(
+        "the way to {0} has a link that belongs to another user, {1}, in a folder that all users "
+        "can write.\n  It may lead to another folder of yours than you mean, so it was not used.\n "
+        " "
+        "`namei -l {0}` shows the link. Name the folder that you mean without it.",
+        name.string(), user_name(owner)));
+  }
+}
+
+void Trust::check_way_to_make(const fs::path& folder) const {
+  for (fs::path above = folder.parent_path(); above.has_relative_path();
+       above = above.parent_path()) {
+    if (const FolderOnTrial found(above / "."); found) return check_way(folder, found);
+  }
 }
 
 bool Trust::accepts(const FolderOnTrial& folder) const {
@@ -180,8 +201,9 @@ bool Trust::accepts(const FolderOnTrial& folder) const {
 
 bool Trust::trusts_owner_of(const FolderOnTrial& folder) const {
   const auto status = status_of(folder.real_path());
-  return status && trusts_user(status->st_uid) &&
-         std::ranges::all_of(folder.link_owners(), [&](uid_t user) { return trusts_user(user); });
+  const auto trusts = [&](uid_t user) { return trusts_user(user); };
+  return status && trusts(status->st_uid) && std::ranges::all_of(folder.link_owners(), trusts) &&
+         std::ranges::all_of(folder.stray_link_owners(), trusts);
 }
 
 HeldFolder Trust::hold(const fs::path& folder) const {
@@ -245,6 +267,7 @@ void Trust::check_entry(const fs::path& entry, int levels) const {
 
 HeldFolder Trust::make_data_folder(const fs::path& folder) const {
   const fs::path named = folder.parent_path();
+  if (!is_there(folder)) check_way_to_make(folder);
   if (!make_folder(named)) return nullptr;
   check_data_dir(named);
   // Once it has been seen to be ours, nobody else can take its name.
@@ -289,8 +312,13 @@ void Trust::take_linked_folders() const {
     if (!target || !S_ISDIR(target->st_mode)) continue;
     drop_default_access_list(entry);
     // An opened study lets the group of each new file read it, whichever that is.
-    if (!opened_ || facts.entry == Entry::kNodes || !(target->st_mode & S_IRWXG) ||
-        (shares_with(target->st_gid) && !has_access_list(entry))) {
+    if (!opened_ || facts.entry == Entry::kNodes || !(target->st_mode & S_IRWXG)) continue;
+    // In a container, only the study's own folder shows the number that the group has there.
+    const auto study = status_of(study_path_ / ".");
+    if (study && target->st_gid == study->st_gid && shares_with(target->st_gid) &&
+        !has_access_list(entry)) {
+      if (!passes_on_its_group(target->st_mode))  // it may fail, as on a read-only disk
+        ::chmod(reach(entry).c_str(), (target->st_mode & 07777) | kOpenToGroup);
       continue;
     }
     try {
@@ -385,6 +413,7 @@ void open_to_group(const fs::path& study_path, gid_t group) {
 bool is_open_to_a_group(const fs::path& study_path) { return opened_to(study_path).has_value(); }
 
 HeldStudy take_directory(const fs::path& path) {
+  if (!is_there(path)) Trust(path).check_way_to_make(path);
   const int error = make_folder(path) ? ENOENT : errno;
   const FolderOnTrial folder(path);
   if (!folder) {

@@ -37,6 +37,8 @@ class Trust {
   HeldFolder hold(const std::filesystem::path& folder) const;
   // Refuses if `folder`, which was opened as `name`, or the link that led to it, is not safe.
   void check(const std::filesystem::path& name, const FolderOnTrial& folder) const;
+  // Refuses to have `folder` made at the end of a link that such a check would refuse.
+  void check_way_to_make(const std::filesystem::path& folder) const;
   // Whether it would pass, and so can be read without harm.
   bool accepts(const FolderOnTrial& folder) const;
   bool trusts_owner_of(const FolderOnTrial& folder) const;
@@ -55,6 +57,7 @@ class Trust {
   void close_to_strangers(const std::filesystem::path& folder) const;
   // Keeps the folders that the study's entries are links to, which must be held, from passing on
   // rights that they have inherited: a default access list, or in an opened study another group.
+  // Unless they are private, they pass on the rights of that study's group.
   void take_linked_folders() const;
   // Whether this is a stranger's entry in a folder like /tmp, where anyone may take a free name.
   bool may_be_planted(const std::filesystem::path& entry) const;
@@ -68,6 +71,7 @@ class Trust {
   std::string who_else_can_change(const std::filesystem::path& path, bool common) const;
   std::string who_else_can_change(const std::filesystem::path& path, const struct stat& status,
                                   bool common) const;
+  void check_way(const std::filesystem::path& name, const FolderOnTrial& folder) const;
   bool trusts_user(uid_t user) const;
   bool trusts_group(gid_t group) const;
   // Whether the group of a file that has no access list may read it.
