@@ -4,11 +4,14 @@
 
 **Found by.** The audit, in its study `crowd`.
 
-**Cause.** The solvers' calls kept every coordinator busy with TLS handshakes, about 480 a second. Ranks queued behind them and hung up, so each leader heard too few, and
-was replaced. That machine's OpenSSL prefers P-384, which is 25 times slower than X25519. This is what [the earlier mend](waiting-solvers-swamp-coordinators.md) leaves.
+**Cause.** A listener served its callers in the order of their coming, and each cost it a key exchange: about 480 a second, since that machine's OpenSSL prefers P-384. The solvers asked for more, so the queue
+grew until callers hung up. Since [the earlier mend](waiting-solvers-swamp-coordinators.md), solvers wait up to 8 s, and ranks only 2.5. So only solvers were served. The ranks voted each leader out,
+and each new leader made everybody call again.
 
-**Fix.** None yet. Solvers could call less often while no leader serves, and the links could ask for X25519.
+**Fix.** A listener greets every caller at once, which is cheap, and then chooses whose key exchange is next. A node of the study says in its hello that it is one, and goes before every client.
+A caller that has hung up costs no exchange. Once the oldest has waited for 250 ms the newest goes first, so that the work is spent on those who will still be there.
+And in each turn of the loop the exchanges get only as long as all else took, so a lease or an open link never waits for the queue. Which key exchange is used remains the machine's choice.
 
-**Cost.** None.
+**Cost.** Seven of the hello's 39 random bytes are now that mark. Earlier builds of the protocol take them for random still. Under overload, an unlucky solver hangs up and calls again.
 
-**Test.** None in the suite: it takes `campaign FOLDER crowd`.
+**Test.** `RealNetwork.ANodeDoesNotWaitForTheKeyExchangesOfACrowd` and `AnOpenLinkDoesNotWaitForTheKeyExchangesOfACrowd`. `campaign FOLDER crowd` now holds, and went on 20 s after the storm.

@@ -8,6 +8,8 @@ namespace quorra::inline platform {
 namespace {
 
 constexpr std::array<char, 6> kMagic{'Q', 'U', 'O', 'R', 'R', 'A'};
+// It is long, since earlier builds of this protocol put random bytes in its place.
+constexpr std::array<char, 7> kNodeMark{'A', ' ', 'N', 'O', 'D', 'E', '.'};
 
 ByteView raw(const auto& value) { return std::as_bytes(std::span(&value, 1)); }
 
@@ -22,6 +24,7 @@ LinkKey::LinkKey(const Credentials& credentials)
 
 Handshake::Handshake(const LinkKey& key, Side side, std::string_view listener)
     : key_(key.key), mine_{kMagic, key.version, key.study, checksum(bytes_of(listener)), side} {
+  if (key.is_node) mine_.mark = kNodeMark;
   fill_random(mine_.nonce);
   if (side == Side::kDialer) say(raw(mine_));
 }
@@ -37,6 +40,8 @@ void Handshake::filled(size_t count) {
   if (received_ == sizeof(Hello)) on_hello();
   if (received_ == sizeof(Greeting)) on_proof();
 }
+
+bool Handshake::peer_is_node() const { return theirs_.hello.mark == kNodeMark; }
 
 void Handshake::on_hello() {
   const Hello& hello = theirs_.hello;

@@ -16,6 +16,7 @@ struct LinkKey {
   Digest key;
   uint64_t study;
   uint16_t version = kProtocolVersion;
+  bool is_node = false;  // whether its holder listens too, as no solver does
 };
 
 // The message says why, and begins with kHandshakeRefused if trying again cannot help.
@@ -40,6 +41,8 @@ class Handshake {
   Bytes take_output() { return std::move(output_); }
   // Known only to the two sides, and new for each connection.
   Digest session_key() const { return digest("session"); }
+  // Proved, like the rest of its hello, once the gap is empty.
+  bool peer_is_node() const;
 
  private:
   // The size and the first two members must be the same in every version.
@@ -49,7 +52,8 @@ class Handshake {
     uint64_t study;
     uint64_t listener;
     Side side;
-    std::array<std::byte, 39> nonce;
+    std::array<char, 7> mark;
+    std::array<std::byte, 32> nonce;
   };
   struct Greeting {
     Hello hello;

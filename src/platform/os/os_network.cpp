@@ -15,6 +15,7 @@ struct OsNetwork::Parts {
   OsLoop& loop;
   LinkKey key;
   std::string address;
+  KeyExchanges exchanges{loop};
   std::optional<Listener> listener;
 };
 
@@ -29,6 +30,7 @@ OsNetwork::OsNetwork(OsLoop& loop, const Credentials& credentials, const std::st
     const std::string name = host.empty() ? address.host : host;
     parts_->listener.emplace(loop, bind_port(address, name), kMostStrangers);
     parts_->address = HostPort{name, address.port}.text();
+    parts_->key.is_node = true;
   } catch (const NetworkError& error) {
     throw UserError("cannot listen at " + bind_address + ": " + error.what() +
                     ".\n  This node has not started.\n  Give it another address.");
@@ -52,8 +54,8 @@ void OsNetwork::listen(Acceptor accept) {
       release();
       if (proved) accept(std::move(link));
     };
-    *stranger =
-        std::make_unique<TcpLink>(parts.loop, parts.key, parts.address, std::move(caller), vetted);
+    *stranger = std::make_unique<TcpLink>(parts.loop, parts.key, parts.address, std::move(caller),
+                                          parts.exchanges, vetted);
     return stranger;
   });
 }

@@ -1,6 +1,7 @@
 #include "platform/os/socket.h"
 
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
@@ -140,6 +141,11 @@ size_t Socket::unread_bytes() const {
   int count = 0;
   ioctl(number_, FIONREAD, &count);
   return count;
+}
+
+bool Socket::peer_has_closed() const {
+  pollfd watched{.fd = number_, .events = POLLRDHUP};
+  return poll(&watched, 1, 0) > 0;
 }
 
 void Socket::wait(Waitable::wait_type type, Task ready) {

@@ -50,6 +50,8 @@ class Socket final : public Stream {
   // Makes the socket readable only once so many bytes have arrived.
   void set_low_water(size_t bytes);
   size_t unread_bytes() const;
+  // True even if some of what it sent is still unread.
+  bool peer_has_closed() const;
   int number() const { return number_; }
 
  private:

@@ -50,8 +50,9 @@ TcpLink::TcpLink(OsLoop& loop, const LinkKey& key, const Address& address)
 }
 
 TcpLink::TcpLink(OsLoop& loop, const LinkKey& key, const Address& own_address, Descriptor socket,
-                 std::function<void(bool)> vetted)
+                 KeyExchanges& exchanges, std::function<void(bool)> vetted)
     : TcpLink(loop, key, Handshake::Side::kListener, own_address) {
+  exchanges_ = &exchanges;
   vetted_ = std::move(vetted);
   socket_ = std::make_unique<Socket>(loop, std::move(socket));
   socket_->when_readable(task(&TcpLink::greet));
@@ -114,6 +115,16 @@ void TcpLink::greet() {
     return close(error.what());
   }
   say_handshake();
+  if (vetted_) return socket_->when_readable(task(&TcpLink::await_key_exchange));
+  exchange_keys();
+}
+
+void TcpLink::await_key_exchange() {
+  place_in_exchanges_ = exchanges_->add(handshake_->peer_is_node(), task(&TcpLink::exchange_keys));
+}
+
+void TcpLink::exchange_keys() {
+  if (socket_->peer_has_closed()) return close("closed by the peer");
   tls_ = std::make_unique<TlsStream>(*socket_, handshake_->session_key(), !vetted_);
   open_tls();
 }

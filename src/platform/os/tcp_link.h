@@ -5,6 +5,7 @@
 #include "platform/env/network.h"
 #include "platform/os/frames.h"
 #include "platform/os/handshake.h"
+#include "platform/os/key_exchanges.h"
 #include "platform/os/socket.h"
 #include "platform/os/tls.h"
 
@@ -16,8 +17,9 @@ class TcpLink final : public Link {
   // Dials.
   TcpLink(OsLoop& loop, const LinkKey& key, const Address& address);
   // Answers. `vetted` is told, once, whether the peer proved itself; it may destroy the link.
+  // `exchanges` must last until then.
   TcpLink(OsLoop& loop, const LinkKey& key, const Address& own_address, Descriptor socket,
-          std::function<void(bool)> vetted);
+          KeyExchanges& exchanges, std::function<void(bool)> vetted);
 
   void start(Handlers handlers) override;
   void send(Bytes head, std::vector<Buffer> payload) override;
@@ -35,6 +37,8 @@ class TcpLink final : public Link {
 
   void greet();
   void say_handshake();
+  void await_key_exchange();
+  void exchange_keys();
   void open_tls();
   void finish_opening();
 
@@ -47,6 +51,8 @@ class TcpLink final : public Link {
   OsLoop& loop_;
   Stage stage_ = Stage::kOpening;
   std::shared_ptr<void> dialing_;
+  KeyExchanges* exchanges_ = nullptr;
+  std::shared_ptr<void> place_in_exchanges_;
   std::function<void(bool)> vetted_;
   std::unique_ptr<Socket> socket_;
   std::unique_ptr<Handshake> handshake_;

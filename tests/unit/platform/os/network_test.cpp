@@ -5,6 +5,7 @@
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
+#include <boost/asio/io_context.hpp>
 #include <list>
 #include <random>
 
@@ -40,6 +41,16 @@ struct End {
   std::vector<Frame> frames;
   std::string closed;
   int drained = 0;
+};
+
+// A peer that holds the secret, and takes each step when the test says.
+struct Caller {
+  Caller(std::unique_ptr<Socket> socket, Handshake handshake)
+      : socket(std::move(socket)), handshake(std::move(handshake)) {}
+  bool is_answered() const { return socket->unread_bytes() > 0; }
+
+  std::unique_ptr<Socket> socket;
+  Handshake handshake;
 };
 
 class DescriptorLimit {
@@ -129,6 +140,27 @@ class RealNetwork : public testing::Test {
     const size_t before = accepted.size();
     EXPECT_TRUE(run_until(loop, [&] { return tls->open() && accepted.size() > before; }));
     return *tls;
+  }
+
+  // Callers that have proved themselves, and asked for a key exchange, all since the server last
+  // ran. The last is a node, like a rank that calls a new leader.
+  std::list<Caller> crowd_and_then_a_node(size_t clients) {
+    std::list<Caller> callers;
+    for (LinkKey key(credentials); callers.size() <= clients;) {
+      key.is_node = callers.size() == clients;
+      Caller& caller = callers.emplace_back(
+          raw_socket(), Handshake(key, Handshake::Side::kDialer, server->address()));
+      caller.socket->write_from(caller.handshake.take_output());
+      EXPECT_TRUE(run_until(loop, [&] {
+        caller.handshake.filled(caller.socket->read_into(caller.handshake.gap()));
+        return caller.handshake.gap().empty();
+      }));
+    }
+    for (Caller& caller : callers) {
+      caller.socket->write_from(caller.handshake.take_output());
+      TlsStream(*caller.socket, caller.handshake.session_key(), true).open();
+    }
+    return callers;
   }
 
   void expect_service() {
@@ -314,6 +346,23 @@ TEST_F(RealNetwork, StrangersAreFewAndCannotKeepMembersOut) {
   });
   EXPECT_LE(held, 16);
   EXPECT_EQ(accepted.size(), 1);
+}
+
+TEST_F(RealNetwork, ANodeDoesNotWaitForTheKeyExchangesOfACrowd) {
+  const std::list<Caller> callers = crowd_and_then_a_node(200);
+  while (!callers.back().is_answered()) loop.context().run_one();
+  EXPECT_LT(std::ranges::count_if(callers, &Caller::is_answered), 100);
+  EXPECT_TRUE(run_until(loop, [&] { return std::ranges::all_of(callers, &Caller::is_answered); }));
+}
+
+TEST_F(RealNetwork, AnOpenLinkDoesNotWaitForTheKeyExchangesOfACrowd) {
+  Stream& member = insider();
+  const std::list<Caller> callers = crowd_and_then_a_node(200);
+  const std::array<uint32_t, 2> empty_frame{};
+  member.write_from(std::as_bytes(std::span(empty_frame)));
+  member.flush();
+  while (accepted.front().frames.empty()) loop.context().run_one();
+  EXPECT_LT(std::ranges::count_if(callers, &Caller::is_answered), 100);
 }
 
 TEST_F(RealNetwork, SurvivesRunningOutOfDescriptors) {
