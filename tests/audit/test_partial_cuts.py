@@ -39,7 +39,6 @@ def test_a_leader_that_the_launcher_cannot_reach_is_replaced(tmp_path):
     assert_promises_hold(tmp_path, "1,1,1", "", "leaders_api_is_shut")
 
 
-@pytest.mark.xfail(reason="only commands and launchers complain to a standby")
 def test_a_leader_that_a_python_reader_cannot_reach_is_replaced(site):
     machines = site.three_sharing()
     (leader,) = [node for node in machines[0].nodes("coordinator") if node["state"] == "leader"]

@@ -4,7 +4,9 @@ import contextlib
 import itertools
 import json
 import re
+import time
 from typing import Any, Iterator
+from urllib.request import urlopen
 
 import numpy as np
 import pytest
@@ -13,6 +15,7 @@ import quorra
 from support import mixed_mesh, sensitivity
 from support.browser import Browser, Reading, number
 from support.cluster import Cluster, MakeCluster, Node, wait_until
+from support.preload import preload
 from support.reference import reference_maps
 from support.studies import ENSEMBLE, play
 from support.synthetic import Ensemble
@@ -332,6 +335,44 @@ def test_page_leaves_a_coordinator_that_hangs(make_cluster: MakeCluster, page: B
         page.wait_for_caption("2 runs")
         page.wait_for_text("connection", "Live")
     assert "Stale" in page.script("return said")
+
+
+# Only the HTTP server calls accept(). It fails while $SHUT has a file named after the process.
+SHUTS_HTTP = """
+#include <errno.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int accept(int door, void* address, void* size) {
+  char file[4096];
+  snprintf(file, sizeof file, "%s/%d", getenv("SHUT"), getpid());
+  const int caller = syscall(SYS_accept4, door, address, size, 0);
+  return caller < 0 || access(file, F_OK) ? caller : (close(caller), errno = EAGAIN, -1);
+}
+"""
+
+
+def test_a_viewer_has_the_leader_replaced_only_if_its_standby_cannot_reach_it_either(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    cluster = make_cluster(GRID)
+    cluster.environment |= preload(SHUTS_HTTP, cluster.home / "shut.so")
+    cluster.environment["SHUT"] = str(cluster.home)
+    play(cluster.up(), [0])
+    cluster.wait_until_healthy()
+    leader, standby = sorted(cluster.nodes("coordinator"), key=lambda node: node["state"])
+    link = link_at(standby, cluster)
+    for _ in range(9):
+        with urlopen(f"{link}v1/leader?missed={leader['url']}") as answer:
+            assert not json.load(answer)["leading"]
+        time.sleep(1)
+
+    (cluster.home / str(leader["pid"])).touch()
+    page.driver.get(link)
+    page.wait_for_caption("1 run")
+    assert cluster.leader()["name"] == standby["name"]
 
 
 def test_grid_of_three_axes_is_sliced_across_any_of_them(

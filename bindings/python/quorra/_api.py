@@ -11,7 +11,7 @@ import subprocess
 import time
 from pathlib import Path
 from typing import Any, Callable
-from urllib.parse import urlsplit
+from urllib.parse import quote, urlsplit
 
 from numpy.typing import NDArray
 
@@ -186,14 +186,24 @@ class Api:
 
     def _get_from_any(self, target: str) -> bytes:
         trouble: Unavailable = _Gone("no coordinator is running. Start the study with `quorra up`.")
+        leaders: dict[str, Any] = {}
         for url in sorted(self._urls(), key=lambda url: url != self._last_url):
             try:
-                return self._get_from(url, target)
+                return self._get_from(url, target, leaders)
             except Unavailable as error:
                 trouble = error if isinstance(trouble, _Gone) else trouble
+        self._complain(leaders)
         raise trouble
 
-    def _get_from(self, url: str, target: str) -> bytes:
+    def _complain(self, leaders: dict[str, Any]) -> None:
+        """A standby that cannot reach the leader either will take its place."""
+        for url, leader in leaders.items():
+            if isinstance(leader, str) and leader not in leaders:
+                with contextlib.suppress(QuorraError, _Slow):
+                    self._get_from(url, f"/v1/leader?missed={quote(leader, errors='replace')}", {})
+
+    def _get_from(self, url: str, target: str, leaders: dict[str, Any]) -> bytes:
+        """If the coordinator answers at all, `leaders[url]` becomes the leader that it names."""
         headers = {"Authorization": f"Bearer {self._token}"}
         if url != self._tunnel:
             headers["Quorra-Url"] = url
@@ -202,7 +212,7 @@ class Api:
                 urlsplit(url).netloc, timeout=_GREETING_TIMEOUT_S, context=self._trust()
             )
             with contextlib.closing(connection):
-                self._greet(connection, url, headers)
+                leaders[url] = self._greet(connection, url, headers)
                 connection.sock.settimeout(_ANSWER_TIMEOUT_S)
                 try:
                     return _get(connection, target, headers)
@@ -214,9 +224,10 @@ class Api:
 
     def _greet(
         self, connection: http.client.HTTPConnection, url: str, headers: dict[str, str]
-    ) -> None:
+    ) -> Any:
         try:
             opinion = _answers.read_json("/v1/leader", _get(connection, "/v1/leader", headers))
         except QuorraError as error:  # another may do better
             raise Unavailable(f"{url} refused: {error}") from None
         self._last_url = url if opinion["leading"] else ""
+        return opinion.get("leader")

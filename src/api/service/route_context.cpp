@@ -8,7 +8,8 @@ namespace quorra::api {
 namespace {
 
 constexpr size_t kAnswerBudget = 3 * kMostAnswerBytes;
-constexpr Duration kLongestWait = 10s;  // for room to gather
+constexpr Duration kLongestWait = 10s;      // for room to gather
+constexpr Duration kRelayRemembered = 10s;  // a reader tries every coordinator before it complains
 
 // Requests with the same one get the same body at the same epoch.
 std::string question_of(const http::Request& request) {
@@ -159,6 +160,18 @@ std::shared_ptr<const Placement> RouteContext::share_placement(
 void RouteContext::note_unreadable(const std::vector<Address>& holders, Time since) {
   coordinator_loop_.after(
       {}, lifetime_.guard([=, this] { coordinator_.note_unreadable(holders, since); }));
+}
+
+void RouteContext::note_failed_relay(const std::string& leader) {
+  coordinator_loop_.after({}, lifetime_.guard([this, leader] {
+    relay_failed_to_ = leader;
+    relay_failed_at_ = coordinator_loop_.now();
+  }));
+}
+
+bool RouteContext::relay_has_failed(const std::string& leader) const {
+  return leader == relay_failed_to_ &&
+         coordinator_loop_.now() - relay_failed_at_ < kRelayRemembered;
 }
 
 void RouteContext::refresh_placement() {

@@ -50,6 +50,10 @@ class RouteContext {
   coordinator::Health health() const { return coordinator_.health(); }
   void note_launcher(const std::string& owner) { coordinator_.note_launcher(owner); }
   void note_unreachable(const std::string& leader) { coordinator_.note_unreachable(leader); }
+  // No connection could be opened to that leader's API. Any thread may call it.
+  void note_failed_relay(const std::string& leader);
+  // Whether that has just happened.
+  bool relay_has_failed(const std::string& leader) const;
   Json count_runs(const protocol::LedgerState& ledger) { return tally_.count(ledger, health()); }
   std::vector<RunId> failed_runs(const protocol::LedgerState& ledger) {
     return tally_.failed(ledger);
@@ -73,6 +77,8 @@ class RouteContext {
   coordinator::Coordinator& coordinator_;
   RunTally tally_;
   std::shared_ptr<const Placement> placement_;
+  std::string relay_failed_to_;
+  Time relay_failed_at_;
   Lifetime lifetime_;
 
   OsLoop loop_;

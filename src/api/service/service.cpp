@@ -37,6 +37,11 @@ void get_leader(RouteContext& context, const CallPtr& call) {
     if (call->request.from_guest) throw http::Error(403, "a viewer's token may only read.");
     context.note_unreachable(*leader);
   }
+  // A viewer may say this too, since it counts only on this standby's own evidence. Nor is that
+  // enough alone, for the fault may be the standby's, and nobody the worse for it.
+  if (const auto leader = call->text("missed"); leader && context.relay_has_failed(*leader)) {
+    context.note_unreachable(*leader);
+  }
   const coordinator::Health& health = call->health;
   call->reply(Json{{"leading", health.leading},
                    {"leader", health.leader ? Json(health.leader->url) : Json()},
@@ -55,7 +60,7 @@ void get_mesh(RouteContext& context, const CallPtr& call) {
 }
 
 const std::vector<Route> kRoutes = {
-    {"GET", "/v1/leader", {"unreachable"}, get_leader, false},
+    {"GET", "/v1/leader", {"unreachable", "missed"}, get_leader, false},
     {"GET", "/v1/study", {}, get_study, false},
     {"GET", "/v1/mesh", {"place"}, get_mesh, false},
     {"GET", "/v1/status", {}, get_status},
@@ -205,7 +210,7 @@ class QueryService::Router {
     });
   }
 
-  void relay(const Route& route, const Call& call) const {
+  void relay(const Route& route, const Call& call) {
     coordinator::Health health = call.health;
     health.waiting_for =
         fmt::format("the leader, {}, to answer or be replaced", health.leader->name);
@@ -217,7 +222,8 @@ class QueryService::Router {
       response.upstream = {health.leader->url,
                            call.request.from_guest ? viewer_token_ : credentials_.secret,
                            is_status ? study::kRelayedStatusTimeout : study::kRelayTimeout,
-                           fmt::format("{}={}", kStandbysParameter, health.published)};
+                           fmt::format("{}={}", kStandbysParameter, health.published),
+                           [this, url = health.leader->url] { context_->note_failed_relay(url); }};
     }
     call.reply(std::move(response));
   }

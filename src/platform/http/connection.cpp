@@ -158,8 +158,10 @@ void Connection::ask_upstream() {
       request.query.empty() ? "" : "&", response_.upstream.parameter, response_.upstream.bearer,
       kUrlHeader, response_.upstream.url, request.body.size(), request.body));
   upstream_ = owner_.new_socket();
+  upstream_is_opening_ = true;
   upstream_->connect(response_.upstream.url, [this, text](bool opened) {
     if (!opened) return give_up_on_upstream();
+    upstream_is_opening_ = false;
     enter(Phase::kWaiting, response_.upstream.timeout);
     write(*upstream_, bytes_of(*text), text, [this] { relay(); });
   });
@@ -178,6 +180,8 @@ void Connection::relay() {
 }
 
 void Connection::give_up_on_upstream() {
+  if (upstream_is_opening_ && response_.upstream.on_unreachable)
+    response_.upstream.on_unreachable();
   upstream_.reset();
   send_response();
 }

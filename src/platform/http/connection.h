@@ -62,6 +62,7 @@ class Connection {
   uint64_t id_;
   std::unique_ptr<Socket> socket_;
   std::unique_ptr<Socket> upstream_;
+  bool upstream_is_opening_ = false;
   bool trusted_ = false;  // it has had a request admitted
   bool guests_ = false;
   Phase phase_ = Phase::kReading;

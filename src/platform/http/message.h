@@ -37,6 +37,7 @@ struct Upstream {
   std::string bearer;     // our own credential: the caller's is never passed on
   Duration timeout{};     // for the first byte of its answer
   std::string parameter;  // NAME=VALUE, to add to the request's
+  Task on_unreachable;    // called on the server's thread, if no connection can be opened
 };
 
 // The body is `text`, and then `payload`.

@@ -32,6 +32,10 @@ export class Api {
   #inUse = new AbortController();
   #bookmark = ""; // the latest, so that no leader is followed who is behind it
 
+  get origin() {
+    return this.#origins[0];
+  }
+
   // The page's link at a coordinator.
   linkAt(origin) {
     return new URL(".", origin + location.pathname).href;

@@ -12,6 +12,7 @@ export class Monitor {
   refusal = ""; // what a coordinator said in place of a status
   #failures = 0;
   #askedAt = 0;
+  #reached = new Set(); // the origins that answered when they were last asked
 
   // One failure is only a change of coordinator.
   get disconnected() {
@@ -37,6 +38,7 @@ export class Monitor {
     } catch (error) {
       this.refusal = error instanceof Refusal ? error.message : "";
       ++this.#failures;
+      this.#reached.delete(api.origin);
       api.moveOn();
       return false;
     }
@@ -46,7 +48,15 @@ export class Monitor {
     // that has no leader.
     const nodes = [...this.status.nodes, ...(this.served?.nodes ?? [])];
     api.learn(nodes.filter(({ url }) => url).map(({ url }) => new URL(url).origin));
+    this.#reached.add(api.origin);
+    if (!this.status.serving) await this.#complain(api, this.status.url);
     if (!this.status.serving && this.served) api.moveOn();
     return true;
+  }
+
+  // A standby that cannot reach the leader either will take its place.
+  async #complain(api, leader) {
+    if (!leader || this.#reached.has(new URL(leader).origin)) return;
+    await api.json("leader", { missed: leader }, AbortSignal.timeout(PERIOD_MS)).catch(() => {});
   }
 }
