@@ -1,5 +1,6 @@
 """docs/guide/results.md: the maps in Python, in NetCDF and in ParaView."""
 
+import contextlib
 import json
 import re
 import resource
@@ -19,6 +20,7 @@ import xarray
 import quorra
 from support import meshes
 from support.cluster import TIMEOUT_S, Cluster, MakeCluster, send_signal, wait_until
+from support.preload import HOLD, FailingCalls
 from support.studies import check_file, check_maps, play, synthetic_study
 from support.viewer import Viewer, page_link
 
@@ -343,6 +345,27 @@ def test_unstructured_mesh_in_any_encoding_reaches_every_tool(
         copy.write_bytes(copy.read_bytes()[:-900])
     assert "cannot use the mesh" in cluster.quorra("export", "x.xmf", check=False).stderr
     assert "without the cells' positions" in cluster.quorra("export").stderr
+
+
+@pytest.mark.parametrize("why", ["servers have been stopped", "interrupted"])
+def test_an_export_does_not_wait_on_in_vain(make_cluster: MakeCluster, why: str) -> None:
+    cluster = make_cluster().up()
+    play(cluster, [0])
+    faults = FailingCalls(cluster.home)
+    command, environment = cluster.command("export"), cluster.environment | faults.environment
+    with contextlib.ExitStack() as stack:
+        with faults.during("create", HOLD, "quorra_export", ".partial", most=1):
+            export = subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True)
+            stack.callback(export.kill)
+            wait_until(faults.struck, "its draft")
+            if why == "interrupted":
+                for rank in cluster.nodes("rank"):
+                    stack.enter_context(cluster.paused(rank["name"]))
+                export.terminate()
+            else:
+                cluster.down()
+        assert why in export.communicate(timeout=60)[1] and export.returncode == 2
+    assert not list(cluster.dir.glob("maps.nc*"))
 
 
 def test_a_slow_export_does_not_replace_later_maps(make_cluster: MakeCluster) -> None:

@@ -285,11 +285,14 @@ std::vector<Block> plan_blocks(const Contents& contents, const study::Layout& la
   return blocks;
 }
 
+using Hurry = std::function<bool()>;
+
 // The ranks, or else the leader: it waits out longer faults, and may be all that can be reached.
 class BlockSource {
  public:
-  BlockSource(const study::StudyDirectory& directory, const StudyInfo& study_info)
-      : leader(api_access(directory), kTimeout), ranks_(directory, study_info) {}
+  BlockSource(const study::StudyDirectory& directory, const StudyInfo& study_info,
+              const Hurry& hurry)
+      : leader(api_access(directory), kTimeout, hurry), ranks_(directory, study_info, hurry) {}
 
   Buffer get(const std::string& target) {
     std::string trouble;
@@ -322,11 +325,12 @@ class BlockSource {
 class BlockFetcher {
  public:
   BlockFetcher(const Contents& contents, std::vector<Block> blocks, MapFile& file,
-               std::function<void(double)> progress)
+               std::function<void(double)> progress, Hurry hurry)
       : contents_(contents),
         blocks_(std::move(blocks)),
         file_(file),
-        progress_(std::move(progress)) {}
+        progress_(std::move(progress)),
+        hurry_(std::move(hurry)) {}
 
   void run(const study::StudyDirectory& directory) {
     const StudyInfo study_info(contents_.study, directory.layout(), directory);
@@ -345,7 +349,7 @@ class BlockFetcher {
   void fetch(const study::StudyDirectory& directory, const StudyInfo& study_info, size_t first,
              size_t end) try {
     calm_hdf5();
-    BlockSource source(directory, study_info);
+    BlockSource source(directory, study_info, hurry_);
     Clock::time_point renewal = Clock::now();
     for (const Block& block : std::span(blocks_).subspan(first, end - first)) {
       if (Clock::now() >= renewal) renewal = Clock::now() + renew_pin(source.leader) / 4;
@@ -425,6 +429,7 @@ class BlockFetcher {
   std::mutex mutex_;  // for the rest
   MapFile& file_;
   std::function<void(double)> progress_;
+  const Hurry hurry_;
   size_t done_ = 0;
   std::exception_ptr failure_;
 };
@@ -487,10 +492,11 @@ std::string fetch_sensitivity_warning(ApiClient& client, const Contents& content
   return fmt::format("{}", fmt::join(all, " "));
 }
 
-nlohmann::json fetch_accuracy(const study::StudyDirectory& directory, const Contents& contents) {
+nlohmann::json fetch_accuracy(const study::StudyDirectory& directory, const Contents& contents,
+                              const Hurry& hurry) {
   const StudyInfo study_info(contents.study, directory.layout(), directory);
   const std::string target = fmt::format("/v1/accuracy?epoch={}", contents.epoch);
-  return read_answer(target, text_of(BlockSource(directory, study_info).get(target).view()));
+  return read_answer(target, text_of(BlockSource(directory, study_info, hurry).get(target).view()));
 }
 
 Exported write_files(const study::StudyDirectory& directory, const study::Study& study,
@@ -501,7 +507,8 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   const ApiAccess access = api_access(directory);
   const study::Layout& layout = directory.layout();
   const fs::file_time_type replaces = version_of(options.file);
-  const nlohmann::json snapshot = ApiClient(access, kTimeout).get("/v1/snapshot");
+  const Hurry hurry = [&options] { return !options.why_give_up().empty(); };
+  const nlohmann::json snapshot = ApiClient(access, kTimeout, hurry).get("/v1/snapshot");
   // The maps need no table. But maps.nc may have the last record of the runs' parameters.
   contents.lacks_parameters = !has_rows(study.design.given, rows_in(snapshot));
   if (contents.lacks_parameters &&
@@ -519,8 +526,8 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
     contents.parameters = parameters_of(contents.manifest, study, planned);
     contents.failed_parameters = parameters_of(contents.failed, study, planned);
   }
-  ApiClient client(access, kTimeout);
-  const nlohmann::json accuracy = fetch_accuracy(directory, contents);
+  ApiClient client(access, kTimeout, hurry);
+  const nlohmann::json accuracy = fetch_accuracy(directory, contents, hurry);
   contents.verdict = {accuracy.at("statement"), accuracy.at("verdict"), accuracy.at("outside")};
   for (const study::FieldSpec& field : contents.fields) {
     contents.at_gauges[field.name] = fetch_gauges(client, contents, field);
@@ -556,7 +563,8 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   }
   const Draft draft(arrays);
   const auto file = format.create(draft.path(), contents);
-  BlockFetcher(contents, plan_blocks(contents, layout), *file, options.progress).run(directory);
+  BlockFetcher(contents, plan_blocks(contents, layout), *file, options.progress, hurry)
+      .run(directory);
   file->close();
   if (!format.flat) draft.seal();
   draft.sync();
@@ -589,10 +597,11 @@ Exported export_maps(const study::StudyDirectory& directory, const study::Study&
 } catch (const UserError&) {
   throw;
 } catch (const std::runtime_error& error) {
+  const std::string why = options.why_give_up();
   throw UserError(
       fmt::format("cannot write {}: {}\n  No file was changed, and the study's results "
                   "are safe. Run `quorra export` to try again.",
-                  options.file.string(), error.what()));
+                  options.file.string(), why.empty() ? error.what() : why));
 }
 
 std::string bookmark_in_maps_file(const study::StudyDirectory& directory, const study::Study& study,

@@ -27,6 +27,9 @@ struct ExportOptions {
   bool without_values = false;  // leaves out those of keep_values
   // Gets the share that is done, from one thread at a time. May throw, to give the export up.
   std::function<void(double)> progress;
+  // Asked often while an answer is late, from any thread. Gives a reason to stop waiting for good,
+  // or an empty string. Must not throw.
+  std::function<std::string()> why_give_up = [] { return std::string(); };
 };
 
 // The error of one epoch's maps, as /v1/accuracy gives it.

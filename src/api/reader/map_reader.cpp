@@ -10,6 +10,8 @@ namespace quorra::api {
 namespace {
 
 constexpr std::chrono::milliseconds kLeaderTimeout = 3s;
+constexpr Duration kLookoutPeriod = 2s;
+constexpr char kCutShort[] = "the reading was given up";
 
 std::shared_ptr<const Placement> placement_in(const Json& answer, const study::Layout& layout) {
   auto placement = std::make_shared<Placement>(Placement{answer.at("placement_version")});
@@ -27,10 +29,12 @@ std::shared_ptr<const Placement> placement_in(const Json& answer, const study::L
 
 }  // namespace
 
-MapReader::MapReader(const study::StudyDirectory& directory, const StudyInfo& study_info)
+MapReader::MapReader(const study::StudyDirectory& directory, const StudyInfo& study_info,
+                     std::function<bool()> hurry)
     : study_info_(study_info),
-      leader_(api_access(directory), kLeaderTimeout),
-      refresher_(api_access(directory), kLeaderTimeout),
+      hurry_(std::move(hurry)),
+      leader_(api_access(directory), kLeaderTimeout, hurry_),
+      refresher_(api_access(directory), kLeaderTimeout, hurry_),
       network_(loop_, directory.credentials()),
       gatherer_(loop_, network_, [this] { refresh_placement(); }) {}
 
@@ -68,6 +72,8 @@ void MapReader::refresh_placement() {
 }
 
 Buffer MapReader::get(const std::string& target) try {
+  // The gatherer still has that call's job, whose query is gone.
+  if (cut_short_) throw ApiError(0, kCutShort);
   http::Request request;
   http::parse_target(target, request);
   Call call(std::move(request), [](const http::Response&) {});
@@ -97,7 +103,13 @@ Buffer MapReader::get(const std::string& target) try {
                      failure = std::move(error);
                      loop_.stop();
                    }});
+  const Ticker lookout(loop_, kLookoutPeriod, [this] {
+    if (!hurry_ || !hurry_()) return;
+    cut_short_ = true;
+    loop_.stop();
+  });
   loop_.run();
+  if (cut_short_) throw ApiError(0, kCutShort);
   // A former holder may have it still, at an address that this reader has not heard of.
   if (failure && failure->status == 410) {
     const uint64_t known = placement_version_;

@@ -14,7 +14,9 @@ namespace quorra::api {
 // Calls block. Not thread-safe, but several may share one `study_info`, which must outlive them.
 class MapReader {
  public:
-  MapReader(const study::StudyDirectory& directory, const StudyInfo& study_info);
+  // `hurry` is as for ApiClient. Once it has cut a call short, every later one fails.
+  MapReader(const study::StudyDirectory& directory, const StudyInfo& study_info,
+            std::function<bool()> hurry = nullptr);
   ~MapReader();
 
   // The body of the answer to a target like "/v1/maps/depth?epoch=7&steps=3". It must name an
@@ -27,6 +29,8 @@ class MapReader {
   void refresh_placement();
 
   const StudyInfo& study_info_;
+  const std::function<bool()> hurry_;
+  bool cut_short_ = false;
   ApiClient leader_;
   ApiClient refresher_;  // used off the loop
   std::optional<Snapshot> snapshot_;
