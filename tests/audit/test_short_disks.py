@@ -1,5 +1,7 @@
 """While disks are short of room, maps can be read, and the study goes on once there is some."""
 
+import contextlib
+import os
 import shutil
 import signal
 import subprocess
@@ -11,6 +13,7 @@ from typing import Any, Mapping
 import pytest
 
 from audit.lab.scenario import assert_promises_hold
+from audit.rig.rig import why_not_isolated
 from support.cluster import (
     QUORRA,
     Cluster,
@@ -284,6 +287,50 @@ def test_maps_can_be_read_after_a_reboot_on_a_full_disk_that_sets_no_room_aside(
         del study.environment["FULL"]
         play(study.up(), [3])
         assert check_live(study) == [0, 1, 2, 3]
+
+
+# No file on that device gets another block.
+AS_IF_FULL = """
+#include <dlfcn.h>
+#include <errno.h>
+#include <stdlib.h>
+#include <sys/stat.h>
+
+int fallocate(int file, int mode, off_t at, off_t count) { return errno = ENOSPC, -1; }
+ssize_t pwrite(int file, const void* from, size_t count, off_t at) {
+  ssize_t (*real)(int, const void*, size_t, off_t) = dlsym(RTLD_NEXT, "pwrite");
+  struct stat status;
+  if (fstat(file, &status) == 0 && status.st_dev == atol(getenv("DEVICE")) &&
+      at + count > 512 * status.st_blocks)
+    return errno = ENOSPC, -1;
+  return real(file, from, count, at);
+}
+"""
+
+
+def test_maps_can_be_read_after_many_reboots_on_a_full_local_disk(tmp_path):
+    if why_not_isolated():
+        pytest.skip(why_not_isolated())
+    image, disk = tmp_path / "image", tmp_path / "disk"
+    disk.mkdir()
+    with contextlib.ExitStack() as cleanup:
+        subprocess.run(["mkfs.ext4", "-q", "-Elazy_journal_init", image, "400M"], check=True)
+        cleanup.callback(image.unlink)
+        subprocess.run(["mount", "-oloop,noinit_itable", image, disk], check=True)
+        cleanup.callback(lambda: subprocess.run(["umount", "--lazy", disk]))
+        study = cleanup.enter_context(Cluster(tmp_path / "home", synthetic_study(8)))
+        play(study.up("--data-dir", disk), range(3))
+        study.environment |= preload(AS_IF_FULL, tmp_path / "full.so")
+        study.environment["DEVICE"] = str(disk.stat().st_dev)
+        for _ in range(3):
+            study.kill_everything()
+            permits = list(disk.glob("**/rank-*/.writer-*"))
+            assert permits
+            for permit in permits:  # as of another boot
+                os.utime(permit, (0, 0))
+                place = permit.name.partition("-in-")[2]
+                permit.rename(permit.with_name(f".writer-0000000000000001-2-3-in-{place}"))
+            assert check_live(study.up("--timeout", 30)) == [0, 1, 2]
 
 
 def test_maps_can_be_read_though_etcd_has_no_room_for_its_folder(make_faulty_cluster, faults):

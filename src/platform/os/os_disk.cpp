@@ -2,10 +2,12 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
 #include <sys/statvfs.h>
+#include <sys/sysinfo.h>
 
 #include <algorithm>
 #include <thread>
@@ -75,7 +77,8 @@ class Permit {
     for (const std::string& name : earlier) {
       const auto owner = ProcessId::parse(name.substr(kPermitPrefix.size()));
       if (owner && owner->runs_here() && name.ends_with(ending)) refuse_second_writer(path_);
-      revoked_a_strangers_ |= !owner || !owner->is_here();
+      const bool has_ended = name.ends_with(ending) && is_from_before_the_boot(name);
+      revoked_a_strangers_ |= !has_ended && (!owner || !owner->is_here());
     }
     // A rank must be able to start on a full disk, since it then frees some.
     if (!Descriptor(open_file_at(folder(), name_.c_str(), O_WRONLY | O_CREAT, 0600)) &&
@@ -108,6 +111,19 @@ class Permit {
   }
 
  private:
+  // Only one kernel at a time mounts these file systems, and a client to which it exports them sees
+  // another device. So whoever had this device before the boot is dead, and not merely frozen. If
+  // the clock misleads, the writer is under this kernel, whose lock on the directory tells.
+  bool is_from_before_the_boot(const std::string& permit) const {
+    struct statfs system {};
+    struct stat status {};
+    struct sysinfo machine {};
+    return ::fstatfs(folder(), &system) == 0 &&
+           (system.f_type == EXT4_SUPER_MAGIC || system.f_type == XFS_SUPER_MAGIC) &&
+           ::fstatat(folder(), permit.c_str(), &status, 0) == 0 && ::sysinfo(&machine) == 0 &&
+           status.st_mtime < std::time(nullptr) - machine.uptime;
+  }
+
   std::vector<std::string> permits() const {
     std::vector<std::string> names = files_in(path_);
     std::erase_if(names, [](const std::string& name) { return !name.starts_with(kPermitPrefix); });

@@ -248,6 +248,20 @@ TEST(ShortDisks, MapsAreShownAfterARebootOnWhollyFullDisks) {
   EXPECT_THAT(study.query().manifest, SizeIs(3));
 }
 
+TEST(ShortDisks, MapsAreShownAfterASecondRebootOnWhollyFullSharedDisks) {
+  known_issue("a spare file serves once", [] {
+    SimulatedStudy study({.ranks = 3, .disk_spare = 20'000});
+    study.complete_runs(0, 3);
+    fill_disks(study);
+    for (RankMachine& rank : study.ranks) rank.disk().late_writes = true;
+    for (int reboot = 0; reboot < 2; ++reboot) {
+      study.cut_all_power();
+      study.start_all();
+      study.query();
+    }
+  });
+}
+
 TEST(ShortDisks, SpareFileIsKeptUntilTheLedgerNeedsItWhereOverwritingTakesRoom) {
   SimulatedStudy study({.ranks = 3, .disk_spare = 20'000});
   for (RankMachine& rank : study.ranks) rank.disk().copies_on_write = true;

@@ -186,6 +186,20 @@ TEST_F(RealDisk, FencesAnotherMachinesProcessBeforeAnythingCanBeRead) {
   EXPECT_FALSE(open_disk(path)->may_get_late_writes());
 }
 
+TEST_F(RealDisk, ARebootEndsOnlyAWriterThatHadThisDeviceBeforeIt) {
+  const std::filesystem::path path = scratch.path / "a" / "b";
+  const std::string own = permit_in(path).filename();
+  disk.reset();
+  const std::string stranger = ".writer-0000000000000001-2-3";
+  replace_file(path / (stranger + own.substr(own.find("-in-"))), "");  // in another container
+  EXPECT_TRUE(open_disk(path)->may_get_late_writes());
+
+  const std::filesystem::path clients = path / (stranger + "-in-4-5");  // of this NFS server
+  replace_file(clients, "");
+  last_write_time(clients, last_write_time(clients) - std::chrono::years(20));
+  EXPECT_TRUE(open_disk(path)->may_get_late_writes());
+}
+
 TEST_F(RealDisk, RefusesASecondUserOnThisMachineThoughTheLockIsFree) {
   const std::filesystem::path permit = permit_in(scratch.path / "a" / "b");
   disk.reset();
