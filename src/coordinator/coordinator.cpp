@@ -7,7 +7,9 @@
 namespace quorra::coordinator {
 namespace {
 
-constexpr Duration kMakesWayOnceIn = 10min;
+// The least time between two resignations for the mark. It doubles, since every host may have the
+// same trouble.
+constexpr Duration kFirstWayPause = 10s, kLongestWayPause = 10min, kWayPauseForgotten = 1h;
 
 class CoordinatorNode : public Coordinator {
  public:
@@ -123,13 +125,16 @@ class CoordinatorNode : public Coordinator {
   void keep_high_water_mark() {
     note_what_is_published();
     witness_.every_second();
+    election_.set_reluctant(!witness_.problem().empty());
     // Another host may have a disk of its own. If not, the leader must stay, to show the maps.
     if (!leader_ || witness_.problem().empty() || loop_.now() < may_make_way_at_ ||
         !election_.has_standby_elsewhere()) {
       return;
     }
     spdlog::warn("no longer leading: the high-water mark cannot be raised here");
-    may_make_way_at_ = loop_.now() + kMakesWayOnceIn;
+    if (loop_.now() > may_make_way_at_ + kWayPauseForgotten) way_pause_ = {};
+    way_pause_ = std::clamp(2 * way_pause_, kFirstWayPause, kLongestWayPause);
+    may_make_way_at_ = loop_.now() + way_pause_;
     election_.resign(study::kAbstention);
   }
 
@@ -144,6 +149,7 @@ class CoordinatorNode : public Coordinator {
   std::optional<Leader> leader_;
   std::optional<LedgerPreview> preview_{std::in_place, store_, config_.layout.shards()};
   Time may_make_way_at_;
+  Duration way_pause_{};
   Deferred follow_election_{loop_, [this] { follow_election(); }};
   Ticker high_water_mark_ticker_{loop_, 1s, [this] { keep_high_water_mark(); }};
   Ticker preview_ticker_{loop_, 5s, [this] { read_ahead(); }};

@@ -125,7 +125,7 @@ void CoordinatorMachine::start() {
   const Shape& shape = cluster_.shape;
   node_.start([&] {
     auto coordinator = coordinator::start_coordinator(
-        node_, node_, *store_, cluster_.high_water_mark,
+        node_, node_, *store_, own_mark_ ? *own_mark_ : cluster_.high_water_mark,
         {.card = {name_, node_.address(), "host-" + name_, "/data/" + name_},
          .layout = cluster_.layout,
          .replicas = shape.replicas,

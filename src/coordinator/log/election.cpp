@@ -9,6 +9,7 @@ namespace quorra::coordinator {
 namespace {
 
 constexpr uint32_t kMostDoublings = 5;
+constexpr Duration kReluctance = study::kCalmPollPeriod + 1s;
 
 struct Bid {
   protocol::NodeCard card;
@@ -236,6 +237,7 @@ void Election::observe(const MetaStore::Result& result) {
   }
   if (std::exchange(holder_, holder) != holder) {
     holder_since_ = loop_.now();
+    open_since_.reset();
     votes_.clear();
     unreadable_ranks_.drop();
     if (unreachable_leader_.is_due(loop_.now())) unreachable_leader_.acted_on(loop_.now());
@@ -254,8 +256,10 @@ void Election::observe(const MetaStore::Result& result) {
     next.puts.push_back({my_stranded_key, to_etcd(names), lease_});
   // There is no need to wait for the lease of an earlier term or process of this same node.
   const bool vacant = !leader_ || (leader_->name == card_.name && leader_->dir == card_.dir);
-  if (!leadership_ && (vacant || leader_is_voted_out() || leader_is_cut_off()) &&
-      lease_is_fresh() && loop_.now() >= abstain_until_) {
+  const bool is_open = !leadership_ && (vacant || leader_is_voted_out() || leader_is_cut_off());
+  open_since_ = is_open ? std::optional(open_since_.value_or(loop_.now())) : std::nullopt;
+  const Duration wait = is_reluctant_ && has_standby_elsewhere() ? kReluctance : 0s;
+  if (is_open && loop_.now() >= std::max(abstain_until_, *open_since_ + wait) && lease_is_fresh()) {
     if (bid_.empty()) bid_ = to_etcd(Bid{card_, loop_.random()});
     next.expect.push_back({keys::kLeader, holder});
     next.puts.push_back({keys::kLeader, bid_, lease_});

@@ -39,6 +39,8 @@ class Election {
   // it must resign, and will be given longer next time unless something is published meanwhile.
   bool should_make_way(Duration without_quorum);
   bool has_standby_elsewhere() const;
+  // A reluctant coordinator bids only once those of other hosts have had time to.
+  void set_reluctant(bool reluctant) { is_reluctant_ = reluctant; }
   // That the leader cannot read from ranks that are up. It is kept here, to outlast a term.
   Grievance& unreadable_ranks() { return unreadable_ranks_; }
 
@@ -110,6 +112,8 @@ class Election {
   std::optional<Time> last_answer_;
   Time lease_fresh_until_;
   Time abstain_until_;
+  bool is_reluctant_ = false;
+  std::optional<Time> open_since_;  // while the post is there to be bid for
   uint32_t times_made_way_ = 0;
   uint64_t made_way_at_index_ = 0;
   Complaints complaints_;

@@ -23,11 +23,13 @@ std::string failure_of(const Task& task) try {
 
 std::optional<Witness::Reading> Witness::read() {
   Reading reading;
-  set_problem(failure_of([&] {
+  const std::string failure = failure_of([&] {
     reading.index = mark_.read();
     if (reading.index == 0) reading.founders = mark_.founders();
-  }));
-  if (!problem_.empty()) return std::nullopt;
+  });
+  // A disk that can be read may be read-only still. Only the next raise can tell.
+  if (!failure.empty() || !raise_has_failed_) set_problem(failure);
+  if (!failure.empty()) return std::nullopt;
   read_as_ = std::max(read_as_, reading.index.value_or(0));
   if (published_ > 0) reading.index = std::max(reading.index.value_or(0), published_);
   return reading;
@@ -50,7 +52,8 @@ void Witness::raise() {
       [this, failure, index = published_] {
         seconds_raising_.reset();
         set_problem(*failure);
-        if (!failure->empty()) return;
+        raise_has_failed_ = !failure->empty();
+        if (raise_has_failed_) return;
         raised_to_ = index;
         if (std::exchange(awaited_, false)) raised_();
       });

@@ -50,6 +50,7 @@ class Witness {
   std::optional<uint32_t> seconds_raising_;
   uint64_t read_as_ = 0;
   bool awaited_ = false;
+  bool raise_has_failed_ = false;
   std::string problem_;
 };
 

@@ -145,6 +145,40 @@ TEST(Leadership, ClientsThatReachOnlyStandbysChangeTheLeaderEverLessOften) {
   EXPECT_LE(terms_in(100s, 2s), 3);
 }
 
+TEST(Leadership, OneThatCannotRaiseItsMarkLetsOthersWinAndMakesWayAgainIfItWins) {
+  SimulatedHighWaterMark read_only;
+  SimulatedStudy study({.coordinators = 3});
+  study.complete_runs(0, 1);
+  CoordinatorMachine& sick = *study.leader();
+  read_only = study.high_water_mark;
+  read_only.failing = true;
+  sick.use_mark(read_only);
+  sick.start();
+  study.world.run_for(10s);
+
+  for (RunId run = 1; run < 3; ++run) {
+    for (CoordinatorMachine& other : study.coordinators) {
+      if (&other != &sick) other.node().pause();
+    }
+    study.await("its election", [&] { return study.leader() == &sick; });
+    study.world.run_for(8s);
+    for (CoordinatorMachine& other : study.coordinators) {
+      if (&other != &sick) other.node().resume();
+    }
+    Solver& solver = study.launch(run);
+    study.await(
+        "the acknowledgment", [&] { return solver.counted(); }, 30s);
+  }
+  for (int failover = 0; failover < 10; ++failover) {
+    study.world.run_for(10s);
+    Node& leader = study.leader()->node();
+    leader.pause();
+    study.await("another leader", [&] { return study.leader() != nullptr; });
+    EXPECT_NE(study.leader(), &sick);
+    leader.resume();
+  }
+}
+
 TEST(Leadership, SilentLeaderIsVotedOutBeforeItsLeaseEnds) {
   const std::function<void(SimulatedStudy&, Node&)> faults[] = {
       [](SimulatedStudy&, Node& leader) { leader.kill(); },
