@@ -11,7 +11,7 @@ others counted with its parameter.
 `{home}/case` and `templates`.
 
 **Cost.** A line that only reads its copy must be changed too. A shell script that the command names is read for such a copy too,
-with its arguments. One in another language, or that reaches the name by a longer way, cannot be seen.
+with its arguments. One in another language, or that reaches the name by a longer way, is left to [a later check](script-rewrites-a-shared-input.md).
 
 A tester of the first mend found that it refused `cp -r "$1"/* .`, whose copy is a true one (`test_a_script_may_copy_what_is_in_a_linked_case`).
 

@@ -14,6 +14,6 @@ or its folder, is refused: to copy the folder would hide the results of a user w
 
 **Cost.** Up to 1 MiB in each work directory for each such file. One that the runs are meant to share, unless `flock` is given it, must be listed in `links`.
 So must one whose reader follows the link to find its neighbours.
-A larger file, and one that is a whole argument, is still shared if only the program knows that it writes it.
+A larger file, and one that is a whole argument, is still shared if only the program knows that it writes it. [A later check](script-rewrites-a-shared-input.md) then refuses the run.
 
 **Test.** `AnInputThatAShellLineWritesIsEachRunsOwn` and the three after it, in `tests/unit/launcher/work_dirs_test.cpp`.

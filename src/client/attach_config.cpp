@@ -130,6 +130,8 @@ AttachConfig make_attach_config(const quorra_options& options, RunId run, int ra
                     .token = random_token(),
                     .claim = choose_claim(options, run, directory),
                     .unbuffered = largest_block_bytes(config.layout, ranks) > config.memory_bytes};
+  if (config.attempt.claim != 0)
+    config.claim_token = study::claim_for(directory.credentials(), run, config.attempt.claim);
   // Any other run that the job sends says nothing about the job's end.
   const char* notify = std::getenv(study::kNotifyVariable);
   if (notify && config.attempt.claim != 0) config.notify = notify;

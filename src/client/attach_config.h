@@ -16,8 +16,9 @@ struct AttachConfig {
   protocol::Admit attempt;
   double patience_s = 0;
   uint64_t memory_bytes = 0;
-  std::string notify;  // where the FinishNotice goes, or empty
-  QUORRA_FIELDS(dir, layout, attempt, patience_s, memory_bytes, notify)
+  std::string notify;        // where the FinishNotice goes, or empty
+  uint32_t claim_token = 0;  // of attempt.claim
+  QUORRA_FIELDS(dir, layout, attempt, patience_s, memory_bytes, notify, claim_token)
 };
 
 // Accepts null, and the options of any version of the header.

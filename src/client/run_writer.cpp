@@ -7,6 +7,8 @@
 
 #include "client/centres.h"
 #include "client/notify.h"
+#include "study/directory/entries.h"
+#include "study/directory/shared_inputs.h"
 #include "study/step_times.h"
 
 namespace quorra::client {
@@ -374,12 +376,22 @@ RunWriter::Result RunWriter::finish() {
   if (epoch_ != 0) return std::nullopt;
   return guarded([&] {
     wait_for_room();  // to keep in step with any rank that has strayed into send()
-    agree_on_call(failure_of([this] { step_order_->check_complete(); }), kFinishCall);
+    const Result failure = failure_of([this] {
+      step_order_->check_complete();
+      if (first() && config_.attempt.claim != 0) check_inputs_were_own();
+    });
+    agree_on_call(failure, kFinishCall);
     if (first()) transport_->seal(rounded_fields_, place_meshes_);
     give_notice();
     epoch_ = wait_for_outcome();
     end({QUORRA_BAD_INPUT, "it sent a step after finish. Attach anew for another run"});
   });
+}
+
+void RunWriter::check_inputs_were_own() const {
+  const std::filesystem::path runs = std::filesystem::path(config_.dir) / study::Entry::kRuns;
+  study::check_shared_inputs(runs / std::to_string(run_) / std::to_string(attempt_),
+                             config_.claim_token);
 }
 
 void RunWriter::give_notice() {

@@ -218,6 +218,19 @@ std::set<fs::path> inputs_written_by(const std::vector<Statement>& statements) {
   return inputs;
 }
 
+// Whether one has > before that name, and none leaves the folder.
+bool is_replaced_by(const fs::path& name, const std::vector<Statement>& statements) {
+  const auto replaces = [&](const Statement& statement) {
+    const auto is_it = [&](const std::string& one, const std::string& next) {
+      return one.ends_with('>') && !one.ends_with(">>") &&
+             statement.path_of(next) == name.lexically_normal();
+    };
+    return std::ranges::adjacent_find(statement.words, is_it) != statement.words.end();
+  };
+  const auto stays = [](const Statement& statement) { return statement.folder.empty(); };
+  return std::ranges::any_of(statements, replaces) && std::ranges::all_of(statements, stays);
+}
+
 // What it copies in a way that makes a link of a link.
 std::set<fs::path> copied_unfollowed_by(const std::vector<Statement>& statements) {
   std::set<fs::path> sources;
@@ -273,8 +286,9 @@ std::vector<std::string> scripts_in(const std::vector<std::string>& command, con
   for (size_t at = 0; at < command.size(); ++at) {
     const fs::path file = home / study::fill(command[at], {{"home", home}});
     std::error_code error;
-    if (fs::file_size(reach(file), error) > kMostCopiedBytes) continue;  // as is any but a file's
-    const std::string text = try_read_file(file).value_or("");
+    const uintmax_t size = fs::file_size(reach(file), error);
+    if (size > kMostCopiedBytes) continue;  // as is any but a file's
+    const std::string text = study::peek(file, size);
     const bool names_shell = text.starts_with("#!") && text.find("sh") < text.find('\n');
     if (!names_shell && file.extension() != ".sh") continue;
     std::map<std::string, std::string> arguments;
@@ -298,12 +312,15 @@ bool is_lock(const fs::path& name, const std::vector<std::string>& command) {
   });
 }
 
+bool has_program_suffix(const fs::path& file) {
+  return std::ranges::count(kProgramSuffixes, file.extension().string()) > 0;
+}
+
 // Such a file may be what a trial by hand has left, and be written anew in each run.
 bool is_small_input(const fs::path& file) {
   if (fs::file_size(reach(file)) > kMostCopiedBytes || is_executable(file)) return false;
   const std::optional<std::string> text = try_read_file(file);
-  return text && !text->starts_with("#!") &&
-         std::ranges::count(kProgramSuffixes, file.extension().string()) == 0;
+  return text && !text->starts_with("#!") && !has_program_suffix(file);
 }
 
 // With its time, or make would take it for new.
@@ -407,8 +424,9 @@ JobSpec WorkDirs::prepare(JobId id) try {
   spec.environment["QUORRA_DIR"] = study_dir_;
   spec.environment["QUORRA_RUN"] = std::to_string(id.run);
   spec.environment["QUORRA_ATTEMPT"] = std::to_string(id.attempt);
-  spec.environment["QUORRA_CLAIM"] =
-      std::to_string(study::claim_for(credentials_, id.run, id.attempt));
+  const uint32_t claim = study::claim_for(credentials_, id.run, id.attempt);
+  spec.environment["QUORRA_CLAIM"] = std::to_string(claim);
+  study::note_shared_inputs(spec.work_dir, claim, survey_shared_inputs(spec, values));
   if (guarded_) spec.guarded_entry = guard(spec.work_dir, spec.environment["QUORRA_CLAIM"]);
   return spec;
 } catch (const fs::filesystem_error& error) {
@@ -514,7 +532,9 @@ std::string WorkDirs::anchored(const std::string& argument, const fs::path& work
   const std::string path = argument.substr(start);
   const bool outside = path.starts_with("../");
   const bool is_written =
-      is_fed(path, study_.runs.command) || is_redirected_to(path, study_.runs.command);
+      is_fed(path, study_.runs.command) || is_redirected_to(path, study_.runs.command) ||
+      (is_beside_the_study_file(path) &&
+       is_replaced_by(path, statements_in(scripts_in(study_.runs.command, study_.home))));
   if (!outside && (present(work_dir / path) || is_written)) return argument;
   const fs::path target = study_.home / path;
   if (!is_beside_the_study_file(path) || !(outside || fs::is_regular_file(reach(target))))
@@ -573,6 +593,46 @@ void WorkDirs::check_inputs_are_own(const fs::path& work_dir) const {
           name.string()));
     }
   }
+}
+
+// Whoever writes {home}/ or ../ knows that the path is shared, and one with a placeholder is not.
+study::SharedInputs WorkDirs::survey_shared_inputs(const JobSpec& spec,
+                                                   const study::Placeholders& values) {
+  InputSurvey::Paths linked, programs;
+  const auto at_home = [&](const std::string& path) {
+    const fs::path normal = (study_.home / path).lexically_normal();
+    return normal.has_filename() ? normal : normal.parent_path();
+  };
+  for (const std::string& link : study_.runs.links) {
+    const std::string path = study::fill(link, {{"home", study_.home}});
+    if (path == study::fill(link, values)) linked.push_back(at_home(path));
+  }
+  for (size_t at = 0; at < spec.command.size(); ++at) {
+    const std::string& argument = study_.runs.command[at];
+    const std::string path =
+        argument.substr(argument.starts_with('-') ? argument.find('=') + 1 : 0);
+    if (fs::path(path).is_relative() && spec.command[at].ends_with(at_home(path).string()))
+      linked.push_back(at_home(path));
+  }
+  for (const fs::path& entry : fs::directory_iterator(reach(spec.work_dir))) {
+    std::error_code error;
+    if (fs::read_symlink(entry, error) == study_.home / entry.filename())
+      linked.push_back(at_home(entry.filename()));
+  }
+  for (const std::string& word : words_in(study_.runs.command)) {
+    const fs::path file = at_home(study::fill(word, values));
+    std::error_code error;
+    if (fs::is_regular_file(reach(file), error) &&
+        (has_program_suffix(file) || study::is_program(file)))
+      programs.push_back(file);
+  }
+  return survey_.take(study_, linked, programs, [](const fs::path& path) {
+    try {
+      return belongs_to_a_study(path);
+    } catch (const fs::filesystem_error&) {
+      return true;  // nor can a run go there
+    }
+  });
 }
 
 }  // namespace quorra::launcher

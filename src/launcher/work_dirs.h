@@ -5,6 +5,7 @@
 #include <future>
 #include <set>
 
+#include "launcher/input_survey.h"
 #include "launcher/workspace.h"
 #include "platform/os/credentials.h"
 #include "study/sampling/placeholders.h"
@@ -37,6 +38,7 @@ class WorkDirs : public Workspace {
   void bring_paths_named_in(const std::vector<std::string>& command,
                             const std::filesystem::path& work_dir) const;
   void check_inputs_are_own(const std::filesystem::path& work_dir) const;
+  study::SharedInputs survey_shared_inputs(const JobSpec& spec, const study::Placeholders& values);
 
   study::Study study_;
   std::filesystem::path study_dir_;
@@ -44,6 +46,7 @@ class WorkDirs : public Workspace {
   uint32_t planned_runs_;
   bool guarded_;
   study::ParameterTable table_;
+  InputSurvey survey_;
   // A job that could not be started is prepared again. Those that counted are forgotten.
   std::set<std::filesystem::path> prepared_;
   std::deque<std::future<void>> removals_;

@@ -1,10 +1,13 @@
 #include "launcher/work_dirs.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include "platform/os/files.h"
 #include "platform/os/process.h"
 #include "study/directory/claim.h"
+#include "study/directory/shared_inputs.h"
 #include "unit/scratch.h"
 
 namespace quorra::launcher {
@@ -28,6 +31,26 @@ class WorkDirsTest : public testing::Test {
   WorkDirs work_dirs() const { return {study_, folder_ / "study", credentials_, 2}; }
   std::string at_home(const char* name) const { return study_.home / name; }
 
+  // Whether a run may count after this script, which is given mesh, in.txt and a parameter.
+  bool may_count_after(const std::string& script) {
+    replace_file(study_.home / "job.sh", "set -e\n" + script);
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(study_.home)) {
+      const timespec long_ago[] = {{.tv_sec = 1}, {.tv_sec = 1}};
+      ::utimensat(AT_FDCWD, entry.path().c_str(), long_ago, 0);
+    }
+    study_.runs.command = {"sh", "job.sh", "mesh", "in.txt", "{q}"};
+    const JobSpec spec = work_dirs().prepare({0, ++attempt_});
+    const std::string job = "cd " + shell_line({spec.work_dir}) + " && " + shell_line(spec.command);
+    EXPECT_EQ(std::system((job + " > output").c_str()), 0) << script;
+    try {
+      study::check_shared_inputs(spec.work_dir, study::claim_for(credentials_, 0, attempt_));
+      return true;
+    } catch (const UserError&) {
+      return false;
+    }
+  }
+
+  uint32_t attempt_ = 0;
   study::Study study_;
   Credentials credentials_{.secret = "secret"};
 };
@@ -115,6 +138,36 @@ TEST_F(WorkDirsTest, NorMayItsScript) {
   EXPECT_NO_THROW(prepare("# cp -r $2 work\ncp -r $2/. $2x work\ncd ..; cp -r $2 work", "mesh"));
   study_.runs.links = {"mesh"};
   EXPECT_THROW(prepare("cp -r mesh work", "-v"), StartRefused);
+}
+
+TEST_F(WorkDirsTest, ARunWhoseScriptRewritesASharedInputCannotCount) {
+  for (const char* file : {"mesh/0/U", "mesh/fort.15", "mesh/deep/deck"})
+    replace_file(study_.home / file, "Q");
+  replace_file(study_.home / "mesh/empty", "");
+  for (int at = 0; at < 600; ++at)
+    create_empty_file(study_.home / "mesh" / std::string(1 + at % 200, 'x' + at / 200));
+  for (const char* script :
+       {"echo $3 | tee $2; cat $2", "sed -i s/Q/$3/ $1/0/U", "sed -i s/Q/$3/ $1/0/U",
+        "echo $3 > $1/fort.15; cat $1/f*", "echo $3 > $1/empty; cat $1/empty",
+        "ln -s $1 own; sed -i s/Q/$3/ own/deep/deck",
+        "echo $3 > $1/new; touch -a -d tomorrow $1/new"}) {
+    EXPECT_FALSE(may_count_after(script)) << script;
+  }
+}
+
+TEST_F(WorkDirsTest, ButItMayAppendToSharedFilesAndKeepItsOwnBesideThem) {
+  for (const char* file : {"mesh/run-0.csv", "mesh/0/out.csv", "mesh/wet.csv", "mesh/solver.log"})
+    replace_file(study_.home / file, "from a trial");
+  study_.design.given = study::parse_csv("q\nwet\ndry\n", "table");
+  for (const char* script :
+       {"cat $1/a $2", "echo $3 >> $2; cat $2", "echo $3 > $1/solver.log; cat $1/solver.log",
+        "echo $3 >> $1/all.csv; touch -a -d tomorrow $1/all.csv", "touch $1/done", "touch $1/done",
+        "for f in run-$((0)).csv $((0))/out.csv $3.csv; do echo > $1/$f; cat $1/$f; done",
+        "sed -i s/set/set/ $0"}) {
+    EXPECT_TRUE(may_count_after(script)) << script;
+  }
+  study_.runs.templates = {"mesh", "in.txt"};
+  EXPECT_TRUE(may_count_after("sed -i s/q/$3/ $1/a $2"));
 }
 
 TEST_F(WorkDirsTest, ScriptsLargeFilesAndFoldersOfTheRunsResultsStayWhereTheyAre) {
