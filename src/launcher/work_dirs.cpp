@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <fstream>
 #include <iterator>
 #include <map>
@@ -34,6 +35,8 @@ constexpr uintmax_t kMostCopiedBytes = 1 << 20;
 constexpr std::array<std::string_view, 14> kProgramSuffixes = {
     ".py", ".pyc", ".sh", ".bash", ".js", ".mjs", ".cjs",
     ".jl", ".R",   ".m",  ".pl",   ".rb", ".jar", ".so"};
+// The number after these names no folder, though a trial may have left one for that time.
+constexpr std::array<std::string_view, 4> kOptionsOfRanks = {"-n", "-np", "--np", "--ntasks"};
 
 // Any word of a command is tried as a path, so one that this user cannot follow is simply no
 // path. Throws fs::filesystem_error if that cannot be told.
@@ -312,6 +315,12 @@ bool is_lock(const fs::path& name, const std::vector<std::string>& command) {
   });
 }
 
+bool is_number(std::string_view word) {
+  if (word.starts_with('+')) word.remove_prefix(1);
+  double number = 0;
+  return !word.empty() && std::from_chars(word.begin(), word.end(), number).ptr == word.end();
+}
+
 bool has_program_suffix(const fs::path& file) {
   return std::ranges::count(kProgramSuffixes, file.extension().string()) > 0;
 }
@@ -526,10 +535,12 @@ bool WorkDirs::is_beside_the_study_file(const fs::path& path) const {
 }
 
 // An argument that is the path of a file beside the study file becomes absolute, so that a script
-// can find its neighbours. So does the value in --option=path.
+// can find its neighbours. So does the value in --option=path. A number may be meant as either, so
+// its file comes to the work directory instead.
 std::string WorkDirs::anchored(const std::string& argument, const fs::path& work_dir) const {
   const size_t start = argument.starts_with('-') ? argument.find('=') + 1 : 0;
   const std::string path = argument.substr(start);
+  if (is_number(path)) return argument;
   const bool outside = path.starts_with("../");
   const bool is_written =
       is_fed(path, study_.runs.command) || is_redirected_to(path, study_.runs.command) ||
@@ -556,6 +567,7 @@ void WorkDirs::bring_paths_named_in(const std::vector<std::string>& command,
     if (before.ends_with('>') && !before.ends_with(">>") && path == name) replaced.insert(path);
     if (path.is_absolute() || name == "." || name == ".." || name == kLogName) continue;
     if (before.ends_with('>') && path != name) continue;
+    if (is_number(word) && std::ranges::count(kOptionsOfRanks, before) > 0) continue;
     if (replaced.contains(path) || is_fed(word, study_.runs.command)) continue;
     if (!is_beside_the_study_file(path) || present(work_dir / name)) continue;
     const fs::path original = study_.home / name;

@@ -63,6 +63,16 @@ TEST_F(WorkDirsTest, PathsInTheCommandAreRelativeToTheStudyFile) {
   EXPECT_TRUE(exists(spec.work_dir / "mesh/a"));
 }
 
+TEST_F(WorkDirsTest, ANumberStaysANumberThoughAFileHasItsName) {
+  for (const char* file : {"1", "2e3", "4/U", "2024/rain"}) replace_file(study_.home / file, "");
+  study_.runs.command = {"mpirun", "-np", "4", "x", "{q}", "--seed={run}", "--year", "2024"};
+  const JobSpec spec = work_dirs().prepare({1, 1});
+  EXPECT_THAT(spec.command,
+              ElementsAre("mpirun", "-np", "4", "x", "2e3", "--seed=1", "--year", "2024"));
+  EXPECT_FALSE(exists(spec.work_dir / "4"));
+  for (const char* file : {"1", "2024/rain"}) EXPECT_TRUE(exists(spec.work_dir / file)) << file;
+}
+
 TEST_F(WorkDirsTest, AShellLineFindsItsProgramButDoesNotOverwriteTheUsersFiles) {
   study_.runs.command = {"sh", "-c", "./solver -v >in.txt && ./solver > in.txt"};
   const JobSpec spec = work_dirs().prepare({1, 1});
