@@ -72,6 +72,9 @@ SERIES = [
     ("*.vtu", "case1.9 case1.10 case1.11"),
     ("t*.vtu", "t0.05 t0.1 t0.15 t1"),
     ("t*.vtu", "t0.25 t0.5 t0.75"),
+    ("t*.vtu", "t0p25 t0p5 t0p75 t1"),
+    ("t*.vtu", "t1_9 t1_10 t2_0"),
+    ("t0_*.vtu", "t0_5 t0_15 t0_25"),
     ("t*.vtu", "t0.5000000 t9.500000 t10.00000"),
     ("t*.vtu", "t5.0E-02 t1.0E-01 t2.0E-01"),
     ("t*.vtu", "t2.0E+00 t5.0E+00 t1.0E+01"),
@@ -114,6 +117,7 @@ def test_names_that_read_in_two_ways_need_their_times(pattern: str, stems: str) 
         ("t0.*.vtu", "t0.25 t0.5 t0.75"),
         ("*.vtu", "30-01-2020 31-01-2020 01-02-2020"),
         ("t*.vtu", "t-3 t-2 t-1"),
+        ("t*.vtu", "t0_25 t0_5 t0_75 t1_0"),
         ("t*.vtu", "t1 t01 t2"),
     ],
 )

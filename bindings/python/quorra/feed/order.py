@@ -17,6 +17,8 @@ from quorra.errors import BadInput
 _REALS = re.compile(r"(\d+\.\d+[eEdD][-+]\d{1,3}(?!\d)|\d+[eE][-+]\d{1,3}(?!\d)|\d+(?:\.\d+)?)")
 _DECIMALS = re.compile(r"(\d+(?:\.\d+)?)")
 _COUNTS = re.compile(r"(\d+)")
+_POINT = re.compile(r"(?<=\d)p(?=\d)")  # as in 0p25
+_MAY_BE_POINT = re.compile(r"(?<=\d)[^\d./](?=\d+(?!\D?\d))")  # as in 0_25
 _MOST_PARTS_OF_A_DATE = 6
 
 
@@ -55,9 +57,11 @@ def _could_be_written(column: Iterable[str]) -> bool:
     )
 
 
-def _read(syntax: re.Pattern[str], paths: Iterable[Path], fixed: str) -> _Reading | None:
+def _read(
+    syntax: re.Pattern[str], paths: Iterable[Path], fixed: str, point: re.Pattern[str] = _POINT
+) -> _Reading | None:
     name = len(fixed) if fixed.endswith("-") else 0  # so run3e-* has no exponent
-    texts = {path: str(path)[name:] for path in paths}
+    texts = {path: point.sub(".", str(path))[name:] for path in paths}
     pieces = {path: syntax.split(text) for path, text in texts.items()}
     if len({tuple(one[::2]) for one in pieces.values()}) > 1:
         return None
@@ -99,6 +103,9 @@ def in_order(pattern: str, written: Mapping[Path, int]) -> list[Path]:
         countdown = [meant[0][::-1]] if len(set(written.values())) == len(written) > 2 else []
         others = itertools.chain(countdown, *(reading.other_orders() for reading in readings))
         rivals = itertools.chain(meant, filter(as_written, others))
+    if (other := _read(_DECIMALS, written, fixed, _MAY_BE_POINT)) and as_written(other.order()):
+        if other.at_wildcard or not any(reading.at_wildcard for reading in readings):
+            rivals = itertools.chain(rivals, [other.order()])
     for rival in rivals:
         if pair := next((two for two in zip(meant[0], rival) if two[0] != two[1]), None):
             raise OrderUnknown(
