@@ -507,6 +507,23 @@ def test_a_text_file_that_is_cut_inside_its_last_number_is_refused() -> None:
         read("out-*.vtk:id")
 
 
+@pytest.mark.parametrize("times", [1, 3])
+def test_a_vtk_file_with_several_times_is_refused(times: int) -> None:
+    steps = (
+        f'<DataArray type="Float64" Name="depth" TimeStep="{step}" format="ascii">'
+        f'{" ".join(map(str, TRUE[step]))}</DataArray>'
+        for step in range(times)
+    )
+    Path("out.vti").write_text(
+        '<VTKFile type="ImageData"><ImageData WholeExtent="0 5 0 4 0 0" Origin="0 0 0" '
+        f'Spacing="1 1 1" TimeValues="\n{"  ".join("012"[:times])}\n"><Piece Extent="0 5 0 4 0 0">'
+        f'<CellData>{"".join(steps)}</CellData></Piece></ImageData></VTKFile>'
+    )
+    refusal: Any = pytest.raises(BadInput, match="several times")
+    with refusal if times > 1 else contextlib.nullcontext():
+        assert_reads("out.vti@last", TRUE[times - 1 : times])
+
+
 def write_index(*pieces: str) -> None:
     Path("out.pvtu").write_text(
         '<VTKFile type="PUnstructuredGrid"><PUnstructuredGrid><PPoints>'

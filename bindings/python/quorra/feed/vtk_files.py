@@ -23,6 +23,7 @@ SUFFIXES = (".vtk", ".vtu", ".vtp", ".vti", ".vtr", ".vts", *PIECED_SUFFIXES)
 _POINTS, _CELLS = 0, 1  # VTK's numbers
 _DUPLICATE = 1  # this and the next are bits of vtkGhostType
 _HIDDEN = {_POINTS: 2, _CELLS: 32}
+_SEVERAL_TIMES = re.compile(rb"""TimeValues\s*=\s*["']\s*[^\s"']+\s+[^\s"']""")
 
 
 def parts_of(path: Path) -> list[Part]:
@@ -143,6 +144,11 @@ class Vtk(Output):
         """The file itself, or a copy whose numbers are spelt as VTK needs them."""
         _check_whole(file)
         text, rest = vtk_xml.text_of(file)
+        if _SEVERAL_TIMES.search(text):
+            raise BadInput(
+                f"{file} holds several times, and only its first could be read.\n  Let the solver "
+                "write a file for each step."
+            )
         plain = vtk_xml.with_plain_numbers(text) if re.search(b"ascii|ASCII", text) else text
         self._arrays[file] = list(vtk_xml.arrays_in(plain, rest))
         for array in self._arrays[file]:
