@@ -101,6 +101,18 @@ def test_delete_leaves_the_solvers_inputs_alone(make_cluster: MakeCluster) -> No
         assert (inputs / "terrain.h5").exists(), f"run {run} deleted the study's terrain"
 
 
+def test_delete_spares_old_files_to_which_the_solver_makes_a_link(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster(KEPT).up()
+    (archive := cluster.home / "archive").mkdir()
+    for step in range(3):
+        write_mesh(archive / f"out-{step}.vtu", TRUE[step])
+    feed(cluster, 0, "--field=depth=out/*.vtu:H", "--delete", "--", "ln", "-s", archive, "out")
+    assert_control(cluster, 0, TRUE)
+    assert len(os.listdir(archive)) == 3
+
+
 def test_delete_without_a_command_spares_the_steps_that_were_left_out(
     make_cluster: MakeCluster,
 ) -> None:

@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import ctypes
 import filecmp
 import fnmatch
 import functools
@@ -11,14 +10,20 @@ import hashlib
 import json
 import os
 import re
-import struct
 import time
 from pathlib import Path
 from typing import Any
 
 from quorra.errors import BadInput, QuorraError
 from quorra.feed.processes import Process, ancestors, readers_of, relatives, words_in
-from quorra.feed.sharing import Sharing, leave_note, machine_and_device, names_run, time_on_disk
+from quorra.feed.sharing import (
+    Sharing,
+    birth_of,
+    leave_note,
+    machine_and_device,
+    names_run,
+    time_on_disk,
+)
 from quorra.feed.shell_jobs import only_jobs_make_the_fed_folder
 
 _JOB_IDS = "SLURM_JOB_ID", "JOB_ID", "PBS_JOBID", "LSB_JOBID", "OAR_JOB_ID"
@@ -30,18 +35,8 @@ _TEMPORARY_NAMES = {
 _LEAST_TELLING_PID = 1000  # a lower number may well be in a path by chance
 _SERVERS = "quorra", "etcd"
 _LONGEST_SCRIPT = 2**18
-_STATX, _STATX_BTIME = struct.Struct("I76xqI"), 0x800
 _PATIENCE_S = 2
 _TICK_S = 0.03  # more than those of the clocks that stamp files and processes
-
-
-def _birth_of(path: Path) -> float | None:
-    """Not every file system knows it."""
-    status, libc = ctypes.create_string_buffer(256), ctypes.CDLL(None)
-    if not hasattr(libc, "statx") or libc.statx(0, os.fsencode(path), 0, _STATX_BTIME, status):
-        return None
-    known, seconds, nanoseconds = _STATX.unpack_from(status)
-    return seconds + nanoseconds * 1e-9 if known & _STATX_BTIME and seconds else None
 
 
 def _name_for(path: Path) -> str:
@@ -324,7 +319,7 @@ class Provenance(Sharing):
             return True
         if not self._launch:
             return False
-        if (birth := _birth_of(path)) is not None:
+        if (birth := birth_of(path)) is not None:
             return birth < min(self._launch["since"], self._began)
         inherited = (value for one in self._script()[-1:] for value in one.settings())
         return any(path.name in value.split("/") for value in inherited)

@@ -22,7 +22,7 @@ from quorra.feed.array_files import HDF5_SUFFIXES, NETCDF_SUFFIXES, Hdf5, Netcdf
 from quorra.feed.hdf5_sources import arrays_behind
 from quorra.feed.order import OrderUnknown, in_order
 from quorra.feed.output import Output, Part
-from quorra.feed.sharing import Sharing
+from quorra.feed.sharing import Sharing, birth_of
 
 _COPYING_NS = 10**9  # files that are copied together get their times in any order
 
@@ -230,7 +230,10 @@ class Series:
         if not (self._since and file.exists()):
             return False
         changed = _status(file).st_ctime  # which a solver that moves or copies files cannot keep
-        return changed < (int(self._since) if changed.is_integer() else self._since)
+        return not self._is_since_solver(changed)
+
+    def _is_since_solver(self, time: float) -> bool:
+        return time >= (int(self._since) if time.is_integer() else self._since)
 
     def _take_if_whole(self, path: Path, following: Path | None, ended: bool) -> bool:
         try:
@@ -324,7 +327,13 @@ class Series:
         if not self._since:
             return was_sent and real.is_relative_to(Path.cwd())
         is_near = any(map(real.is_relative_to, (Path.cwd(), step.parent.resolve())))
-        return is_near and real not in self._there_before
+        if not is_near or real in self._there_before:
+            return False
+        # The solver may have given an old file a new name, by a link or by moving it.
+        made = birth_of(real)
+        return not self._is_older_than_solver(real) and (
+            made is None or self._is_since_solver(made)
+        )
 
     def _new_frames(self, path: Path) -> Iterator[Output]:
         try:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import ctypes
 import fcntl
 import hashlib
 import json
@@ -18,6 +19,7 @@ from quorra.errors import BadInput
 
 _NETWORK_FILE_SYSTEMS = re.compile(r"nfs4?|lustre|gpfs|beegfs|ceph|cifs|smb3|panfs|wekafs")
 _FLOCK = struct.Struct("hhqqi4x")
+_STATX, _STATX_BTIME = struct.Struct("I76xqI"), 0x800
 _RUNS_APART = 2**16
 
 
@@ -28,6 +30,15 @@ def time_on_disk() -> float:
             return os.fstat(file.fileno()).st_ctime
     except OSError:
         return time.time() - 1
+
+
+def birth_of(path: Path) -> float | None:
+    """Not every file system knows it."""
+    status, libc = ctypes.create_string_buffer(256), ctypes.CDLL(None)
+    if not hasattr(libc, "statx") or libc.statx(0, os.fsencode(path), 0, _STATX_BTIME, status):
+        return None
+    known, seconds, nanoseconds = _STATX.unpack_from(status)
+    return seconds + nanoseconds * 1e-9 if known & _STATX_BTIME and seconds else None
 
 
 def machine_and_device(device: int) -> str:
