@@ -634,6 +634,26 @@ def test_launched_runs_feed_a_file_outside_the_study_only_if_it_is_their_own(
         assert_right_or_refused(cluster, run, np.full((3, 20), run))
 
 
+@pytest.mark.parametrize(
+    "target, counts",
+    [("shared", False), ("run-$QUORRA_RUN", True), ("$(mktemp -dp . own-XXXXXX)", True)],
+)
+def test_a_link_that_the_solver_makes_does_not_evade_the_reservation(
+    make_cluster: MakeCluster, tmp_path: Path, target: str, counts: bool
+) -> None:
+    script = f"""#!/bin/sh
+    at=$(cd {tmp_path} && at={target} && mkdir -p $at && realpath $at)
+    ln -s $at out && {sys.executable} $(dirname $0)/writer.py out/out.h5 $QUORRA_RUN"""
+    command = ["quorra", "feed", "--field", "depth=out/out.h5", "--", "sh", "job.sh"]
+    runs = {"count": 2, "concurrency": 2, "max_attempts": 1, "command": command}
+    cluster = make_cluster(KEPT | {"runs": runs})
+    cluster.environment["QUORRA_PYTHON"] = sys.executable
+    (cluster.home / "writer.py").write_text(WRITER)
+    (cluster.home / "job.sh").write_text(script)
+    done = cluster.up().run(check=False)
+    assert len(counted_runs(cluster)) == 2 * counts, done.stderr
+
+
 def test_rasters_of_any_size_keep_the_order_of_a_mesh_that_is_read_from_a_file(
     make_cluster: MakeCluster,
 ) -> None:

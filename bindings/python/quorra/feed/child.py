@@ -114,6 +114,9 @@ class Child:
         except OSError as error:
             raise BadInput(f"cannot run the solver {command[0]}: {error.strerror}.") from None
 
+    def pid(self) -> int:
+        return self._process.pid if self._process else 0
+
     def has_ended(self, wait: float = 0) -> bool:
         """Raises SolverFailed unless it ended well."""
         try:

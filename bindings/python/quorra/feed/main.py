@@ -19,7 +19,7 @@ from quorra.errors import BadInput, QuorraError
 from quorra.feed.agreement import Directions, are_ordered_unlike
 from quorra.feed.array_files import HDF5_SUFFIXES, NETCDF_SUFFIXES
 from quorra.feed.child import STOP_SIGNALS, Child, SolverFailed
-from quorra.feed.provenance import Provenance
+from quorra.feed.provenance import Provenance, Reserved
 from quorra.feed.series import Series
 from quorra.feed.sharing import Sharing, reserve, time_on_disk
 from quorra.feed.source import Source
@@ -259,10 +259,10 @@ def _check_solver_is_over(job: dict[str, Any], all_series: list[Series], child: 
         )
 
 
-def _sharing(job: dict[str, Any]) -> Sharing:
+def _sharing(job: dict[str, Any], since: float) -> Sharing:
     if job["own_files"]:
         return Sharing(None)
-    return Sharing(job.get("launch")) if job["command"] else Provenance(job)
+    return Reserved(job, since) if job["command"] else Provenance(job)
 
 
 def _spare_unsent(sources: dict[Series, list[Source]]) -> None:
@@ -282,7 +282,7 @@ def _spare_unsent(sources: dict[Series, list[Source]]) -> None:
 def _feed(job: dict[str, Any], sender: Sender) -> None:
     all_sources = _read_sources(job)
     since = time_on_disk() if job["command"] else 0
-    sharing = _sharing(job)
+    sharing = _sharing(job, since)
     options = {"delete": job["delete"], "ids": job["ids"], "sharing": sharing}
     sources = {}
     for pattern in dict.fromkeys(source.files for source in all_sources):
@@ -294,9 +294,11 @@ def _feed(job: dict[str, Any], sender: Sender) -> None:
     for series in sources if job["command"] else ():
         run = os.environ.get("QUORRA_RUN", "")
         reserve(series.pattern, job["dir"], int(run) if run.isdecimal() else os.getpid())
+        sharing.note_reserved(series.pattern)
     child = Child()
     try:
         child.start(job["command"])
+        sharing.note_solver(child.pid())
         # Our locks could stop the solver from opening its own files. It keeps its own setting.
         os.environ["HDF5_USE_FILE_LOCKING"] = "FALSE"
         os.environ["NCRCENV_IGNORE"] = "1"  # or NetCDF takes settings from the current folder

@@ -99,6 +99,8 @@ def _without_lists(paths: set[Path]) -> set[Path]:
 class Provenance(Sharing):
     """For a feed without a command, which has no lock to show that its solver wrote alone."""
 
+    _OTHER_REMEDY = "let the feed start the solver, after --"
+
     def __init__(self, job: dict[str, Any]) -> None:
         super().__init__(job.get("launch"))
         self._launch: dict[str, Any] | None = job.get("launch")
@@ -118,8 +120,8 @@ class Provenance(Sharing):
             if why := self._why_doubtful(real, _wildcards(file, pattern)):
                 raise BadInput(
                     f"{real} may hold another run's values: {why}.\n  Put the run's number in its "
-                    "path, and spell it out in --field. Or let the feed start the solver, after "
-                    "--. If you know that no other run can have written it, give --own-files."
+                    f"path, and spell it out in --field. Or {self._OTHER_REMEDY}. If you know "
+                    "that no other run can have written it, give --own-files."
                 )
         except BadInput:
             # A run's own refusal must not hide another's from its next attempt.
@@ -284,7 +286,13 @@ class Provenance(Sharing):
 
     @functools.cached_property
     def _script_text(self) -> str:
-        return "\n".join(map(_text_of, [*self._script(), *self._ancestors[1:2]]))
+        return "\n".join(self._own_texts())
+
+    def _own_texts(self) -> list[str]:
+        return [*map(_text_of, [*self._script(), *self._ancestors[1:2]])]
+
+    def _own_pids(self) -> list[int]:
+        return [os.getpid(), *(one.pid for one in self._script())]
 
     @functools.cached_property
     def _shapes_made(self) -> list[str]:
@@ -326,8 +334,7 @@ class Provenance(Sharing):
 
     def _why_shared(self, file: Path, names: Path) -> str:
         folder, numbers = file.parent, set(re.findall(r"\d+", str(names)))
-        own = os.getpid(), *(one.pid for one in self._script())
-        pids = {str(pid) for pid in own if pid >= _LEAST_TELLING_PID}
+        pids = {str(pid) for pid in self._own_pids() if pid >= _LEAST_TELLING_PID}
         made = [
             at
             for at in (file, *file.parents)
@@ -433,3 +440,47 @@ class Provenance(Sharing):
         if note.contested > min((one.began for one in self._script()), default=0):
             return "two runs have been at work there at once"
         return ""
+
+
+class Reserved(Provenance):
+    """For a feed with a command, whose solver began at `since`, by time_on_disk().
+
+    A link that the solver makes can lead out of what was reserved. Such files are held to the
+    rules for a feed without a command.
+    """
+
+    _OTHER_REMEDY = "give --field that path, and not a link to it"
+
+    def __init__(self, job: dict[str, Any], since: float) -> None:
+        super().__init__(job)
+        self._command, self._since = job["command"], since
+        self._folders: dict[str, tuple[Path, Path]] = {}  # by pattern: as spelt, and as reserved
+        self._solver = 0
+
+    def note_reserved(self, pattern: str) -> None:
+        folder = Path(os.path.dirname(re.split(r"[*?[]", pattern)[0]))
+        self._folders[pattern] = folder, Path(os.path.realpath(folder))
+
+    def note_solver(self, pid: int) -> None:
+        self._solver = pid
+
+    def check_is_own(self, file: Path, pattern: str = "") -> None:
+        if self._has_strayed(file, pattern):
+            super().check_is_own(file, pattern)
+        else:
+            Sharing.check_is_own(self, file)
+
+    def _has_strayed(self, file: Path, pattern: str) -> bool:
+        if pattern not in self._folders or not fnmatch.fnmatchcase(str(file), str(Path(pattern))):
+            return False
+        (spelt, reserved), real = self._folders[pattern], file.resolve()
+        if real.is_relative_to(Path.cwd()) or not file.is_relative_to(spelt):
+            return False
+        return real != reserved / file.relative_to(spelt) and real.stat().st_ctime >= self._since
+
+    def _own_pids(self) -> list[int]:
+        return [*super()._own_pids(), self._solver]
+
+    def _own_texts(self) -> list[str]:
+        scripts = (_text_of_script(Path(word)) for word in words_in(self._command))
+        return [*super()._own_texts(), " ".join(self._command), *scripts]

@@ -143,5 +143,11 @@ class Sharing:
             names.remove(name)
         return Path(*names)
 
+    def note_reserved(self, pattern: str) -> None:
+        """Call before the solver is started."""
+
+    def note_solver(self, pid: int) -> None:
+        """Call once it has been."""
+
     def note_sent(self) -> None:
         """Call once the files are known not to have changed, before the run is finished."""
