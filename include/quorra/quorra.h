@@ -215,6 +215,11 @@ QUORRA_API quorra_status quorra_study_end(const quorra_run* run, int64_t* steps,
  * `count` must be quorra_field_steps. Collective; the first rank's times are taken. */
 QUORRA_API quorra_status quorra_declare_times(quorra_run* run, const char* field,
                                               const double* seconds, size_t count);
+/* For a run that gives no centres, but turns its values to follow the study's mesh, which can be
+ * edited. `order` says in any words how it has arranged `what`. quorra_finish then refuses the run
+ * if another that is live or counted used other words for the same `what`. Collective; the first
+ * rank's words are taken. */
+QUORRA_API quorra_status quorra_declare_order(quorra_run* run, const char* what, const char* order);
 
 #ifdef __cplusplus
 }

@@ -7,9 +7,12 @@ upside down beside the earlier.
 
 **Cause.** A raster is turned to follow the study's mesh. With that option it gives no centres, so the servers hold it to no earlier run.
 
-**Fix.** The first run that counts leaves a note in `locks/` of which way each field's axes ran. A later run that differs is refused. To
-give the mesh's own centres instead would refuse every run after a mere change of units, and miss a change from a grid to a file.
+**Fix.** Each run declares which way each field's axes ran, with the new call `quorra_declare_order`. The ledger compares that as it does
+[a run's times](edited-times-mix-two-times-in-a-map.md), and refuses a run that differs. To give the mesh's own centres instead would refuse every run
+after a mere change of units, and miss a change from a grid to a file.
 
-**Cost.** The note is each directory's own. One from which no run has yet counted, as on a host that has just joined, has none.
+A first mend kept a note in `locks/`. A directory from which no run had yet counted, as on a host that had just joined, had none.
+
+**Cost.** One more entry in the ledger for each attempt that feeds a raster. No message or file has a new form.
 
 **Test.** `test_an_edit_of_the_mesh_does_not_turn_later_rasters_over`, in `tests/system/test_feed_mistakes.py`.

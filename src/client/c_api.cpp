@@ -213,3 +213,7 @@ quorra_status quorra_declare_times(quorra_run* run, const char* field, const dou
                                    size_t count) {
   return answer(run, [&] { return run->declare_times(field, seconds, count); });
 }
+
+quorra_status quorra_declare_order(quorra_run* run, const char* what, const char* order) {
+  return answer(run, [&] { return run->declare_order(what ? what : "", order ? order : ""); });
+}

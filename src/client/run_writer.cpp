@@ -17,7 +17,8 @@ namespace {
 // In an agreement, a call to send is known by its source and step.
 constexpr int64_t kFinishCall = -1;
 constexpr int64_t kDeclareTimesCall = -2;
-constexpr int64_t kAttachPlaceCall = -3;  // less the place
+constexpr int64_t kDeclareOrderCall = -3;
+constexpr int64_t kAttachPlaceCall = -4;  // less the place
 constexpr char kNoIds[] = "it gave no usable cell ids. Pass an array of integers";
 constexpr Duration kReportTimeout = 5s;
 constexpr Duration kRoomPoll = 50ms;
@@ -178,6 +179,16 @@ RunWriter::Result RunWriter::declare_times(const char* field, const double* seco
     const std::string key = std::string(study::kTimesOf) + name;
     std::erase_if(place_meshes_, [&](const auto& given) { return given.place == key; });
     place_meshes_.push_back({key, study::fingerprint_of_times(times)});
+  });
+}
+
+RunWriter::Result RunWriter::declare_order(std::string_view what, std::string_view order) {
+  return guarded([&] {
+    wait_for_room();  // to keep in step with any rank that has strayed into send()
+    agree_on_call({}, kDeclareOrderCall);
+    const std::string key = fmt::format("{}{}", study::kOrderOf, what.substr(0, kLongestReason));
+    std::erase_if(place_meshes_, [&](const auto& given) { return given.place == key; });
+    place_meshes_.push_back({key, study::fingerprint_of_order(order)});
   });
 }
 
@@ -366,6 +377,7 @@ bool RunWriter::agree_on_call(const Result& failure, int64_t call, bool claim) {
 std::string RunWriter::describe_call(int64_t call) const {
   if (call == kFinishCall) return "called finish";
   if (call == kDeclareTimesCall) return "declared times";
+  if (call == kDeclareOrderCall) return "declared an order";
   if (call < 0)
     return fmt::format("attached \"{}\"", layout().places[kAttachPlaceCall - call].name);
   return "sent " +

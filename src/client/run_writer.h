@@ -24,6 +24,7 @@ class RunWriter {
   Result attach_place(const char* name, const int64_t* cell_ids, size_t count,
                       const double* centres, size_t axes);
   Result declare_times(const char* field, const double* seconds, size_t count);
+  Result declare_order(std::string_view what, std::string_view order);
   template <class Value>
   Result send(const char* field, int64_t step, const Value* values, size_t count);
   Result refuse_send(std::string_view reason);

@@ -22,6 +22,10 @@ std::optional<double> mesh_mismatch(const MeshFingerprint& one, const MeshFinger
   return match ? std::nullopt : std::optional(std::sqrt(squared_distance));
 }
 
+MeshFingerprint fingerprint_of_order(std::string_view words) {
+  return {{{.sums = {static_cast<double>(checksum(bytes_of(words)) >> 12)}}}};
+}
+
 void Fingerprinter::add(uint64_t id, std::span<const double> centre,
                         std::span<const double> widths) {
   const uint64_t signs = checksum(std::as_bytes(std::span(&id, 1)));

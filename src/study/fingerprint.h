@@ -9,6 +9,7 @@
 #include <array>
 #include <optional>
 #include <span>
+#include <string_view>
 #include <vector>
 
 #include "platform/base/codec.h"
@@ -34,6 +35,11 @@ using MeshFingerprints = std::vector<std::optional<MeshFingerprint>>;
 // Nothing if the meshes match, along the axes that both have. Otherwise about how far a cell is
 // from the other mesh's cell of the same id, as a root mean square.
 std::optional<double> mesh_mismatch(const MeshFingerprint& one, const MeshFingerprint& other);
+
+// A run's words for the order of some of its values are compared as a place is. With this before
+// it, their subject stands where a place's name would.
+constexpr std::string_view kOrderOf = "order of ";
+MeshFingerprint fingerprint_of_order(std::string_view words);
 
 // Makes a fingerprint from cells that come in any order, and in any number of parts. It may be
 // copied as bytes.

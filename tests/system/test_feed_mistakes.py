@@ -671,13 +671,7 @@ def test_rasters_of_any_size_keep_the_order_of_a_mesh_that_is_read_from_a_file(
         assert_control(cluster, run, TRUE)
 
 
-NO_NOTE = pytest.mark.xfail(strict=True, reason="only the feed's own directory has the note")
-
-
-@pytest.mark.parametrize("has_note", [True, pytest.param(False, marks=NO_NOTE)])
-def test_an_edit_of_the_mesh_does_not_turn_later_rasters_over(
-    make_cluster: MakeCluster, has_note: bool
-) -> None:
+def test_an_edit_of_the_mesh_does_not_turn_later_rasters_over(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(KEPT | {"mesh": {"file": "mesh.vtu"}})
     for run, rows in enumerate([-1, 1, -1]):
         cells = np.arange(20).reshape(4, 5)[::rows].ravel()
@@ -687,7 +681,7 @@ def test_an_edit_of_the_mesh_does_not_turn_later_rasters_over(
             file["depth"] = TRUE.reshape(3, 4, 5)
         feed(cluster, run, "--field=depth=out.h5", "--any-mesh")
         assert_right_or_refused(cluster, run, TRUE)
-        for note in () if has_note else cluster.dir.glob("locks/directions-*"):
+        for note in cluster.dir.glob("locks/directions-*"):
             note.unlink()  # as if the next run were on a host that has just joined
     assert counted_runs(cluster) == [0, 2]
 

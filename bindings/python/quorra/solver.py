@@ -108,6 +108,10 @@ class Run:
         )
         self._give_ids(place, cell_ids, centres, call)
 
+    def _declare_order(self, what: str, order: str) -> None:
+        declare = self._library.quorra_declare_order
+        self._call(declare, self._live_handle(), what.encode(), order.encode())
+
     def steps_of(self, field: str) -> int:
         """How many steps of one of `fields` a run must send."""
         return self._sources[field].steps

@@ -229,6 +229,14 @@ void LedgerState::hold_to_one_mesh(const Attempt& attempt, const PlaceMesh& give
                     "solver's, or start again in a new directory",
                     given.place.substr(study::kTimesOf.size()), *runs.begin(), *distance)});
   }
+  if (given.place.starts_with(study::kOrderOf)) {
+    return apply(Fence{
+        attempt.run, attempt.number,
+        fmt::format("its {} is not that of run {}, so the maps would mix different places. If the "
+                    "study's mesh was edited, put it back. If not, write every run's array in the "
+                    "same order",
+                    given.place, *runs.begin())});
+  }
   const std::string what = given.place.empty() ? "mesh" : fmt::format("place \"{}\"", given.place);
   apply(Fence{attempt.run, attempt.number,
               fmt::format("its {} is not that of run {}: cells with the same ids lie about {:.2g} "

@@ -2,10 +2,7 @@
 
 from __future__ import annotations
 
-import contextlib
 import itertools
-import json
-from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -13,7 +10,6 @@ import numpy as np
 from quorra.errors import BadInput
 from quorra.feed import clock
 from quorra.feed.output import Step
-from quorra.feed.sharing import leave_note
 
 # Of an interval. A solver that chooses its own time steps writes at the first after each time.
 _MOST_LATENESS = 0.5
@@ -41,35 +37,6 @@ def are_ordered_unlike(one: Any, other: Any) -> bool:
     apart, sorted_apart, extent = _distances(one, other)
     width = extent.max() / len(one) ** (1 / max(np.count_nonzero(extent), 1))
     return apart > max(width, 4 * sorted_apart)
-
-
-class Directions:
-    """Those of a field's rasters in the runs that count, by a note beside the study's locks.
-
-    With --any-mesh a run gives no centres, so the servers cannot see that an edit of the study's
-    mesh has turned it over.
-    """
-
-    def __init__(self, study_dir: str, field: str, own: dict[str, str]) -> None:
-        self._field, self._own = field, " and ".join(map(" ".join, own.items()))
-        self._note = Path(study_dir, "locks", f"directions-{''.join(sorted(own))}-{field}")
-
-    def check(self) -> None:
-        if (earlier := self._earlier()) not in ("", self._own):
-            raise BadInput(
-                f"'{self._field}' would be sent with {self._own}, the slowest axis first, and "
-                f"earlier runs count with {earlier}, as {self._note} says.\n  If the study's mesh "
-                "was edited, put it back. If not, write every run's array in the same order."
-            )
-
-    def note_counted(self) -> None:
-        if self._own and not self._earlier():
-            leave_note(self._note, self._own)
-
-    def _earlier(self) -> str:
-        with contextlib.suppress(OSError, ValueError):
-            return json.loads(self._note.read_text())
-        return ""
 
 
 class _Time(NamedTuple):

@@ -16,7 +16,7 @@ import numpy as np
 import quorra
 from quorra import _native
 from quorra.errors import BadInput, QuorraError
-from quorra.feed.agreement import Directions, are_ordered_unlike
+from quorra.feed.agreement import are_ordered_unlike
 from quorra.feed.array_files import HDF5_SUFFIXES, NETCDF_SUFFIXES
 from quorra.feed.child import STOP_SIGNALS, Child, SolverFailed
 from quorra.feed.provenance import Provenance, Reserved
@@ -132,13 +132,12 @@ class Sender:
                     f"steps of '{source.field}'."
                 )
             source.check_times()
-        notes = [Directions(self._job["dir"], one.field, one.directions) for one in sources]
-        for note in notes:
-            note.check()
         assert self.run
+        # With --any-mesh there are no centres to show that an edit of the mesh has turned a raster.
+        for source in (one for one in sources if one.directions):
+            what = f"'{source.field}' along {' and '.join(sorted(source.directions))}"
+            self.run._declare_order(what, " and ".join(map(" ".join, source.directions.items())))
         print(f"quorra feed: run {self.run.id} counts from epoch {self.run.finish()}.", flush=True)
-        for note in notes:
-            note.note_counted()
 
 
 def _read_sources(job: dict[str, Any]) -> list[Source]:
