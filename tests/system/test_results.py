@@ -261,6 +261,25 @@ def test_dataset_outlasts_its_study_or_says_what_to_do(make_cluster: MakeCluster
         earlier.depth.values
 
 
+THREADED_READER = """
+import subprocess, sys, quorra
+from concurrent.futures import ThreadPoolExecutor
+maps, largest = quorra.open(sys.argv[1]), quorra.open(sys.argv[1]).depth_max.values
+subprocess.run(sys.argv[2:], check=True)
+def read(cell):
+    assert (maps.depth_max.isel(cell=cell).values == largest[:, cell]).all()
+list(ThreadPoolExecutor(8).map(read, range(400)))
+"""
+
+
+def test_threads_go_on_reading_when_the_study_stops(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(DESCRIBED).up()
+    play(cluster, [0])
+    cluster.quorra("export")
+    command: Any = [sys.executable, "-c", THREADED_READER, cluster.dir, *cluster.command("down")]
+    subprocess.run(command, env=cluster.environment, check=True, timeout=TIMEOUT_S)
+
+
 def test_dataset_never_reads_another_studys_file(make_cluster: MakeCluster) -> None:
     ours, theirs = make_cluster().up(), make_cluster().up()
     play(ours, [0])

@@ -8,6 +8,7 @@ import hashlib
 import json
 import mmap
 import subprocess
+import threading
 import warnings
 from pathlib import Path
 from typing import Any, Sequence
@@ -21,6 +22,9 @@ from quorra._command import find_program
 from quorra._folder import held
 from quorra._lazy import Indices, LazyArray, Selection
 from quorra.errors import Expired, QuorraError, Unavailable
+
+# NetCDF is not safe for threads, and xarray's own lock covers only the reading of values.
+_NETCDF = threading.RLock()
 
 
 def _quorra(directory: Path, *arguments: str) -> str:
@@ -105,7 +109,13 @@ def _open_maps(file: Path, **options: Any) -> xr.Dataset:
 def _read_part(variable: xr.Variable, *indices: Indices) -> NDArray[Any]:
     whole = (slice(one[0], one[-1] + 1) for one in indices)
     keys = (cut if cut.stop - cut.start == one.size else one for cut, one in zip(whole, indices))
-    return variable[tuple(keys)].values
+    with _NETCDF:
+        return variable[tuple(keys)].values
+
+
+def _close(saved: xr.Dataset) -> None:
+    with _NETCDF:
+        saved.close()
 
 
 class _SavedStudy(xr.backends.BackendEntrypoint):
@@ -122,13 +132,14 @@ class _SavedStudy(xr.backends.BackendEntrypoint):
                 lazy[name] = xr.Variable(one.dims, Selection(array), one.attrs, one.encoding)
         maps = xr.Dataset({**saved.variables, **lazy}, attrs=saved.attrs).set_coords(saved.coords)
         maps.encoding = saved.encoding
-        maps.set_close(saved.close)
+        maps.set_close(functools.partial(_close, saved))
         return maps
 
 
 def current_maps(directory: Path) -> xr.Dataset:
     _quorra(directory, "export", "--if-stale")
-    return xr.open_dataset(directory / "maps.nc", engine=_SavedStudy)
+    with _NETCDF:
+        return xr.open_dataset(directory / "maps.nc", engine=_SavedStudy)
 
 
 @functools.lru_cache(maxsize=64)
@@ -158,7 +169,7 @@ def read_saved(
         )
     file = directory / "maps.nc"
     with contextlib.suppress(OSError, ValueError):  # it is missing, or not NetCDF
-        with _open_maps(file, drop_variables="cell") as saved:
+        with _NETCDF, _open_maps(file, drop_variables="cell") as saved:
             if saved.attrs.get("study_id") == identity["study_id"] and name in saved.variables:
                 if saved.epoch == epoch and saved.attrs.get("bookmark") == identity["bookmark"]:
                     status = file.stat()
