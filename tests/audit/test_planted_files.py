@@ -140,13 +140,30 @@ def test_an_export_reads_no_settings_from_the_current_folder(make_cluster, tmp_p
         subprocess.run(study.command("export", *words), cwd=tmp_path, check=True, timeout=60)
 
 
-@pytest.mark.xfail(reason="NetCDF's settings are those of the user's whole program")
 def test_python_reads_no_settings_from_the_current_folder(make_cluster, tmp_path):
     study = make_cluster(synthetic_study(1))
     study.run()
     stranger_runs("mkfifo", tmp_path / ".ncrc")  # to open it is to hang
     read = [sys.executable, "-c", "import sys, quorra; quorra.open(sys.argv[1])", study.dir]
     subprocess.run(read, cwd=tmp_path, env=study.environment, check=True, timeout=8)
+
+
+def test_python_keeps_the_users_own_netcdf_settings(make_cluster, tmp_path):
+    study = make_cluster(synthetic_study(1))
+    study.run()
+    (study.home / ".dodsrc").write_text("HOME.KEY=home")
+    (tmp_path / ".daprc").write_text("OWN.KEY=own")
+    stranger_runs("sh", "-c", f"echo THEIR.KEY=theirs > {tmp_path}/.ncrc")
+    program = """import ctypes, os, sys, quorra
+quorra.open(sys.argv[1])
+setting = ctypes.CDLL(sys.modules["netCDF4._netCDF4"].__file__).NC_rclookup
+setting.restype = ctypes.c_char_p
+found = [setting(key, None, None) for key in (b"HOME.KEY", b"OWN.KEY", b"THEIR.KEY")]
+assert found == [b"home", b"own", None], found
+assert "NCRCENV_RC" not in os.environ"""
+    environment = study.environment | {"HOME": str(study.home)}
+    read = [sys.executable, "-c", program, study.dir]
+    subprocess.run(read, cwd=tmp_path, env=environment, check=True, timeout=60)
 
 
 def test_a_directory_that_is_exchanged_after_its_check_is_not_believed(make_cluster, tmp_path):

@@ -7,6 +7,7 @@ import functools
 import hashlib
 import json
 import mmap
+import os
 import subprocess
 import threading
 import warnings
@@ -21,6 +22,7 @@ from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 from quorra._command import find_program
 from quorra._folder import held
 from quorra._lazy import Indices, LazyArray, Selection
+from quorra._netcdf_settings import only_own_settings
 from quorra.errors import Expired, QuorraError, Unavailable
 
 # NetCDF is not safe for threads, and xarray's own lock covers only the reading of values.
@@ -53,14 +55,23 @@ def has_stopped(directory: Path) -> bool:
     return not any(node["running"] for node in nodes)
 
 
+@functools.cache
+def _start_netcdf() -> Any:
+    with only_own_settings():
+        import netCDF4  # a running study is read without it
+
+        with contextlib.suppress(OSError):
+            netCDF4.Dataset(os.devnull)
+    return netCDF4
+
+
 def _open_netcdf(file: Path) -> Any:
     """HDF5 will not open a file that is locked, as anyone who can read it may arrange.
 
     Nothing ever writes into a maps.nc, so it is then read through a memory map, which takes no
     lock.
     """
-    import netCDF4  # a running study is read without it
-
+    netCDF4 = _start_netcdf()
     with held(file.parent) as folder:
         try:
             return netCDF4.Dataset(folder / file.name)
