@@ -17,3 +17,6 @@ Its predecessor's files need not survive a power cut, nor be on the same host.
 
 The audit of this mend found that a second launcher, started within 15 s, hid the first one's silence. So each names itself, and a run
 that fell silent before its launcher was replaced is excused too.
+
+A tester then found that a run which died within `silence_timeout` of its step's deadline was still blamed, for making no progress. Now only a solver that is heard after that deadline is.
+The cost is that such a dead run is given up when its silence ends, which is later. The test is `Timers.RunThatDiesLateInAStepIsJudgedByItsSilence`.

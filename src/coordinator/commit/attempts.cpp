@@ -449,7 +449,8 @@ Time Attempts::fence_if_overdue(Token token, const Watch& watch) {
                       watch.slabs_sent, config.layout.sends()),
                   .counts = false,
                   .doubtful = !shares_a_cut(watch)});
-  } else if (watch.last_heard && stalled) {
+  } else if (watch.last_heard && *watch.last_heard - watch.last_progress > stall) {
+    // One that has not been heard since then may have died with its host, which its silence tells.
     fence(token, {.reason = fmt::format(
                       "its solver made no progress for {:g} s, after {} of {} sends. If steps "
                       "take that long, raise the step timeout",

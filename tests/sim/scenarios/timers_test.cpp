@@ -118,6 +118,18 @@ TEST_P(RepeatedOutages, DeadRunIsGivenUpOnceTheStudyHasServedForItsTimeout) {
   EXPECT_EQ(study.state_of(0), protocol::RunState::kWaiting);
 }
 
+TEST(Timers, RunThatDiesLateInAStepIsJudgedByItsSilence) {
+  SimulatedStudy study({.silence_timeout = 30s, .step_timeout = 60s});
+  Solver& solver = study.start_run(0, 1);
+  study.checker.excuse(solver.token());
+  study.world.run_for(45s);
+  solver.node().cut_power();
+  study.world.run_for(25s);
+  EXPECT_EQ(study.state_of(0), protocol::RunState::kRunning);
+  study.world.run_for(10s);
+  EXPECT_EQ(study.state_of(0), protocol::RunState::kWaiting);
+}
+
 TEST_P(RepeatedOutages, HungRunIsGivenUp) {
   Solver& hung = study.start_run(0, 1);
   study.checker.excuse(hung.token());
