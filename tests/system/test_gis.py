@@ -17,6 +17,7 @@ from osgeo import gdal, osr
 import quorra
 from support import qgis_mesh
 from support.cluster import ROOT, TIMEOUT_S, Cluster, MakeCluster
+from support.given_values import send_runs
 
 gdal.UseExceptions()
 
@@ -168,6 +169,23 @@ def test_export_that_cannot_be_made_is_refused(
 ) -> None:
     done = cluster.quorra("export", tmp_path / arguments[0], *arguments[1:], check=False)
     assert done.returncode == 2 and message in done.stderr and not list(tmp_path.iterdir())
+
+
+def test_nodes_without_cells_reach_paraview_as_points(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"steps": 1, "nodes": 3, "mesh": {"file": "probes.vtp"}})
+    del cluster.study["cells"]
+    cluster.revise({})
+    (cluster.home / "probes.vtp").write_text(
+        '<VTKFile type="PolyData"><PolyData><Piece NumberOfPoints="3"><Points>'
+        '<DataArray type="Float64" NumberOfComponents="3" format="ascii">0 0 0 1 0 0 1 2 0'
+        "</DataArray></Points></Piece></PolyData></VTKFile>"
+    )
+    send_runs(cluster.up(), np.array([[[4.0, 5.0, 6.0]]]))
+    seen = meshio.read(export(cluster, "probes.xdmf"))
+    assert seen.cells_dict["vertex"].tolist() == [[0], [1], [2]]
+    assert seen.point_data["depth_p50"].tolist() == [4, 5, 6]
+    refused = cluster.quorra("export", cluster.home / "gis.nc", "--gis", check=False)
+    assert refused.returncode == 2 and "flat cells" in refused.stderr
 
 
 def test_freefem_example_reaches_qgis_with_the_solvers_own_values(

@@ -451,6 +451,15 @@ std::string digest_of_sources(const study::StudyDirectory& directory, const stud
   return fmt::format("{:016x}", checksum(sources));
 }
 
+// For a mesh that has only nodes, since XDMF needs cells.
+void add_vertices(study::Mesh& mesh) {
+  for (uint32_t node = 0; node < mesh.points.size() / 3; ++node) {
+    mesh.types.push_back(study::kVertex);
+    mesh.connectivity.push_back(node);
+    mesh.offsets.push_back(node + 1);
+  }
+}
+
 // All that does not depend on the epoch.
 Contents plan_contents(const study::StudyDirectory& directory, const study::Study& study,
                        const ExportOptions& options, const Format& format) {
@@ -473,6 +482,7 @@ Contents plan_contents(const study::StudyDirectory& directory, const study::Stud
     std::optional<study::Mesh>& mesh = contents.meshes[place];
     mesh = load_mesh(directory, study, place, format.flat);
     if (format.is_xdmf() && !mesh) mesh = mesh_for_xdmf(study.places[place]);
+    if (format.is_xdmf() && mesh->types.empty()) add_vertices(*mesh);
   }
   return contents;
 }

@@ -206,7 +206,8 @@ std::unique_ptr<MapFile> create_gis_netcdf(const std::filesystem::path& path,
                                            const Contents& contents) {
   const study::FieldSpec& field = contents.fields.front();
   const std::optional<study::Mesh>& mesh = contents.meshes[field.place];
-  if (!Raster::of(place_in(contents)) && !(mesh && std::ranges::all_of(mesh->types, is_flat))) {
+  if (!Raster::of(place_in(contents)) &&
+      !(mesh && !mesh->types.empty() && std::ranges::all_of(mesh->types, is_flat))) {
     throw UserError(fmt::format(
         "a GIS needs a grid of two axes or a mesh of flat cells, and {} is on neither.\n  Nothing "
         "was exported. Give the study a [mesh] if it has none, or export NAME.xmf for ParaView.",

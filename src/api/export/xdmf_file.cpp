@@ -41,11 +41,9 @@ const study::Mesh& mesh_in(const Contents& contents) {
 // XDMF's name for the mesh's cells, if all have the same type and size; or null.
 const char* uniform_type(const study::Mesh& mesh) {
   static const std::map<study::CellType, const char*> kNames = {
-      {study::kLine, "Polyline"},
-      {study::kTriangle, "Triangle"},
-      {study::kQuad, "Quadrilateral"},
-      {study::kTetrahedron, "Tetrahedron"},
-      {study::kHexahedron, "Hexahedron"}};
+      {study::kVertex, "Polyvertex"},       {study::kLine, "Polyline"},
+      {study::kTriangle, "Triangle"},       {study::kQuad, "Quadrilateral"},
+      {study::kTetrahedron, "Tetrahedron"}, {study::kHexahedron, "Hexahedron"}};
   const auto name = kNames.find(mesh.types.front());
   const bool alike =
       std::ranges::adjacent_find(mesh.types, std::not_equal_to()) == mesh.types.end();
