@@ -397,20 +397,24 @@ def test_a_launcher_starts_no_run_from_a_table_that_the_ledger_lacks(make_cluste
     new = {file: file.read_bytes() for file in definitions}
 
     def miss_the_edit(*nodes: str) -> None:
+        victims = [pid for name in nodes for pid in cluster.processes(name)]
+        for pid in victims:  # so that only their successors see the old files
+            send_signal(pid, signal.SIGSTOP)
         for file, contents in old.items():
             replace = file.with_suffix(".old")
             replace.write_bytes(contents)
             replace.rename(file)
-        for pid in [pid for name in nodes for pid in cluster.processes(name)]:
+        for pid in victims:
             send_signal(pid, signal.SIGKILL)
 
     # Each leader looks at these files once, and puts them right. That must be over first.
     miss_the_edit("coordinator-0", "coordinator-1")
     wait_until(lambda: all(file.read_bytes() == new[file] for file in new), "the leader's look")
+    log = cluster.dir / "logs/launcher.log"
+    earlier = log.read_text().count("missed an edit")
     miss_the_edit("launcher")
     cluster.quorra("resume")
-    log = cluster.dir / "logs/launcher.log"
-    wait_until(lambda: "missed an edit" in log.read_text(), "the launcher's refusal")
+    wait_until(lambda: log.read_text().count("missed an edit") > earlier, "the launcher's refusal")
     assert len(studies.attempts_started(cluster.dir)) == 2
     for file, contents in new.items():
         file.write_bytes(contents)
