@@ -4,20 +4,20 @@ Release 0.4.0 keeps every mend, whatever it cost. This page gathers the larger c
 
 ## Speed
 
-**At full speed the servers take in 45% fewer values for each CPU-second, and the solvers' library needs 2.7 times the CPU time for a value.**
-At a study's own pace the servers take in 31% fewer. [TLS on every link](relay-takes-over-authenticated-link.md) is the likely cause, but nothing was profiled or tuned.
+**At full speed the servers take in 46% fewer values for each CPU-second, and the solvers' library needs 2.9 times the CPU time for a value.**
+At a study's own pace the servers take in 30% fewer. [TLS on every link](relay-takes-over-authenticated-link.md) is the likely cause, but nothing was profiled or tuned.
 
-The trial compared 0.3.0 with 0.4.0 as it was at `0eed4bd`, before the limits on memory and the later mends. They ran alternately, on an idle AMD EPYC
+The trial compared 0.3.0 with 0.4.0 as it was at `8140a2e`, shortly before its last mends; `tail` is from `0eed4bd`, before the limits on memory. They ran alternately, on an idle AMD EPYC
 of 32 cores. Each figure is the median and range of three runs, except that `tail` ran once for each. Every answer was right, and no run was lost in `tail`.
 
 | Benchmark | Figure | 0.3.0 | 0.4.0 |
 |---|---|---|---|
-| `throughput`, at full size | Million values a server CPU-second | 130 (119-136) | 72 (71-74) |
-| | Million values a CPU-second of the solvers' library | 288 (259-299) | 105 (101-107) |
-| | The wait for an acknowledgment, p99, s | 2.7 (2.6-2.8) | 5.3 (5.2-5.5) |
-| | The servers' peak memory, GB | 5.3 (5.0-5.4) | 5.4 (5.1-5.5) |
-| `paced`, shortened | Million values a server CPU-second | 96 (91-97) | 66 (63-72) |
-| | The wait for an acknowledgment, p99, s | 0.11 (0.10-0.11) | 0.13 |
+| `throughput`, at full size | Million values a server CPU-second | 134 (118-134) | 72 (70-72) |
+| | Million values a CPU-second of the solvers' library | 296 (278-299) | 103 (99-103) |
+| | The wait for an acknowledgment, p99, s | 2.9 (2.9-3.6) | 5.5 (5.2-5.6) |
+| | The servers' peak memory, GB | 5.5 (5.4-5.6) | 5.0 |
+| `paced`, shortened | Million values a server CPU-second | 97 (95-98) | 68 (65-68) |
+| | The wait for an acknowledgment, p99, s | 0.10 (0.10-0.12) | 0.12 (0.11-0.13) |
 | | A rank's peak memory, GB | 3.1 | 3.1 |
 | `tail`, shortened: 13 faults, and 4% of a Lockgate rank's share | The wait for an acknowledgment, p99, s | 1.14 | 1.17 |
 | | The longest wait after a rank's fault, s | 1.14 | 1.17 |
