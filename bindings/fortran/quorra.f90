@@ -100,12 +100,12 @@ contains
   ! journal/mesh-fingerprint.md.
   subroutine attach_64(self, cell_ids, comm, dir, run, status, centres)
     class(quorra_run), intent(inout) :: self
-    integer(c_int64_t), intent(in) :: cell_ids(:)
+    integer(c_int64_t), intent(in), target :: cell_ids(..)
     integer, intent(in), optional, target :: comm
     character(*), intent(in), optional :: dir
     integer, intent(in), optional :: run
     integer, intent(out), optional :: status
-    real(c_double), intent(in), optional :: centres(:, :)
+    real(c_double), intent(in), optional, target :: centres(..)
     character(:, c_char), allocatable, target :: dir_text
     real(c_double), allocatable, target :: coordinates(:, :)
     type(c_ptr) :: comm_pointer, dir_pointer, centres_pointer
@@ -122,7 +122,7 @@ contains
       dir_pointer = c_loc(dir_text)
     end if
     call lay_out(centres, size(cell_ids), coordinates, centres_pointer, axes)
-    call settle(c_attach(comm_pointer, dir_pointer, self%id, cell_ids, &
+    call settle(c_attach(comm_pointer, dir_pointer, self%id, ids_64(cell_ids), &
                          size(cell_ids, kind=c_size_t), centres_pointer, axes, self%handle), status)
     if (.not. c_associated(self%handle)) return
     self%id = c_run_id(self%handle)
@@ -134,52 +134,92 @@ contains
 
   subroutine attach_32(self, cell_ids, comm, dir, run, status, centres)
     class(quorra_run), intent(inout) :: self
-    integer(c_int32_t), intent(in) :: cell_ids(:)
+    integer(c_int32_t), intent(in), target :: cell_ids(..)
     integer, intent(in), optional :: comm, run
     character(*), intent(in), optional :: dir
     integer, intent(out), optional :: status
-    real(c_double), intent(in), optional :: centres(:, :)
-    call attach_64(self, int(cell_ids, c_int64_t), comm, dir, run, status, centres)
+    real(c_double), intent(in), optional, target :: centres(..)
+    call attach_64(self, ids_32(cell_ids), comm, dir, run, status, centres)
   end subroutine
 
   subroutine place_64(self, place, cell_ids, status, centres)
     class(quorra_run), intent(in) :: self
     character(*), intent(in) :: place
-    integer(c_int64_t), intent(in) :: cell_ids(:)
+    integer(c_int64_t), intent(in), target :: cell_ids(..)
     integer, intent(out), optional :: status
-    real(c_double), intent(in), optional :: centres(:, :)
+    real(c_double), intent(in), optional, target :: centres(..)
     real(c_double), allocatable, target :: coordinates(:, :)
     type(c_ptr) :: centres_pointer
     integer(c_size_t) :: axes
 
     call lay_out(centres, size(cell_ids), coordinates, centres_pointer, axes)
-    call settle(c_attach_place(self%handle, trim(place)//c_null_char, cell_ids, &
+    call settle(c_attach_place(self%handle, trim(place)//c_null_char, ids_64(cell_ids), &
                                size(cell_ids, kind=c_size_t), centres_pointer, axes), status)
   end subroutine
 
   subroutine place_32(self, place, cell_ids, status, centres)
     class(quorra_run), intent(in) :: self
     character(*), intent(in) :: place
-    integer(c_int32_t), intent(in) :: cell_ids(:)
+    integer(c_int32_t), intent(in), target :: cell_ids(..)
     integer, intent(out), optional :: status
-    real(c_double), intent(in), optional :: centres(:, :)
-    call place_64(self, place, int(cell_ids, c_int64_t), status, centres)
+    real(c_double), intent(in), optional, target :: centres(..)
+    call place_64(self, place, ids_32(cell_ids), status, centres)
   end subroutine
+
+  ! These two copy ids, which have one dimension. Their rank is assumed for the reason at send_64.
+  function ids_64(cell_ids) result(copy)
+    integer(c_int64_t), intent(in), target :: cell_ids(..)
+    integer(c_int64_t), allocatable :: copy(:)
+    integer(c_int64_t), pointer :: row(:)
+
+    select rank (cell_ids)
+    rank (1)
+      row => cell_ids
+    rank default
+      error stop "quorra: the cell ids must be an array of one dimension"
+    end select
+    allocate (copy(size(row)))
+    copy(:) = row
+  end function
+
+  function ids_32(cell_ids) result(copy)
+    integer(c_int32_t), intent(in), target :: cell_ids(..)
+    integer(c_int64_t), allocatable :: copy(:)
+    integer(c_int32_t), pointer :: row(:)
+
+    select rank (cell_ids)
+    rank (1)
+      row => cell_ids
+    rank default
+      error stop "quorra: the cell ids must be an array of one dimension"
+    end select
+    allocate (copy(size(row)))
+    copy(:) = row
+  end function
 
   ! Makes a contiguous copy of the centres, if there are any, for C to read through `address`.
   subroutine lay_out(centres, cells, coordinates, address, axes)
-    real(c_double), intent(in), optional :: centres(:, :)
+    real(c_double), intent(in), optional, target :: centres(..)
     integer, intent(in) :: cells
     real(c_double), allocatable, target, intent(out) :: coordinates(:, :)
     type(c_ptr), intent(out) :: address
     integer(c_size_t), intent(out) :: axes
+    real(c_double), pointer :: table(:, :)
+
     address = c_null_ptr
     axes = 0
     if (.not. present(centres)) return
-    coordinates = centres
-    axes = max(size(centres, 1), 1)
+    select rank (centres)
+    rank (2)
+      table => centres
+    rank default
+      error stop "quorra: the centres must be an array of two dimensions"
+    end select
+    allocate (coordinates(size(table, 1), size(table, 2)))
+    coordinates(:, :) = table
+    axes = max(size(table, 1), 1)
     ! Otherwise the address stays null, for which every rank is refused.
-    if (size(centres, 2) == cells .and. size(centres) > 0) address = c_loc(coordinates)
+    if (size(table, 2) == cells .and. size(table) > 0) address = c_loc(coordinates)
   end subroutine
 
   integer function field_steps(self, field)

@@ -12,6 +12,7 @@ program strided
   real(8), target :: state(3, 6)
   real(4) :: single(3, 6)
   real(8), pointer :: depths(:)
+  integer, pointer :: ids(:)
   integer :: i
 
   do i = 1, 6
@@ -20,7 +21,8 @@ program strided
   end do
   single = real(state)
   depths => cells%h
-  call run%attach(cells%id)
+  ids => cells%id
+  call attach_pointer(ids)
   call run%send("depth", 0, state(1, :))
   call run%send("depth", 1, state(3, 6:1:-1))
   call run%send("depth", 2, cells%h)
@@ -35,6 +37,11 @@ program strided
   call send_pointer(depths)
   call run%finish()
 contains
+  subroutine attach_pointer(cell_ids)
+    integer, pointer :: cell_ids(:)
+    call run%attach(cell_ids)
+  end subroutine
+
   subroutine send_pointer(values)
     real(8), pointer :: values(:)
     call run%send("depth", 9, values)

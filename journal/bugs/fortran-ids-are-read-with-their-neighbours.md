@@ -1,0 +1,13 @@
+# A Fortran solver's cell ids were read with their neighbours
+
+**How it showed.** A solver attached with a pointer to `cells%id` that was itself an argument. The library was given the other members of the first cells. Such ids are nearly always refused, but wrong centres were not.
+
+**Found by.** A tester of the clients, by reading.
+
+**Cause.** gfortran 12 loses the stride of such an argument, [as it did for values](fortran-row-is-sent-with-its-neighbours.md).
+
+**Fix.** The ids and the centres have an assumed rank too, and the module packs the copies itself.
+
+**Cost.** An array with the wrong number of dimensions stops the program, where it did not compile.
+
+**Test.** `test_a_fortran_array_is_sent_as_it_is_however_it_lies_in_memory`, in `tests/system/test_fields.py`.
