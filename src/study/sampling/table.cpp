@@ -41,13 +41,14 @@ std::vector<Row> split_rows(std::string_view text, std::string_view source) {
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   std::vector<Row> rows;
   while (!text.empty()) {
+    const bool is_blank = text.substr(0, text.find('\n')).find_first_not_of(kBlanks) == text.npos;
     Row row = {take_field(text, source)};
     while (text.starts_with(',')) {
       text.remove_prefix(1);
       row.push_back(take_field(text, source));
     }
     if (!text.empty()) text.remove_prefix(1);
-    if (row != Row{""}) rows.push_back(std::move(row));
+    if (!is_blank) rows.push_back(std::move(row));
   }
   return rows;
 }

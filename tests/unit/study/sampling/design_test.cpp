@@ -178,6 +178,11 @@ TEST(Table, ReadsWhatASpreadsheetWritesAndKeepsTheText) {
   EXPECT_FALSE(table.numbers(1));
 }
 
+TEST(Table, AnEmptyValueInQuotesIsARowAndABlankLineIsNot) {
+  EXPECT_THAT(parse_csv("q\n1\n\"\"\n \r\n3\n\n", "t.csv").rows,
+              ElementsAre(ElementsAre("1"), ElementsAre(""), ElementsAre("3")));
+}
+
 TEST(Table, MistakesAreNamed) {
   const auto refused = [](std::string_view text, const char* message) {
     const auto draw = [text] { draw_parameters({.given = parse_csv(text, "t.csv")}, 2, 2); };
