@@ -252,6 +252,19 @@ def test_fill_values_and_packed_integers_in_hdf5_are_not_data(
     assert_right_or_refused(cluster, 1, FIRST_CELL_DRY)
 
 
+def test_a_packed_integer_is_not_taken_for_the_fields_fill_value(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(DRY).up()
+    packed = np.tile(np.arange(-10_000, -9_980), (3, 1))
+    with netCDF4.Dataset(folder_of(cluster, 0) / "out.nc", "w") as file:
+        file.createDimension("time", 3)
+        file.createDimension("cell", 20)
+        depth = file.createVariable("depth", "i2", ("time", "cell"), fill_value=-32768)
+        depth[:] = packed
+        depth.scale_factor, depth.add_offset = 0.25, 5000.0
+    feed(cluster, 0, "--field=depth=out.nc")
+    assert_control(cluster, 0, packed * 0.25 + 5000)
+
+
 def write_classic_netcdf(folder: Path) -> tuple[Path, str]:
     with netCDF4.Dataset(folder / "out.nc", "w", format="NETCDF3_64BIT_OFFSET") as file:
         file.createDimension("time", None)

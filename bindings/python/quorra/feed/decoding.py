@@ -61,10 +61,15 @@ class Variable(NamedTuple):
         if values.dtype.kind not in "iuf":
             return values
         values = values.astype(values.dtype.newbyteorder("="), copy=False)
-        fills = [self.unwritten, NETCDF_FILL, fill_value]
-        for name, value in self.attributes.items():
-            if name.lower().replace("_", "") in _FILL_NAMES:
-                fills.append(value)
+        own = [
+            value
+            for name, value in self.attributes.items()
+            if name.lower().replace("_", "") in _FILL_NAMES
+        ]
+        # Packed values use every integer, apart from those that the array sets aside itself.
+        is_packed = "scale_factor" in self.attributes or "add_offset" in self.attributes
+        may_be_data = is_packed and values.dtype.kind != "f" and own
+        fills = [self.unwritten, NETCDF_FILL, *own, None if may_be_data else fill_value]
         missing = holds(values, fills)
         signed = values.dtype
         if signed.kind == "i" and self.text("_Unsigned").lower() == "true":
