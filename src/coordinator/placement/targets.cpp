@@ -269,7 +269,11 @@ void TargetChooser::relieve(ShardId shard, const std::set<RankName>& full) {
     if (!full.contains(ranks_[holders[i]].name)) continue;
     const Ids others = without(holders, holders[i]);
     const std::optional<Id> heir = pick_backup(shard, others, false, present);
-    if (!heir || (shares_host(*heir, others) && !shares_host(holders[i], others))) continue;
+    if (!heir) continue;
+    // A second host is worth waiting for room, but a third is not.
+    const bool spans_hosts = std::ranges::any_of(
+        others, [&](Id id) { return ranks_[id].host && ranks_[id].host != ranks_[*heir].host; });
+    if (!spans_hosts && shares_host(*heir, others) && !shares_host(holders[i], others)) continue;
     take_room(shard, *heir);
     holders[i] = *heir;
   }

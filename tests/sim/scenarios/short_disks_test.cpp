@@ -47,6 +47,31 @@ TEST(ShortDisks, SpentQuotaLeavesMapsEvenAfterARestart) {
   study.await_rest();
 }
 
+TEST(ShortDisks, ThreeCopiesLeaveAFullThirdHostAndReturnWhenItHasRoom) {
+  SimulatedStudy study({.ranks = 6, .ranks_per_host = 2, .replicas = 3, .disk_reserve = 20'000});
+  const auto shards_on_third_host = [&] {
+    uint32_t shards = 0;
+    for (const coordinator::RankHealth& rank : study.status().ranks)
+      shards += rank.card.host == study.shape.host_of_rank(4) ? rank.primaries + rank.backups : 0;
+    return shards;
+  };
+  study.complete_runs(0, 3);
+  // Their ledgers still have room, so they have not failed.
+  for (const size_t i : {4, 5})
+    study.ranks[i].disk().capacity = study.ranks[i].disk().used_bytes() + 15'000;
+  study.world.run_for(2s);
+  Solver& solver = study.launch(3);
+  study.await(
+      "the acknowledgment", [&] { return solver.counted(); }, 10s);
+  study.await("the shards to leave", [&] { return shards_on_third_host() == 0; });
+  study.complete_runs(4, 8);
+
+  free_disks(study);
+  study.await("them to return", [&] { return shards_on_third_host() == study.layout.shards(); });
+  study.complete_runs(8, 10);
+  study.await_rest();
+}
+
 TEST(ShortDisks, RanksStartWithoutAByteToSpareAndAreNamed) {
   SimulatedStudy study({.ranks = 3});
   study.complete_runs(0, 3);
