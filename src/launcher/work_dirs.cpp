@@ -56,6 +56,11 @@ fs::path destination_of(const fs::path& input) {
   return path.is_absolute() || *path.begin() == ".." ? path.filename() : path;
 }
 
+// As in --option=path.
+size_t start_of_path_in(const std::string& argument) {
+  return argument.starts_with('-') ? argument.find('=') + 1 : 0;
+}
+
 void copy_file_filled(const fs::path& from, const fs::path& to, const study::Placeholders& values) {
   const std::optional<std::string> text = try_read_file(from);
   if (!text) throw fs::filesystem_error("cannot read", from, {errno, std::generic_category()});
@@ -415,7 +420,11 @@ JobSpec WorkDirs::prepare(JobId id) try {
   fs::create_directory(reach(spec.work_dir));
   place_inputs(spec.work_dir, values);
   for (const std::string& argument : study_.runs.command) {
-    const std::string filled = study::fill(argument, values);
+    std::string filled = study::fill(argument, values);
+    const size_t start = start_of_path_in(filled);
+    if (const auto copy = copy_of(filled.substr(start));
+        copy && argument.find("{home}") == argument.npos)
+      filled.replace(start, filled.npos, *copy);
     const bool program_on_path = spec.command.empty() && on_search_path(filled);
     spec.command.push_back(program_on_path ? filled : anchored(filled, spec.work_dir));
   }
@@ -534,11 +543,27 @@ bool WorkDirs::is_beside_the_study_file(const fs::path& path) const {
          !study::Trust(study_dir_).may_be_planted(study_.home / *path.lexically_normal().begin());
 }
 
+// Where the work directory has it, if it is in a template from outside the study file's folder.
+std::optional<fs::path> WorkDirs::copy_of(const fs::path& path) const {
+  const auto is_outside = [](const fs::path& one) {
+    return one.is_absolute() || one.lexically_normal().string().starts_with("../");
+  };
+  const auto as_folder = [&](const fs::path& one) {
+    return (study_.home / one / "").lexically_normal().string();
+  };
+  for (const std::string& input : study_.runs.templates) {
+    if (!is_outside(input) || !is_outside(path) || !as_folder(path).starts_with(as_folder(input)))
+      continue;
+    return (destination_of(input) / as_folder(path).substr(as_folder(input).size())).parent_path();
+  }
+  return std::nullopt;
+}
+
 // An argument that is the path of a file beside the study file becomes absolute, so that a script
 // can find its neighbours. So does the value in --option=path. A number may be meant as either, so
 // its file comes to the work directory instead.
 std::string WorkDirs::anchored(const std::string& argument, const fs::path& work_dir) const {
-  const size_t start = argument.starts_with('-') ? argument.find('=') + 1 : 0;
+  const size_t start = start_of_path_in(argument);
   const std::string path = argument.substr(start);
   if (is_number(path)) return argument;
   const bool outside = path.starts_with("../");
@@ -586,6 +611,16 @@ void WorkDirs::check_inputs_are_own(const fs::path& work_dir) const {
     return is_beside_the_study_file(name) && fs::is_symlink(reach_name(work_dir / name)) &&
            is_same_file(work_dir / name, study_.home / name);
   };
+  for (const std::string& argument : study_.runs.command) {
+    for (const std::string& word : words_in(argument)) {
+      const std::optional<fs::path> copy = word.starts_with('/') ? copy_of(word) : std::nullopt;
+      if (!copy || copy_of(argument.substr(start_of_path_in(argument)))) continue;
+      throw UserError(fmt::format(
+          "its command names {}, which is the original of a template, and not the run's own copy.\n"
+          "  Write {} instead, which is in the work directory",
+          word, copy->string()));
+    }
+  }
   const std::vector<Statement> statements = statements_in(study_.runs.command);
   for (const fs::path& file : inputs_written_by(statements)) {
     if (const fs::path name = *file.begin(); is_shared(name)) {
@@ -621,8 +656,7 @@ study::SharedInputs WorkDirs::survey_shared_inputs(const JobSpec& spec,
   }
   for (size_t at = 0; at < spec.command.size(); ++at) {
     const std::string& argument = study_.runs.command[at];
-    const std::string path =
-        argument.substr(argument.starts_with('-') ? argument.find('=') + 1 : 0);
+    const std::string path = argument.substr(start_of_path_in(argument));
     if (fs::path(path).is_relative() && spec.command[at].ends_with(at_home(path).string()))
       linked.push_back(at_home(path));
   }

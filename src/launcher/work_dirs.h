@@ -34,6 +34,7 @@ class WorkDirs : public Workspace {
   study::Placeholders placeholders_for(JobId id);
   void place_inputs(const std::filesystem::path& work_dir, const study::Placeholders& values) const;
   bool is_beside_the_study_file(const std::filesystem::path& path) const;
+  std::optional<std::filesystem::path> copy_of(const std::filesystem::path& path) const;
   std::string anchored(const std::string& argument, const std::filesystem::path& work_dir) const;
   void bring_paths_named_in(const std::vector<std::string>& command,
                             const std::filesystem::path& work_dir) const;

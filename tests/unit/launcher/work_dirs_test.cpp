@@ -201,6 +201,18 @@ TEST_F(WorkDirsTest, AFileThatIsFedIsEachRunsOwnAlthoughOneOfItsNameIsBesideTheS
   EXPECT_TRUE(exists(spec.work_dir / "mesh/a"));
 }
 
+TEST_F(WorkDirsTest, ATemplateFromAnotherFolderIsNamedAsItIsListed) {
+  replace_file(folder_ / "case/deck", "{q}");
+  for (const std::string& name : {std::string("../case"), (folder_ / "case").string()}) {
+    study_.runs.templates = {name};
+    study_.runs.command = {"sh", name + "/", "--in=" + name + "/deck", "{home}/../case"};
+    EXPECT_THAT(work_dirs().prepare({0, 1}).command,
+                ElementsAre("sh", "case", "--in=case/deck", at_home("../case")));
+  }
+  study_.runs.command = {"sh", "-c", "./solver " + study_.runs.templates[0]};
+  EXPECT_THROW(work_dirs().prepare({0, 1}), StartRefused);
+}
+
 TEST_F(WorkDirsTest, ParametersArriveByArgumentEnvironmentAndTemplate) {
   study_.runs.command = {"solver", "in.txt", "{q}/{run}/{attempt}"};
   study_.runs.environment = {{"INFLOW", "{q}"}};

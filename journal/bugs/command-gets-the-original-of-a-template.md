@@ -1,0 +1,13 @@
+# A command was given the original of a template from another folder
+
+**How it showed.** With `templates = ["../case"]` and `["./job.sh", "../case"]`, the script edited the user's own case, and every run counted with the first one's parameter.
+
+**Found by.** A tester of the clients.
+
+**Cause.** Such a template is copied under its last name, but the argument was made the path of the original.
+
+**Fix.** An argument that lies in such a template becomes the path of the copy. A line for the shell that has the absolute path of the original is refused.
+
+**Cost.** An argument that is to mean the original must begin with `{home}`.
+
+**Test.** `ATemplateFromAnotherFolderIsNamedAsItIsListed`, in `tests/unit/launcher/work_dirs_test.cpp`.
