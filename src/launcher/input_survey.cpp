@@ -36,6 +36,25 @@ bool is_no_input(const fs::path& name) {
          (!extension.empty() && says_so(extension.substr(1)));
 }
 
+// As with cd "${0%/*}", or through a variable that is set from $0.
+bool goes_to_its_own_folder(const fs::path& script) {
+  const std::string text = study::peek(script, kLongestScript);
+  std::vector<std::string> signs = {"$0", "${0", "BASH_SOURCE", "__file__"};
+  std::istringstream lines(text.find('\0') == text.npos ? text : "");
+  for (std::string line; std::getline(lines >> std::ws, line);) {
+    const auto has = [&](const std::string& sign) { return line.find(sign) != line.npos; };
+    if (line.starts_with('#') || std::ranges::none_of(signs, has)) continue;
+    if (line.starts_with("export ")) line.erase(0, line.find(' ') + 1);
+    const size_t end = line.find_first_of(" =");
+    if (end != line.npos && (line[end] == '=' || line.compare(end, 3, " = ") == 0)) {
+      for (const char* before : {"$", "${", "("}) signs.push_back(before + line.substr(0, end));
+    } else if (has("cd ") || has("pushd ") || has("chdir(")) {
+      return true;
+    }
+  }
+  return false;
+}
+
 // Which names are the same in every run.
 class Names {
  public:
@@ -104,9 +123,9 @@ class Names {
 }  // namespace
 
 study::SharedInputs InputSurvey::take(const study::Study& study, const Paths& linked,
-                                      const Paths& programs,
+                                      const Programs& programs,
                                       const std::function<bool(const fs::path&)>& is_left_out) {
-  const Names names(study, programs);
+  const Names names(study, programs.all);
   study::SharedInputs inputs = {.names = names.of_new_inputs()};
   std::deque<fs::path> spelt, others;
   const auto meet = [&](const fs::path& path, const std::string& key) {
@@ -116,6 +135,21 @@ study::SharedInputs InputSurvey::take(const study::Study& study, const Paths& li
   };
   for (const fs::path& path : std::set(linked.begin(), linked.end())) meet(path, path.filename());
   size_t listed = 0;
+  const auto list = [&](const fs::path& folder, bool only_spelt) {
+    std::error_code error;
+    for (fs::directory_iterator entry(reach(folder), error);
+         !error && entry != end(entry) && ++listed <= kMostListed; entry.increment(error)) {
+      const fs::path name = entry->path().filename();
+      const std::string key = only_spelt ? name.string() : key_of(folder.filename(), name);
+      if (!only_spelt || names.is_spelt(key)) meet(folder / name, key);
+    }
+    return !error && listed <= kMostListed;
+  };
+  // Its owner keeps all manner of other files there.
+  for (const fs::path& program : programs.originals) {
+    if (goes_to_its_own_folder(program) && list(program.parent_path(), true))
+      inputs.folders.push_back(program.parent_path());
+  }
   for (size_t count = 0; count < kMostExamined && !(spelt.empty() && others.empty()); ++count) {
     const bool is_spelt = !spelt.empty();
     std::deque<fs::path>& queue = is_spelt ? spelt : others;
@@ -126,15 +160,10 @@ study::SharedInputs InputSurvey::take(const study::Study& study, const Paths& li
     if ((!is_spelt && fs::is_symlink(reach_name(path), error)) || is_left_out(path)) continue;
     if (std::optional<study::SharedFile> file = study::SharedFile::examine(path)) {
       if (file->size == 0 && names.may_become_input(path.filename())) file->ends = kLikeNoEnds;
-      if (!study::is_program(path) && !std::ranges::count(programs, path))
+      if (!study::is_program(path) && !std::ranges::count(programs.all, path))
         inputs.files.push_back(with_fullest_contents(*file));
     } else if (fs::is_directory(reach(path), error)) {
-      for (fs::directory_iterator entry(reach(path), error);
-           !error && entry != end(entry) && ++listed <= kMostListed; entry.increment(error)) {
-        const fs::path name = entry->path().filename();
-        meet(path / name, key_of(path.filename(), name));
-      }
-      if (is_spelt && !error && listed <= kMostListed) inputs.folders.push_back(path);
+      if (list(path, false) && is_spelt) inputs.folders.push_back(path);
     }
   }
   return inputs;

@@ -13,10 +13,14 @@ namespace quorra::launcher {
 class InputSurvey {
  public:
   using Paths = std::vector<std::filesystem::path>;
+  // Those that the command names.
+  struct Programs {
+    Paths all;
+    Paths originals;  // that are run from their own folders, and not as a template's copy
+  };
 
-  // `linked` are the files and folders that an attempt is given under names that seem its own, and
-  // `programs` are those that its command names.
-  study::SharedInputs take(const study::Study& study, const Paths& linked, const Paths& programs,
+  // `linked` are the files and folders that an attempt is given under names that seem its own.
+  study::SharedInputs take(const study::Study& study, const Paths& linked, const Programs& programs,
                            const std::function<bool(const std::filesystem::path&)>& is_left_out);
 
  private:

@@ -645,7 +645,8 @@ void WorkDirs::check_inputs_are_own(const fs::path& work_dir) const {
 // Whoever writes {home}/ or ../ knows that the path is shared, and one with a placeholder is not.
 study::SharedInputs WorkDirs::survey_shared_inputs(const JobSpec& spec,
                                                    const study::Placeholders& values) {
-  InputSurvey::Paths linked, programs;
+  InputSurvey::Paths linked;
+  InputSurvey::Programs programs;
   const auto at_home = [&](const std::string& path) {
     const fs::path normal = (study_.home / path).lexically_normal();
     return normal.has_filename() ? normal : normal.parent_path();
@@ -666,11 +667,16 @@ study::SharedInputs WorkDirs::survey_shared_inputs(const JobSpec& spec,
       linked.push_back(at_home(entry.filename()));
   }
   for (const std::string& word : words_in(study_.runs.command)) {
-    const fs::path file = at_home(study::fill(word, values));
+    const std::string path = study::fill(word, values);
+    const fs::path file = at_home(path);
     std::error_code error;
-    if (fs::is_regular_file(reach(file), error) &&
-        (has_program_suffix(file) || study::is_program(file)))
-      programs.push_back(file);
+    if (!fs::is_regular_file(reach(file), error) ||
+        !(has_program_suffix(file) || study::is_program(file)))
+      continue;
+    programs.all.push_back(file);
+    const bool is_common = path == study::fill(word, {{"home", study_.home}});
+    if (is_common && std::ranges::count(spec.command, file.string()) > 0)
+      programs.originals.push_back(file);
   }
   return survey_.take(study_, linked, programs, [](const fs::path& path) {
     try {

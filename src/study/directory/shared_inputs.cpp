@@ -133,7 +133,8 @@ void check_shared_inputs(const fs::path& work_dir, uint32_t claim) {
   throw UserError(fmt::format(
       "{} was written while it ran, and all the runs share that file, so it may have taken "
       "another's input. If the runs write it, put it back as it was, and list it or its folder in "
-      "runs.templates. If they are meant to share it, name it as {{home}}/... in the command. If "
+      "runs.templates, with any script that goes to its own folder. If they are meant to share it, "
+      "name it as {{home}}/... in the command. If "
       "you have edited it, there is nothing to mend",
       file->string()));
 }

@@ -165,6 +165,15 @@ TEST_F(WorkDirsTest, ARunWhoseScriptRewritesASharedInputCannotCount) {
   }
 }
 
+TEST_F(WorkDirsTest, NorCanOneWhoseScriptGoesToItsOwnFolderToWriteItsInput) {
+  replace_file(study_.home / "deck", "old");
+  for (const std::string go : {"cd \"${0%/*}\"", "here=$(dirname $0)\ncd \"$here\""}) {
+    EXPECT_FALSE(may_count_after(go + "\necho $3 > deck; cat deck")) << go;
+    EXPECT_TRUE(may_count_after(go + "\necho $3 > deck-$3; cat deck deck-$3")) << go;
+  }
+  EXPECT_TRUE(may_count_after("here=$(cd ${0%/*} && pwd)\necho 1 > $here/deck; cat $here/deck"));
+}
+
 TEST_F(WorkDirsTest, ButItMayAppendToSharedFilesAndKeepItsOwnBesideThem) {
   for (const char* file : {"mesh/run-0.csv", "mesh/0/out.csv", "mesh/wet.csv", "mesh/solver.log"})
     replace_file(study_.home / file, "from a trial");
