@@ -14,5 +14,7 @@ others counted with its parameter.
 with its arguments. One in another language, or that reaches the name by a longer way, is left to [a later check](script-rewrites-a-shared-input.md).
 
 A tester of the first mend found that it refused `cp -r "$1"/* .`, whose copy is a true one (`test_a_script_may_copy_what_is_in_a_linked_case`).
+That mend stopped reading a script at `pushd`, took any word "shift" for the command, and no longer linked the folder of `"case"/*.dat`
+(`AQuotedFolderIsLinkedThoughAWildcardFollowsIt`). A further tester found these, and they are mended too.
 
 **Test.** `AShellLineMayNotTakeALinkForItsOwnCopyOfTheCase` and the next, in `tests/unit/launcher/work_dirs_test.cpp`.

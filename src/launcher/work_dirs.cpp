@@ -117,10 +117,14 @@ void set_aside(const fs::path& path) {
                with_ordinary_paths(aside));
 }
 
-std::vector<std::string> words_in(std::string line) {
-  bool quoted = false;
-  for (size_t at = 0; at < line.size(); ++at) {  // "case"/input is one word
-    if (line[at] == '"' && !(quoted = !quoted) && line[at + 1] == '/') line.erase(at, 1);
+// Whether "case"/*.dat is one word, or gives the folder's name as well.
+enum class Wildcards : uint8_t { kJoined, kApart };
+
+std::vector<std::string> words_in(std::string line, Wildcards wildcards = Wildcards::kJoined) {
+  for (size_t at = 0; (at = line.find_first_of("\"'", at)) != line.npos; ++at) {
+    const size_t end = line.find_first_of(" \t\n;&|()<>", at);
+    const bool stays_apart = wildcards == Wildcards::kApart && line.find_first_of("*?[", at) < end;
+    if (line[at + 1] == '/' && !stays_apart) line.erase(at, 1);  // "case"/input is one word
   }
   for (char& letter : line) {
     if (std::string_view("=\"';&|()<").find(letter) != line.npos) letter = ' ';
@@ -132,8 +136,9 @@ std::vector<std::string> words_in(std::string line) {
   return {std::istream_iterator<std::string>(stream), {}};
 }
 
-std::vector<std::string> words_in(const std::vector<std::string>& command) {
-  return words_in(fmt::to_string(fmt::join(command, " ")));
+std::vector<std::string> words_in(const std::vector<std::string>& command,
+                                  Wildcards wildcards = Wildcards::kJoined) {
+  return words_in(fmt::to_string(fmt::join(command, " ")), wildcards);
 }
 
 // Whether a line for the shell has > or >> before it.
@@ -260,11 +265,21 @@ std::set<fs::path> copied_unfollowed_by(const std::vector<Statement>& statements
   return sources;
 }
 
+ptrdiff_t calls_in(const std::string& line, std::string_view program) {
+  return std::ranges::count_if(statements_in({line}), [&](const Statement& statement) {
+    const auto first = std::ranges::find_if(statement.words, [](const std::string& word) {
+      return word != "if" && word != "then" && word != "else" && word != "do" && word != "{";
+    });
+    return first != statement.words.end() && *first == program;
+  });
+}
+
 // Without comments, and with the values of `variables`, and of those that are set to one word.
 std::string expanded(const std::string& script, std::map<std::string, std::string> variables) {
   constexpr char kInNames[] = "0123456789_abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ";
   std::string text;
   std::istringstream lines(script);
+  ptrdiff_t depth = 0;
   for (std::string line; std::getline(lines, line);) {
     line.resize(std::min({line.size(), (" " + line).find(" #"), line.find("\t#")}));
     for (size_t at = 0; (at = line.find('$', at)) != line.npos; ++at) {
@@ -276,13 +291,16 @@ std::string expanded(const std::string& script, std::map<std::string, std::strin
       line.replace(at, end + braced - at, found->second);
     }
     const std::vector<std::string> words = words_in(line);
-    if (std::ranges::count(words, "pushd")) break;  // beyond which its paths are not known
-    if (std::ranges::count(words, "shift"))
+    const ptrdiff_t pushes = calls_in(line, "pushd");
+    const bool is_elsewhere = depth + pushes > 0;  // where its paths are not known
+    depth = std::max<ptrdiff_t>(0, depth + pushes - calls_in(line, "popd"));
+    if (calls_in(line, "shift") > 0)
       std::erase_if(variables, [](const auto& one) { return std::isdigit(one.first[0]); });
     if (words.size() >= 2 && line.find(words[0] + "=") != line.npos) {
       variables.erase(words[0]);
       if (words.size() == 2 && words[1].find('$') == line.npos) variables[words[0]] = words[1];
     }
+    if (is_elsewhere) continue;
     text += line.ends_with('\\') ? line.substr(0, line.size() - 1) : line + '\n';
   }
   return text;
@@ -585,7 +603,7 @@ void WorkDirs::bring_paths_named_in(const std::vector<std::string>& command,
                                     const fs::path& work_dir) const {
   std::set<fs::path> replaced;
   std::string last;
-  for (const std::string& word : words_in(command)) {
+  for (const std::string& word : words_in(command, Wildcards::kApart)) {
     const fs::path path = fs::path(word).lexically_normal();
     const fs::path name = *path.begin();
     const std::string before = std::exchange(last, word);

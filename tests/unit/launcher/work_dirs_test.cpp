@@ -80,6 +80,13 @@ TEST_F(WorkDirsTest, AShellLineFindsItsProgramButDoesNotOverwriteTheUsersFiles) 
   EXPECT_FALSE(exists(spec.work_dir / "in.txt"));
 }
 
+TEST_F(WorkDirsTest, AQuotedFolderIsLinkedThoughAWildcardFollowsIt) {
+  for (const char* line : {"cp \"mesh\"/*.dat .", "cp -r \"mesh\"/* .", "cp -r 'mesh'/* ."}) {
+    study_.runs.command = {"sh", "-c", line};
+    EXPECT_TRUE(exists(work_dirs().prepare({0, 1}).work_dir / "mesh/a")) << line;
+  }
+}
+
 TEST_F(WorkDirsTest, AnInputThatAShellLineWritesIsEachRunsOwn) {
   const std::vector<std::pair<std::string, std::string>> lines_and_output = {
       {"echo {q} > deck && cat deck", "1.50\n"},
@@ -141,11 +148,15 @@ TEST_F(WorkDirsTest, NorMayItsScript) {
     study_.runs.command = {"./job", "{q}", argument};
     work_dirs().prepare({0, 1});
   };
-  for (const char* copy : {"cp -r \"$2\" work", "at=\"${2}\"\ncp -a \\\n $at work"}) {
+  for (const char* copy :
+       {"cp -r \"$2\" work", "at=\"${2}\"\ncp -a \\\n $at work", "pushd /tmp; popd\ncp -r $2 work",
+        "pushd /tmp\nls\npopd\ncp -r $2 work", "echo \"shift it\"\ncp -r $2 work"}) {
     EXPECT_THROW(prepare(copy, "mesh"), StartRefused) << copy;
     EXPECT_NO_THROW(prepare(copy, "{home}/mesh")) << copy;
   }
   EXPECT_NO_THROW(prepare("# cp -r $2 work\ncp -r $2/. $2x work\ncd ..; cp -r $2 work", "mesh"));
+  EXPECT_NO_THROW(
+      prepare("pushd /tmp\ncp -r $2 work\npopd\nif :; then shift; fi\ncp -r $2 work", "mesh"));
   study_.runs.links = {"mesh"};
   EXPECT_THROW(prepare("cp -r mesh work", "-v"), StartRefused);
 }
