@@ -13,6 +13,6 @@ Without a command, it watches the other processes that have its attempt's claim.
 **Cost.** Such a run takes up to 15 s longer if it leaves an idle process behind. A script must wait for busy work of any kind, such as compressing its output.
 
 A third tester found that the feed without a command overlooked an idle `srun`, and that the mark among the open files needed a call which some Pythons lack.
-Both are mended, with tests beside that one.
+Both are mended, with tests beside that one. A fourth found it overlooked again if `srun` had started the feed too. Only one earlier `srun` is now taken for the feed's own.
 
 **Test.** `test_the_last_step_is_not_taken_while_the_solver_goes_on_in_the_background`, in `tests/system/test_feed_mistakes.py`.

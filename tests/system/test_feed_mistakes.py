@@ -537,6 +537,26 @@ def test_the_last_step_is_not_fed_afterwards_while_srun_goes_on(make_cluster: Ma
     assert counted_runs(cluster) == []
 
 
+@pytest.mark.parametrize("solver_goes_on", [False, True])
+def test_a_feed_that_srun_starts_tells_that_srun_from_the_solvers(
+    make_cluster: MakeCluster, solver_goes_on: bool
+) -> None:
+    """As under Slurm, the feed is no descendant of its srun, which has a helper of its own name."""
+    script = "cp $1/made.vtu out-1.vtu; cp /bin/sh srun\n"
+    script += "./srun -c 'until [ -e fed ]; do sleep 1; done' &\n" * solver_goes_on
+    script += f"""./srun -c '(until [ -e fed ]; do sleep 1; done) & sleep 1; (setsid sh -c "
+        until [ -e parted ]; do sleep 1; done
+        {QUORRA} feed --field depth=out-*.vtu:H@last; touch fed" &); touch parted; wait'"""
+    command = ["sh", "job.sh", "{home}"]
+    runs = {"count": 1, "max_attempts": 1, "step_timeout": "20s", "command": command}
+    cluster = make_cluster(KEPT | {"steps": 1, "runs": runs})
+    cluster.environment["QUORRA_PYTHON"] = sys.executable
+    write_mesh(cluster.home / "made.vtu", TRUE[0])
+    (cluster.home / "job.sh").write_text(script)
+    cluster.up().run(check=False)
+    assert counted_runs(cluster) == [0] * (not solver_goes_on)
+
+
 def test_the_solver_starts_under_a_python_built_for_an_old_glibc(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(KEPT | {"steps": 1}).up()
     (cluster.home / "sitecustomize.py").write_text("import os; del os.memfd_create")

@@ -149,11 +149,15 @@ class Child:
         run = os.environ.get("QUORRA_RUN")
         script = Process(os.getpid()), *(one for one in ancestors() if one.run == run)
         began = 0 if self._process else min(one.began for one in script)
+        starters = {}
         for pid, (name, _) in processes.items():
             with contextlib.suppress(OSError):
-                if _STARTERS.fullmatch(name) and Process(pid).began >= began:
-                    return True
-        return False
+                if _STARTERS.fullmatch(name):
+                    starters[pid] = Process(pid)
+        # One of the earlier ones, with its helpers, may have started the script through a daemon.
+        ours = {one.pid for one in ancestors()}
+        apart = [one for one in starters.values() if one.parent not in {*starters, *ours}]
+        return len(apart) > 1 or any(one.began >= began for one in starters.values())
 
     def _left_behind(self) -> _Processes:
         if self._process:
