@@ -616,6 +616,27 @@ def test_a_run_that_is_killed_as_it_takes_over_a_hosts_nodes_resumes(make_cluste
     assert len(check_file(cluster)) == 6
 
 
+def test_hosts_with_their_own_directories_cannot_be_listed_and_keep_their_ranks(site):
+    """They were listed at first, in the belief that they see the directory."""
+    site.dir = site.local / "D"
+    site.revise(server={"ranks": 3})
+    n01, n02, n03 = machines = site.add("n01", "n02", "n03")
+    n01.must("up", site.file, *site.over(*machines), "--no-wait")
+    n01.must("invite", "invitation")
+    for machine in n02, n03:
+        machine.must("server", "--invitation", "invitation", "--host", machine.name, "--no-wait")
+    assert n01.is_replicated() and n01.counts(0)
+    wait_until(lambda: len(n01.nodes("supervisor")) == 3, "n01 to see that the others run", 20)
+    n01.must("down")
+
+    refusal = n01.quorra("up", site.file, *site.over(*machines), "--no-wait")
+    assert refusal.returncode != 0 and "n02 has a directory of its own" in refusal.stderr
+    n01.must("up", site.file, "--no-wait")
+    for machine in n02, n03:
+        machine.must("boot", "--host", machine.name)
+    assert n01.is_replicated() and n01.manifest() == [0]
+
+
 def has_solvers(machine):
     return not machine.call("sh", "-c", "grep -qs QUORRA_JO[B]= /proc/[0-9]*/environ").returncode
 

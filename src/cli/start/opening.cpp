@@ -146,6 +146,21 @@ bool is_yet_to_begin(const cluster::Roster& roster) {
          });
 }
 
+// Or its ranks would be dealt out like those whose folders are here, and would start empty.
+void check_may_be_listed(const cluster::Roster& roster, Scout& scout, const std::string& host) {
+  if (cluster::active(roster, cluster::Role::kSupervisor, host).empty() ||
+      cluster::uses_this_directory(roster, host) ||
+      (cluster::is_this_machine(host) ? !cluster::runs_its_ranks_elsewhere(roster, host)
+                                      : scout.can_start(host))) {
+    return;
+  }
+  throw UserError(
+      fmt::format("{0} has a directory of its own, so it cannot be started from this one.\n  "
+                  "Nothing was changed. Leave it out of --hosts, and then give `quorra boot --host "
+                  "{0}` there.",
+                  host));
+}
+
 // Ranks are added or drained to match `server` only with `recount`.
 void deal(cluster::Roster& roster, const study::ServerSpec& server, bool recount,
           const HostOptions& host_options, const std::vector<cluster::HostConfig>& host_configs,
@@ -162,6 +177,8 @@ void deal(cluster::Roster& roster, const study::ServerSpec& server, bool recount
   };
 
   for (const cluster::HostConfig& host_config : host_configs) {
+    if (host_config.host != start.host_config.host)
+      check_may_be_listed(roster, scout, host_config.host);
     cluster::configure_host(roster, host_config);
     cluster::give_back_nodes(roster, host_config.host, finds_data);
   }

@@ -445,6 +445,12 @@ void Roster::share_with(const std::string& host) {
   sharing_.insert(host);
 }
 
+void Roster::stop_sharing_with(const std::string& host) const {
+  if (directory_.is_replaced()) return;
+  remove_file(directory_.path() / study::Entry::kRoster / (kSharingPrefix + host));
+  remove_file(lock_file(supervisor_name(host)));
+}
+
 void Roster::store(const Roster& draft) {
   for (const std::string& host : draft.sharing_) share_with(host);
   // Hosts first, and those that retire last: the next start can finish the work only if each

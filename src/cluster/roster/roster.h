@@ -190,6 +190,8 @@ class Roster {
   // of one directory and not of the others.
   bool is_shared_with(const std::string& host) const;
   void share_with(const std::string& host);
+  // Removes that record from the directory, and the file of the lock of that host's supervisor.
+  void stop_sharing_with(const std::string& host) const;
   // Stores the changes that were made to a roster in memory.
   void store(const Roster& draft);
 

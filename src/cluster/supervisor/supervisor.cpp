@@ -106,6 +106,11 @@ void Supervisor::follow_roster() {
     study_ = study::read_study(directory_);
   }
   give_back_nodes(roster_, host_);
+  std::set<std::string> started;
+  for (const NodeSpec& rank : active(roster_, Role::kRank)) {
+    if (roster_.starts(rank.name) != 0) started.insert(rank.name);
+  }
+  if (std::exchange(started_ranks_, started) != started) notice_hosts_apart(roster_, host_);
   if (roster_.absence(host_) == Absence::kSilent) roster_.set(host_, Absence::kNone);
   const std::vector<NodeSpec> wanted_nodes = roster_.wanted_nodes(study_.server);
   present_.clear();

@@ -1,0 +1,16 @@
+# `--hosts` took ranks away from hosts that have their own directories
+
+**How it showed.** A stopped study with 1, 4 and 4 ranks on three hosts, each with its own directory, was started with `--hosts`. Two ranks moved to the first host, empty and
+for good, and two shards had no copy. Afterwards that host showed the others' nodes as down, and borrowed their ranks, empty, at each start.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** Every listed host was put on record as using this directory, and nothing ever took that back. So it was, too, with a host that had been listed by mistake at
+the first start, or drained, and then joined with an invitation.
+
+**Fix.** A listed host that the study knows with another directory is refused, unless it shows that it sees this one. A start, and each supervisor, take back the record
+of a host whose ranks have started but have left no lock, log or folder here.
+
+**Cost.** Each supervisor looks for one file of each host when a rank first starts. A host without ranks keeps a false record, and may be shown as down.
+
+**Test.** `test_hosts_with_their_own_directories_cannot_be_listed_and_keep_their_ranks`, in `tests/audit/test_resuming.py`.
