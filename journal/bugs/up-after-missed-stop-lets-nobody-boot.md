@@ -7,6 +7,6 @@
 **Cause.** That host's roster still said "up", and an unchanged item was not posted again. So the stop stayed the newer
 order.
 
-**Fix.** An order to start or stop always gets a new version.
+**Fix.** An order to start or stop always gets a new version. At first it did not if that host had booted since, and so was running.
 
-**Test.** `test_up_on_a_host_that_missed_the_stop_lets_the_others_boot`.
+**Test.** `test_up_on_a_host_that_missed_the_stop_lets_the_others_boot`, and the next.

@@ -201,6 +201,19 @@ def test_up_on_a_host_that_missed_the_stop_lets_the_others_boot(site):
     assert n01.counts(2, timeout=20), said
 
 
+def test_up_on_a_host_that_missed_the_stop_and_has_booted_lets_the_others_boot(site):
+    n01, n02, n03 = site.three_apart()
+    n01.off()
+    n02.quorra("down")
+    n01.on()
+    n01.must("boot", "--host", "n01")
+    n01.must("up", site.file, "--no-wait")
+    for machine in n02, n03:
+        boot = "boot", "--host", machine.name
+        wait_until(lambda: machine.accepts(*boot) and machine.processes(), "it to boot", 15)
+    assert n01.counts(2)
+
+
 def hosts_of_nodes(machine):
     return {node["name"]: node["host"] for node in machine.status()["nodes"]}
 

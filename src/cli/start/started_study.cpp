@@ -154,7 +154,7 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
       displaced_mode_ = before;
     roster.set(cluster::ServerMode{stays_up ? Kind::kUp : Kind::kRun, host_config_.host, reading_,
                                    reading_ && (before.kind == Kind::kUp || before.was_up)});
-  } else if (!reading_ && decision.running.empty()) {
+  } else if (!reading_ && (decision.running.empty() || decision.has_unseen_hosts)) {
     roster.set(roster.mode());  // anew, since this host may have missed a stop
   }
   supervisors_.emplace(*directory_, roster, std::move(assignment.host_configs),
