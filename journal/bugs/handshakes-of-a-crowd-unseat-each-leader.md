@@ -14,4 +14,4 @@ And in each turn of the loop the exchanges get only as long as all else took, so
 
 **Cost.** Seven of the hello's 39 random bytes are now that mark. Earlier builds of the protocol take them for random still. Under overload, an unlucky solver hangs up and calls again.
 
-**Test.** `RealNetwork.ANodeDoesNotWaitForTheKeyExchangesOfACrowd` and `AnOpenLinkDoesNotWaitForTheKeyExchangesOfACrowd`. `campaign FOLDER crowd` now holds, and went on 20 s after the storm.
+**Test.** `RealNetwork.ANodeDoesNotWaitForTheKeyExchangesOfACrowd` and `AnOpenLinkDoesNotWaitForTheKeyExchangesOfACrowd`. `campaign FOLDER crowd` held in two trials of two, and went on 9 and 20 s after the storm.

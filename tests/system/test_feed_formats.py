@@ -73,6 +73,8 @@ SERIES = [
     ("t*.vtu", "t0.05 t0.1 t0.15 t1"),
     ("t*.vtu", "t0.25 t0.5 t0.75"),
     ("t*.vtu", "t0p25 t0p5 t0p75 t1"),
+    ("case1.*.vtu", "case1.0.25 case1.0.5 case1.0.75 case1.1.0"),
+    ("case1.*.vtu", "case1.0p25 case1.0p5 case1.0p75"),
     ("t*.vtu", "t1_9 t1_10 t2_0"),
     ("t0_*.vtu", "t0_5 t0_15 t0_25"),
     ("t*.vtu", "t0.5000000 t9.500000 t10.00000"),
@@ -118,6 +120,9 @@ def test_names_that_read_in_two_ways_need_their_times(pattern: str, stems: str) 
         ("*.vtu", "30-01-2020 31-01-2020 01-02-2020"),
         ("t*.vtu", "t-3 t-2 t-1"),
         ("t*.vtu", "t0_25 t0_5 t0_75 t1_0"),
+        ("t*.vtu", "t0_25_0 t0_5_0 t0_75_0"),
+        ("case1.*.vtu", "case1.0_25 case1.0_5 case1.0_75"),
+        ("t0.*.vtu", "t0.25.0 t0.5.0 t0.75.0"),
         ("t*.vtu", "t1 t01 t2"),
     ],
 )

@@ -19,6 +19,8 @@ _DECIMALS = re.compile(r"(\d+(?:\.\d+)?)")
 _COUNTS = re.compile(r"(\d+)")
 _POINT = re.compile(r"(?<=\d)p(?=\d)")  # as in 0p25
 _MAY_BE_POINT = re.compile(r"(?<=\d)[^\d./](?=\d+(?!\D?\d))")  # as in 0_25
+_ANY_SEPARATOR = re.compile(r"(?<=\d)[^\d./](?=\d)")  # as in 0_25_0, a time and a rank
+_WITH_A_POINT = re.compile(r"\d+[.p]\d")
 _MOST_PARTS_OF_A_DATE = 6
 
 
@@ -58,9 +60,14 @@ def _could_be_written(column: Iterable[str]) -> bool:
 
 
 def _read(
-    syntax: re.Pattern[str], paths: Iterable[Path], fixed: str, point: re.Pattern[str] = _POINT
+    syntax: re.Pattern[str],
+    paths: Iterable[Path],
+    fixed: str,
+    point: re.Pattern[str] = _POINT,
+    apart: bool = False,
 ) -> _Reading | None:
-    name = len(fixed) if fixed.endswith("-") else 0  # so run3e-* has no exponent
+    """With `apart`, no number runs on from the pattern's fixed text."""
+    name = len(fixed) if apart or fixed.endswith("-") else 0  # so run3e-* has no exponent
     texts = {path: point.sub(".", str(path))[name:] for path in paths}
     pieces = {path: syntax.split(text) for path, text in texts.items()}
     if len({tuple(one[::2]) for one in pieces.values()}) > 1:
@@ -87,7 +94,11 @@ def in_order(pattern: str, written: Mapping[Path, int]) -> list[Path]:
     if len(written) < 2:
         return list(written)
     fixed = re.split(r"[*?[]", str(Path(pattern)))[0]
-    readings = [one for way in (_REALS, _DECIMALS, _COUNTS) if (one := _read(way, written, fixed))]
+    ways = [(_REALS, False), (_DECIMALS, False), (_COUNTS, False)]
+    ends_in_point = re.search(r"\d\.$", fixed)
+    if ends_in_point and any(_WITH_A_POINT.match(str(path), len(fixed)) for path in written):
+        ways = [(_REALS, True), (_DECIMALS, True), *ways]  # as in case1.0.25
+    readings = [one for way, apart in ways if (one := _read(way, written, fixed, apart=apart))]
     if not readings:
         raise _not_a_series(pattern, sorted(written))
 
@@ -102,6 +113,8 @@ def in_order(pattern: str, written: Mapping[Path, int]) -> list[Path]:
     if not as_written(meant[0]):
         countdown = [meant[0][::-1]] if len(set(written.values())) == len(written) > 2 else []
         others = itertools.chain(countdown, *(reading.other_orders() for reading in readings))
+        if pointed := _read(_DECIMALS, written, fixed, _ANY_SEPARATOR, apart=True):
+            others = itertools.chain(others, [pointed.order()])
         rivals = itertools.chain(meant, filter(as_written, others))
     if (other := _read(_DECIMALS, written, fixed, _MAY_BE_POINT)) and as_written(other.order()):
         if other.at_wildcard or not any(reading.at_wildcard for reading in readings):
