@@ -569,10 +569,23 @@ std::optional<fs::path> WorkDirs::copy_of(const fs::path& path) const {
   const auto as_folder = [&](const fs::path& one) {
     return (study_.home / one / "").lexically_normal().string();
   };
+  const auto count_breaks = [](const std::string& text) {
+    return std::ranges::count_if(text, [](char letter) {
+      return std::string_view(" \t\n;&|").find(letter) != std::string_view::npos;
+    });
+  };
   for (const std::string& input : study_.runs.templates) {
     if (!is_outside(input) || !is_outside(path) || !as_folder(path).starts_with(as_folder(input)))
       continue;
-    return (destination_of(input) / as_folder(path).substr(as_folder(input).size())).parent_path();
+    const bool is_shell_line =
+        count_breaks(path) > count_breaks(input) && !present(study_.home / path);
+    if (is_shell_line) continue;
+    const fs::path copy = destination_of(input) / as_folder(path).substr(as_folder(input).size());
+    if (!path.has_filename()) return copy;  // a last slash means much to rsync, or in a prefix
+    // A script's bare name would be sought on the PATH.
+    const bool is_bare_file =
+        as_folder(path) == as_folder(input) && fs::is_regular_file(reach(study_.home / path));
+    return is_bare_file ? "." / copy.parent_path() : copy.parent_path();
   }
   return std::nullopt;
 }

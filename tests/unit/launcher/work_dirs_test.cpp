@@ -227,10 +227,27 @@ TEST_F(WorkDirsTest, ATemplateFromAnotherFolderIsNamedAsItIsListed) {
     study_.runs.templates = {name};
     study_.runs.command = {"sh", name + "/", "--in=" + name + "/deck", "{home}/../case"};
     EXPECT_THAT(work_dirs().prepare({0, 1}).command,
-                ElementsAre("sh", "case", "--in=case/deck", at_home("../case")));
+                ElementsAre("sh", "case/", "--in=case/deck", at_home("../case")));
   }
   study_.runs.command = {"sh", "-c", "./solver " + study_.runs.templates[0]};
   EXPECT_THROW(work_dirs().prepare({0, 1}), StartRefused);
+}
+
+TEST_F(WorkDirsTest, AShellLineThatBeginsWithATemplateIsNotTakenForOnePath) {
+  replace_file(folder_ / "case/my deck", "{q}");
+  const std::string name = folder_ / "case";
+  study_.runs.templates = {name};
+  study_.runs.command = {"sh", "-c", name + "/prepare && " + name + "/solve"};
+  EXPECT_THROW(work_dirs().prepare({0, 1}), StartRefused);
+  study_.runs.command = {"sh", name + "/my deck"};
+  EXPECT_THAT(work_dirs().prepare({0, 1}).command, ElementsAre("sh", "case/my deck"));
+}
+
+TEST_F(WorkDirsTest, AScriptThatIsATemplateFromAnotherFolderIsNotSoughtOnThePath) {
+  replace_file(folder_ / "run.sh", "{q}");
+  study_.runs.templates = {"../run.sh"};
+  study_.runs.command = {"env", "../run.sh"};
+  EXPECT_THAT(work_dirs().prepare({0, 1}).command, ElementsAre("env", "./run.sh"));
 }
 
 TEST_F(WorkDirsTest, ParametersArriveByArgumentEnvironmentAndTemplate) {
