@@ -263,6 +263,21 @@ def test_a_strangers_link_in_the_middle_of_a_path_leads_no_command_to_another_st
         assert quorra("status", "--dir", "short/study").returncode == 0
 
 
+def test_a_study_whose_data_is_behind_a_strangers_link_resumes_as_the_refusal_says(make_cluster):
+    study = make_cluster(synthetic_study(2))
+    (real := study.home / "real").mkdir()
+    (common := study.home / "common").mkdir()
+    common.chmod(0o1777)
+    (common / "lab").symlink_to(real)
+    study.run("--data-dir", common / "lab/data")
+    os.lchown(common / "lab", NOBODY, NOBODY)
+    study.revise({"runs": {"count": 3}})
+    assert "quorra restore --data-dir" in study.run(check=False).stderr
+    study.quorra("restore", "--data-dir", real / "data")
+    study.run()
+    assert sorted(check_file(study)) == [0, 1, 2]
+
+
 @pytest.mark.xfail(strict=True, reason="the owner's own `mv` leaves just the same")
 def test_a_command_notices_that_a_stranger_has_exchanged_two_studies(make_cluster):
     ours, other = make_cluster(), make_cluster()

@@ -183,7 +183,9 @@ void Trust::check_way(const fs::path& name, const FolderOnTrial& folder) const {
         "the way to {0} has a link that belongs to another user, {1}, in a folder that all users "
         "can write.\n  It may lead to another folder of yours than you mean, so it was not used.\n "
         " "
-        "`namei -l {0}` shows the link. Name the folder that you mean without it.",
+        "`namei -l {0}` shows the link. Name the folder that you mean without it. For the "
+        "--data-dir of a study that exists, do so with `quorra down` and `quorra restore "
+        "--data-dir`.",
         name.string(), user_name(owner)));
   }
 }
