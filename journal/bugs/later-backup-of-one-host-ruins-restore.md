@@ -9,6 +9,9 @@ longer ledger won, and the study never served. Its roster won too, so [a rank th
 
 **Fix.** `restore --invitation` refuses any directory whose ranks have started more often than the invitation says.
 
-**Cost.** If the first host was off when the others were stopped for the backup, they need `--force`. Copies of a running study need that anyway, and are not compared.
+**Cost.** If the first host was off when the others were stopped for the backup, they need `--force`. So does a host on which a command, such as `quorra export`, was tried in vain during that stop.
+The refusal names both cases. Copies of a running study need it anyway, and are not compared.
+
+**The other way round.** If it is the *first* host that has the later backup, each other host gets a warning. It is no refusal, since one host's older backup does no harm, and may be all that there is.
 
 **Test.** `test_a_later_backup_of_one_host_does_not_ruin_the_restore`, in `tests/audit/test_restoring.py`.

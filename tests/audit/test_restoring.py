@@ -266,7 +266,8 @@ def test_a_later_backup_of_one_host_does_not_ruin_the_restore(site):
         machine.must("boot", "--host", machine.name)
     assert n01.is_replicated() and n01.counts(2, 3)
     n01.must("down")
-    n02.shell(f"cp -a {site.dir} {site.local}/tuesday")
+    for machine in n01, n02:
+        machine.shell(f"cp -a {site.dir} {site.local}/tuesday")
 
     def put_back(machine, day):
         machine.shell(f"rm -r {site.dir}; cp -a {site.local}/{day} {site.dir}")
@@ -279,9 +280,18 @@ def test_a_later_backup_of_one_host_does_not_ruin_the_restore(site):
     assert refusal.returncode != 0 and "is a later backup" in refusal.stderr
     for machine in n02, n03:
         put_back(machine, "monday")
-        machine.must("restore", "--host", machine.name, "--invitation", "invitation")
+        done = machine.quorra("restore", "--host", machine.name, "--invitation", "invitation")
+        assert done.returncode == 0 and "earlier backup" not in done.stderr
     assert n01.is_replicated(), n01.status()["waiting_for"]
     assert n01.manifest() == [0, 1]
+
+    n01.must("down")
+    put_back(n01, "tuesday")
+    n01.must("restore", "--host", "n01")
+    n01.shell(f"cp {site.dir}/invitation .")
+    put_back(n02, "monday")
+    warning = n02.quorra("restore", "--host", "n02", "--invitation", "invitation").stderr
+    assert "is an earlier backup" in warning
 
 
 def test_a_host_without_ranks_brings_nothing_from_after_the_backup(site):

@@ -220,6 +220,7 @@ void check_is_no_later(const study::StudyDirectory& backup, const RestoreOptions
   if (options.force) return;
   const cluster::Roster own(backup, cluster::Roster::Changes::kInMemory);
   const std::vector<cluster::MapItem> invited = roster_in(options.invitation, backup.path());
+  bool warned = false;
   for (cluster::NodeSpec rank : own.specs()) {  // it may have been drained since, too
     const uint64_t starts = own.starts(rank.name);
     if (rank.role != cluster::Role::kRank ||
@@ -231,13 +232,22 @@ void check_is_no_later(const study::StudyDirectory& backup, const RestoreOptions
     const bool stopped =
         !may_read_data(backup, rank.host_config.data_dir) ||
         study::stamp_in(own.data_dir(rank)).value_or(study::Stamp{.stopped = true}).stopped;
-    if (starts - (stopped && starts > 0) <= cluster::Roster::starts_in(invited, rank.name))
-      continue;
+    const uint64_t known = cluster::Roster::starts_in(invited, rank.name);
+    // One older disk does no harm, and may be all that this host has.
+    if (known != cluster::Roster::kAnyStarts && known > starts && !std::exchange(warned, true)) {
+      fmt::print(stderr,
+                 "warning: {} is an earlier backup than the one that the other host was restored "
+                 "from. If a further host's is too, the study may wait for ever for shards. Then "
+                 "restore all hosts again, from backups of one stop.\n",
+                 backup.path().string());
+    }
+    if (starts - (stopped && starts > 0) <= known) continue;
     const bool is_copy = study::examine_origin(backup.path()) == study::Origin::kMaybeCopy;
     throw UserError(fmt::format(
         "{} is {}, and {} has run since the backup that the other host was restored from.\n  "
         "Nothing was changed. Put in place this host's backup from the same stop. If that other "
-        "backup is the older only because its host was off, add --force.",
+        "backup is the older only because its host was off, or because a command was tried here "
+        "while the others were stopped, add --force.",
         backup.path().string(), is_copy ? "a later backup" : "no backup", rank.name));
   }
 }
