@@ -719,6 +719,19 @@ def test_an_edit_of_the_mesh_does_not_turn_later_rasters_over(make_cluster: Make
     assert counted_runs(cluster) == [0, 2]
 
 
+def test_rasters_keep_the_order_that_an_earlier_build_has_noted(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(KEPT | {"mesh": {"file": "mesh.vtu"}})
+    write_mesh(cluster.home / "mesh.vtu", TRUE[0])
+    cluster.up()
+    for run, y in enumerate(["falling", "rising"]):
+        (cluster.dir / "locks/directions-xy-depth").write_text(f'"y {y} and x rising"')
+        with h5py.File(folder_of(cluster, run) / "out.h5", "w") as file:
+            file["x"], file["y"] = np.arange(5.0), np.arange(4.0)
+            file["depth"] = TRUE.reshape(3, 4, 5)
+        feed(cluster, run, "--field=depth=out.h5", "--any-mesh")
+    assert counted_runs(cluster) == [1]
+
+
 def test_a_script_may_write_an_input_that_is_one_of_its_arguments(
     make_cluster: MakeCluster,
 ) -> None:

@@ -16,7 +16,7 @@ import numpy as np
 import quorra
 from quorra import _native
 from quorra.errors import BadInput, QuorraError
-from quorra.feed.agreement import are_ordered_unlike
+from quorra.feed.agreement import are_ordered_unlike, check_old_note
 from quorra.feed.array_files import HDF5_SUFFIXES, NETCDF_SUFFIXES
 from quorra.feed.child import STOP_SIGNALS, Child, SolverFailed
 from quorra.feed.provenance import Provenance, Reserved
@@ -136,7 +136,10 @@ class Sender:
         # With --any-mesh there are no centres to show that an edit of the mesh has turned a raster.
         for source in (one for one in sources if one.directions):
             what = f"'{source.field}' along {' and '.join(sorted(source.directions))}"
-            self.run._declare_order(what, " and ".join(map(" ".join, source.directions.items())))
+            order = " and ".join(map(" ".join, source.directions.items()))
+            axes = "".join(sorted(source.directions))
+            check_old_note(self._job["dir"], source.field, axes, order)
+            self.run._declare_order(what, order)
         print(f"quorra feed: run {self.run.id} counts from epoch {self.run.finish()}.", flush=True)
 
 
