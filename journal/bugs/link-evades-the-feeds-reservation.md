@@ -7,7 +7,8 @@
 **Cause.** The feed reserves a pattern's real path before it starts the solver. Each run had thus reserved a path in its own work directory.
 
 **Fix.** A new file that proves to be neither where it was reserved nor in the work directory is held to [the rules for a feed without a command](../feed.md). To reserve it
-once it is seen would leave a race.
+once it is seen would leave a race. A private folder that is newer than the solver, and whose name nothing spells out, is taken for the run's own: a first mend
+refused `mkdtemp` with a prefix.
 
 **Cost.** A loop by hand whose solver links to one shared folder needs `--own-files`. A solver that copies its output from a shared path, or makes a hard link to it, shows the feed nothing.
 

@@ -669,7 +669,11 @@ def test_launched_runs_feed_a_file_outside_the_study_only_if_it_is_their_own(
 
 @pytest.mark.parametrize(
     "target, counts",
-    [("shared", False), ("run-$QUORRA_RUN", True), ("$(mktemp -dp . own-XXXXXX)", True)],
+    [
+        ("shared", False),
+        ("run-$QUORRA_RUN", True),
+        ("$(mktemp -dp . $(echo own-xxxxxx | tr x X))", True),
+    ],
 )
 def test_a_link_that_the_solver_makes_does_not_evade_the_reservation(
     make_cluster: MakeCluster, tmp_path: Path, target: str, counts: bool

@@ -74,12 +74,12 @@ def _wildcards(file: Path, pattern: str) -> dict[str, str]:
     return {name: re.sub(r"\[.+?\]", "?", part) for name, part in matched}
 
 
-def _text_of_script(file: Path) -> str:
+def _text_of_script(file: Path, is_script: bool = False) -> str:
     """Without its comments. Nothing, if it is no script."""
     with contextlib.suppress(OSError):
         if file.is_file() and file.stat().st_size <= _LONGEST_SCRIPT:
             text = file.read_text(errors="replace")
-            if "\0" not in text and (text.startswith("#!") or "feed" in text):
+            if "\0" not in text and (is_script or text.startswith("#!") or "feed" in text):
                 return re.sub(r"(?m)(^|\s)#.*", "", text)
     return ""
 
@@ -456,6 +456,8 @@ class Reserved(Provenance):
         self._command, self._since = job["command"], since
         self._folders: dict[str, tuple[Path, Path]] = {}  # by pattern: as spelt, and as reserved
         self._solver = 0
+        self._umask = os.umask(0o077)
+        os.umask(self._umask)
 
     def note_reserved(self, pattern: str) -> None:
         folder = Path(os.path.dirname(re.split(r"[*?[]", pattern)[0]))
@@ -476,11 +478,22 @@ class Reserved(Provenance):
         (spelt, reserved), real = self._folders[pattern], file.resolve()
         if real.is_relative_to(Path.cwd()) or not file.is_relative_to(spelt):
             return False
-        return real != reserved / file.relative_to(spelt) and real.stat().st_ctime >= self._since
+        if real == reserved / file.relative_to(spelt) or real.stat().st_ctime < self._since:
+            return False
+        return not any(map(self._is_new_temporary, real.parents))
+
+    def _is_new_temporary(self, folder: Path) -> bool:
+        """By its mode, whatever its prefix: mkdir would not have made it private."""
+        status, born = folder.stat(), birth_of(folder)
+        is_private = status.st_mode & 0o077 == 0 and self._umask & 0o077 != 0o077
+        if not (is_private and born and born >= self._since and re.search(r"\w{6}$", folder.name)):
+            return False
+        return not any(folder.name in text for text in (self._script_text, *os.environ.values()))
 
     def _own_pids(self) -> list[int]:
         return [*super()._own_pids(), self._solver]
 
     def _own_texts(self) -> list[str]:
-        scripts = (_text_of_script(Path(word)) for word in words_in(self._command))
+        files = map(Path, words_in(self._command))
+        scripts = (_text_of_script(file, file.suffix in (".sh", ".py")) for file in files)
         return [*super()._own_texts(), " ".join(self._command), *scripts]
