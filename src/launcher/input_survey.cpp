@@ -5,6 +5,7 @@
 #include <deque>
 #include <set>
 #include <sstream>
+#include <utility>
 
 #include "platform/os/held_folder.h"
 
@@ -20,7 +21,8 @@ constexpr size_t kLongestScript = 256 << 10;
 constexpr uint64_t kLikeNoEnds = 0;  // so that nothing looks appended
 constexpr char kDigits[] = "0123456789";
 constexpr char kBetweenNames[] = " \t\r/=:,;&|<>()[]\"'`";
-constexpr std::array<std::string_view, 4> kNoInputs = {"log", "logs", "lock", "pid"};
+constexpr std::array<std::string_view, 6> kNoInputs = {"log", "logs",     "lock",
+                                                       "pid", "progress", "status"};
 
 bool is_number(const std::string& name) { return name.find_first_not_of(kDigits) == name.npos; }
 
@@ -53,6 +55,15 @@ bool goes_to_its_own_folder(const fs::path& script) {
     }
   }
   return false;
+}
+
+// As mktemp makes a folder, perhaps for a run that another launcher started.
+bool is_made_private(const fs::path& folder) {
+  const auto is_private = [](const fs::path& path) {
+    std::error_code error;
+    return (fs::status(reach(path), error).permissions() & fs::perms::all) == fs::perms::owner_all;
+  };
+  return is_private(folder) && !is_private(folder.parent_path());
 }
 
 // Which names are the same in every run.
@@ -128,10 +139,14 @@ study::SharedInputs InputSurvey::take(const study::Study& study, const Paths& li
   const Names names(study, programs.all);
   study::SharedInputs inputs = {.names = names.of_new_inputs()};
   std::deque<fs::path> spelt, others;
+  const bool is_first = !std::exchange(has_been_taken_, true);
   const auto meet = [&](const fs::path& path, const std::string& key) {
     if (names.is_spelt(path.filename())) inputs.old.push_back(path);
     if (is_no_input(path.filename()) || !names.is_fixed(key)) return;
-    (names.is_spelt(key) ? spelt : others).push_back(path);
+    if (names.is_spelt(key)) return spelt.push_back(path);
+    // A name that has appeared since may be one that mktemp gave to some run.
+    if (is_first) first_met_.insert(path);
+    if (first_met_.contains(path)) others.push_back(path);
   };
   for (const fs::path& path : std::set(linked.begin(), linked.end())) meet(path, path.filename());
   size_t listed = 0;
@@ -163,7 +178,9 @@ study::SharedInputs InputSurvey::take(const study::Study& study, const Paths& li
       if (!study::is_program(path) && !std::ranges::count(programs.all, path))
         inputs.files.push_back(with_fullest_contents(*file));
     } else if (fs::is_directory(reach(path), error)) {
-      if (list(path, false) && is_spelt) inputs.folders.push_back(path);
+      if (!is_spelt && is_made_private(path)) continue;
+      if (list(path, false) && is_spelt && !is_number(path.filename()))
+        inputs.folders.push_back(path);
     }
   }
   return inputs;

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "study/directory/shared_inputs.h"
 #include "study/study.h"
@@ -26,6 +27,8 @@ class InputSurvey {
  private:
   study::SharedFile with_fullest_contents(study::SharedFile file);
 
+  bool has_been_taken_ = false;
+  std::set<std::filesystem::path> first_met_;         // whose names nothing spells out
   std::map<std::string, study::SharedFile> fullest_;  // by path
 };
 

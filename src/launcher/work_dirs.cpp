@@ -678,13 +678,14 @@ study::SharedInputs WorkDirs::survey_shared_inputs(const JobSpec& spec,
                                                    const study::Placeholders& values) {
   InputSurvey::Paths linked;
   InputSurvey::Programs programs;
+  std::set<fs::path> meant;  // to be shared
   const auto at_home = [&](const std::string& path) {
     const fs::path normal = (study_.home / path).lexically_normal();
     return normal.has_filename() ? normal : normal.parent_path();
   };
   for (const std::string& link : study_.runs.links) {
-    const std::string path = study::fill(link, {{"home", study_.home}});
-    if (path == study::fill(link, values)) linked.push_back(at_home(path));
+    if (link == study::fill(link, values)) linked.push_back(at_home(link));
+    if (link.starts_with("{home}/")) meant.insert(at_home(study::fill(link, values)));
   }
   for (size_t at = 0; at < spec.command.size(); ++at) {
     const std::string& argument = study_.runs.command[at];
@@ -709,13 +710,20 @@ study::SharedInputs WorkDirs::survey_shared_inputs(const JobSpec& spec,
     if (is_common && std::ranges::count(spec.command, file.string()) > 0)
       programs.originals.push_back(file);
   }
-  return survey_.take(study_, linked, programs, [](const fs::path& path) {
+  std::vector<std::string> texts = study_.runs.command;
+  for (const auto& [name, value] : study_.runs.environment) texts.push_back(value);
+  for (const std::string& word : words_in(texts)) {
+    if (word.starts_with("{home}/")) meant.insert(at_home(study::fill(word, values)));
+  }
+  study::SharedInputs inputs = survey_.take(study_, linked, programs, [&](const fs::path& path) {
     try {
-      return belongs_to_a_study(path);
+      return meant.contains(path) || belongs_to_a_study(path);
     } catch (const fs::filesystem_error&) {
       return true;  // nor can a run go there
     }
   });
+  inputs.old.insert(inputs.old.end(), meant.begin(), meant.end());
+  return inputs;
 }
 
 }  // namespace quorra::launcher

@@ -200,6 +200,28 @@ TEST_F(WorkDirsTest, ButItMayAppendToSharedFilesAndKeepItsOwnBesideThem) {
   EXPECT_TRUE(may_count_after("sed -i s/q/$3/ $1/a $2"));
 }
 
+TEST_F(WorkDirsTest, NeitherAnotherRunsFolderNorWhatIsNamedFromHomeIsASharedInput) {
+  replace_file(study_.home / "model.py", "open('speed', 'w').write(h ** (2/3))");
+  for (const char* file : {"mesh/runs.db", "mesh/2/README", "mesh/progress.json", "tally/all"})
+    replace_file(study_.home / file, "old");
+  study_.runs.command = {"python3", "model.py", "mesh/{run}", "mesh", "{home}/mesh/runs.db"};
+  study_.runs.links = {"{home}/tally"};
+  WorkDirs launcher = work_dirs();
+  const auto expect_to_count_after_writing = [&](const char* name) {
+    const JobSpec spec = launcher.prepare({0, ++attempt_});
+    replace_file(study_.home / name, std::to_string(attempt_));
+    const timespec tomorrow[] = {{.tv_sec = std::time(nullptr) + 86400 + attempt_},
+                                 {.tv_sec = attempt_}};
+    ::utimensat(AT_FDCWD, at_home(name).c_str(), tomorrow, 0);
+    EXPECT_NO_THROW(
+        study::check_shared_inputs(spec.work_dir, study::claim_for(credentials_, 0, attempt_)))
+        << name;
+  };
+  for (const char* name : {"mesh/runs.db", "tally/all", "mesh/progress.json", "mesh/2/speed",
+                           "mesh/run.AbCdEf/restart", "mesh/run.AbCdEf/restart"})
+    expect_to_count_after_writing(name);
+}
+
 TEST_F(WorkDirsTest, ScriptsLargeFilesAndFoldersOfTheRunsResultsStayWhereTheyAre) {
   replace_file(study_.home / "gpu", "", 0644);
   replace_file(study_.home / "model.py", "import neighbour", 0644);
