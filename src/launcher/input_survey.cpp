@@ -46,7 +46,10 @@ bool goes_to_its_own_folder(const fs::path& script) {
   for (std::string line; std::getline(lines >> std::ws, line);) {
     const auto has = [&](const std::string& sign) { return line.find(sign) != line.npos; };
     if (line.starts_with('#') || std::ranges::none_of(signs, has)) continue;
-    if (line.starts_with("export ")) line.erase(0, line.find(' ') + 1);
+    for (const char* before :
+         {"export ", "readonly ", "local ", "declare ", "typeset ", "-r ", "-x "}) {
+      if (line.starts_with(before)) line.erase(0, line.find(' ') + 1);
+    }
     const size_t end = line.find_first_of(" =");
     if (end != line.npos && (line[end] == '=' || line.compare(end, 3, " = ") == 0)) {
       for (const char* before : {"$", "${", "("}) signs.push_back(before + line.substr(0, end));

@@ -183,6 +183,7 @@ TEST_F(WorkDirsTest, NorCanOneWhoseScriptGoesToItsOwnFolderToWriteItsInput) {
     EXPECT_TRUE(may_count_after(go + "\necho $3 > deck-$3; cat deck deck-$3")) << go;
   }
   EXPECT_TRUE(may_count_after("here=$(cd ${0%/*} && pwd)\necho 1 > $here/deck; cat $here/deck"));
+  EXPECT_TRUE(may_count_after("readonly at=$(cd ${0%/*} && pwd)\necho 1 > $at/deck; cat $at/deck"));
 }
 
 TEST_F(WorkDirsTest, ButItMayAppendToSharedFilesAndKeepItsOwnBesideThem) {
