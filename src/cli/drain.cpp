@@ -258,7 +258,8 @@ void await_handover(const study::StudyDirectory& directory, cluster::Roster& ros
 void warn_of_launcher(const cluster::Roster& roster, const std::vector<cluster::NodeSpec>& named) {
   const std::optional<cluster::NodeSpec> launcher = roster.spec(cluster::kLauncherName);
   const bool launching = roster.mode().kind == cluster::ServerMode::Kind::kRun ||
-                         roster.is_running(cluster::Roster::kRunLock);
+                         roster.is_running(cluster::Roster::kRunLock) ||
+                         (launcher && roster.runner(launcher->host_config.host));
   if (!launcher || !launching ||
       !std::ranges::count(named, cluster::supervisor_name(launcher->host_config.host),
                           &cluster::NodeSpec::name)) {

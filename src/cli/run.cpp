@@ -10,9 +10,13 @@
 #include "cli/report/table.h"
 #include "cli/start/started_study.h"
 #include "cli/start_options.h"
+#include "cluster/roster/assignment.h"
+#include "cluster/roster/gossip.h"
 #include "cluster/roster/host_config.h"
+#include "cluster/supervisor/supervisor.h"
 #include "launcher/ending.h"
 #include "launcher/retry.h"
+#include "platform/os/files.h"
 #include "study/config/study_file.h"
 
 namespace quorra::cli {
@@ -44,6 +48,24 @@ void check_still_launching(StartedStudy& started) {
                   launcher->host_config.host));
 }
 
+// A drained host has no supervisor to learn where the coordinators are, or that the study is to
+// stop.
+void stand_in_for_supervisor(StartedStudy& started) try {
+  cluster::Roster& roster = started.roster();
+  const auto hosts = cluster::active(roster, cluster::Role::kSupervisor);
+  const auto shares = [&](const cluster::NodeSpec& spec) {
+    return cluster::uses_this_directory(roster, spec.host_config.host);
+  };
+  if (!cluster::active(roster, cluster::Role::kSupervisor, started.host_config().host).empty() ||
+      std::ranges::any_of(hosts, shares)) {
+    return;
+  }
+  cluster::gossip_once(started.directory(), roster);
+  cluster::list_coordinators(roster, roster.wanted_nodes(cluster::last_started(roster).server));
+} catch (const FileError&) {
+  // The next round tries again.
+}
+
 // Keeps a launcher running until it says that the study has ended. Nothing if interrupted.
 std::optional<launcher::Ending> launch_all(StartedStudy& started) {
   const study::StudyDirectory& directory = started.directory();
@@ -63,6 +85,7 @@ std::optional<launcher::Ending> launch_all(StartedStudy& started) {
     const std::optional<launcher::Ending> ending = launcher::read_ending(directory.path());
     if (!ending) restarter.keep(launcher);
     if (poll == 0 || ending) {
+      stand_in_for_supervisor(started);
       const json status = reader.ask_coordinators();
       progress.update(status, hold_up(status, started));
     }

@@ -650,6 +650,21 @@ def test_hosts_with_their_own_directories_cannot_be_listed_and_keep_their_ranks(
     assert n01.is_replicated() and n01.manifest() == [0]
 
 
+@pytest.mark.parametrize("directories", ["shared", "apart"])
+def test_a_run_goes_on_after_its_host_has_been_drained(site, directories):
+    script = 'touch {home}/began; until [ -e {home}/go ]; do sleep 0.2; done; exec "$@"'
+    site.revise(runs={"count": 3, "command": ["sh", "-c", script, "-", *solver()]})
+    n01, n02, _ = site.three_sharing() if directories == "shared" else site.three_apart()
+    command = n01.start("quorra", "run", site.file, "--dir", site.dir, "--host", "n01")
+    wait_until((site.home / "began").exists, "the solver")
+    launcher = n01.processes()["launcher"]
+    n02.must("drain", "n01")
+    wait_until(lambda: n01.processes() == {"launcher": launcher}, "the launcher to be alone", 15)
+    (site.home / "go").touch()
+    assert command.wait(45) == 0
+    assert n02.manifest() == [0, 1, 2]
+
+
 def has_solvers(machine):
     return not machine.call("sh", "-c", "grep -qs QUORRA_JO[B]= /proc/[0-9]*/environ").returncode
 

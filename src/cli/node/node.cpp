@@ -236,7 +236,11 @@ void Node::keep_house(const std::stop_token& stop) {
       misses = roster_.is_running(supervisor) ? 0 : misses + 1;
       if (misses >= 2 && (is_there(supervisor_lock) || misses >= kMissesWithoutFile)) {
         const std::lock_guard roster_lock(roster_mutex_);
-        restarter.keep(spec_of(roster_, supervisor));
+        // That of a drained host would stop its other nodes, but has no use for a launcher.
+        const cluster::NodeSpec spec = spec_of(roster_, supervisor);
+        if (spec_.role != cluster::Role::kLauncher ||
+            spec.state == cluster::NodeSpec::State::kActive)
+          restarter.keep(spec);
       }
     } catch (const UserError& error) {
       if (now < next_error) continue;

@@ -132,7 +132,7 @@ void Supervisor::follow_roster() {
   restarter_.disown_all_but(to_run_);
   changes_followed_ = roster_.map().changes();
   gossip_.call(host_, kHostsToldOfNews);
-  list_coordinators(wanted_nodes);
+  list_coordinators(roster_, wanted_nodes);
   follow_hosts_that_were_alone();
 }
 
@@ -153,23 +153,6 @@ void Supervisor::follow_hosts_that_were_alone() {
   const Address own = roster_.node_status(supervisor_name(host_)).address;
   if (roster_.is_alone() && !is_loopback(host_) && !own.empty())
     roster_.add_address_when_alone(host_, own);
-}
-
-void Supervisor::list_coordinators(const std::vector<NodeSpec>& wanted_nodes) {
-  study::FileContacts contacts(directory_.path());
-  std::set<std::string> wanted;
-  for (const NodeSpec& spec : wanted_nodes) {
-    if (spec.role == Role::kCoordinator) wanted.insert(spec.name);
-  }
-  for (const NodeSpec& spec : roster_.specs()) {
-    if (spec.role != Role::kCoordinator) continue;
-    const NodeStatus node_status = roster_.node_status(spec.name);
-    if (wanted.contains(spec.name) && !node_status.address.empty()) {
-      contacts.announce(spec.name, node_status.address, node_status.url);
-    } else {
-      contacts.withdraw(spec.name);
-    }
-  }
 }
 
 // Marks a host that has long been silent as absent, so that spares take over before a second host
@@ -286,7 +269,11 @@ std::future<void> Supervisor::stop_host(Task on_stopped) {
   drain_.reset();
   restarter_.await_newborns();
   std::vector<NodeSpec> specs = roster_.specs();
+  // `quorra run` goes on after its host has been drained.
+  const bool spares_launcher = active(roster_, Role::kSupervisor, host_).empty() &&
+                               roster_.mode().kind != ServerMode::Kind::kDown;
   std::erase_if(specs, [&](const NodeSpec& spec) {
+    if (spec.role == Role::kLauncher && spares_launcher) return true;
     // A node that runs here for a host with another directory has been replaced there.
     const std::string& host = spec.host_config.host;
     return spec.role == Role::kSupervisor || (host != host_ && uses_this_directory(roster_, host));
@@ -300,6 +287,23 @@ std::future<void> Supervisor::stop_host(Task on_stopped) {
     }
     on_stopped();
   });
+}
+
+void list_coordinators(const Roster& roster, const std::vector<NodeSpec>& wanted_nodes) {
+  study::FileContacts contacts(roster.directory().path());
+  std::set<std::string> wanted;
+  for (const NodeSpec& spec : wanted_nodes) {
+    if (spec.role == Role::kCoordinator) wanted.insert(spec.name);
+  }
+  for (const NodeSpec& spec : roster.specs()) {
+    if (spec.role != Role::kCoordinator) continue;
+    const NodeStatus node_status = roster.node_status(spec.name);
+    if (wanted.contains(spec.name) && !node_status.address.empty()) {
+      contacts.announce(spec.name, node_status.address, node_status.url);
+    } else {
+      contacts.withdraw(spec.name);
+    }
+  }
 }
 
 }  // namespace quorra::cluster

@@ -28,7 +28,6 @@ class Supervisor {
  private:
   void tick();
   void follow_roster();
-  void list_coordinators(const std::vector<NodeSpec>& wanted_nodes);
   void follow_hosts_that_were_alone();
   void demote_silent_hosts();
   bool can_do_without(const std::string& host) const;
@@ -62,5 +61,8 @@ class Supervisor {
   Ticker warning_ticker_;
   Ticker log_ticker_;
 };
+
+// Notes in the directory where the coordinators among these listen, for solvers and commands.
+void list_coordinators(const Roster& roster, const std::vector<NodeSpec>& wanted_nodes);
 
 }  // namespace quorra::cluster
