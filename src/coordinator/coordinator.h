@@ -24,6 +24,8 @@ struct CoordinatorConfig {
   protocol::NodeCard card;
   study::Layout layout;
   uint32_t replicas = 2;
+  // If set, the version of the newest study file that is known to ask for those.
+  std::function<uint64_t()> version_of_replicas;
   // All ranks but one may be drained, and that one then keeps the only copies. The quorums still go
   // by `replicas`, so the others may be lost at any point on their way out.
   bool may_keep_one_copy = false;

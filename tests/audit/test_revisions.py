@@ -278,6 +278,37 @@ def test_a_leader_that_missed_an_edit_changes_no_setting(site):
     assert seen == [(1, 9), (1, 9)]
 
 
+def test_a_leader_that_missed_a_rise_of_replicas_makes_way(site):
+    site.dir = site.local / "D"
+    site.revise(server={"ranks": 3, "replicas": 1})
+    n01, n02, n03 = machines = site.add("n01", "n02", "n03")
+    n01.must("up", site.file, "--host", "n01", "--ranks", 1, "--no-wait")
+    n01.must("invite", "invitation")
+    n02.must("server", "--invitation", "invitation", "--host", "n02", "--no-wait")
+    n03.must("server", "--invitation", "invitation", "--host", "n03")
+    assert n01.counts(0, 1)
+    n01.must("invite", "invitation")
+    leaders = wait_until(
+        lambda: [n for n in n01.nodes("coordinator") if n["state"] == "leader"], "a leader"
+    )
+    host = leaders[0]["host"]
+    (stale,) = (machine for machine in machines if machine.name == host)
+    informed, emptied = (machine for machine in machines if machine is not stale)
+    signal_supervisors([stale], "STOP")
+    site.revise(server={"replicas": 2})
+    informed.must("up", site.file, "--no-wait")
+    wait_until(lambda: informed.status().get("replicas") == 2, "another leader", 25)
+    signal_supervisors([stale], "CONT")
+    assert informed.is_replicated()
+
+    # Its invitation is from before the edit.
+    emptied.off()
+    emptied.on()
+    emptied.shell(f"rm -r {site.dir}")
+    emptied.must("boot", "--host", emptied.name, "--invitation", "invitation")
+    assert informed.counts(2) and informed.manifest() == [0, 1, 2]
+
+
 def test_a_start_on_a_host_that_missed_an_edit_changes_no_setting(site):
     n01, n02, n03 = site.three_apart()
     old = site.file.read_text()

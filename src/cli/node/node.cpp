@@ -70,6 +70,7 @@ Node::Node(const study::StudyDirectory& directory, const std::string& name)
   if (spec_.role == cluster::Role::kCoordinator) {  // a host's own copy of the file may trail
     texts_ = roster_.study_texts();
     study_.server = server_ = cluster::last_started(roster_).server;
+    version_of_replicas_ = roster_.study_texts_version();
   }
   if (spec_.role == cluster::Role::kRank) check_stamp(roster_, spec_);
   take_data_dir();
@@ -298,6 +299,7 @@ bool Node::is_outdated() {
   if (cluster::replicas_now(roster_, server_) == study_.server.replicas &&
       study::fewest_replicas(server_) == study::fewest_replicas(study_.server) &&
       server_.etcd == study_.server.etcd) {
+    if (roster_.study_texts() == texts_) version_of_replicas_ = roster_.study_texts_version();
     return false;
   }
   spdlog::info("server.replicas or server.etcd has changed, so it restarts");

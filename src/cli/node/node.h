@@ -49,6 +49,8 @@ class Node {
   void announce_recovery();
   std::map<std::string, cluster::NodeStatus> etcd_members() const;
   cluster::HostPlan host_plan() const;  // for a coordinator
+  // Likewise. That of the newest study file which is known to have the replicas of study().
+  uint64_t version_of_replicas() const { return version_of_replicas_; }
 
   // Runs the loop until it is stopped, or the process is asked to stop. In that case it
   // calls `before_stop`, if there is one, and runs for a moment longer.
@@ -80,6 +82,7 @@ class Node {
   // The roster's newest, for a coordinator or an etcd member.
   std::optional<cluster::StudyTexts> texts_;
   study::ServerSpec server_;
+  std::atomic<uint64_t> version_of_replicas_ = 0;
 
   mutable std::mutex mutex_;
   std::optional<cluster::NodeStatus> node_status_;

@@ -185,6 +185,7 @@ void be_coordinator(Node& node) {
       {.card = card,
        .layout = node.directory().layout(),
        .replicas = study.server.replicas,
+       .version_of_replicas = [&node] { return node.version_of_replicas(); },
        .may_keep_one_copy = study::fewest_replicas(study.server) == 1,
        .settings = settings,
        .rows = api::rows_of(study.design.given, settings.run_count),

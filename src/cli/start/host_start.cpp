@@ -27,8 +27,8 @@ bool is_absent(const std::filesystem::path& path) {
 }
 
 Observation observe(const study::StudyDirectory& directory, cluster::Roster& roster,
-                    const study::Study& study, const Request& request,
-                    const cluster::LockWatch& locks, uint64_t& others_mark) {
+                    const Request& request, const cluster::LockWatch& locks,
+                    uint64_t& others_mark) {
   const cluster::Replies replies = cluster::gossip_once(directory, roster);
   const std::set<std::string>& answering = replies.answering;
   others_mark = std::max(others_mark, replies.highest_mark);
@@ -36,7 +36,7 @@ Observation observe(const study::StudyDirectory& directory, cluster::Roster& ros
                    .origin = study::examine_origin(directory.path()),
                    .host = cluster::local_host_config(roster, request.host_config).host,
                    .mode = roster.mode(),
-                   .replicas = cluster::replicas_now(roster, study.server)};
+                   .replicas = cluster::last_started(roster).server.replicas};
   if (seen.origin != study::Origin::kMaybeCopy) cluster::notice_hosts_apart(roster, seen.host);
   if (const auto run_lock = roster.lock_file(cluster::Roster::kRunLock); locks.is_held(run_lock))
     seen.run_pid = cluster::NodeLock::holder(run_lock).value_or(0);
@@ -85,18 +85,18 @@ std::vector<cluster::NodeSpec> nodes_of(const cluster::Roster& roster, const std
 
 }  // namespace
 
-HostStart prepare_start(const study::StudyDirectory& directory, const study::Study& study,
-                        const Request& request, const std::vector<cluster::MapItem>& heard) {
+HostStart prepare_start(const study::StudyDirectory& directory, const Request& request,
+                        const std::vector<cluster::MapItem>& heard) {
   cluster::Roster known(directory, cluster::Roster::Changes::kInMemory);
   known.map().merge(heard);
   const auto deadline = std::chrono::steady_clock::now() + kWaitForOwnSupervisor;
   cluster::LockWatch locks(known.lock_files());
   uint64_t others_mark = 0;
-  Observation seen = observe(directory, known, study, request, locks, others_mark);
+  Observation seen = observe(directory, known, request, locks, others_mark);
   while (is_unsettled(seen) && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(100ms);
     locks = cluster::LockWatch(known.lock_files());
-    seen = observe(directory, known, study, request, locks, others_mark);
+    seen = observe(directory, known, request, locks, others_mark);
   }
 
   HostStart start{cluster::local_host_config(known, request.host_config), decide(request, seen),

@@ -19,8 +19,8 @@ struct HostStart {
 // Observes the directory and the hosts, decides, and ends what an earlier start has left on this
 // machine. The study stays as it is. `heard` is an invitation's roster, if any. Call it within
 // take_turn().
-HostStart prepare_start(const study::StudyDirectory& directory, const study::Study& study,
-                        const Request& request, const std::vector<cluster::MapItem>& heard = {});
+HostStart prepare_start(const study::StudyDirectory& directory, const Request& request,
+                        const std::vector<cluster::MapItem>& heard = {});
 
 // Makes the first changes. Call it in the same turn, once nothing is left that could refuse.
 void commit_to_start(const HostStart& start);

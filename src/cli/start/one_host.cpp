@@ -183,7 +183,7 @@ bool start_host(const std::string& path, const std::string& invitation, const Re
   take_turn(directory.path(), [&] {
     cluster::catch_stop_signals();  // a host that is half added, or half started, is of no use
     study::Study study = study::read_study(directory);
-    start = prepare_start(directory, study, request, heard);
+    start = prepare_start(directory, request, heard);
     if (!start->decision.why_idle.empty()) return;
     study.runs.count = cluster::last_started(start->roster).runs.count;  // ours may be out of date
     const std::map<cluster::Role, uint32_t> to_add = nodes_to_add(study, request, *start);

@@ -117,7 +117,7 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   reading_ = command == Request::Command::kRead;
   if (!reading_) await_reader(*directory_);
   const HostStart start = prepare_start(
-      *directory_, study_, {command, asked_host_config(study_, host_options), host_options.group});
+      *directory_, {command, asked_host_config(study_, host_options), host_options.group});
   const Decision& decision = start.decision;
   host_config_ = start.host_config;
   hosts_at_first_ =
