@@ -20,6 +20,12 @@ int stop_host(const study::StudyDirectory& directory, const std::string& name) {
         "{} is not a host of the study.\n  Nothing was stopped. `quorra status` shows the hosts.",
         host));
   }
+  if (roster.is_running(cluster::Roster::kRunLock)) {
+    fmt::print(stderr,
+               "warning: a `quorra run` starts {} again, if that is its own host or one of its "
+               "--hosts. Then drain the host, or stop that command first.\n",
+               host);
+  }
   stop_here(directory, host);
   if (may_be_running(directory, host)) {
     throw UserError(
