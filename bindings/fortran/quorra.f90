@@ -107,6 +107,7 @@ contains
     integer, intent(out), optional :: status
     real(c_double), intent(in), optional, target :: centres(..)
     character(:, c_char), allocatable, target :: dir_text
+    integer(c_int64_t), allocatable :: ids(:)
     real(c_double), allocatable, target :: coordinates(:, :)
     type(c_ptr) :: comm_pointer, dir_pointer, centres_pointer
     integer(c_size_t) :: axes
@@ -121,9 +122,10 @@ contains
       dir_text = trim(dir)//c_null_char
       dir_pointer = c_loc(dir_text)
     end if
-    call lay_out(centres, size(cell_ids), coordinates, centres_pointer, axes)
-    call settle(c_attach(comm_pointer, dir_pointer, self%id, ids_64(cell_ids), &
-                         size(cell_ids, kind=c_size_t), centres_pointer, axes, self%handle), status)
+    allocate (ids, source=ids_64(cell_ids))
+    call lay_out(centres, size(ids), coordinates, centres_pointer, axes)
+    call settle(c_attach(comm_pointer, dir_pointer, self%id, ids, &
+                         size(ids, kind=c_size_t), centres_pointer, axes, self%handle), status)
     if (.not. c_associated(self%handle)) return
     self%id = c_run_id(self%handle)
     self%attempt = c_attempt(self%handle)
@@ -148,13 +150,15 @@ contains
     integer(c_int64_t), intent(in), target :: cell_ids(..)
     integer, intent(out), optional :: status
     real(c_double), intent(in), optional, target :: centres(..)
+    integer(c_int64_t), allocatable :: ids(:)
     real(c_double), allocatable, target :: coordinates(:, :)
     type(c_ptr) :: centres_pointer
     integer(c_size_t) :: axes
 
-    call lay_out(centres, size(cell_ids), coordinates, centres_pointer, axes)
-    call settle(c_attach_place(self%handle, trim(place)//c_null_char, ids_64(cell_ids), &
-                               size(cell_ids, kind=c_size_t), centres_pointer, axes), status)
+    allocate (ids, source=ids_64(cell_ids))
+    call lay_out(centres, size(ids), coordinates, centres_pointer, axes)
+    call settle(c_attach_place(self%handle, trim(place)//c_null_char, ids, &
+                               size(ids, kind=c_size_t), centres_pointer, axes), status)
   end subroutine
 
   subroutine place_32(self, place, cell_ids, status, centres)
@@ -166,12 +170,22 @@ contains
     call place_64(self, place, ids_32(cell_ids), status, centres)
   end subroutine
 
+  ! gfortran 12 gives an empty expression the size -1, and `select rank` then finds no rank.
+  logical function is_empty(dimensions, elements)
+    integer, intent(in) :: dimensions, elements
+    is_empty = dimensions > 0 .and. elements <= 0
+  end function
+
   ! These two copy ids, which have one dimension. Their rank is assumed for the reason at send_64.
   function ids_64(cell_ids) result(copy)
     integer(c_int64_t), intent(in), target :: cell_ids(..)
     integer(c_int64_t), allocatable :: copy(:)
     integer(c_int64_t), pointer :: row(:)
 
+    if (is_empty(rank(cell_ids), size(cell_ids))) then
+      allocate (copy(0))
+      return
+    end if
     select rank (cell_ids)
     rank (1)
       row => cell_ids
@@ -187,6 +201,10 @@ contains
     integer(c_int64_t), allocatable :: copy(:)
     integer(c_int32_t), pointer :: row(:)
 
+    if (is_empty(rank(cell_ids), size(cell_ids))) then
+      allocate (copy(0))
+      return
+    end if
     select rank (cell_ids)
     rank (1)
       row => cell_ids
@@ -209,6 +227,8 @@ contains
     address = c_null_ptr
     axes = 0
     if (.not. present(centres)) return
+    axes = 1
+    if (is_empty(rank(centres), size(centres))) return
     select rank (centres)
     rank (2)
       table => centres
@@ -244,13 +264,18 @@ contains
     integer, intent(out), optional :: status
     real(c_double), pointer :: row(:)
     real(c_double), allocatable, target :: copy(:)
+    real(c_double), target :: nothing(0)
 
-    select rank (values)
-    rank (1)
-      row => values
-    rank default
-      error stop "quorra: send takes an array of one dimension"
-    end select
+    if (is_empty(rank(values), size(values))) then
+      row => nothing
+    else
+      select rank (values)
+      rank (1)
+        row => values
+      rank default
+        error stop "quorra: send takes an array of one dimension"
+      end select
+    end if
     allocate (copy(max(size(row), 1)))
     copy(:size(row)) = row
     call settle(c_send_64(self%handle, trim(field)//c_null_char, int(step, c_int64_t), &
@@ -265,13 +290,18 @@ contains
     integer, intent(out), optional :: status
     real(c_float), pointer :: row(:)
     real(c_float), allocatable, target :: copy(:)
+    real(c_float), target :: nothing(0)
 
-    select rank (values)
-    rank (1)
-      row => values
-    rank default
-      error stop "quorra: send takes an array of one dimension"
-    end select
+    if (is_empty(rank(values), size(values))) then
+      row => nothing
+    else
+      select rank (values)
+      rank (1)
+        row => values
+      rank default
+        error stop "quorra: send takes an array of one dimension"
+      end select
+    end if
     allocate (copy(max(size(row), 1)))
     copy(:size(row)) = row
     call settle(c_send_32(self%handle, trim(field)//c_null_char, int(step, c_int64_t), &

@@ -10,4 +10,9 @@
 
 **Cost.** An array with the wrong number of dimensions stops the program, where it did not compile.
 
-**Test.** `test_a_fortran_array_is_sent_as_it_is_however_it_lies_in_memory`, in `tests/system/test_fields.py`.
+A tester of this mend found that it stopped a rank without cells whose ids or values were an expression, to which gfortran gives the size -1. That is now taken for empty.
+
+**Still open.** A procedure that passes on its own absent `optional` centres dies of SIGSEGV, if they are `allocatable` or a `pointer`. The fault is in the code that gfortran makes for
+the caller. To declare two dimensions again would mend it, but would bring back the wrong centres, which nothing shows.
+
+**Test.** `test_a_fortran_array_is_sent_as_it_is_however_it_lies_in_memory` and the next, in `tests/system/test_fields.py`.

@@ -196,3 +196,15 @@ def test_a_fortran_array_is_sent_as_it_is_however_it_lies_in_memory(
     cluster.run()
     with quorra.open(cluster.dir) as maps:
         assert maps.depth_max.values.tolist() == [[1, 2, 3, 4, 5, 6]] * 10
+
+
+IN_THE_CALLER = pytest.mark.xfail(reason="gfortran 12 follows the absent argument in the caller")
+
+
+@pytest.mark.parametrize("words", [[], pytest.param(["absent"], marks=IN_THE_CALLER)])
+def test_a_fortran_rank_without_cells_may_pass_expressions(
+    make_cluster: MakeCluster, tmp_path: Path, words: list[str]
+) -> None:
+    cluster = make_cluster({"cells": 6, "steps": 2}).up()
+    mpirun(cluster, 2, compile_solver("idle_rank.f90", tmp_path), *words, QUORRA_RUN="0")
+    assert quorra.open(cluster.dir).depth_max.values.tolist() == [[1, 2, 3, 4, 5, 6]] * 2
