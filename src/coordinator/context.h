@@ -43,6 +43,18 @@ struct LeaderContext {
   uint32_t copies_to_commit() const {
     return appended().loads().size() == 1 ? copies_wanted() : config.replicas;
   }
+
+  // `replicas`, or its former figure while some shard has yet to get the copies of a raise.
+  uint32_t replicas_reached(const protocol::LedgerState& ledger) const;
+  // Likewise, but never lowered to one, whose quorums need not span hosts. It goes by the appended
+  // ledger, so a Commit that follows the last of those copies always needs the larger quorum.
+  uint32_t replicas_for_quorums() const {
+    return config.replicas <= 2 ? config.replicas : std::max(replicas_reached(appended()), 2U);
+  }
+  // As VoterSet's. But a raise may call for voters that are down, and only a quorum can appoint
+  // others. So until it is reached, the former quorum will do if none of it can have forgotten.
+  bool is_safe_quorum(const protocol::VoterSet& voter_set,
+                      const std::function<protocol::Vote(const RankName&)>& vote_of) const;
 };
 
 }  // namespace quorra::coordinator

@@ -295,7 +295,7 @@ void Leader::yield_if_without_quorum() {
   };
   const auto are_a_quorum = [this](const std::function<bool(const RankName&)>& includes) {
     return std::ranges::all_of(context_.ledger.voter_sets(), [&](const protocol::VoterSet& set) {
-      return set.is_quorum(context_.config.replicas, includes);
+      return set.is_quorum(context_.replicas_for_quorums(), includes);
     });
   };
   if (context_.term == 0 || are_a_quorum(is_reached)) {

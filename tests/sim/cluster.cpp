@@ -128,7 +128,7 @@ void CoordinatorMachine::start() {
         node_, node_, *store_, own_mark_ ? *own_mark_ : cluster_.high_water_mark,
         {.card = {name_, node_.address(), "host-" + name_, "/data/" + name_},
          .layout = cluster_.layout,
-         .replicas = shape.replicas,
+         .replicas = cluster_.replicas,
          .may_keep_one_copy = shape.may_keep_one_copy,
          .settings = {.run_count = shape.runs, .concurrency = shape.runs, .max_attempts = 1000},
          .rank_timeout = shape.rank_timeout,

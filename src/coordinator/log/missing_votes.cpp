@@ -28,7 +28,7 @@ std::vector<MissingVote> missing_votes(const LeaderContext& context, const RankS
   bool certain = true;
   for (const protocol::VoterSet& set : context.ledger.voter_sets()) {
     certain &= !set.is_quorum(replicas, [&](auto& name) { return vote(name) != Vote::kCaughtUp; });
-    if (set.is_safe_quorum(replicas, vote)) continue;
+    if (context.is_safe_quorum(set, vote)) continue;
     for (size_t i = 0; i < set.voters.size(); ++i) {
       if (is_absent(set.voters[i])) hosts[set.voters[i]] = set.hosts[i];
     }

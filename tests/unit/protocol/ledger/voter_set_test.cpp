@@ -52,5 +52,21 @@ TEST(VoterSet, IsSafeExactlyIfNoToleratedLossHidesAQuorum) {
   }
 }
 
+// An earlier leader, or a later one, may have had fewer replicas.
+TEST(VoterSet, AllowsForTheSmallerQuorumsOfFewerReplicas) {
+  const VoterSet five{.voters = {"0", "1", "2", "3", "4"}, .hosts = {"a", "a", "b", "b", "c"}};
+  const auto without_the_last = [](const std::string& doubted) {
+    return [=](const RankName& name) {
+      return name == "4" ? Vote::kAbsent : heard(doubted.find(name) == std::string::npos);
+    };
+  };
+  EXPECT_TRUE(five.is_safe_quorum(4, without_the_last("0")));
+  EXPECT_FALSE(five.is_safe_quorum(4, without_the_last("01")));
+
+  const VoterSet three{.voters = {"0", "1", "2"}, .hosts = {"a", "a", "a"}};
+  EXPECT_TRUE(three.meets_every_quorum(3, [](const RankName& name) { return name != "0"; }));
+  EXPECT_FALSE(three.meets_every_quorum(3, [](const RankName& name) { return name == "0"; }));
+}
+
 }  // namespace
 }  // namespace quorra::protocol

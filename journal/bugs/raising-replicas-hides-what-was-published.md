@@ -1,0 +1,23 @@
+# Raising `replicas` hid what a smaller quorum had published
+
+**How it showed.** In the simulation, in two ways. Three of five voters published a run, with three replicas. Then one was down, two went back to old disks, etcd
+forgot, and the high-water mark trailed. With `replicas = 4`, a leader took over without the run, although either figure bears the loss of two disks.
+And two of three voters published a run while the third had no room, and the leader died as it acknowledged it. With `replicas = 3`, the next
+leader showed maps without that run, until there was room.
+
+**Found by.** A tester of the operator's tools, by reading.
+
+**Cause.** A leader asked whether the voters that it could not trust were a quorum by its own `replicas`. The leader that they had followed may have had fewer.
+
+**Fix.** If a voter is absent, it and the forgetful must not be a quorum by two replicas. A read must meet every majority. At a standstill, the leader goes by the
+number of holders in the published ledger, or by a bare majority if a `Commit` is among the entries in doubt.
+
+A raise cannot protect what was written before it, since disks that go back to then look just like a study that has only now been edited. The guarantees say from when the new figure applies.
+We did not record `replicas` with the voters. That needs a new format, and the larger quorum would then be needed to lower it.
+
+**Cost.** No format changes. With four replicas and five voters, the study waits if one is absent while two have yet to catch up, as it does with three. With three replicas on one host, one rank of three no longer shows maps.
+Where no room can be set aside, and a disk that every quorum needs fills between an epoch's record and its `Commit`, a new leader shows no maps until there is room.
+
+**Test.** `RaisingThemDoesNotHideWhatASmallerQuorumPublished` and `FullRankDoesNotVouchForWhatWasPublishedWithoutIt` in
+[change_of_replicas_test.cpp](../../tests/sim/scenarios/change_of_replicas_test.cpp), and `AllowsForTheSmallerQuorumsOfFewerReplicas` in
+[voter_set_test.cpp](../../tests/unit/protocol/ledger/voter_set_test.cpp).

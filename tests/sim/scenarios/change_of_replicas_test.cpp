@@ -1,0 +1,109 @@
+// The ledger does not say what `replicas` was when an entry was published, and it may have changed.
+#include <gmock/gmock.h>
+
+#include "sim/simulated_study.h"
+
+namespace quorra::simulated {
+namespace {
+
+using testing::HasSubstr;
+using testing::SizeIs;
+
+void set_replicas(SimulatedStudy& study, uint32_t replicas) {
+  study.replicas = replicas;
+  for (CoordinatorMachine& machine : study.coordinators) machine.start();
+}
+
+void never_finish_rereading(Bytes& head) {
+  auto message = decode<wire::Message>(head);
+  auto* report = std::get_if<wire::Report>(&message);
+  if (!report) return;
+  for (wire::Holding& holding : report->holdings) holding.reread = false;
+  head = encode(message);
+}
+
+// Of five voters, three had the entry. Two replicas would have waited, and so must four.
+TEST(ChangeOfReplicas, RaisingThemDoesNotHideWhatASmallerQuorumPublished) {
+  SimulatedStudy study({.ranks = 5, .replicas = 3, .shards = 5, .high_water_mark_rises = false});
+  study.complete_runs(0, 2);
+  study.await_rest();
+  const std::array old{study.ranks[0].disk().durable_image(),
+                       study.ranks[1].disk().durable_image()};
+  for (size_t rank : {3, 4}) study.fabric.isolate(study.ranks[rank].node().address());
+  study.complete_runs(2, 3);
+
+  for (CoordinatorMachine& machine : study.coordinators) machine.node().cut_power();
+  study.etcd.forget_everything();
+  for (size_t rank : {0, 1, 2}) study.ranks[rank].cut_power();
+  study.world.run_for(10s);  // the other two give up their links, and what was on the way
+  study.fabric.heal();
+  for (size_t rank : {0, 1}) {
+    study.checker.harm(study.ranks[rank]);
+    study.ranks[rank].swap_disk(old[rank]);
+    study.ranks[rank].start();
+  }
+  set_replicas(study, 4);
+  EXPECT_FALSE(study.try_view(30s));
+
+  study.ranks[2].start();
+  EXPECT_THAT(study.query().manifest, SizeIs(3));
+}
+
+// Two of three voters have a run whose leader died as it acknowledged it. The third has no room.
+TEST(ChangeOfReplicas, FullRankDoesNotVouchForWhatWasPublishedWithoutIt) {
+  for (const uint32_t at_first : {2, 3}) {
+    SCOPED_TRACE(at_first);
+    SimulatedStudy study({.ranks = 3, .high_water_mark_rises = false});
+    set_replicas(study, at_first);
+    study.complete_runs(0, 2);
+    study.world.run_for(10s);
+    // No shard loses a holder before its copies are reread, so the ledger shows no lowering.
+    study.fabric.tamper = never_finish_rereading;
+    set_replicas(study, 2);
+    study.world.run_for(10s);
+    study.ranks[2].disk().quota = 0;
+    Solver& solver = study.launch(2);
+    const auto checker = study.fabric.on_send;
+    study.fabric.on_send = [&](const Node& from, const Address& to, ByteView head, auto& payload) {
+      checker(from, to, head, payload);
+      if (!std::holds_alternative<wire::Outcome>(decode<wire::Message>(head))) return;
+      for (RankMachine& rank : study.ranks) study.fabric.isolate(rank.node().address());
+    };
+    ASSERT_TRUE(study.finish(solver).counted);
+    study.fabric.on_send = checker;
+    for (CoordinatorMachine& machine : study.coordinators) machine.node().cut_power();
+    study.world.run_for(10s);
+    study.fabric.tamper = nullptr;
+    study.fabric.heal();
+
+    set_replicas(study, 3);
+    study.try_view(30s);  // the checker judges it
+    study.ranks[2].disk().quota = UINT64_MAX;
+    EXPECT_THAT(study.query().manifest, SizeIs(3));
+  }
+}
+
+// Three replicas need all of three voters, so the voters must change first.
+TEST(ChangeOfReplicas, RaisingThemDoesNotWaitForAVoterThatIsDown) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    SCOPED_TRACE(seed);
+    SimulatedStudy study({.seed = seed, .ranks = 3});
+    study.complete_runs(0, 2);
+    study.await_rest();
+    study.ranks[2].cut_power();
+    if (seed % 2 == 0) {
+      study.add_rank();
+      set_replicas(study, 3);
+    } else {
+      set_replicas(study, 3);
+      study.world.run_for(60s);
+      EXPECT_THAT(study.complaint(), HasSubstr(study.ranks[2].name()));
+      study.add_rank();
+    }
+    study.complete_runs(2, 4);
+    EXPECT_THAT(study.query().manifest, SizeIs(4));
+  }
+}
+
+}  // namespace
+}  // namespace quorra::simulated
