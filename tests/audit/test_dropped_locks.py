@@ -1,6 +1,7 @@
 """A lock that is free, gone or unreadable does not mean that its process has stopped."""
 
 import contextlib
+import os
 import shutil
 import signal
 import subprocess
@@ -12,7 +13,8 @@ from pathlib import Path
 import pytest
 
 import quorra
-from support.cluster import Cluster, send_signal, within
+from audit.rig.site import only_child
+from support.cluster import Cluster, send_signal, wait_until, within
 from support.launched import job_processes, said, script_solver, wait_until_holding
 from support.preload import HOLD
 from support.studies import check_file, play, synthetic_study
@@ -281,6 +283,23 @@ def test_the_slower_of_two_starts_does_not_stop_the_study(site, faults):
         first.must("up", site.file)
 
     assert first.counts(0, timeout=10)
+
+
+def test_a_batch_job_that_is_suspended_in_its_turn_does_not_keep_the_others_waiting(site, faults):
+    site.environment |= faults.environment
+    n01, n02 = site.add("n01", "n02")
+    n01.must("up", site.file, "--host", "n01")
+    with faults.during("rename", HOLD, "quorra_server", "/roster/", most=1):
+        job = n02.start("quorra", "server", "--dir", site.dir, "--host", "n02", "--foreground")
+        wait_until(faults.struck, "its turn")
+        os.kill(only_child(job), signal.SIGSTOP)
+
+    added = n01.accepts("server", "--host", "n01", "--ranks", 1, timeout=60)
+
+    job.send_signal(signal.SIGCONT)  # nsenter stops with its child, and passes this on
+    assert added
+    wait_until(lambda: len(n01.nodes("rank")) == 4, "the job to join")
+    assert n01.counts(0)
 
 
 def test_a_creation_that_hangs_at_its_last_write_does_not_replace_another(site, faults):

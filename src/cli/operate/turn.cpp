@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <condition_variable>
 #include <random>
 #include <thread>
 
@@ -22,6 +23,39 @@ using Clock = std::chrono::steady_clock;
 constexpr std::string_view kPrefix = "turn-of-";
 constexpr auto kFirstPatience = 10s;
 constexpr auto kLongestPause = 200ms;
+constexpr auto kBeat = 2s;
+constexpr auto kPoll = 20ms;
+
+// Lets a command take as long as it needs over its turn, where others can see its lock. One that is
+// suspended keeps that too, so the holder shows in the file that it runs, or loses the file.
+class SetupLock {
+ public:
+  explicit SetupLock(const fs::path& file) : lock_(take(file)) {
+    heart_ = std::jthread([file](const std::stop_token& stop) {
+      std::mutex mutex;
+      std::unique_lock waiting(mutex);
+      std::condition_variable_any never;
+      while (!never.wait_for(waiting, stop, kBeat, [&] { return stop.stop_requested(); }))
+        FileLock::write_note(file, fmt::format("{:20}\n", Clock::now().time_since_epoch().count()));
+    });
+  }
+
+ private:
+  static FileLock take(const fs::path& file) {
+    std::string note;
+    for (Clock::time_point changed = Clock::now();; std::this_thread::sleep_for(kPoll)) {
+      if (std::optional<FileLock> lock = FileLock::try_take(file)) return std::move(*lock);
+      const std::string before = std::exchange(note, FileLock::examine(file).note);
+      if (note != before) changed = Clock::now();
+      if (Clock::now() - changed < kFirstPatience) continue;
+      remove_file(file);
+      changed = Clock::now();
+    }
+  }
+
+  const FileLock lock_;
+  std::jthread heart_;
+};
 
 // No UserError, so that nothing which puts up with a failed write can swallow it.
 struct Overtaken {};
@@ -98,7 +132,7 @@ void take_turn(const fs::path& path, const std::function<void()>& work) {
   // The patience grows, or two slow commands could overtake each other for ever.
   for (Clock::duration patience = kFirstPatience;; patience *= 4) {
     const study::HeldStudy held = study::take_directory(path);
-    const FileLock lock = FileLock::take(path / study::Entry::kLocks / "setup");
+    const SetupLock lock(path / study::Entry::kLocks / "setup");
     Turn turn(path);
     const WriteGuard guard([&] { turn.check(); });
     try {

@@ -168,9 +168,9 @@ bool use_lock_file(const fs::path& path, int flags, const auto& use) {
 }
 
 // False if another process has it.
-bool set_lock(int descriptor, int command, const fs::path& path) {
+bool set_lock(int descriptor, const fs::path& path) {
   struct flock range = whole_file();
-  if (TEMP_FAILURE_RETRY(::fcntl(descriptor, command, &range)) == 0) return true;
+  if (TEMP_FAILURE_RETRY(::fcntl(descriptor, F_SETLK, &range)) == 0) return true;
   if (errno != EACCES && errno != EAGAIN) fail("lock", path, errno);
   return false;
 }
@@ -385,8 +385,8 @@ FileLock::~FileLock() {
   ::close(descriptor_);
 }
 
-bool FileLock::lock(int command) {
-  if (!set_lock(descriptor_, command, path_)) return false;
+bool FileLock::lock() {
+  if (!set_lock(descriptor_, path_)) return false;
   const std::lock_guard guard(held_mutex);
   held_by_descriptor[descriptor_] = path_;
   return true;
@@ -394,13 +394,7 @@ bool FileLock::lock(int command) {
 
 std::optional<FileLock> FileLock::try_take(const fs::path& path) {
   FileLock lock(path);
-  return lock.lock(F_SETLK) ? std::optional(std::move(lock)) : std::nullopt;
-}
-
-FileLock FileLock::take(const fs::path& path) {
-  FileLock lock(path);
-  lock.lock(F_SETLKW);
-  return lock;
+  return lock.lock() ? std::optional(std::move(lock)) : std::nullopt;
 }
 
 bool FileLock::is_lost(const fs::path& path) {
@@ -426,7 +420,7 @@ bool FileLock::retake(const fs::path& path) {
       if (!descriptor) return false;
       if (::dup3(fresh.descriptor_, *descriptor, O_CLOEXEC) < 0) fail("lock", path, errno);
     }
-    return set_lock(*descriptor, F_SETLK, path);
+    return set_lock(*descriptor, path);
   };
   // It is locked before it gets its name, or it would seem released for a moment.
   const fs::path draft = draft_of(path);
@@ -444,7 +438,7 @@ bool FileLock::renew(const fs::path& path) {
   const std::lock_guard guard(held_mutex);
   const std::optional<int> descriptor = descriptor_holding(path);
   QUORRA_CHECK(descriptor.has_value());
-  return set_lock(*descriptor, F_SETLK, path);
+  return set_lock(*descriptor, path);
 }
 
 FileLock::Facts FileLock::examine(const fs::path& path) {

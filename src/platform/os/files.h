@@ -124,7 +124,6 @@ class FileLock {
  public:
   // Nothing if another process holds it. Throws UserError.
   static std::optional<FileLock> try_take(const std::filesystem::path& path);
-  static FileLock take(const std::filesystem::path& path);
   // The holder's process id; nothing if there is none. It is 0 if the process cannot be seen from
   // here, or the lock could not be examined.
   static std::optional<int> holder(const std::filesystem::path& path);
@@ -158,7 +157,7 @@ class FileLock {
 
  private:
   explicit FileLock(const std::filesystem::path& path);
-  bool lock(int command);
+  bool lock();
 
   std::filesystem::path path_;
   int descriptor_;
