@@ -69,10 +69,11 @@ void check_enough_remain(const cluster::Roster& roster, const study::ServerSpec&
 }
 
 // Those hosts would lose their servers, though they are more likely to be serving than this one is.
-void check_not_cut_off(const cluster::Roster& roster, const RollCall& roll) {
+void check_not_cut_off(const cluster::Roster& roster, const RollCall& roll,
+                       const std::set<std::string>& suspended) {
   std::set<std::string> running = roll.silent;
   std::erase_if(running, [&](const std::string& host) {
-    return !roster.is_running(cluster::supervisor_name(host));
+    return suspended.contains(host) || !roster.is_running(cluster::supervisor_name(host));
   });
   if (running.size() <= roll.up.size()) return;
   // A host that has only just died still seems to hold its lock.
@@ -193,6 +194,18 @@ void report_wait(api::ApiClient& api, std::set<std::string>& said) try {
   if (!error.temporary()) throw;
 }
 
+// A host that a person has not named may be wanted back as it was. A lent one is soon drained too.
+void void_locks_of_the_suspended(const cluster::Roster& roster, const RollCall& roll,
+                                 const std::vector<cluster::NodeSpec>& leaving) {
+  for (const std::string& host : suspended_hosts(roster, roll)) {
+    const cluster::NodeSpec supervisor = roster.spec(cluster::supervisor_name(host)).value();
+    if (!supervisor.lent && !std::ranges::count(leaving, supervisor.name, &cluster::NodeSpec::name))
+      continue;
+    void_locks_of(roster, host);
+    fmt::print("{} is suspended, so its locks no longer count\n", host);
+  }
+}
+
 // The ledger comes first, since it may refuse. Once it has the request, the leader finishes the
 // work, whatever becomes of this command.
 void drain_ranks(const study::StudyDirectory& directory, cluster::Roster& roster,
@@ -209,8 +222,9 @@ void drain_ranks(const study::StudyDirectory& directory, cluster::Roster& roster
       } catch (const api::ApiError& error) {
         if (!error.temporary() || std::chrono::steady_clock::now() > deadline) throw;
       }
-      const RollCall roll = are_all_ranks(leaving) ? call_the_roll(directory, roster)
-                                                   : pass_over_silent_hosts(directory, roster);
+      const RollCall roll = call_the_roll(directory, roster);
+      void_locks_of_the_suspended(roster, roll, leaving);
+      if (!are_all_ranks(leaving)) pass_over_silent_hosts(roster, roll);
       stand_in_for_the_dead(directory, roster, leaving, roll.up, decided);
     }
   };
@@ -313,7 +327,7 @@ int drain(const std::string& path, const std::vector<std::string>& names, Decide
   const uint32_t replicas = study::fewest_replicas(server);
   check_enough_remain(roster, server, leaving, replicas, "Nothing was drained.");
   check_some_answer(roster, roll.silent, leaving);
-  check_not_cut_off(roster, roll);
+  check_not_cut_off(roster, roll, suspended_hosts(roster, roll));
   await_live_ranks(directory, leaving, replicas, kShortTimeout, "Nothing was drained.");
 
   drain_ranks(directory, roster, leaving, replicas, decided);
@@ -323,7 +337,11 @@ int drain(const std::string& path, const std::vector<std::string>& names, Decide
   watched.insert(watched.end(), named.begin(), named.end());
   // The roster is about to choose coordinators and etcd members afresh.
   std::set<std::string> hosts_up;
-  if (!are_all_ranks(leaving)) hosts_up = pass_over_silent_hosts(directory, roster).up;
+  if (!are_all_ranks(leaving)) {
+    const RollCall latest = call_the_roll(directory, roster);
+    pass_over_silent_hosts(roster, latest);
+    hosts_up = latest.up;
+  }
   // Supervisors last, or a command that was killed would leave nodes that no host can run.
   std::ranges::stable_sort(leaving, {}, &cluster::NodeSpec::role);
   take_turn(directory.path(), [&] {

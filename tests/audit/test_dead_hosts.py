@@ -208,25 +208,29 @@ def test_a_batch_job_that_is_suspended_is_drained_by_the_host_that_stays(site):
     job = " ".join(n02.processes().values())
     n02.shell(f"kill -STOP {job}")
     assert n01.counts(1, timeout=150), n01.status()["waiting_for"]
-    n02.shell(f"kill -CONT {job}")
+    n02.call("kill", "-CONT", *job.split())  # unless its command has ended them already
     wait_until(lambda: not n02.processes(), "its nodes to stop")
     assert n01.counts(2, timeout=60) and n01.manifest() == [0, 1, 2]
 
 
-@pytest.mark.xfail(reason="the drain takes their locks for a sign that its own host is cut off")
 def test_suspended_batch_jobs_are_drained_though_they_are_most_of_the_hosts(site):
-    n01, n02, n03 = site.add("n01", "n02", "n03")
+    """Their votes are needed, and they alone hold some shards."""
+    n01, *lenders = site.add("n01", "n02", "n03")
     n01.must("up", site.file, "--host", "n01")
-    lend(site, n02)
-    lend(site, n03, "--ranks", 0)  # so that every shard has a copy on n01
-    wait_until(lambda: len(n01.nodes("rank")) == len(n01.nodes("etcd")) == 3, "their nodes")
+    lend(site, lenders[0], "--ranks", 2)
+    lend(site, lenders[1], "--ranks", 2, "--data-dir", site.home / "data")
+    wait_until(lambda: (len(n01.nodes("rank")), len(n01.nodes("etcd"))) == (6, 3), "their nodes")
     assert n01.is_replicated() and n01.counts(0)
-    for lender in n02, n03:
-        lender.shell(f"kill -STOP {' '.join(lender.processes().values())}")
-    said = (site.dir / "logs/supervisor-n01.log").read_text
-    wait_until(lambda: "Retired" in said() or "Nothing was drained" in said(), "a drain", 150)
-    assert "Nothing was drained" not in said()
-    assert n01.counts(1, timeout=60), n01.status()["waiting_for"]
+    nodes = [lender.processes().values() for lender in lenders]
+    for lender, pids in zip(lenders, nodes):
+        lender.shell(f"kill -STOP {' '.join(pids)}")
+
+    assert n01.counts(1, timeout=150), n01.status()["waiting_for"]
+
+    assert "Nothing was drained" not in (site.dir / "logs/supervisor-n01.log").read_text()
+    for lender, pids in zip(lenders, nodes):
+        lender.call("kill", "-CONT", *pids)
+    assert n01.counts(2, timeout=60) and n01.manifest() == [0, 1, 2]
 
 
 @pytest.mark.parametrize("at", [".duty", "coordinator-n02-0.duty"])

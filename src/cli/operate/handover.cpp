@@ -9,9 +9,11 @@
 #include "cli/operate/turn.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
+#include "cluster/roster/node_lock.h"
 #include "cluster/supervisor/processes.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
+#include "platform/os/os_disk.h"
 #include "platform/os/os_network.h"
 #include "protocol/wire/messages.h"
 #include "study/config/study_file.h"
@@ -241,15 +243,45 @@ RollCall call_the_roll(const study::StudyDirectory& directory, cluster::Roster& 
   return roll.up.empty() ? RollCall() : roll;
 }
 
-RollCall pass_over_silent_hosts(const study::StudyDirectory& directory, cluster::Roster& roster) {
-  const RollCall roll = call_the_roll(directory, roster);
+std::set<std::string> suspended_hosts(const cluster::Roster& roster, const RollCall& roll) {
+  std::map<std::filesystem::path, std::string> hosts;
+  std::vector<std::filesystem::path> locks;
+  for (const cluster::NodeSpec& spec : roster.specs()) {
+    if (!roll.silent.contains(spec.host_config.host) || !roster.is_running(spec.name)) continue;
+    hosts[locks.emplace_back(roster.lock_file(spec.name))] = spec.host_config.host;
+  }
+  const std::set<std::filesystem::path> frozen = cluster::frozen_locks(locks);
+  std::set<std::string> suspended;
+  for (const std::filesystem::path& lock : frozen) suspended.insert(hosts.at(lock));
+  for (const auto& [lock, host] : hosts) {
+    if (!frozen.contains(lock) && cluster::NodeLock::holder(lock)) suspended.erase(host);
+  }
+  return suspended;
+}
+
+// The folders first, since without its locks the host is no longer known to be suspended.
+void void_locks_of(const cluster::Roster& roster, const std::string& host) {
+  std::vector<cluster::NodeSpec> specs = roster.specs();
+  std::erase_if(specs,
+                [&](const cluster::NodeSpec& spec) { return spec.host_config.host != host; });
+  std::vector<std::filesystem::path> beside_data;  // which another copy of the study may hold
+  for (const cluster::NodeSpec& spec : specs) {
+    if (spec.role != cluster::Role::kRank || !cluster::sees_its_data(roster, spec)) continue;
+    const std::filesystem::path folder = roster.data_dir(spec);
+    void_disk_lock(folder);
+    beside_data.emplace_back(roster.directory().place_outside(folder).value_or(folder)) += ".lock";
+  }
+  std::ranges::for_each(cluster::frozen_locks(beside_data), remove_file);
+  for (const cluster::NodeSpec& spec : specs) remove_file(roster.lock_file(spec.name));
+}
+
+void pass_over_silent_hosts(cluster::Roster& roster, const RollCall& roll) {
   for (const std::string& host : roll.silent) {
     if (roster.absence(host) == cluster::Absence::kNone &&
         !roster.is_running(cluster::supervisor_name(host))) {
       cluster::set_absent(roster, host, cluster::Absence::kSilent);
     }
   }
-  return roll;
 }
 
 std::vector<std::string> await_departure(const study::StudyDirectory& directory,

@@ -169,6 +169,25 @@ void NodeLock::beat(const FileLock::Facts& facts) const {
                                 time_of_day().count(), machine_here()));
 }
 
+std::set<fs::path> frozen_locks(const std::vector<fs::path>& files) try {
+  std::map<fs::path, std::string> notes;
+  for (const fs::path& file : files) {
+    const std::optional<Claim> claim = claim_on(file);
+    if (claim && !claim->process.is_here() && FileLock::holder(file)) notes[file] = claim->note;
+  }
+  for (const auto deadline = Clock::now() + kLongestSilence;
+       !notes.empty() && Clock::now() < deadline;) {
+    std::this_thread::sleep_for(kPoll);
+    std::erase_if(notes,
+                  [](auto& each) { return FileLock::examine(each.first).note != each.second; });
+  }
+  std::set<fs::path> frozen;
+  for (const auto& [file, note] : notes) frozen.insert(file);
+  return frozen;
+} catch (const FileError&) {
+  return {};
+}
+
 LockWatch::LockWatch(const std::vector<fs::path>& files) {
   // A holder that could not be seen makes a new file in that time.
   if (std::ranges::count_if(files, discard_if_damaged) > 0)

@@ -68,6 +68,10 @@ class NodeLock {
   std::jthread keeper_;
 };
 
+// Those whose holders, on other machines, keep them locked but show no sign of life, as when a
+// batch job is suspended. Blocks for three seconds if there are any.
+std::set<std::filesystem::path> frozen_locks(const std::vector<std::filesystem::path>& files);
+
 // Finds out which locks have holders, whatever the machines' clocks say.
 class LockWatch {
  public:

@@ -43,6 +43,7 @@ bool lock_directory(int directory) {
 }
 
 constexpr std::string_view kPermitPrefix = ".writer-";
+constexpr char kVoidLockName[] = ".lock-is-void";
 
 std::vector<std::string> files_in(const fs::path& path) {
   std::vector<std::string> names;
@@ -192,7 +193,9 @@ class OsDisk final : public Disk {
 
   std::vector<std::string> list() const override {
     std::vector<std::string> names = files_in(path_);
-    std::erase_if(names, [](const std::string& name) { return name.starts_with(kPermitPrefix); });
+    std::erase_if(names, [](const std::string& name) {
+      return name.starts_with(kPermitPrefix) || name == kVoidLockName;
+    });
     return names;
   }
 
@@ -269,9 +272,12 @@ std::unique_ptr<Disk> open_disk(const fs::path& directory, size_t most_descripto
         "  Check the path and its permissions.",
         path.string(), error_text()));
   }
-  if (!lock_directory(descriptor.get())) refuse_second_writer(path);
+  if (!lock_directory(descriptor.get()) && faccessat(descriptor.get(), kVoidLockName, F_OK, 0) != 0)
+    refuse_second_writer(path);
   return std::make_unique<OsDisk>(path, std::move(descriptor), most_descriptors);
 }
+
+void void_disk_lock(const fs::path& directory) { create_empty_file(directory / kVoidLockName); }
 
 uint64_t folder_identity(const std::filesystem::path& folder) {
   struct statx status {};

@@ -18,6 +18,10 @@ namespace quorra::inline platform {
 std::unique_ptr<Disk> open_disk(const std::filesystem::path& directory,
                                 size_t most_descriptors = SIZE_MAX);
 
+// For a directory whose user is suspended on another machine, and so keeps its lock. From now on
+// open_disk() goes by the fence alone, as where locks are local. Throws FileError.
+void void_disk_lock(const std::filesystem::path& directory);
+
 // The same on every machine that has this very folder, and different for another at the same path.
 // 0 if the file system gives no way to tell.
 uint64_t folder_identity(const std::filesystem::path& folder);
