@@ -55,6 +55,28 @@ void rename_host(cluster::Roster roster, const std::string& name) {
   }
 }
 
+// The invitation may be that of an earlier restore, whose study has gone on. Under a new name, this
+// host would take that study's ranks back to the backup's data. A restore forgets where each node
+// was last seen, so one that has been seen has run since.
+void check_ranks_are_awaited(const study::StudyDirectory& backup, const std::string& invitation,
+                             const std::string& name) {
+  const cluster::Roster own(backup, cluster::Roster::Changes::kInMemory);
+  if (!cluster::active(own, cluster::Role::kSupervisor, name).empty()) return;
+  const std::vector<cluster::MapItem> invited = newest_roster_of(invitation, backup.path());
+  for (const cluster::NodeSpec& rank : own.specs()) {
+    if (rank.role != cluster::Role::kRank || rank.state == cluster::NodeSpec::State::kRetired ||
+        !cluster::uses_this_directory(own, rank.host_config.host))
+      continue;
+    const Address address = cluster::Roster::status_in(invited, rank.name).address;
+    if (address.empty() || address.starts_with(name + ":")) continue;
+    throw UserError(fmt::format(
+        "{0} has run at {1} in the study that {2} invites to, and would be set back.\n  Nothing "
+        "was changed. Use the invitation that `quorra restore` wrote on the first host. If that "
+        "machine is gone, join from an empty --dir, with `quorra server --replace {0}`.",
+        rank.name, address, invitation));
+  }
+}
+
 void invite_the_others(const study::StudyDirectory& restored) {
   const std::filesystem::path invitation = restored.path() / study::Entry::kInvitation;
   write_invitation(restored, invitation);
@@ -72,6 +94,8 @@ int restore_study(const std::string& path, const RestoreOptions& options, const 
     if (has_unfinished_restore(backup)) {
       fmt::print("Finishing a restore that was cut short.\n");
     } else {
+      if (here && !options.invitation.empty())
+        check_ranks_are_awaited(backup, options.invitation, here->host);
       restore(backup, options);
     }
     const study::StudyDirectory restored(path);

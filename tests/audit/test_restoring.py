@@ -256,6 +256,26 @@ def test_a_host_whose_backup_was_not_put_back_does_not_ruin_the_restore(site, en
     assert n01.manifest() == [0, 1]
 
 
+@pytest.mark.parametrize("invitation", ["from before any restore", "of an earlier restore"])
+def test_a_backup_that_is_given_an_old_invitation_leaves_the_running_study_alone(site, invitation):
+    n01, n02, n03 = site.three_apart()
+    (m02,) = site.add("m02")
+    n01.must("invite", "invitation")
+    n01.must("down")
+    subprocess.run(["cp", "-a", n02.disk / "D", m02.disk / "D"], check=True)
+    if invitation == "of an earlier restore":
+        n01.must("restore", "--host", "n01")
+        n01.shell(f"cp {site.dir}/invitation .")
+        for machine in n02, n03:
+            machine.must("restore", "--host", machine.name, "--invitation", "invitation")
+        assert n01.is_replicated()
+
+    refusal = m02.quorra("restore", "--host", "m02", "--invitation", "invitation")
+
+    assert refusal.returncode != 0 and "wrote on the first host" in refusal.stderr
+    assert not m02.processes()
+
+
 def test_a_later_backup_of_one_host_does_not_ruin_the_restore(site):
     n01, n02, n03 = site.three_apart()
     n01.must("down")

@@ -60,8 +60,10 @@ void found_directory(const Invitation& invitation, const fs::path& path) {
 }
 
 // Calls from a directory that is then removed, so that a refusal leaves `path` free for another
-// invitation.
-bool a_host_answers(const Invitation& invitation, const fs::path& path) {
+// invitation. Returns the roster with the hosts' news; or nothing, if none answers in time.
+std::optional<std::vector<cluster::MapItem>> call_hosts(const Invitation& invitation,
+                                                        const fs::path& path,
+                                                        std::chrono::seconds patience) {
   struct ScratchDirectory {
     fs::path path;
     ~ScratchDirectory() {
@@ -73,12 +75,16 @@ bool a_host_answers(const Invitation& invitation, const fs::path& path) {
   const study::StudyDirectory directory(scratch.path);
   cluster::Roster roster(directory, cluster::Roster::Changes::kInMemory);
   roster.map().merge(invitation.items);
-  const auto deadline = std::chrono::steady_clock::now() + kWaitForAnAnswer;
+  const auto deadline = std::chrono::steady_clock::now() + patience;
   while (cluster::gossip_once(directory, roster).answering.empty()) {
-    if (std::chrono::steady_clock::now() > deadline) return false;
+    if (std::chrono::steady_clock::now() > deadline) return std::nullopt;
     std::this_thread::sleep_for(500ms);
   }
-  return true;
+  return roster.map().list();
+}
+
+bool a_host_answers(const Invitation& invitation, const fs::path& path) {
+  return call_hosts(invitation, path, kWaitForAnAnswer).has_value();
 }
 
 void check_a_host_answers(const Invitation& invitation, const fs::path& file,
@@ -171,6 +177,11 @@ std::vector<cluster::MapItem> accept_invitation(const fs::path& file, const fs::
 
 std::vector<cluster::MapItem> roster_in(const fs::path& file, const fs::path& path) {
   return read_invitation(file, study::Trust(path)).items;
+}
+
+std::vector<cluster::MapItem> newest_roster_of(const fs::path& file, const fs::path& path) {
+  const Invitation invitation = read_invitation(file, study::Trust(path));
+  return call_hosts(invitation, path, 0s).value_or(invitation.items);
 }
 
 study::Lineage lineage_to_join(const fs::path& file, const study::StudyDirectory& backup) {

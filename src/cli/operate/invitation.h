@@ -21,6 +21,9 @@ std::vector<cluster::MapItem> accept_invitation(const std::filesystem::path& fil
 // The invitation's roster, for the study in `path`.
 std::vector<cluster::MapItem> roster_in(const std::filesystem::path& file,
                                         const std::filesystem::path& path);
+// The same, with the news of any of its hosts that answer.
+std::vector<cluster::MapItem> newest_roster_of(const std::filesystem::path& file,
+                                               const std::filesystem::path& path);
 
 // The lineage of the study that the invitation is for. Refuses unless its timeline is the backup's,
 // or descends from it.

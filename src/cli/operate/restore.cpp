@@ -252,6 +252,21 @@ void check_is_no_later(const study::StudyDirectory& backup, const RestoreOptions
   }
 }
 
+// With the backup's own secret it would begin no timeline, and so take part beside its original.
+// Only a restore that was cut short has that secret already.
+void check_is_from_a_restore(const study::StudyDirectory& backup, const study::Lineage& invited,
+                             const std::string& invitation) {
+  const std::string timeline = backup.timeline();
+  if (study::timeline_of(invited.secret) != timeline ||
+      read_file(backup.path() / study::Entry::kRestoring) == timeline)
+    return;
+  throw UserError(fmt::format(
+      "the study that {} invites to has not been restored since {} was part of it.\n  Nothing was "
+      "changed. Use the invitation that `quorra restore` wrote on the first host. If this host has "
+      "been restored already, start it with `quorra boot`.",
+      invitation, backup.path().string()));
+}
+
 // A directory without ranks has no ledger to show that it is of the backup's time. What it knows of
 // later times, such as a drain, would win over the restored roster. So it keeps only its `own`
 // nodes.
@@ -286,7 +301,10 @@ void restore(const study::StudyDirectory& backup, const RestoreOptions& options)
   const study::Lineage next = options.invitation.empty()
                                   ? new_lineage(backup)
                                   : lineage_to_join(options.invitation, backup);
-  if (!options.invitation.empty()) check_is_no_later(backup, options);
+  if (!options.invitation.empty()) {
+    check_is_from_a_restore(backup, next, options.invitation);
+    check_is_no_later(backup, options);
+  }
   cluster::Roster roster(backup);
   const std::optional<fs::path> original = find_original(backup, roster);
   if (original) check_links(backup, *original);

@@ -247,6 +247,13 @@ NodeStatus Roster::node_status(const std::string& name) const {
   return read<NodeStatus>(name + kNodeStatusSuffix).value_or(NodeStatus{});
 }
 
+NodeStatus Roster::status_in(const std::vector<MapItem>& items, const std::string& name) try {
+  const auto item = std::ranges::find(items, name + kNodeStatusSuffix, &MapItem::key);
+  return item == items.end() ? NodeStatus{} : nlohmann::json::parse(item->text).get<NodeStatus>();
+} catch (const nlohmann::json::exception&) {
+  return {};
+}
+
 void Roster::set(const std::string& name, const NodeStatus& node_status) {
   map_.post(name + kNodeStatusSuffix, to_text(node_status));
 }

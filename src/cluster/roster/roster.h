@@ -130,6 +130,7 @@ class Roster {
   // For a node that the user has given other data. It wins over what any host has done before.
   void set_anew(const NodeSpec& spec);
   NodeStatus node_status(const std::string& name) const;
+  static NodeStatus status_in(const std::vector<MapItem>& items, const std::string& name);
   void set(const std::string& name, const NodeStatus& node_status);
   Absence absence(const std::string& host) const;
   void set(const std::string& host, Absence absence);
