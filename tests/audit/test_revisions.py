@@ -348,7 +348,6 @@ def test_a_host_that_missed_more_ranks_does_not_make_them_again(site):
     wait_until(lambda: before.items() <= hosts_of_ranks(n01).items(), "each rank on its host", 30)
 
 
-@pytest.mark.xfail(reason="a rank that was chosen to leave is never asked to stay")
 def test_a_host_that_missed_a_drain_leaves_no_rank_waiting_to_leave(site):
     n01, n02, n03 = site.three_apart()
     site.revise(server={"ranks": 4})

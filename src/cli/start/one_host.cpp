@@ -98,6 +98,8 @@ void join(cluster::Roster roster, const study::Study& study, const Request& requ
     }
   }
   if (gets_ranks) cluster::add_last_resorts(roster, host_config);
+  cluster::keep_enough_ranks(roster, host_config.host,
+                             study::fewest_replicas(cluster::last_started(roster).server));
   roster.set_joining(host_config.host, {});
   const cluster::ServerMode mode = roster.mode();
   if (request.command == Request::Command::kServer ? !roster.wants(host_config.host) || mode.reading

@@ -194,6 +194,8 @@ void deal(cluster::Roster& roster, const study::ServerSpec& server, bool recount
   top_up(cluster::Role::kCoordinator, server.coordinators, before.coordinators);
   if (server.etcd.empty()) top_up(cluster::Role::kEtcd, server.etcd_members, before.etcd_members);
   if (recount) set_count(roster, cluster::Role::kRank, server.ranks, host_configs);
+  for (const cluster::HostConfig& host_config : host_configs)
+    cluster::keep_enough_ranks(roster, host_config.host, study::fewest_replicas(server));
   if (!listed) return;
   cluster::spread_nodes(roster, host_configs, start.decision.running, finds_data,
                         [&](const std::string& host) { return scout.can_start(host); });

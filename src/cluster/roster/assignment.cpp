@@ -232,6 +232,16 @@ void keep_only_ranks(Roster& roster, size_t count) {
   }
 }
 
+void keep_enough_ranks(Roster& roster, const std::string& host, size_t least) {
+  for (NodeSpec spec : roster.specs()) {
+    if (spec.role != Role::kRank || spec.state != NodeSpec::State::kLeaving ||
+        spec.host_config.host != host || active(roster, Role::kRank).size() >= least)
+      continue;
+    spec.state = NodeSpec::State::kActive;
+    roster.set(spec);
+  }
+}
+
 void check_keeps_second_host(const Roster& roster, const std::vector<NodeSpec>& given_up,
                              const std::string& heir, const std::set<std::string>& up) {
   std::set<std::string> others, lost;

@@ -38,6 +38,9 @@ void add_last_resorts(Roster& roster, HostConfig host_config);
 void replace_rank(Roster& roster, NodeSpec rank, const HostConfig& host_config);
 // Has the others leave: from the hosts that have most, and there the last in the queue.
 void keep_only_ranks(Roster& roster, size_t count);
+// Asks that host's leaving ranks to stay, while fewer than `least` others do. No leader would drain
+// them. One that the ledger has let go all the same still retires by itself.
+void keep_enough_ranks(Roster& roster, const std::string& host, size_t least);
 // Call it before those ranks are replaced on `heir`. Refuses if every copy would then go there,
 // while a host that is not `up`, and is not being given up, has ranks too.
 void check_keeps_second_host(const Roster& roster, const std::vector<NodeSpec>& given_up,
