@@ -6,8 +6,8 @@
 
 **Cause.** Every start added coordinators and etcd members up to the study file's numbers.
 
-**Fix.** Those that were drained from a host that stays are taken off those numbers, unless the file has changed them. Each host of `--hosts` still gets one of each.
+**Fix.** Those that were drained from a host that stays are taken off those numbers, unless the file has changed them. At first each host of `--hosts` still got one of each. Now one whose own were drained gets none.
 
 **Cost.** None.
 
-**Test.** `test_a_drained_coordinator_stays_away_after_a_restart`.
+**Test.** `test_a_drained_coordinator_stays_away_after_a_restart`, and `test_a_drained_coordinator_stays_away_when_its_host_is_listed_again`.

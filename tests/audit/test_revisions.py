@@ -364,3 +364,12 @@ def test_a_host_that_missed_a_drain_leaves_no_rank_waiting_to_leave(site):
     assert n01.is_replicated() and n01.counts(2)
     for machine in n01, n03:
         assert "still waiting" not in machine.quorra("up", site.file, "--host", machine.name).stderr
+
+
+def test_a_drained_coordinator_stays_away_when_its_host_is_listed_again(site):
+    n01, *_ = machines = site.three_sharing()
+    (drained,) = (node for node in n01.nodes("coordinator") if node["host"] == "n02")
+    n01.must("drain", drained["name"])
+    n01.must("down")
+    n01.must("up", site.file, *site.over(*machines))
+    assert sorted(node["host"] for node in n01.nodes("coordinator")) == ["n01", "n03"]

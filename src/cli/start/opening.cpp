@@ -188,8 +188,9 @@ void deal(cluster::Roster& roster, const study::ServerSpec& server, bool recount
   cluster::configure_host(roster, start.host_config);
   const study::ServerSpec before = cluster::last_started(roster).server;
   const auto top_up = [&](cluster::Role role, size_t now, size_t was) {
-    const size_t wanted = std::max(count_wanted(roster, role, now, was), host_configs.size());
-    set_count(roster, role, wanted, host_configs);
+    const std::vector<cluster::HostConfig> hosts =
+        now == was ? cluster::hosts_open_to(roster, role, host_configs) : host_configs;
+    set_count(roster, role, std::max(count_wanted(roster, role, now, was), hosts.size()), hosts);
   };
   top_up(cluster::Role::kCoordinator, server.coordinators, before.coordinators);
   if (server.etcd.empty()) top_up(cluster::Role::kEtcd, server.etcd_members, before.etcd_members);

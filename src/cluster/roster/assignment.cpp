@@ -293,12 +293,14 @@ void spread_nodes(Roster& roster, const std::vector<HostConfig>& host_configs,
     return stopped.contains(spec.host_config.host) && can_move(roster, spec, host, finds_data);
   };
   for (const Role role : {Role::kRank, Role::kCoordinator, Role::kEtcd}) {
-    while (const auto move = evening_move(roster, role, host_configs, may_move))
+    const std::vector<HostConfig> hosts =
+        role == Role::kRank ? host_configs : hosts_open_to(roster, role, host_configs);
+    while (const auto move = evening_move(roster, role, hosts, may_move))
       move_to(roster, move->spec, move->taker);
 
     std::set<std::string> lacking;
     if (active(roster, role).empty()) continue;  // the study uses another's etcd
-    for (const HostConfig& host_config : host_configs) {
+    for (const HostConfig& host_config : hosts) {
       if (!active(roster, role, host_config.host).empty()) continue;
       if (role == Role::kRank) {
         lacking.insert(host_config.host);
@@ -385,6 +387,21 @@ void set_absent(Roster& roster, const std::string& host, Absence absence) {
       roster.set(spec);
     }
   }
+}
+
+std::vector<HostConfig> hosts_open_to(const Roster& roster, Role role,
+                                      std::vector<HostConfig> host_configs) {
+  const auto was_drained = [&](const HostConfig& host_config) {
+    const std::string& host = host_config.host;
+    const std::optional<NodeSpec> supervisor = roster.spec(supervisor_name(host));
+    return supervisor && active(roster, role, host).empty() &&
+           std::ranges::any_of(roster.specs(), [&](const NodeSpec& spec) {
+             return spec.role == role && spec.host_config.host == host &&
+                    spec.queue > supervisor->queue;
+           });
+  };
+  if (!std::ranges::all_of(host_configs, was_drained)) std::erase_if(host_configs, was_drained);
+  return host_configs;
 }
 
 const HostConfig& least_busy(const Roster& roster, Role role,

@@ -78,6 +78,10 @@ void give_back_nodes(Roster& roster, const std::string& host = {},
 // Hands the host's coordinators and etcd members to any spares, which keep them if it returns.
 void set_absent(Roster& roster, const std::string& host, Absence absence);
 
+// Less those that have none because theirs were drained since they joined, unless that is all.
+std::vector<HostConfig> hosts_open_to(const Roster& roster, Role role,
+                                      std::vector<HostConfig> host_configs);
+
 // The one with the fewest nodes of this role.
 const HostConfig& least_busy(const Roster& roster, Role role,
                              const std::vector<HostConfig>& host_configs);
