@@ -168,7 +168,8 @@ void ApiClient::find_leader() {
   bool answered = false;
   nlohmann::json named;
   std::vector<std::string> silent;
-  for (const std::string& url : urls) {
+  for (size_t next = 0, listed = urls.size(); next < urls.size(); ++next) {
+    const std::string url = urls[next];
     try {
       nlohmann::json opinion = greet(transfer_, url);
       leads_ = opinion["leading"];
@@ -176,6 +177,10 @@ void ApiClient::find_leader() {
       url_ = url;
       answered = true;
       if (leads_) break;
+      // A leader is struck off the list when its supervisor falls silent, and may lead on.
+      if (next < listed && named.is_string() && named != "" &&
+          !std::ranges::count(urls, named.get<std::string>()))
+        urls.push_back(named);
     } catch (const ApiError& error) {
       trouble = error.what();
       silent.push_back(url);

@@ -17,16 +17,16 @@ using testing::ThrowsMessage;
 const Credentials kOurs = {"study", "our secret"};
 const Credentials kTheirs = {"study", "their secret"};
 
-// Says that it leads, and gives `answer` to everything else.
+// Says that it leads, or that `leader` does, and gives `answer` to everything else.
 class FakeCoordinator {
  public:
   FakeCoordinator(const Credentials& credentials, std::optional<http::Response> answer,
-                  const std::string& address = "127.0.0.1:0")
+                  const std::string& address = "127.0.0.1:0", const std::string& leader = "")
       : server_({.bind_address = address, .credentials = credentials}) {
+    const nlohmann::json opinion = {{"leading", leader.empty()}, {"leader", leader}};
     server_.start({[this](http::Request&) { ++requests; },
-                   [answer](http::Request request, http::Reply reply) {
-                     if (request.path == "/v1/leader")
-                       return reply({.text = R"({"leading":true})"});
+                   [answer, opinion](http::Request request, http::Reply reply) {
+                     if (request.path == "/v1/leader") return reply({.text = opinion.dump()});
                      if (answer) reply(*answer);
                    }});
   }
@@ -91,6 +91,11 @@ TEST(ApiClient, LeavesAFrozenLeaderOnceAnotherSaysThatItLeads) {
   ApiClient client(access_to({frozen.url(), successor.url()}), 14s);
   EXPECT_EQ(client.post("/v1/drain", {})["shards"], 3);
   EXPECT_GT(frozen.requests, 1);
+}
+
+TEST(ApiClient, FollowsAStandbyToALeaderThatIsNotListed) {
+  const FakeCoordinator leader(kOurs, kTruth), standby(kOurs, kLie, "127.0.0.1:0", leader.url());
+  EXPECT_EQ(ApiClient(access_to({standby.url()}), 0ms).post("/v1/drain", {})["shards"], 3);
 }
 
 TEST(Standby, PassesRequestsOnOnlyToItsOwnStudysCoordinator) {
