@@ -119,8 +119,14 @@ std::optional<Move> evening_move(
 
 std::vector<NodeSpec> active(const Roster& roster, Role role, const std::string& host) {
   std::vector<NodeSpec> specs = roster.specs();
+  std::set<std::string> drained;
+  for (const NodeSpec& spec : specs) {
+    if (spec.role == Role::kSupervisor && spec.state == NodeSpec::State::kRetired)
+      drained.insert(spec.host_config.host);
+  }
   std::erase_if(specs, [&](const NodeSpec& spec) {
     return spec.role != role || spec.state != NodeSpec::State::kActive ||
+           drained.contains(spec.host_config.host) ||
            (!host.empty() && spec.host_config.host != host);
   });
   return specs;

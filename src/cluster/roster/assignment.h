@@ -10,8 +10,8 @@
 
 namespace quorra::cluster {
 
-// The nodes of this role that are neither leaving nor retired; only those on `host`, if it is
-// given.
+// The nodes of this role that are neither leaving nor retired, nor on a host that has been drained;
+// only those on `host`, if it is given.
 std::vector<NodeSpec> active(const Roster& roster, Role role, const std::string& host = {});
 
 // Whether the host uses this very directory, and not one of its own that `quorra server` made.

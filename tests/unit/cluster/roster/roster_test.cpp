@@ -148,6 +148,20 @@ TEST_F(RosterTest, NodeSpecsKeepTheirFormOnDisk) {
   EXPECT_EQ(roster_.map().items().at("rank-7.duty").text, text);
 }
 
+TEST_F(RosterTest, ARankThatAStaleHostReplacesAfterItsDrainIsNotCountedOn) {
+  for (const char* host : {"a", "b"}) add_host({host});
+  Roster stale(study::StudyDirectory::create(scratch_.path / "other", study_));
+  stale.store(roster_);
+  for (NodeSpec spec : roster_.specs()) {
+    if (spec.host_config.host == "b") spec.state = NodeSpec::State::kRetired;
+    roster_.set(spec);
+  }
+  replace_rank(stale, *stale.spec("rank-b-0"), {"b"});
+  roster_.store(stale);
+
+  EXPECT_EQ(active(roster_, Role::kRank).size(), 1);
+}
+
 TEST_F(RosterTest, FixedPortsDoNotOverlap) {
   add_host({.host = "a", .base_port = 7000});
   add_node(roster_, Role::kRank, {.host = "a", .base_port = 7000}, false);
