@@ -407,13 +407,18 @@ void Launcher::let_finishing_jobs_give_way() {
 size_t Launcher::free_places() const {
   size_t taken =
       std::ranges::count_if(watched_, [](const auto& job) { return !job.second.gave_way; });
-  std::map<std::string_view, size_t> open_by_owner;
+  std::map<std::string_view, size_t> held_by_owner;
   for (const auto& [run, attempt] : book_.open()) {
-    if (attempt.owner != config_.owner) ++open_by_owner[attempt.owner];
+    if (attempt.owner != config_.owner) ++held_by_owner[attempt.owner];
   }
-  for (const auto& [owner, open] : open_by_owner) {
+  for (const auto& [owner, jobs] : peers_.jobs) {
+    if (needs_all_jobs())
+      held_by_owner[owner] +=
+          std::ranges::count_if(jobs, [&](JobId id) { return !book_.open_attempt(id); });
+  }
+  for (const auto& [owner, held] : held_by_owner) {
     const auto slots = peers_.most_slots.find(std::string(owner));
-    taken += slots == peers_.most_slots.end() ? open : std::min(open, slots->second);
+    taken += slots == peers_.most_slots.end() ? held : std::min(held, slots->second);
   }
   const size_t places = book_.settings().concurrency;
   return places - std::min(places, taken);

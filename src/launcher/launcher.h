@@ -47,6 +47,8 @@ class Launcher {
   // For the next step to act on.
   void hear(const study::FinishNotice& notice, TimePoint now);
   void hear(PeerNews news) { peers_ = std::move(news); }
+  // Whether others' jobs hold places after their attempts have ended, which only their posts show.
+  bool needs_all_jobs() const { return !config_.runs.overlap; }
   Post post() const;
   // How long to wait before the next step, unless a notice comes or a job ends.
   LauncherClock::duration pause() const;

@@ -125,7 +125,8 @@ class Shift {
   std::optional<Ending> work(const std::function<bool(const Peers&, const std::string&)>& goes_on) {
     std::optional<Ending> ending;
     while (!stop_ && !ending) {
-      if (std::optional<PeerNews> news = peers_.read(LauncherClock::now())) {
+      if (std::optional<PeerNews> news =
+              peers_.read(LauncherClock::now(), launcher_.needs_all_jobs())) {
         if (further_ && directory_.is_replaced()) break;
         launcher_.hear(std::move(*news));
       }

@@ -74,17 +74,21 @@ void Peers::post(Post post, TimePoint now) {
   write(name_, own_);
 }
 
-std::optional<PeerNews> Peers::read(TimePoint now) try {
+std::optional<PeerNews> Peers::read(TimePoint now, bool all_jobs) try {
   if (now < next_read_) return std::nullopt;
   next_read_ = now + kInterval;
-  if (name_ != kFirstName) {
+  if (name_ == kFirstName || all_jobs) {
+    for (const auto& [name, text] : read_folder(folder_)) {
+      if (name != name_) hear(name, text, now);
+    }
+  } else {
     hear(kFirstName, read_file(folder_ / kFirstName).value_or(""), now);
-    return news_for_further();
   }
-  for (const auto& [name, text] : read_folder(folder_)) {
-    if (name != name_) hear(name, text, now);
+  PeerNews news = name_ == kFirstName ? news_for_first(now) : news_for_further();
+  for (const auto& [name, heard] : heard_) {
+    if (!heard.post.left) news.jobs[heard.post.owner] = heard.post.jobs;
   }
-  return news_for_first(now);
+  return news;
 } catch (const FileError&) {
   if (heard_.empty()) throw;
   for (auto& [name, heard] : heard_) heard.changed = now;  // it is not they who are silent

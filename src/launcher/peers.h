@@ -35,7 +35,8 @@ struct Post {
 struct PeerNews {
   size_t present = 0;
   size_t slots = 0;
-  std::map<std::string, size_t> most_slots;  // by owner; a newcomer may be missing
+  std::map<std::string, size_t> most_slots;     // by owner; a newcomer may be missing
+  std::map<std::string, std::set<JobId>> jobs;  // by owner, of those whose posts were read
   std::optional<LauncherClock::time_point> servers_end;
   LauncherClock::duration run_length{};
   // Only the first launcher is told these.
@@ -60,8 +61,9 @@ class Peers {
     return now >= next_post_ || post.jobs != own_.jobs || post.left != own_.left;
   }
   void post(Post post, TimePoint now);
-  // Nothing if it was read lately.
-  std::optional<PeerNews> read(TimePoint now);
+  // Nothing if it was read lately. A further launcher reads only the first's post, unless it needs
+  // `all_jobs`.
+  std::optional<PeerNews> read(TimePoint now, bool all_jobs = false);
 
   // For a further launcher, as of the last read().
   bool first_has_left() const;

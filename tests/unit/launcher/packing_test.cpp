@@ -7,6 +7,7 @@
 #include "launcher/node_record.h"
 #include "study/sampling/design.h"
 #include "unit/launcher/model_study.h"
+#include "unit/scratch.h"
 
 namespace quorra::launcher {
 namespace {
@@ -175,6 +176,30 @@ TEST(Packing, AttemptsBeyondTheirAllocationsSlotsHaveGivenWay) {
   first.launcher().hear(PeerNews{.present = 1, .most_slots = {{"quorra launcher in A", 2}}});
   first.run_for(1s);
   EXPECT_EQ(first.jobs(), 2);
+}
+
+TEST(Packing, WithoutOverlapAnotherAllocationsRunKeepsItsPlaceUntilItsProcessHasGone) {
+  ModelStudy first({4, 1, 1});
+  first.allocation = 1;
+  first.config.runs.overlap = false;
+  first.config.runs.exit_timeout = 20s;
+  first.fate = [](JobId) { return Fate{Fate::kHangsAfterFinishing, 5s}; };
+  ModelStudy a(first, "A", 1), b(first, "B", 1);
+  const ScratchDirectory scratch;
+  std::vector<std::pair<ModelStudy*, Peers>> launchers = {{&a, {scratch.path, "A", 30s}},
+                                                          {&b, {scratch.path, "B", 30s}},
+                                                          {&first, {scratch.path, "", 30s}}};
+  for (auto& [one, peers] : launchers) one->restart_launcher();
+  while (first.committed() < 4) {
+    for (auto& [one, peers] : launchers) {
+      Launcher& launcher = one->launcher();
+      if (auto news = peers.read(one->now(), launcher.needs_all_jobs())) launcher.hear(*news);
+      one->run_for(100ms);
+      if (peers.is_due(launcher.post(), one->now())) peers.post(launcher.post(), one->now());
+    }
+    ASSERT_LE(first.jobs() + a.jobs() + b.jobs(), 1);
+    ASSERT_LT(first.seconds(), 120);
+  }
 }
 
 TEST(Packing, ALauncherCountsTheRunsOfAnAllocationThatItHasNotHeardOf) {

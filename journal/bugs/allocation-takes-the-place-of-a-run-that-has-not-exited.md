@@ -1,0 +1,13 @@
+# With `overlap = false`, another allocation took the place of a run that had not exited
+
+**How it showed.** Packed allocations had more slots than `concurrency`. As soon as a run was counted, another allocation started the next, though the first solver went on working, and might hold a licence.
+
+**Found by.** A developer, who was mending [the count of places](allocations-start-one-run-too-many.md).
+
+**Cause.** A launcher knew the others' runs only from the ledger, which does not say when a process has gone.
+
+**Fix.** With `overlap = false`, each launcher reads all the others' posts, and counts the jobs that they list.
+
+**Cost.** Each such launcher reads every post once a second, so a place passes to another allocation up to a second late. A run that starts and is counted between two readings is missed until the next.
+
+**Test.** `Packing.WithoutOverlapAnotherAllocationsRunKeepsItsPlaceUntilItsProcessHasGone`.
