@@ -14,3 +14,6 @@ of a host whose ranks have started but have left no lock, log or folder here.
 **Cost.** Each supervisor looks for one file of each host when a rank first starts. A host without ranks keeps a false record, and may be shown as down.
 
 **Test.** `test_hosts_with_their_own_directories_cannot_be_listed_and_keep_their_ranks`, in `tests/audit/test_resuming.py`.
+
+A tester of this mend found two faults in it. A host that saw this directory, but kept its ranks in its own, could still be listed: it is now refused. And once `logs/` and `locks/`
+had been removed, every host with a `--data-dir` lost its record, so that the study could not be exported: a rank's folder now counts wherever it is. The tests are the next two.

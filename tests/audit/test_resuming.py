@@ -650,6 +650,26 @@ def test_hosts_with_their_own_directories_cannot_be_listed_and_keep_their_ranks(
     assert n01.is_replicated() and n01.manifest() == [0]
 
 
+def test_a_host_with_its_own_directory_cannot_be_listed_though_it_sees_this_one(site):
+    site.revise(server={"ranks": 2})
+    n01, n02 = site.add("n01", "n02")
+    n01.must("up", site.file, "--host", "n01", "--ranks", 1, "--no-wait")
+    n01.must("invite", "invitation")
+    join = "server", "--invitation", "invitation", "--host", "n02", "--no-wait"
+    n02.must(*join, dir=site.local / "D")
+    assert n01.is_replicated() and n01.counts(0)
+    n01.must("down")
+    refusal = n01.quorra("up", site.file, *site.over(n01, n02), "--no-wait")
+    assert refusal.returncode != 0 and "n02 has a directory of its own" in refusal.stderr
+
+
+def test_hosts_still_share_the_directory_when_its_logs_and_locks_are_gone(site):
+    n01, *_ = site.three_sharing("--data-dir", site.home / "scratch")
+    n01.must("down")
+    n01.shell(f"rm -r {site.dir}/logs {site.dir}/locks")
+    n01.must("export", site.home / "maps.nc", timeout=40)
+
+
 @pytest.mark.parametrize("directories", ["shared", "apart"])
 def test_a_run_goes_on_after_its_host_has_been_drained(site, directories):
     script = 'touch {home}/began; until [ -e {home}/go ]; do sleep 0.2; done; exec "$@"'

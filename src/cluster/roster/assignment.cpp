@@ -149,7 +149,7 @@ bool runs_its_ranks_elsewhere(const Roster& roster, const std::string& host) {
   bool any_has_started = false;
   for (const NodeSpec& rank : active(roster, Role::kRank, host)) {
     if (is_there(roster.lock_file(rank.name)) || is_there(roster.directory().log_file(rank.name)) ||
-        (rank.host_config.data_dir.empty() && is_there(roster.data_dir(rank)))) {
+        is_there(roster.data_dir(rank))) {
       return false;
     }
     const uint64_t starts = roster.starts(rank.name);
