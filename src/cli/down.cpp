@@ -60,12 +60,25 @@ bool is_launchers_host_deaf(const cluster::Roster& roster) {
          !roster.is_running(cluster::supervisor_name(host));
 }
 
+// A drained host with its own directory, if `quorra run` was last known to go on there. Nothing
+// listens there, and the servers that it asks for orders stop too soon to pass this one on.
+std::string drained_host_with_a_run(const cluster::Roster& roster) {
+  const std::optional<cluster::NodeSpec> launcher = roster.spec(cluster::kLauncherName);
+  if (!launcher || roster.mode().kind == cluster::ServerMode::Kind::kDown) return {};
+  const std::string& host = launcher->host_config.host;
+  const bool is_beyond_reach = cluster::active(roster, cluster::Role::kSupervisor, host).empty() &&
+                               !cluster::uses_this_directory(roster, host) &&
+                               !cluster::is_this_machine(host);
+  return is_beyond_reach && roster.runner(host) ? host : "";
+}
+
 int down(const std::string& path, const std::string& host) {
   const study::StudyDirectory directory = open_original(path);
   study::check_owner(path);
   if (!host.empty()) return stop_host(directory, host);
   cluster::stop_processes(cluster::Roster(directory), {cluster::Roster::kRunLock});
   const bool is_deaf = is_launchers_host_deaf(cluster::Roster(directory));
+  const std::string drained = drained_host_with_a_run(cluster::Roster(directory));
   const auto [left, untold] = bring_down(directory);
   if (!left.empty()) {
     fmt::print(stderr,
@@ -95,6 +108,16 @@ int down(const std::string& path, const std::string& host) {
       return Command::kIncomplete;
     }
     launcher::forget_jobs(directory);
+  }
+  if (!drained.empty()) {
+    fmt::print(
+        stderr,
+        "error: `quorra run` and its solvers may be left on {}, which was drained and cannot "
+        "be told.\n  The servers are stopped, so none of their runs can count. Unless that "
+        "machine is off, give this command there too.\n",
+        drained);
+    cluster::Roster(directory).set_runner(drained, std::nullopt);  // or every stop would say so
+    return Command::kIncomplete;
   }
   fmt::print("{} is stopped.\n", directory.identity().name);
   list_data_folders(directory);

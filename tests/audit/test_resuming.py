@@ -685,6 +685,20 @@ def test_a_run_goes_on_after_its_host_has_been_drained(site, directories):
     assert n02.manifest() == [0, 1, 2]
 
 
+def test_down_owns_up_to_a_run_on_a_drained_host(site):
+    site.revise(runs={"command": ["sh", "-c", "touch {home}/began; sleep 600"]})
+    n01, n02, _ = site.three_apart()
+    command = n01.start("quorra", "run", site.file, "--dir", site.dir, "--host", "n01")
+    wait_until((site.home / "began").exists, "the solver")
+    n02.must("drain", "n01")
+    done = n02.quorra("down")
+    assert done.returncode == 1 and "may be left on n01" in done.stderr
+    n01.quorra("down")
+    command.wait(30)
+    assert not has_solvers(n01)
+    n02.must("down")
+
+
 def has_solvers(machine):
     return not machine.call("sh", "-c", "grep -qs QUORRA_JO[B]= /proc/[0-9]*/environ").returncode
 

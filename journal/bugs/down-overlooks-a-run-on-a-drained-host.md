@@ -1,0 +1,13 @@
+# `quorra down` overlooked a run on a drained host
+
+**How it showed.** Hosts had their own directories, and the one with `quorra run` was drained. `quorra down` on another said that the study was stopped, while that command and its solvers went on waiting.
+
+**Found by.** A tester of the mend that lets such a run go on.
+
+**Cause.** A stop tells and surveys only the hosts that have a supervisor.
+
+**Fix.** As for any host that cannot be told, `quorra down` exits with 1, and says where to give it too.
+
+**Cost.** It says so once even if that machine has been switched off.
+
+**Test.** `test_down_owns_up_to_a_run_on_a_drained_host`, in `tests/audit/test_resuming.py`.
