@@ -9,9 +9,9 @@ Both commands succeeded. The running study's ranks moved to the copies, with the
 The invitation of an earlier restore, whose study had gone on, did the same.
 
 **Fix.** The first is refused, unless the directory shows a restore to be under way. For the second, a host that is restored under a new name calls the invitation's hosts,
-and refuses if they, or the invitation, have seen one of its ranks run elsewhere on that timeline.
+and refuses if none answers, or if they have seen one of its ranks run elsewhere on that timeline.
 
 **Cost.** A restore that has finished cannot be given again without putting the backup back. A host that is lost after a restore is replaced as any other is, and not from its backup under a new name.
-The invitation of an earlier restore is not recognised while its whole study is stopped or out of reach, if it was made before those ranks had started.
+The first host must be up while another is restored under a new name.
 
 **Test.** `test_a_backup_that_is_given_an_old_invitation_leaves_the_running_study_alone`.

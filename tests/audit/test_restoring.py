@@ -269,11 +269,18 @@ def test_a_backup_that_is_given_an_old_invitation_leaves_the_running_study_alone
         for machine in n02, n03:
             machine.must("restore", "--host", machine.name, "--invitation", "invitation")
         assert n01.is_replicated()
+    else:
+        refusal = n02.quorra("restore", "--host", "n02", "--invitation", "invitation")
+        assert "has not been restored since" in refusal.stderr
+        n01.must("up", site.file, "--host", "n01", "--no-wait")
 
     refusal = m02.quorra("restore", "--host", "m02", "--invitation", "invitation")
 
     assert refusal.returncode != 0 and "wrote on the first host" in refusal.stderr
     assert not m02.processes()
+    if invitation == "of an earlier restore":
+        n01.must("down")  # so that nobody can tell it
+        assert not m02.accepts("restore", "--host", "m02", "--invitation", "invitation")
 
 
 def test_a_later_backup_of_one_host_does_not_ruin_the_restore(site):

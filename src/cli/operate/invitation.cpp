@@ -62,8 +62,7 @@ void found_directory(const Invitation& invitation, const fs::path& path) {
 // Calls from a directory that is then removed, so that a refusal leaves `path` free for another
 // invitation. Returns the roster with the hosts' news; or nothing, if none answers in time.
 std::optional<std::vector<cluster::MapItem>> call_hosts(const Invitation& invitation,
-                                                        const fs::path& path,
-                                                        std::chrono::seconds patience) {
+                                                        const fs::path& path) {
   struct ScratchDirectory {
     fs::path path;
     ~ScratchDirectory() {
@@ -75,7 +74,7 @@ std::optional<std::vector<cluster::MapItem>> call_hosts(const Invitation& invita
   const study::StudyDirectory directory(scratch.path);
   cluster::Roster roster(directory, cluster::Roster::Changes::kInMemory);
   roster.map().merge(invitation.items);
-  const auto deadline = std::chrono::steady_clock::now() + patience;
+  const auto deadline = std::chrono::steady_clock::now() + kWaitForAnAnswer;
   while (cluster::gossip_once(directory, roster).answering.empty()) {
     if (std::chrono::steady_clock::now() > deadline) return std::nullopt;
     std::this_thread::sleep_for(500ms);
@@ -84,7 +83,7 @@ std::optional<std::vector<cluster::MapItem>> call_hosts(const Invitation& invita
 }
 
 bool a_host_answers(const Invitation& invitation, const fs::path& path) {
-  return call_hosts(invitation, path, kWaitForAnAnswer).has_value();
+  return call_hosts(invitation, path).has_value();
 }
 
 void check_a_host_answers(const Invitation& invitation, const fs::path& file,
@@ -181,7 +180,11 @@ std::vector<cluster::MapItem> roster_in(const fs::path& file, const fs::path& pa
 
 std::vector<cluster::MapItem> newest_roster_of(const fs::path& file, const fs::path& path) {
   const Invitation invitation = read_invitation(file, study::Trust(path));
-  return call_hosts(invitation, path, 0s).value_or(invitation.items);
+  if (auto items = call_hosts(invitation, path)) return std::move(*items);
+  throw UserError(fmt::format(
+      "no host answers at the addresses in the invitation {}.\n  Nothing was changed. Start the "
+      "host that was restored first, and use the invitation that `quorra restore` wrote there.",
+      file.string()));
 }
 
 study::Lineage lineage_to_join(const fs::path& file, const study::StudyDirectory& backup) {

@@ -21,7 +21,7 @@ std::vector<cluster::MapItem> accept_invitation(const std::filesystem::path& fil
 // The invitation's roster, for the study in `path`.
 std::vector<cluster::MapItem> roster_in(const std::filesystem::path& file,
                                         const std::filesystem::path& path);
-// The same, with the news of any of its hosts that answer.
+// The same, with its hosts' news. Refuses if none of them answers.
 std::vector<cluster::MapItem> newest_roster_of(const std::filesystem::path& file,
                                                const std::filesystem::path& path);
 
