@@ -165,13 +165,20 @@ class Machine:
 
     def processes(self):
         """The names of its nodes, and their process ids, found without asking Quorra."""
-        found = {}
+        nodes = {}
         for file in Path(f"/proc/{self.init}/root/proc").glob("[0-9]*/cmdline"):
             with contextlib.suppress(OSError):
                 words = file.read_text().split("\0")
-                if words[1:2] == ["node"]:
-                    found[words[words.index("--name") + 1]] = file.parent.name
-        return found
+                if words[1:2] != ["node"]:
+                    continue
+                parent = file.with_name("stat").read_text().rpartition(")")[2].split()[1]
+                nodes[file.parent.name] = words[words.index("--name") + 1], parent
+        # A node's child has its command line too, until it has started its own program.
+        return {
+            name: pid
+            for pid, (name, parent) in nodes.items()
+            if parent not in nodes or nodes[parent][0] != name
+        }
 
     def limit_memory(self, kilobytes):
         file = self.site.root / "meminfo"
