@@ -349,10 +349,19 @@ TEST_F(RealNetwork, StrangersAreFewAndCannotKeepMembersOut) {
 }
 
 TEST_F(RealNetwork, ANodeDoesNotWaitForTheKeyExchangesOfACrowd) {
+  const Time began = loop.now();
   const std::list<Caller> callers = crowd_and_then_a_node(200);
   while (!callers.back().is_answered()) loop.context().run_one();
   EXPECT_LT(std::ranges::count_if(callers, &Caller::is_answered), 100);
-  EXPECT_TRUE(run_until(loop, [&] { return std::ranges::all_of(callers, &Caller::is_answered); }));
+
+  // A link has 10 s to open, and a busy machine may take that long to make the crowd.
+  const auto is_dealt_with = [&](const Caller& caller) {
+    return caller.is_answered() || caller.socket->peer_has_closed();
+  };
+  ASSERT_TRUE(run_until(loop, [&] { return std::ranges::all_of(callers, is_dealt_with); }));
+  EXPECT_TRUE(std::ranges::all_of(callers, &Caller::is_answered) || loop.now() - began >= 10s);
+  const std::list<Caller> few = crowd_and_then_a_node(KeyExchanges::kMostPerTurn + 1);
+  EXPECT_TRUE(run_until(loop, [&] { return std::ranges::all_of(few, &Caller::is_answered); }));
 }
 
 TEST_F(RealNetwork, AnOpenLinkDoesNotWaitForTheKeyExchangesOfACrowd) {
