@@ -395,8 +395,11 @@ std::string Leader::waiting_for() const {
       !full.empty() && epochs_.held_up()) {
     return fmt::format(
         "room on the disks of {}, before more runs are acknowledged. Make some, or add a rank on "
-        "the same host or a new one",
-        describe_ranks(ledger, full));
+        "the same host or a new one{}",
+        describe_ranks(ledger, full),
+        context_.config.replicas > 1 ? ". A study on two hosts needs room on both, so it may take "
+                                       "a rank on a third host, or draining the full one"
+                                     : "");
   }
   if (const auto ranks = epochs_.overloaded(); !ranks.empty()) {
     return fmt::format(

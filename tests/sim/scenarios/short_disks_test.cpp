@@ -489,5 +489,31 @@ TEST(ShortDisks, NewRanksFreeTheStudy) {
   study.complete_runs(4, 10);
 }
 
+// Once a study has two hosts, no run is acknowledged on one alone.
+TEST(ShortDisks, StatusSaysWhatFreesAFullHostThatHasBeenGivenASecond) {
+  constexpr uint64_t kReserve = 200'000;
+  for (const bool drains : {true, false}) {
+    SimulatedStudy study({.ranks = 2, .ranks_per_host = 2, .disk_reserve = kReserve});
+    study.complete_runs(0, 3);
+    for (RankMachine& rank : study.ranks) rank.disk().capacity = kReserve / 2;
+    study.world.run_for(10s);
+    Solver& solver = study.launch(3);
+    await_disks_named(study);
+    study.add_rank();
+    study.add_rank();
+    study.world.run_for(1min);
+    EXPECT_FALSE(solver.outcome());
+    EXPECT_THAT(study.complaint(), testing::HasSubstr("on a third host, or drain"));
+
+    if (drains) {
+      study.submit({protocol::Drain{"rank-0"}, protocol::Drain{"rank-1"}});
+    } else {
+      study.add_rank();
+    }
+    EXPECT_TRUE(study.finish(solver).counted);
+    study.complete_runs(4, 10);
+  }
+}
+
 }  // namespace
 }  // namespace quorra::simulated
