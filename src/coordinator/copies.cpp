@@ -31,6 +31,15 @@ bool Copies::rebuildable(ShardId shard) const {
   return furthest && kept_after(*furthest, shard);
 }
 
+bool Copies::is_ahead_of_a_holder(const RankView& rank, ShardId shard) const {
+  return std::ranges::any_of(ledger_.holders(shard), [&](const RankName& holder) {
+    // The status may be asked for before a new member has its view.
+    const std::optional<Epoch> has =
+        ranks_.contains(holder) ? stored(ranks_.at(holder), shard) : std::nullopt;
+    return has.value_or(0) < stored(rank, shard).value_or(0);
+  });
+}
+
 Epoch Copies::replicated(Epoch published, uint32_t replicas) const {
   Epoch least = published;
   for (ShardId shard = 0; shard < ledger_.shards() && least > 0; ++shard)

@@ -21,6 +21,8 @@ class Copies {
   bool sufficient(const RankView& rank, ShardId shard) const;
   // Whether any rank's copy is sufficient.
   bool rebuildable(ShardId shard) const;
+  // Whether the rank's copy has an epoch that one of the shard's holders lacks, or may lack.
+  bool is_ahead_of_a_holder(const RankView& rank, ShardId shard) const;
   // The newest epoch, up to `published`, that every holder of every shard has.
   Epoch replicated(Epoch published, uint32_t replicas) const;
   Epoch replicated_of(ShardId shard, Epoch published, uint32_t replicas) const;

@@ -475,8 +475,13 @@ RankHealth Leader::health_of(const RankName& name, const RankView& rank) const {
     health.problem = "its disk does not answer";
   // One that could not yet be given a vote must not pass for a host that is back.
   bool current = sessions_.caught_up(rank) && sessions_.follows(rank) && !voters_.lags(name);
+  const Copies copies(ledger, sessions_.views());
   for (const wire::Holding& holding : rank.report.holdings) {
-    if (holding.shard >= ledger.shards() || !ledger.holds(name, holding.shard)) continue;
+    if (holding.shard >= ledger.shards()) continue;
+    if (!ledger.holds(name, holding.shard)) {
+      health.needed_copies += copies.is_ahead_of_a_holder(rank, holding.shard);
+      continue;
+    }
     ++(ledger.holders(holding.shard).front() == name ? health.primaries : health.backups);
     current = current && holding.stored + 1 >= ledger.epoch();
   }
@@ -484,8 +489,8 @@ RankHealth Leader::health_of(const RankName& name, const RankView& rank) const {
   const bool draining = ledger.members().contains(name) && ledger.members().at(name).draining;
   health.handoffs = rank.up() ? static_cast<uint32_t>(rank.report.handoffs.size())
                               : !placement_.fully_replicated();
-  const bool retired =
-      context_.published().retired(name) && (rank.down() || rank.report.handoffs.empty());
+  const bool retired = context_.published().retired(name) && health.needed_copies == 0 &&
+                       (rank.down() || rank.report.handoffs.empty());
   health.state = retired      ? State::kRetired
                  : !rank.up() ? State::kDown
                  : draining   ? State::kDraining

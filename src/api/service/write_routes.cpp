@@ -427,13 +427,16 @@ void post_drain(RouteContext& context, const CallPtr& call) {
   const protocol::Drain drain = {body.at("rank"), body.value("draining", true)};
   const auto confirm = [&context, call, rank = drain.rank](const protocol::LedgerState& ledger) {
     uint32_t handoffs = 0;
+    uint32_t shards = ledger.loads().contains(rank) ? ledger.loads().at(rank) : 0;
     for (const coordinator::RankHealth& health : context.health().ranks) {
-      if (health.card.name == rank) handoffs = health.handoffs;
+      if (health.card.name != rank) continue;
+      handoffs = health.handoffs;
+      shards = std::max(shards, health.needed_copies);
     }
     call->reply(Json{{"rank", rank},
                      {"handoffs", handoffs},
                      {"draining", ledger.members().at(rank).draining},
-                     {"shards", ledger.loads().contains(rank) ? ledger.loads().at(rank) : 0},
+                     {"shards", shards},
                      {"votes", ledger.voters().contains(rank)}});
   };
   context.read(call, [=, &context](const protocol::LedgerState& ledger) {
