@@ -431,6 +431,16 @@ std::string Leader::waiting_for() const {
         "raise server.overflow_memory and start the servers again",
         describe_ranks(ledger, ranks));
   }
+  std::vector<ShardId> on_one_host;
+  for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
+    if (ledger.is_back_on_one_host(shard)) on_one_host.push_back(shard);
+  }
+  if (!on_one_host.empty() && epochs_.blocked()) {
+    return fmt::format(
+        "copies of shards {} on a second host, before more runs are acknowledged. They are being "
+        "made if another host is up and has room; if not, add one, or drain those that cannot help",
+        describe_shards(on_one_host));
+  }
   return context_.serving() ? "" : "a majority of the ranks, old and new, to sync the ledger";
 }
 

@@ -50,7 +50,8 @@ class CommitRule {
 
   // Whether these are `replicas` ranks, on as many hosts as the shard's copies should be.
   bool enough(ShardId shard, const Counted& ranks) const;
-  // Nothing may be committed unless every shard has its holders, and can be rebuilt.
+  // Nothing may be committed unless every shard has its holders, can be rebuilt, and has not
+  // lost its second host.
   bool every_shard_is_sound() const { return sound_; }
 
   const protocol::LedgerState& ledger() const { return ledger_; }

@@ -1,6 +1,7 @@
 #include "coordinator/placement/targets.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace quorra::coordinator {
 namespace {
@@ -54,6 +55,7 @@ TargetChooser::TargetChooser(const protocol::LedgerState& ledger, const Candidat
     for (const RankName& name : ledger.holders(shard))
       shards_[shard].holders.push_back(id_of(name));
     shards_[shard].home = id_of(ledger.home(shard));
+    shards_[shard].back_on_one_host = ledger.is_back_on_one_host(shard);
     count(shard, shards_[shard].holders, 1);
   }
 }
@@ -187,6 +189,9 @@ std::map<ShardId, Holders> TargetChooser::repair(const std::set<RankName>& keep,
   for (ShardId shard = 0; shard < shards_.size() && !full.empty(); ++shard) {
     if (!moves_.contains(shard)) relieve(shard, full);
   }
+  for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+    if (shards_[shard].back_on_one_host) restore_second_host(shard);
+  }
   fit_primaries(awake);
   return moves_;
 }
@@ -283,6 +288,23 @@ void TargetChooser::relieve(ShardId shard, const std::set<RankName>& full) {
   moves_[shard] = names_of(holders);
 }
 
+// Commits wait for this, so it is not left to balance(). The holder that has least makes way.
+void TargetChooser::restore_second_host(ShardId shard) {
+  const Ids target = target_of(shard);
+  const std::optional<uint32_t> host = ranks_[target.front()].host;
+  const auto is_there = [&](Id id) { return ranks_[id].host == host; };
+  if (!host || target.size() < 2 || !std::ranges::all_of(target, is_there)) return;
+  const std::map<Id, Epoch>& copies = shards_[shard].copies;
+  const auto reach = [&](Id id) { return copies.contains(id) ? copies.at(id) : 0; };
+  Ids holders = without(target, std::ranges::min(std::views::reverse(target), {}, reach));
+  const std::optional<Id> heir = pick_backup(shard, holders);
+  lacked_room_ |= !std::ranges::all_of(candidates_, [&](Id id) { return fits(shard, id); });
+  if (!heir || shares_host(*heir, holders)) return;
+  take_room(shard, *heir);
+  holders.push_back(*heir);
+  retarget(shard, holders);
+}
+
 TargetChooser::Ids TargetChooser::replace_missing(ShardId shard, Ids holders, bool urgent) {
   const Ids& present = shards_[shard].holders;
   while (holders.size() < replicas_) {
@@ -335,7 +357,8 @@ bool TargetChooser::move_a_primary() {
   std::optional<ShardId> best;
   std::tuple<std::tuple<bool, int, int>, int, bool> highest;
   for (ShardId shard = 0; shard < shards_.size(); ++shard) {
-    const auto& [present, home, copies] = shards_[shard];
+    const Ids& present = shards_[shard].holders;
+    const Id home = shards_[shard].home;
     const int donor_load = ranks_[present.front()].primaries;
     if (donor_load < ranks_[receiver].primaries + 2 || moves_.contains(shard)) continue;
     const std::tuple first{home == receiver, donor_load,

@@ -40,9 +40,9 @@ class TargetChooser {
   // New holders for the shards that need them. A holder stays if it is a candidate or in `keep`,
   // and the rest are replaced if possible. A shard is short of a copy until its holders in `failed`
   // are replaced, so that copying is spread over as many ranks as possible. Then, as far as others
-  // have room, the remaining shards leave the ranks that are `full`. Last, primaries go to ranks
-  // that have memory for them. If none has, one that is `awake` stays primary, although it is
-  // leaving.
+  // have room, the remaining shards leave the ranks that are `full`, and any that is back on one
+  // host gets a second. Last, primaries go to ranks that have memory for them. If none has, one
+  // that is `awake` stays primary, although it is leaving.
   std::map<ShardId, Holders> repair(const std::set<RankName>& keep,
                                     const std::set<RankName>& failed,
                                     const std::set<RankName>& full = {},
@@ -79,6 +79,7 @@ class TargetChooser {
     Ids holders;                 // in the ledger
     Id home = 0;                 // which stands for its block
     std::map<Id, Epoch> copies;  // that candidates already have
+    bool back_on_one_host = false;
   };
 
   Id id_of(const RankName& name) const;
@@ -95,6 +96,7 @@ class TargetChooser {
   bool fits(ShardId shard, Id rank) const;
   void take_room(ShardId shard, Id rank);
   void relieve(ShardId shard, const std::set<RankName>& full);
+  void restore_second_host(ShardId shard);
   Ids target_of(ShardId shard) const;
   void retarget(ShardId shard, const Ids& holders);
   void fit_primaries(const std::set<RankName>& awake);

@@ -84,6 +84,12 @@ bool LedgerState::retired(const RankName& rank) const {
          !voters_.contains(rank);
 }
 
+bool LedgerState::spans_hosts(std::span<const RankName> ranks) const {
+  return std::ranges::any_of(ranks, [&](const RankName& rank) {
+    return members_.at(rank).card.host != members_.at(ranks.front()).card.host;
+  });
+}
+
 void LedgerState::apply(const Register& registration) {
   Member& member = members_[registration.card.name];
   if (member.card.address != registration.card.address) placement_version_ = index_;
@@ -117,7 +123,9 @@ void LedgerState::apply(const Place& place) {
   if (homes_[place.shard].empty()) {  // the study is being founded
     homes_[place.shard] = place.holders.front();
     voters_.insert(distinct.begin(), distinct.end());
+    voters_span_hosts_ = voters_span_hosts_ || spans_hosts(place.holders);
   }
+  if (voters_span_hosts_ && spans_hosts(place.holders)) has_spanned_hosts_[place.shard] = true;
   placement_[place.shard] = place.holders;
   for (const RankName& rank : place.holders) {
     ++loads_[rank];
@@ -332,6 +340,11 @@ void LedgerState::apply(const Appoint& appoint) {
   if (loads_.empty() || appoint.voters.empty() || !std::ranges::all_of(appoint.voters, is_member))
     return;
   voters_ = {appoint.voters.begin(), appoint.voters.end()};
+  voters_span_hosts_ = spans_hosts(appoint.voters);
+  for (ShardId shard = 0; shard < shards(); ++shard) {
+    has_spanned_hosts_[shard] =
+        voters_span_hosts_ && (has_spanned_hosts(shard) || spans_hosts(holders(shard)));
+  }
   placement_version_ = index_;
 }
 

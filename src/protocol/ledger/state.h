@@ -53,7 +53,8 @@ struct EpochRecord {
 // What the ledger's entries add up to. Pointers into it last until the next apply().
 class LedgerState {
  public:
-  explicit LedgerState(uint32_t shards) : placement_(shards), homes_(shards) {}
+  explicit LedgerState(uint32_t shards)
+      : placement_(shards), homes_(shards), has_spanned_hosts_(shards) {}
   void apply(const Entry& entry);
 
   // The number of entries applied.
@@ -97,6 +98,12 @@ class LedgerState {
   // The primary, then the backups. Empty only before the study is founded.
   const std::vector<RankName>& holders(ShardId shard) const { return placement_[shard]; }
   bool holds(const RankName& rank, ShardId shard) const;
+  // Whether the shard's holders have been on several hosts, since the voters last were on one.
+  bool has_spanned_hosts(ShardId shard) const { return has_spanned_hosts_[shard]; }
+  // They have, but are now all on one, as when a rank is replaced on its partner's host.
+  bool is_back_on_one_host(ShardId shard) const {
+    return has_spanned_hosts(shard) && !spans_hosts(holders(shard));
+  }
   // The rank that was the shard's first primary. A rank's home shards are contiguous, so a sender
   // needs links to few ranks while they stay together.
   const RankName& home(ShardId shard) const { return homes_[shard]; }
@@ -136,6 +143,7 @@ class LedgerState {
   void apply(const CopyTimer& timer);
   void apply(const SilenceTimer& timer);
 
+  bool spans_hosts(std::span<const RankName> ranks) const;
   std::string why_refused(const Admit& admit) const;
   void hold_to_one_mesh(const Attempt& attempt, const PlaceMesh& given);
   Attempt& open_attempt(RunId run);
@@ -164,6 +172,8 @@ class LedgerState {
   std::map<RankName, Member> members_;
   std::vector<std::vector<RankName>> placement_;
   std::vector<RankName> homes_;
+  std::vector<bool> has_spanned_hosts_;
+  bool voters_span_hosts_ = false;  // as they were when appointed
   // These follow from the placement, so that nobody has to search it.
   std::map<RankName, uint32_t> loads_;
   Primaries primaries_;
