@@ -1,6 +1,8 @@
 // Shards stay where a failure can do the least harm, and move only for a reason.
 #include <gmock/gmock.h>
 
+#include "sim/autopsy.h"
+#include "sim/known_issue.h"
 #include "sim/shed_watch.h"
 #include "sim/workload.h"
 
@@ -27,6 +29,24 @@ TEST(Placement, BackupsAreSpreadAndShardsAreHomeAfterFaultUponFault) {
       EXPECT_EQ(ledger.holders(shard).front(), ledger.home(shard));
     }
   });
+}
+
+TEST(Placement, LoweringReplicasDropsTheExtraCopies) {
+  SimulatedStudy study({.ranks = 4});
+  const auto set_replicas = [&](uint32_t replicas) {
+    study.replicas = replicas;
+    for (CoordinatorMachine& machine : study.coordinators) machine.start();
+  };
+  const auto await_copies = [&](size_t each) {
+    study.await("the copies to match",
+                [&] { return copies_on_disk(study) == each * study.shape.shards; });
+  };
+  set_replicas(3);
+  study.complete_runs(0, 2);
+  await_copies(3);
+  set_replicas(2);
+  study.complete_runs(2, 4);
+  known_issue("lowering replicas frees no disk", [&] { await_copies(2); });
 }
 
 // No job stalls, since a rank that stands still for seconds is rightly shed.
