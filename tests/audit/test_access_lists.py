@@ -212,7 +212,8 @@ def test_the_group_reads_runs_that_are_linked_into_its_own_scratch(
     os.chown(target, 0, group)
     target.chmod(mode)
     (study.dir / "runs").symlink_to(target)
-    study.environment["QUORRA_GROUP"] = str(LAB)
+    if mode & 0o020:  # the group can write it, and so must be trusted
+        study.environment["QUORRA_GROUP"] = str(LAB)
     study.run("--group", LAB)
     assert as_stranger("test", "-r", study.dir / "runs/0/1/solver.log", group=LAB).returncode == 0
     assert as_stranger("test", "-r", target / "0", group=DEPARTMENT).returncode != 0

@@ -188,10 +188,11 @@ def test_compiled_solvers_send_a_place_from_several_ranks(make_cluster, source):
     assert maps["suction_max"].values.tolist() == [0, -1, -2, -3, -4, -5]
 
 
+@pytest.mark.parametrize("words", [[], ["ids by pointer"]])
 def test_a_fortran_array_is_sent_as_it_is_however_it_lies_in_memory(
-    make_cluster: MakeCluster, tmp_path: Path
+    make_cluster: MakeCluster, tmp_path: Path, words: list[str]
 ) -> None:
-    command = [str(compile_solver("strided.f90", tmp_path))]
+    command = [str(compile_solver("strided.f90", tmp_path)), *words]
     cluster = make_cluster({"cells": 6, "steps": 10, "runs": {"count": 1, "command": command}})
     cluster.run()
     with quorra.open(cluster.dir) as maps:

@@ -22,7 +22,11 @@ program strided
   single = real(state)
   depths => cells%h
   ids => cells%id
-  call attach_pointer(ids)
+  if (command_argument_count() == 0) then
+    call run%attach(cells%id)
+  else
+    call attach_pointer(ids)
+  end if
   call run%send("depth", 0, state(1, :))
   call run%send("depth", 1, state(3, 6:1:-1))
   call run%send("depth", 2, cells%h)
