@@ -12,12 +12,15 @@ leader showed maps without that run, until there was room.
 **Fix.** If a voter is absent, it and the forgetful must not be a quorum by two replicas. A read must meet every majority. At a standstill, the leader goes by the
 number of holders in the published ledger, or by a bare majority if a `Commit` is among the entries in doubt.
 
-A raise cannot protect what was written before it, since disks that go back to then look just like a study that has only now been edited. The guarantees say from when the new figure applies.
 We did not record `replicas` with the voters. That needs a new format, and the larger quorum would then be needed to lower it.
+
+**Still open.** Disks that go back to before a raise look just like a study that has only now been edited, whatever the later ledger records. Two ranks became three, with three replicas.
+Then the first two went back, with `witness/`, etcd forgot, and the third was down. The leader showed the old manifest, although only two disks were lost. A high-water mark that has not gone back prevents it.
+To wait for the added rank instead would stop every study whose new rank fails before it has joined. The guarantees say from when the new figure applies.
 
 **Cost.** No format changes. With four replicas and five voters, the study waits if one is absent while two have yet to catch up, as it does with three. With three replicas on one host, one rank of three no longer shows maps.
 Where no room can be set aside, and a disk that every quorum needs fills between an epoch's record and its `Commit`, a new leader shows no maps until there is room.
 
 **Test.** `RaisingThemDoesNotHideWhatASmallerQuorumPublished` and `FullRankDoesNotVouchForWhatWasPublishedWithoutIt` in
 [change_of_replicas_test.cpp](../../tests/sim/scenarios/change_of_replicas_test.cpp), and `AllowsForTheSmallerQuorumsOfFewerReplicas` in
-[voter_set_test.cpp](../../tests/unit/protocol/ledger/voter_set_test.cpp).
+[voter_set_test.cpp](../../tests/unit/protocol/ledger/voter_set_test.cpp). `DisksFromBeforeARaiseAreExposedThoughTheMarkGoesBackToo` is expected to fail.

@@ -1,6 +1,7 @@
 // The ledger does not say what `replicas` was when an entry was published, and it may have changed.
 #include <gmock/gmock.h>
 
+#include "sim/known_issue.h"
 #include "sim/simulated_study.h"
 
 namespace quorra::simulated {
@@ -47,6 +48,38 @@ TEST(ChangeOfReplicas, RaisingThemDoesNotHideWhatASmallerQuorumPublished) {
 
   study.ranks[2].start();
   EXPECT_THAT(study.query().manifest, SizeIs(3));
+}
+
+// Three replicas bear the loss of two disks, but these two were once all the voters.
+void go_back_to_before_a_raise(bool high_water_mark_rises) {
+  SimulatedStudy study({.ranks = 2, .high_water_mark_rises = high_water_mark_rises});
+  study.complete_runs(0, 2);
+  study.await_rest();
+  const std::array old{study.ranks[0].disk().durable_image(),
+                       study.ranks[1].disk().durable_image()};
+  study.add_rank();
+  set_replicas(study, 3);
+  study.world.run_for(120s);
+  study.complete_runs(2, 3);
+
+  for (CoordinatorMachine& machine : study.coordinators) machine.node().cut_power();
+  study.etcd.forget_everything();
+  for (RankMachine& rank : study.ranks) rank.cut_power();
+  study.world.run_for(10s);
+  for (size_t rank : {0, 1}) {
+    study.checker.harm(study.ranks[rank]);
+    study.ranks[rank].swap_disk(old[rank]);
+    study.ranks[rank].start();
+  }
+  set_replicas(study, 3);
+  EXPECT_FALSE(study.try_view(30s));
+}
+
+TEST(ChangeOfReplicas, TheMarkExposesDisksFromBeforeARaise) { go_back_to_before_a_raise(true); }
+
+TEST(ChangeOfReplicas, DisksFromBeforeARaiseAreExposedThoughTheMarkGoesBackToo) {
+  known_issue("the study looks as if it had only now been edited",
+              [] { go_back_to_before_a_raise(false); });
 }
 
 // Two of three voters have a run whose leader died as it acknowledged it. The third has no room.
