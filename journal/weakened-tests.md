@@ -181,3 +181,19 @@ A second reader went through each of these changes too.
 | Five tests require `quorra down` to fail where it could not tell a host | Right. Four of their calls looked only at the message, and now require the exit code too. |
 | A study that lacks a host's memory must go on from disk, where it had to wait | Right. But the simulation's bound on memory now trusts a rank's own count of its states on disk, and only a scenario still requires the status to name memory. |
 | A launcher remembers a claim's last renewal; a test awaits a dead rank's port; the bundle is made under a preloaded library | As strict. |
+
+## Since f034c5e
+
+So did another, for these.
+
+| Change | Verdict |
+|---|---|
+| `strided.f90` attaches through a pointer argument | **Dropped** the plain `attach(cells%id)`. Both are now tried. |
+| The group reads linked runs, with three modes | **Looser:** all three set `QUORRA_GROUP`, which the first had done without. Now only the folder that the group can write does. |
+| Suspended jobs that are most of the hosts | Stricter: they alone hold some shards, and are resumed. A run must count within 150 s, where it had up to 210. |
+| One suspended job may be gone before it is resumed | As strict: its own command may end it after the drain, and the assertions are the same. |
+| A crowd's key exchanges must all be answered | Right: a link has only 10 s to open. All must still be answered if the test took less, and a second, small crowd in any case. |
+| `Machine.processes()` leaves out a node's child | Right: it was taken for the node until it had started its own program. |
+| The launcher with a stale table | Stricter: only a refusal by the launcher that missed the edit counts. |
+| An edit of the mesh, with and without the note | As strict: the harder case is left, and the note has a test of its own. |
+| Set-ups moved to a helper or a fixture, and marks of expected failure removed | As strict. No limit, timing or seed has changed. |

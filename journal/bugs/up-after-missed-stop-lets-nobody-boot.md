@@ -9,4 +9,6 @@ order.
 
 **Fix.** An order to start or stop always gets a new version. At first it did not if that host had booted since, and so was running.
 
+**Cost.** None.
+
 **Test.** `test_up_on_a_host_that_missed_the_stop_lets_the_others_boot`, and the next.

@@ -70,6 +70,9 @@ Sizes are for 4,000 runs with `error = 2`. Lockgate's are from `quorra plan`, an
 | | A drain waits rather than leave every copy on one host. Acknowledgments pause during a drain back to one rank. | [The last host](drain-leaves-every-copy-on-one-host.md), [one rank](dead-host-cannot-be-drained-back-to-one-rank.md) |
 | | On several hosts, exactly half of the voters no longer show maps, nor do two ranks of three with `replicas = 3`. | [A replaced rank](replaced-rank-votes-as-caught-up.md) |
 | | If the job of one of two hosts that share no directory is killed, the study waits for `quorra drain`. Two drains at once may both be refused. | [Two hosts](two-hosts-drain-each-other.md), [two drains](two-drains-leave-too-few-ranks.md) |
+| | With three replicas on one host, one rank of three no longer shows maps. A study waits if all its coordinators have missed a rise of `replicas`. | [Raising `replicas`](raising-replicas-hides-what-was-published.md), [a stale leader](stale-leader-keeps-too-few-copies.md) |
+| | A killed allocation holds its places until `silence_timeout`. With `overlap = false`, a place passes between allocations up to a second late. | [One run too many](allocations-start-one-run-too-many.md), [runs that have not exited](allocation-takes-the-place-of-a-run-that-has-not-exited.md) |
+| | A suspended batch job may be drained after 10 s. The first command after one was suspended in its turn waits 20 s. | [Suspended jobs](suspended-batch-job-stops-study.md), [the setup lock](suspended-command-keeps-the-setup-lock.md) |
 | Operation | After a host has lost power, `quorra down` exits with 1 until it is back or drained, or its nodes run elsewhere. | [A frozen host](down-takes-frozen-host-for-one-that-is-off.md) |
 | | A lent host is drained once it has been cut off for 30 s, or dead for 10 s if it shares the directory. A host with ranks may run a coordinator and a member of etcd that it did not offer. | [Killed jobs](killed-batch-job-stops-study.md), [hosts with only ranks](hosts-with-only-ranks-leave-etcd-on-one.md) |
 | | Restoring only the directory can take a second command, `quorra restore --force`, although no run is newer. | [Copies](copy-takes-data-of-original-it-cannot-find.md), [live backups](missed-restore-of-live-backup-goes-unnoticed.md) |
@@ -82,12 +85,17 @@ Sizes are for 4,000 runs with `error = 2`. Lockgate's are from `quorra plan`, an
 | | A study whose states do not fit in memory goes on from disk, five to ten times more slowly. | [Memory](study-waits-for-memory.md) |
 | | Each run gets a copy of each input of up to 1 MiB that its shell line names, and some lines that write or copy shared folders are refused. | [Shared inputs](runs-share-an-input-that-their-command-writes.md), [linked cases](copy-of-a-linked-case-is-the-original.md) |
 | | The Fortran module needs Fortran 2018, and copies each step once more. | [Strides](fortran-row-is-sent-with-its-neighbours.md) |
+| | **An edit of a shared input costs each run in flight an attempt,** and a script that rewrites one is refused even with `concurrency = 1`. Each attempt looks at up to 500 files, twice. | [Rewritten inputs](script-rewrites-a-shared-input.md) |
+| | With gfortran 12, passing on absent `optional` centres can crash. An array with the wrong number of dimensions stops the program, where it did not compile. | [Cell ids](fortran-ids-are-read-with-their-neighbours.md) |
+| | A finished restore cannot be repeated without putting the backup back, and a host is restored under a new name only while the first is up. One that ran after the first had stopped needs `--force`. | [Old invitations](restore-with-an-old-invitation-takes-the-originals-ranks.md), [a later backup](later-backup-of-one-host-ruins-restore.md) |
+| | `quorra down` exits with 1 while a killed launcher's machine is out of reach. An export does not outlast a stop. | [Solvers that are left](stop-on-another-host-leaves-solvers.md), [exports](export-waits-for-servers-that-have-stopped.md) |
 | Statistics | A study file draws other parameters. For one smooth model, the real error of p99 is twice what it was. With Sobol's points, intervals are about 1.4 times as wide. | [Drawn parameters](drawn-parameters-follow-tables-pattern.md), [intervals](default-design-breaks-confidence-intervals.md) |
 | | Sensitivity's margins are several times wider for skewed responses. | [Heavy tails](margins-leave-out-heavy-tails.md) |
 | Feeding | A `.vtu` of a million cells took 1.1 s a step for 0.45, on a busy machine. Files with doubtful axes or times are refused. | [Meshes](only-one-fields-files-are-checked-for-mesh.md), [axes](netcdf-grid-is-fed-upside-down.md), [times](numbered-files-are-fed-in-reverse.md) |
 | | Feeding files afterwards needs `--own-files` wherever another run might have written them. | [Another run's file](feed-afterwards-sends-another-runs-file.md) |
 | | Coordinates beside an array must agree with the mesh. VTK's XML is read twice, which takes two or three times as long. | [Coordinates](coordinates-beside-an-array-are-not-followed.md), [pieces](vtk-pieces-are-not-held-to-their-parallel-file.md) |
 | | An OpenFOAM run adds about 170 bytes a field to the ledger, and one with other times is refused only at its end. | [Edited times](edited-times-mix-two-times-in-a-map.md) |
+| | A solver that links to one shared folder needs `--own-files`. Unpadded counts such as `1_5` and `1_15` need their pattern spelt out. | [Links](link-evades-the-feeds-reservation.md), [`0p25`](feed-reads-0p25-as-two-counts.md) |
 | Formats | **An earlier release's study is refused.** The directory, the roster, `witness/`, the locks, etcd's keys and a stated error's state have all changed. The roster can no longer be edited by hand. | [The directory](edits-in-studys-directory-go-unchecked.md), [the roster](damaged-roster-spreads-to-every-host.md), [the mark](damaged-high-water-mark.md), [the ledger](ledger-with-large-entries-cannot-be-read.md) |
 | | So have a rank's `stamp`, `NAME.timeline`, the launchers' posts, the ledger's fences and the nodes' specs. | [Copies](copy-takes-data-of-original-it-cannot-find.md), [posts](damaged-origin-or-group-needs-a-person.md), [excuses](run-is-excused-without-limit.md), [killed jobs](killed-batch-job-stops-study.md) |
 | Protocol | Every link uses TLS, and opens with one more round trip. The hello, reports, directives and routes have changed, so solvers need this release's library. | [TLS](relay-takes-over-authenticated-link.md) |
