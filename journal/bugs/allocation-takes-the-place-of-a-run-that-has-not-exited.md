@@ -11,3 +11,6 @@
 **Cost.** Each such launcher reads every post once a second, so a place passes to another allocation up to a second late. A run that starts and is counted between two readings is missed until the next.
 
 **Test.** `Packing.WithoutOverlapAnotherAllocationsRunKeepsItsPlaceUntilItsProcessHasGone`.
+
+A tester of this mend found that an allocation whose node failed kept its places for ever, in the eyes of the other further launchers, which did not hear the first one declare it gone.
+Each now stops counting the jobs of a post that has not changed for `silence_timeout`. The test is `Packing.TheJobsOfAnAllocationThatHasFallenSilentHoldNoPlaces`.

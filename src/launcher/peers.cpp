@@ -86,7 +86,9 @@ std::optional<PeerNews> Peers::read(TimePoint now, bool all_jobs) try {
   }
   PeerNews news = name_ == kFirstName ? news_for_first(now) : news_for_further();
   for (const auto& [name, heard] : heard_) {
-    if (!heard.post.left) news.jobs[heard.post.owner] = heard.post.jobs;
+    // The first launcher's mark on a silent one's post has no new beat, so others do not hear it.
+    if (!heard.post.left && now - heard.changed <= silence_)
+      news.jobs[heard.post.owner] = heard.post.jobs;
   }
   return news;
 } catch (const FileError&) {

@@ -202,6 +202,20 @@ TEST(Packing, WithoutOverlapAnotherAllocationsRunKeepsItsPlaceUntilItsProcessHas
   }
 }
 
+TEST(Packing, TheJobsOfAnAllocationThatHasFallenSilentHoldNoPlaces) {
+  const ScratchDirectory scratch;
+  Peers first(scratch.path, "", 30s), dead(scratch.path, "A", 30s), alive(scratch.path, "B", 30s);
+  const Peers::TimePoint start{1h};
+  dead.post({.slots = 1, .jobs = {JobId{0, 1}}}, start);
+  for (const auto silence : {0s, 29s, 31s, 40s}) {
+    for (Peers* peers : {&first, &alive}) {
+      peers->post({}, start + silence);
+      const PeerNews news = peers->read(start + silence, true).value();
+      EXPECT_EQ(news.jobs.contains(dead.owner()), silence < 30s) << peers->owner();
+    }
+  }
+}
+
 TEST(Packing, ALauncherCountsTheRunsOfAnAllocationThatItHasNotHeardOf) {
   ModelStudy first({100, 3, 1});
   first.allocation = 2;
