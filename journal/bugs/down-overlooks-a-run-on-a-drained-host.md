@@ -11,3 +11,6 @@
 **Cost.** It says so once even if that machine has been switched off.
 
 **Test.** `test_down_owns_up_to_a_run_on_a_drained_host`, in `tests/audit/test_resuming.py`.
+
+A tester of this mend found that it also said so after the run had finished, since no supervisor was there to pass that on. The command now tells the other hosts itself as it ends.
+The test is `test_a_run_goes_on_after_its_host_has_been_drained`.

@@ -683,6 +683,7 @@ def test_a_run_goes_on_after_its_host_has_been_drained(site, directories):
     (site.home / "go").touch()
     assert command.wait(45) == 0
     assert n02.manifest() == [0, 1, 2]
+    n02.must("down")  # which knows that the run has ended
 
 
 def test_down_owns_up_to_a_run_on_a_drained_host(site):

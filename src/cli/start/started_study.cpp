@@ -69,6 +69,16 @@ void end_reading(const study::StudyDirectory& directory, const std::string& host
   give_back(directory);
 }
 
+// A drained host has no supervisor to pass on that its `quorra run` has ended.
+void sign_off_if_drained(const study::StudyDirectory& directory, cluster::Roster& roster,
+                         const std::string& host) try {
+  if (!cluster::active(roster, cluster::Role::kSupervisor, host).empty()) return;
+  roster.set_runner(host, std::nullopt);
+  cluster::gossip_once(directory, roster, cluster::Tell::kStatuses);
+} catch (const UserError&) {
+  // A full disk must not keep the servers from being stopped.
+}
+
 }  // namespace
 
 bool is_running(const study::StudyDirectory& directory) try {
@@ -182,6 +192,7 @@ StartedStudy::~StartedStudy() {
   try {
     // The jobs of a launcher that was killed are not a reader's to end: the next will adopt them.
     if (run_lock_ && !reading_) stop_launching(*directory_, *roster_);
+    if (run_lock_) sign_off_if_drained(*directory_, *roster_, host_config_.host);
     if (stop_at_end_ && !(run_lock_ && was_told_to_stay_up(*directory_))) {
       if (const std::optional<cluster::ServerMode> mode = mode_of_the_others()) {
         roster_->set(*mode);
