@@ -144,18 +144,29 @@ class RealNetwork : public testing::Test {
 
   // Callers that have proved themselves, and asked for a key exchange, all since the server last
   // ran. The last is a node, like a rank that calls a new leader.
+  // They take each step together: one by one, on a busy machine, they would outlast the 10 s that a
+  // link has to open.
   std::list<Caller> crowd_and_then_a_node(size_t clients) {
     std::list<Caller> callers;
-    for (LinkKey key(credentials); callers.size() <= clients;) {
+    std::vector<std::shared_ptr<void>> dialings;
+    const auto greet = [&](std::unique_ptr<Socket> socket, const std::string& problem) {
+      if (!socket) throw NetworkError(problem);
+      LinkKey key(credentials);
       key.is_node = callers.size() == clients;
       Caller& caller = callers.emplace_back(
-          raw_socket(), Handshake(key, Handshake::Side::kDialer, server->address()));
+          std::move(socket), Handshake(key, Handshake::Side::kDialer, server->address()));
       caller.socket->write_from(caller.handshake.take_output());
-      EXPECT_TRUE(run_until(loop, [&] {
-        caller.handshake.filled(caller.socket->read_into(caller.handshake.gap()));
-        return caller.handshake.gap().empty();
-      }));
-    }
+    };
+    while (dialings.size() <= clients)
+      dialings.push_back(Socket::dial(loop, server->address(), greet));
+    const auto is_greeted = [](Caller& caller) {
+      Handshake& handshake = caller.handshake;
+      if (!handshake.gap().empty()) handshake.filled(caller.socket->read_into(handshake.gap()));
+      return handshake.gap().empty();
+    };
+    EXPECT_TRUE(run_until(loop, [&] {
+      return std::cmp_greater(std::ranges::count_if(callers, is_greeted), clients);
+    }));
     for (Caller& caller : callers) {
       caller.socket->write_from(caller.handshake.take_output());
       TlsStream(*caller.socket, caller.handshake.session_key(), true).open();
