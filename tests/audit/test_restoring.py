@@ -157,6 +157,11 @@ def test_a_rank_that_went_on_after_a_live_snapshot_is_left_out(make_cluster, the
         assert f"/{rank} has runs that were counted after the backup" in refusal
 
 
+def test_a_join_leaves_no_scratch_folder(site):
+    _, n02, _ = site.three_apart()
+    assert ".invitation." not in n02.call("ls", "-A", site.dir).stdout
+
+
 def test_restore_keeps_the_invitation_that_it_is_given(site):
     n01, n02, _ = site.three_apart()
     n01.must("down")

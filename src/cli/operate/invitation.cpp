@@ -67,7 +67,8 @@ std::optional<std::vector<cluster::MapItem>> call_hosts(const Invitation& invita
     fs::path path;
     ~ScratchDirectory() {
       std::error_code ignored;
-      fs::remove_all(reach(path), ignored);
+      fs::remove_all(reach(path), ignored);  // which only empties it, if it is held
+      fs::remove(reach_name(path), ignored);
     }
   } const scratch{path / fmt::format(".invitation.{:x}", std::random_device()())};
   found_directory(invitation, scratch.path);
