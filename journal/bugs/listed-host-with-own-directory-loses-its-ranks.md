@@ -17,3 +17,7 @@ of a host whose ranks have started but have left no lock, log or folder here.
 
 A tester of this mend found two faults in it. A host that saw this directory, but kept its ranks in its own, could still be listed: it is now refused. And once `logs/` and `locks/`
 had been removed, every host with a `--data-dir` lost its record, so that the study could not be exported: a rank's folder now counts wherever it is. The tests are the next two.
+
+**Still open.** A host that has its own directory and sees this one can still be listed, if all its ranks have a `--data-dir`. They find their data, but leave locks and logs here, so the false record is never taken back.
+Once the host boots from its own directory again, the status here shows its nodes as down. To refuse it would also refuse a host that does share this directory, but whose record has been lost.
+`test_a_host_with_its_own_directory_and_a_data_dir_is_seen_to_run_after_it_was_listed`, in `tests/audit/test_known_issues.py`, is expected to fail.

@@ -19,7 +19,9 @@ Then the first two went back, with `witness/`, etcd forgot, and the third was do
 To wait for the added rank instead would stop every study whose new rank fails before it has joined. The guarantees say from when the new figure applies.
 
 **Cost.** No format changes. With four replicas and five voters, the study waits if one is absent while two have yet to catch up, as it does with three. With three replicas on one host, one rank of three no longer shows maps.
-Where no room can be set aside, and a disk that every quorum needs fills between an epoch's record and its `Commit`, a new leader shows no maps until there is room.
+
+**Still open.** Where no room can be set aside, and a disk that every quorum needs fills between an epoch's record and its `Commit`, a new leader shows no maps until there is room.
+It cannot tell that from the second case above, where those maps would lack an acknowledged run. `ShortDisks.MapsAreShownThoughADiskThatEveryQuorumNeedsFillsJustBeforeACommit` is expected to fail.
 
 **Test.** `RaisingThemDoesNotHideWhatASmallerQuorumPublished` and `FullRankDoesNotVouchForWhatWasPublishedWithoutIt` in
 [change_of_replicas_test.cpp](../../tests/sim/scenarios/change_of_replicas_test.cpp), and `AllowsForTheSmallerQuorumsOfFewerReplicas` in

@@ -1,0 +1,72 @@
+"""Open bugs of the operator's commands. The README's known issues describe each."""
+
+import pytest
+
+from support.cluster import wait_until, within
+
+
+@pytest.mark.xfail(strict=True, reason="the first host's ledger has runs that no other copy has")
+def test_a_later_backup_of_the_first_host_is_refused_or_serves(site):
+    n01, n02, n03 = site.three_apart()
+    n01.must("down")
+    for machine in n02, n03:
+        machine.shell(f"cp -a {site.dir} {site.local}/backup")
+    n01.must("up", site.file, "--no-wait")
+    for machine in n02, n03:
+        machine.must("boot", "--host", machine.name)
+    assert n01.is_replicated() and n01.counts(2, 3)
+    n01.must("down")
+    n01.shell(f"cp -a {site.dir} {site.local}/backup")
+
+    for machine in site.machines:
+        machine.shell(f"rm -r {site.dir}; mv {site.local}/backup {site.dir}")
+    n01.must("restore", "--host", "n01")
+    n01.shell(f"cp {site.dir}/invitation .")
+    restore = "restore", "--invitation", "invitation", "--host"
+    if n02.accepts(*restore, "n02") and n03.accepts(*restore, "n03"):
+        assert n01.is_replicated(8), n01.status()["waiting_for"]
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like a sharing host whose record has been lost")
+def test_a_host_with_its_own_directory_and_a_data_dir_is_seen_to_run_after_it_was_listed(site):
+    own = site.local / "D"
+    site.revise(server={"ranks": 2})
+    n01, n02 = site.add("n01", "n02")
+    n01.must("up", site.file, "--host", "n01", "--ranks", 1, "--no-wait")
+    n01.must("invite", "invitation")
+    join = "server", "--invitation", "invitation", "--host", "n02", "--no-wait"
+    n02.must(*join, "--data-dir", site.local / "data", dir=own)
+    assert n01.is_replicated() and n01.counts(0)
+    n01.must("down")
+    if n01.accepts("up", site.file, *site.over(n01, n02)):
+        n01.must("down")
+
+    n01.must("up", site.file, "--host", "n01", "--no-wait")
+    n02.must("boot", "--host", "n02", dir=own)
+    assert n01.counts(1)
+    assert within(4, lambda: len(n01.nodes("supervisor")) == 2), "n02 is shown as down"
+
+
+@pytest.mark.xfail(strict=True, reason="the first number of ranks is part of the study's layout")
+def test_a_study_that_waits_for_its_first_ranks_begins_when_fewer_are_asked_for(site):
+    site.revise(server={"ranks": 3})
+    (n01,) = site.add("n01")
+    n01.must("up", site.file, "--host", "n01", "--ranks", 2, "--no-wait")
+    n01.must("invite", "invitation")
+    site.revise(server={"ranks": 2})
+    n01.must("up", site.file, "--host", "n01", "--timeout", 3)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="`quorra run` cannot tell that stop from a crash")
+def test_a_host_that_down_calls_stopped_stays_so_under_a_run(site):
+    site.revise(server={"ranks": 3})
+    site.revise(runs={"command": ["sh", "-c", "touch {home}/began; sleep 600"]})
+    machines = n01, n02, _ = site.add("n01", "n02", "n03")
+    n01.start("quorra", "run", site.file, "--dir", site.dir, *site.over(*machines))
+    wait_until((site.home / "began").exists, "the solver")
+
+    done = n02.quorra("down", "--host", "n02")
+
+    if "`quorra run` starts n02 again" not in done.stderr:
+        pytest.fail(f"there was no warning: {done.stderr}")
+    assert done.returncode == 0 and not within(20, n02.processes)
