@@ -21,3 +21,7 @@ had been removed, every host with a `--data-dir` lost its record, so that the st
 **Still open.** A host that has its own directory and sees this one can still be listed, if all its ranks have a `--data-dir`. They find their data, but leave locks and logs here, so the false record is never taken back.
 Once the host boots from its own directory again, the status here shows its nodes as down. To refuse it would also refuse a host that does share this directory, but whose record has been lost.
 `test_a_host_with_its_own_directory_and_a_data_dir_is_seen_to_run_after_it_was_listed`, in `tests/audit/test_known_issues.py`, is expected to fail.
+
+Traces mislead in two more ways, which the next two tests there show. A rank that went by `--replace` to a host with its own directory has left its old log and folder here. So that host can be listed,
+and the rank starts on the stale folder. No run is lost: a boot from the host's own directory brings back the current one. And a host that does share this directory is refused if its ranks have left no trace in sight, as when
+`logs/` and `locks/` are gone, and `nodes/` is a link to local disks. That false refusal came with this mend, which we kept, since the old bug left shards without a copy.
