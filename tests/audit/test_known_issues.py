@@ -5,6 +5,13 @@ import pytest
 from support.cluster import wait_until, within
 
 
+def refuses(machine, *words):
+    """A command that merely fails, or runs out of time, must not make a test pass."""
+    done = machine.quorra(*words)
+    assert done.returncode == 0 or "Nothing was changed" in done.stderr, done.stderr
+    return done.returncode != 0
+
+
 @pytest.mark.xfail(strict=True, reason="the first host's ledger has runs that no other copy has")
 def test_a_later_backup_of_the_first_host_is_refused_or_serves(site):
     n01, n02, n03 = site.three_apart()
@@ -23,7 +30,7 @@ def test_a_later_backup_of_the_first_host_is_refused_or_serves(site):
     n01.must("restore", "--host", "n01")
     n01.shell(f"cp {site.dir}/invitation .")
     restore = "restore", "--invitation", "invitation", "--host"
-    if n02.accepts(*restore, "n02") and n03.accepts(*restore, "n03"):
+    if not any(refuses(machine, *restore, machine.name) for machine in (n02, n03)):
         assert n01.is_replicated(8), n01.status()["waiting_for"]
 
 
@@ -38,7 +45,7 @@ def test_a_host_with_its_own_directory_and_a_data_dir_is_seen_to_run_after_it_wa
     n02.must(*join, "--data-dir", site.local / "data", dir=own)
     assert n01.is_replicated() and n01.counts(0)
     n01.must("down")
-    if n01.accepts("up", site.file, *site.over(n01, n02)):
+    if not refuses(n01, "up", site.file, *site.over(n01, n02)):
         n01.must("down")
 
     n01.must("up", site.file, "--host", "n01", "--no-wait")
