@@ -130,3 +130,8 @@ At `c64ae66`, 100,000 fresh seeds from 1270105000 passed, with 8,000 that keep v
 |---|---|
 | 44, `HandoffsLeaveRoomForTheCopiesThatTheyWaitFor` | With a rank dead for good, the study waits for room on two disks. It looks like [the third wait on short disks](disk-budget.md). |
 | 13, `CommitsGoOnWhileASlowRanksBackupsLoad` | Two runs take 85 s, against a limit of 10. The slow rank was shed late, and the logs were 17 epochs long. Our first guess is that the commit waits for overdue checkpoints, which the scenario delays like all background work. |
+
+## A run that waited for two ranks
+
+Seed 3700046799 says that a run waited for one rank, longer than a hedge and 2 s. It waited for two. One holder of a shard was cut off 0.4 s after the other's disk had been
+freed, and a rank tries a full disk again only every 5 s. The run counted 3.1 s after the cut, within the 10 s of a failover. The check does not know of this case, and was left as it is.

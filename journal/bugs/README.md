@@ -7,6 +7,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - ["Fully replicated" did not look at etcd](fully-replicated-does-not-look-at-etcd.md)
 - [A 95% confidence interval missed every time](default-design-breaks-confidence-intervals.md)
 - [A Fortran array's row was sent with its neighbours' values](fortran-row-is-sent-with-its-neighbours.md)
+- [A Fortran solver's cell ids were read with their neighbours](fortran-ids-are-read-with-their-neighbours.md)
 - [A GeoTIFF showed an earlier export when zoomed out](old-pyramids-show-earlier-export.md)
 - [A NetCDF grid was fed upside down, and not checked](netcdf-grid-is-fed-upside-down.md)
 - [A SELAFIN frame that was written again counted with its old values](rewritten-selafin-frame-keeps-its-old-values.md)
@@ -21,6 +22,8 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A bit that flipped on the network entered the maps](values-on-network-have-no-checksum.md)
 - [A checkpoint's range was not checked](checkpoints-range-is-not-checked.md)
 - [A command on a host that could not hear the others stopped them all](failed-start-stops-other-hosts.md)
+- [A command that was suspended in its turn kept all others waiting](suspended-command-keeps-the-setup-lock.md)
+- [A command was given the original of a template from another folder](command-gets-the-original-of-a-template.md)
 - [A coordinator accepted the study's secret over plain HTTP](secret-is-accepted-over-plain-http.md)
 - [A copy of a study that was opened to one group was open to another](copy-of-opened-study-is-open-to-another-group.md)
 - [A count that the servers had refused could not be lowered](refused-count-cannot-be-lowered.md)
@@ -35,6 +38,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A drain could leave every copy on one host](drain-leaves-every-copy-on-one-host.md)
 - [A drain down to one rank deleted the only sound copy](drain-keeps-the-damaged-copy.md)
 - [A drain down to one rank left only a damaged ledger](drain-keeps-the-damaged-ledger.md)
+- [A drain ended while its rank had a run that an absent holder lacked](drain-ends-before-an-absent-holder-has-caught-up.md)
 - [A drain from a cut-off host retired the others' servers](drain-from-cut-off-host-retires-others-servers.md)
 - [A drain gave up a host that was only rebooting](drain-gives-up-a-host-that-is-rebooting.md)
 - [A drain that had been given up took effect afterwards](drain-that-was-given-up-takes-effect.md)
@@ -62,6 +66,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A job that was killed in its drain returned with fewer ranks](job-killed-in-its-drain-returns-with-fewer-ranks.md)
 - [A job that was pre-empted while no launcher ran was blamed](job-struck-while-no-launcher-ran-is-blamed.md)
 - [A job went on draining into hosts that had left](job-drains-into-hosts-that-have-left.md)
+- [A join left an empty folder in the study's directory](join-leaves-an-empty-folder.md)
 - [A join that was killed came back without its rank](killed-join-comes-back-without-its-rank.md)
 - [A killed `quorra run` left its solvers running if its lock had been deleted](jobs-outlive-run-whose-lock-was-deleted.md)
 - [A killed export left its draft for ever](killed-export-leaves-its-draft.md)
@@ -69,11 +74,14 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A launcher of your own got altered parameters](outside-launcher-gets-altered-parameters.md)
 - [A leader that could not call the ranks showed no map, and led for ever](leader-that-cannot-call-the-ranks-shows-no-map.md)
 - [A leader that could not raise its mark was elected again at once](leader-with-failed-witness-is-elected-again.md)
+- [A leader that had missed a rise of `replicas` went back to one copy](stale-leader-keeps-too-few-copies.md)
 - [A leader that had missed an edit brought the old settings back](stale-leader-brings-old-settings-back.md)
 - [A leader that heard half of the voters never made way](leader-with-half-voters-never-yields.md)
 - [A leader that the launcher could not reach led for ever](leader-that-the-launcher-cannot-reach-leads-for-ever.md)
 - [A leader whose host dropped full-size packets led for ever](leader-that-drops-full-packets-leads-for-ever.md)
+- [A leader whose supervisor was silent could not be found by commands](leader-that-is-not-listed-takes-no-writes.md)
 - [A ledger with large entries could be written, but not read](ledger-with-large-entries-cannot-be-read.md)
+- [A link that the solver made evaded the feed's reservation](link-evades-the-feeds-reservation.md)
 - [A linked folder of an opened study was open to another group](linked-folder-is-open-to-another-group.md)
 - [A longer table was refused on any host but the leader's](longer-table-is-refused-on-other-hosts.md)
 - [A look at `D.old` took the restored study's data](study-moved-aside-takes-restored-data.md)
@@ -81,6 +89,8 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A new study deleted the user's files](new-study-deletes-users-files.md)
 - [A node whose lock had a bad sector was never restarted](bad-sector-in-lock-stops-restart.md)
 - [A node wrote its lock's note into any file of the owner's](node-locks-a-strangers-file.md)
+- [A packed integer was taken for the field's fill value](packed-integer-is-taken-for-the-fill-value.md)
+- [A parameter that was a number became a path](number-becomes-a-path.md)
 - [A path that all the runs shared passed for one run's own](shared-path-passes-for-a-runs-own.md)
 - [A pause on tight disks stops the study](pause-on-tight-disks-stops-study.md)
 - [A pin beyond the 256th was not renewed in full](pin-beyond-256-is-not-renewed.md)
@@ -88,11 +98,13 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A queued job's claim was taken over as the leader changed](new-leader-lets-queued-jobs-claim-lapse.md)
 - [A queued job's claim was taken over, and dead claims could hold every place](queued-jobs-claim-is-taken-over.md)
 - [A rank kept old checkpoints at rest](rank-keeps-old-checkpoints-at-rest.md)
+- [A rank that a drained host replaced was counted as a rank of the study](stale-replacement-outweighs-a-retirement.md)
 - [A rank that began on a full disk has no reserve](rank-that-began-on-full-disk-has-no-reserve.md)
 - [A rank that had recovered was never taken back](recovered-rank-is-never-taken-back.md)
 - [A rank that is short of disk kills itself](rank-that-is-short-of-disk-kills-itself.md)
 - [A rank that missed a restore went unnoticed, if it had been killed or had lost its stamp](missed-restore-of-live-backup-goes-unnoticed.md)
 - [A rank that returned just after its stand-in had called never voted again](returning-rank-is-never-registered.md)
+- [A rank that was replaced on its partner's host left runs on that host alone](replacement-leaves-runs-on-one-host.md)
 - [A rank was borrowed with another folder, and given back without its runs](rank-is-borrowed-with-another-folder.md)
 - [A rank's own files used up its descriptors](ranks-files-use-up-its-descriptors.md)
 - [A read that only a hung rank could answer waited for ever](read-waits-for-hung-rank-for-ever.md)
@@ -103,6 +115,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A request for no cells in JSON escaped the limit on memory](empty-selection-escapes-memory-limit.md)
 - [A restore that was killed at its last step could not be repeated](killed-restore-cannot-be-repeated.md)
 - [A restore with `--data-dir` could not be repeated beside its original](killed-restore-takes-its-data-for-the-originals.md)
+- [A restore with an old invitation took the original's ranks](restore-with-an-old-invitation-takes-the-originals-ranks.md)
 - [A restored copy took the data of an original that had been renamed](restored-copy-takes-renamed-originals-data.md)
 - [A restored copy took the data of an original that it could not find](copy-takes-data-of-original-it-cannot-find.md)
 - [A reversed slice of a stopped study lacked values](reversed-slice-of-a-stopped-study-lacks-values.md)
@@ -110,6 +123,8 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A run could be excused without limit](run-is-excused-without-limit.md)
 - [A run that killed its node was retried for ever](run-that-kills-its-node-is-retried-for-ever.md)
 - [A run's copy of its case was the original](copy-of-a-linked-case-is-the-original.md)
+- [A script rewrote an input that all the runs share](script-rewrites-a-shared-input.md)
+- [A script that went to its own folder left its work directory](script-goes-to-its-own-folder.md)
 - [A second `quorra run` on another host made healthy runs fail](second-quorra-run-fails-healthy-runs.md)
 - [A shard stayed out of reach if all its holders were shed at once](shard-whose-holders-are-all-shed-stays-put.md)
 - [A shared primary group was taken for a private one](shared-primary-group-is-taken-for-private.md)
@@ -162,6 +177,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A viewer could cut the owner's connections](viewer-displaces-the-owners-connections.md)
 - [A viewer's abandoned requests piled up without limit](abandoned-requests-pile-up.md)
 - [A wall that was numbered differently entered the maps](places-numbering-is-not-checked.md)
+- [After a drain of its host, `quorra run` had its solvers killed every 2 s](drain-of-the-runs-host-kills-its-solvers-for-ever.md)
 - [After a rollback the study waited for a retired rank, which nothing could start](retired-rank-is-needed-after-rollback.md)
 - [After its locks were dropped, a study never ended, and `quorra down` did not stop it](study-with-dropped-locks-never-ends.md)
 - [Allocations together started one run too many](allocations-start-one-run-too-many.md)
@@ -174,12 +190,16 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An earlier edit of the study file undid `quorra concurrency`](earlier-edit-undoes-quorra-concurrency.md)
 - [An early field made the feed's healthy run time out](an-early-field-starts-the-step-timeout.md)
 - [An edit of `[time]` mixed two times in one map](edited-times-mix-two-times-in-a-map.md)
+- [An edit of `server.etcd` stopped a running study, or elected two leaders](edit-of-etcd-elects-two-leaders.md)
 - [An edit of the mesh turned the later rasters over](edit-of-the-mesh-turns-later-rasters-over.md)
+- [An empty value shifted the rows of a table](empty-value-shifts-the-rows-of-a-table.md)
 - [An ended study did not open while a shard was down](ended-study-does-not-open-with-a-shard-down.md)
 - [An estimate could lie one place outside its bound](estimate-is-one-place-outside-its-bound.md)
 - [An export crashed if its close failed](export-crashes-if-its-close-fails.md)
 - [An export for ParaView overwrote the user's HDF5 file](export-overwrites-file-beside-it.md)
+- [An export of nodes without cells crashed](export-of-nodes-without-cells-crashes.md)
 - [An export to `a.xdmf` changed the maps of `a.xmf`](xmf-and-xdmf-share-their-arrays.md)
+- [An export waited for servers that had been stopped](export-waits-for-servers-that-have-stopped.md)
 - [An extension could stall a study for memory](extension-outgrows-its-memory.md)
 - [An extension counted a shared disk once for each host](extend-counts-shared-disk-for-each-host.md)
 - [An extension that was not declared broke the stated error](undeclared-extension-breaks-stated-error.md)
@@ -214,6 +234,8 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Losing the larger of two hosts lost the study](larger-of-two-hosts-cannot-be-replaced.md)
 - [Lowering `etcd_members` stalled a study that was up](fewer-etcd-members-stall-running-study.md)
 - [Lowering `ranks` left them all on one host](fewer-ranks-are-all-on-one-host.md)
+- [Lowering `replicas` keeps the extra copies](lowering-replicas-keeps-the-extra-copies.md)
+- [Lowering `server.ranks` does not begin a study that waits for its first ranks](lowering-ranks-does-not-begin-a-study.md)
 - [Many stops by `pkill` failed a healthy run](many-stops-fail-a-healthy-run.md)
 - [Mode 2750 was taken for consent](mode-2750-is-taken-for-opened-to-group.md)
 - [New ranks do not relieve short disks](new-ranks-do-not-relieve-short-disks.md)
@@ -231,6 +253,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [One host on an old disk lost acknowledged runs](one-host-on-old-disk-outvotes-rest.md)
 - [One host that missed a restore undid it, or ruined it](host-that-missed-restore-ruins-it.md)
 - [One host whose backup was not put back ruined a restore](forgotten-host-ruins-restore.md)
+- [One host's later backup ruined a restore](later-backup-of-one-host-ruins-restore.md)
 - [One hung disk stopped every map while no runs arrived](hung-disk-stops-maps-while-idle.md)
 - [One lost host ran the others out of memory](failover-ignores-memory.md)
 - [One odd value in a table kept the maps from opening](odd-value-in-table-breaks-quorra-open.md)
@@ -244,6 +267,8 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [OpenFOAM's steps were labelled with times that they did not have](openfoams-steps-get-times-that-they-lack.md)
 - [Pieces of an earlier attempt were fed as this one's](earlier-attempts-pieces-are-fed.md)
 - [QGIS took most time units for hours](qgis-takes-other-time-units-for-hours.md)
+- [Raising `replicas` hid what a smaller quorum had published](raising-replicas-hides-what-was-published.md)
+- [Raising `replicas` waited for a host that was stopped](raising-replicas-waits-for-a-stopped-host.md)
 - [Ranks stayed after a start that did not wait](ranks-stay-after-start-that-does-not-wait.md)
 - [Ranks that joined a study of one rank brought no second copy](ranks-that-join-bring-no-second-copy.md)
 - [Ranks that were added after a backup did not find their data](later-ranks-lose-their-folder-in-restore.md)
@@ -274,6 +299,8 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The feed refused a shell's jobs that each used `mktemp`, and a pool with one task](feed-refuses-jobs-that-each-use-mktemp.md)
 - [The feed refused three sound scripts, and forgot a refusal](feed-refuses-sound-scripts-and-forgets-a-refusal.md)
 - [The feed respelt a name that ended in `Inf`](feed-respells-a-name-that-ends-in-inf.md)
+- [The feed sent the first of a VTK file's times as its last](feed-sends-first-of-a-vtk-files-times.md)
+- [The feed took `0p5` to come before `0p25`](feed-reads-0p25-as-two-counts.md)
 - [The feed waited for ever after its solver had exited](feed-waits-for-ever-after-its-solver.md)
 - [The feed's check of the times was silently off](feeds-check-of-times-is-silently-off.md)
 - [The guide's restore set back every study on the same disk](guides-restore-sets-back-other-studies.md)
@@ -283,6 +310,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The old process of a replaced rank voted as if it had missed nothing](replaced-rank-votes-as-caught-up.md)
 - [The page drew a chance as zero](page-draws-chance-as-zero.md)
 - [The page's *Change* said "never" where the water now arrives](change-says-never-where-water-now-arrives.md)
+- [The plan left out the links of an exchange of shards](plan-leaves-out-links-of-an-exchange.md)
 - [The plan of memory allowed too little for the ledger](plan-leaves-out-copies-of-ledger.md)
 - [The plan of memory left out a long ledger, and the links' encryption](plan-leaves-out-ledger-and-tls.md)
 - [The plan took every solver's link for a busy one](plan-takes-idle-links-for-busy.md)
@@ -293,11 +321,13 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The rows of a start that had failed could not be corrected](failed-start-fixes-its-rows.md)
 - [The rows of runs that `quorra extend` added could be edited](rows-added-by-extend-can-be-edited.md)
 - [The slower of two starts stopped the study, or replaced it](slower-of-two-starts-stops-the-study.md)
+- [The status advised a remedy for a full host that was not enough](status-advises-a-second-host-that-cannot-help.md)
 - [The status crashed the leader as a rank with a full disk joined](status-crashes-leader-as-full-rank-joins.md)
 - [The status said "fully replicated" as a second host arrived](fully-replicated-as-second-host-arrives.md)
 - [The status said "fully replicated" while a rank's registration was under way](fully-replicated-while-a-registration-is-under-way.md)
 - [The study file's settings were taken for applied when they were not](settings-of-the-study-file-are-not-applied.md)
 - [The study stopped if a host left just as another returned](absent-host-loses-its-votes-too-soon.md)
+- [Threads that read a dataset crashed Python when the study stopped](threads-crash-python-when-the-study-stops.md)
 - [Three ranks needed a person if one was lost as another restarted](restart-during-a-loss-needs-a-person.md)
 - [Timeouts shorter than a heartbeat were accepted](short-silence-timeout-fails-healthy-runs.md)
 - [Times with a date made the maps unreadable](times-with-date-make-maps-unreadable.md)
@@ -315,14 +345,18 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [With `--dir .`, edits reached the study unchecked](edits-in-studys-directory-go-unchecked.md)
 - [With `--hosts`, the disk is not checked](with-hosts-disk-is-not-checked.md)
 - [With `--ids`, a stale halo replaced its owner's value](stale-halo-replaces-its-owners-value.md)
+- [With `overlap = false`, another allocation took the place of a run that had not exited](allocation-takes-the-place-of-a-run-that-has-not-exited.md)
 - [With a heavy-tailed inflow, the shares' margins held half of the time](margins-leave-out-heavy-tails.md)
 - [With a tolerance, the logs had far more files than planned](tolerance-needs-more-descriptors-than-planned.md)
 - [With kept values, one damaged record stopped a shard for ever](damaged-record-stops-shard-with-kept-values.md)
 - [With many percentiles and stops, no leader kept its lease](many-stops-cost-leader-its-lease.md)
 - [With one replica, a drain left only a damaged ledger](drain-with-one-replica-keeps-the-damaged-ledger.md)
+- [With three replicas, a full third host stopped every acknowledgment](full-third-host-stops-three-replicas.md)
 - [Without its lock files, a study could not resume on other hosts](purged-locks-hide-which-hosts-share.md)
 - [Without the right table, whole maps could not be exported](lost-table-keeps-maps-from-being-exported.md)
 - [`--any-mesh` changed where the values went](any-mesh-changes-where-values-go.md)
+- [`--delete` removed old files that the solver had only linked](feed-deletes-old-files-behind-a-new-link.md)
+- [`--hosts` took ranks away from hosts that have their own directories](listed-host-with-own-directory-loses-its-ranks.md)
 - [`-postProcess` made a steady OpenFOAM run that had crashed count](post-processing-counts-run-that-crashed.md)
 - [`@last` took an early step from a solver in the background](last-step-is-taken-from-solver-in-background.md)
 - [`abandon` in a signal handler crashed Python](abandon-in-signal-handler-crashes-python.md)
@@ -332,6 +366,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [`quorra down` did not say that a host's boot line would start it again](down-succeeds-though-host-would-boot.md)
 - [`quorra down` on another host left solvers running](stop-on-another-host-leaves-solvers.md)
 - [`quorra down` overlooked a host that had just joined only to run solvers](down-overlooks-a-host-that-has-just-joined.md)
+- [`quorra down` overlooked a run on a drained host](down-overlooks-a-run-on-a-drained-host.md)
 - [`quorra down` said that a host did not answer, though it did](down-blames-host-that-has-just-joined.md)
 - [`quorra down` succeeded though it had told nobody, and the study ran on](down-succeeds-though-no-host-was-told.md)
 - [`quorra down` succeeded while nodes went on running](down-succeeds-while-nodes-go-on.md)
@@ -346,6 +381,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [`quorra restore` deleted the invitation that it was given](restore-deletes-its-invitation.md)
 - [`quorra restore` did not help after the data's disk was rolled back](restore-does-not-help-after-rollback.md)
 - [`quorra run` exited with 0 though runs were missing](run-exits-with-0-after-late-extension.md)
+- [`quorra run` starts a host again that `quorra down --host` has stopped](run-starts-a-stopped-host-again.md)
 - [`quorra server` hung after `quorra run` was killed](server-hangs-after-quorra-run-was-killed.md)
 - [`quorra up` on a host that had missed the stop let nobody boot](up-after-missed-stop-lets-nobody-boot.md)
 - [`quorra up`, and even a read, took the other hosts' nodes away](up-takes-other-hosts-nodes-away.md)

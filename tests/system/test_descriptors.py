@@ -67,6 +67,10 @@ def test_far_more_runs_than_descriptors_wait_their_turn_even_as_nodes_fail(crowd
     assert SHORTAGE in logs(crowded)
 
 
+def test_the_plan_allows_one_of_three_ranks_every_sender(crowded):
+    assert plan(crowded) > 6 * RUNS  # six of a solver's eight ranks send
+
+
 def test_a_hard_limit_of_what_the_plan_asks_for_is_enough(crowded):
     assert "ulimit" not in up_with_limit(crowded, 128, plan(crowded))
     with crowded.held_down("rank-2"), all_runs_at_once(crowded):

@@ -170,17 +170,23 @@ std::vector<uint32_t> flows_of_run(const Layout& layout, uint32_t solver_ranks) 
   return flows;
 }
 
-size_t most_links(const Study& study, const Layout& layout, uint32_t solver_ranks) {
-  // A rank that inherits shards may also inherit all of their senders.
-  const size_t flows = std::min(2 * std::ranges::max(flows_of_run(layout, solver_ranks)),
+// To a rank whose shards come from so many ranks' blocks. It may have all of their senders.
+static size_t links_of_blocks(uint32_t blocks, const Study& study, const Layout& layout,
+                              uint32_t solver_ranks) {
+  const size_t flows = std::min(blocks * std::ranges::max(flows_of_run(layout, solver_ranks)),
                                 layout.senders(solver_ranks));
   return std::min(study.runs.concurrency, study.runs.count) * flows;
+}
+
+size_t most_links(const Study& study, const Layout& layout, uint32_t solver_ranks) {
+  return links_of_blocks(2, study, layout, solver_ranks);
 }
 
 size_t descriptors_needed(const Study& study, const Layout& layout, uint32_t solver_ranks) {
   const size_t runs = std::min(study.runs.concurrency, study.runs.count);
   const size_t ranks = study.server.ranks;
-  const size_t links = most_links(study, layout, solver_ranks);
+  // While inherited shards are exchanged, it may gain one of a third block before it gives any up.
+  const size_t links = links_of_blocks(3, study, layout, solver_ranks);
   const size_t shards = std::min<size_t>(
       layout.shards(),
       std::ceil(double(layout.shards()) * study.server.replicas / std::max<size_t>(ranks - 1, 1)));
