@@ -16,7 +16,7 @@ We did not record `replicas` with the voters. That needs a new format, and the l
 
 **Still open.** Disks that go back to before a raise look just like a study that has only now been edited, whatever the later ledger records. Two ranks became three, with three replicas.
 Then the first two went back, with `witness/`, etcd forgot, and the third was down. The leader showed the old manifest, although only two disks were lost. A high-water mark that has not gone back prevents it.
-To wait for the added rank instead would stop every study whose new rank fails before it has joined. The guarantees say from when the new figure applies.
+To wait for the added rank instead would stop every study whose new rank fails before it has joined, and would not be enough. Hosts with their own directories that go back whole know nothing of the raise or of that rank, so no rule could make them wait. The guarantees say from when the new figure applies.
 
 **Cost.** No format changes. With four replicas and five voters, the study waits if one is absent while two have yet to catch up, as it does with three. With three replicas on one host, one rank of three no longer shows maps.
 
