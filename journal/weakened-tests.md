@@ -197,3 +197,12 @@ So did another, for these.
 | The launcher with a stale table | Stricter: only a refusal by the launcher that missed the edit counts. |
 | An edit of the mesh, with and without the note | As strict: the harder case is left, and the note has a test of its own. |
 | Set-ups moved to a helper or a fixture, and marks of expected failure removed | As strict. No limit, timing or seed has changed. |
+
+## The last mends
+
+| Change | Verdict |
+|---|---|
+| c7710976: a crowd of callers takes each step together | As strict: the crowds and the assertions are the same, and the node still asks last. |
+| 1a200c85: two known issues take only a refusal for a refusal | Stricter once they are mended. Until then a command that fails by chance counts as the expected failure, as a failed set-up already did. |
+| c520c580: a run on a drained host | Stricter: `quorra down` must now succeed afterwards. |
+| ccabc633, a56328b8, aa072a98 and 62650c55 | They only add tests. |

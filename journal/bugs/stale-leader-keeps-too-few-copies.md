@@ -12,7 +12,10 @@ not bid. They all remember the note, and write it again if etcd loses it. A stal
 
 A host that returned with an empty disk also went by its invitation's `replicas`, and was refused for want of another copy. It now goes by the newest file.
 
-**Cost.** One more key in etcd. If only stale coordinators are left, the study waits, and says why. If etcd loses its data and every coordinator restarts at once, a stale one
-may lead until another has written the note.
+**Cost.** One more key in etcd. If only stale coordinators are left, the study waits, and says why.
 
 **Test.** `test_a_leader_that_missed_a_rise_of_replicas_makes_way`, in `tests/audit/test_revisions.py`.
+
+**Still open.** The note is on no disk that outlasts a restart of every host, since etcd then begins again without its data. A stale coordinator may then lead until another has
+written the note. In a trial with the other coordinator paused, it left a lost host's shards with one copy, and acknowledged a run. The copies were made again once the other
+resumed. `test_a_coordinator_that_missed_a_rise_of_replicas_does_not_lead_after_a_power_cut`, in `tests/audit/test_known_issues.py`, is expected to fail.

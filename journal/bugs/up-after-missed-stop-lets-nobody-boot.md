@@ -12,3 +12,7 @@ order.
 **Cost.** None.
 
 **Test.** `test_up_on_a_host_that_missed_the_stop_lets_the_others_boot`, and the next.
+
+**Still open.** The boot lines say the same, and exit with 0, if a stopped study is started with another `--base-port`. `quorra boot` calls only the addresses in its own roster,
+and nothing listens on a stopped host to be told the new ones. With a new invitation it finds them.
+`test_the_others_boot_after_the_first_host_has_been_given_other_ports`, in `tests/audit/test_known_issues.py`, is expected to fail.

@@ -100,3 +100,56 @@ def test_a_host_that_down_calls_stopped_stays_so_under_a_run(site):
     if "`quorra run` starts n02 again" not in done.stderr:
         pytest.fail(f"there was no warning: {done.stderr}")
     assert done.returncode == 0 and not within(20, n02.processes)
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="`quorra boot` calls only the old ports")
+def test_the_others_boot_after_the_first_host_has_been_given_other_ports(site):
+    n01, n02, _ = site.three_apart()
+    n01.must("down")
+    if refuses(n01, "up", site.file, "--host", "n01", "--no-wait", "--base-port", 7000):
+        return
+
+    done = n02.quorra("boot", "--host", "n02")
+
+    assert done.returncode != 0 or n02.processes(), done.stdout
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the note is only in etcd, and in memory")
+def test_a_coordinator_that_missed_a_rise_of_replicas_does_not_lead_after_a_power_cut(site):
+    site.dir = site.local / "D"
+    site.revise(server={"ranks": 3, "replicas": 1})
+    n01, n02, stale = machines = site.add("n01", "n02", "n03")
+    n01.must("up", site.file, "--host", "n01", "--ranks", 1, "--no-wait")
+    n01.must("invite", "invitation")
+    n02.must("server", "--invitation", "invitation", "--host", "n02", "--no-wait")
+    stale.must("server", "--invitation", "invitation", "--host", "n03")
+
+    def leave_little_room_for_the_roster():
+        stale.shell(
+            f"cd {site.dir}; cp -a roster ../old; mount -t tmpfs -o size=400k,mode=700 x roster;"
+            "cp -a ../old/. roster; rm -r ../old"
+        )
+
+    stale.off()
+    stale.on()
+    leave_little_room_for_the_roster()
+    stale.must("boot", "--host", "n03")
+    site.revise(server={"replicas": 2})
+    site.file.write_text(site.file.read_text() + "# too long for that roster\n" * 16_000)
+    n01.must("up", site.file, "--no-wait")
+    wait_until(lambda: n01.status().get("replicas") == 2, "the rise", 30)
+    assert n01.is_replicated() and n01.counts(0)
+
+    for machine in machines:
+        machine.off()  # etcd begins again without its data
+    for machine in n02, stale:  # n01 stays off
+        machine.on()
+    leave_little_room_for_the_roster()
+    stale.must("boot", "--host", "n03")
+    stale.plug("down")  # until the other coordinator has been made slow
+    n02.must("boot", "--host", "n02")
+    slow: str = wait_until(lambda: n02.processes().get("coordinator-n02-0"), "its coordinator")
+    n02.shell(f"kill -STOP {slow}")
+    stale.plug("up")
+
+    assert not within(20, lambda: stale.status().get("replicas") == 1), "it goes by one copy"
