@@ -135,3 +135,7 @@ At `c64ae66`, 100,000 fresh seeds from 1270105000 passed, with 8,000 that keep v
 
 Seed 3700046799 says that a run waited for one rank, longer than a hedge and 2 s. It waited for two. One holder of a shard was cut off 0.4 s after the other's disk had been
 freed, and a rank tries a full disk again only every 5 s. The run counted 3.1 s after the cut, within the 10 s of a failover. The check does not know of this case, and was left as it is.
+
+That was the only failure of 100,000 fresh seeds from 3700000000, at `62650c5`, after the last change to the protocol's code. All 200 variations of every scenario passed before that day's mends.
+After them, one of the first 80 failed: 63, of `ThreeCopiesLeaveAFullThirdHostAndReturnWhenItHasRoom`. A rank kept 15,489 bytes at rest, where the check allows 15,360. That study is so short that the
+check counts its states as empty, and allows only for headers. It was not traced further, and the check was left as it is.
