@@ -18,7 +18,6 @@
 #include "platform/os/process.h"
 #include "study/directory/claim.h"
 #include "study/directory/entries.h"
-#include "study/directory/spare.h"
 #include "study/directory/trust.h"
 
 namespace quorra::launcher {
@@ -49,60 +48,9 @@ bool may_be_there(const fs::path& path) try { return is_there(path); } catch (co
   return true;
 }
 
-// Where an input goes in the work directory: at the same relative path, if it has one.
-fs::path destination_of(const fs::path& input) {
-  fs::path path = input.lexically_normal();
-  if (!path.has_filename()) path = path.parent_path();
-  return path.is_absolute() || *path.begin() == ".." ? path.filename() : path;
-}
-
 // As in --option=path.
 size_t start_of_path_in(const std::string& argument) {
   return argument.starts_with('-') ? argument.find('=') + 1 : 0;
-}
-
-void copy_file_filled(const fs::path& from, const fs::path& to, const study::Placeholders& values) {
-  const std::optional<std::string> text = try_read_file(from);
-  if (!text) throw fs::filesystem_error("cannot read", from, {errno, std::generic_category()});
-  const bool binary = text->find('\0') != text->npos;
-  std::ofstream copy(reach(to));
-  copy << (binary ? *text : study::fill(*text, values));
-  copy.close();  // where NFS reports a spent quota
-  if (!copy) throw fs::filesystem_error("cannot write", to, {errno, std::generic_category()});
-  const fs::perms by_others = fs::perms::group_write | fs::perms::others_write;
-  fs::permissions(reach(to),
-                  (fs::status(reach(from)).permissions() | fs::perms::owner_write) & ~by_others);
-}
-
-// Whether this is a study's directory, or Quorra's own entry in one. A case's folder may hold
-// either.
-bool belongs_to_a_study(const fs::path& path) {
-  const auto holds_study = [](const fs::path& folder) {
-    const auto has = [&](study::Entry entry) {
-      return fs::exists(reach(folder / entry)) || fs::exists(reach(study::spare_of(folder, entry)));
-    };
-    return fs::is_directory(reach(folder)) && has(study::Entry::kIdentity) &&
-           has(study::Entry::kSecret);
-  };
-  const auto names_it = [&](const study::EntryFacts& facts) {
-    const bool input = facts.entry == study::Entry::kStudyFile ||
-                       facts.entry == study::Entry::kTable || facts.entry == study::Entry::kMeshes;
-    return !input && path.filename() == facts.name;
-  };
-  return holds_study(path) ||
-         (std::ranges::any_of(study::kEntries, names_it) && holds_study(path.parent_path()));
-}
-
-// `above` has the folders that are being read or written, into which no link may lead back.
-void copy_filled(const fs::path& from, const fs::path& to, const study::Placeholders& values,
-                 std::set<fs::path> above) {
-  if (!fs::is_directory(reach(from))) return copy_file_filled(from, to, values);
-  if (!above.insert(fs::canonical(reach(from))).second) return;
-  fs::create_directories(reach(to));
-  for (const fs::path& found : fs::directory_iterator(reach(from))) {
-    const fs::path entry = from / found.filename();
-    if (!belongs_to_a_study(entry)) copy_filled(entry, to / entry.filename(), values, above);
-  }
 }
 
 // Whatever has the name of a new work directory is not known to be Quorra's, so it is kept.
@@ -419,7 +367,8 @@ WorkDirs::WorkDirs(study::Study study, fs::path study_dir, Credentials credentia
       study_dir_(std::move(study_dir)),
       credentials_(std::move(credentials)),
       planned_runs_(planned_runs),
-      guarded_(may_be_exchanged(study_dir_)) {
+      guarded_(may_be_exchanged(study_dir_)),
+      templates_(study_, study_dir_) {
   own_program();  // before an upgrade can replace it
 }
 
@@ -538,15 +487,12 @@ fs::path WorkDirs::work_dir(JobId id) const {
 }
 
 void WorkDirs::place_inputs(const fs::path& work_dir, const study::Placeholders& values) const {
+  templates_.copy_into(work_dir, values);
   const auto place_for = [&](const std::string& input) {
     const fs::path place = work_dir / destination_of(input);
     fs::create_directories(reach(place.parent_path()));
     return place;
   };
-  for (const std::string& input : study_.runs.templates) {
-    copy_filled(study_.home / input, place_for(input), values,
-                {fs::canonical(reach(work_dir.parent_path().parent_path()))});
-  }
   for (const std::string& input : study_.runs.links) {
     const std::string filled = study::fill(input, values);
     fs::create_symlink(fs::canonical(study_.home / filled), reach(place_for(filled)));

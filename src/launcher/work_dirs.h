@@ -6,6 +6,7 @@
 #include <set>
 
 #include "launcher/input_survey.h"
+#include "launcher/templates.h"
 #include "launcher/workspace.h"
 #include "platform/os/credentials.h"
 #include "study/sampling/placeholders.h"
@@ -28,6 +29,7 @@ class WorkDirs : public Workspace {
   std::filesystem::path work_dir(JobId id) const;
   // Whether jobs have a JobSpec::guarded_entry.
   bool are_guarded() const { return guarded_; }
+  Templates& templates() { return templates_; }
 
  private:
   const study::ParameterTable& table_with(RunId run);
@@ -46,6 +48,7 @@ class WorkDirs : public Workspace {
   Credentials credentials_;
   uint32_t planned_runs_;
   bool guarded_;
+  Templates templates_;
   study::ParameterTable table_;
   InputSurvey survey_;
   // A job that could not be started is prepared again. Those that counted are forgotten.
