@@ -1,0 +1,101 @@
+"""A study that any earlier format stored opens whole, and goes on to its end."""
+
+import fcntl
+import subprocess
+import tempfile
+from pathlib import Path
+from typing import Iterator
+
+import numpy as np
+import pytest
+import xarray
+
+from stored.studies import CASES, CELLS, HOSTS, RUNS, STEPS, STORED_RUNS, hosts_of, values
+from support.cluster import ROOT, Cluster
+from support.given_values import send_runs
+from support.reference import estimator_of, exact_quantiles, reference_maps
+from support.viewer import Viewer
+
+ARCHIVES = sorted((ROOT / "tests/stored").glob("format-*/*.tar.xz"))
+
+
+@pytest.fixture(params=ARCHIVES, ids=lambda path: f"{path.parent.name}/{path.name[:-7]}")
+def hosts(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[list[Cluster]]:
+    """The study, moved here as the guide says, and not yet started."""
+    name = request.param.name.removesuffix(".tar.xz")
+    subprocess.run(["tar", "--no-same-owner", "-xf", request.param, "-C", tmp_path], check=True)
+    # Two copies of one archive have the same addresses and secret, and would find each other.
+    with open(Path(tempfile.gettempdir(), f"quorra-stored-{name}.lock"), "a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        with hosts_of(CASES[name], tmp_path) as hosts:
+            for host in hosts:
+                host.environment["QUORRA_ORIGINAL"] = str(host.dir)
+            yield hosts
+            print(*(host.log_tails() for host in hosts))
+
+
+def start(hosts: list[Cluster]) -> None:
+    first, *others = hosts
+    first.up("--no-wait")
+    for host, address in zip(others, HOSTS[1:]):
+        host.quorra("boot", "--host", address)
+    first.wait_until_healthy()
+
+
+def served(cluster: Cluster) -> xarray.Dataset:
+    cluster.quorra("export", cluster.home / "now.nc")
+    return xarray.load_dataset(cluster.home / "now.nc")
+
+
+def assert_same_variables(before: xarray.Dataset, after: xarray.Dataset) -> None:
+    for name, variable in before.variables.items():
+        np.testing.assert_array_equal(after[name].values, variable.values, err_msg=str(name))
+
+
+def test_a_stored_study_opens_whole_and_goes_on_to_its_end(
+    hosts: list[Cluster], tmp_path: Path
+) -> None:
+    first = hosts[0]
+    stored = xarray.load_dataset(tmp_path / "served.nc")
+    assert sorted(stored["run"].values) == list(range(STORED_RUNS))
+
+    start(hosts)
+    assert_same_variables(stored, served(first))
+
+    send_runs(first, values(), range(STORED_RUNS, RUNS))
+    maps = served(first)
+    manifest = maps["run"].values
+    assert list(manifest[:STORED_RUNS]) == list(stored["run"].values)
+    assert sorted(manifest) == list(range(RUNS))
+    sent = values()[manifest].reshape(RUNS, -1)
+    estimate, lower, upper = (
+        maps[name].transpose("percentile", "step", "cell").values.reshape(-1, STEPS * CELLS)
+        for name in ("depth", "depth_lower", "depth_upper")
+    )
+    exact = exact_quantiles(sent)
+    assert ((lower <= exact) & (exact <= upper)).all()
+    steps, cells = np.divmod(np.arange(STEPS * CELLS), CELLS)
+    field = first.study["fields"]["depth"]
+    np.testing.assert_array_equal(
+        (estimate, lower, upper),
+        reference_maps(
+            sent,
+            cells,
+            steps,
+            precision=field.get("precision", "float32"),
+            **estimator_of(Viewer(first).json("/v1/study")),
+        ),
+    )
+    if field.get("moments"):
+        mean = maps["depth_mean"].transpose("step", "cell").values.ravel()
+        np.testing.assert_allclose(mean, sent.mean(axis=0, dtype=float), rtol=1e-3, atol=1e-2)
+    if field.get("keep_values"):
+        kept = maps["depth_values"].transpose("run", "step", "cell").values
+        np.testing.assert_array_equal(kept, values()[manifest])
+    if "design" in first.study:
+        assert list(maps["parameter_inflow"].values) == list(100 + manifest)
+
+    for host in hosts:  # and what this release has stored on top of it opens too
+        host.kill_everything()
+    start(hosts)
+    assert_same_variables(maps, served(first))
