@@ -12,8 +12,9 @@ longer ledger won, and the study never served. Its roster won too, so [a rank th
 **Cost.** If the first host was off when the others were stopped for the backup, they need `--force`. So does a host on which a command, such as `quorra export`, was tried in vain during that stop.
 The refusal names both cases. Copies of a running study need it anyway, and are not compared.
 
-**Still open.** If it is the *first* host that has the later backup, each other host gets only a warning. If all the holders of a shard have older backups, the study then waits for it for ever.
-It is no refusal, since one host's older backup does no harm, and may be all that there is. Each host is restored on its own, and cannot see what the rest will bring.
-`test_a_later_backup_of_the_first_host_is_refused_or_serves`, in `tests/audit/test_known_issues.py`, is expected to fail.
+**The other way round.** If it was the *first* host that had the later backup, each other host got only a warning, since one older backup does no harm, and may be all that there is.
+But with two of them the study waited for ever, and a host cannot see what the rest will bring. So that is now refused too, unless forced. The same comparison, `compare_stops`, refuses
+an older folder in a `--data-dir`, and a gathered folder of any other stop.
 
-**Test.** `test_a_later_backup_of_one_host_does_not_ruin_the_restore`, in `tests/audit/test_restoring.py`.
+**Test.** `test_a_later_backup_of_one_host_does_not_ruin_the_restore`, in `tests/audit/test_restoring.py`. In `tests/system/test_copies.py`,
+`test_gathered_folders_of_another_stop_are_refused` and `test_data_that_is_older_than_the_backup_is_refused`.

@@ -135,7 +135,7 @@ Command::Action define(CLI::App& app) {
       "--gathered", options->gathered, "Use the ranks' folders that you have copied into nodes/");
   for (CLI::Option* option : separately) gathered->excludes(option);
   app.add_flag("--force", options->force,
-               "Go on though the study may be running elsewhere, or its ranks' data is newer");
+               "Go on though the study may be running elsewhere, or its parts are from different stops");
   return [=] { return restore_study(*path, *options, *host); };
 }
 

@@ -12,28 +12,6 @@ def refuses(machine, *words):
     return done.returncode != 0
 
 
-@pytest.mark.xfail(strict=True, reason="the first host's ledger has runs that no other copy has")
-def test_a_later_backup_of_the_first_host_is_refused_or_serves(site):
-    n01, n02, n03 = site.three_apart()
-    n01.must("down")
-    for machine in n02, n03:
-        machine.shell(f"cp -a {site.dir} {site.local}/backup")
-    n01.must("up", site.file, "--no-wait")
-    for machine in n02, n03:
-        machine.must("boot", "--host", machine.name)
-    assert n01.is_replicated() and n01.counts(2, 3)
-    n01.must("down")
-    n01.shell(f"cp -a {site.dir} {site.local}/backup")
-
-    for machine in site.machines:
-        machine.shell(f"rm -r {site.dir}; mv {site.local}/backup {site.dir}")
-    n01.must("restore", "--host", "n01")
-    n01.shell(f"cp {site.dir}/invitation .")
-    restore = "restore", "--invitation", "invitation", "--host"
-    if not any(refuses(machine, *restore, machine.name) for machine in (n02, n03)):
-        assert n01.is_replicated(8), n01.status()["waiting_for"]
-
-
 @pytest.mark.xfail(strict=True, reason="it looks like a sharing host whose record has been lost")
 def test_a_host_with_its_own_directory_and_a_data_dir_is_seen_to_run_after_it_was_listed(site):
     own = site.local / "D"

@@ -298,7 +298,7 @@ def test_a_later_backup_of_one_host_does_not_ruin_the_restore(site):
         machine.must("boot", "--host", machine.name)
     assert n01.is_replicated() and n01.counts(2, 3)
     n01.must("down")
-    for machine in n01, n02:
+    for machine in site.machines:
         machine.shell(f"cp -a {site.dir} {site.local}/tuesday")
 
     def put_back(machine, day):
@@ -312,8 +312,7 @@ def test_a_later_backup_of_one_host_does_not_ruin_the_restore(site):
     assert refusal.returncode != 0 and "is a later backup" in refusal.stderr
     for machine in n02, n03:
         put_back(machine, "monday")
-        done = machine.quorra("restore", "--host", machine.name, "--invitation", "invitation")
-        assert done.returncode == 0 and "earlier backup" not in done.stderr
+        machine.must("restore", "--host", machine.name, "--invitation", "invitation")
     assert n01.is_replicated(), n01.status()["waiting_for"]
     assert n01.manifest() == [0, 1]
 
@@ -322,8 +321,16 @@ def test_a_later_backup_of_one_host_does_not_ruin_the_restore(site):
     n01.must("restore", "--host", "n01")
     n01.shell(f"cp {site.dir}/invitation .")
     put_back(n02, "monday")
-    warning = n02.quorra("restore", "--host", "n02", "--invitation", "invitation").stderr
-    assert "is an earlier backup" in warning
+    restore = "restore", "--invitation", "invitation", "--host"
+    refusal = n02.quorra(*restore, "n02")
+    assert refusal.returncode != 0 and "is an earlier backup" in refusal.stderr
+    assert not n02.processes()
+
+    put_back(n03, "tuesday")
+    n03.must(*restore, "n03")
+    n02.must(*restore, "n02", "--force")
+    assert n01.is_replicated(), n01.status()["waiting_for"]
+    assert n01.manifest() == [0, 1, 2, 3]
 
 
 def test_a_host_without_ranks_brings_nothing_from_after_the_backup(site):

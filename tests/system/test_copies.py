@@ -502,6 +502,43 @@ def test_a_rank_of_another_restore_of_the_same_backup_is_left_out(make_cluster):
     assert check_live(first.up()) == [0]
 
 
+@pytest.mark.parametrize("directory, data", [("tuesday", "monday"), ("monday", "tuesday")])
+def test_gathered_folders_of_another_stop_are_refused(make_cluster, directory, data):
+    cluster = make_cluster(synthetic_study(RUNS))
+    for run, day in enumerate(["monday", "tuesday"]):
+        stopped_after(cluster, [run], "--data-dir", cluster.home / "data")
+        copy(cluster.dir, cluster.home / day / "study")
+        copy(cluster.home / "data", cluster.home / day / "data")
+    archive = make_cluster(cluster.study)
+    copy(cluster.home / directory / "study", archive.dir)
+    for rank in cluster.home.glob(f"{data}/data/*/rank-*/"):
+        copy(rank, archive.dir / "nodes" / rank.name)
+
+    refusal = archive.quorra("restore", "--gathered", check=False)
+
+    assert refusal.returncode != 0
+    assert ("an earlier stop" if data == "monday" else "a later stop") in refusal.stderr
+
+
+def test_data_that_is_older_than_the_backup_is_refused(make_cluster):
+    cluster = make_cluster(synthetic_study(RUNS))
+    data = cluster.home / "data"
+    stopped_after(cluster, [0], "--data-dir", data)
+    copy(data, cluster.home / "monday-data")
+    stopped_after(cluster, [1])
+    copy(data, cluster.home / "tuesday-data")
+    copy(cluster.dir, cluster.home / "tuesday")
+    put_back(cluster.home / "tuesday", cluster.dir)
+    put_back(cluster.home / "monday-data", data)
+
+    assert "from an earlier stop" in cluster.quorra("restore", check=False).stderr
+
+    shutil.rmtree(data)
+    copy(cluster.home / "tuesday-data", data)
+    cluster.quorra("restore")
+    assert check_live(cluster.up()) == [0, 1]
+
+
 def test_data_that_is_newer_than_the_backup_is_taken_only_on_request(make_cluster):
     cluster = make_cluster(synthetic_study(RUNS))
     stopped_after(cluster, [0], "--data-dir", cluster.home / "data")

@@ -214,34 +214,34 @@ void accept_data(const study::StudyDirectory& backup, cluster::Roster& roster,
   }
 }
 
-// The ledgers and the roster of a later backup, or of a directory that was not put back, would win
-// over the other hosts', whose shards could never catch up with them.
-void check_is_no_later(const study::StudyDirectory& backup, const RestoreOptions& options) {
+// The ledger of a later backup would win over the others, whose shards could never catch up with
+// it. So each rank must have got as far as the first host's directory says.
+void check_hosts_are_of_one_stop(const study::StudyDirectory& backup,
+                                 const RestoreOptions& options) {
   if (options.force) return;
   const cluster::Roster own(backup, cluster::Roster::Changes::kInMemory);
   const std::vector<cluster::MapItem> invited = roster_in(options.invitation, backup.path());
-  bool warned = false;
   for (cluster::NodeSpec rank : own.specs()) {  // it may have been drained since, too
     const uint64_t starts = own.starts(rank.name);
+    const uint64_t known = cluster::Roster::starts_in(invited, rank.name);
     if (rank.role != cluster::Role::kRank ||
         !cluster::uses_this_directory(own, rank.host_config.host) ||
-        starts == cluster::Roster::kAnyStarts)
+        starts == cluster::Roster::kAnyStarts || known == cluster::Roster::kAnyStarts)
       continue;
     rank.host_config.data_dir = data_folder_now(rank, options);
-    // The count of the last stop may not have reached the other hosts.
     const bool stopped =
         !may_read_data(backup, rank.host_config.data_dir) ||
         study::stamp_in(own.data_dir(rank)).value_or(study::Stamp{.stopped = true}).stopped;
-    const uint64_t known = cluster::Roster::starts_in(invited, rank.name);
-    // One older disk does no harm, and may be all that this host has.
-    if (known != cluster::Roster::kAnyStarts && known > starts && !std::exchange(warned, true)) {
-      fmt::print(stderr,
-                 "warning: {} is an earlier backup than the one that the other host was restored "
-                 "from. If a further host's is too, the study may wait for ever for shards. Then "
-                 "restore all hosts again, from backups of one stop.\n",
-                 backup.path().string());
+    const std::strong_ordering stop = study::compare_stops(starts, stopped, known);
+    if (stop < 0) {
+      throw UserError(fmt::format(
+          "{} is an earlier backup than the one that the other host was restored from, so the "
+          "study might wait for ever for the later runs.\n  Nothing was changed. Restore all hosts "
+          "from backups of one stop. If this is all that is left of this host, and every other has "
+          "the later backup, add --force.",
+          backup.path().string()));
     }
-    if (starts - (stopped && starts > 0) <= known) continue;
+    if (stop == 0) continue;
     const bool is_copy = study::examine_origin(backup.path()) == study::Origin::kMaybeCopy;
     throw UserError(fmt::format(
         "{} is {}, and {} has run since the backup that the other host was restored from.\n  "
@@ -250,6 +250,27 @@ void check_is_no_later(const study::StudyDirectory& backup, const RestoreOptions
         "while the others were stopped, add --force.",
         backup.path().string(), is_copy ? "a later backup" : "no backup", rank.name));
   }
+}
+
+// Likewise for a rank's folder that was copied apart from the directory. If a later one was not
+// gathered, it may just not have been put back yet, and its rank refuses it when it starts.
+void check_data_is_of_one_stop(const cluster::Roster& roster, const cluster::NodeSpec& rank,
+                               const RestoreOptions& options) {
+  const uint64_t known = roster.starts(rank.name);
+  if (options.force || known == cluster::Roster::kAnyStarts ||
+      study::examine_origin(roster.directory().path()) != study::Origin::kMaybeCopy ||
+      !may_read_data(roster.directory(), rank.host_config.data_dir))
+    return;
+  const std::optional<study::Stamp> stamp = study::stamp_in(roster.data_dir(rank));
+  if (!stamp) return;
+  const std::strong_ordering stop = study::compare_stops(stamp->starts, stamp->stopped, known);
+  if (stop == 0 || (stop > 0 && !options.gathered)) return;
+  throw UserError(fmt::format(
+      "{} is from {} stop than {}, so the study might wait for ever for the later runs.\n  Nothing "
+      "was changed. Put in place backups of one stop. If this folder is all that is left of {}, "
+      "add --force.",
+      roster.data_dir(rank).string(), stop < 0 ? "an earlier" : "a later",
+      roster.directory().path().string(), rank.name));
 }
 
 // With the backup's own secret it would begin no timeline, and so take part beside its original.
@@ -303,7 +324,7 @@ void restore(const study::StudyDirectory& backup, const RestoreOptions& options)
                                   : lineage_to_join(options.invitation, backup);
   if (!options.invitation.empty()) {
     check_is_from_a_restore(backup, next, options.invitation);
-    check_is_no_later(backup, options);
+    check_hosts_are_of_one_stop(backup, options);
   }
   cluster::Roster roster(backup);
   const std::optional<fs::path> original = find_original(backup, roster);
@@ -311,7 +332,9 @@ void restore(const study::StudyDirectory& backup, const RestoreOptions& options)
   const std::vector<cluster::NodeSpec> specs =
       restored_specs(roster, options, original.has_value());
   for (const cluster::NodeSpec& spec : specs) {
-    if (spec.role == cluster::Role::kRank) check_data(roster, spec, options, original);
+    if (spec.role != cluster::Role::kRank) continue;
+    check_data(roster, spec, options, original);
+    check_data_is_of_one_stop(roster, spec, options);
   }
 
   WriteGuard::check();  // since some of what follows removes files

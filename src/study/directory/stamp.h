@@ -1,6 +1,7 @@
 // The file in a rank's folder that says whose it is, and how far it has got.
 #pragma once
 
+#include <compare>
 #include <filesystem>
 #include <optional>
 
@@ -25,5 +26,12 @@ struct Stamp {
 
 // Nothing if it is missing or damaged. A bad sector is damage too. Throws FileError.
 std::optional<Stamp> stamp_in(const std::filesystem::path& folder);
+
+// Whether a folder with that many `starts` is of an earlier stop than a directory that knows of
+// `known`, of the same, or of a later one. The count of the stop itself may not have reached a
+// directory on another host.
+constexpr std::strong_ordering compare_stops(uint64_t starts, bool stopped, uint64_t known) {
+  return (stopped && starts == known + 1 ? known : starts) <=> known;
+}
 
 }  // namespace quorra::study
