@@ -134,8 +134,9 @@ Command::Action define(CLI::App& app) {
   CLI::Option* const gathered = app.add_flag(
       "--gathered", options->gathered, "Use the ranks' folders that you have copied into nodes/");
   for (CLI::Option* option : separately) gathered->excludes(option);
-  app.add_flag("--force", options->force,
-               "Go on though the study may be running elsewhere, or its parts are from different stops");
+  app.add_flag(
+      "--force", options->force,
+      "Go on though the study may be running elsewhere, or its parts are from different stops");
   return [=] { return restore_study(*path, *options, *host); };
 }
 
