@@ -24,6 +24,7 @@ struct Printer {
     const auto number = static_cast<uint64_t>(value);
     text += number >> 32 ? fmt::format("#{:04x} ", number & 0xffff) : fmt::format("{} ", number);
   }
+  void print(const SharedText& text) { print(text.view().size()); }
   void print(const std::string& value) { text += "'" + value + "' "; }
   void print(const Bytes& bytes) { text += fmt::format("<{} bytes> ", bytes.size()); }
   void print(const wire::RankStats&) {}

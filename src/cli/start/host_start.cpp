@@ -120,6 +120,7 @@ void commit_to_start(const HostStart& start) {
   WriteGuard::check();
   if (!here.data_dir.empty()) study::Trust(directory.path()).make_data_folder(here.data_dir);
   mend(directory);
+  directory.migrate();
   directory.renew_spares();
   cluster::Roster stored(directory);
   stored.heed_mark(start.roster.map().list(), start.others_mark);

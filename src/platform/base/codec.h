@@ -5,6 +5,7 @@
 
 #include <bit>
 #include <cstring>
+#include <memory>
 #include <optional>
 #include <string>
 #include <tuple>
@@ -30,6 +31,18 @@ concept Tied = requires(T value) {
   value.tied();
 };
 
+// A string that is cheap to copy, and is encoded like any other.
+class SharedText {
+ public:
+  SharedText() = default;
+  explicit SharedText(std::string text)
+      : text_(std::make_shared<const std::string>(std::move(text))) {}
+  std::string_view view() const { return text_ ? *text_ : std::string_view(); }
+
+ private:
+  std::shared_ptr<const std::string> text_;
+};
+
 class Encoder {
  public:
   explicit Encoder(Bytes& out) : out_(out) {}
@@ -38,10 +51,8 @@ class Encoder {
   void put(const Tied auto& value) {
     std::apply([&](const auto&... members) { (put(members), ...); }, value.tied());
   }
-  void put(const std::string& text) {
-    put(static_cast<uint32_t>(text.size()));
-    put_raw(text.data(), text.size());
-  }
+  void put(const std::string& text) { put_text(text); }
+  void put(const SharedText& text) { put_text(text.view()); }
   template <class T>
   void put(const std::vector<T>& items) {
     put(static_cast<uint32_t>(items.size()));
@@ -63,6 +74,10 @@ class Encoder {
   }
 
  private:
+  void put_text(std::string_view text) {
+    put(static_cast<uint32_t>(text.size()));
+    put_raw(text.data(), text.size());
+  }
   void put_raw(const void* data, size_t size) {
     const size_t end = out_.size();
     out_.resize(end + size);
@@ -85,6 +100,7 @@ class Decoder {
     std::apply([&](auto&... members) { (get(members), ...); }, value.tied());
   }
   void get(std::string& text) { text = text_of(take(next<uint32_t>())); }
+  void get(SharedText& text) { text = SharedText(next<std::string>()); }
   template <class T>
   void get(std::vector<T>& items) {
     const size_t count = next<uint32_t>();

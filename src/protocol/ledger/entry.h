@@ -205,9 +205,39 @@ struct SilenceTimer {
   QUORRA_FIELDS(rank, silent_ms)
 };
 
+// Some of the bytes of the study's definition. Every copy of an entry or a state shares them.
+using Piece = SharedText;
+
+// Adds a piece to the draft of the next revision, which may be far larger than an entry.
+struct Draft {
+  uint32_t index = 0;  // 0 begins a new draft. Any other is valid only if it is the next
+  Piece piece;
+  QUORRA_FIELDS(index, piece)
+};
+
+// What the ledger itself must know of a definition.
+struct Terms {
+  Settings settings;  // applied as that operation is
+  uint32_t rows = 0;  // of design.table, which the run count cannot pass; 0 if there is none
+  QUORRA_FIELDS(settings, rows)
+};
+
+// Makes the next revision of the study's definition: the first pieces of the present one, and then
+// the draft. Its sender has checked it against revision `edits` and a study of `runs` runs, so it
+// is valid only while the ledger has that revision and no more runs. The draft is gone either way.
+struct Define {
+  uint32_t edits = 0;  // 0 for the first
+  uint32_t runs = 0;
+  uint32_t kept = 0;     // pieces of the present revision
+  uint32_t drafted = 0;  // pieces of the draft
+  uint64_t digest = 0;   // of all the pieces, so that a draft that was cut short defines nothing
+  Terms terms;
+  QUORRA_FIELDS(edits, runs, kept, drafted, digest, terms)
+};
+
 using Operation = std::variant<Register, Drain, Place, Settings, Claim, Admit, Fence, Commit,
                                ResetFailures, Amend, Appoint, AttemptTimer, CopyTimer, SilenceTimer,
-                               Cancel, ComparePlaces, FixRows>;
+                               Cancel, ComparePlaces, FixRows, Draft, Define>;
 
 struct Entry {
   Term term = 0;

@@ -136,7 +136,8 @@ void LedgerState::apply(const Place& place) {
 }
 
 bool LedgerState::may_have(uint32_t run_count) const {
-  return run_count >= settings_.run_count && (rows_.count == 0 || run_count <= rows_.count);
+  const uint32_t rows = revision_.number > 0 ? revision_.terms.rows : rows_.count;
+  return run_count >= settings_.run_count && (rows == 0 || run_count <= rows);
 }
 
 void LedgerState::apply(const FixRows& fix) {
@@ -144,6 +145,28 @@ void LedgerState::apply(const FixRows& fix) {
       fix.after.count >= settings_.run_count) {
     rows_ = fix.after;
   }
+}
+
+void LedgerState::apply(const Draft& draft) {
+  if (draft.index == 0) draft_.clear();
+  if (draft.index == draft_.size()) draft_.push_back(draft.piece);
+}
+
+void LedgerState::apply(const Define& define) {
+  const std::vector<Piece> draft = std::exchange(draft_, {});
+  Settings settings = define.terms.settings;
+  settings.run_count = std::max(settings.run_count, settings_.run_count);
+  if (define.edits != revision_.number || define.runs < settings_.run_count ||
+      define.kept > revision_.pieces.size() || define.drafted > draft.size() ||
+      (define.terms.rows != 0 && define.terms.rows < settings.run_count)) {
+    return;
+  }
+  std::vector<Piece> pieces(revision_.pieces.begin(), revision_.pieces.begin() + define.kept);
+  pieces.insert(pieces.end(), draft.begin(), draft.begin() + define.drafted);
+  if (digest_of(pieces) != define.digest) return;
+  revision_ = {define.edits + 1, index_, define.digest, define.terms, std::move(pieces)};
+  apply(settings);
+  QUORRA_CHECK(settings_.run_count == settings.run_count);
 }
 
 void LedgerState::apply(const Settings& settings) {

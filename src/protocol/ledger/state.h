@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/ledger/entry.h"
+#include "protocol/ledger/revision.h"
 
 namespace quorra::protocol {
 
@@ -62,6 +63,7 @@ class LedgerState {
   const Settings& settings() const { return settings_; }
   const Settings& settings_of_study_file() const { return settings_of_study_file_; }
   const Rows& rows() const { return rows_; }
+  const Revision& revision() const { return revision_; }
 
   Epoch epoch() const { return static_cast<Epoch>(epochs_.size() - 1); }
   const EpochRecord& at(Epoch epoch) const { return epochs_.at(epoch); }
@@ -130,6 +132,8 @@ class LedgerState {
   void apply(const Settings& settings);
   void apply(const Amend& amend);
   void apply(const FixRows& fix);
+  void apply(const Draft& draft);
+  void apply(const Define& define);
   bool may_have(uint32_t run_count) const;
   void apply(const Claim& claim);
   void apply(const Admit& admit);
@@ -154,6 +158,8 @@ class LedgerState {
   Settings settings_;
   Settings settings_of_study_file_;
   Rows rows_;
+  Revision revision_;
+  std::vector<Piece> draft_;
   std::vector<EpochRecord> epochs_{1};
   std::vector<RunId> manifest_;
   std::map<uint32_t, Epoch> first_rounded_;  // by field

@@ -12,8 +12,12 @@ namespace {
 constexpr char kReadingTestName[] = "reading-test";
 const std::string kDraftName = "marks.new";
 
+// 0.4.0 cuts a ledger at the first operation that it does not know, but leaves another study's
+// alone. A rank's folder may meet it apart from the study's `identity`, as beside an old backup.
+constexpr uint64_t kFormat8 = 8;
+
 struct Owner {
-  uint64_t study_id = 0;
+  uint64_t study_id = 0;  // plus kFormat8, unless 0.4.0 wrote it
   RankName rank;
   QUORRA_FIELDS(study_id, rank)
 };
@@ -42,11 +46,12 @@ Bytes next_frame(Decoder& decoder) {
 
 void skip_owner(Decoder& decoder, uint64_t study_id, const RankName& rank) {
   const auto owner = decode<Owner>(next_frame(decoder));
-  if (owner.study_id == study_id && owner.rank == rank) return;
+  const bool is_ours = owner.study_id == study_id || owner.study_id == study_id + kFormat8;
+  if (is_ours && owner.rank == rank) return;
   throw UserError(
       fmt::format("the directory of {} belongs to {} of {} study, so it was left untouched.\n"
                   "  Give this rank its own directory, or an empty one.",
-                  rank, owner.rank, owner.study_id == study_id ? "this" : "another"));
+                  rank, owner.rank, is_ours ? "this" : "another"));
 }
 
 Bytes contents_of(const File& file) {
@@ -117,8 +122,9 @@ LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
   const std::optional<Bytes> contents = contents_of(disk, kName);
   const ByteView found = contents ? ByteView(*contents) : ByteView();
   const size_t used = replay(found, study_id, rank, ledger, recovered_promises_);
-  const bool whole =
-      used > 0 && std::ranges::equal(found.subspan(used), filler(used, found.size()));
+  append_frame(to_rewrite_, Owner{study_id + kFormat8, rank});
+  const bool whole = used > 0 && text_of(found).starts_with(text_of(to_rewrite_)) &&
+                     std::ranges::equal(found.subspan(used), filler(used, found.size()));
   const auto names = disk.list();
   set_aside_ = std::ranges::count(names, kAsideName) > 0;
   try {
@@ -142,7 +148,6 @@ LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
     disk.rename(kName, kAsideName);
     disk.sync_names();
   }
-  append_frame(to_rewrite_, Owner{study_id, rank});
   if (ledger.head().index == 0) {
     for (const Term term : recovered_promises_) append_frame(to_rewrite_, Update{.promised = term});
   }

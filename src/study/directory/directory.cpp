@@ -24,7 +24,10 @@ namespace fs = std::filesystem;
 
 // Raise the number with any change to the files or to the estimators' bits. Otherwise ranks would
 // take an older study's files for damaged ones.
-constexpr std::string_view kIdentityHeading = "quorra identity, format 7\n";
+constexpr std::string_view kIdentityHeading = "quorra identity, format 8\n";
+// Of 0.4.0. Its files are all still read, so to migrate is only to keep that release out.
+constexpr std::string_view kMigratedHeading = "quorra identity, format 7\n";
+static_assert(kMigratedHeading.size() == kIdentityHeading.size());
 constexpr size_t kShortestSecret = 32;
 constexpr Entry kSpared[] = {Entry::kSecret,     Entry::kIdentity,    Entry::kEarlierTimelines,
                              Entry::kDefinition, Entry::kFingerprint, Entry::kGroup,
@@ -76,7 +79,7 @@ HeldStudy hold_study(const fs::path& path) {
 
 Identity read_identity(const fs::path& path) {
   const std::string contents = must_read(path, Entry::kIdentity);
-  if (contents.starts_with(kIdentityHeading) &&
+  if ((contents.starts_with(kIdentityHeading) || contents.starts_with(kMigratedHeading)) &&
       contents.size() > kIdentityHeading.size() + sizeof(uint64_t)) {
     const ByteView bytes = bytes_of(contents).subspan(kIdentityHeading.size());
     const ByteView body = bytes.first(bytes.size() - sizeof(uint64_t));
@@ -193,6 +196,14 @@ void StudyDirectory::adopt(const fs::path& path, const std::string& identity,
 }
 
 std::string StudyDirectory::identity_text() const { return must_read(path_, Entry::kIdentity); }
+
+// Either copy may be the one that is believed, once the other is damaged.
+void StudyDirectory::migrate() const {
+  for (const fs::path& file : {spare_of(path_, Entry::kIdentity), path_ / Entry::kIdentity}) {
+    if (try_read_file(file).value_or("").starts_with(kMigratedHeading))
+      return write_identity(path_, read_identity(path_));
+  }
+}
 
 std::vector<fs::path> StudyDirectory::mend() const {
   std::vector<fs::path> mended;

@@ -59,6 +59,10 @@ class StudyDirectory {
                     const Lineage& lineage);
   std::string identity_text() const;
 
+  // Raises the directory to today's format, which earlier releases refuse. Call it before writing
+  // what they would take for damage, as any node may. If it is cut short, the next call finishes.
+  void migrate() const;
+
   // Reading falls back on the spares by itself: see spare.h. This also writes again each entry that
   // is lost or damaged, and returns their paths. It leaves alone what it cannot write.
   std::vector<std::filesystem::path> mend() const;

@@ -173,6 +173,29 @@ TEST_F(ShardStoreTest, AtRestAnUnreadableFileGoesOnlyIfTheOthersHoldTheWholeShar
   EXPECT_EQ(store->stored(state()), 8);
 }
 
+TEST_F(ShardStoreTest, ALedgerOfFormat7IsKeptUnderAnOwnerWhichThatFormatRefuses) {
+  const auto frame_of = [](const auto&... members) {
+    Bytes contents, frame;
+    (Encoder(contents).put(members), ...);
+    Encoder(frame).put(checksum(contents));
+    Encoder(frame).put(contents);
+    return frame;
+  };
+  const RankName rank = "rank-0";
+  const Bytes owner = frame_of(uint64_t{kStudy}, rank);
+  const Bytes update = frame_of(LedgerFile::Update{3, ledger.excerpt_after({})});
+  const ByteView pieces[] = {owner, update};
+  write_new_file(disk, LedgerFile::kName, pieces);
+  for (int start = 0; start < 2; ++start) {
+    protocol::Ledger recovered(1);
+    EXPECT_EQ(LedgerFile(disk, kStudy, rank, recovered).recovered_promise(), 3);
+    EXPECT_EQ(recovered.head(), ledger.head());
+    Bytes first(owner.size());
+    disk.open(LedgerFile::kName)->read(0, first);
+    EXPECT_EQ(first, frame_of(uint64_t{kStudy + 8}, rank));
+  }
+}
+
 TEST_F(ShardStoreTest, AnUnreadableLedgerIsSetAsideAndTakenBackIfItIsStillWanted) {
   const auto start = [&] {
     protocol::Ledger recovered(1);

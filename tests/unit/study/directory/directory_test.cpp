@@ -107,6 +107,22 @@ TEST_F(Directory, RefusesAStudyOfAnEarlierFormatAndSaysWhy) {
   }
 }
 
+TEST_F(Directory, IsMigratedFromFormat7WhereverThatWasCutShort) {
+  const std::string now = *read_file(path_ / "identity");
+  const std::string old = "quorra identity, format 7" + now.substr(now.find('\n'));
+  ASSERT_NE(old, now);
+  for (const std::string& spare : {old, now}) {
+    store_with_spare(path_, Entry::kIdentity, spare);
+    replace_file(path_ / "identity", old);
+    const StudyDirectory opened(path_);
+    EXPECT_EQ(opened.id(), created_.id());
+    EXPECT_EQ(read_file(path_ / "identity"), old) << "merely to read it changes nothing";
+    opened.migrate();
+    EXPECT_EQ(read_file(path_ / "identity"), now);
+    EXPECT_EQ(read_file(path_ / "spare/identity"), sealed("identity", now));
+  }
+}
+
 TEST_F(Directory, ACopyIsKnownForOneUnlessTheUserSaysOtherwise) {
   const fs::path copy = scratch_.path / "copy";
   fs::copy(path_, copy, fs::copy_options::recursive);
