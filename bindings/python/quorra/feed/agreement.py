@@ -5,13 +5,13 @@ from __future__ import annotations
 import itertools
 import json
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
 
 from quorra.errors import BadInput
 from quorra.feed import clock
-from quorra.feed.output import Step
+from quorra.feed.output import When
 
 # Of an interval. A solver that chooses its own time steps writes at the first after each time.
 _MOST_LATENESS = 0.5
@@ -56,23 +56,20 @@ def check_old_note(study_dir: str, field: str, axes: str, order: str) -> None:
         )
 
 
-class _Time(NamedTuple):
-    step: int
-    value: float
-    units: str
-    calendar: str
-
-    def in_units_of(self, other: _Time) -> _Time:
-        """Each file may count from a date of its own. It is unchanged if that cannot be read."""
-        (word, moment), (its_word, its_moment) = map(clock.split_units, (self.units, other.units))
-        size, its_size = (clock.seconds_in(one, self.calendar) for one in (word, its_word))
-        start, its_start = (clock.seconds_at(one, self.calendar) for one in (moment, its_moment))
-        if moment == its_moment:
-            start = its_start = 0
-        if self.units == other.units or not (size and its_size) or None in (start, its_start):
-            return self
-        value = (self.value * size + ((start or 0) - (its_start or 0))) / its_size
-        return self._replace(value=value, units=other.units)
+def _in_units_of(one: When, other: When) -> When:
+    """Each file may count from a date of its own."""
+    if one.units == other.units or one.time is None:
+        return one
+    (word, moment), (its_word, its_moment) = map(clock.split_units, (one.units, other.units))
+    size, its_size = (clock.seconds_in(it, one.calendar) for it in (word, its_word))
+    start: float | None = 0
+    its_start: float | None = 0
+    if moment != its_moment:
+        start, its_start = (clock.seconds_at(it, one.calendar) for it in (moment, its_moment))
+    if not (size and its_size) or start is None or its_start is None:
+        return When(doubt=f'some are in "{other.units}", and some in "{one.units}"')
+    time, round_off = (one.time * size + (start - its_start)) / its_size, one.round_off * size
+    return one._replace(time=time, units=other.units, round_off=round_off / its_size)
 
 
 class Times:
@@ -85,29 +82,48 @@ class Times:
         self._files, self._field = files, field
         self._units = time["units"] if time else ""
         self._studys = time and (time["times"] or time["start"] + time["step"] * np.arange(steps))
-        self._found: list[_Time] = []
+        self._found: dict[int, When] = {}  # by step
+        self._doubt = ""
         self._steps = 0
 
-    def add(self, step: Step) -> None:
-        if step.time is not None:
-            time = _Time(self._steps, float(step.time), step.time_units, step.calendar)
-            self._found.append(time.in_units_of(self._found[-1]) if self._found else time)
+    def add(self, when: When) -> None:
+        when = _in_units_of(when, next(iter(self._found.values()), when))
+        if when.time is not None:
+            self._found[self._steps] = when
+        self._doubt = self._doubt or when.doubt
         self._steps += 1
 
-    def check(self, only_last: bool) -> None:
-        groups = [list(group) for _, group in itertools.groupby(self._found, lambda one: one.units)]
-        for group in groups:
-            times = np.array([one.value for one in group])
-            if len(np.unique(times)) < 2:
-                continue  # the solver gives every file the same
-            if only_last:
-                self._check_rise(np.array([times[:-1].max(), times[-1]]), may_repeat=True)
-                continue
-            self._check_rise(times)
-            if self._studys is not None and self._steps == len(self._studys):
-                self._check_intervals(group, np.array(self._studys, float))
+    def check(self, only_last: bool) -> str:
+        """Says what it found."""
+        if self._doubt and self._steps > 1:
+            raise self._unchecked(self._doubt)
+        if not self._found:
+            return "not checked: the files have none"
+        first, times = [*self._found.values()][0], np.array(
+            [it.time for it in self._found.values()]
+        )
+        found = f"{times[0]:g} to {times[-1]:g} {first.units}".strip()
+        found += f", by '{first.name}'" * bool(first.name)
+        if len(np.unique(times)) < 2:  # the solver may give every file the same
+            return f"{found}; not checked: there is only one"
+        round_off = max(one.round_off for one in self._found.values())
+        if only_last:
+            self._check_rise(np.array([times[:-1].max(), times[-1]]), may_repeat=True)
+            return f"{found}; the last is the latest"
+        # Days since 1858 in single precision are 5.6 minutes apart, so two steps may share one.
+        self._check_rise(times, may_repeat=np.ptp(times) / (len(times) - 1) < 2 * round_off)
+        if self._studys is None or self._steps != len(self._studys):
+            return f"{found}; they rise, and the study has none to compare"
+        return f"{found}; {self._check_intervals(first, times, round_off)}"
 
-    def _check_rise(self, times: Any, may_repeat: bool = False) -> None:
+    def _unchecked(self, why: str) -> BadInput:
+        return BadInput(
+            f"the times of '{self._field}' in {self._files} cannot be checked: {why}.\n  Give them "
+            'as numbers, with an attribute such as units = "s". If the steps are the study\'s, and '
+            "in order, add --any-times."
+        )
+
+    def _check_rise(self, times: Any, may_repeat: bool) -> None:
         for one, other in itertools.pairwise(times):
             if not (one < other or (may_repeat and one == other)):
                 raise BadInput(
@@ -116,18 +132,24 @@ class Times:
                     "stop early? If not, choose the steps to send, as with @1:."
                 )
 
-    def _check_intervals(self, group: list[_Time], all_studys: Any) -> None:
-        steps, times = [one.step for one in group], np.array([one.value for one in group])
-        units, studys = group[0].units, all_studys[steps]
+    def _check_intervals(self, first: When, times: Any, round_off: float) -> str:
+        steps, units = list(self._found), first.units
+        studys = np.array(self._studys, float)[steps]
         words = [clock.split_units(one)[0] for one in (units, self._units)]
-        theirs, ours = (clock.seconds_in(word, group[0].calendar) for word in words)
+        theirs, ours = (clock.seconds_in(word, first.calendar) for word in words)
         elapsed, due, intervals = times - times[0], studys - studys[0], np.diff(studys)
+        scale, verdict = 1.0, "their intervals are the study's"
         if theirs and ours:
-            elapsed *= theirs / ours
+            scale = theirs / ours
+        elif ours and words[0]:
+            raise self._unchecked(f'"{units}" are no known units of time')
         elif not words[0] or words[0] != words[1]:
-            elapsed *= due[-1] / elapsed[-1]
-        allowed = _MOST_LATENESS * np.maximum(intervals, intervals[0])
-        if (wrong := np.flatnonzero(np.abs(elapsed - due)[1:] > allowed) + 1).size:
+            scale, verdict = (
+                due[-1] / elapsed[-1],
+                "only in proportion to the study's, lacking units",
+            )
+        allowed = _MOST_LATENESS * np.maximum(intervals, intervals[0]) + round_off * scale
+        if (wrong := np.flatnonzero(np.abs(elapsed * scale - due)[1:] > allowed) + 1).size:
             at = wrong[0]
             raise BadInput(
                 f"{self._files} has steps {steps[0]} and {steps[at]} of '{self._field}' at the "
@@ -135,3 +157,4 @@ class Times:
                 f"show them at {studys[0]:g} and {studys[at]:g} {self._units}.\n  Correct "
                 "the study's [time] or the solver's output times, or give the study no times."
             )
+        return verdict

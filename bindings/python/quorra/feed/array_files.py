@@ -11,11 +11,13 @@ from typing import Any, Iterator
 import numpy as np
 
 from quorra.errors import BadInput
-from quorra.feed import classic_netcdf
-from quorra.feed.beside import Candidate, auxiliaries_among, time_among
-from quorra.feed.decoding import Variable
-from quorra.feed.grid import Dimension, Grid, role_of
+from quorra.feed import classic_netcdf, names, quantities
+from quorra.feed.beside import Places, cells_before_ghosts
+from quorra.feed.decoding import Surroundings, Variable, attributes_of_hdf5
+from quorra.feed.grid import Dimension, Grid
+from quorra.feed.hdf5_sources import is_hdf5
 from quorra.feed.output import Output, Step, Wanted, from_here
+from quorra.feed.timeline import times_of
 
 HDF5_SUFFIXES = (".h5", ".hdf", ".hdf5")
 NETCDF_SUFFIXES = (".nc", ".nc4", ".cdf")
@@ -24,6 +26,20 @@ NETCDF_SUFFIXES = (".nc", ".nc4", ".cdf")
 def _is_bare_dimension(variable: Variable) -> bool:
     """NetCDF-4 stores one as an HDF5 array of zeros."""
     return variable.text("NAME").startswith("This is a netCDF dimension but not")
+
+
+def _may_matter(path: str) -> bool:
+    """Of a variable in another group than an array's, which is not opened otherwise."""
+    return names.may_place(name := path.rpartition("/")[2]) or names.is_time(name)
+
+
+def _first_centres(grid: Grid, cells: int) -> Any:
+    return None if (centres := grid.centres()) is None else centres[:cells]
+
+
+def reader_by_content(path: Path) -> type[Hdf5 | Netcdf] | None:
+    with path.open("rb") as file:
+        return Netcdf if file.read(3) == b"CDF" else Hdf5 if is_hdf5(path) else None
 
 
 class _ArrayFile(Output):
@@ -42,7 +58,12 @@ class _ArrayFile(Output):
         """The variables in its group, and then in each above that."""
         raise NotImplementedError
 
-    def _dimensions(self, array: Variable) -> list[Dimension]:
+    def _group_attributes(self, array: Variable) -> Iterator[dict[str, Any]]:
+        """Of its group, and then of each above that."""
+        raise NotImplementedError
+
+    def _scale(self, array: Variable, axis: int) -> Variable | None:
+        """That axis's own coordinate."""
         raise NotImplementedError
 
     def close(self) -> None:
@@ -52,26 +73,70 @@ class _ArrayFile(Output):
         if not (array := self._find(wanted.name)):
             raise self.lacks(wanted, self._names())
         self._check_ids(array)
-        dimensions = self._dimensions(array)
+        around, dimensions = self._surroundings(array), self._dimensions(array)
+        cells = wanted.cells
+        if dimensions and dimensions[-1].size > cells:
+            if cells_before_ghosts(around, dimensions[-1].size) == cells:
+                wanted = wanted._replace(cells=dimensions[-1].size)
         axis = self._time_axis(wanted, dimensions)
-        time = Dimension("", 1) if axis is None else dimensions.pop(axis)
-        places = [one for one in dimensions[: -1 if wanted.vector else None] if one.size > 1]
-        near = self._coordinates_near(array)
-        if time.coordinates is None:
-            time = time_among(near, time)
-        grid = Grid(places, auxiliaries_among(near, places), wanted)
-        if grid.doubt and not wanted.any_mesh:
-            raise BadInput(
-                f"the order of the cells of '{wanted.name}' in {self.path} is in doubt: "
-                f'{grid.doubt}.\n  Give its axes coordinates, with the attribute axis = "X", "Y" '
-                'or "Z". If it is in the order of the cells\' ids as it is, add --any-mesh.'
-            )
-        centres, ways = functools.cache(grid.centres), grid.directions()
-        for step in range(time.size):
+        time = None if axis is None else dimensions.pop(axis)
+        sizes = [one for one in dimensions[: -1 if wanted.vector else None] if one.size > 1]
+        times, units = times_of(around, time or Dimension("", 1)), quantities.units_of(around)
+        rows = quantities.rows_of(array, len(times)) if times and not times[0].name else []
+        places = None
+        for step, when in enumerate(times):
+            if not places or places.moves:
+                places = Places(around, sizes, time, step, wanted)
+                grid = self._grid(sizes, places, wanted)
+                centres = functools.cache(functools.partial(_first_centres, grid, cells))
+                placed_by = ", ".join(dict.fromkeys(one.name for one in places.found.values()))
+                blank = Step(
+                    np.empty(0), centres, directions=grid.directions(), placed_by=placed_by
+                )
             index = ... if axis is None else (*[slice(None)] * axis, step)
-            when = None if time.coordinates is None else time.coordinates[step]
-            values = grid.turn(array.read(index, wanted.fill_value))
-            yield Step(values, centres, when, time.units, calendar=time.calendar, directions=ways)
+            values = grid.turn(array.read(index, wanted.fill_value))[:cells]
+            row, its_units = rows[step] if rows else ("", units)
+            is_classes = quantities.holds_classes(array, values)
+            yield blank._replace(
+                values=values, when=when, units=its_units, row=row, is_classes=is_classes
+            )
+
+    def _grid(self, sizes: list[Dimension], places: Places, wanted: Wanted) -> Grid:
+        grid = Grid(sizes, places.found, wanted)
+        unread = places.unread and f"its mesh could not be read from {places.unread}"
+        if (doubt := grid.doubt or unread) and not wanted.any_mesh:
+            raise BadInput(
+                f"the order of the cells of '{wanted.name}' in {self.path} is in doubt: {doubt}.\n"
+                '  Give it coordinates with the attribute axis = "X", "Y" or "Z". If it is in the '
+                "order of the cells' ids as it is, add --any-mesh."
+            )
+        return grid
+
+    def _surroundings(self, array: Variable) -> Surroundings:
+        def find(name: str) -> Variable | None:
+            found = self._find(name, array) if name else None
+            return None if not found or _is_bare_dimension(found) else found
+
+        def far() -> Iterator[Variable]:
+            paths = (f"/{one}" for one in self._names() if "/" in one and _may_matter(one))
+            return filter(None, map(find, paths))
+
+        attributes: dict[str, Any] = {}
+        for more in self._group_attributes(array):
+            attributes = more | attributes
+        near = (one for one in self._near(array) if not _is_bare_dimension(one))
+        return Surroundings(array, near, far, attributes, find)
+
+    def _dimensions(self, array: Variable) -> list[Dimension]:
+        dimensions = []
+        for axis, (name, size) in enumerate(zip(array.axes, array.stored.shape or ())):
+            scale = self._scale(array, axis)
+            if scale and (_is_bare_dimension(scale) or scale.size != size):
+                scale = None
+            if scale and size not in (1, *scale.stored.shape):
+                scale = None
+            dimensions.append(Dimension(name, size, names.role_of(name, scale), scale))
+        return dimensions
 
     def _time_axis(self, wanted: Wanted, dimensions: list[Dimension]) -> int | None:
         """The one that is called so; or else the first, if the others hold a step."""
@@ -89,22 +154,6 @@ class _ArrayFile(Output):
             if holds_step(axis):
                 return axis
         raise self.misfit(wanted, tuple(one.size for one in dimensions))
-
-    def _coordinates_near(self, array: Variable) -> list[Candidate]:
-        """Those that it names, or that its mesh does by the UGRID convention; and then the rest."""
-        roles = [(name, "") for name in array.text("coordinates").split()]
-        if array.text("mesh") and (mesh := self._find(array.text("mesh"), array)):
-            roles += zip(mesh.text(f"{array.text('location')}_coordinates").split(), "xy")
-        found = [(one, role) for name, role in roles if (one := self._find(name, array))]
-        found += [(one, "") for one in self._near(array) if one.name != array.name]
-        return [
-            Candidate(one, role, [axis.name for axis in self._dimensions(one) if axis.size > 1])
-            for one, usual in found
-            if (role := role_of(one.name, one) or usual) in ("x", "y", "z", "time")
-            and one.size
-            and not _is_bare_dimension(one)
-            and np.dtype(one.stored.dtype).kind in "iuf"
-        ]
 
     def _check_ids(self, array: Variable) -> None:
         if self.ids and (found := self._find(self.ids, array)):
@@ -131,21 +180,25 @@ class Hdf5(_ArrayFile):
         return Variable.of_hdf5(group[name])
 
     def _names(self) -> list[str]:
-        names: list[str] = []
-        self._file.visit(names.append)
-        return [name for name in names if hasattr(self._file[name], "shape")]
+        import h5py
 
-    def _dimensions(self, array: Variable) -> list[Dimension]:
-        dimensions = []
-        for size, axis in zip(array.stored.shape or (), array.stored.dims):
-            scale = Variable.of_hdf5(axis[0]) if len(axis) else None
-            if array.stored.ndim == 1 and not scale and "_Netcdf4Dimid" in array.stored.attrs:
-                scale = array  # NetCDF does not attach a coordinate to itself
-            name = scale.name if scale else axis.label
-            if scale and _is_bare_dimension(scale):
-                scale = None
-            dimensions.append(Dimension.of(name, size, scale))
-        return dimensions
+        found: list[str] = []
+
+        def note(path: bytes, info: Any) -> None:
+            if info.type == h5py.h5o.TYPE_DATASET:
+                found.append(path.decode(errors="surrogateescape"))
+
+        h5py.h5o.visit(self._file.id, note, info=True)
+        return found
+
+    def _scale(self, array: Variable, axis: int) -> Variable | None:
+        if len(scales := array.stored.dims[axis]):
+            return Variable.of_hdf5(scales[0])
+        return array if array.axes == (array.name,) else None
+
+    def _group_attributes(self, array: Variable) -> Iterator[dict[str, Any]]:
+        for name in map(str, PurePosixPath(array.stored.name).parents):
+            yield attributes_of_hdf5(self._file.get(name, self._file))
 
     def _near(self, array: Variable) -> Iterator[Variable]:
         for name in map(str, PurePosixPath(array.stored.name).parents):
@@ -175,14 +228,24 @@ class Netcdf(_ArrayFile):
         return None
 
     def _names(self) -> list[str]:
-        return list(self._file.variables)
+        groups, found = [self._file], []
+        for group in groups:
+            groups += group.groups.values()
+            found += [f"{group.path}/{name}".lstrip("/") for name in group.variables]
+        return found
 
-    def _near(self, array: Variable) -> Iterator[Variable]:
+    def _groups_of(self, array: Variable) -> Iterator[Any]:
         group = array.stored.group()
         while group is not None:
-            yield from map(Variable.of_netcdf, group.variables.values())
+            yield group
             group = group.parent
 
-    def _dimensions(self, array: Variable) -> list[Dimension]:
-        named = zip(array.stored.dimensions, array.stored.shape)
-        return [Dimension.of(name, size, self._find(name, array)) for name, size in named]
+    def _near(self, array: Variable) -> Iterator[Variable]:
+        for group in self._groups_of(array):
+            yield from map(Variable.of_netcdf, group.variables.values())
+
+    def _scale(self, array: Variable, axis: int) -> Variable | None:
+        return self._find(array.axes[axis], array)
+
+    def _group_attributes(self, array: Variable) -> Iterator[dict[str, Any]]:
+        return map(vars, self._groups_of(array))

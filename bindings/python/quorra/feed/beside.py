@@ -1,118 +1,396 @@
-"""Which of the variables near an array say where its cells are, and when.
+"""Where the variables beside an array say that its cells are.
 
-An axis that has a name belongs to the axis of that name. Without one, only the sizes can tell.
+A file that describes a mesh is either read here or refused: see `unread`. An axis that has a name
+belongs to the axis of that name. Without one, only the sizes can tell.
 """
 
 from __future__ import annotations
 
 import itertools
+import math
 import re
-from typing import Any, Iterator, NamedTuple
+from typing import Any, Iterable, Iterator, NamedTuple
 
 import numpy as np
 
-from quorra.feed.decoding import Variable
-from quorra.feed.grid import Auxiliary, Dimension
+from quorra.feed import names
+from quorra.feed.decoding import Surroundings, Variable
+from quorra.feed.grid import Coordinate, Dimension, are_indices
+from quorra.feed.output import Wanted
+from quorra.feed.quantities import is_length
 
 _EDGES = re.compile("edge|bound|bnd|node|corner|vert|stag", re.IGNORECASE)
+_PLACING_ATTRIBUTE = re.compile("(geo)?transform|affine|[xy]ll(corner|center)|[xy]?origin[xy]?")
+_MOST_CORNERS = 32
+_MOST_TRIED = 6  # variables of unknown meaning
+
+Found = dict[str, Coordinate]
 
 
-class Candidate(NamedTuple):
-    variable: Variable
-    role: str
-    names: list[str]  # of its axes that are longer than 1, each of which may be empty
+class _List(NamedTuple):
+    """An x or a y, less any axes of the size 1. Those that it has may have empty names."""
 
-    def shape(self) -> tuple[int, ...]:
-        return tuple(size for size in self.variable.stored.shape if size > 1)
-
-    def along(self, axes: list[int], values: Any = None) -> Auxiliary:
-        values = self.values() if values is None else values
-        name, units = self.variable.name, self.variable.text("units")
-        clues = f"{name} {units} {self.variable.text('standard_name')}".lower()
-        if any(word in clues for word in ("degree", "lon", "lat")):
-            return Auxiliary(self.role, axes, values, True)
-        could_be = not (units or "projection" in clues or (np.abs(values) > 360).any())
-        return Auxiliary(self.role, axes, values, None if could_be else False)
-
-    def values(self) -> Any:
-        return np.ma.filled(self.variable.read().astype(float), np.nan).reshape(self.shape())
+    name: str
+    axes: list[str]
+    values: Any
+    in_degrees: bool | None
+    is_far: bool = False
 
 
-def time_among(candidates: list[Candidate], axis: Dimension) -> Dimension:
-    """The time axis with its coordinates, if one of them has those."""
-
-    def is_called_time(one: Variable) -> bool:
-        by_name = re.fullmatch("t|[Tt]imes?|TIMES?", one.name)  # T may be a temperature
-        return bool(by_name) or one.text("standard_name") == "time" or one.text("axis") == "T"
-
-    for one in sorted(candidates, key=lambda one: not is_called_time(one.variable)):
-        is_named_alike = bool(axis.name) and one.names == [axis.name]
-        is_named_unlike = bool(axis.name) and any(one.names) and not is_named_alike
-        has_dates = is_named_alike and " since " in one.variable.text("units")
-        if one.role == "time" and one.variable.size == axis.size and not is_named_unlike:
-            if len(one.shape()) < 2 and (is_called_time(one.variable) or has_dates):
-                return Dimension.of(axis.name, axis.size, one.variable)
-    return axis
+def _in_degrees(variable: Variable, values: Any) -> bool | None:
+    clues = f"{variable.name} {variable.text('units')} {variable.text('standard_name')}".lower()
+    if (np.abs(values) > 720).any():
+        return False
+    if re.search("degree|lon|lat", clues):
+        return True
+    return False if variable.text("units") or "projection" in clues else None
 
 
-def auxiliaries_among(candidates: list[Candidate], places: list[Dimension]) -> list[Auxiliary]:
-    """`places` are the axes of one step."""
-    names, found, left = [one.name for one in places], [], []
-    for one in (one for one in candidates if one.role in ("x", "y") and one.names):
-        axes = [names.index(name) for name in one.names if name and name in names]
-        own = [axis for axis, place in enumerate(places) if place.role == one.role]
-        if _fits(one, axes, places):
-            found.append(one.along(axes))
-        elif not any(one.names) and _fits(one, own, places):
-            found.append(one.along(own))
-        else:
-            left.append(one)
-    if {one.role for one in found} == {"x", "y"}:
+def _means(points: Any, corners: Any) -> Any:
+    """`corners` has a row for each cell, which is padded with negative numbers."""
+    return np.where(corners < 0, 0, points[corners.clip(0)]).sum(1) / (corners >= 0).sum(1).clip(1)
+
+
+def cells_before_ghosts(around: Surroundings, size: int) -> int:
+    """HEC-RAS ends its cells with one for each face of the boundary, which has only two corners."""
+    for table in around.closest_first():
+        if table.name == "Cells FacePoint Indexes" and table.stored.shape[0] == size:
+            is_cell = (table.read() >= 0).sum(1) > 2
+            return int(is_cell.sum()) if is_cell[: is_cell.sum()].all() else size
+    return size
+
+
+class Places:
+    """Of the array's step `step` along the axis `time`. `places` are the axes of one step.
+
+    Attributes:
+        found: its x, y and z, as far as the file has them.
+        moves: whether those may differ at another step.
+        unread: what else in the file describes its mesh, if x or y is lacking.
+    """
+
+    def __init__(
+        self,
+        around: Surroundings,
+        places: list[Dimension],
+        time: Dimension | None,
+        step: int,
+        wanted: Wanted,
+    ) -> None:
+        self._around, self._places, self._wanted = around, places, wanted
+        self._time, self._step = time, step
+        self._sizes = tuple(one.size for one in places)
+        self._named = [*filter(None, map(around.find, around.array.text("coordinates").split()))]
+        self.moves, self.unread = False, ""
+        self.found = own = self._own()
+        known = [role for role, one in own.items() if not are_indices(one.values.ravel())]
+        if not places or {"x", "y"} <= {*known}:
+            return
+        self._indices = own.keys() - {*known}
+        for role, one in self._best_reading().items():
+            if role not in own or (role not in known and one.axis() == own[role].axis()):
+                own[role] = one
+        if not {"x", "y"} <= own.keys():
+            self._settle_the_rest()
+
+    def _own(self) -> Found:
+        found = {}
+        for axis, one in enumerate(self._places):
+            if one.role in ("x", "y", "z") and one.variable:
+                if (values := one.variable.numbers()) is not None:
+                    spread = self._spread(values.ravel(), [axis])
+                    degrees = _in_degrees(one.variable, values)
+                    found[one.role] = Coordinate(one.name, spread, degrees, is_own=True)
         return found
-    if not found and len({one.role for one in left}) == 1 and len(places) > 1:
-        axis = len(places) - (1 if left[0].role == "x" else 2)  # as in an array with no coordinates
-        is_free = not any(left[0].names) and places[axis].role is None
-        return [left[0].along([axis])] if is_free and _fits(left[0], [axis], places) else []
-    pairs = itertools.product(*([one for one in left if one.role == role] for role in "xy"))
-    layers = {one.variable.size for one in candidates if one.role == "z" and len(one.shape()) == 1}
-    return found + next((pair for x, y in pairs for pair in _by_size(x, y, places, layers)), [])
 
+    def _best_reading(self) -> Found:
+        """The first. If it is not in the units of the study's mesh, a later one may be."""
+        first: Found = {}
+        for found in self._readings():
+            kinds = {one.in_degrees for one in found.values()} - {None}
+            is_alike = self._wanted.in_degrees is None or kinds <= {self._wanted.in_degrees}
+            is_sure = len(found) == 2 and not any(one.is_guessed for one in found.values())
+            if is_alike and (is_sure or not first):
+                return found
+            first = first or found
+        return first
 
-def _fits(one: Candidate, axes: list[int], places: list[Dimension]) -> bool:
-    return len(set(axes)) == len(axes) and one.shape() == tuple(places[at].size for at in axes)
+    def _readings(self) -> Iterator[Found]:
+        """The surest first."""
+        yield from self._by_ugrid()
+        yield from self._fitted(self._pairs_among(self._named))
+        near = [*self._pairs_among([*self._named, *self._around.near])]
+        yield from self._fitted(near)
+        yield from self._by_geotransform()
+        every = self._around.closest_first()
+        pairs = near + [one for one in self._pairs_among(every) if one[0].is_far]
+        yield from self._fitted(pairs[len(near) :])
+        tables = [one for one in every if names.lists_corners(one.name)]
+        yield from self._by_corners(pairs, tables)
+        yield from self._by_columns(pairs)
+        yield {
+            role: self._coordinate(one, axes)
+            for role in "xy"
+            for one in self._lists([*self._named, *self._around.near], role)[::-1]
+            if (axes := self._axes_of(one, role))
+        }
 
+    # The lists of x and y
 
-def _by_size(
-    x: Candidate, y: Candidate, places: list[Dimension], layers: set[int]
-) -> Iterator[list[Auxiliary]]:
-    """The ways in which they may belong to the axes, the likeliest first. z has `layers`."""
-    sizes = tuple(one.size for one in places)
-    is_free = not (all(x.names + y.names) and all(one.name for one in places))
-    count = len(x.shape())
-    runs = [list(range(first, first + count)) for first in reversed(range(len(sizes) - count + 1))]
-    if count == len(y.shape()) == 1:
-        neighbours = [(axis + 1, axis) for axis in reversed(range(len(sizes) - 1))]
-        ways = [*itertools.product((0, 1), [*neighbours, *(pair[::-1] for pair in neighbours)])]
-        # The edges of the last two axes may be just as many as the cells of two others.
-        may_be_edges = x.shape() + y.shape() == tuple(size + 1 for size in sizes[:-3:-1])
-        if may_be_edges and len(sizes) == 3 and layers & {sizes[0], sizes[0] + 1}:
-            ways = [(1, (2, 1)), *ways]
-        for edges, axes in ways if is_free or x.names != y.names else ():
-            if (is_free or edges) and all(
-                one.shape() == (sizes[axis] + edges,) and places[axis].role in (None, one.role)
-                for one, axis in zip((x, y), axes)
-            ):
-                means = [
-                    np.convolve(one.values(), [0.5, 0.5] if edges else 1, "valid") for one in (x, y)
-                ]
-                pair = [one.along([axis], mean) for one, axis, mean in zip((x, y), axes, means)]
-                for one, found in zip((x, y), pair):
-                    is_foreign = not (is_free or _EDGES.search(one.names[0]))
-                    found.is_guessed = is_foreign or (may_be_edges and not edges)
-                yield pair
-    if is_free and x.shape() == y.shape():
-        for run in *runs, *(one[::-1] for one in runs):
-            if _fits(x, run, places):
-                yield [x.along(run), y.along(run)]
-        if x.shape() == (np.prod(sizes),):
-            yield [one.along([*range(len(sizes))], one.values().reshape(sizes)) for one in (x, y)]
+    def _list(self, variable: Variable, column: Any = ...) -> _List:
+        axes, shape, time = list(variable.axes), variable.stored.shape, self._time
+        at = axes.index(time.name) if time and time.name and time.name in axes else None
+        if time and not any(axes) and shape[: 1 + len(self._sizes)] == (time.size, *self._sizes):
+            at = 0
+        if at is not None:
+            self.moves = True
+            del axes[at]
+        values = variable.numbers(... if at is None else (*[slice(None)] * at, self._step))
+        if column is not ...:
+            del axes[column[0]]
+            values = values.take(column[1], column[0])
+        axes = [name for name, size in zip(axes, values.shape) if size > 1]
+        is_far = not self._around.is_near(variable)
+        return _List(variable.name, axes, values.squeeze(), _in_degrees(variable, values), is_far)
+
+    def _lists(self, variables: Iterable[Variable], role: str) -> list[_List]:
+        counted = self.found[role].name if role in self._indices else None
+        usable = (
+            one for one in variables if one.size > 1 and one.is_numeric and one.name != counted
+        )
+        return [self._list(one) for one in usable if names.role_of(one.name, one) == role]
+
+    def _pairs_among(self, variables: list[Variable]) -> Iterator[tuple[_List, _List]]:
+        """FVCOM fills the kind that it does not use with zeros."""
+        variables = [*{(one.group, one.name): one for one in variables}.values()]
+        xs, ys = (self._lists(variables, role) for role in "xy")
+        pairs = [(x, y) for x in xs for y in ys if {x.in_degrees, y.in_degrees} != {True, False}]
+        for one in variables:
+            shape: Any = one.stored.shape or ()
+            is_real = one.is_numeric and (one.kind == "f" or re.search("(?i)coord|loc", one.name))
+            moves = bool(self._time and self._time.name and self._time.name in one.axes)
+            if is_real and names.is_table(one.name) and len(shape) > 1 + moves:
+                if axis := -1 if shape[-1] in (2, 3) else -2 * (shape[-2] in (2, 3)):
+                    x, y = (self._list(one, (axis, column)) for column in (0, 1))
+                    pairs.append((y, x) if "latlon" in names.plain(one.name) else (x, y))
+        for x, y in sorted(pairs, key=lambda pair: pair[0].in_degrees != pair[1].in_degrees):
+            if x.values.any() or y.values.any():
+                yield self._from_corner(x, "xllcorner"), self._from_corner(y, "yllcorner")
+
+    def _from_corner(self, one: _List, attribute: str) -> _List:
+        """ANUGA counts its points from there."""
+        corner = self._around.is_sww() and float(self._around.attributes.get(attribute, 0))
+        if not corner:
+            return one
+        return one._replace(values=one.values + corner, in_degrees=False)
+
+    # How they belong to the array's axes
+
+    def _spread(self, values: Any, axes: list[int]) -> Any:
+        shape = [size if axis in axes else 1 for axis, size in enumerate(self._sizes)]
+        return values.transpose(np.argsort(axes)).reshape(shape)
+
+    def _coordinate(self, one: _List, axes: list[int], is_guessed: bool = False) -> Coordinate:
+        values = self._spread(one.values, axes)
+        for axis in axes if len(axes) > 1 else ():
+            if (values == (first := values.take([0], axis))).all():
+                values = first
+        return Coordinate(one.name, values, one.in_degrees, is_guessed=is_guessed or one.is_far)
+
+    def _axes_of(self, one: _List, role: str = "") -> list[int] | None:
+        """By their names. Or else the one that has its role, or where it would be without any."""
+        axes = [at for name in one.axes for at, it in enumerate(self._places) if it.name == name]
+        if not any(one.axes):
+            axes = [at for at, place in enumerate(self._places) if role and place.role == role]
+            usual = max(len(self._places) - (1 if role == "x" else 2), 0)
+            axes = axes or [usual] * bool(role and self._places[usual].role is None)
+        is_fit = one.values.shape == tuple(self._sizes[at] for at in axes)
+        return axes if axes and is_fit and len(set(axes)) == len(axes) else None
+
+    def _fitted(self, pairs: Iterable[tuple[_List, _List]]) -> Iterator[Found]:
+        pairs = list(pairs)
+        for x, y in pairs:
+            if (x_axes := self._axes_of(x)) and (y_axes := self._axes_of(y)):
+                yield {"x": self._coordinate(x, x_axes), "y": self._coordinate(y, y_axes)}
+        for x, y in pairs:
+            yield from self._by_size(x, y)
+
+    def _by_size(self, x: _List, y: _List) -> Iterator[Found]:
+        """The ways in which they may belong to the axes, the likeliest first."""
+        sizes, count = self._sizes, x.values.ndim
+        is_free = not (all(x.axes + y.axes) and all(one.name for one in self._places))
+        if count == y.values.ndim == 1 and (is_free or x.axes != y.axes):
+            neighbours = [(axis + 1, axis) for axis in reversed(range(len(sizes) - 1))]
+            ways = [*itertools.product((0, 1), [*neighbours, *(one[::-1] for one in neighbours)])]
+            # The edges of the last two axes may be just as many as the cells of two others.
+            may_be_edges = (len(x.values) - 1, len(y.values) - 1) == sizes[:-3:-1]
+            layers = {len(one.values) for one in self._lists(self._around.near, "z")}
+            if may_be_edges and len(sizes) == 3 and layers & {sizes[0], sizes[0] + 1}:
+                ways = [(1, (2, 1)), *ways]
+            for edges, axes in ways:
+                found = {}
+                for role, one, axis in zip("xy", (x, y), axes):
+                    if len(one.values) == sizes[axis] + edges:
+                        if self._places[axis].role in (None, role):
+                            is_sure = is_free or (edges and _EDGES.search(one.axes[0]))
+                            mean = np.convolve(one.values, [0.5, 0.5] if edges else 1, "valid")
+                            is_guessed = not is_sure or (may_be_edges and not edges)
+                            found[role] = self._coordinate(
+                                one._replace(values=mean), [axis], is_guessed
+                            )
+                if len(found) == 2:
+                    yield found
+        if count == 2 and x.values.shape == y.values.shape == tuple(it + 1 for it in sizes[-2:]):
+            sums = (one.values[1:] + one.values[:-1] for one in (x, y))
+            x, y = (
+                one._replace(values=(it[:, 1:] + it[:, :-1]) / 4) for one, it in zip((x, y), sums)
+            )
+            is_free = True  # they were the corners of a curved grid
+        if is_free and x.values.shape == y.values.shape:
+            if x.values.shape == (math.prod(sizes),):
+                x, y = (one._replace(values=one.values.reshape(sizes)) for one in (x, y))
+            count = x.values.ndim
+            runs = [[*range(at, at + count)] for at in reversed(range(len(sizes) - count + 1))]
+            for run in *runs, *(one[::-1] for one in runs):
+                if x.values.shape == tuple(sizes[axis] for axis in run):
+                    yield {"x": self._coordinate(x, run), "y": self._coordinate(y, run)}
+
+    def _axis_like(self, name: str, size: int) -> int | None:
+        alike = (at for at, one in enumerate(self._places) if one.size == size)
+        return next((at for at in alike if not name or self._places[at].name in (name, "")), None)
+
+    # The conventions
+
+    def _by_ugrid(self) -> Iterator[Found]:
+        array, find = self._around.array, self._around.find
+        if not (mesh := find(array.text("mesh"))):
+            return
+
+        def pairs_of(location: str) -> list[tuple[_List, _List]]:
+            assert mesh
+            listed = [*filter(None, map(find, mesh.text(f"{location}_coordinates").split()))]
+            if len(listed) == 2 and not any(names.role_of(one.name, one) for one in listed):
+                return [(self._list(listed[0]), self._list(listed[1]))]
+            return [*self._pairs_among(listed)]
+
+        location = array.text("location")
+        yield from self._fitted(pairs_of(location))
+        if table := find(mesh.text(f"{location}_node_connectivity")):
+            yield from self._by_corners(pairs_of("node"), [table], is_declared=True)
+
+    def _by_corners(
+        self, pairs: list[tuple[_List, _List]], tables: list[Variable], is_declared: bool = False
+    ) -> Iterator[Found]:
+        """Unless it is declared, a table must reach the last point, which shows how it counts."""
+        for table, along in itertools.product(tables, (0, 1)):
+            shape = table.stored.shape or ()
+            if len(shape) != 2 or not (is_declared or table.kind in "iu"):
+                continue
+            axis = self._axis_like(table.axes[along], shape[along])
+            if axis is None or not 1 < shape[1 - along] <= _MOST_CORNERS:
+                continue
+            corners = np.moveaxis(np.nan_to_num(table.numbers(), nan=-1), along, 0).astype(int)
+            for x, y in (one for one in pairs if one[0].values.shape == one[1].values.shape):
+                first = corners.max() + 1 - len(x.values)
+                if is_declared or "start_index" in table.attributes:
+                    first = int(table.text("start_index") or 0) if first <= 1 else first
+                if x.values.ndim == 1 and first in (0, 1) and corners.max() - first < len(x.values):
+                    name = f"{x.name} and {table.name}"
+                    means = (_means(one.values, corners - first) for one in (x, y))
+                    yield {
+                        role: Coordinate(name, self._spread(mean, [axis]), x.in_degrees)
+                        for role, mean in zip("xy", means)
+                    }
+
+    def _by_columns(self, pairs: list[tuple[_List, _List]]) -> Iterator[Found]:
+        """TUFLOW FV's idx2 gives each cell in three dimensions its column, from 1."""
+        if (table := self._around.find("idx2")) and table.axes == (self._places[0].name,):
+            columns = table.read() - 1
+            for pair in (one for one in pairs if one[0].values.shape == (columns.max() + 1,)):
+                stacked = (one._replace(values=one.values[columns]) for one in pair)
+                yield {role: self._coordinate(one, [0]) for role, one in zip("xy", stacked)}
+
+    def _by_geotransform(self) -> Iterator[Found]:
+        """GDAL's own files have it as in memory, whichever way up they have their rows."""
+        array = self._around.array
+        holders = array, self._around.find(array.text("grid_mapping").partition(":")[0])
+        texts = [one.text("GeoTransform") for one in (*holders, self._around.as_variable()) if one]
+        numbers = np.array(next(filter(None, texts), "").replace(",", " ").split(), float)
+        if len(numbers) != 6 or len(self._sizes) < 2 or "GDAL" in self._around.attributes:
+            return
+        axes = [len(self._sizes) - 2, len(self._sizes) - 1]
+        roles = [one.role for one in self._places]
+        if "x" in roles and "y" in roles:
+            axes = [roles.index("y"), roles.index("x")]
+        row, column = np.indices([self._sizes[axis] for axis in axes]) + 0.5
+        yield {
+            role: self._coordinate(_List("GeoTransform", [], a + b * column + c * row, None), axes)
+            for role, (a, b, c) in zip("xy", numbers.reshape(2, 3))
+        }
+
+    # What is left
+
+    def _settle_the_rest(self) -> None:
+        """Variables of unknown meaning are the x and y if the study's mesh has just those."""
+        taken = {one.name for one in self.found.values()} | {one.name for one in self._places}
+        taken |= {self._time.name} if self._time else set()
+        every = [*self._named, *self._around.closest_first()]
+        signs = [*{one.name: one for one in every if self._is_sign(one)}.values()]
+        signs = [one for one in signs if one.name not in taken]
+        has_mesh = self._wanted.in_degrees is not None
+        if has_mesh and not self._wanted.any_mesh:
+            lists = [self._list(one) for one in signs[:_MOST_TRIED] if one.is_numeric]
+            for found in self._fitted((x, y) for x in lists for y in lists if x is not y):
+                columns = [np.broadcast_to(one.values, self._sizes) for one in found.values()]
+                if not self._wanted.misfit(np.stack(columns, -1).reshape(-1, 2)):
+                    self.found = found
+                    return
+        # What has none of the array's axes is another mesh's, unless the study expects this one's.
+        is_of_gauges = names.is_gauge(" ".join([self._around.array.group, *taken]))
+        unread = [
+            f"'{one.name}'"
+            for one in signs
+            if (self._shares_an_axis(one) and (self._around.is_near(one) or not is_of_gauges))
+            or (has_mesh and not (is_of_gauges or names.is_gauge(f"{one.name} {one.axes}")))
+        ]
+        array = self._around.array
+        for holder in (
+            array,
+            self._around.find(array.text("grid_mapping")),
+            self._around.as_variable(),
+        ):
+            for name, value in holder.attributes.items() if holder else ():
+                is_numbers = np.ravel(value).dtype.kind in "iuf" or "transform" in name.lower()
+                if _PLACING_ATTRIBUTE.fullmatch(names.plain(name)) and is_numbers:
+                    unread += [f"the attribute {name}"] * (has_mesh or len(self._sizes) > 1)
+        for link in ("mesh", "grid", "coordinates") if has_mesh and not self.found else ():
+            for name in array.text(link).split():
+                is_absent = not (self._around.find(name) or names.is_time(name))
+                unread += [f"'{name}', which it lacks"] * is_absent
+        self.unread = ", ".join(unread[:6])
+
+    def _is_sign(self, one: Variable) -> bool:
+        """Of a mesh."""
+        role, axes = names.role_of(one.name, one), len(one.stored.shape or ())
+        if "topology" in one.text("cf_role") or {"x", "y"} <= {*map(str.lower, one.members)}:
+            return True
+        if one.size < 2 or not one.is_numeric or role in ("z", "time", "layer"):
+            return False
+        is_named = any(one.name == other.name for other in self._named)
+        if is_named and self._shares_an_axis(one) and (role or one.kind == "f"):
+            return True
+        is_lettered = re.search("^[xy](?![a-z]{3})|[xy]$", one.name.lower())
+        is_still = self._time and one.stored.shape != self._around.array.stored.shape
+        return bool(
+            role
+            or (axes > 1 and names.is_table(one.name))
+            or names.speaks_of_mesh(f"{one.name} {one.text('long_name')}")
+            or (is_lettered and is_still and is_length(one.text("units")))
+        )
+
+    def _shares_an_axis(self, one: Variable) -> bool:
+        return any(
+            name == place.name if name and place.name else size - place.size in (0, 1)
+            for name, size in zip(one.axes, one.stored.shape or ())
+            for place in self._places
+        ) or (not any(one.axes) and math.prod(self._sizes) in (one.stored.shape or ()))

@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
-import datetime
 import re
+from typing import Any
+
+import numpy as np
 
 _DAY = 86400
 # The spellings are those of src/study/time_units.cpp, which a test holds them to.
@@ -40,20 +42,23 @@ def seconds_in(word: str, calendar: str = "") -> float | None:
 
 def seconds_at(moment: str, calendar: str = "") -> float | None:
     """From some moment that depends only on the calendar."""
+    # cftime's own parser passes over an hour with no minutes, and a zone such as -6.
     if not (parts := _DATE.fullmatch(moment)):
         return None
+    import cftime
+
     year, month, day = map(int, parts.groups()[:3])
     hour, minute, second, zone, zone_minutes = (float(parts[i] or 0) for i in (4, 5, 6, 8, 9))
     ahead = (zone * 60 + zone_minutes) * (-1 if parts[7] == "-" else 1)
-    length = _DAYS_IN_A_YEAR.get(calendar.lower())
     try:
-        if length == 360:
-            days = year * 360 + month * 30 + day
-        elif length:
-            like_it = datetime.date(2000 if length == 366 else 2001, month, day)
-            days = year * length + like_it.timetuple().tm_yday
-        else:
-            days = datetime.date(year, month, day).toordinal()
+        days = cftime.datetime(
+            year, month, day, calendar=calendar.lower() or "standard"
+        ).toordinal()
     except ValueError:
         return None
     return days * _DAY + hour * 3600 + (minute - ahead) * 60 + second
+
+
+def round_off(time: float, kind: Any) -> float:
+    """How far apart a file's numbers of that type are, there."""
+    return float(np.spacing(abs(kind.type(time)))) if kind.kind == "f" and np.isfinite(time) else 0

@@ -2,16 +2,32 @@
 
 from __future__ import annotations
 
+import functools
 import math
 import operator
-from typing import Any, NamedTuple
+from pathlib import PurePosixPath
+from typing import Any, Callable, Iterable, NamedTuple
 
 import numpy as np
 
 from quorra._arrays import NETCDF_FILL, holds
 
 # In lower case, and without underscores.
-_FILL_NAMES = "fillvalue", "missingvalue", "codemissingvalue", "nodata", "nodatavalue"
+_FILL_NAMES = "fillvalue", "missingvalue", "codemissingvalue", "nodata", "nodatavalue", "dryvalue"
+
+
+def attributes_of_hdf5(owner: Any) -> dict[str, Any]:
+    attributes = {}
+    for name in owner.attrs:
+        try:
+            attributes[name] = owner.attrs[name]
+        except (OSError, TypeError):  # a type that h5py lacks, which is no number or text
+            continue
+    return attributes
+
+
+def _text(word: Any) -> str:
+    return word.decode("latin-1") if isinstance(word, bytes) else str(word)
 
 
 class Variable(NamedTuple):
@@ -21,39 +37,75 @@ class Variable(NamedTuple):
     stored: Any
     attributes: dict[str, Any]
     unwritten: Any = None
+    axes: tuple[str, ...] = ()  # their names, which may be empty
+    group: str = "/"
 
     @classmethod
     def of_hdf5(cls, dataset: Any) -> Variable:
-        attributes = {}
-        for name in dataset.attrs:
-            try:
-                attributes[name] = dataset.attrs[name]
-            except (OSError, TypeError):  # a type that h5py lacks, which is no number or text
-                continue
+        attributes, path = attributes_of_hdf5(dataset), PurePosixPath(dataset.name)
+        axes = [""] * len(dataset.shape or ())
+        if attributes.keys() & {"DIMENSION_LIST", "DIMENSION_LABELS"}:
+            axes = [PurePosixPath(one[0].name).name if one else one.label for one in dataset.dims]
+        elif len(axes) == 1 and "_Netcdf4Dimid" in attributes:
+            axes = [path.name]  # NetCDF does not attach a coordinate to itself
         # Where a writer has chosen none, HDF5 fills with 0, which cannot be told from data.
         is_number = dataset.dtype.kind in "iuf" and dataset.dtype.itemsize > 1
         unwritten = dataset.fillvalue if is_number else None
-        return cls(dataset.name.rpartition("/")[2], dataset, attributes, unwritten or None)
+        return cls(path.name, dataset, attributes, unwritten or None, (*axes,), str(path.parent))
 
     @classmethod
     def of_netcdf(cls, variable: Any) -> Variable:
         import netCDF4
 
         variable.set_auto_maskandscale(False)
+        variable.set_auto_chartostring(False)
         attributes = {name: variable.getncattr(name) for name in variable.ncattrs()}
         kind = np.dtype(variable.dtype)
         has_default = "_FillValue" not in attributes and kind.itemsize > 1
         unwritten = netCDF4.default_fillvals.get(kind.str[1:]) if has_default else None
-        return cls(variable.name, variable, attributes, unwritten)
+        where = variable.dimensions, variable.group().path
+        return cls(variable.name, variable, attributes, unwritten, *where)
 
     @property
     def size(self) -> int:
         return 0 if self.stored.shape is None else math.prod(self.stored.shape)
 
+    @property
+    def kind(self) -> str:
+        return np.dtype(self.stored.dtype).kind
+
+    @property
+    def is_numeric(self) -> bool:
+        return self.kind in "iuf"
+
+    @property
+    def is_characters(self) -> bool:
+        return np.dtype(self.stored.dtype) == "S1" and bool(self.stored.shape)
+
+    @property
+    def members(self) -> tuple[str, ...]:
+        """Of a compound type."""
+        return np.dtype(self.stored.dtype).names or ()
+
+    def words(self, attribute: str) -> list[str]:
+        return [_text(one).strip(" \0") for one in np.ravel(self.attributes.get(attribute, ""))]
+
     def text(self, attribute: str) -> str:
-        parts = np.ravel(self.attributes.get(attribute, ""))
-        words = (one.decode("latin-1") if isinstance(one, bytes) else str(one) for one in parts)
-        return " ".join(words).strip(" \0")
+        return " ".join(self.words(attribute)).strip()
+
+    def units(self) -> str:
+        named = (name for name in self.attributes if name.lower() in ("units", "unit"))
+        return self.text(next(named, "units"))
+
+    def texts(self) -> list[str]:
+        words = np.asarray(self.stored[...])
+        if self.is_characters:
+            words = np.ascontiguousarray(words).view(f"S{words.shape[-1]}")
+        return [_text(one).strip(" \0") for one in words.ravel()]
+
+    def numbers(self, index: Any = ...) -> Any:
+        """With NaN where it has no value. None if it is text."""
+        return np.ma.filled(self.read(index).astype(float), np.nan) if self.is_numeric else None
 
     def read(self, index: Any = ..., fill_value: float | None = None) -> Any:
         """Unpacked, and masked where it has no value. `fill_value` is a further one."""
@@ -98,3 +150,40 @@ class Variable(NamedTuple):
         if numbers.dtype.kind in "iuf":
             return numbers
         return np.array(self.text(attribute).replace(",", " ").split(), float)
+
+
+class Surroundings:
+    """All that a file has beside an array.
+
+    Attributes:
+        near: the variables in its group, and then in each above that.
+        attributes: of those groups.
+        find: gives the variable that the array means by a name, if there is one.
+    """
+
+    def __init__(
+        self,
+        array: Variable,
+        near: Iterable[Variable],
+        far: Callable[[], Iterable[Variable]],
+        attributes: dict[str, Any],
+        find: Callable[[str], Variable | None],
+    ) -> None:
+        self.array, self.attributes, self.find = array, attributes, find
+        self.near = [one for one in near if (one.group, one.name) != (array.group, array.name)]
+        self._far = functools.cache(lambda: [one for one in far() if not self.is_near(one)])
+
+    def is_near(self, other: Variable) -> bool:
+        return PurePosixPath(self.array.group).is_relative_to(other.group)
+
+    def closest_first(self) -> list[Variable]:
+        """With those in other groups too, by how many names their paths share with the array's."""
+        own = set(self.array.group.split("/"))
+        return self.near + sorted(self._far(), key=lambda one: -len(own & {*one.group.split("/")}))
+
+    def as_variable(self) -> Variable:
+        """One that has the groups' attributes."""
+        return Variable("", None, self.attributes)
+
+    def is_sww(self) -> bool:
+        return any("number_of_volumes" in one.axes for one in self.near)

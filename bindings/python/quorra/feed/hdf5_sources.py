@@ -21,7 +21,7 @@ def _found(name: str, beside: Path, prefixes: str) -> Path:
     return next((one for one in places if one.exists()), beside.parent / named)
 
 
-def _is_hdf5(file: Path) -> bool:
+def is_hdf5(file: Path) -> bool:
     """A block of the user's may come first, of 512 bytes or a higher power of two."""
     with file.open("rb") as stream:
         start = 0
@@ -78,7 +78,7 @@ def arrays_behind(
     """The files and arrays that hold this one's values. None is opened until it has been given."""
     if not (name and file.exists()) or depth > _DEEPEST:
         return
-    if not _is_hdf5(file):
+    if not is_hdf5(file):
         if depth:
             raise OSError(f"{file}, to which another refers, is not HDF5. Was its disk full?")
         return

@@ -32,19 +32,29 @@ class Wanted(NamedTuple):
     positions: Any = None  # with `any_mesh`, the x, y and z of each id in the place's mesh.file
 
 
-class Step(NamedTuple):
-    """`values` has a row for each id. So has what `centres` returns, unless that is None.
+class When(NamedTuple):
+    """`time` is NaN if the file has a place for it that was never written."""
 
-    `time` is NaN if the file has a place for it that was never written.
-    """
+    time: float | None = None
+    units: str = ""
+    calendar: str = ""  # by CF's names
+    round_off: float = 0  # the distance to the next time that the file could have
+    name: str = ""  # of what says so
+    doubt: str = ""  # why the times that the file has cannot be read
+
+
+class Step(NamedTuple):
+    """`values` has a row for each id. So has what `centres` returns, unless that is None."""
 
     values: NDArray[Any]
     centres: Callable[[], NDArray[Any] | None] = lambda: None
-    time: float | None = None
-    time_units: str = ""
+    when: When = When()
     corners: Callable[[], Any] = lambda: None  # of all the cells, in any form
-    calendar: str = ""  # of the time, by CF's names
     directions: dict[str, str] = {}  # in which the axes of a raster run
+    placed_by: str = "the file's mesh"  # what the centres or the directions come from
+    units: str = ""
+    is_classes: bool = False  # the values are their numbers
+    row: str = ""  # its name, if the array's rows are different quantities, and not steps
 
 
 class Part(NamedTuple):

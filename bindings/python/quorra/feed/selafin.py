@@ -15,7 +15,8 @@ from typing import Any, Iterator
 import numpy as np
 
 from quorra.errors import BadInput
-from quorra.feed.output import Output, Step, Wanted
+from quorra.feed import clock
+from quorra.feed.output import Output, Step, Wanted, When
 
 _BYTE_ORDERS = {(80).to_bytes(4, "big"): ">", (80).to_bytes(4, "little"): "<"}  # the title's length
 _MARKERS = 8  # a record's length comes before it, and after
@@ -74,6 +75,7 @@ class Selafin(Output):
         variables = self._integers()[0]
         names = [self._noted_record() for _ in range(variables)]
         self._names = [name[:16].decode("latin-1").strip(" \0") for name in names]
+        self._units = [name[16:].decode("latin-1").strip(" \0") for name in names]
         parameters = self._integers()
         self._origin = parameters[2:4]
         if parameters[9] == 1:
@@ -121,7 +123,9 @@ class Selafin(Output):
         if wanted.vector or wanted.cells != self._nodes:
             raise self.misfit(wanted, (self._nodes,))
         within = self._time_bytes + self._names.index(wanted.name) * self._array_bytes
-        centres = functools.cache(self._centres)
+        centres, units = functools.cache(self._centres), self._units[self._names.index(wanted.name)]
         for frame in range(self._first, self.end):
             start = self._start + frame * self._frame_bytes
-            yield Step(self._reals_at(start + within), centres, self._reals_at(start)[0], "s")
+            time = self._reals_at(start)[0]
+            when = When(float(time), "s", round_off=clock.round_off(time, time.dtype))
+            yield Step(self._reals_at(start + within), centres, when, units=units)

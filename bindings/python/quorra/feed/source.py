@@ -11,6 +11,7 @@ import numpy as np
 
 from quorra._arrays import holds
 from quorra.errors import BadInput
+from quorra.feed import quantities
 from quorra.feed.agreement import Times, are_ordered_unlike, is_renumbered
 from quorra.feed.output import Output, Step, Wanted
 
@@ -66,6 +67,10 @@ class Source:
         numbers = {"first": 0, "stop": 2**62, "stride": 1}
         self._chosen = range(*(int(parts[name] or usual) for name, usual in numbers.items()))
         self._times = Times(self.files, self.field, self.steps, field.get("time"))
+        self._any_times: bool = field.get("any_times", False)
+        self._units: str = field.get("units", "")
+        self._rows: dict[str, str] = {}  # that it has given, by array
+        self._findings = {"times": "not checked, by --any-times"} if self._any_times else {}
         self._checked: object = None  # the function that last gave centres
         self._last_mesh: tuple[Any, Any] = None, None  # its centres and corners
         self._newest: list[Any] = []
@@ -81,9 +86,12 @@ class Source:
             if self.only_last and self.taken:
                 self.left_out.add(self.taken.pop())
             self.taken.append(output.path)
-            self._times.add(arrays[0])
+            self._times.add(arrays[0].when)
+            for name, step in zip(self.arrays, arrays):
+                self._check_meaning(name, output, step)
             self.directions = arrays[0].directions
             self._check_cells(output, arrays[0])
+            self._findings.setdefault("cells", self._verdict_on_cells(arrays[0]))
             if self.only_last:  # its file may be gone by the end
                 self._newest = [self._combined(arrays)]
             else:
@@ -94,7 +102,51 @@ class Source:
 
     def check_times(self) -> None:
         """Call once all its steps have been given."""
-        self._times.check(only_last=self.only_last)
+        if not self._any_times:
+            self._findings["times"] = self._times.check(only_last=self.only_last)
+
+    def findings(self) -> list[str]:
+        """A line for each check, for a person to read. Call it after check_times()."""
+        return [f"{what}: {found}" for what, found in sorted(self._findings.items())]
+
+    def _verdict_on_cells(self, step: Step) -> str:
+        ways = " and ".join(map(" ".join, step.directions.items()))
+        ways = ways and f", and sent with {ways}"
+        if self._wanted[0].any_mesh:
+            return f"not checked, by --any-mesh{ways}"
+        if not step.placed_by:
+            return "not checked: the file does not say where they are"
+        if self.centres is None:
+            return f"checked only for their directions, by {step.placed_by}{ways}"
+        others = "other runs" if self._wanted[0].in_degrees is None else "the study's mesh"
+        return f"placed by {step.placed_by}{ways}; compared with {others}"
+
+    def _check_meaning(self, name: str, output: Output, step: Step) -> None:
+        what = f"'{name}' in {output.path}"
+        if (first := self._rows.setdefault(name, step.row)) != step.row:
+            raise BadInput(
+                f"the rows of {what} are not steps: one is {first}, and another {step.row}.\n"
+                "  Choose one: @0:1 sends the first."
+            )
+        if step.row and quantities.is_time(step.units) and not quantities.is_time(self._units):
+            raise BadInput(
+                f"the row '{step.row}' of {what} holds times, and '{self.field}' does not.\n  @0:1 "
+                f'sends the first row. To map the times, give the field units = "{step.units}".'
+            )
+        if step.is_classes and "class" not in self._units.lower():
+            if quantities.is_known(step.units) or quantities.is_known(self._units):
+                raise BadInput(
+                    f"{what} holds the numbers of classes, by its flag_values, and they would be "
+                    f"mapped as {self._units or step.units}.\n  Send an array of the values "
+                    'themselves. To map the numbers, give the field units = "class".'
+                )
+        if quantities.are_unlike(step.units, self._units):
+            raise BadInput(
+                f"{what} is in {step.units}, and the maps would show it as {self._units}.\n  Give "
+                f"'{self.field}' units = \"{step.units}\", or let the solver write {self._units}."
+            )
+        own = f"in {step.units}" if step.units else "the file gives no units"
+        self._findings["values"] = f"{own}; the field's are {self._units or 'not given'}"
 
     def _check_cells(self, output: Output, step: Step) -> None:
         if self._wanted[0].any_mesh or step.centres is self._checked:

@@ -15,7 +15,7 @@ import numpy as np
 
 from quorra.errors import BadInput
 from quorra.feed import vtk_xml
-from quorra.feed.output import Output, Part, Step, Wanted, from_here
+from quorra.feed.output import Output, Part, Step, Wanted, When, from_here
 from quorra.feed.vtk_xml import GHOSTS
 
 PIECED_SUFFIXES = (".pvtu", ".pvtp", ".pvti", ".pvtr", ".pvts")
@@ -204,7 +204,7 @@ class Vtk(Output):
             values, rows = self._by_id(place, wanted)
             shape = values.shape
             if len(values) == wanted.cells and values.ndim == 1 + wanted.vector:
-                step = Step(values, lambda: self._centres(place)[rows], self._time())
+                step = Step(values, lambda: self._centres(place)[rows], When(self._time()))
                 return iter([step._replace(corners=self._corners)])
         if shape:
             raise self.misfit(wanted, shape)
@@ -215,12 +215,10 @@ class Vtk(Output):
     def _corners(self) -> Any:
         from vtkmodules.util.numpy_support import vtk_to_numpy
 
-        get = getattr(self._data, "GetCells", None) or getattr(self._data, "GetPolys", None)
-        return (
-            np.array(vtk_to_numpy(cells.GetConnectivityArray()))
-            if get and (cells := get())
-            else None
-        )
+        if hasattr(self._data, "GetExtent"):  # a grid, whose cells cannot be renumbered
+            return None
+        cells = self._data.GetPolys() if self._data.IsA("vtkPolyData") else self._data.GetCells()
+        return np.array(vtk_to_numpy(cells.GetConnectivityArray())) if cells else None
 
     def _time(self) -> float | None:
         arrays = map(self._data.GetFieldData().GetArray, ("TimeValue", "TIME"))

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import ast
 import functools
 from pathlib import Path
 from typing import Any, Callable, Iterator
@@ -12,12 +13,23 @@ import numpy as np
 
 from quorra.errors import BadInput
 from quorra.feed.decoding import Variable
-from quorra.feed.output import Output, Part, Step, Wanted, from_here
+from quorra.feed.output import Output, Part, Step, Wanted, When, from_here
 from quorra.feed.vtk_xml import with_plain_numbers
 
 SUFFIXES = (".xmf", ".xdmf")
 _KINDS = {"Float": "f", "Int": "i", "UInt": "u", "Char": "i", "UChar": "u"}
 _BYTE_ORDERS = {"Native": "=", "Big": ">", "Little": "<"}
+_OPERATORS = {
+    ast.Add: np.ma.add,
+    ast.Sub: np.ma.subtract,
+    ast.Mult: np.ma.multiply,
+    ast.Div: np.ma.divide,
+}
+_FUNCTIONS: dict[str, Callable[..., Any]] = {
+    "sqrt": np.ma.sqrt,
+    "abs": np.ma.abs,
+    "join": lambda *parts: np.ma.column_stack(parts),
+}
 
 
 def parts_of(path: Path) -> list[Part]:
@@ -32,6 +44,19 @@ def _type_of(element: Element, usual: str = "") -> str:
 
 def _words_in(numbers: str | None) -> list[str]:
     return with_plain_numbers(f" {numbers or ''} ".encode()).decode().split()
+
+
+def _value_of(node: ast.expr, items: list[Any]) -> Any:
+    """Of a Function, whose $0 is spelt _0. Raises KeyError if it is not plain arithmetic."""
+    if isinstance(node, ast.Name):
+        return items[int(node.id[1:])]
+    if isinstance(node, ast.Constant):
+        return float(node.value)
+    if isinstance(node, ast.BinOp):
+        return _OPERATORS[type(node.op)](_value_of(node.left, items), _value_of(node.right, items))
+    if isinstance(node, ast.Call) and isinstance(node.func, ast.Name):
+        return _FUNCTIONS[node.func.id.lower()](*(_value_of(one, items) for one in node.args))
+    raise KeyError(node)
 
 
 def _rows_of(centres: Callable[..., Any], grid: Element, at_cells: bool, rows: Any) -> Any:
@@ -80,7 +105,7 @@ class Xdmf(Output):
             if len(values) != wanted.cells or (values.size > len(values)) != wanted.vector:
                 raise self.misfit(wanted, values.shape)
             centres = functools.partial(_rows_of, self._cached_centres, mesh, place == "Cell", rows)
-            when = next(iter(self._listed_times(grid) or listed[step:]), None)
+            when = When(next(iter(self._listed_times(grid) or listed[step:]), None))
             corners = functools.partial(self._cached_corners, mesh)
             yield Step(values if wanted.vector else values.ravel(), centres, when, corners=corners)
 
@@ -129,10 +154,12 @@ class Xdmf(Output):
 
     def _corners(self, grid: Element) -> Any:
         topology = grid.find("Topology")
-        return None if topology is None else np.asarray(self._read(topology))
+        return None if topology is None else np.asarray(self._read(self._followed(topology)))
 
     def _centres(self, grid: Element, at_cells: bool) -> Any:
         geometry, topology = grid.find("Geometry"), grid.find("Topology")
+        if geometry is not None and topology is not None:
+            geometry, topology = self._followed(geometry), self._followed(topology)
         if geometry is None or topology is None or _type_of(geometry, "XYZ") not in ("XY", "XYZ"):
             raise self._unread("its mesh is not a list of points and cells")
         points = np.asarray(self._read(geometry)).reshape(-1, len(_type_of(geometry, "XYZ")))
@@ -171,12 +198,38 @@ class Xdmf(Output):
 
     def _read(self, owner: Element, fill_value: float | None = None) -> Any:
         items = [*map(self._followed, owner.findall("DataItem"))]
-        if (
-            len(items) != 1
-            or items[0].get("ItemType", items[0].get("Type", "Uniform")) != "Uniform"
-        ):
-            raise self._unread(f"its {owner.get('Name', owner.tag)} is not one plain array")
-        item = items[0]
+        if len(items) != 1:
+            raise self._unread(f"its {owner.get('Name', owner.tag)} is not one array")
+        return self._item(items[0], owner.get("Name", owner.tag), fill_value)
+
+    def _item(self, item: Element, name: str, fill_value: float | None) -> Any:
+        kind = item.get("ItemType", item.get("Type", "Uniform"))
+        if kind == "Uniform":
+            return self._plain(item, name, fill_value)
+        inner = [*map(self._followed, item.findall("DataItem"))]
+        if kind == "HyperSlab" and len(inner) == 2:
+            return self._slab(inner[0], self._item(inner[1], name, fill_value), name)
+        if kind != "Function":
+            raise self._unread(f"its {name} is a {kind}")
+        parts = [np.squeeze(self._item(one, name, fill_value)).astype(float) for one in inner]
+        formula = item.get("Function", "").strip()
+        try:
+            return _value_of(ast.parse(formula.replace("$", "_"), mode="eval").body, parts)
+        except (SyntaxError, LookupError, TypeError, ValueError):
+            raise self._unread(f"its {name} is {formula}, which is not plain arithmetic") from None
+
+    def _slab(self, choice: Element, whole: Any, name: str) -> Any:
+        """`choice` has a start, a stride and a count for each axis. BASEMENT adds an axis of 1."""
+        is_text = choice.get("Format", "XML") == "XML"
+        numbers = _words_in(choice.text) if is_text else self._plain(choice, name, None)
+        starts, strides, counts = np.array(numbers, float).astype(int).reshape(3, -1)
+        whole = whole.reshape(whole.shape + (1,) * (len(starts) - whole.ndim))
+        slab = whole[tuple(map(slice, starts, starts + strides * counts, strides))]
+        if slab.shape != tuple(counts):
+            raise self._unread(f"its {name} takes {counts} values from an array of {whole.shape}")
+        return np.squeeze(slab) if slab.size > 1 else slab.ravel()
+
+    def _plain(self, item: Element, name: str, fill_value: float | None) -> Any:
         if item.get("Format") == "HDF":
             import h5py
 
@@ -193,7 +246,7 @@ class Xdmf(Output):
             offset = int(item.get("Seek", 0))
             values = np.fromfile(self._place_of(item)[0], stored, np.prod(shape), offset=offset)
         else:
-            raise self._unread(f"its {owner.get('Name', owner.tag)} is in an unknown format")
+            raise self._unread(f"its {name} is in an unknown format")
         return values.astype(stored.newbyteorder("=")).reshape(shape)
 
     def _unread(self, why: str) -> BadInput:

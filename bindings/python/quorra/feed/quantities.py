@@ -1,0 +1,114 @@
+"""What an array says that its numbers are, and whether a field may take them for its own."""
+
+from __future__ import annotations
+
+import functools
+import math
+import re
+from typing import Any
+
+import numpy as np
+
+from quorra.feed import clock
+from quorra.feed.decoding import Surroundings, Variable
+
+# Each with its size, and its powers of length, time, pressure and temperature.
+_LENGTH, _TIME = (1, 0, 0, 0), (0, 1, 0, 0)
+_UNITS = {
+    "m|met(er|re)s?|m(nn|aod|ahd|asl)": (1, _LENGTH),
+    "km|kilomet(er|re)s?": (1e3, _LENGTH),
+    "cm|centimet(er|re)s?": (1e-2, _LENGTH),
+    "mm|millimet(er|re)s?": (1e-3, _LENGTH),
+    "ft|feet|foot|ftus": (0.3048, _LENGTH),
+    "in|inch|inches": (0.0254, _LENGTH),
+    "mps": (1, (1, -1, 0, 0)),
+    "fps": (0.3048, (1, -1, 0, 0)),
+    "kt|knots?": (1852 / 3600, (1, -1, 0, 0)),
+    "l|lit(er|re)s?": (1e-3, (3, 0, 0, 0)),
+    "cms|cumecs?": (1, (3, -1, 0, 0)),
+    "cfs|cusecs?": (0.3048**3, (3, -1, 0, 0)),
+    "pa|pascals?": (1, (0, 0, 1, 0)),
+    "hpa|mbar": (100, (0, 0, 1, 0)),
+    "kpa": (1e3, (0, 0, 1, 0)),
+    "bar": (1e5, (0, 0, 1, 0)),
+    # These sizes only tell the scales apart.
+    "k|kelvin": (1, (0, 0, 0, 1)),
+    "degc|celsius": (2, (0, 0, 0, 1)),
+    "degf|fahrenheit": (3, (0, 0, 0, 1)),
+}
+
+
+@functools.cache
+def _measure(units: str) -> tuple[float, tuple[int, ...]] | None:
+    """Words that follow the units, as in "ft NAVD88", are passed over."""
+    text = units.lower().translate(str.maketrans("²³", "23", "^()[]")).replace(" per ", "/")
+    text = re.sub(r"(°|deg(rees?)?)[ _]?([cf])[a-z]*", r"deg\3", text.replace("**", ""))
+    size, powers, has_ended = 1.0, np.zeros(4, int), False
+    for mark, word, digits in re.findall(r"(/?)\s*([^\W\d]+|\d+)(-?\d+)?", text):
+        known = next((it for spelt, it in _UNITS.items() if re.fullmatch(spelt, word)), None)
+        if not known and (seconds := clock.seconds_in(word)):
+            known = seconds, _TIME
+        if (known and has_ended) or (mark and not known):
+            return None
+        has_ended = not known
+        if known:
+            power = int(digits or 1) * (-1 if mark else 1)
+            size, powers = size * known[0] ** power, powers + np.multiply(known[1], power)
+    return (size, tuple(powers)) if powers.any() else None
+
+
+def is_known(units: str) -> bool:
+    return bool(_measure(units))
+
+
+def is_length(units: str) -> bool:
+    return (_measure(units) or (0, ()))[1] == _LENGTH
+
+
+def is_time(units: str) -> bool:
+    return bool(clock.seconds_in(clock.split_units(units)[0]))
+
+
+def are_unlike(units: str, others: str) -> bool:
+    """Whether they are known, and are different units of one kind."""
+    one, other = _measure(units), _measure(others)
+    return bool(one and other and one[1] == other[1] and not math.isclose(one[0], other[0]))
+
+
+def units_of(around: Surroundings) -> str:
+    """XMDF has them on the array's group, and HEC-RAS 5 under the name of the quantity."""
+    array = around.array
+    words = (one for one in map(array.text, array.attributes) if one.isalpha() and len(one) > 2)
+    named = array.units() or around.as_variable().text("DatasetUnits")
+    return named or next(filter(_measure, words), "")
+
+
+def rows_of(array: Variable, count: int) -> list[tuple[str, str]]:
+    """The name and the units of each row, if its attributes say that those are not steps."""
+    keyed = {
+        int(parts[1]): (parts[2], array.text(name))
+        for name in array.attributes
+        if (parts := re.fullmatch(r"Row (\d+):? *(.*)", name))
+    }
+    if keyed:
+        return [keyed.get(row, (f"row {row}", "")) for row in range(count)]
+    labels, units = [], [""] * count
+    for name, value in array.attributes.items():
+        words = array.words(name)
+        if count > 1 and np.shape(value)[:1] == (count,) and np.asarray(value).dtype.kind in "SUO":
+            width = len(words) // count
+            if re.search("(?<!per )row|variable", name, re.IGNORECASE):
+                labels = words[::width]
+            if re.search("unit" + "|variable" * (width == 2), name, re.IGNORECASE):
+                units = words[width - 1 :: width]
+    return list(zip(labels, units))
+
+
+def holds_classes(array: Variable, values: Any) -> bool:
+    """By CF's flags. An array may also keep a few of those beside its measures."""
+    if "flag_bounds" in array.attributes:
+        return True
+    flags = array.attributes.get("flag_values", ())
+    if isinstance(flags, (str, bytes)):
+        flags = np.array(re.findall(r"-?\d+", array.text("flag_values")), int)
+    return np.size(flags) > 1 and bool(np.isin(np.ma.compressed(values), flags).all())

@@ -1,0 +1,119 @@
+"""When the variables beside an array say that its steps are."""
+
+from __future__ import annotations
+
+import re
+from typing import Any, Iterator
+
+import numpy as np
+
+from quorra.feed import clock, names
+from quorra.feed.decoding import Surroundings, Variable
+from quorra.feed.grid import Dimension
+from quorra.feed.output import When
+
+_NOT_THE_TIME = re.compile("step|dt|delta|cpu|wall|reference|b(ou)?nds|max|min(?!ute)")
+
+
+def times_of(around: Surroundings, axis: Dimension) -> list[When]:
+    """One for each step. Those with known units are taken first, and then those called time."""
+    variables = [one for one in around.near if _is_along(one, axis) and _may_be_time(one, axis)]
+    variables.sort(key=lambda one: not _is_called_time(one))
+    if not variables:
+        others = (one for one in around.closest_first() if names.is_time(one.name))
+        variables = [one for one in others if axis.size > 1 and _is_along(one, axis)]
+    variables += [axis.variable] if axis.variable else []
+    readings = [_read(one, around) for one in variables] + [*_in_attributes(around, axis)]
+    if not readings:
+        return [When(doubt=_other_times(around, axis))] * axis.size
+
+    def rank(times: list[When]) -> int:
+        is_known = clock.seconds_in(clock.split_units(times[0].units)[0])
+        return 0 if is_known else 1 if times[0].doubt else 2
+
+    return min(readings, key=rank)
+
+
+def _is_called_time(one: Variable) -> bool:
+    by_name = names.is_time(one.name)  # T may be a temperature
+    return by_name or one.text("standard_name") == "time" or one.text("axis") == "T"
+
+
+def _shape(one: Variable) -> list[tuple[str, int]]:
+    """Less the axes of the size 1, and that along NetCDF's strings of characters."""
+    axes = list(zip(one.axes, one.stored.shape or ()))
+    return [axis for axis in axes[: -1 if one.is_characters else None] if axis[1] != 1]
+
+
+def _is_along(one: Variable, axis: Dimension) -> bool:
+    fits: list[Any] = [[(axis.name, axis.size)], [("", axis.size)]] if axis.size != 1 else [[]]
+    return one.size > 0 and (
+        _shape(one) in fits or (not axis.name and [size for _, size in _shape(one)] == [axis.size])
+    )
+
+
+def _may_be_time(one: Variable, axis: Dimension) -> bool:
+    if _is_called_time(one):
+        return True
+    if not (axis.name and axis.name in one.axes) or _NOT_THE_TIME.search(one.name.lower()):
+        return False
+    word, moment = clock.split_units(one.units())
+    is_counted = one.is_numeric and axis.size > 1 and clock.seconds_in(word)
+    return bool(moment or (is_counted and (np.diff(one.numbers().ravel()) > 0).all()))
+
+
+def _units_of(one: Variable, around: Surroundings) -> str:
+    """Writers that do not follow CF have them in some other attribute, or in the name."""
+    if clock.seconds_in(clock.split_units(one.units())[0]):
+        return one.units()
+    groups = around.as_variable()
+    texts = [one.units(), one.name, *map(one.text, one.attributes)]
+    texts += [groups.text(it) for it in groups.attributes if re.match("timeunit", names.plain(it))]
+    for text in texts:
+        if clock.seconds_in(clock.split_units(text)[0]) and (len(text) > 1 or text in "sh"):
+            return text
+        # A single letter is a unit only in brackets, or at the end of a name.
+        words = re.findall(r"[a-z]{3,}|(?<=[\[(_])[a-z]+(?=[\])]|$)", text.lower())
+        if word := next(filter(clock.seconds_in, words), ""):
+            return word
+    is_number = one.units().lower() in ("1", "-", "none", "nondimensional", "dimensionless")
+    return "s" if around.is_sww() else "" if is_number else one.units()
+
+
+def _read(one: Variable, around: Surroundings) -> list[When]:
+    calendar = one.text("calendar")
+    if not one.is_numeric:
+        return [_of_text(text, one.name, calendar) for text in one.texts()]
+    values, units = one.read().ravel(), _units_of(one, around)
+    times = np.ma.filled(values.astype(float), np.nan)
+    return [
+        When(time, units, calendar, clock.round_off(time, values.dtype), one.name) for time in times
+    ]
+
+
+def _of_text(text: str, name: str, calendar: str) -> When:
+    if (seconds := clock.seconds_at(text.lower(), calendar)) is not None:
+        origin = clock.seconds_at("1970-1-1", calendar) or 0
+        return When(seconds - origin, "s since 1970-1-1", calendar, name=name)
+    try:
+        return When(float(text), name=name)
+    except ValueError:
+        return When(doubt=f"'{name}' has \"{text}\", which is no date like 2020-12-31 23:59")
+
+
+def _in_attributes(around: Surroundings, axis: Dimension) -> Iterator[list[When]]:
+    """Only numbers, since a date there may well say when the file was made."""
+    for holder in around.array, around.as_variable():
+        for name, value in holder.attributes.items():
+            values = np.ravel(value)
+            if names.is_time(name) and values.dtype.kind == "f" and len(values) == axis.size:
+                yield _read(Variable(name, values, {}), around)
+
+
+def _other_times(around: Surroundings, axis: Dimension) -> str:
+    """Times that are not one for each step, unless they are on an axis of another name."""
+    for one in around.near if axis.size > 1 else ():
+        if _is_called_time(one) and one.size > 1:
+            if axis.name in one.axes or not (axis.name and all(one.axes)):
+                return f"'{one.name}' has the shape {one.stored.shape}, for {axis.size} steps"
+    return ""
