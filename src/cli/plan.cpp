@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "cli/report/table.h"
 #include "estimator/confidence.h"
+#include "launcher/templates.h"
 #include "platform/base/readable.h"
 #include "platform/os/descriptor_limit.h"
 #include "study/config/study_file.h"
@@ -209,6 +210,7 @@ Command::Action define(CLI::App& app) {
   app.add_flag("--json", options->as_json, "Print one JSON object");
   return [=] {
     const study::Study study = study::read_study(options->study_file);
+    launcher::check_placeholders(study, {});
     fmt::print(stderr, "{}", study::warnings_about(study));
     const json plan = plan_of(study, *options);
     options->as_json ? fmt::print("{}\n", plan.dump(2)) : print_plan(study, *options, plan);

@@ -1,56 +1,197 @@
 #include "launcher/templates.h"
 
+#include <fmt/format.h>
+#include <fnmatch.h>
+
 #include <algorithm>
 #include <fstream>
-#include <set>
 
+#include "platform/base/text.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
 #include "study/directory/entries.h"
 #include "study/directory/spare.h"
+#include "study/sampling/placeholder_check.h"
 
 namespace quorra::launcher {
 namespace {
 
 namespace fs = std::filesystem;
 
-void copy_file_filled(const fs::path& from, const fs::path& to, const study::Placeholders& values) {
-  const std::optional<std::string> text = try_read_file(from);
-  if (!text) throw fs::filesystem_error("cannot read", from, {errno, std::generic_category()});
-  const bool binary = text->find('\0') != text->npos;
-  std::ofstream copy(reach(to));
-  copy << (binary ? *text : study::fill(*text, values));
-  copy.close();  // where NFS reports a spent quota
-  if (!copy) throw fs::filesystem_error("cannot write", to, {errno, std::generic_category()});
-  const fs::perms by_others = fs::perms::group_write | fs::perms::others_write;
-  fs::permissions(reach(to),
-                  (fs::status(reach(from)).permissions() | fs::perms::owner_write) & ~by_others);
+constexpr size_t kMostBytesKept = 256 << 20;
+constexpr uintmax_t kLargestUnfilled = 1 << 20;
+constexpr size_t kMostUnfilled = 1000;
+
+// What editors, version control and a trial by hand leave in a case's folder.
+const std::vector<const char*> kLitter = {
+    "*~",    "#*#",   ".#*",       ".*.sw?",      ".~lock.*",
+    ".nfs*", ".git*", ".svn",      ".hg",         "*.log",
+    "log",   "log.*", ".DS_Store", "__pycache__", ".ipynb_checkpoints"};
+// What batch systems write beside the study file.
+const std::vector<const char*> kJobLogs = {"*.out", "*.err", "*.[oe][0-9]*", "logs"};
+
+bool is_named_as(const fs::path& path, const std::vector<const char*>& patterns) {
+  return std::ranges::any_of(patterns, [name = path.filename()](const char* pattern) {
+    return ::fnmatch(pattern, name.c_str(), 0) == 0;
+  });
 }
 
-// `above` has the folders that are being read or written, into which no link may lead back.
-void copy_filled(const fs::path& from, const fs::path& to, const study::Placeholders& values,
-                 std::set<fs::path> above) {
-  if (!fs::is_directory(reach(from))) return copy_file_filled(from, to, values);
-  if (!above.insert(fs::canonical(reach(from))).second) return;
-  fs::create_directories(reach(to));
-  for (const fs::path& found : fs::directory_iterator(reach(from))) {
-    const fs::path entry = from / found.filename();
-    if (!belongs_to_a_study(entry)) copy_filled(entry, to / entry.filename(), values, above);
+bool is_study_file(const fs::path& path, std::string_view text) {
+  return path.extension() == ".toml" && text.find("[runs]") != text.npos &&
+         text.find("[fields") != text.npos;
+}
+
+std::string read_whole(const fs::path& path) {
+  std::optional<std::string> bytes = try_read_file(path);
+  if (!bytes) throw fs::filesystem_error("cannot read", path, {errno, std::generic_category()});
+  return std::move(*bytes);
+}
+
+// In an encoding that has ASCII's bytes. Nothing if the file is binary.
+std::optional<std::string> text_in(const std::string& bytes) {
+  const char* const wide = wide_encoding_of(bytes);
+  if (!wide) return study::is_text(bytes) ? std::optional(bytes) : std::nullopt;
+  std::optional<std::string> text = recoded(bytes, wide, "UTF-8");
+  return text && study::is_text(*text) ? text : std::nullopt;
+}
+
+std::string filled(std::string bytes, const study::Placeholders& values) {
+  if (bytes.find('{') == bytes.npos) return bytes;
+  const std::optional<std::string> text = text_in(bytes);
+  if (!text) return bytes;
+  const char* const wide = wide_encoding_of(bytes);
+  if (!wide) return study::fill(*text, values);
+  if (auto result = recoded(study::fill(*text, values), "UTF-8", wide)) return std::move(*result);
+  throw UserError("a template is in UTF-16, in which the name of {home} cannot be written");
+}
+
+// Small files that the command or runs.links names, or that are in folders that they name.
+std::vector<fs::path> unfilled_inputs(const study::Study& study) {
+  std::vector<std::string> names = study.runs.links;
+  for (const std::string& word : study.runs.command)
+    names.push_back(word.substr(word.starts_with('-') ? word.find('=') + 1 : 0));
+  std::vector<fs::path> files;
+  std::error_code error;
+  size_t seen = 0;
+  const auto add = [&](const fs::path& path) {
+    if (fs::file_size(path, error) <= kLargestUnfilled && !is_named_as(path, kLitter))
+      files.push_back(path);
+  };
+  for (const std::string& name : names) {
+    if (name.empty() || name == "." || name.starts_with('/')) continue;
+    add(study.home / name);
+    for (fs::recursive_directory_iterator entry(study.home / name, error), end;
+         entry != end && ++seen < kMostUnfilled; entry.increment(error))
+      add(*entry);
   }
+  return files;
 }
 
 }  // namespace
 
-Templates::Templates(const study::Study& study, fs::path study_dir)
-    : home_(study.home), names_(study.runs.templates), study_dir_(std::move(study_dir)) {}
+Templates::Templates(study::Study study, fs::path study_dir)
+    : study_(std::move(study)), study_dir_(std::move(study_dir)) {}
+
+const std::vector<Templates::File>& Templates::files() const {
+  if (files_) return *files_;
+  std::vector<File> files;
+  bytes_kept_ = 0;
+  for (const std::string& name : study_.runs.templates) {
+    read({fs::path(name).lexically_normal(), destination_of(name)},
+         {fs::weakly_canonical(reach(study_dir_ / study::Entry::kRuns))}, files);
+  }
+  return files_.emplace(std::move(files));
+}
+
+// `above` has the folders that are being read or written, into which no link may lead back.
+void Templates::read(File file, std::set<fs::path> above, std::vector<File>& files) const {
+  const fs::path path = study_.home / file.name;
+  const fs::file_status status = fs::status(reach(path));
+  file.is_folder = fs::is_directory(status);
+  if (!file.is_folder) {
+    std::string bytes = read_whole(path);
+    file.mode = status.permissions();
+    file.checksum = checksum(platform::bytes_of(bytes));
+    file.is_incidental |= is_study_file(path, bytes) ||
+                          (!study_.design.file.empty() && is_same_file(path, study_.design.file));
+    if (bytes_kept_ + bytes.size() <= kMostBytesKept) {
+      bytes_kept_ += bytes.size();
+      file.bytes = std::move(bytes);
+    }
+    files.push_back(std::move(file));
+    return;
+  }
+  if (!above.insert(fs::canonical(reach(path))).second) return;
+  files.push_back(file);
+  std::set<fs::path> names;
+  for (const fs::path& found : fs::directory_iterator(reach(path))) names.insert(found.filename());
+  const bool is_home = is_same_file(path, study_.home);
+  for (const fs::path& name : names) {
+    if (belongs_to_a_study(path / name)) continue;
+    read({.name = (file.name / name).lexically_normal(),
+          .place = (file.place / name).lexically_normal(),
+          .is_incidental = file.is_incidental || is_named_as(name, kLitter) ||
+                           (is_home && is_named_as(name, kJobLogs))},
+         above, files);
+  }
+}
+
+std::string Templates::bytes_of(const File& file) const {
+  if (file.bytes) return *file.bytes;
+  std::string bytes = read_whole(study_.home / file.name);
+  if (file.is_incidental || checksum(platform::bytes_of(bytes)) == file.checksum) return bytes;
+  throw UserError(fmt::format(
+      "the template {} was changed while the study ran, so the maps would mix two models.\n  Undo "
+      "the change, and give the same command again",
+      file.name.string()));
+}
 
 void Templates::copy_into(const fs::path& work_dir, const study::Placeholders& values) const {
-  for (const std::string& name : names_) {
-    const fs::path place = work_dir / destination_of(name);
-    fs::create_directories(reach(place.parent_path()));
-    copy_filled(home_ / name, place, values,
-                {fs::canonical(reach(study_dir_ / study::Entry::kRuns))});
+  for (const File& file : files()) {
+    const fs::path to = work_dir / file.place;
+    fs::create_directories(reach(file.is_folder ? to : to.parent_path()));
+    if (file.is_folder) continue;
+    const std::string bytes = filled(bytes_of(file), values);
+    std::ofstream copy(reach(to));
+    copy << bytes;
+    copy.close();  // where NFS reports a spent quota
+    if (!copy) throw fs::filesystem_error("cannot write", to, {errno, std::generic_category()});
+    const fs::perms by_others = fs::perms::group_write | fs::perms::others_write;
+    fs::permissions(reach(to), (file.mode | fs::perms::owner_write) & ~by_others);
   }
+}
+
+void Templates::check_placeholders() const {
+  const study::RunsSpec& runs = study_.runs;
+  study::PlaceholderCheck check(study_.design, runs.count);
+  for (const std::string& argument : runs.command) check.add_value("runs.command", argument);
+  for (const std::string& link : runs.links) check.add_value("runs.links", link);
+  for (const auto& [name, value] : runs.environment)
+    check.add_value("runs.environment." + name, value);
+  for (const File& file : files()) {
+    if (file.is_folder || file.is_incidental) continue;
+    const std::string bytes = bytes_of(file);
+    if (const std::optional<std::string> text = text_in(bytes)) {
+      check.add_template(file.name, *text);
+    } else {
+      check.add_unfilled(
+          file.name, bytes,
+          "It has bytes of zero, so it is taken for binary. Save it as text, in UTF-8.");
+    }
+  }
+  for (const fs::path& path :
+       check.unused().empty() ? std::vector<fs::path>() : unfilled_inputs(study_)) {
+    const std::optional<std::string> text = text_in(try_read_file(path).value_or(""));
+    if (text && !is_study_file(path, *text))
+      check.add_unfilled(path.lexically_relative(study_.home), *text, "List it in runs.templates.");
+  }
+  check.finish();
+}
+
+void check_placeholders(const study::Study& study, const fs::path& study_dir) try {
+  Templates(study, study_dir).check_placeholders();
+} catch (const fs::filesystem_error&) {
+  // The study may have no run left to start.
 }
 
 fs::path destination_of(const fs::path& input) {

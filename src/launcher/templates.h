@@ -2,24 +2,47 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 
 #include "study/sampling/placeholders.h"
 #include "study/study.h"
 
 namespace quorra::launcher {
 
+// They are read once, when they are first needed, so an edit reaches no attempt of this launcher.
+// Every call throws std::filesystem::filesystem_error if they cannot be read, or UserError.
 class Templates {
  public:
-  Templates(const study::Study& study, std::filesystem::path study_dir);
+  Templates(study::Study study, std::filesystem::path study_dir);
 
-  // Throws std::filesystem::filesystem_error, FileError or UserError.
   void copy_into(const std::filesystem::path& work_dir, const study::Placeholders& values) const;
+  // Refuses whatever is meant for a parameter and would not be filled in, here or in the command.
+  void check_placeholders() const;
 
  private:
-  std::filesystem::path home_;
-  std::vector<std::string> names_;
+  struct File {
+    std::filesystem::path name;   // as the user knows it
+    std::filesystem::path place;  // in a work directory
+    bool is_folder = false;
+    bool is_incidental = false;  // it lies among the inputs, but is none
+    std::filesystem::perms mode = {};
+    uint64_t checksum = 0;
+    std::optional<std::string> bytes;  // unless there are too many to keep
+  };
+
+  const std::vector<File>& files() const;
+  void read(File file, std::set<std::filesystem::path> above, std::vector<File>& files) const;
+  std::string bytes_of(const File& file) const;
+
+  study::Study study_;
   std::filesystem::path study_dir_;
+  mutable std::optional<std::vector<File>> files_;
+  mutable size_t bytes_kept_ = 0;
 };
+
+// Before a study's runs are launched. Throws UserError as Templates::check_placeholders() does, but
+// leaves it to the launcher to report templates that cannot be read.
+void check_placeholders(const study::Study& study, const std::filesystem::path& study_dir);
 
 // Where an input goes in the work directory: at the same relative path, if it has one.
 std::filesystem::path destination_of(const std::filesystem::path& input);

@@ -12,7 +12,9 @@
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
 #include "launcher/ending.h"
+#include "launcher/templates.h"
 #include "platform/os/files.h"
+#include "study/config/resumed_study.h"
 #include "study/config/study_file.h"
 
 namespace quorra::cli {
@@ -94,13 +96,15 @@ bool reader_should_give_way(const cluster::Roster& roster) {
 
 StartedStudy::StartedStudy(const fs::path& study_file, const fs::path& path,
                            const HostOptions& host_options, Request::Command command)
-    : study_(study::read_study(study_file)), awaits_others_(host_options.ranks.has_value()) {
+    : study_(study::read_study_to_start(study_file, path)),
+      awaits_others_(host_options.ranks.has_value()) {
   if (command == Request::Command::kRun && study_.runs.command.empty()) {
     throw UserError(
         fmt::format("{} has no runs.command, so there is nothing to launch.\n  Add one, or use "
                     "`quorra up` and start the runs yourself.",
                     study_file.string()));
   }
+  if (command == Request::Command::kRun) launcher::check_placeholders(study_, path);
   start(path, host_options, command);
 }
 

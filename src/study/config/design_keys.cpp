@@ -7,7 +7,8 @@
 #include <cstring>
 
 #include "platform/os/files.h"
-#include "study/sampling/placeholders.h"
+#include "study/sampling/placeholder_check.h"
+#include "study/sampling/saved_table.h"
 
 namespace quorra::study {
 namespace {
@@ -15,7 +16,6 @@ namespace {
 using Kind = Distribution::Kind;
 
 constexpr double kLeastMass = 1e-9;
-const std::vector<std::string> kBuiltInPlaceholders = {"run", "attempt", "home"};
 
 Distribution read_distribution(TomlTable table) {
   Distribution law;
@@ -72,14 +72,16 @@ bool contains(const std::vector<std::string>& names, const std::string& name) {
 void read_table(TomlTable& design, const std::optional<std::string>& table_text, Study& study) {
   std::string name;
   design.get("table", name);
-  const std::filesystem::path file = study.home / name;
+  const std::filesystem::path file = study.design.file = study.home / name;
   const std::optional<std::string> text = table_text ? table_text : try_read_file(file);
   if (!text) {
     design.refuse("table", fmt::format("names {}, which cannot be read: {}.", file.string(),
                                        std::strerror(errno)));
   }
-  study.table_text = *text;
-  const ParameterTable& table = study.design.given = parse_csv(*text, file.string());
+  design.get("text", study.design.text_columns);
+  study.table_text =
+      table_text ? *text : plain_csv(*text, file.string(), study.design.text_columns);
+  const ParameterTable& table = study.design.given = parse_csv(study.table_text, file.string());
   if (table.rows.size() < study.runs.count) {
     design.refuse("table", fmt::format("has only {} rows, but runs.count is {}.\n  Add rows to the "
                                        "end of {}, or ask for fewer runs.",
@@ -100,6 +102,7 @@ void read_design(TomlTable design, TomlTable parameters,
   study.design.seed = study.estimator.seed;
   design.get_choice("sampling", study.design.sampling, {"monte-carlo", "latin-hypercube", "sobol"});
   if (design.has("table")) read_table(design, table_text, study);
+  design.get("not_placeholders", study.design.not_placeholders);
   design.finish();
   for (const std::string& name : parameters.keys()) {
     if (!is_identifier(name)) {
@@ -117,8 +120,11 @@ void check_placeholders(const TomlTable& runs, const Study& study) {
   known.insert(known.end(), kBuiltInPlaceholders.begin(), kBuiltInPlaceholders.end());
   const auto check = [&](const std::string& key, const std::string& text) {
     if (text.find_first_of(" \n") != text.npos) return;  // a script, with braces of its own
-    for (const std::string& name : placeholders_in(text)) {
-      if (contains(known, name)) continue;
+    for (const Braces& braces : braces_in(text)) {
+      const std::string name(braces.name);
+      if (braces.form != Braces::Form::kPlain || contains(known, name) ||
+          contains(study.design.not_placeholders, std::string(braces.whole)))
+        continue;
       runs.refuse(key, fmt::format("uses {{{0}}}, but there is no such parameter.\n  Add "
                                    "[parameters.{0}], or use one of: {1}.",
                                    name, fmt::join(known, ", ")));

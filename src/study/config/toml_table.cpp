@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
-#include <numeric>
 #include <sstream>
 
 #include "platform/base/errors.h"
+#include "platform/base/text.h"
 
 namespace quorra::study {
 namespace {
@@ -30,19 +30,6 @@ double quantity(const toml::node& node, const Units& units) {
   while (*end == ' ') ++end;
   const auto unit = units.find(end);
   return unit == units.end() ? 0 : number * unit->second;
-}
-
-size_t edit_distance(const std::string& a, const std::string& b) {
-  std::vector<size_t> row(b.size() + 1);
-  std::iota(row.begin(), row.end(), 0);
-  for (const char letter : a) {
-    size_t diagonal = row[0]++;
-    for (size_t j = 1; j <= b.size(); ++j) {
-      const size_t replaced = diagonal + (letter != b[j - 1]);
-      diagonal = std::exchange(row[j], std::min({replaced, row[j] + 1, row[j - 1] + 1}));
-    }
-  }
-  return row.back();
 }
 
 std::string advice(const std::string& word, const std::set<std::string>& known) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -24,8 +25,11 @@ struct Design {
   // the runs must be independent. See journal/design-of-experiments.md.
   Sampling sampling = Sampling::kLatinHypercube;
   uint64_t seed = 0;
-  std::vector<Parameter> parameters;  // drawn independently of each other
-  ParameterTable given;               // further columns, from the user's CSV file
+  std::vector<Parameter> parameters;          // drawn independently of each other
+  ParameterTable given;                       // further columns, from the user's CSV file
+  std::filesystem::path file;                 // that file
+  std::vector<std::string> text_columns;      // of it, which are not checked as numbers
+  std::vector<std::string> not_placeholders;  // such as "{time}", which is not to be refused
 };
 
 // How many of the design's runs are as good as one independent draw, at worst. Sobol's points are

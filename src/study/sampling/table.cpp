@@ -6,6 +6,7 @@
 #include <charconv>
 #include <cmath>
 #include <set>
+#include <span>
 
 #include "platform/base/errors.h"
 #include "platform/base/utf8.h"
@@ -15,13 +16,13 @@ namespace {
 
 using Row = std::vector<std::string>;
 
-constexpr std::string_view kBlanks = " \t\r";
 constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";  // spreadsheets write one
 
-// Removes one field from the front of `text`, leaving the comma or newline that ends it.
-std::string take_field(std::string_view& text, std::string_view source) {
+// Removes one field from the front of `text`, leaving the separator or newline that ends it.
+std::string take_field(std::string_view& text, char separator, std::string_view source) {
+  const std::string_view blanks = separator == '\t' ? " \r" : " \t\r";
   const auto skip = [&text](size_t count) { text.remove_prefix(std::min(count, text.size())); };
-  skip(text.find_first_not_of(kBlanks));
+  skip(text.find_first_not_of(blanks));
   std::string field;
   for (bool first = true; text.starts_with('"'); first = false) {
     const size_t close = text.find('"', 1);
@@ -32,36 +33,9 @@ std::string take_field(std::string_view& text, std::string_view source) {
     field += text.substr(1, close - 1);
     skip(close + 1);
   }
-  const std::string_view bare = text.substr(0, text.find_first_of(",\n"));
+  const std::string_view bare = text.substr(0, text.find_first_of(std::string{separator, '\n'}));
   skip(bare.size());
-  return field.append(bare.substr(0, bare.find_last_not_of(kBlanks) + 1));
-}
-
-std::vector<Row> split_rows(std::string_view text, std::string_view source) {
-  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
-  std::vector<Row> rows;
-  while (!text.empty()) {
-    const bool is_blank = text.substr(0, text.find('\n')).find_first_not_of(kBlanks) == text.npos;
-    Row row = {take_field(text, source)};
-    while (text.starts_with(',')) {
-      text.remove_prefix(1);
-      row.push_back(take_field(text, source));
-    }
-    if (!text.empty()) text.remove_prefix(1);
-    if (!is_blank) rows.push_back(std::move(row));
-  }
-  return rows;
-}
-
-void check_names(const Row& names, std::string_view source) {
-  std::set<std::string_view> seen;
-  for (const std::string& name : names) {
-    if (is_identifier(name) && seen.insert(name).second) continue;
-    throw UserError(
-        fmt::format("{} has a column called \"{}\". Its first row must give each column a name of "
-                    "its own, of letters, digits and underscores, and separate them by commas.",
-                    source, name));
-  }
+  return field.append(bare.substr(0, bare.find_last_not_of(blanks) + 1));
 }
 
 void drop_run_column(ParameterTable& table, std::string_view source) {
@@ -94,16 +68,6 @@ ColumnType narrowest_type(const std::vector<Row>& rows, size_t column) {
     return ColumnType::kWhole;
   const bool real = std::ranges::all_of(rows, [&](const Row& row) { return is_real(row[column]); });
   return real ? ColumnType::kReal : ColumnType::kText;
-}
-
-// Neither JSON nor NetCDF could give other bytes back as they are.
-void check_encoding(std::string_view text, std::string_view source) {
-  const size_t bad = std::min(utf8_prefix(text), text.find('\0'));
-  if (bad == text.size()) return;
-  throw UserError(fmt::format(
-      "line {} of {} is not UTF-8, so its values could not be shown as they are.\n  Save the file "
-      "as UTF-8, which a spreadsheet may call \"CSV UTF-8\".",
-      1 + std::ranges::count(text.substr(0, bad), '\n'), source));
 }
 
 }  // namespace
@@ -157,8 +121,7 @@ std::string ParameterTable::describe(size_t run) const {
 }
 
 bool is_identifier(std::string_view name) {
-  const auto allowed = [](unsigned char letter) { return std::isalnum(letter) || letter == '_'; };
-  return !name.empty() && std::ranges::all_of(name, allowed) && !std::isdigit(name.front());
+  return !name.empty() && std::ranges::all_of(name, is_in_names) && !std::isdigit(name.front());
 }
 
 std::optional<double> parse_number(std::string_view text) {
@@ -174,15 +137,54 @@ std::optional<int64_t> parse_whole(std::string_view text) {
   return std::to_string(value) == text ? std::optional(value) : std::nullopt;
 }
 
+std::vector<CsvRow> split_rows(std::string_view text, char separator, std::string_view source) {
+  if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+  std::vector<CsvRow> rows;
+  for (size_t line = 1; !text.empty();) {
+    const char* const begin = text.data();
+    const bool is_blank = text.substr(0, text.find('\n')).find_first_not_of(" \t\r") == text.npos;
+    CsvRow row = {line, {take_field(text, separator, source)}};
+    while (text.starts_with(separator)) {
+      text.remove_prefix(1);
+      row.fields.push_back(take_field(text, separator, source));
+    }
+    if (!text.empty()) text.remove_prefix(1);
+    line += std::count(begin, text.data(), '\n');
+    if (!is_blank) rows.push_back(std::move(row));
+  }
+  return rows;
+}
+
+void check_names(const Row& names, std::string_view source) {
+  std::set<std::string_view> seen;
+  for (const std::string& name : names) {
+    if (is_identifier(name) && seen.insert(name).second) continue;
+    throw UserError(fmt::format(
+        "{} has a column called \"{}\". Its first row must give each column a name of "
+        "its own, of letters, digits and underscores, with no units, and no title above.",
+        source, name));
+  }
+}
+
+void check_encoding(std::string_view text, std::string_view source) {
+  const size_t bad = std::min(utf8_prefix(text), text.find('\0'));
+  if (bad == text.size()) return;
+  throw UserError(fmt::format(
+      "line {} of {} is not UTF-8, so its values could not be shown as they are.\n  Save the file "
+      "as UTF-8, which a spreadsheet may call \"CSV UTF-8\".",
+      1 + std::ranges::count(text.substr(0, bad), '\n'), source));
+}
+
 ParameterTable parse_csv(std::string_view text, std::string_view source) {
   check_encoding(text, source);
-  const std::vector<Row> rows = split_rows(text, source);
+  std::vector<CsvRow> rows = split_rows(text, ',', source);
   if (rows.empty()) {
     throw UserError(
         fmt::format("{} is empty. It needs a row of names, then a row for each run.", source));
   }
-  check_names(rows.front(), source);
-  ParameterTable table = {rows.front(), {rows.begin() + 1, rows.end()}};
+  check_names(rows.front().fields, source);
+  ParameterTable table = {rows.front().fields};
+  for (CsvRow& row : std::span(rows).subspan(1)) table.rows.push_back(std::move(row.fields));
   for (size_t run = 0; run < table.rows.size(); ++run) {
     if (table.rows[run].size() == table.names.size()) continue;
     throw UserError(fmt::format("{} has {} columns, but its row for run {} has {}: {}", source,

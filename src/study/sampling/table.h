@@ -1,6 +1,7 @@
 // The parameters of a study's runs, and their form as a CSV file.
 #pragma once
 
+#include <cctype>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -33,14 +34,29 @@ struct ParameterTable {
   std::string describe(size_t run) const;
 };
 
+inline bool is_in_names(unsigned char letter) { return std::isalnum(letter) || letter == '_'; }
 // Letters, digits and underscores, not starting with a digit.
 bool is_identifier(std::string_view name);
 std::optional<double> parse_number(std::string_view text);
 // Only if the number is written in the one usual way.
 std::optional<int64_t> parse_whole(std::string_view text);
 
+struct CsvRow {
+  size_t line = 0;
+  std::vector<std::string> fields;
+};
+
+// The steps of parse_csv(). They throw as it does. Blank lines are not rows. Text must be UTF-8,
+// since neither JSON nor NetCDF could give other bytes back as they are.
+void check_encoding(std::string_view text, std::string_view source);
+std::vector<CsvRow> split_rows(std::string_view text, char separator, std::string_view source);
+void check_names(const std::vector<std::string>& names, std::string_view source);
+
 // RFC 4180 in UTF-8, with the names in the first row. A first column called "run" must count from
 // 0, and is dropped. Throws UserError, which names `source` and the row.
+//
+// Stored studies are read with this, and the ledger has a digest of the rows, so what it makes of a
+// text must never change. A user's file goes through plain_csv() first.
 ParameterTable parse_csv(std::string_view text, std::string_view source);
 
 }  // namespace quorra::study

@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "platform/os/files.h"
+#include "study/config/resumed_study.h"
 #include "study/config/revision.h"
+#include "unit/scratch.h"
 
 namespace quorra::study {
 namespace {
@@ -38,6 +41,30 @@ TEST(StudyFile, DefaultsAreTheDocumentedOnes) {
   EXPECT_EQ(study.server.replicas, 2);
   EXPECT_EQ(study.server.coordinators, 2);
   EXPECT_EQ(Text{.server = "ranks = 1"}.parse().server.replicas, 1);
+}
+
+TEST(StudyFile, RunsThatWereGivenEmptyRowsOrUnitsKeepTheirRows) {
+  const ScratchDirectory scratch;
+  const std::filesystem::path file = scratch.path / "dam.toml", stored = scratch.path / "study";
+  const auto with_runs = [&](int count) {
+    replace_file(file,
+                 "name = 'dam'\ncells = 9\nsteps = 1\ndesign.table = 't.csv'\n[fields.depth]\n"
+                 "[runs]\ncount = " +
+                     std::to_string(count));
+  };
+  const std::string table = "q,n\nm3/s,-\n,\n1,2\n,\n";
+  with_runs(3);
+  const Study old = parse_study(*read_file(file), file, scratch.path, table);
+  StudyDirectory::create(stored, old);
+  EXPECT_EQ(read_study(StudyDirectory(stored)).design.given.rows, old.design.given.rows);
+
+  replace_file(scratch.path / "t.csv", table);
+  EXPECT_THAT([&] { read_study(file); }, IsRefusedWith("line 2", "units"));
+  EXPECT_EQ(read_study_to_start(file, stored).design.given.rows, old.design.given.rows);
+  with_runs(4);
+  EXPECT_THAT([&] { read_study_to_start(file, stored); }, IsRefusedWith("empty row for run 3"));
+  replace_file(scratch.path / "t.csv", "q,n\nm3/s,-\n,\n1,2\n3,4\n");
+  EXPECT_THAT(read_study_to_start(file, stored).design.given.rows.back(), ElementsAre("3", "4"));
 }
 
 TEST(StudyFile, ASourceThatIsNotKeptTakesNoRoomAndASmallPlaceNoMoreThanItsOwn) {

@@ -1,0 +1,60 @@
+#include "study/config/resumed_study.h"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include <algorithm>
+
+#include "platform/os/files.h"
+#include "study/config/study_file.h"
+#include "study/sampling/saved_table.h"
+
+namespace quorra::study {
+namespace {
+
+namespace fs = std::filesystem;
+
+bool has_rows_that_would_go(const Study& stored) try {
+  const std::string plain = plain_csv(stored.table_text, "", stored.design.text_columns);
+  return !plain.empty() && parse_csv(plain, "").rows != stored.design.given.rows;
+} catch (const UserError&) {
+  return true;
+}
+
+// With the number of runs that it had. Whatever is wrong with the directory or the files is for the
+// usual reading and start to report.
+std::optional<std::pair<Study, uint32_t>> read_as_it_began(const fs::path& file,
+                                                           const fs::path& directory) try {
+  if (!StudyDirectory::holds_study(directory)) return std::nullopt;
+  const Study stored = read_study(StudyDirectory(directory));
+  if (!has_rows_that_would_go(stored)) return std::nullopt;
+  const fs::path home = fs::absolute(file).lexically_normal().parent_path();
+  const std::string text = read_file(file).value_or("");
+  const fs::path table = home / toml::parse(text)["design"]["table"].value_or("");
+  Study study = parse_study(text, file, home, read_file(table).value_or(""));
+  const auto& rows = stored.design.given.rows;
+  if (std::ranges::mismatch(rows, study.design.given.rows).in1 - rows.begin() < stored.runs.count)
+    return std::nullopt;
+  return std::pair(std::move(study), stored.runs.count);
+} catch (const UserError&) {
+  return std::nullopt;
+} catch (const toml::parse_error&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+Study read_study_to_start(const fs::path& study_file, const fs::path& directory) {
+  const auto old = read_as_it_began(study_file, directory);
+  if (!old) return read_study(study_file);
+  const auto& [study, runs] = *old;
+  for (uint32_t run = runs; run < study.runs.count; ++run) {
+    if (!std::ranges::all_of(study.design.given.rows[run], &std::string::empty)) continue;
+    throw UserError(
+        fmt::format("{} has an empty row for run {}.\n  Delete the empty rows from there on.",
+                    study.design.file.string(), run));
+  }
+  return study;
+}
+
+}  // namespace quorra::study

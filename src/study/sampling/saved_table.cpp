@@ -1,0 +1,251 @@
+#include "study/sampling/saved_table.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <regex>
+#include <set>
+#include <span>
+
+#include "platform/base/errors.h"
+#include "platform/base/text.h"
+#include "study/sampling/table.h"
+
+namespace quorra::study {
+namespace {
+
+// What programs write for a value that they lack. A spreadsheet's errors begin with #.
+const std::set<std::string_view> kGaps = {"",     "NA",   "N/A",  "n/a", "na", "<NA>",
+                                          "NULL", "null", "None", "-",   "?",  "."};
+constexpr size_t kLongestNumber = 64;
+
+bool matches(const std::string& text, const std::regex& pattern) {
+  return text.size() <= kLongestNumber && std::regex_match(text, pattern);
+}
+
+bool is_number(std::string_view text) {
+  return parse_number(text.substr(text.starts_with('+'))).has_value();
+}
+
+bool is_gap(const std::string& text) { return kGaps.contains(text) || text.starts_with('#'); }
+
+bool has_decimal_comma(const std::string& text) {
+  static const std::regex kNumber(R"([-+]?\d+,\d+([eE][-+]?\d+)?)");
+  return text.find(',') != text.npos && matches(text, kNumber);
+}
+
+// As in 1,200 or 1.200, which may be a little above one.
+bool may_have_thousands(const std::string& text, char mark) {
+  static const std::regex kNumber(R"([-+]?[1-9]\d{0,2}[.,]\d{3})");
+  return text.find(mark) != text.npos && matches(text, kNumber);
+}
+
+// A number as a cell shows it: with a mark between thousands, a percent sign, brackets, a currency,
+// or a space or minus that is not ASCII.
+bool is_dressed_number(const std::string& text) {
+  static const std::regex kDigits(R"([-+]?[\d.,]*\d[\d.,]*-?)");
+  static const std::regex kDate(R"(\d\d?\.\d\d?\.\d+)");
+  std::string bare = text;
+  std::erase_if(bare, [](unsigned char c) {
+    return c >= 0x80 || std::string_view(" '%$()").find(char(c)) != std::string_view::npos;
+  });
+  return matches(bare, kDigits) && !matches(bare, kDate);
+}
+
+bool is_word(const std::string& text) {
+  return !is_number(text) && !is_gap(text) && !has_decimal_comma(text) && !is_dressed_number(text);
+}
+
+bool is_total(const CsvRow& row) {
+  static const std::regex kLabel("(grand )?(totals?|sum):?", std::regex::icase);
+  return matches(row.fields[0], kLabel);
+}
+
+// Names have none of these in them, so the first row tells.
+char separator_of(std::string_view text) {
+  const size_t start = text.find_first_not_of(",; \t\n");
+  if (start == text.npos) return ',';
+  const size_t begin = text.rfind('\n', start) + 1;
+  const std::string_view names = text.substr(begin, text.find('\n', start) - begin);
+  for (const char separator : {',', ';', '|'}) {
+    if (names.find(separator) != names.npos) return separator;
+  }
+  return names.substr(0, names.find_last_not_of(" \t") + 1).find('\t') != names.npos ? '\t' : ',';
+}
+
+std::string quoted(const std::string& field) {
+  const bool is_bare = !field.empty() && field.find_first_of(",\"\n") == field.npos &&
+                       !std::isspace(uint8_t(field.front())) &&
+                       !std::isspace(uint8_t(field.back()));
+  if (is_bare) return field;
+  std::string text = "\"";
+  for (const char letter : field) text.append(letter == '"' ? 2 : 1, letter);
+  return text + '"';
+}
+
+class Sheet {
+ public:
+  Sheet(std::string text, std::string_view source) : source_(source) {
+    check_encoding(text, source);
+    if (text.starts_with("sep=") && text.find('\n') == 5) text.erase(0, 5);  // a hint to Excel
+    separator_ = separator_of(text);
+    rows_ = split_rows(text, separator_, source);
+    // One pair of quotes is how a table of one column says that a value is empty.
+    std::erase_if(rows_, [](const CsvRow& row) {
+      return row.fields.size() > 1 && std::ranges::all_of(row.fields, &std::string::empty);
+    });
+    if (rows_.empty()) return;
+    if (names()[0].starts_with("# ")) names()[0].erase(0, 2);  // as NumPy writes them
+    drop_unnamed_columns();
+    check_names(names(), fmt::format("line {} of {}", rows_[0].line, source));
+    for (const CsvRow& row : values()) {
+      if (row.fields.size() == names().size()) continue;
+      refuse(row,
+             fmt::format("has {} values, but line {} names {} columns", row.fields.size(),
+                         rows_[0].line, names().size()),
+             "The names must be in the first row, with one row for each run below it and nothing "
+             "else. Between commas, numbers need decimal points.");
+    }
+  }
+
+  void check_numbers(const std::vector<std::string>& text_columns) {
+    if (rows_.empty()) return;
+    std::vector<size_t> columns;
+    for (size_t column = 0; column < names().size(); ++column) {
+      if (std::ranges::count(text_columns, names()[column]) == 0 && holds_numbers(column))
+        columns.push_back(column);
+    }
+    if (columns.empty()) return;
+    if (const CsvRow& last = values().back();
+        is_total(last) && std::ranges::count(text_columns, names()[0]) == 0)
+      refuse(last, "holds totals, but would be a run",
+             "Delete it, or name its first column in design.text.");
+    if (separator_ != ',') use_decimal_points(columns);
+    for (const CsvRow& row : values()) check_row(row, columns);
+  }
+
+  std::string text() const {
+    std::string text;
+    for (const CsvRow& row : rows_) {
+      for (const std::string& field : row.fields) text += quoted(field) + ',';
+      text.back() = '\n';
+    }
+    return text;
+  }
+
+  bool is_how_it_reads(std::string_view bytes) const {
+    return separator_ == ',' && !wide_encoding_of(bytes) &&
+           std::ranges::equal(split_rows(bytes, ',', source_), rows_, {}, &CsvRow::fields,
+                              &CsvRow::fields);
+  }
+
+ private:
+  std::vector<std::string>& names() { return rows_[0].fields; }
+  std::span<CsvRow> values() { return std::span(rows_).subspan(1); }
+
+  [[noreturn]] void refuse(const CsvRow& row, std::string_view fact,
+                           std::string_view remedy) const {
+    throw UserError(fmt::format("line {} of {} {}: {:.80}\n  {}", row.line, source_, fact,
+                                fmt::to_string(fmt::join(row.fields, std::string(1, separator_))),
+                                remedy));
+  }
+
+  // Those that are empty; and the rows' labels, which pandas and R put before all the others.
+  void drop_unnamed_columns() {
+    size_t width = 0;
+    for (const CsvRow& row : rows_) width = std::max(width, row.fields.size());
+    const auto is_empty = [](const CsvRow& row, size_t column) {
+      return column >= row.fields.size() || row.fields[column].empty();
+    };
+    for (size_t column = width; column-- > 0 && width > 1;) {
+      const bool is_index = column == 0 && (names()[0].empty() || names()[0] == "Unnamed: 0");
+      if (!is_index &&
+          !std::ranges::all_of(rows_, [&](auto& row) { return is_empty(row, column); }))
+        continue;
+      --width;
+      for (CsvRow& row : rows_) {
+        if (column < row.fields.size()) row.fields.erase(row.fields.begin() + column);
+      }
+    }
+  }
+
+  // Whether at least half of what it has are meant as numbers.
+  bool holds_numbers(size_t column) {
+    size_t numbers = 0, words = 0;
+    for (const CsvRow& row : values()) {
+      const std::string& value = row.fields[column];
+      if (!is_gap(value)) ++(is_word(value) ? words : numbers);
+    }
+    return numbers > 0 && numbers >= words;
+  }
+
+  // Whoever separates by semicolons has decimal commas, or none. Tabs say nothing.
+  void use_decimal_points(const std::vector<size_t>& columns) {
+    const auto find = [&](const auto& is_it) {
+      return std::ranges::find_if(values(), [&](const CsvRow& row) {
+        return std::ranges::any_of(columns, [&](size_t at) { return is_it(row.fields[at]); });
+      });
+    };
+    const auto shows_comma = [&](const std::string& value) {
+      return has_decimal_comma(value) && (separator_ == ';' || !may_have_thousands(value, ','));
+    };
+    if (find(shows_comma) == values().end()) return;
+    const auto doubtful = find([](auto& value) { return may_have_thousands(value, '.'); });
+    if (doubtful != values().end()) {
+      refuse(
+          *doubtful, "has a point that may mark thousands, since other numbers have commas",
+          "Save the numbers without marks between thousands, and with one kind of decimal mark.");
+    }
+    for (CsvRow& row : values()) {
+      for (const size_t column : columns) {
+        std::string& value = row.fields[column];
+        if (has_decimal_comma(value)) std::ranges::replace(value, ',', '.');
+      }
+    }
+  }
+
+  // A word among numbers may be meant, as "PMF" is among return periods. But not the names again,
+  // nor a column's only word just below its name, nor a note at the foot.
+  bool is_no_run(const CsvRow& row, size_t column) {
+    const auto has_word = [column](const CsvRow& one) { return is_word(one.fields[column]); };
+    if (&row == &values().front()) return std::ranges::count_if(values(), has_word) == 1;
+    return row.fields == names() ||
+           (row.fields.size() > 1 && &row == &values().back() &&
+            std::ranges::count(row.fields, "") + 1 == std::ssize(row.fields));
+  }
+
+  void check_row(const CsvRow& row, const std::vector<size_t>& columns) {
+    const auto remedy = [&](std::string_view first, size_t column) {
+      return fmt::format("{} If the solver is to get it as it is, add \"{}\" to design.text.",
+                         first, names()[column]);
+    };
+    for (const size_t column : columns) {
+      if (!is_word(row.fields[column]) || !is_no_run(row, column)) continue;
+      refuse(row, "has no numbers where the other rows have, but would be a run",
+             remedy("Delete it, if it holds units, names or a note.", column));
+    }
+    for (const size_t column : columns) {
+      const std::string& value = row.fields[column];
+      if (is_number(value) || is_word(value)) continue;
+      refuse(row,
+             fmt::format("has \"{}\" for {}, which a solver could misread", value, names()[column]),
+             remedy("Write a plain number such as 1234.5, or delete the row if it holds units.",
+                    column));
+    }
+  }
+
+  std::string_view source_;
+  char separator_ = ',';
+  std::vector<CsvRow> rows_;
+};
+
+}  // namespace
+
+std::string plain_csv(std::string_view bytes, std::string_view source,
+                      const std::vector<std::string>& text_columns) {
+  Sheet sheet(as_plain_text(bytes), source);
+  sheet.check_numbers(text_columns);
+  return sheet.is_how_it_reads(bytes) ? std::string(bytes) : sheet.text();
+}
+
+}  // namespace quorra::study

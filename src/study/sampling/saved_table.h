@@ -1,0 +1,18 @@
+// A table of parameters as spreadsheets, pandas and R save it.
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace quorra::study {
+
+// The same table as parse_csv() reads it: `bytes` themselves, if they need nothing. It takes
+// UTF-16, semicolons or tabs, and decimal commas, and leaves out empty rows and columns, and an
+// unnamed index. Throws UserError, which names `source` and the line, for what a solver would take
+// for a number that it is not, such as a row of units or a gap. Columns that are named in
+// `text_columns` are left as they are written.
+std::string plain_csv(std::string_view bytes, std::string_view source,
+                      const std::vector<std::string>& text_columns = {});
+
+}  // namespace quorra::study
