@@ -161,8 +161,23 @@ def test_a_mesh_that_cannot_be_read_is_refused_unless_that_is_waived(kind: str) 
 @BOTH
 @pytest.mark.parametrize("pair", ["qx qy", "u_x u_y", "V_x V_y", "xmomentum ymomentum", "zs z0"])
 def test_a_file_that_says_nothing_of_its_mesh_is_accepted(file: str, pair: str) -> None:
-    listed(*pair.split())
+    listed(*pair.split(), bathymetry=("n", TRUE[0], METRES))
     assert_reads(file, placed=False, grid=[], misfit=fits_only(CENTRES[::-1]))
+
+
+@BOTH
+@pytest.mark.parametrize("axis", ["x", "node"])
+def test_a_channels_depth_may_be_called_y(file: str, axis: str) -> None:
+    others: Any = {"x": (axis, np.arange(20) * 5.0), "y": (f"time {axis}", TRUE)}
+    write_netcdf(f"time {axis}", TRUE, bathymetry=(axis, TRUE[0], METRES), **others)
+    assert read(file, grid=[20])[1].tolist() == [[5.0 * cell] for cell in range(20)]
+
+
+@BOTH
+def test_the_steps_are_along_the_axis_that_has_the_times(file: str) -> None:
+    square = np.arange(9.0).reshape(3, 3)
+    write_netcdf("cell nt", square.T, time=("nt", [0.0, 1, 2]))
+    assert_reads(file, square, cells=3, grid=[])
 
 
 def test_a_hydrograph_needs_no_place_in_its_files_mesh() -> None:
@@ -209,6 +224,11 @@ RASTERS: dict[str, Any] = {
         FLIPPED,
         mapped("0 1 0 4 0 -1") | {"x": ("x", np.arange(5)), "y": ("y", np.arange(4))},
     ),
+    "spatial_ref": (
+        "time y x",
+        FLIPPED,
+        {"spatial_ref": ("", 0, {"GeoTransform": "0 1 0 4 0 -1"})},
+    ),
     "stale transform": ("time y x", GRIDS, mapped("0 1 0 4 0 -1") | {"x": ("x", X), "y": ("y", Y)}),
     "corners": (
         "time j i",
@@ -232,6 +252,12 @@ def test_a_raster_is_turned_by_whatever_places_it(file: str, kind: str) -> None:
         {"attributes": {"coordinates": "p q"}, "p": ("x", X), "q": ("y", Y[::-1])},
         {"attributes": {"transform": [1.0, 0, 0, 0, -1, 4]}},
         {"attributes": {"xllcorner": 0.0, "yllcorner": 0.0, "cellsize": 1.0}},
+        {"geotransform": ("six", [0.0, 1, 0, 4, 0, -1])},
+        {
+            "attributes": {"transform": [1.0, 0, 0, 0, -1, 4]},
+            "x": ("x", range(5)),
+            "y": ("y", range(4)),
+        },
         {"p": ("y", Y[::-1], {"long_name": "coordinate of each row"})},
     ],
 )

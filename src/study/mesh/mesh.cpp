@@ -38,6 +38,8 @@ class Stretches {
  public:
   explicit Stretches(std::vector<uint32_t> all) : all_(std::move(all)) {}
 
+  size_t size() const { return all_.size(); }
+
   Indices up_to(uint32_t end) {
     if (end <= start_ || end > all_.size()) throw CorruptData("its offsets are out of order");
     const uint32_t start = std::exchange(start_, end);
@@ -102,6 +104,38 @@ std::vector<uint32_t> polygon_types(Indices ends) {
   return types;
 }
 
+// Each polyhedron's faces, laid out as in Mesh::cell, and where each cell's end.
+struct Faces {
+  std::vector<uint32_t> stream;
+  std::vector<uint32_t> ends;
+};
+
+// From version 2.3 of the format, the faces are listed once, and each cell names its own.
+Faces read_faces(const VtuFile& file) {
+  const std::vector<uint32_t> cell_ends = read_indices(file, "polyhedron_offsets");
+  if (cell_ends.empty()) return {read_indices(file, "faces"), read_indices(file, "faceoffsets")};
+  Stretches corners(read_indices(file, "face_connectivity"));
+  std::vector<Indices> listed;
+  for (const uint32_t end : read_indices(file, "face_offsets"))
+    listed.push_back(corners.up_to(end));
+  Stretches named(read_indices(file, "polyhedron_to_faces"));
+  Faces faces;
+  for (uint32_t start = 0; const uint32_t end : cell_ends) {
+    if (end > start) {  // other cells have none
+      faces.stream.push_back(end - std::exchange(start, end));
+      for (const uint32_t face : named.up_to(end)) {
+        if (face >= listed.size()) throw CorruptData("a polyhedron names a face that it lacks");
+        faces.stream.push_back(listed[face].size());
+        faces.stream.insert(faces.stream.end(), listed[face].begin(), listed[face].end());
+        // A face is in two cells at most.
+        if (faces.stream.size() > 4 * corners.size()) throw CorruptData("its faces are repeated");
+      }
+    }
+    faces.ends.push_back(faces.stream.size());
+  }
+  return faces;
+}
+
 Mesh parse_mesh(const VtuFile& file) {
   Mesh mesh{.points = file.numbers(file.piece().child("Points").child("DataArray"))};
   const auto finite = [](double x) { return std::isfinite(x); };
@@ -111,9 +145,9 @@ Mesh parse_mesh(const VtuFile& file) {
   const std::vector<uint32_t> ends = read_indices(file, "offsets");
   const std::vector<uint32_t> types =
       file.piece().child("Polys") ? polygon_types(ends) : read_indices(file, "types");
-  const std::vector<uint32_t> face_ends = read_indices(file, "faceoffsets");
+  auto [face_stream, face_ends] = read_faces(file);
   Stretches corners(read_indices(file, "connectivity"));
-  Stretches faces(read_indices(file, "faces"));
+  Stretches faces(std::move(face_stream));
   for (size_t cell = 0; cell < types.size(); ++cell) {
     const bool polyhedron = types[cell] == kPolyhedron;
     if (cell >= ends.size() || (polyhedron && cell >= face_ends.size())) {

@@ -78,15 +78,16 @@ class _ArrayFile(Output):
         if dimensions and dimensions[-1].size > cells:
             if cells_before_ghosts(around, dimensions[-1].size) == cells:
                 wanted = wanted._replace(cells=dimensions[-1].size)
-        axis = self._time_axis(wanted, dimensions)
+        axis = self._time_axis(wanted, dimensions, around)
         time = None if axis is None else dimensions.pop(axis)
         sizes = [one for one in dimensions[: -1 if wanted.vector else None] if one.size > 1]
         times, units = times_of(around, time or Dimension("", 1)), quantities.units_of(around)
         rows = quantities.rows_of(array, len(times)) if times and not times[0].name else []
-        places = None
+        moves = True
         for step, when in enumerate(times):
-            if not places or places.moves:
+            if moves:
                 places = Places(around, sizes, time, step, wanted)
+                moves = any(one.moves for one in places.found.values())
                 grid = self._grid(sizes, places, wanted)
                 centres = functools.cache(functools.partial(_first_centres, grid, cells))
                 placed_by = ", ".join(dict.fromkeys(one.name for one in places.found.values()))
@@ -138,8 +139,10 @@ class _ArrayFile(Output):
             dimensions.append(Dimension(name, size, names.role_of(name, scale), scale))
         return dimensions
 
-    def _time_axis(self, wanted: Wanted, dimensions: list[Dimension]) -> int | None:
-        """The one that is called so; or else the first, if the others hold a step."""
+    def _time_axis(
+        self, wanted: Wanted, dimensions: list[Dimension], around: Surroundings
+    ) -> int | None:
+        """That which is called so or has the times; or the first, if the others hold a step."""
 
         def holds_step(without: int | None) -> bool:
             sizes = [one.size for axis, one in enumerate(dimensions) if axis != without]
@@ -148,6 +151,8 @@ class _ArrayFile(Output):
 
         named = [axis for axis, one in enumerate(dimensions) if one.role == "time"]
         choices: list[int | None] = [0, None] if dimensions and not dimensions[0].role else [None]
+        timed = {one.axes for one in around.near if names.is_time(one.name)}
+        choices[:0] = [at for at, one in enumerate(dimensions) if one.name and (one.name,) in timed]
         if named:
             choices = [max(named, key=lambda axis: dimensions[axis].size)]
         for axis in choices:

@@ -1,6 +1,6 @@
 """Where the variables beside an array say that its cells are.
 
-A file that describes a mesh is either read here or refused: see `unread`. An axis that has a name
+A file that describes a mesh is either read here or refused: see signs.py. An axis that has a name
 belongs to the axis of that name. Without one, only the sizes can tell.
 """
 
@@ -17,10 +17,9 @@ from quorra.feed import names
 from quorra.feed.decoding import Surroundings, Variable
 from quorra.feed.grid import Coordinate, Dimension, are_indices
 from quorra.feed.output import Wanted
-from quorra.feed.quantities import is_length
+from quorra.feed.signs import Signs
 
 _EDGES = re.compile("edge|bound|bnd|node|corner|vert|stag", re.IGNORECASE)
-_PLACING_ATTRIBUTE = re.compile("(geo)?transform|affine|[xy]ll(corner|center)|[xy]?origin[xy]?")
 _MOST_CORNERS = 32
 _MOST_TRIED = 6  # variables of unknown meaning
 
@@ -35,6 +34,7 @@ class _List(NamedTuple):
     values: Any
     in_degrees: bool | None
     is_far: bool = False
+    moves: bool = False
 
 
 def _in_degrees(variable: Variable, values: Any) -> bool | None:
@@ -65,7 +65,6 @@ class Places:
 
     Attributes:
         found: its x, y and z, as far as the file has them.
-        moves: whether those may differ at another step.
         unread: what else in the file describes its mesh, if x or y is lacking.
     """
 
@@ -80,17 +79,20 @@ class Places:
         self._around, self._places, self._wanted = around, places, wanted
         self._time, self._step = time, step
         self._sizes = tuple(one.size for one in places)
-        self._named = [*filter(None, map(around.find, around.array.text("coordinates").split()))]
-        self.moves, self.unread = False, ""
+        self._named = around.named
+        self.unread = ""
         self.found = own = self._own()
         known = [role for role, one in own.items() if not are_indices(one.values.ravel())]
-        if not places or {"x", "y"} <= {*known}:
+        if not places or {*"xy"[: len(places)]} <= {*known}:
             return
         self._indices = own.keys() - {*known}
         for role, one in self._best_reading().items():
             if role not in own or (role not in known and one.axis() == own[role].axis()):
                 own[role] = one
-        if not {"x", "y"} <= own.keys():
+        if any(
+            role not in own or own[role].is_own and role not in known
+            for role in "xy"[: len(places)]
+        ):
             self._settle_the_rest()
 
     def _own(self) -> Found:
@@ -132,7 +134,7 @@ class Places:
             role: self._coordinate(one, axes)
             for role in "xy"
             for one in self._lists([*self._named, *self._around.near], role)[::-1]
-            if (axes := self._axes_of(one, role))
+            if not one.moves and (axes := self._axes_of(one, role))
         }
 
     # The lists of x and y
@@ -143,7 +145,6 @@ class Places:
         if time and not any(axes) and shape[: 1 + len(self._sizes)] == (time.size, *self._sizes):
             at = 0
         if at is not None:
-            self.moves = True
             del axes[at]
         values = variable.numbers(... if at is None else (*[slice(None)] * at, self._step))
         if column is not ...:
@@ -151,7 +152,8 @@ class Places:
             values = values.take(column[1], column[0])
         axes = [name for name, size in zip(axes, values.shape) if size > 1]
         is_far = not self._around.is_near(variable)
-        return _List(variable.name, axes, values.squeeze(), _in_degrees(variable, values), is_far)
+        facts = _in_degrees(variable, values), is_far, at is not None
+        return _List(variable.name, axes, values.squeeze(), *facts)
 
     def _lists(self, variables: Iterable[Variable], role: str) -> list[_List]:
         counted = self.found[role].name if role in self._indices else None
@@ -174,7 +176,8 @@ class Places:
                     x, y = (self._list(one, (axis, column)) for column in (0, 1))
                     pairs.append((y, x) if "latlon" in names.plain(one.name) else (x, y))
         for x, y in sorted(pairs, key=lambda pair: pair[0].in_degrees != pair[1].in_degrees):
-            if x.values.any() or y.values.any():
+            # A y that alone changes with time is a depth.
+            if (x.values.any() or y.values.any()) and x.moves >= y.moves:
                 yield self._from_corner(x, "xllcorner"), self._from_corner(y, "yllcorner")
 
     def _from_corner(self, one: _List, attribute: str) -> _List:
@@ -195,7 +198,8 @@ class Places:
         for axis in axes if len(axes) > 1 else ():
             if (values == (first := values.take([0], axis))).all():
                 values = first
-        return Coordinate(one.name, values, one.in_degrees, is_guessed=is_guessed or one.is_far)
+        is_guessed |= one.is_far
+        return Coordinate(one.name, values, one.in_degrees, is_guessed=is_guessed, moves=one.moves)
 
     def _axes_of(self, one: _List, role: str = "") -> list[int] | None:
         """By their names. Or else the one that has its role, or where it would be without any."""
@@ -298,7 +302,9 @@ class Places:
                     name = f"{x.name} and {table.name}"
                     means = (_means(one.values, corners - first) for one in (x, y))
                     yield {
-                        role: Coordinate(name, self._spread(mean, [axis]), x.in_degrees)
+                        role: Coordinate(
+                            name, self._spread(mean, [axis]), x.in_degrees, moves=x.moves
+                        )
                         for role, mean in zip("xy", means)
                     }
 
@@ -312,10 +318,13 @@ class Places:
 
     def _by_geotransform(self) -> Iterator[Found]:
         """GDAL's own files have it as in memory, whichever way up they have their rows."""
-        array = self._around.array
-        holders = array, self._around.find(array.text("grid_mapping").partition(":")[0])
-        texts = [one.text("GeoTransform") for one in (*holders, self._around.as_variable()) if one]
-        numbers = np.array(next(filter(None, texts), "").replace(",", " ").split(), float)
+        texts = (
+            one.text(name)
+            for one in self._around.holders()
+            for name in one.attributes
+            if names.plain(name) == "geotransform"
+        )
+        numbers = np.array(next(texts, "").replace(",", " ").split(), float)
         if len(numbers) != 6 or len(self._sizes) < 2 or "GDAL" in self._around.attributes:
             return
         axes = [len(self._sizes) - 2, len(self._sizes) - 1]
@@ -328,69 +337,19 @@ class Places:
             for role, (a, b, c) in zip("xy", numbers.reshape(2, 3))
         }
 
-    # What is left
-
     def _settle_the_rest(self) -> None:
         """Variables of unknown meaning are the x and y if the study's mesh has just those."""
-        taken = {one.name for one in self.found.values()} | {one.name for one in self._places}
-        taken |= {self._time.name} if self._time else set()
-        every = [*self._named, *self._around.closest_first()]
-        signs = [*{one.name: one for one in every if self._is_sign(one)}.values()]
-        signs = [one for one in signs if one.name not in taken]
+        signs = Signs(self._around, self._places)
+        read = {one.name for one in self.found.values()}
         has_mesh = self._wanted.in_degrees is not None
-        if has_mesh and not self._wanted.any_mesh:
-            lists = [self._list(one) for one in signs[:_MOST_TRIED] if one.is_numeric]
+        if {"x", "y"} <= self.found.keys():  # which count up, and yet may be lengths
+            read |= {one.name for one in signs.variables if names.role_of(one.name, one)}
+        elif has_mesh and not self._wanted.any_mesh:
+            lists = [self._list(one) for one in signs.variables[:_MOST_TRIED] if one.is_numeric]
             for found in self._fitted((x, y) for x in lists for y in lists if x is not y):
                 columns = [np.broadcast_to(one.values, self._sizes) for one in found.values()]
                 if not self._wanted.misfit(np.stack(columns, -1).reshape(-1, 2)):
                     self.found = found
                     return
-        # What has none of the array's axes is another mesh's, unless the study expects this one's.
-        is_of_gauges = names.is_gauge(" ".join([self._around.array.group, *taken]))
-        unread = [
-            f"'{one.name}'"
-            for one in signs
-            if (self._shares_an_axis(one) and (self._around.is_near(one) or not is_of_gauges))
-            or (has_mesh and not (is_of_gauges or names.is_gauge(f"{one.name} {one.axes}")))
-        ]
-        array = self._around.array
-        for holder in (
-            array,
-            self._around.find(array.text("grid_mapping")),
-            self._around.as_variable(),
-        ):
-            for name, value in holder.attributes.items() if holder else ():
-                is_numbers = np.ravel(value).dtype.kind in "iuf" or "transform" in name.lower()
-                if _PLACING_ATTRIBUTE.fullmatch(names.plain(name)) and is_numbers:
-                    unread += [f"the attribute {name}"] * (has_mesh or len(self._sizes) > 1)
-        for link in ("mesh", "grid", "coordinates") if has_mesh and not self.found else ():
-            for name in array.text(link).split():
-                is_absent = not (self._around.find(name) or names.is_time(name))
-                unread += [f"'{name}', which it lacks"] * is_absent
-        self.unread = ", ".join(unread[:6])
-
-    def _is_sign(self, one: Variable) -> bool:
-        """Of a mesh."""
-        role, axes = names.role_of(one.name, one), len(one.stored.shape or ())
-        if "topology" in one.text("cf_role") or {"x", "y"} <= {*map(str.lower, one.members)}:
-            return True
-        if one.size < 2 or not one.is_numeric or role in ("z", "time", "layer"):
-            return False
-        is_named = any(one.name == other.name for other in self._named)
-        if is_named and self._shares_an_axis(one) and (role or one.kind == "f"):
-            return True
-        is_lettered = re.search("^[xy](?![a-z]{3})|[xy]$", one.name.lower())
-        is_still = self._time and one.stored.shape != self._around.array.stored.shape
-        return bool(
-            role
-            or (axes > 1 and names.is_table(one.name))
-            or names.speaks_of_mesh(f"{one.name} {one.text('long_name')}")
-            or (is_lettered and is_still and is_length(one.text("units")))
-        )
-
-    def _shares_an_axis(self, one: Variable) -> bool:
-        return any(
-            name == place.name if name and place.name else size - place.size in (0, 1)
-            for name, size in zip(one.axes, one.stored.shape or ())
-            for place in self._places
-        ) or (not any(one.axes) and math.prod(self._sizes) in (one.stored.shape or ()))
+        has_both = {"x", "y"} <= self.found.keys()
+        self.unread = ", ".join([*signs.unread(read, has_mesh and not has_both)][:6])

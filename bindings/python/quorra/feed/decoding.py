@@ -157,7 +157,8 @@ class Surroundings:
 
     Attributes:
         near: the variables in its group, and then in each above that.
-        attributes: of those groups.
+        named: those that its attribute `coordinates` names.
+        attributes: of its groups.
         find: gives the variable that the array means by a name, if there is one.
     """
 
@@ -171,6 +172,7 @@ class Surroundings:
     ) -> None:
         self.array, self.attributes, self.find = array, attributes, find
         self.near = [one for one in near if (one.group, one.name) != (array.group, array.name)]
+        self.named = [*filter(None, map(find, array.text("coordinates").split()))]
         self._far = functools.cache(lambda: [one for one in far() if not self.is_near(one)])
 
     def is_near(self, other: Variable) -> bool:
@@ -184,6 +186,12 @@ class Surroundings:
     def as_variable(self) -> Variable:
         """One that has the groups' attributes."""
         return Variable("", None, self.attributes)
+
+    def holders(self) -> list[Variable]:
+        """Those whose attributes may place a raster, with the array's grid mapping early on."""
+        mapping = self.find(self.array.text("grid_mapping").partition(":")[0])
+        scalars = (one for one in [*self.named, *self.near] if one.size == 1)
+        return [*filter(None, [self.array, mapping, self.as_variable(), *scalars])]
 
     def is_sww(self) -> bool:
         return any("number_of_volumes" in one.axes for one in self.near)

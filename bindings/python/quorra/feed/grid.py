@@ -30,6 +30,7 @@ class Coordinate:
     in_degrees: bool | None = None  # or None, if it could be either
     is_own: bool = False  # a dimension's
     is_guessed: bool = False  # it may be another grid's, or belong to another axis
+    moves: bool = False  # from step to step
 
     def axis(self) -> int | None:
         """The only one along which it varies."""
@@ -139,7 +140,8 @@ class Grid:
         """That is enough to fix the order of a grid, if its coordinates are in other units."""
         pair = [self._found[role] for role in "xy" if role in self._found]
         has_gaps = not all(np.isfinite(one.values).all() for one in pair)
-        is_unlike = any(not one.is_own and one.in_degrees is self._unlike() for one in pair)
+        kinds = {one.in_degrees for one in pair if not one.is_own}
+        is_unlike = self._wanted.in_degrees is not None and (not self._wanted.in_degrees) in kinds
         if not (has_gaps or is_unlike):
             return ""
         if len(self._shape) < 2 or not self._wanted.grid:
@@ -152,9 +154,6 @@ class Grid:
                 if not np.nansum(_steps(lines, one.in_degrees and role == "x")) > 0:
                     return "its rows do not run from west to east, and from south to north"
         return ""
-
-    def _unlike(self) -> object:
-        return ... if self._wanted.in_degrees is None else not self._wanted.in_degrees
 
     def _read_longitudes(self) -> str:
         """They mean the same after a whole turn, so the study's mesh says where the rows begin."""
@@ -190,7 +189,9 @@ class Grid:
         """A mesh that is read from a file may have its cells just as the array has them."""
         if not self._has_mesh_file():
             return ""
-        if self._found and not (self._is_comparable or self._wanted.any_mesh):
+        if (self._found or not self._is_in_order()) and not (
+            self._is_comparable or self._wanted.any_mesh
+        ):
             return "it has no x to compare with the study's mesh"
         if self._is_in_order():
             return ""
@@ -204,8 +205,7 @@ class Grid:
                 f"the study's mesh has its cells neither as '{self._wanted.name}' has them, nor "
                 "with x fastest and every axis rising.\n  Give mesh.file one of those orders."
             )
-        # If it has centres, the run is refused for those.
-        return "" if self._is_comparable else "it has no x to compare with the study's mesh"
+        return ""  # the run is refused for its centres
 
     def _runs_as_mesh(self) -> bool:
         """Whether each axis goes the way that the mesh's does, whatever their lengths."""

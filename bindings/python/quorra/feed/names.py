@@ -72,7 +72,9 @@ def may_place(name: str) -> bool:
 
 
 def is_gauge(name: str) -> bool:
-    return bool(re.search("gau?ge|station|probe|obs|site|section|boundary", name.lower()))
+    return bool(
+        re.search("gau?ge|station|probe|(?<![a-z])n?(obs|site)|section|boundary", name.lower())
+    )
 
 
 def is_time(name: str) -> bool:

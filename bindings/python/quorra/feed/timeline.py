@@ -13,6 +13,7 @@ from quorra.feed.grid import Dimension
 from quorra.feed.output import When
 
 _NOT_THE_TIME = re.compile("step|dt|delta|cpu|wall|reference|b(ou)?nds|max|min(?!ute)")
+_A_RECENT_DATE = 1e9  # in seconds since 1970
 
 
 def times_of(around: Surroundings, axis: Dimension) -> list[When]:
@@ -106,8 +107,9 @@ def _in_attributes(around: Surroundings, axis: Dimension) -> Iterator[list[When]
     for holder in around.array, around.as_variable():
         for name, value in holder.attributes.items():
             values = np.ravel(value)
-            if names.is_time(name) and values.dtype.kind == "f" and len(values) == axis.size:
-                yield _read(Variable(name, values, {}), around)
+            if names.is_time(name) and values.dtype.kind in "iuf" and len(values) == axis.size:
+                if "date" not in name.lower() and (values < _A_RECENT_DATE).all():
+                    yield _read(Variable(name, values, {}), around)
 
 
 def _other_times(around: Surroundings, axis: Dimension) -> str:

@@ -15,6 +15,7 @@ import numpy as np
 
 from quorra.errors import BadInput
 from quorra.feed import vtk_xml
+from quorra.feed.names import is_time
 from quorra.feed.output import Output, Part, Step, Wanted, When, from_here
 from quorra.feed.vtk_xml import GHOSTS
 
@@ -221,7 +222,9 @@ class Vtk(Output):
         return np.array(vtk_to_numpy(cells.GetConnectivityArray())) if cells else None
 
     def _time(self) -> float | None:
-        arrays = map(self._data.GetFieldData().GetArray, ("TimeValue", "TIME"))
+        table = self._data.GetFieldData()
+        called = map(table.GetArrayName, range(table.GetNumberOfArrays()))
+        arrays = map(table.GetArray, ["TimeValue", *(it for it in called if it and is_time(it))])
         return next((one.GetComponent(0, 0) for one in arrays if one and one.GetSize()), None)
 
     def _by_id(self, place: int, wanted: Wanted) -> tuple[Any, Any]:
