@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "estimator/stated/promise.h"
 
 namespace quorra::study {
@@ -58,8 +60,13 @@ std::string stopping_statement(const Study& study) {
 }
 
 std::string with_units(double value, const std::string& units) {
-  return fmt::format("{:.{}g}{}", value, value < 1000 ? 3 : 6,
-                     units.empty() || units == "1" ? "" : " " + units);
+  return fmt::format("{:g}{}", value, units.empty() || units == "1" ? "" : " " + units);
+}
+
+double rounded_up(double bound, int digits) {
+  if (bound <= 0) return 0;
+  const double unit = std::pow(10, std::floor(std::log10(bound)) + 1 - digits);
+  return std::ceil(bound * (1 - 2e-6) / unit) * unit;
 }
 
 }  // namespace quorra::study

@@ -16,5 +16,8 @@ constexpr double kSeriesWithinTolerance = 95;
 std::string stopping_statement(const Study& study);
 // Such as "0.05 m".
 std::string with_units(double value, const std::string& units);
+// To so many significant digits, and upwards, so that a bound still holds as it is written. It
+// allows for the bound's own rounding to float32.
+double rounded_up(double bound, int digits);
 
 }  // namespace quorra::study

@@ -1,7 +1,5 @@
 #include <fmt/format.h>
 
-#include <cmath>
-
 #include "api/service/routes.h"
 #include "estimator/accuracy.h"
 #include "study/statement.h"
@@ -69,13 +67,6 @@ void add_warnings(const std::string& field, const estimator::AccuracySummary& su
   }
 }
 
-// To three digits, and upwards, since it is a bound. The margin is that of its own rounding.
-double points_of(double bound) {
-  if (bound <= 0) return 0;
-  const double unit = std::pow(10, std::floor(std::log10(100 * bound)) - 2);
-  return std::ceil(100 * bound * (1 - 2e-6) / unit) * unit;
-}
-
 class AccuracyQuery final : public Query {
  public:
   AccuracyQuery(const StudyInfo& study_info, const Call& call)
@@ -139,7 +130,8 @@ class AccuracyQuery final : public Query {
         place = fmt::format(" ({}, cell {}, step {})", layout_.fields[field].name, one.worst.cell,
                             one.worst.step);
       }
-      each.push_back(fmt::format("{:.3g} at p{:g}{}", points_of(worst), percentile, place));
+      each.push_back(
+          fmt::format("{:.3g} at p{:g}{}", study::rounded_up(100 * worst, 3), percentile, place));
       ++i;
     }
     return fmt::format(" The worst cells are certified to within, in percentile points: {}.",

@@ -139,7 +139,7 @@ class ToleranceQuery final : public Query {
         "in {:g}% of {} sampled series, the true percentiles are within {} of the map (at p{:g}, "
         "the least sure), with 95% confidence",
         study::kSeriesWithinTolerance, field.series.size(),
-        study::with_units(errors[worst], field.units), percentiles_[worst]);
+        study::with_units(study::rounded_up(errors[worst], 3), field.units), percentiles_[worst]);
   }
 
   const study::Layout& layout_;

@@ -51,8 +51,8 @@ std::string readable_accuracy(const json& accuracy) {
       json measured = figures.value("measured", json());
       series = measured.is_object() ? measured.value("series", uint64_t{0}) : 0;
       if (series == 0) measured = json();
-      table.push_back({name, shown(figures["percentile"]), percent(bound["worst"]),
-                       percent(bound["mean"]), percent(measured["worst"]),
+      table.push_back({name, shown(figures["percentile"]), percent_bound(bound["worst"]),
+                       percent_bound(bound["mean"]), percent(measured["worst"]),
                        percent(measured["mean"])});
       if (figures["at_resolution"] == 0) continue;
       table[0].resize(table.back().size());

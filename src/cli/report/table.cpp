@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 namespace quorra::cli {
 
 std::string aligned(const Table& table, const std::string& indent) {
@@ -27,6 +29,12 @@ std::string shown(const nlohmann::json& value) {
 
 std::string percent(const nlohmann::json& share) {
   return share.is_number() ? fmt::format("{:.2f}%", 100 * share.get<double>()) : "-";
+}
+
+std::string percent_bound(const nlohmann::json& share) {
+  if (!share.is_number()) return "-";
+  // The margin is that of the bound's own rounding to float32.
+  return percent(std::ceil(1e4 * share.get<double>() * (1 - 2e-6)) / 1e4);
 }
 
 std::string paragraph(const std::string& text) {
