@@ -31,6 +31,7 @@ class Quorra(CMakePackage):
         depends_on("hdf5")
         depends_on("netcdf-c")
         depends_on("nlohmann-json")
+        depends_on("proj@8:")
         depends_on("pugixml")
         depends_on("spdlog")
         depends_on("tomlplusplus")

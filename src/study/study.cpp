@@ -19,15 +19,6 @@ std::vector<uint64_t> MeshSpec::value_shape() const {
   return counts;
 }
 
-std::optional<uint16_t> MeshSpec::epsg_code() const {
-  constexpr std::string_view kPrefix = "EPSG:";
-  if (!crs.starts_with(kPrefix)) return std::nullopt;
-  uint16_t code = 0;
-  const char* const end = crs.data() + crs.size();
-  const bool whole = std::from_chars(crs.data() + kPrefix.size(), end, code).ptr == end;
-  return whole && code >= 1024 && code <= 32766 ? std::optional(code) : std::nullopt;
-}
-
 double MeshSpec::centre(uint64_t cell, size_t axis) const {
   for (size_t before = 0; before < axis; ++before) cell /= shape[before] + at_nodes;
   return origin[axis] + (cell % (shape[axis] + at_nodes) + (at_nodes ? 0 : 0.5)) * spacing[axis];

@@ -142,14 +142,13 @@ struct MeshSpec {
   std::vector<double> spacing;
   std::filesystem::path file;
   std::string units = "m";
-  std::string crs;  // "EPSG:27700", WKT, or empty
+  std::string crs;  // "EPSG:27700", WKT, or empty: see config/reference_system.h
   // The encoded MeshFingerprint that `file` must have, once a study's directory has recorded one.
   std::string fingerprint;
   bool at_nodes = false;  // the values are those of its points, although `shape` counts its cells
 
   bool operator==(const MeshSpec&) const = default;
   bool is_grid() const { return !shape.empty(); }
-  std::optional<uint16_t> epsg_code() const;
   bool in_degrees() const { return units.starts_with("degree"); }
   // How many values a grid has along each axis.
   std::vector<uint64_t> value_shape() const;

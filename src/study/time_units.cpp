@@ -1,6 +1,9 @@
 #include "study/time_units.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
+#include <chrono>
 #include <regex>
 #include <vector>
 
@@ -10,7 +13,7 @@ namespace {
 struct Unit {
   std::string symbol;
   double seconds;
-  std::vector<std::string> names;  // each may take an s
+  std::vector<std::string> names;  // each may take an s; the last is CF's
 };
 
 const std::vector<Unit>& known_units() {
@@ -28,17 +31,66 @@ const std::vector<Unit>& known_units() {
   return kUnits;
 }
 
+// Whether CF's readers can add it to a date.
+bool goes_with_a_date(const Unit& unit) { return unit.seconds >= 1e-6 && unit.seconds <= 86'400; }
+
+// See TimeUnits::since. The year must come first, and have four digits.
+std::string standard_date(const std::string& text) {
+  using namespace std::chrono;
+  static const std::regex kDate(
+      R"((\d{4})(?:[-/.](\d\d?)(?:[-/.](\d\d?))?|(\d\d)(\d\d))?)"
+      R"((?:(?:T|_| +)(?:(\d\d?)(?::(\d\d?)(?::(\d\d?))?)?|(\d\d)(\d\d)(\d\d)?)(\.\d+)?)?)"
+      R"(( *(?:Z|UTC|GMT))?(?: *([-+])(\d\d?)(?::?(\d\d))?)?)",
+      std::regex::icase);
+  enum Part : uint8_t { kYear = 1, kMonth, kDay, kHour = 6, kMinute, kSecond, kFraction = 12 };
+  enum Zone : uint8_t { kUtc = 13, kSign, kZoneHours, kZoneMinutes };
+  std::smatch parts;
+  if (!std::regex_match(text, parts, kDate)) return "";
+  const auto number = [&](int part, int usual = 0) {
+    return parts[part].matched ? std::stoi(parts[part]) : usual;
+  };
+  // Each may be written with separators, or else without.
+  const year_month_day date(year(number(kYear)), month(number(kMonth, number(kMonth + 2, 1))),
+                            day(number(kDay, number(kDay + 2, 1))));
+  const int hour = number(kHour, number(kHour + 3)), minute = number(kMinute, number(kMinute + 3)),
+            second = number(kSecond, number(kSecond + 3));
+  const auto has = [&](int part, int other) { return parts[part].matched || parts[other].matched; };
+  const bool has_clock = has(kHour, kHour + 3);
+  if (!date.ok() || number(kYear) == 0 || minute > 59 || second > 59 ||
+      hour > 23 + (minute + second == 0) || number(kZoneHours) > 14 || number(kZoneMinutes) > 59 ||
+      (has_clock && !has(kDay, kDay + 2)) || (parts[kSign].matched && !has_clock) ||
+      (parts[kFraction].matched && !has(kSecond, kSecond + 3)))
+    return "";
+  const minutes ahead(60 * number(kZoneHours) + number(kZoneMinutes));
+  const sys_seconds moment = sys_days(date) + hours(hour) + minutes(minute) + seconds(second) +
+                             (parts[kSign] == "-" ? ahead : -ahead);
+  const year_month_day utc(floor<days>(moment));
+  const hh_mm_ss clock(moment - floor<days>(moment));
+  const std::string ymd =
+      fmt::format("{:04}-{:02}-{:02}", int(utc.year()), unsigned(utc.month()), unsigned(utc.day()));
+  if (clock.to_duration() == 0s && !parts[kFraction].matched && !has(kUtc, kSign)) return ymd;
+  return fmt::format("{} {:02}:{:02}:{:02}{}{}", ymd, clock.hours().count(),
+                     clock.minutes().count(), clock.seconds().count(), parts.str(kFraction),
+                     has(kUtc, kSign) ? " UTC" : "");
+}
+
 }  // namespace
 
-TimeUnits::TimeUnits(const std::string& text) : plain(text) {
-  std::string lower = text;
-  for (char& letter : lower)
+TimeUnits::TimeUnits(const std::string& text) : plain(text), standard(text) {
+  static const std::regex kOrigin(R"(\s(since|after|from)\s+)", std::regex::icase);
+  static const std::regex kLikeADate(R"(^-?\d|\d\D+\d)");  // unlike "the 1953 breach"
+  std::string origin;
+  if (std::smatch word; std::regex_search(text, word, kOrigin)) {
+    plain = word.prefix();
+    origin = word.suffix();
+    origin.erase(origin.find_last_not_of(' ') + 1);
+    since = standard_date(origin);
+    if (since.empty() && std::regex_search(origin, kLikeADate)) unclear_date = origin;
+    standard = plain + " after " + (since.empty() ? origin : since);
+  }
+  std::string word = plain;
+  for (char& letter : word)
     letter = letter >= 'A' && letter <= 'Z' ? char(letter - 'A' + 'a') : letter;
-  constexpr std::string_view kSince = " since ";
-  const size_t cut = std::min(lower.find(kSince), lower.find(" after "));
-  plain = text.substr(0, cut);
-  if (cut != lower.npos && cut == lower.find(kSince)) since = text.substr(cut + kSince.size());
-  std::string word = lower.substr(0, cut);
   std::erase(word, ' ');
   for (const Unit& unit : known_units()) {
     const auto spells_it = [&](const std::string& name) {
@@ -47,12 +99,8 @@ TimeUnits::TimeUnits(const std::string& text) : plain(text) {
     if (word != unit.symbol && std::ranges::none_of(unit.names, spells_it)) continue;
     plain = unit.symbol;
     seconds = unit.seconds;
+    if (!since.empty() && goes_with_a_date(unit)) standard = unit.names.back() + "s since " + since;
   }
-}
-
-std::string with_since_only_for_a_date(const std::string& text) {
-  static const std::regex kNoDate(R"( since (?! *(-?\d+-\d|\d{4})))", std::regex::icase);
-  return std::regex_replace(text, kNoDate, " after ");
 }
 
 }  // namespace quorra::study

@@ -15,11 +15,14 @@ struct TimeUnits {
   // one.
   std::string plain;
   std::optional<double> seconds;  // in one unit, if that is known
-  std::string since;              // the date, or empty
+  // The date, as YYYY-MM-DD, with HH:MM:SS unless it is midnight, and moved to "UTC" if it had a
+  // zone. That is the one form that xarray, GDAL and QGIS all read alike. Empty if there is none.
+  std::string since;
+  // What stands in place of a date, if it looks like one but could be misread, as 01/03/2020 could.
+  std::string unclear_date;
+  // The same units, for files and the API. They have "since" only before a date, and after a unit
+  // that CF's readers know. Otherwise xarray would refuse the whole file, so they have "after".
+  std::string standard;
 };
-
-// xarray refuses a whole file for "hours since the breach", so that becomes "hours after the
-// breach".
-std::string with_since_only_for_a_date(const std::string& text);
 
 }  // namespace quorra::study

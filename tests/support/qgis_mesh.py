@@ -21,8 +21,11 @@ def read(file: str) -> Any:
         about = provider.datasetGroupMetadata(group)
         count = mesh.faceCount() if about.dataType() == about.DataOnFaces else mesh.vertexCount()
         steps = [core.QgsMeshDatasetIndex(group, i) for i in range(provider.datasetCount(group))]
+        hours = [provider.datasetMetadata(step).time() for step in steps]
+        dates = [about.referenceTime().addSecs(round(3600 * one)) for one in hours]
         groups[about.name()] = {
-            "hours": [provider.datasetMetadata(step).time() for step in steps],
+            "hours": hours,
+            "dates": [date.toString("yyyy-MM-ddTHH:mm") for date in dates],
             "values": [provider.datasetValues(step, 0, count).values() for step in steps],
         }
     return {

@@ -1,10 +1,8 @@
 """docs/guide/results.md: the exports, as GDAL, QGIS and meshio read them."""
 
-import json
 import os
 import shutil
 import subprocess
-import sys
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -15,8 +13,8 @@ import xarray
 from osgeo import gdal, osr
 
 import quorra
-from support import qgis_mesh
-from support.cluster import ROOT, TIMEOUT_S, Cluster, MakeCluster
+from support.cluster import ROOT, Cluster, MakeCluster
+from support.exports import export, in_qgis
 from support.given_values import send_runs
 
 gdal.UseExceptions()
@@ -52,16 +50,6 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
                 for step in range(2):
                     run.send("p", step, 5e5 * depths[step, :3])
         yield one
-
-
-def export(cluster: Cluster, name: str, *options: str) -> str:
-    cluster.quorra("export", cluster.home / name, *options)
-    return str(cluster.home / name)
-
-
-def in_qgis(file: str) -> Any:
-    command = [sys.executable, qgis_mesh.__file__, file]
-    return json.loads(subprocess.check_output(command, timeout=TIMEOUT_S).splitlines()[-1])
 
 
 def never_as_nan(values: xarray.DataArray) -> Any:

@@ -62,6 +62,8 @@ def _place(place: Any) -> bool:
         mesh=_one_of("grid", "unstructured", None),
         grid_shape=_list(_whole(1, _MOST_CELLS)),
         mesh_units=_text,
+        crs_wkt=_text,
+        standard_names=_list(_text),
     )(place) and (not place["grid_shape"] or math.prod(value_shape(place)) == place["cells"])
 
 

@@ -403,7 +403,18 @@ def _place_axes(snapshot: Snapshot, place: Any) -> dict[str, Any]:
         axes[f"{cell}_{name}"] = array.variable(
             (cell,), f"{name} of the {what}", place["mesh_units"]
         )
+        if axis < len(place["standard_names"]):
+            axes[f"{cell}_{name}"].attrs["standard_name"] = place["standard_names"][axis]
     return axes
+
+
+def _add_grid_mapping(place: Any, variables: dict[str, Any], axes: dict[str, Any]) -> None:
+    prefix = _prefix(place["name"])
+    labels = _labels("coordinate reference system") | {"crs_wkt": place["crs_wkt"]}
+    axes[f"{prefix}spatial_ref"] = xr.Variable((), np.int32(0), labels)
+    for variable in variables.values():
+        if f"{prefix}cell" in variable.dims:
+            variable.attrs["grid_mapping"] = f"{prefix}spatial_ref"
 
 
 def _column(values: list[Any], type_name: str) -> NDArray[Any]:
@@ -523,6 +534,8 @@ class LiveStudy(BackendEntrypoint):
             _add_verdict(snapshot, labels)
         for place in study["places"]:
             axes |= _place_axes(snapshot, place)
+            if place["crs_wkt"]:
+                _add_grid_mapping(place, variables, axes)
             if place.get("crs"):
                 labels[_prefix(place["name"]) + "crs"] = place["crs"]
             if place["grid_shape"]:

@@ -441,8 +441,14 @@ std::string digest_of_sources(const study::StudyDirectory& directory, const stud
   for (const std::string& text : {directory.id(), study.text, study.table_text}) {
     Encoder(sources).put(text);
   }
+  // What dates and reference systems are taken to mean does not follow from their texts alone.
+  for (const study::FieldSpec& field : study.fields) {
+    if (field.time && field.time->units.find(' ') != std::string::npos)
+      Encoder(sources).put(field.time->units);
+  }
   for (uint32_t place = 0; place < study.places.size(); ++place) {
     const std::optional<study::MeshSpec>& given = study.places[place].mesh;
+    if (given && !given->crs.empty()) Encoder(sources).put(given->units);
     if (!given || given->is_grid()) continue;
     const study::MeshSpec mesh = directory.recorded_mesh(*given, place);
     Encoder(sources).put(mesh.fingerprint);

@@ -51,15 +51,22 @@ const study::FieldSpec& longest_field(const Contents& contents) {
   return *std::ranges::max_element(contents.fields, {}, &study::FieldSpec::steps);
 }
 
+std::optional<study::ReferenceSystem> system_of(const study::PlaceSpec& place) {
+  return study::reference_system(*place.mesh, "nothing was exported");
+}
+
 std::optional<Raster> Raster::of(const study::PlaceSpec& place) {
   if (!place.mesh || place.mesh->shape.size() < 2) return std::nullopt;
   const study::MeshSpec& grid = *place.mesh;
   const std::vector<uint64_t> size = grid.value_shape();
   if (size[0] * size[1] != place.cells) return std::nullopt;
+  const std::optional<study::ReferenceSystem> system = system_of(place);
+  const double scale = system ? system->scale : 1;
+  const auto spacing = [&](size_t axis) { return scale * grid.spacing[axis]; };
   const auto corner = [&](size_t axis) {
-    return grid.origin[axis] - (grid.at_nodes ? grid.spacing[axis] / 2 : 0);
+    return scale * grid.origin[axis] - (grid.at_nodes ? spacing(axis) / 2 : 0);
   };
-  return Raster{{size[0], size[1]}, {corner(0), corner(1)}, {grid.spacing[0], grid.spacing[1]}};
+  return Raster{{size[0], size[1]}, {corner(0), corner(1)}, {spacing(0), spacing(1)}};
 }
 
 void Raster::for_each_stretch(const Block& block, const std::function<void(Stretch)>& visit) const {

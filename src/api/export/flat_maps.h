@@ -3,6 +3,7 @@
 #pragma once
 
 #include "api/export/map_file.h"
+#include "study/config/reference_system.h"
 
 namespace quorra::api {
 
@@ -31,7 +32,10 @@ inline const study::PlaceSpec& place_in(const Contents& contents) {
 // One that has the file's steps.
 const study::FieldSpec& longest_field(const Contents& contents);
 
-// A grid of two axes, as pixels. A node is at the middle of its pixel.
+// For a GIS. Throws UserError if the study was stored with one that cannot place its mesh.
+std::optional<study::ReferenceSystem> system_of(const study::PlaceSpec& place);
+
+// A grid of two axes, as pixels, in its reference system's unit. A node is at its pixel's middle.
 struct Raster {
   // Nothing for any other place.
   static std::optional<Raster> of(const study::PlaceSpec& place);

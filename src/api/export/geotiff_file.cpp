@@ -111,20 +111,18 @@ class Directory {
 };
 
 // Each key is its id, the tag that holds its value or 0, its length, and its value or offset.
-void set_crs(Directory& directory, const study::MeshSpec& grid) {
+void set_crs(Directory& directory, const study::ReferenceSystem& system) {
   constexpr uint16_t kModel = 1024, kRasterType = 1025, kGeographic = 2048, kProjected = 3072,
                      kCitation = 3073, kUserDefined = 32767;
   std::vector<std::array<uint16_t, 4>> keys = {{kRasterType, 0, 1, 1}};  // a pixel is an area
-  if (const std::optional<uint16_t> code = grid.epsg_code()) {
-    keys.push_back({kModel, 0, 1, static_cast<uint16_t>(grid.in_degrees() ? 2 : 1)});
-    keys.push_back({grid.in_degrees() ? kGeographic : kProjected, 0, 1, *code});
-  } else if (!grid.crs.empty()) {
-    const std::string text = "ESRI PE String = " + grid.crs + "|";  // where GDAL looks for WKT
+  if (system.epsg > 0 && system.epsg < kUserDefined) {
+    keys.push_back({kModel, 0, 1, static_cast<uint16_t>(system.geographic ? 2 : 1)});
+    keys.push_back({system.geographic ? kGeographic : kProjected, 0, 1, uint16_t(system.epsg)});
+  } else {
+    const std::string text = "ESRI PE String = " + system.wkt + "|";  // where GDAL looks for WKT
     directory.set_text(kGeoText, text);
     keys.push_back({kModel, 0, 1, kUserDefined});
     keys.push_back({kCitation, kGeoText, static_cast<uint16_t>(text.size()), 0});
-  } else {
-    return;
   }
   std::ranges::sort(keys);
   std::vector<uint16_t> words = {1, 1, 0, static_cast<uint16_t>(keys.size())};
@@ -212,7 +210,7 @@ class GeotiffFile final : public MapFile {
     const double top = raster_.corner[1] + height * raster_.spacing[1];
     directory.set<double>(kPixelScale, {raster_.spacing[0], raster_.spacing[1], 0});
     directory.set<double>(kTiePoint, {0, 0, 0, raster_.corner[0], top, 0});
-    set_crs(directory, *place_in(contents_).mesh);
+    if (const auto system = system_of(place_in(contents_))) set_crs(directory, *system);
     directory.set_text(kGdalMetadata, metadata_of(contents_));
     directory.set_text(kGdalNoData, "nan");
     put(end, bytes_of(directory.bytes_at(end)));

@@ -7,6 +7,7 @@
 #include "api/export/flat_maps.h"
 #include "api/export/netcdf_writer.h"
 #include "platform/base/errors.h"
+#include "study/config/geometry.h"
 #include "study/time_units.h"
 
 namespace quorra::api {
@@ -59,6 +60,7 @@ class GisFile final : public NetcdfWriter {
       : NetcdfWriter(path, Checksums::kWithout),
         contents_(contents),
         spec_(*place_in(contents).mesh),
+        system_(system_of(place_in(contents))),
         raster_(Raster::of(place_in(contents))) {}
 
   void describe() {
@@ -67,6 +69,7 @@ class GisFile final : public NetcdfWriter {
     raster_ ? put_raster() : put_mesh(*contents_.meshes[contents_.fields.front().place]);
     if (const study::FieldSpec& field = longest_field(contents_); field.steps > 1) {
       const study::TimeSpec time = field.time.value_or(study::TimeSpec());
+      study::check_date(time, "nothing was exported");
       const DatedUnits units = dated(time.units);
       const int axis = define_axis("time", field.steps, NC_DOUBLE,
                                    field.time ? "simulated time" : "timestep", units.text);
@@ -98,24 +101,20 @@ class GisFile final : public NetcdfWriter {
 
  private:
   void put_crs() {
-    if (spec_.crs.empty()) return;
-    const int crs = define(kCrs, NC_INT, {}, "coordinate reference system");
-    const int code = spec_.epsg_code().value_or(0);
-    check(nc_put_var_int(id(), crs, &code));
-    if (code) check(nc_put_att_int(id(), crs, "epsg", NC_INT, 1, &code));
-    for (const char* name : code ? std::array{"EPSG_code", "srid"} : std::array{"crs_wkt", "wkt"})
-      put_text(crs, name, spec_.crs);
+    if (!system_) return;
+    const int crs = put_grid_mapping(kCrs, system_->wkt);
+    if (system_->epsg == 0) return put_text(crs, "wkt", system_->wkt);
+    check(nc_put_att_int(id(), crs, "epsg", NC_INT, 1, &system_->epsg));
+    put_text(crs, "EPSG_code", fmt::format("EPSG:{}", system_->epsg));
   }
 
   int define_coordinate(const std::string& name, const std::string& dimension, size_t axis) {
-    constexpr const char* kInDegrees[][2] = {{"longitude", "degrees_east"},
-                                             {"latitude", "degrees_north"}};
-    const std::string letter(1, "xy"[axis]);
-    const bool degrees = spec_.in_degrees();
-    const int variable =
-        define(name, NC_DOUBLE, {dimension}, letter, degrees ? kInDegrees[axis][1] : spec_.units);
-    put_text(variable, "standard_name",
-             degrees ? kInDegrees[axis][0] : "projection_" + letter + "_coordinate");
+    constexpr const char* kInDegrees[] = {"degrees_east", "degrees_north"};
+    const bool degrees = system_ ? system_->units == "degrees" : spec_.in_degrees();
+    const std::string& units = system_ ? system_->units : spec_.units;
+    const int variable = define(name, NC_DOUBLE, {dimension}, std::string(1, "xy"[axis]),
+                                degrees ? kInDegrees[axis] : units);
+    put_text(variable, "standard_name", study::standard_name_of_axis(axis, degrees));
     return variable;
   }
 
@@ -145,8 +144,9 @@ class GisFile final : public NetcdfWriter {
       const std::string name = fmt::format("mesh2d_node_{}", "xyz"[axis]);
       const int variable =
           axis < 2 ? define_coordinate(name, "node", axis) : define(name, NC_DOUBLE, {"node"}, "z");
-      if (axis < 2 && !spec_.crs.empty()) put_text(variable, "grid_mapping", kCrs);
-      fill(variable, nodes, [&](size_t node) { return mesh.points[3 * node + axis]; });
+      const double scale = axis < 2 && system_ ? system_->scale : 1;
+      if (axis < 2 && system_) put_text(variable, "grid_mapping", kCrs);
+      fill(variable, nodes, [&](size_t node) { return scale * mesh.points[3 * node + axis]; });
     }
     put_faces(mesh);
     dimensions_ = {spec_.at_nodes ? "node" : "face"};
@@ -187,7 +187,7 @@ class GisFile final : public NetcdfWriter {
     check(nc_def_var_chunking(id(), variable, NC_CONTIGUOUS, nullptr));
     check(nc_put_att_double(id(), variable, "_FillValue", type, 1, &no_data));
     put_text(variable, "comment", map.meaning + (map.field.never ? "; no data means never" : ""));
-    if (!spec_.crs.empty()) put_text(variable, "grid_mapping", kCrs);
+    if (system_) put_text(variable, "grid_mapping", kCrs);
     if (raster_) return;
     put_text(variable, "mesh", "mesh2d");
     put_text(variable, "location", dimensions_[0]);
@@ -195,6 +195,7 @@ class GisFile final : public NetcdfWriter {
 
   const Contents& contents_;
   const study::MeshSpec& spec_;
+  const std::optional<study::ReferenceSystem> system_;
   const std::optional<Raster> raster_;
   std::vector<std::string> dimensions_;  // of one map
   std::map<std::string, int> maps_;

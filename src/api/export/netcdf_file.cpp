@@ -4,6 +4,7 @@
 
 #include "api/export/netcdf_writer.h"
 #include "platform/os/held_folder.h"
+#include "study/config/reference_system.h"
 
 namespace quorra::api {
 namespace {
@@ -71,16 +72,21 @@ class NetcdfFile final : public NetcdfWriter {
                      spec.at_nodes ? "global node id" : "global cell id"),
          place.cells, std::identity());
     std::vector<std::string>& names = places_.emplace_back(1, cell);
+    const study::MeshLabels labels = study::labels_of(spec);
     for (size_t axis = 0; axis < (mesh ? 3 : spec.shape.size()); ++axis) {
       names.push_back(fmt::format("{}_{}", cell, "xyz"[axis]));
       const std::string meaning =
           fmt::format("{} of the {}", "xyz"[axis], spec.at_nodes ? "node" : "cell's centre");
-      fill(define(names.back(), NC_DOUBLE, {cell}, meaning, spec.units), place.cells,
-           [&](size_t id) {
-             return mesh ? mesh->position(id, spec.at_nodes)[axis] : spec.centre(id, axis);
-           });
+      const int variable = define(names.back(), NC_DOUBLE, {cell}, meaning, spec.units);
+      if (axis < labels.axes.size()) put_text(variable, "standard_name", labels.axes[axis]);
+      fill(variable, place.cells, [&](size_t id) {
+        return mesh ? mesh->position(id, spec.at_nodes)[axis] : spec.centre(id, axis);
+      });
     }
-    put_text(NC_GLOBAL, (prefix + "crs").c_str(), spec.crs);
+    put_text(NC_GLOBAL, (prefix + "crs").c_str(), labels.crs);
+    grid_mappings_.push_back(labels.wkt.empty() ? "" : prefix + "spatial_ref");
+    if (!labels.wkt.empty())
+      put_grid_mapping(names.emplace_back(grid_mappings_.back()), labels.wkt);
     if (!spec.is_grid()) return;
     const std::vector<uint64_t> counts = spec.value_shape();
     const std::vector<long long> shape(counts.begin(), counts.end());
@@ -101,6 +107,10 @@ class NetcdfFile final : public NetcdfWriter {
     const std::vector<std::string>& place = places_[field.place];
     std::vector<std::string> coordinates(place.begin() + 1, place.end());
     if (has_steps && field.time) coordinates.insert(coordinates.begin(), time);
+    const auto locate = [&](int variable) {
+      put_text(variable, "coordinates", fmt::to_string(fmt::join(coordinates, " ")));
+      put_text(variable, "grid_mapping", grid_mappings_[field.place]);
+    };
 
     for (const Variable& variable : kVariables) {
       if (contents.count(field, variable) == 0) continue;
@@ -118,7 +128,7 @@ class NetcdfFile final : public NetcdfWriter {
           define(name, type_of(field), dimensions,
                  fmt::format(fmt::runtime(variable.meaning), field.name), variable.units(field));
       maps_[name] = {map, has_steps};
-      put_text(map, "coordinates", fmt::to_string(fmt::join(coordinates, " ")));
+      locate(map);
     }
     if (field.keep_values) {
       std::vector<std::string> dimensions = {"run", step, place[0]};
@@ -126,7 +136,7 @@ class NetcdfFile final : public NetcdfWriter {
       const int values = define(field.name + "_values", type_of(field), dimensions,
                                 field.name + " in each run", field.units);
       maps_[field.name + "_values"] = {values, has_steps};
-      put_text(values, "coordinates", fmt::to_string(fmt::join(coordinates, " ")));
+      locate(values);
     }
     const int estimate = maps_[field.name].id;
     put_text(estimate, "ancillary_variables",
@@ -141,6 +151,7 @@ class NetcdfFile final : public NetcdfWriter {
   };
 
   std::vector<std::vector<std::string>> places_;  // each one's dimension, and then its coordinates
+  std::vector<std::string> grid_mappings_;        // each one's, or empty
   std::map<std::string, Map> maps_;
 };
 

@@ -125,6 +125,13 @@ void NetcdfWriter::put_gauges(const Contents& contents, const study::FieldSpec& 
                                    : nc_put_var_double(id_, variable, doubles.data()));
 }
 
+int NetcdfWriter::put_grid_mapping(const std::string& name, const std::string& wkt) {
+  const int variable = define(name, NC_INT, {}, "coordinate reference system"), nothing = 0;
+  check(nc_put_var_int(id_, variable, &nothing));
+  put_text(variable, "crs_wkt", wkt);
+  return variable;
+}
+
 void NetcdfWriter::put_identity(const Contents& contents) {
   const study::Study& study = contents.study;
   const long long epoch = contents.epoch, planned_runs = contents.planned_runs;

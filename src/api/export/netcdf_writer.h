@@ -33,6 +33,8 @@ class NetcdfWriter : public MapFile {
                   const std::string& units = {});
   void fill(int variable, size_t size, const std::function<double(size_t)>& value_at);
 
+  // A variable that names a reference system, as CF does.
+  int put_grid_mapping(const std::string& name, const std::string& wkt);
   // The global attributes, the percentiles, and the runs with their parameters.
   void put_provenance(const Contents& contents, const char* conventions);
   // `steps` names the field's dimension, or is empty if it has none.

@@ -163,6 +163,18 @@ class XdmfArrays final : public MapFile {
   const Handle with_groups_ = H5Pcreate(H5P_LINK_CREATE);
 };
 
+// XDMF's own elements have bare numbers.
+Facts facts_about_axes(const Contents& contents) {
+  Facts facts;
+  const study::FieldSpec& longest = longest_field(contents);
+  if (longest.steps > 1 && longest.time) facts.emplace_back("time_units", longest.time->units);
+  if (const std::optional<study::MeshSpec>& mesh = place_in(contents).mesh) {
+    facts.emplace_back("mesh_units", mesh->units);
+    if (!mesh->crs.empty()) facts.emplace_back("crs", study::labels_of(*mesh).crs);
+  }
+  return facts;
+}
+
 pugi::xml_node add(pugi::xml_node parent, const char* element,
                    const std::vector<std::pair<const char*, std::string>>& attributes,
                    const std::string& text = {}) {
@@ -263,7 +275,9 @@ std::string xdmf_text(const Contents& contents, const std::string& arrays_file) 
   const std::string& name = contents.study.name;
   pugi::xml_document document;
   pugi::xml_node parent = add(add(document, "Xdmf", {{"Version", "3.0"}}), "Domain", {});
-  for (const auto& [fact, text] : facts_about(contents)) {
+  Facts facts = facts_about(contents);
+  std::ranges::move(facts_about_axes(contents), std::back_inserter(facts));
+  for (const auto& [fact, text] : facts) {
     if (is_series) {
       add(parent, "Information", {{"Name", fact}, {"Value", text}});
     } else {

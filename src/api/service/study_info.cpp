@@ -4,6 +4,7 @@
 
 #include "api/client/rows.h"
 #include "platform/http/framing.h"
+#include "study/config/reference_system.h"
 #include "study/config/study_file.h"
 #include "study/mesh/study_fingerprint.h"
 #include "study/sampling/design.h"
@@ -23,12 +24,18 @@ Json time_json(const std::optional<study::TimeSpec>& time) {
 
 Json place_json(const study::PlaceSpec& place) {
   const study::MeshSpec mesh = place.mesh.value_or(study::MeshSpec());
+  const std::string geometry = fmt::format("{} {} {}", fmt::join(mesh.origin, ","),
+                                           fmt::join(mesh.spacing, ","), mesh.fingerprint);
+  const study::MeshLabels labels = study::labels_of(mesh);
   return {{"cells", place.cells},
           {"at", at_of(mesh)},
           {"mesh", place.mesh ? Json(mesh.is_grid() ? "grid" : "unstructured") : Json()},
           {"grid_shape", mesh.shape},
           {"mesh_units", mesh.units},
-          {"crs", mesh.crs}};
+          {"mesh_digest", fmt::format("{:016x}", checksum(bytes_of(geometry)))},
+          {"crs", labels.crs},
+          {"crs_wkt", labels.wkt},
+          {"standard_names", labels.axes}};
 }
 
 Json field_json(const study::Study& study, const study::FieldSpec& field) {
@@ -151,6 +158,7 @@ Json StudyInfo::describe() const {
     description["fields"].push_back(field_json(*now, field));
   }
   description["thresholds"] = layout.estimator.thresholds;
+  description["launches"] = !now->runs.command.empty();
   description["stop_at"] = study.runs.stop_at;
   description["definition"] = study::digest_of(*now);
   description["stopping"] = study::stopping_statement(*now);

@@ -1,1 +1,2 @@
-quorra_module(quorra_study quorra_study_directory tomlplusplus::tomlplusplus)
+pkg_check_modules(proj REQUIRED IMPORTED_TARGET proj)
+quorra_module(quorra_study quorra_study_directory tomlplusplus::tomlplusplus PkgConfig::proj)

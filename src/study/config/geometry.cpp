@@ -6,6 +6,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "platform/base/errors.h"
+#include "study/config/reference_system.h"
 #include "study/time_units.h"
 
 namespace quorra::study {
@@ -43,11 +45,8 @@ MeshSpec read_mesh_table(TomlTable table, const Study& study, uint64_t cells, bo
   MeshSpec mesh{.at_nodes = at_nodes};
   table.get("units", mesh.units);
   table.get("crs", mesh.crs);
-  const bool is_wkt = mesh.crs.find('[') != mesh.crs.npos && mesh.crs.size() < kLongestWkt;
-  if (!mesh.crs.empty() && !mesh.epsg_code() && !is_wkt) {
-    table.refuse("crs",
-                 "must be a code like \"EPSG:27700\", or the well-known text of a .prj file.");
-  }
+  if (mesh.crs.size() >= kLongestWkt) table.refuse("crs", "is too long for a .prj file's text.");
+  if (!table.has("units")) mesh.units = units_of_system(mesh.crs).value_or(mesh.units);
   if (table.has("file")) {
     std::string file;
     table.get("file", file);
@@ -102,7 +101,7 @@ std::vector<PlaceSpec> read_places(TomlTable& top, const Study& study) {
 TimeSpec read_time_table(TomlTable table, uint32_t steps) {
   TimeSpec time;
   table.get("units", time.units);
-  time.units = with_since_only_for_a_date(time.units);
+  time.units = TimeUnits(time.units).standard;
   if (table.has("times")) {
     table.get("times", time.times);
     table.finish();
@@ -122,6 +121,26 @@ TimeSpec read_time_table(TomlTable table, uint32_t steps) {
   table.finish({"step"});
   if (time.step <= 0) table.refuse("step", "must be positive.");
   return time;
+}
+
+void check_date(const TimeSpec& time, const std::string& file) {
+  const std::string date = TimeUnits(time.units).unclear_date;
+  if (date.empty()) return;
+  throw UserError(fmt::format(
+      "{}: time.units counts from \"{}\", which is no date that all programs read alike.\n  The "
+      "maps could be shown at the wrong time. Write it as year-month-day, with any zone in\n  "
+      "figures: \"hours since 2020-03-31\", or \"hours since 2020-03-31 18:00 +01:00\".",
+      file, date));
+}
+
+void check_places_and_times(const Study& study, const std::string& file) {
+  if (study.time) check_date(*study.time, file);
+  for (const std::optional<TimeSpec>& time : study.source_times.of_sources) {
+    if (time) check_date(*time, file);
+  }
+  for (const PlaceSpec& place : study.places) {
+    if (place.mesh) reference_system(*place.mesh, file);
+  }
 }
 
 void check_name(const TomlTable& table, const std::string& name) {

@@ -197,7 +197,10 @@ Study read_study(const std::filesystem::path& file) {
     throw UserError(
         fmt::format("cannot read the study file {}: {}.", file.string(), std::strerror(errno)));
   }
-  return parse_study(*text, file, std::filesystem::absolute(file).lexically_normal().parent_path());
+  Study study =
+      parse_study(*text, file, std::filesystem::absolute(file).lexically_normal().parent_path());
+  check_places_and_times(study, file);
+  return study;
 }
 
 Study read_study(const StudyDirectory& directory) {
