@@ -116,3 +116,19 @@ def slurm() -> Iterator[Slurm]:
     """Name it before `make_cluster`, so that it outlasts the study."""
     with Slurm() as running:
         yield running
+
+
+@pytest.fixture(scope="module")
+def browser(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Any]:
+    from support.browser import Browser  # only the tests of the page need Selenium
+
+    with Browser(tmp_path_factory.mktemp("downloads")) as one:
+        yield one
+
+
+@pytest.fixture
+def page(browser: Any) -> Iterator[Any]:
+    yield browser
+    errors = browser.errors()
+    browser.driver.get("about:blank")
+    assert errors == []

@@ -78,6 +78,9 @@ class Browser:
         self.downloads = downloads
         self.driver = webdriver.Chrome(service=Service(program("chromedriver")), options=options)
         self.driver.set_script_timeout(TIMEOUT_S)
+        self.resize(width, height)
+
+    def resize(self, width: int = 1440, height: int = 940) -> None:
         screen = {"width": width, "height": height, "deviceScaleFactor": 1, "mobile": False}
         self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
 
@@ -122,6 +125,10 @@ class Browser:
         ready = "return document.getElementById('map').ariaBusy === 'false'"
         wait_until(lambda: self.script(ready), "the map to be drawn")
 
+    def plot(self) -> Any:
+        """Its left and right, and its top and bottom."""
+        return self.script(_FIND_PLOT)
+
     def errors(self) -> list[str]:
         """Since the last call. Requests that failed are not errors of the page."""
         entries = self.driver.get_log("browser")
@@ -154,7 +161,7 @@ class Browser:
         self.settle()
 
     def mouse(self, kind: str, x: float, y: float, **details: Any) -> None:
-        (left, right), (top, bottom) = self.script(_FIND_PLOT)
+        (left, right), (top, bottom) = self.plot()
         place = {"x": int(left + x * (right - left)), "y": int(bottom + y * (top - bottom))}
         self.driver.execute_cdp_cmd("Input.dispatchMouseEvent", {"type": kind, **place, **details})
 

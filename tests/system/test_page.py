@@ -5,7 +5,7 @@ import itertools
 import json
 import re
 import time
-from typing import Any, Iterator
+from typing import Any
 from urllib.request import urlopen
 
 import numpy as np
@@ -25,20 +25,6 @@ from support.viewer import Viewer, page_link
 GRID = {"mesh": {"shape": [50, 20]}}
 DRY_COLOUR = [226, 219, 205]
 DIGITS = 1e-4  # the page shows five
-
-
-@pytest.fixture(scope="module")
-def browser(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Browser]:
-    with Browser(tmp_path_factory.mktemp("downloads")) as one:
-        yield one
-
-
-@pytest.fixture
-def page(browser: Browser) -> Iterator[Browser]:
-    yield browser
-    errors = browser.errors()
-    browser.driver.get("about:blank")
-    assert errors == []
 
 
 def spillway(make_cluster: MakeCluster, rows: int, steps: int) -> tuple[Cluster, Ensemble]:
@@ -206,7 +192,7 @@ def test_held_epoch_stays_while_the_study_goes_on_and_can_be_saved(
     check_map(page, held, 50, 20)
     assert page.text("manifest-runs") == "2–3, 7"
 
-    picture = page.saved("#save", "test-depth-step0-epoch3.png")
+    picture = page.saved("#save", "test-depth-p95-step0-epoch3.png")
     assert picture.startswith(b"\x89PNG")
     manifest = page.saved("#manifest-save", "test-epoch3-manifest.json")
     assert json.loads(manifest)["manifest"] == [7, 2, 3]

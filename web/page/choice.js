@@ -1,6 +1,7 @@
 // What the viewer has chosen to see. It is kept in the address, so a link shows the same view.
 import { fieldNamed } from "./data/fields.js";
 import { QUANTITIES } from "./data/quantities.js";
+import { readNumber } from "./numbers.js";
 
 export const statisticsOf = (study) => study.percentiles.map((percentile) => `p${percentile}`);
 
@@ -33,7 +34,7 @@ export function firstChoice(study, surfaces) {
   const among = (key, options, usual = options[0]) =>
     options.find((option) => String(option) === given.get(key)) ?? usual;
   const number = (key, usual, fits = Number.isFinite) =>
-    given.get(key) && fits(Number(given.get(key))) ? Number(given.get(key)) : usual;
+    fits(readNumber(given.get(key) ?? "")) ? readNumber(given.get(key)) : usual;
   const below = (end) => (value) => Number.isInteger(value) && value >= 0 && value < end;
   const statistics = statisticsOf(study);
   const within = (low, high) => (value) => value >= low && value <= high;
@@ -58,16 +59,19 @@ export function firstChoice(study, surfaces) {
     depth: number("depth", 0.5, within(0, 1)), // of the slice
     exaggeration: number("exaggeration", 1, within(1e-6, 1e6)),
     lines: among("lines", [true, false]),
-    cutoff: number("cutoff", null), // up to which a cell is dry; null for the field's usual one
+    cutoff: number("cutoff", null, within(0, Infinity)), // up to which a cell is dry; null for the field's usual one
     low: number("low", null), // the ends of the colour bar; null for automatic
     high: number("high", null),
+    // Where the camera begins: see map/camera.js.
+    view: { zoom: number("zoom", 1), across: number("across", 0), up: number("up", 0) },
     reference: null, // the epoch to compare with
     held: null, // the epoch to stay on
   };
 }
 
 // Epochs are left out, because they expire.
-export function recordInAddress({ reference, held, ...choice }) {
-  const entries = Object.entries(choice).filter(([, value]) => value !== null);
-  history.replaceState(null, "", `#${new URLSearchParams(entries)}`);
+export function recordInAddress({ reference, held, view, ...choice }) {
+  const entries = Object.entries({ ...choice, ...(view.zoom > 1 && view) });
+  const hash = `#${new URLSearchParams(entries.filter(([, value]) => value !== null))}`;
+  if (hash !== location.hash) history.replaceState(null, "", hash);
 }

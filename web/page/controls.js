@@ -3,14 +3,38 @@ import { choiceOfField, quantitiesOf, statisticsOf } from "./choice.js";
 import { fieldNamed, usualCutoff, zeroName } from "./data/fields.js";
 import { QUANTITIES } from "./data/quantities.js";
 import { byId, fill, html, offer, offerButtons } from "./dom.js";
-import { clamp, counted, exactly } from "./numbers.js";
+import { counted, exactly, readNumber } from "./numbers.js";
 import { ANY } from "./surfaces/basis.js";
 
 const STEPS_PER_SECOND = 8;
 // The inputs that show the part of the choice with the same name.
 const NUMBERS = "threshold step depth turn tilt exaggeration low high cutoff cell".split(" ");
 
-const numberIn = (input) => (input.value === "" ? null : input.valueAsNumber);
+// These inputs take text, since a browser's own for numbers drops the comma of "1,5".
+function connectNumbers(page) {
+  const any = { fits: Number.isFinite, wanted: "a number, such as 1.5 or 1500" };
+  const rules = () => ({
+    threshold: { ...any, empty: 0 },
+    low: any,
+    high: any,
+    cutoff: { fits: (x) => x >= 0, wanted: "a number from 0 up, such as 0.01 or 1500" },
+    exaggeration: { fits: (x) => x >= 1e-6 && x <= 1e6, wanted: "1e-6 to 1e6", empty: 1 },
+    cell: {
+      fits: (x, text) => /^\d+$/.test(text) && x < page.field.cells,
+      wanted: `an id from 0 to ${page.field.cells - 1}`,
+    },
+  });
+  for (const id of Object.keys(rules())) {
+    byId(id).addEventListener("change", ({ target }) => {
+      const { fits, wanted, empty = null } = rules()[id];
+      const text = target.value.trim();
+      const number = readNumber(text);
+      if (text === "" || fits(number, text)) return page.choose({ [id]: text ? number : empty });
+      target.value = page.choice[id] ?? "";
+      fill(byId("mistyped"), `"${text}" was not taken. Give ${wanted}.`);
+    });
+  }
+}
 
 export function connectControls(page) {
   const { study } = page;
@@ -26,24 +50,16 @@ export function connectControls(page) {
     high: null,
   }));
   on("input", "change", ({ value }) => ({ input: value }));
-  on("threshold", "change", (input) => ({ threshold: numberIn(input) ?? 0 }));
   on("reference", "change", ({ value }) => ({ reference: Number(value) }));
   for (const id of ["step", "turn", "tilt"])
     on(id, "input", (input) => ({ [id]: input.valueAsNumber }));
   on("axis", "change", ({ value }) => ({ axis: Number(value) }));
   on("depth", "input", (input) => ({ depth: Number(input.valueAsNumber.toFixed(4)) }));
-  for (const id of ["low", "high", "cutoff"])
-    on(id, "change", (input) => ({ [id]: numberIn(input) }));
-  on("exaggeration", "change", (input) => ({
-    exaggeration: clamp(numberIn(input) || 1, 1e-6, 1e6),
-  }));
   on("lines", "change", ({ checked }) => ({ lines: checked }));
-  on("cell", "change", (input) => ({
-    cell: numberIn(input) && clamp(Math.round(input.valueAsNumber), 0, page.field.cells - 1),
-  }));
   on("hold", "click", () => ({
     held: page.choice.held === null ? (page.frame?.epoch ?? null) : null,
   }));
+  connectNumbers(page);
   connectPlayer(page);
 }
 
@@ -68,9 +84,16 @@ function connectPlayer(page) {
   byId("play").onclick = toggle;
   const keys = { " ": toggle, ArrowLeft: () => advance(-1), ArrowRight: () => advance(1) };
   addEventListener("keydown", (event) => {
-    if (!keys[event.key] || event.altKey || event.target.matches("input, select, button")) return;
+    const needItself =
+      event.key === " " ? "input:not([type=range]), select, button, summary" : "input, select";
+    if (!keys[event.key] || event.altKey || event.target.matches(needItself)) return;
     event.preventDefault();
     keys[event.key]();
+  });
+  // Only what was reached by the keyboard keeps the keys.
+  addEventListener("click", ({ detail }) => {
+    const pressed = document.activeElement;
+    if (detail > 0 && pressed.matches("button, summary, [type=checkbox]")) pressed.blur();
   });
 }
 
@@ -120,7 +143,7 @@ export function showControls(page) {
   byId("cutoff").placeholder = exactly(usualCutoff(field));
   byId("hold").ariaPressed = choice.held !== null;
   for (const id of NUMBERS) {
-    const typing = byId(id).type === "number" && byId(id).matches(":focus");
+    const typing = byId(id).type === "text" && byId(id).matches(":focus");
     if (!typing) byId(id).value = choice[id] ?? "";
   }
   if (frame) [byId("low").placeholder, byId("high").placeholder] = frame.scale.range.map(exactly);

@@ -49,6 +49,7 @@ class Page {
       onPicked: ({ cell, step = this.choice.step }) => this.choose({ cell, step }),
     });
     connectControls(this);
+    addEventListener("hashchange", () => this.choose(firstChoice(this.study, this.surfaces)));
     showControls(this);
 
     while (!this.monitor.served) await sleep(50);
@@ -58,6 +59,7 @@ class Page {
     const statedError = new StatedErrorPanel(this.#api);
     statedError.show(this.study);
     poll(1000, () => statedError.update(this.study, this.monitor.served));
+    poll(500, () => this.#reloadIfRevised());
     poll(5000, () => this.#keepEpochs());
     const behind = () => this.choice.held === null && this.frame?.epoch < this.monitor.served.epoch;
     this.loader.run((signal) => this.#load(signal), behind);
@@ -74,25 +76,51 @@ class Page {
   choose(changes) {
     this.choice = { ...this.choice, ...changes };
     if ("reference" in changes || "held" in changes) this.notice = "";
+    byId("mistyped").textContent = "";
     byId("map").ariaBusy = true;
     showControls(this);
     this.loader.refresh();
-    // Browsers limit how often the address may change.
+    this.#recordSoon();
+  }
+
+  // Browsers limit how often the address may change.
+  #recordSoon() {
     clearTimeout(this.#addressTimer);
-    this.#addressTimer = setTimeout(() => recordInAddress(this.choice), 300);
+    this.#addressTimer = setTimeout(() => this.#record(), 300);
+  }
+
+  #record() {
+    recordInAddress({ ...this.choice, view: this.#map.placeFor(this.choice) });
   }
 
   #followStatus() {
     const runs = new RunsPanel(this.#api);
     const servers = new ServersPanel(this.#api);
-    this.monitor.run(this.#api, () => {
-      const { status } = this.monitor;
-      servers.show(status);
-      if (status.serving) runs.showCounts(status.runs);
-      runs.showSlowRuns(status.slow_runs);
-    });
+    this.monitor.run(this.#api);
     poll(1500, () => runs.update());
-    setInterval(() => showConnection(this), 200);
+    let shown = null;
+    setInterval(() => {
+      showConnection(this);
+      const { status: last, disconnected, silent } = this.monitor;
+      const status = disconnected || silent ? null : last;
+      if (status === shown) return;
+      shown = status;
+      if (status) servers.show(status);
+      else servers.showUnknown(last);
+      runs.showCounts(status?.runs ?? null);
+      runs.showSlowRuns(status?.slow_runs ?? []);
+    }, 100);
+  }
+
+  // Units, times and geometry may be corrected at any start, and every part is built on them. The
+  // address keeps the view.
+  async #reloadIfRevised() {
+    const facts = ({ definition, ...study }) => JSON.stringify(study);
+    if (facts(await this.#api.json("study")) === facts(this.study)) return;
+    this.#record();
+    if (this.#api.origin === location.origin) location.reload();
+    else location.replace(this.#api.linkAt(this.#api.origin) + location.hash);
+    await sleep(10_000);
   }
 
   async #openStudy() {
@@ -131,7 +159,11 @@ class Page {
     const plane = this.surface.plane(choice, this.field);
     const view = this.#map.viewOf(plane, choice);
     try {
-      this.#show(await this.#frames.load(choice, plane, view, newest, signal));
+      const [frame] = await Promise.all([
+        this.#frames.load(choice, plane, view, newest, signal),
+        this.frame?.epoch !== newest.epoch && this.#reloadIfRevised(),
+      ]);
+      this.#show(frame);
     } catch (error) {
       if (!isExpiry(error)) throw error;
       this.#leaveExpiredEpoch(choice, error);
@@ -147,6 +179,7 @@ class Page {
     offerKeptValues(frame, this.study, this.#api);
     showManifest(frame, this.study, this.monitor.served.runs.total);
     this.#convergence.show(frame);
+    this.#recordSoon();
     showControls(this);
   }
 

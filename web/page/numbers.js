@@ -15,6 +15,30 @@ export function figure(value, digits = 4) {
   return (plain ? String(rounded) : rounded.toExponential().replace("e+", "e")).replace(/^-/, "−");
 }
 
+function roundedUp(value, digits) {
+  const nearest = Number(value.toPrecision(digits));
+  if (!(nearest < value)) return nearest;
+  const lastDigit = 10 ** (Number(value.toExponential().split("e")[1]) + 1 - digits);
+  return Number((nearest + lastDigit).toPrecision(digits));
+}
+
+// Bounds are rounded outwards, so that what is written holds too.
+export const upperBound = (value, digits) => figure(roundedUp(value, digits), digits);
+export const lowerBound = (value, digits) => figure(-roundedUp(-value, digits), digits);
+
+// The margin of an estimate that is written with five digits, which may cost more than it had.
+export const marginOf = (estimate, margin) =>
+  upperBound(margin + Math.abs(Number(estimate.toPrecision(5)) - estimate), 2);
+
+// NaN unless it can mean only one number. "1,5" does, but "1,500" does not.
+export function readNumber(text) {
+  const plain = text.trim().replaceAll("−", "-");
+  if (/^[-+]?[1-9]\d{0,2},\d{3}$/.test(plain)) return NaN;
+  if (!/^[-+]?(\d+[.,]?\d*|[.,]\d+)(e[-+]?\d+)?$/i.test(plain)) return NaN;
+  const number = Number(plain.replace(",", "."));
+  return Number.isFinite(number) ? number : NaN;
+}
+
 // Coordinates and ticks, which may differ only in their last digits.
 export const exactly = (value) => figure(value, 11);
 
@@ -77,3 +101,4 @@ export function describeStep(field, step) {
 }
 
 export const percent = (share) => (Number.isNaN(share) ? "–" : `${(100 * share).toFixed(1)}%`);
+export const percentMargin = (share) => percent(Math.ceil(1000 * share) / 1000);

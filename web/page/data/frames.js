@@ -41,13 +41,13 @@ export class Frames {
     if (rescaling) maps.push(ask(this.#sample(field)));
 
     const isGauge = field.gauges.includes(choice.cell);
-    const [{ now, earlier, series, moments }] = await Promise.all([
+    const [{ now, also, earlier, series, moments }] = await Promise.all([
       this.#read(maps, field, choice, newest, signal),
       isGauge && held === null && this.#exactAt(choice, newest.epoch, {}, signal),
     ]);
     const { epoch, runs, manifest } = now[0];
     const readings = maps.map((_, i) => {
-      const layers = [...now[i].layers, ...(earlier[i]?.layers ?? [])];
+      const layers = [now, also, earlier].flatMap((answers) => answers[i]?.layers ?? []);
       const positions = patches[i]?.positions;
       return evaluate(
         quantity,
@@ -77,7 +77,8 @@ export class Frames {
     const title = quantity.title(choice, units, earlier[0]);
     const pictures = patches.map((patch, i) => paint(patch, readings[i], scale, choice.lines));
     const exact = isGauge ? await this.#exactAt(choice, epoch, { epoch }, signal) : null;
-    const about = { choice, field, noun: nounOf(field, this.#study), units, plane, title };
+    const caveat = quantity.caveat?.(pictures.at(-1).layers);
+    const about = { choice, field, noun: nounOf(field, this.#study), units, plane, title, caveat };
     const warnings = now[0].sensitivity_warnings;
     return { ...about, epoch, runs, manifest, scale, pictures, series, exact, moments, warnings };
   }
@@ -95,14 +96,16 @@ export class Frames {
   }
 
   async #read(maps, field, choice, newest, signal) {
-    const { compares } = QUANTITIES[choice.quantity];
+    const { compares, askAlso } = QUANTITIES[choice.quantity];
     const earlier = compares ? await this.#earlier.readAt(maps, choice.reference, signal) : [];
     const ofCell = choice.cell === null ? [] : [this.#series(choice), momentsAt(field, choice)];
-    const wanted = [...maps, ...ofCell.filter(Boolean)];
+    const others = askAlso ? maps.map((map) => ({ ...map, ...askAlso })) : [];
+    const wanted = [...maps, ...others, ...ofCell.filter(Boolean)];
     const now = await (choice.held === null
       ? this.#current.readNewest(wanted, newest.epoch, signal)
       : this.#current.readAt(wanted, choice.held, signal));
-    return { now, earlier, series: now[maps.length], moments: now[maps.length + 1] };
+    const also = now.splice(maps.length, others.length);
+    return { now, also, earlier, series: now[maps.length], moments: now[maps.length + 1] };
   }
 
   // The stride shares no factor with the number of cells, or it could follow one column of a grid.

@@ -4,12 +4,15 @@ import { Refusal, sleep } from "./api.js";
 const PERIOD_MS = 1000;
 const RETRY_MS = 400;
 const TIMEOUT_MS = 7000; // a standby waits 5 s for a silent leader before it answers for itself
+const SILENCE_MS = 4000;
 
 export class Monitor {
   status = null; // the last answer
   served = null; // the last answer that came from a leader
   servedAt = null; // a Date
   refusal = ""; // what a coordinator said in place of a status
+  #activeAt = null; // when runs were last seen to go on, or to be held up by the servers
+  #firstAt = performance.now();
   #failures = 0;
   #askedAt = 0;
   #reached = new Set(); // the origins that answered when they were last asked
@@ -19,16 +22,18 @@ export class Monitor {
     return this.#failures > 1;
   }
 
-  get unansweredMs() {
-    return this.#askedAt && performance.now() - this.#askedAt;
+  get silent() {
+    return this.#askedAt > 0 && performance.now() - this.#askedAt > SILENCE_MS;
   }
 
-  async run(api, onStatus) {
-    for (;;) {
-      const answered = await this.#ask(api);
-      if (answered) onStatus();
-      await sleep(answered ? PERIOD_MS : RETRY_MS);
-    }
+  // Quorra's launcher starts the next run at once. Runs that the user starts come when they come.
+  isIdle({ launches }) {
+    const since = this.#activeAt ?? (launches ? -Infinity : this.#firstAt);
+    return this.served.runs.running === 0 && performance.now() - since > (launches ? 3000 : 30_000);
+  }
+
+  async run(api) {
+    for (;;) await sleep((await this.#ask(api)) ? PERIOD_MS : RETRY_MS);
   }
 
   async #ask(api) {
@@ -43,6 +48,9 @@ export class Monitor {
       return false;
     }
     this.#failures = this.#askedAt = 0;
+    const { runs, waiting_for: waitingFor, committed } = this.status;
+    if (waitingFor || runs?.running || committed !== (this.served ?? this.status).committed)
+      this.#activeAt = performance.now();
     if (this.status.serving) [this.served, this.servedAt] = [this.status, new Date()];
     // A coordinator that is cut off from the rest knows of few of them, and may be the only one
     // that has no leader.

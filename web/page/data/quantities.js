@@ -1,6 +1,9 @@
 // What the map can show. For a choice (see choice.js), each quantity gives:
 //   ask       the statistics and planes that it needs
+//   askAlso   optionally, others, which have other planes
 //   value     a cell's value, from those layers and then, if it `compares`, the earlier epoch's
+//   isBound   whether that is an upper bound, and so must not be rounded down
+//   caveat    optionally, what the caption must say, given the layers on screen
 //   apart     optionally, whether a cell is left out when the colour bar's range is chosen
 //   infinity  what an infinite value means, unless it is "never"
 //   minusInfinity  optionally, what that value means
@@ -12,7 +15,17 @@
 //   title, palette; and legend and units, which are by default the field's
 //   range     the ends of its colour bar, given the least and the greatest of its values
 import { SHADES } from "../map/palettes.js";
-import { counted, figure, percent, roundRange, withUnits } from "../numbers.js";
+import {
+  counted,
+  figure,
+  lowerBound,
+  marginOf,
+  percent,
+  percentMargin,
+  roundRange,
+  upperBound,
+  withUnits,
+} from "../numbers.js";
 import { isDepth } from "./fields.js";
 
 export function statisticName(statistic) {
@@ -31,6 +44,13 @@ function aboutZero(low, high) {
   return [-reach, reach];
 }
 
+function chanceCaveat([chance, lower, upper]) {
+  let worst = 0;
+  for (let i = 0; i < chance.length; ++i)
+    worst = Math.max(worst, upper[i] - chance[i] || 0, chance[i] - lower[i] || 0);
+  return worst > 0 ? `estimates, each within ${upperBound(100 * worst, 2)} points` : "";
+}
+
 const moment = (statistic, name) => ({
   label: name[0].toUpperCase() + name.slice(1),
   legend: name,
@@ -39,7 +59,8 @@ const moment = (statistic, name) => ({
   ask: () => ({ statistics: `${statistic},min,max`, planes: "estimate,rank_error" }),
   unitless: 2,
   value: (i, [estimate]) => estimate[i],
-  remark: (i, [, margin]) => (margin[i] < Infinity ? `margin ${figure(margin[i], 2)}` : ""),
+  remark: (i, [estimate, margin]) =>
+    margin[i] < Infinity ? `margin ${marginOf(estimate[i], margin[i])}` : "",
   title: ({ field }) => `${field}, ${name}`,
 });
 
@@ -76,11 +97,15 @@ export const QUANTITIES = {
     label: "Chance of exceeding",
     legend: "chance",
     needs: ["threshold"],
-    ask: ({ threshold }) => ({ statistics: `exceed:${threshold},min,max` }),
-    unitless: 1,
+    ask: ({ threshold }) => ({ statistics: `exceed:${threshold}`, planes: "estimate,lower,upper" }),
+    askAlso: { statistics: "min,max", planes: "estimate" },
+    unitless: 3,
     value: (i, [chance]) => 100 * chance[i],
+    remark: (i, [, lower, upper]) =>
+      `guaranteed ${lowerBound(100 * lower[i], 3)} to ${upperBound(100 * upper[i], 3)} %`,
+    caveat: chanceCaveat,
     title: ({ field, threshold }, units) =>
-      `${field}, chance of exceeding ${withUnits(figure(threshold, 8), units)}`,
+      `${field}, chance of exceeding ${withUnits(figure(threshold, 15), units)}`,
     units: "%",
     palette: () => "ember",
     range: () => [0, 100],
@@ -88,6 +113,7 @@ export const QUANTITIES = {
   error: {
     label: "Guaranteed error",
     legend: "error bound",
+    isBound: true,
     needs: ["statistic"],
     guaranteed: true,
     ask: ({ statistic }) => ({ statistics: statistic, planes: "estimate,lower,upper" }),
@@ -101,6 +127,7 @@ export const QUANTITIES = {
   rankError: {
     label: "Guaranteed rank error",
     legend: "error bound",
+    isBound: true,
     needs: ["statistic"],
     guaranteed: true,
     ask: ({ statistic }) => ({ statistics: statistic, planes: "rank_error,estimate,lower,upper" }),
@@ -116,6 +143,7 @@ export const QUANTITIES = {
   samplingError: {
     label: "Sampling error (95%)",
     legend: "error",
+    isBound: true,
     needs: ["statistic"],
     ask: ({ statistic }) => ({
       statistics: statistic,
@@ -173,7 +201,7 @@ export const QUANTITIES = {
     margin: 1,
     unexplained: 2,
     remark: (i, [, margin, unexplained]) =>
-      `margin ${percent(margin[i])}; unexplained ${percent(unexplained[i])}`,
+      `margin ${percentMargin(margin[i])}; unexplained ${percent(unexplained[i])}`,
     title: ({ field, input }) => `${field}, share of its variance that is due to ${input} alone`,
   },
   mainInput: {

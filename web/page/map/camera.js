@@ -1,7 +1,10 @@
 // Which part of a plane is on screen. Pairs are [across, up]; pixels count down from the top left.
 import { clamp } from "../numbers.js";
 
-const MARGIN = { left: 84, right: 116, top: 50, bottom: 44 };
+// The colour bar is on the right; or below, where there is no width to spare.
+const WIDE = { left: 84, right: 116, bottom: 44 };
+const NARROW = { left: 66, right: 24, bottom: 130 };
+export const isNarrow = (width) => width < 560;
 const THINNEST = 0.3; // of the room, however long and thin the plane is
 const MOST_ZOOM = 1e6;
 
@@ -13,9 +16,10 @@ export class Camera {
   #centre;
 
   // Keeps the view, unless the plane has other bounds than the last.
-  frame({ bounds, toScale, stretched }, exaggeration, width, height) {
+  frame({ bounds, toScale, stretched }, exaggeration, width, height, headroom) {
+    const margin = isNarrow(width) ? NARROW : WIDE;
     const spans = bounds.map(([low, high]) => high - low);
-    const room = [width - MARGIN.left - MARGIN.right, height - MARGIN.top - MARGIN.bottom].map(
+    const room = [width - margin.left - margin.right, height - headroom - margin.bottom].map(
       (pixels) => Math.max(pixels, 40),
     );
     const factors = [1, stretched || !toScale ? 1 : exaggeration];
@@ -25,8 +29,8 @@ export class Camera {
       Math.max(span * this.#fitted[axis], THINNEST * room[axis]),
     );
     this.box = {
-      left: Math.round(MARGIN.left + (room[0] - size[0]) / 2),
-      top: Math.round(MARGIN.top + (room[1] - size[1]) / 2),
+      left: Math.round(margin.left + (room[0] - size[0]) / 2),
+      top: Math.round(headroom + (room[1] - size[1]) / 2),
       width: size[0],
       height: size[1],
     };
@@ -37,8 +41,18 @@ export class Camera {
   }
 
   fit() {
-    this.#zoom = 1;
-    this.#lookAt([0, 0]);
+    this.place = { zoom: 1, across: 0, up: 0 };
+  }
+
+  // The zoom, and what is in the middle.
+  get place() {
+    const [across, up] = this.#centre;
+    return { zoom: this.#zoom, across, up };
+  }
+
+  set place({ zoom, across, up }) {
+    this.#zoom = clamp(zoom, 1, MOST_ZOOM);
+    this.#lookAt([across, up]);
   }
 
   pan(right, down) {

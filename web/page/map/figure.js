@@ -10,12 +10,15 @@ import {
   ticks,
   withUnits,
 } from "../numbers.js";
+import { isNarrow } from "./camera.js";
 import { NEVER_COLOUR, PALETTES, ZERO_COLOUR } from "./palettes.js";
 
 const INK = "#1c2733";
 const QUIET = "#5d6b7a";
 const FONT = getComputedStyle(document.documentElement).fontFamily;
-const BAR = { gap: 18, width: 14, tip: 9, swatchPitch: 20 };
+const BAR = { gap: 18, width: 14, tip: 9, swatchPitch: 20, shortest: 200 };
+const MOST_INDENT = 120;
+const ruler = new OffscreenCanvas(1, 1).getContext("2d");
 
 export function captionOf(frame, study) {
   const { plane, choice, field } = frame;
@@ -25,7 +28,7 @@ export function captionOf(frame, study) {
   const cut = cutoff !== null && `${zeroName(field)} up to ${withUnits(cutoff, field.units)}`;
   const basis = `${counted(frame.runs, "run")} of ${study.name}, epoch ${frame.epoch}`;
   const sampled = frame.pictures.at(-1).patch.sampling;
-  const parts = [when, plane.caption, stretch, cut, basis, sampled, apartNote(frame)];
+  const parts = [when, plane.caption, stretch, cut, basis, frame.caveat, sampled, apartNote(frame)];
   return parts.filter(Boolean).join("  ·  ");
 }
 
@@ -37,14 +40,38 @@ function apartNote({ pictures }) {
   return `${share}% at float32's resolution (to rank them, use precision = "float64")`;
 }
 
+function wrapped(text, room, style) {
+  ruler.font = `${style.font} ${FONT}`;
+  const lines = [];
+  for (const word of text.split(" ")) {
+    const longer = `${lines.at(-1)} ${word}`;
+    if (lines.length && ruler.measureText(longer).width <= room) lines[lines.length - 1] = longer;
+    else lines.push(word);
+  }
+  return lines.map((line) => ({ text: line.trim(), ...style, room }));
+}
+
+// The lines of the title and the caption, in a figure of this width. `frame` may be null.
+export function headingOf(frame, study, width) {
+  const room = width - (isNarrow(width) ? 0 : MOST_INDENT) - 8;
+  const lines = [
+    ...wrapped(frame?.title ?? "", room, { font: "600 15px" }),
+    ...wrapped(frame ? captionOf(frame, study) : "", room, { font: "12px", colour: QUIET }),
+  ];
+  return { lines, height: 14 + 18 * lines.length };
+}
+
+const widthOfFigure = (context) => context.canvas.width / context.getTransform().a;
+
 export function drawFigure(context, frame, camera, study) {
   const { left, top, width, height } = camera.box;
   context.fillStyle = "#fff";
   context.fillRect(0, 0, context.canvas.width, context.canvas.height);
-  const indent = Math.min(left, 120);
-  const room = context.canvas.width / context.getTransform().a - indent;
-  write(context, frame.title, indent, top - 34, { font: "600 15px" });
-  write(context, captionOf(frame, study), indent, top - 15, { colour: QUIET, room });
+  const narrow = isNarrow(widthOfFigure(context));
+  const indent = narrow ? 4 : Math.min(left, MOST_INDENT);
+  headingOf(frame, study, widthOfFigure(context)).lines.forEach((line, i, { length }) =>
+    write(context, line.text, indent, top + 3 - 18 * (length - i), line),
+  );
 
   context.save();
   context.beginPath();
@@ -59,7 +86,7 @@ export function drawFigure(context, frame, camera, study) {
     write(context, text, left + width / 2, top + height / 2, { align: "center", colour: QUIET });
   }
   drawAxes(context, frame.plane.axes, camera);
-  (frame.scale.names ? drawNames : drawColourBar)(context, frame, camera.box);
+  (frame.scale.names ? drawNames : drawColourBar)(context, frame, camera.box, narrow);
 }
 
 function write(
@@ -151,65 +178,70 @@ function drawAxes(context, [across, up], camera) {
   write(context, upLabel, labelLeft, top + height / 2, { align: "center", turn: -Math.PI / 2 });
 }
 
+// Where the colour bar goes: `at(share of its length, pixels across it)`, and where swatches follow.
+function placeBar(box, narrow, swatches) {
+  if (narrow) {
+    const [left, top, length] = [30, box.top + box.height + 52, 2 * box.left + box.width - 110];
+    const at = (share, across) => [left + share * length, top + across];
+    return { length, at, after: [left, top + 56] };
+  }
+  const height = Math.max(box.height, BAR.shortest);
+  const [left, top] = [box.left + box.width + BAR.gap, box.top + BAR.tip];
+  const length = height - BAR.tip - BAR.width - swatches * BAR.swatchPitch;
+  const at = (share, across) => [left + across, top + (1 - share) * length];
+  return { length, at, after: [left, top + length + BAR.swatchPitch] };
+}
+
 // An end is pointed if the map has values beyond it.
-function drawColourBar(context, { scale, pictures, field }, box) {
+function drawColourBar(context, { scale, pictures, field }, box, narrow) {
   const has = (what) => pictures.some((picture) => picture[what]);
-  const left = box.left + box.width + BAR.gap;
-  const right = left + BAR.width;
-  const top = box.top + BAR.tip;
   const swatches = [
     ["zeros", zeroName(field), ZERO_COLOUR],
     ["nevers", scale.infinity ?? "never", NEVER_COLOUR],
   ].slice(0, field.never || scale.infinity ? 2 : 1);
-  const bottom = box.top + box.height - BAR.width - swatches.length * BAR.swatchPitch;
+  const { length, at, after } = placeBar(box, narrow, swatches.length);
   const shades = PALETTES[scale.palette];
-  const gradient = context.createLinearGradient(0, bottom, 0, top);
+  const gradient = context.createLinearGradient(...at(0, 0), ...at(1, 0));
   shades.forEach((rgb, i) => gradient.addColorStop(i / (shades.length - 1), `rgb(${rgb})`));
-  const middle = (left + right) / 2;
-  const upperEnd = [
-    [left, top],
-    [middle, top - BAR.tip * has("above")],
-    [right, top],
-  ];
-  const lowerEnd = [
-    [right, bottom],
-    [middle, bottom + BAR.tip * has("below")],
-    [left, bottom],
-  ];
+  const [tip, middle] = [BAR.tip / length, BAR.width / 2];
+  const upperEnd = [at(1, 0), at(1 + tip * has("above"), middle), at(1, BAR.width)];
+  const lowerEnd = [at(0, BAR.width), at(-tip * has("below"), middle), at(0, 0)];
   stroke(context, [...upperEnd, ...lowerEnd, upperEnd[0]]);
   Object.assign(context, { fillStyle: gradient }).fill();
 
   const [low, high] = scale.range;
-  const levels = ticks(low, high, (bottom - top) / 36);
+  const levels = ticks(low, high, Math.max(length / (narrow ? 50 : 36), 5));
   for (const tick of levels) {
-    const y = bottom - ((tick - low) / (high - low)) * (bottom - top);
-    stroke(
-      context,
-      [0, 4].map((length) => [right + length, y]),
-    );
-    write(context, exactly(tick), right + 7, y, { font: "11px" });
+    const beside = (gap) => at((tick - low) / (high - low), BAR.width + gap);
+    stroke(context, [0, 4].map(beside));
+    const align = narrow ? "center" : "left";
+    write(context, exactly(tick), ...beside(narrow ? 12 : 7), { font: "11px", align });
   }
-  const label = axisLabel(scale.name, scale.units);
-  const labelLeft = right + 21 + widthOf(context, levels);
-  write(context, label, labelLeft, (top + bottom) / 2, { align: "center", turn: -Math.PI / 2 });
+  const gap = narrow ? 29 : 21 + widthOf(context, levels);
+  const style = { align: "center", turn: narrow ? 0 : -Math.PI / 2, room: length + 60 };
+  write(context, axisLabel(scale.name, scale.units), ...at(0.5, BAR.width + gap), style);
 
   const shown = swatches.filter(([what]) => has(what)).map((swatch) => swatch.slice(1));
-  drawSwatches(context, shown, left, bottom + BAR.swatchPitch);
+  drawSwatches(context, shown, after, narrow ? 2 : 1);
 }
 
-function drawNames(context, { scale, field }, box) {
+function drawNames(context, { scale, field }, box, narrow) {
   const swatches = scale.names.map((name, i) => [name, PALETTES[scale.palette][i]]);
   swatches.push(["none", [255, 255, 255]], [zeroName(field), ZERO_COLOUR]);
-  drawSwatches(context, swatches, box.left + box.width + BAR.gap, box.top);
+  const corner = narrow
+    ? [4, box.top + box.height + 48]
+    : [box.left + box.width + BAR.gap, box.top];
+  drawSwatches(context, swatches, corner, narrow ? Math.ceil(swatches.length / 4) : 1);
 }
 
-function drawSwatches(context, swatches, left, top) {
-  const textLeft = left + BAR.width + 7;
-  const room = context.canvas.width / context.getTransform().a - textLeft;
+function drawSwatches(context, swatches, [left, top], columns) {
+  const pitch = (widthOfFigure(context) - left) / columns;
   swatches.forEach(([name, colour], i) => {
-    const swatch = [left, top + i * BAR.swatchPitch, BAR.width, BAR.width];
+    const [x, y] = [left + (i % columns) * pitch, top + Math.floor(i / columns) * BAR.swatchPitch];
+    const swatch = [x, y, BAR.width, BAR.width];
     context.strokeRect(...swatch);
     Object.assign(context, { fillStyle: `rgb(${colour})` }).fillRect(...swatch);
-    write(context, name, textLeft, swatch[1] + BAR.width / 2, { font: "11px", room });
+    const style = { font: "11px", room: pitch - BAR.width - 7 };
+    write(context, name, x + BAR.width + 7, y + BAR.width / 2, style);
   });
 }

@@ -3,9 +3,9 @@
 import { zeroName } from "../data/fields.js";
 import { QUANTITIES } from "../data/quantities.js";
 import { byId, download, sharpContext } from "../dom.js";
-import { figure, withUnits } from "../numbers.js";
+import { figure, upperBound, withUnits } from "../numbers.js";
 import { Camera } from "./camera.js";
-import { captionOf, drawFigure } from "./figure.js";
+import { captionOf, drawFigure, headingOf } from "./figure.js";
 import { readAt } from "./paint.js";
 
 const REST_MS = 90;
@@ -18,6 +18,7 @@ export class MapView {
   #study;
   #handlers;
   #frame = null;
+  #begunAt = null; // the view of the last link that the camera has followed
   #pointer = null;
   #resting;
   #drawing;
@@ -42,9 +43,15 @@ export class MapView {
     return this.#aim(same ? this.#camera : new Camera(), { plane, choice }).view;
   }
 
+  // Where the camera is, or will be once `choice` is shown.
+  placeFor({ view }) {
+    return view === this.#begunAt ? this.#camera.place : view;
+  }
+
   show(frame) {
     this.#frame = frame;
     this.#aim(this.#camera, frame);
+    this.#begunAt = frame.choice.view;
     this.#canvas.ariaLabel = `${frame.title}. ${captionOf(frame, this.#study)}`;
     this.#draw();
   }
@@ -54,7 +61,9 @@ export class MapView {
   }
 
   #aim(camera, { plane, choice }) {
-    camera.frame(plane, choice.exaggeration, ...this.#size);
+    const { height } = headingOf(this.#frame, this.#study, this.#size[0]);
+    camera.frame(plane, choice.exaggeration, ...this.#size, height);
+    if (choice.view !== this.#begunAt) camera.place = choice.view;
     return camera;
   }
 
@@ -117,13 +126,13 @@ export class MapView {
     readout.hidden = !reading;
     if (!reading) return;
     const { scale, choice } = this.#frame;
+    const quantity = QUANTITIES[choice.quantity];
     const value = scale.names
       ? (scale.names[reading.value] ?? "none")
       : (reading.value === Infinity && scale.infinity) ||
-        (reading.value === -Infinity && QUANTITIES[choice.quantity].minusInfinity) ||
-        withUnits(figure(reading.value, 5), scale.units);
-    const more =
-      !reading.zero && QUANTITIES[choice.quantity].remark?.(reading.pixel, reading.layers);
+        (reading.value === -Infinity && quantity.minusInfinity) ||
+        withUnits((quantity.isBound ? upperBound : figure)(reading.value, 5), scale.units);
+    const more = !reading.zero && quantity.remark?.(reading.pixel, reading.layers);
     const remark = reading.zero ? ` (${zeroName(this.#frame.field)})` : "";
     const step = "step" in reading ? `, step ${reading.step}` : "";
     const apart = reading.apart ? "\nknown to float32's seven digits, but not its rank" : "";
@@ -136,7 +145,10 @@ export class MapView {
     const context = sharpContext(canvas, ...this.#size, SAVED_DENSITY);
     drawFigure(context, this.#frame, this.#camera, this.#study);
     const { choice, epoch } = this.#frame;
-    const name = `${this.#study.name}-${choice.field}-step${choice.step}-epoch${epoch}.png`;
+    const { needs } = QUANTITIES[choice.quantity];
+    const parts = [choice.quantity, ...needs.map((need) => choice[need])];
+    const shows = parts.slice(choice.quantity === "percentile" ? 1 : 0).join("-");
+    const name = `${this.#study.name}-${choice.field}-${shows}-step${choice.step}-epoch${epoch}.png`;
     canvas.toBlob((blob) => download(name, blob));
   }
 }

@@ -5,9 +5,11 @@ import {
   counted,
   describeStep,
   figure,
+  lowerBound,
   middleOf,
   roundRange,
   timeAxis,
+  upperBound,
 } from "../numbers.js";
 import { Chart } from "./chart.js";
 import { momentsTables } from "./sensitivity.js";
@@ -33,7 +35,7 @@ export function showCell({ series, exact, moments, choice, field, noun, units, r
   );
 }
 
-// Percentiles pair up from the outside in. One that is left over is a line.
+// Percentiles on either side of the median pair up from the outside in. It alone is a bold line.
 function bands(percentiles, time, step, label) {
   const ends = [0, time.count - 1];
   const curve = ({ estimate }) => Array.from(estimate, (value, i) => [middleOf(time, i), value]);
@@ -44,30 +46,36 @@ function bands(percentiles, time, step, label) {
     { ...time, range: ends.map((i) => middleOf(time, i)), label: axisLabel(time.name, time.units) },
     { range: roundRange(least, greatest), label },
   );
-  for (let i = 0; 2 * i < percentiles.length; ++i) {
-    const [low, high] = [percentiles[i], percentiles.at(-1 - i)];
-    if (low === high) {
-      chart.path(curve(low), "line");
-      chart.key(low.name, "line");
-    } else {
-      chart.path([...curve(low), ...curve(high).reverse()], "band");
-      if (i < 2) chart.key(`${low.name}–${high.name}`, "band", i + 1);
-    }
+  const onSide = (side) => percentiles.filter(({ name }) => Math.sign(name.slice(1) - 50) === side);
+  const [lows, highs] = [onSide(-1), onSide(1).reverse()];
+  const pairs = Math.min(lows.length, highs.length);
+  for (let i = 0; i < pairs; ++i) {
+    chart.path([...curve(lows[i]), ...curve(highs[i]).reverse()], "band");
+    if (i < 2) chart.key(`${lows[i].name}–${highs[i].name}`, "band", i + 1);
+  }
+  for (const [lines, style] of [
+    [[...lows.slice(pairs), ...highs.slice(pairs).reverse()], "line thin"],
+    [onSide(0), "line"],
+  ]) {
+    for (const line of lines) chart.path(curve(line), style);
+    if (lines.length) chart.key(lines.map(({ name }) => name).join(", "), style);
   }
   chart.cursor(middleOf(time, step));
   return chart.element;
 }
 
 const interval = (low, high) =>
-  low === Infinity ? "never" : `${figure(low, 5)} to ${figure(high, 5)}`;
+  low === Infinity ? "never" : `${lowerBound(low, 5)} to ${upperBound(high, 5)}`;
 
 function trueFigures(percentiles, uncounted, step) {
-  const end = (value) => (Number.isFinite(value) ? figure(value, 5) : "no limit");
+  const end = (bound, value) => (Number.isFinite(value) ? bound(value, 5) : "no limit");
   const rows = percentiles
     .toReversed()
     .map(({ name, confidence_lower: lower, confidence_upper: upper }) => [
       name,
-      lower[step] === Infinity ? "never" : `${end(lower[step])} to ${end(upper[step])}`,
+      lower[step] === Infinity
+        ? "never"
+        : `${end(lowerBound, lower[step])} to ${end(upperBound, upper[step])}`,
     ]);
   const allowance = uncounted ? `, allowing for ${counted(uncounted, "uncounted run")}` : "";
   return table(["True", `95% confidence interval${allowance}`], rows);

@@ -2,14 +2,20 @@
 import { byId, fill } from "../dom.js";
 import { count, counted } from "../numbers.js";
 
-const SILENCE_MS = 4000;
 const SLOW_LOAD_MS = 1500;
 const STUCK_LOAD_MS = 6000;
 
 const finished = ({ runs }) => runs.waiting + runs.running === 0;
 
+function ending({ committed, failed }, notice) {
+  if (failed === 0) return ["Complete", "good", notice];
+  if (committed === 0) return ["Failed", "bad", "Every run failed."];
+  const bias = `The maps leave out ${counted(failed, "run")} that failed, which may bias them.`;
+  return ["Ended", "warn", `${bias} ${notice}`];
+}
+
 // [label, tone, warning]
-function judge({ monitor, loader, frame, notice }) {
+function judge({ monitor, loader, frame, notice, study }) {
   const { status, served, servedAt } = monitor;
   const shown = frame ? ` This is epoch ${frame.epoch}, with ${counted(frame.runs, "run")}.` : "";
   const heard = servedAt
@@ -25,7 +31,7 @@ function judge({ monitor, loader, frame, notice }) {
         : " Still trying.";
     return ["Disconnected", "bad", why + heard + shown + remedy];
   }
-  if (monitor.unansweredMs > SILENCE_MS) {
+  if (monitor.silent) {
     return ["Stale", "warn", `The coordinator is not answering.${heard}${shown}`];
   }
   if (!status) return ["Connecting", "", ""];
@@ -38,8 +44,12 @@ function judge({ monitor, loader, frame, notice }) {
     return ["Stale", "warn", `The next map is slow to come.${shown}`];
   if (!frame || loader.busyMs > SLOW_LOAD_MS) return ["Loading", "", notice];
   if (frame.choice.held !== null) return [`Held at epoch ${frame.epoch}`, "warn", notice];
-  if (finished(served) && frame.epoch >= served.epoch) return ["Complete", "good", notice];
-  return [served.settings.paused ? "Paused" : "Live", "good", notice];
+  if (finished(served) && frame.epoch >= served.epoch) return ending(served.runs, notice);
+  if (served.settings.paused) return ["Paused", "good", notice];
+  if (finished(served) || !monitor.isIdle(study)) return ["Live", "good", notice];
+  const why = study.launches ? " If `quorra run` has stopped, it said why, and resumes them." : "";
+  const left = `No run is running, with ${counted(served.runs.waiting, "run")} still to do.`;
+  return ["Idle", "warn", `${left}${why} ${notice}`];
 }
 
 export function showConnection(page) {

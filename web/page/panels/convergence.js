@@ -2,7 +2,7 @@
 // the start of the manifest, so a curve from an earlier epoch is part of the one on screen. A curve
 // from a later epoch waits until the map has caught up.
 import { byId, fill, html, note } from "../dom.js";
-import { axisLabel, count, counted, figure, withUnits } from "../numbers.js";
+import { axisLabel, count, counted, figure, upperBound, withUnits } from "../numbers.js";
 import { Chart } from "./chart.js";
 
 export class ConvergencePanel {
@@ -74,7 +74,7 @@ function describe(answer, { choice, units }) {
   const verdict =
     now === null
       ? `${counted(runs, "run")} are too few to put a confidence interval on ${name}.`
-      : `With ${counted(runs, "run")}, ${name} is known on average to ±${withUnits(figure(now, 2), units)}, ` +
+      : `With ${counted(runs, "run")}, ${name} is known on average to ±${withUnits(upperBound(now, 3), units)}, ` +
         `${figure((100 * now) / answer.spread, 2)}% of the spread. ` +
         `Halving that would take about ${counted(Number((4 * runs).toPrecision(2)), "run")}.`;
   const caution =

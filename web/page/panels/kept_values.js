@@ -2,7 +2,11 @@
 import { unframe } from "../data/api.js";
 import { byId, download } from "../dom.js";
 
-const quoted = (text) => (/[",\n]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text);
+// A spreadsheet would take some texts for formulas.
+function quoted(value) {
+  const text = /^[-+=@\t\r]/.test(value) && Number.isNaN(Number(value)) ? `'${value}` : `${value}`;
+  return /[",\r\n]/.test(text) ? `"${text.replaceAll('"', '""')}"` : text;
+}
 
 export function offerKeptValues({ field, choice, epoch, runs }, study, api) {
   const button = byId("cell-save");
@@ -19,10 +23,12 @@ export function offerKeptValues({ field, choice, epoch, runs }, study, api) {
     const columns = steps.length > 1 ? steps.map((step) => `${field.name}_${step}`) : [field.name];
     const rows = header.run_ids.map((run, i) => [
       run,
-      ...study.parameters.map((name) => quoted(String(parameters.get(run)[name]))),
+      ...study.parameters.map((name) => quoted(parameters.get(run)[name])),
       ...values.subarray(i * steps.length, (i + 1) * steps.length),
     ]);
-    const lines = [["run", ...study.parameters, ...columns], ...rows].map((row) => `${row}\n`);
+    const lines = [["run", ...study.parameters, ...columns].map(quoted), ...rows].map(
+      (row) => `${row}\n`,
+    );
     download(`${study.name}-epoch${epoch}-${field.name}-${choice.cell}.csv`, new Blob(lines));
   };
 }

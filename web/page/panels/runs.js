@@ -21,8 +21,11 @@ export class RunsPanel {
     return this.#chosen ?? STATES.findLast((state) => this.#counts[state] > 0) ?? "running";
   }
 
+  // `counts` is null while no leader answers.
   showCounts(counts) {
     this.#counts = counts;
+    byId("run-states").hidden = !counts;
+    if (!counts) return fill(byId("run-list"), note("Not known, since no leader answers."));
     const choices = STATES.map((state) => [state, `${count(counts[state])} ${state}`]);
     offerButtons(byId("run-states"), choices, this.#state, (state) => {
       this.#chosen = state;
@@ -39,7 +42,7 @@ export class RunsPanel {
           "p",
           {},
           badge("slow", "bad"),
-          ` Run ${run} has sent ${Math.round(100 * progress)}%, ${describeSlowness(slowness)}.`,
+          ` Run ${run} has sent ${Math.floor(100 * progress)}%, ${describeSlowness(slowness)}.`,
         ),
       );
     const rest = runs.length > MOST_SLOW ? [note("`quorra status` lists more.")] : [];
@@ -50,7 +53,7 @@ export class RunsPanel {
     if (!this.#counts) return;
     const state = this.#state;
     const { runs, next } = await this.#api.json("runs", { state, limit: MOST_LISTED });
-    if (state !== this.#state) return;
+    if (!this.#counts || state !== this.#state) return;
     if (runs.length === 0) return fill(byId("run-list"), note(`No run is ${state}.`));
     const parameters = Object.keys(runs[0].parameters);
     const rows = runs.map((run) => [
@@ -66,12 +69,13 @@ export class RunsPanel {
 }
 
 const describeSlowness = (times) => `after ${figure(times, 2)} times as long as most runs take`;
-const describeParameter = (value) => (typeof value === "number" ? figure(value, 6) : value);
+const describeParameter = (value) =>
+  typeof value === "number" && !Number.isInteger(value) ? figure(value, 6) : String(value);
 
 function describeAttempt({ attempt, state, reason, progress, slowness }) {
   const text = {
     claimed: "starting",
-    live: `${Math.round(100 * progress)}% sent${slowness ? `, ${describeSlowness(slowness)}` : ""}`,
+    live: `${Math.floor(100 * progress)}% sent${slowness ? `, ${describeSlowness(slowness)}` : ""}`,
     fenced: reason,
   }[state];
   return text ? [html("div", {}, html("span", { class: "quiet" }, `#${attempt} `), text)] : [];

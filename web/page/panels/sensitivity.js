@@ -1,6 +1,6 @@
 // What a sensitivity map must not be read without, and the chosen cell's moments and shares.
 import { byId, fill, html, note, table } from "../dom.js";
-import { axisLabel, figure, percent } from "../numbers.js";
+import { axisLabel, figure, marginOf, percent, percentMargin } from "../numbers.js";
 
 const MOMENTS = { mean: "mean", sd: "deviation", skewness: "skewness", kurtosis: "kurtosis" };
 
@@ -22,14 +22,14 @@ export function momentsTables({ layers }, { sensitivity, units }) {
   const moments = Object.values(MOMENTS).map((name, i) => [
     i < 2 ? axisLabel(name, units) : name,
     figure(estimate(i), 5),
-    margin(i) === Infinity ? "none" : figure(margin(i), 2),
+    margin(i) === Infinity ? "none" : marginOf(estimate(i), margin(i)),
   ]);
   const tables = [table(["", "Estimate", "Guaranteed margin"], moments)];
   if (sensitivity.length === 0) return tables;
   const shares = [...sensitivity, "unexplained"].map((name, i) => [
     name,
     percent(estimate(moments.length + i)),
-    percent(margin(moments.length + i)),
+    percentMargin(margin(moments.length + i)),
   ]);
   return [...tables, table(["Input", "Share of variance", "Likely margin"], shares)];
 }
@@ -43,13 +43,13 @@ function median({ layers, zero }, layer) {
 export function showSensitivity({ warnings, pictures }, { margin, unexplained }) {
   byId("sensitivity").hidden = !warnings;
   if (!warnings) return;
-  const typical = (layer) => percent(median(pictures.at(-1), layer));
+  const typical = (layer) => median(pictures.at(-1), layer);
   fill(
     byId("sensitivity"),
     note(
-      `In a typical cell of this map, ${typical(unexplained)} of the variance is unexplained: it ` +
+      `In a typical cell of this map, ${percent(typical(unexplained))} of the variance is unexplained: it ` +
         "is due to inputs acting together, to others that are not listed, or to sharp steps." +
-        (margin === undefined ? "" : ` The share's margin is ${typical(margin)}.`),
+        (margin === undefined ? "" : ` The share's margin is ${percentMargin(typical(margin))}.`),
     ),
     ...warnings.map((text) => html("p", { class: "warn", role: "alert" }, text)),
   );

@@ -2,7 +2,7 @@
 import { badge, byId, fill, html, table } from "../dom.js";
 import { bytes, figure } from "../numbers.js";
 
-const TONES = { up: "good", leader: "good", down: "bad", retired: "", standby: "" };
+const TONES = { up: "good", leader: "good", down: "bad", retired: "", unknown: "", standby: "" };
 const RATE_OVER_MS = 5000;
 
 export class ServersPanel {
@@ -35,19 +35,30 @@ export class ServersPanel {
     fill(byId("server-list"), table(headings, rows));
   }
 
+  // For when no coordinator answers: the nodes that there were, and nothing of how they were.
+  showUnknown({ nodes }) {
+    const unknown = nodes.map((node) => ({ ...node, state: "unknown", problem: "" }));
+    this.show({ nodes: unknown, serving: false, late_shards: [] });
+  }
+
   #rankRow({ name, host, state, problem, primaries, backups, stats }) {
+    const label = html("span", { title: host }, name);
+    if (state === "unknown") return [label, stateBadge(state), "", "", "", ""];
     const [first, last] = [this.#samples[0], this.#samples.at(-1)];
     const rate = (stats.values_folded - first.folded.get(name)) / (last.time - first.time) / 1000;
     const kept = stats.handoff_bytes
       ? ` handoffs ${shareOf(stats.handoff_bytes, stats.handoff_budget)} full`
       : "";
-    return [
-      html("span", { title: host }, name),
-      html("div", {}, stateBadge(state), ` ${problem}`, kept),
-      `${primaries} + ${backups}`,
+    const figures = [
       rate >= 0 ? `${figure(rate, 3)} M` : "",
       shareOf(stats.staged_bytes, stats.staging_budget),
       bytes(stats.stored_bytes),
+    ];
+    return [
+      label,
+      html("div", {}, stateBadge(state), ` ${problem}`, kept),
+      `${primaries} + ${backups}`,
+      ...(state === "down" ? ["", "", ""] : figures),
     ];
   }
 

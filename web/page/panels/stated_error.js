@@ -1,6 +1,6 @@
 // The error that the maps keep to, and once the study has ended, the verdict on every cell.
 import { byId, fill, html, note } from "../dom.js";
-import { counted, figure } from "../numbers.js";
+import { counted, upperBound } from "../numbers.js";
 
 export class StatedErrorPanel {
   #api;
@@ -12,7 +12,7 @@ export class StatedErrorPanel {
 
   show(study, { statement, verdict, outside, runs } = { statement: study.error_statement }) {
     const { stated_error: stated, percentiles } = study;
-    const each = (one, i) => `±${figure(stated.points[i], 2)} at p${one}`;
+    const each = (one, i) => `±${upperBound(stated.points[i], 3)} at p${one}`;
     const summary = stated
       ? `Stated error, in percentile points: ${percentiles.map(each).join(", ")}`
       : "No error was chosen in advance";
