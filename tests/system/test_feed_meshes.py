@@ -443,3 +443,23 @@ def test_xdmf_may_slice_and_combine_its_arrays_as_basement_does() -> None:
         assert_reads(f"out.xdmf:{array}", times * TRUE, placed=True)
     with pytest.raises(BadInput, match="not plain arithmetic"):
         read("out.xdmf:odd")
+
+
+def test_a_vtk_grid_is_read_though_a_recent_vtk_gives_it_cells(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    """From 9.6 those are a vtkStructuredCellArray, which has no array of corners."""
+    from vtkmodules.util.numpy_support import numpy_to_vtk
+    from vtkmodules.vtkCommonDataModel import vtkImageData
+
+    class Recent(vtkImageData):
+        def GetCells(self) -> object:
+            return object()
+
+    image, array = Recent(), numpy_to_vtk(TRUE[0], 1)
+    image.SetDimensions(6, 5, 1)
+    array.SetName("depth")
+    image.GetCellData().AddArray(array)
+    monkeypatch.setattr("quorra.feed.vtk_files._read", lambda path: image)
+    Path("out.vti").write_text("<VTKFile></VTKFile>")
+    assert_reads("out.vti", TRUE[:1], placed=True)
