@@ -171,6 +171,22 @@ http::Response metrics(RouteContext& context, const protocol::LedgerState* ledge
   return {.content_type = "text/plain; version=0.0.4", .text = std::move(out.text)};
 }
 
+// Whether some shard is known to have no copy outside one file system, be it local or shared.
+bool copies_share_a_disk(const protocol::LedgerState& ledger, const coordinator::Health& health) {
+  std::map<RankName, RankStats> stats;
+  for (const coordinator::RankHealth& rank : health.ranks) stats[rank.card.name] = rank.stats;
+  for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
+    const std::vector<RankName>& holders = ledger.holders(shard);
+    if (holders.empty()) continue;
+    const RankStats& first = stats[holders.front()];
+    const auto is_with_first = [&](const RankName& rank) {
+      return first.disk_identity && stats[rank].disk_identity == first.disk_identity;
+    };
+    if (std::all_of(holders.begin() + 1, holders.end(), is_with_first)) return true;
+  }
+  return false;
+}
+
 // `show` gets no ledger if none can be had: these two routes answer whatever is wrong.
 void with_any_ledger(RouteContext& context, const CallPtr& call,
                      std::function<void(const protocol::LedgerState*)> show) {
@@ -197,6 +213,7 @@ Json status_without_ledger(const StudyInfo& study_info, const coordinator::Healt
           {"fully_replicated", false},
           {"settled", false},
           {"weakness", ""},
+          {"one_disk", false},
           {"missing_votes", missing_votes_json(health)},
           {"late_shards", late_shards_json(health)},
           {"commit_capacity", health.commit_capacity},
@@ -218,7 +235,8 @@ void get_status(RouteContext& context, const CallPtr& call) {
                      {"settings", settings_json(ledger->settings())},
                      {"fully_replicated", health.fully_replicated},
                      {"settled", health.settled},
-                     {"weakness", health.weakness}});
+                     {"weakness", health.weakness},
+                     {"one_disk", copies_share_a_disk(*ledger, health)}});
     }
     call->reply(status);
   });

@@ -77,6 +77,7 @@ json StatusReader::ask_coordinators() {
                  {"fully_replicated", false},
                  {"settled", false},
                  {"weakness", ""},
+                 {"one_disk", false},
                  {"runs", nullptr},
                  {"settings", nullptr},
                  {"nodes", json::array()},
@@ -184,6 +185,11 @@ std::string readable_status(const json& status, const std::string& page) {
                             ? "copies are being made"
                             : "but a host's loss could stop it: " + shown(status["weakness"]),
                         page);
+    if (status["one_disk"] == true) {
+      text +=
+          "  disks   results have all their copies on one disk or file system, and would be lost "
+          "with it\n";
+    }
   }
   for (const json& late : status["late_shards"]) {
     text += fmt::format("  late    shards {}, for {:.0f} s, because of {}\n",
