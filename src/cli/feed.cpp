@@ -4,11 +4,9 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
-#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
-#include "launcher/node.h"
 #include "launcher/work_dirs.h"
 #include "platform/base/errors.h"
 #include "platform/os/descriptor.h"
@@ -16,7 +14,6 @@
 #include "study/config/study_file.h"
 #include "study/directory/directory.h"
 #include "study/mesh/study_fingerprint.h"
-#include "study/sampling/placeholders.h"
 
 namespace quorra::cli {
 namespace {
@@ -38,7 +35,6 @@ assert importlib.util.find_spec("numpy"))";
 
 using Seconds = std::chrono::duration<double>;
 
-constexpr RunId kMostRuns = 1 << 20;  // whose parameters are worth drawing to find one's own
 constexpr Seconds kLeastStartTimeout = std::chrono::seconds(30);
 // For a process that the solver has left behind, with one of its files open.
 constexpr Seconds kMostTimeToClose = std::chrono::seconds(30);
@@ -49,7 +45,9 @@ struct FeedOptions {
   std::string ids;
   bool remove = false;
   bool any_mesh = false;
+  bool any_times = false;
   bool own_files = false;
+  bool by_name = false;
   std::optional<double> start_timeout;
 };
 
@@ -72,10 +70,13 @@ Seconds usual_start_timeout(const study::Study& study) {
   return std::max(kLeastStartTimeout, (steps + 2.0) * Seconds(study.runs.step_timeout));
 }
 
-nlohmann::json describe_source(size_t index, const study::Study& study) {
+nlohmann::json describe_source(size_t index, const study::Study& study, const FeedOptions& options) {
   const study::Source& source = study.sources[index];
   const study::PlaceSpec& place = study.places[source.place];
   nlohmann::json field = {{"cells", place.cells}, {"steps", source.steps}, {"place", place.name}};
+  field["any_times"] = options.any_times;
+  const auto spec = std::ranges::find(study.fields, source.name, &study::FieldSpec::name);
+  field["units"] = spec == study.fields.end() ? "" : spec->units;
   if (source.fill_value) field["fill_value"] = *source.fill_value;
   if (place.mesh) field["in_degrees"] = place.mesh->in_degrees();
   if (place.mesh && place.mesh->is_grid()) field["grid"] = place.mesh->value_shape();
@@ -103,46 +104,18 @@ int positions_in(const study::MeshSpec& spec, uint64_t cells) {
   return file;
 }
 
-// The values of this run's parameters that no other run has, and that may thus name its files.
-std::vector<std::string> own_values(const study::Study& study, uint32_t planned_runs) {
-  const std::string_view text = std::getenv("QUORRA_RUN") ? std::getenv("QUORRA_RUN") : "";
-  RunId run = kMostRuns;
-  std::from_chars(text.begin(), text.end(), run);
-  const study::ParameterTable& given = study.design.given;
-  if (run >= (given.names.empty() ? kMostRuns : given.rows.size()))
-    return {};  // attaching says why
-  const study::ParameterTable table =
-      study::draw_parameters(study.design, planned_runs, std::max(study.runs.count, run + 1));
-  std::vector<std::string> values;
-  for (size_t column = 0; column < table.names.size(); ++column) {
-    const std::string& value = table.rows[run][column];
-    const auto has_it = [&](const auto& row) { return row[column] == value; };
-    if (!value.empty() && std::ranges::count_if(table.rows, has_it) == 1) values.push_back(value);
-  }
-  return values;
-}
-
-// Which folders are this attempt's own, and which all runs share.
-nlohmann::json describe_launch(const fs::path& work_dir, const study::Study& study,
-                               const study::StudyDirectory& directory,
-                               const nlohmann::json& own_values) {
-  const RunId run = std::stoul(work_dir.parent_path().filename());
-  std::vector<std::string> links;
-  for (const std::string& link : study.runs.links) {
-    const std::string path = study::fill(link, {{"home", study.home}});
-    if (path.find('{') == path.npos) links.push_back(study.home / path);
-  }
+// What shows which files are this attempt's own. The command is as the study file has it.
+nlohmann::json describe_launch(const fs::path& work_dir, const study::Study& study) {
+  const std::vector<std::string>& command = study.runs.command;
+  std::vector<std::string> templates;
+  for (const std::string& name : study.runs.templates) templates.push_back(study.home / name);
+  const bool is_feed =
+      command.size() > 1 && fs::path(command[0]).filename() == "quorra" && command[1] == "feed";
   return {{"work_dir", work_dir},
-          {"run", run},
-          {"own_values", own_values},
-          {"since", launcher::launching_since(directory)},
-          {"concurrent", std::min(study.runs.concurrency, study.runs.count) > 1},
-          {"on_one_machine",
-           !study::kSchedulers[static_cast<size_t>(study.runs.scheduler)].uses_other_machines},
-          {"line", fmt::to_string(fmt::join(study.runs.command, " "))},
+          {"command", command},
+          {"is_feed_alone", is_feed},
           {"home", study.home},
-          {"templates", study.runs.templates},
-          {"links", links}};
+          {"templates", templates}};
 }
 
 int feed(const std::string& path, const FeedOptions& options) {
@@ -155,14 +128,14 @@ int feed(const std::string& path, const FeedOptions& options) {
       {"ids", options.ids},
       {"delete", options.remove},
       {"own_files", options.own_files},
-      {"own_values", own_values(study, directory.layout().estimator.planned_runs)},
+      {"by_name", options.by_name},
       {"check_mesh", !options.any_mesh},
       {"own_place", {{"name", study.places[0].name}, {"cells", study.places[0].cells}}}};
   job["start_timeout"] = options.start_timeout.value_or(usual_start_timeout(study).count());
   job["step_timeout"] = Seconds(study.runs.step_timeout).count();
   job["close_timeout"] = std::min<Seconds>(kMostTimeToClose, study.runs.step_timeout).count();
   for (size_t index = 0; index < study.sources.size(); ++index)
-    job["fields"][study.sources[index].name] = describe_source(index, study);
+    job["fields"][study.sources[index].name] = describe_source(index, study, options);
   // A raster of another size still follows the mesh's order, which no fingerprint can then tell.
   for (size_t place = 0; options.any_mesh && place < study.places.size(); ++place) {
     const auto& [name, cells, mesh] = study.places[place];
@@ -170,7 +143,7 @@ int feed(const std::string& path, const FeedOptions& options) {
       job["positions"][name] = positions_in(directory.recorded_mesh(*mesh, place), cells);
   }
   if (const auto work_dir = launcher::announce_late_attach(directory.path()))
-    job["launch"] = describe_launch(*work_dir, study, directory, job["own_values"]);
+    job["launch"] = describe_launch(*work_dir, study);
   const std::string python = choose_python();
   const fs::path prefix = own_program().parent_path().parent_path();
   ::execlp(python.c_str(), python.c_str(), "-c", kProgram, prefix.c_str(), job.dump().c_str(),
@@ -182,8 +155,8 @@ Command::Action define(CLI::App& app) {
   const auto directory = add_directory_option(app);
   const auto options = std::make_shared<FeedOptions>();
   app.add_option("--field", options->sources,
-                 "Where a field's values are, such as 'depth=out-*.vtu:H'. ARRAY may be U[0], |U| "
-                 "or |U,V|. STEPS may be FIRST:STOP:STRIDE or last")
+                 "Where a field's values are, such as 'depth=out-*.vtu:H'. FILES may have {run}. "
+                 "ARRAY may be U[0], |U| or |U,V|. STEPS may be FIRST:STOP:STRIDE or last")
       ->type_name("FIELD=FILES[:ARRAY][@STEPS]")
       ->allow_extra_args(false)
       ->required();
@@ -197,11 +170,20 @@ Command::Action define(CLI::App& app) {
   // know to be in the study's order. See
   // journal/bugs/only-one-fields-files-are-checked-for-mesh.md.
   app.add_flag("--any-mesh", options->any_mesh, "Do not check the files' mesh against the study's");
+  // Lifts a refusal, and has no gain to measure. Off because steps could count at the wrong times.
+  // Turn it on if the files' times are wrong or unreadable, and you know that their steps are the
+  // study's. See journal/feed.md.
+  app.add_flag("--any-times", options->any_times, "Do not check the files' times");
+  // Lifts a refusal, and has no gain to measure. Off because dated names would put steps out of
+  // order. Turn it on for files that were copied or converted in another order than their numbers'.
+  // See journal/feed-order.md.
+  app.add_flag("--by-name", options->by_name,
+               "Follow the numbers in the files' names, in whatever order they were written");
   // Lifts a refusal, and has no gain to measure. Off because a run could count with another's
   // values. Turn it on if no two runs can write the same path at once, as in a loop by hand. See
-  // journal/bugs/feed-afterwards-sends-another-runs-file.md.
+  // journal/feed-ownership.md.
   app.add_flag("--own-files", options->own_files,
-               "No other run can have written the files, though their paths do not show that");
+               "The files are this run's output, though nothing shows that");
   app.add_option("--start-timeout", options->start_timeout,
                  "Give up if no step is whole after this many seconds (default: runs.step_timeout "
                  "for each step, and two more; 0: never)");

@@ -312,7 +312,7 @@ def test_files_that_are_fed_afterwards_are_deleted_only_if_the_run_counts(
     environment = os.environ | {"QUORRA_RUN": str(next(RUNS))}
     subprocess.run(f"{WRITE} vtu", shell=True, cwd=tmp_path, env=environment, check=True)
     for steps, code, left in ("@1:", 2, 3), ("", 0, 0):
-        command = cluster.command("feed", VTU + steps, "--delete")
+        command = cluster.command("feed", VTU + steps, "--delete", "--own-files")
         assert subprocess.run(command, cwd=tmp_path, env=environment).returncode == code
         assert len(list(tmp_path.iterdir())) == left
 
@@ -329,12 +329,3 @@ def test_files_that_follow_some_without_centres_are_checked_against_the_mesh(
     assert done.returncode == 2 and "out-*.pvtu, its mesh is not the study's" in done.stderr
 
 
-def test_runs_whose_output_is_in_a_folder_that_they_share_are_refused(
-    make_cluster: MakeCluster,
-) -> None:
-    line = f"cd output && {WRITE} vtu && {QUORRA} feed {VTU}"
-    runs = {"count": 1, "max_attempts": 1, "command": ["sh", "-c", line]}
-    cluster = make_cluster(STUDY | {"runs": runs})
-    (cluster.home / "output").mkdir()
-    done = cluster.run(check=False)
-    assert done.returncode != 0 and "all the runs share" in done.stdout + done.stderr

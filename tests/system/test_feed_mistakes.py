@@ -37,8 +37,9 @@ def folder_of(cluster: Cluster, run: int) -> Path:
 
 
 def feed(cluster: Cluster, run: int, *arguments: Any, **options: Any) -> Any:
+    """Without a command, the files are vouched for: test_feed_ownership.py has those that are not."""
     return subprocess.run(
-        [QUORRA, "feed", "--dir", cluster.dir, *arguments],
+        [QUORRA, "feed", "--dir", cluster.dir, *arguments, *["--own-files"] * ("--" not in arguments)],
         cwd=folder_of(cluster, run),
         env=environment_of(cluster, run),
         stdin=subprocess.DEVNULL,
@@ -108,7 +109,8 @@ def test_delete_spares_old_files_to_which_the_solver_makes_a_link(
     (archive := cluster.home / "archive").mkdir()
     for step in range(3):
         write_mesh(archive / f"out-{step}.vtu", TRUE[step])
-    feed(cluster, 0, "--field=depth=out/*.vtu:H", "--delete", "--", "ln", "-s", archive, "out")
+    options = "--field=depth=out/*.vtu:H", "--delete", "--own-files"
+    feed(cluster, 0, *options, "--", "ln", "-s", archive, "out")
     assert_control(cluster, 0, TRUE)
     assert len(os.listdir(archive)) == 3
 
@@ -583,114 +585,6 @@ def test_a_raster_follows_a_mesh_that_is_read_from_a_file(make_cluster: MakeClus
         assert_control(cluster, run, TRUE[:, cells])
 
 
-def test_two_runs_do_not_feed_one_file_that_both_their_solvers_wrote(
-    make_cluster: MakeCluster, tmp_path: Path
-) -> None:
-    cluster = make_cluster(KEPT).up()
-    for run in range(2):
-        subprocess.run([sys.executable, "-c", WRITER, tmp_path / "out.h5", str(run)], check=True)
-    for run in range(2):
-        feed(cluster, run, f"--field=depth={tmp_path}/out.h5")
-        assert_right_or_refused(cluster, run, np.full((3, 20), run))
-
-
-def run_script(cluster: Cluster, script: str) -> Any:
-    """`solve RUN FILE` and `feed RUN FILE` are its commands."""
-    (cluster.home / "writer.py").write_text(WRITER)
-    (cluster.home / "job.sh").write_text(
-        f'solve() {{ {sys.executable} {cluster.home}/writer.py "$2" "$1"; }}\n'
-        f"feed() {{ QUORRA_RUN=$1 {QUORRA} feed --field depth=$2 $3; }}\n" + textwrap.dedent(script)
-    )
-    settings = environment_of(cluster, 0)
-    del settings["QUORRA_RUN"]
-    return subprocess.run(
-        ["sh", "job.sh"], cwd=cluster.home, env=settings, capture_output=True, text=True, timeout=90
-    )
-
-
-@pytest.mark.ordinary
-def test_files_that_only_one_run_can_have_written_are_fed_afterwards(
-    make_cluster: MakeCluster,
-) -> None:
-    cluster = make_cluster(KEPT | {"runs": {"count": 9}}).up()
-    script = """
-        set -e
-        for run in 0 1; do solve $run out.h5; feed $run out.h5; done
-        in_scratch() { at=$(mktemp -d -p .); cd $at; solve $1 out.h5; feed $1 out.h5; }
-        in_scratch 2 & in_scratch 3 & wait
-        for run in 4 5; do (solve $run out-$run.h5; feed $run out-$run.h5) & done; wait
-        export SLURM_JOB_ID=81234
-        mkdir job81234 elsewhere; cd elsewhere
-        for run in 6 7; do solve $run ../job81234/out.h5; feed $run ../job81234/out.h5; done
-        solve 8 ../out.h5; feed 8 ../out.h5 --own-files
-    """
-    done = run_script(cluster, script)
-    assert sorted(counted_runs(cluster)) == list(range(9)), done.stderr
-    for run in range(9):
-        assert_control(cluster, run, np.full((3, 20), run))
-
-
-@pytest.mark.ordinary
-def test_runs_that_share_the_current_folder_do_not_feed_each_others_files(
-    make_cluster: MakeCluster,
-) -> None:
-    cluster = make_cluster(KEPT).up()
-    script = """
-        after() { until [ -e $1 ]; do sleep 0.1; done; }
-        solve 0 out.h5; feed 0 out.h5
-        feed 1 out.h5  # its solver wrote nothing
-        (solve 2 out.h5; touch a; after c; feed 2 out.h5; true) &
-        (after a; solve 3 out.h5; feed 3 out.h5; true) &
-        wait $!; touch c; wait
-    """
-    done = run_script(cluster, script)
-    assert counted_runs(cluster) == [0]
-    assert done.stderr.count("--own-files") == 3, done.stderr
-
-
-@pytest.mark.parametrize(
-    "file, concurrency, counts",
-    [("{out}", 1, True), ("$(mktemp -d -p {folder})/out.h5", 2, True), ("{out}", 2, False)],
-)
-def test_launched_runs_feed_a_file_outside_the_study_only_if_it_is_their_own(
-    make_cluster: MakeCluster, tmp_path: Path, file: str, concurrency: int, counts: bool
-) -> None:
-    file = file.format(out=tmp_path / "out.h5", folder=tmp_path)
-    line = f"at={file}; {sys.executable} writer.py $at {{run}} && {QUORRA} feed --field depth=$at"
-    runs = {"count": 3, "concurrency": concurrency, "max_attempts": 1}
-    cluster = make_cluster(KEPT | {"runs": runs | {"command": ["sh", "-c", line]}})
-    cluster.environment["QUORRA_PYTHON"] = sys.executable
-    (cluster.home / "writer.py").write_text(WRITER)
-    cluster.up().run(check=False)
-    assert len(counted_runs(cluster)) == 3 * counts
-    for run in range(3):
-        assert_right_or_refused(cluster, run, np.full((3, 20), run))
-
-
-@pytest.mark.parametrize(
-    "target, counts",
-    [
-        ("shared", False),
-        ("run-$QUORRA_RUN", True),
-        ("$(mktemp -dp . $(echo own-xxxxxx | tr x X))", True),
-    ],
-)
-def test_a_link_that_the_solver_makes_does_not_evade_the_reservation(
-    make_cluster: MakeCluster, tmp_path: Path, target: str, counts: bool
-) -> None:
-    script = f"""#!/bin/sh
-    at=$(cd {tmp_path} && at={target} && mkdir -p $at && realpath $at)
-    ln -s $at out && {sys.executable} $(dirname $0)/writer.py out/out.h5 $QUORRA_RUN"""
-    command = ["quorra", "feed", "--field", "depth=out/out.h5", "--", "sh", "job.sh"]
-    runs = {"count": 2, "concurrency": 2, "max_attempts": 1, "command": command}
-    cluster = make_cluster(KEPT | {"runs": runs})
-    cluster.environment["QUORRA_PYTHON"] = sys.executable
-    (cluster.home / "writer.py").write_text(WRITER)
-    (cluster.home / "job.sh").write_text(script)
-    done = cluster.up().run(check=False)
-    assert len(counted_runs(cluster)) == 2 * counts, done.stderr
-
-
 def test_rasters_of_any_size_keep_the_order_of_a_mesh_that_is_read_from_a_file(
     make_cluster: MakeCluster,
 ) -> None:
@@ -718,22 +612,7 @@ def test_an_edit_of_the_mesh_does_not_turn_later_rasters_over(make_cluster: Make
             file["depth"] = TRUE.reshape(3, 4, 5)
         feed(cluster, run, "--field=depth=out.h5", "--any-mesh")
         assert_right_or_refused(cluster, run, TRUE)
-        for note in cluster.dir.glob("locks/directions-*"):
-            note.unlink()  # as if the next run were on a host that has just joined
     assert counted_runs(cluster) == [0, 2]
-
-
-def test_rasters_keep_the_order_that_an_earlier_build_has_noted(make_cluster: MakeCluster) -> None:
-    cluster = make_cluster(KEPT | {"mesh": {"file": "mesh.vtu"}})
-    write_mesh(cluster.home / "mesh.vtu", TRUE[0])
-    cluster.up()
-    for run, y in enumerate(["falling", "rising"]):
-        (cluster.dir / "locks/directions-xy-depth").write_text(f'"y {y} and x rising"')
-        with h5py.File(folder_of(cluster, run) / "out.h5", "w") as file:
-            file["x"], file["y"] = np.arange(5.0), np.arange(4.0)
-            file["depth"] = TRUE.reshape(3, 4, 5)
-        feed(cluster, run, "--field=depth=out.h5", "--any-mesh")
-    assert counted_runs(cluster) == [1]
 
 
 def test_a_script_may_write_an_input_that_is_one_of_its_arguments(
@@ -794,210 +673,6 @@ def test_a_script_may_copy_what_is_in_a_linked_case(make_cluster: MakeCluster) -
     assert (cluster.dir / "runs/0/1/input.dat").exists(), done.stderr
 
 
-# Both runs write, `last` after the other. Its solver goes on until the other's feed has ended.
-RACER = """
-import pathlib, sys, time, h5py, numpy
-file, run, last = pathlib.Path(sys.argv[1]), sys.argv[2], sys.argv[3]
-def after(name):
-    while not pathlib.Path(__file__).with_name(name).exists():
-        time.sleep(0.05)
-if run == last:
-    after("first")
-file.parent.mkdir(parents=True, exist_ok=True)
-with h5py.File(file, "w") as output:
-    output["depth"] = numpy.full((3, 20), float(run))
-pathlib.Path(__file__).with_name("second" if run == last else "first").touch()
-after("fed" if run == last else "second")
-"""
-POOL = """
-import os, subprocess, sys
-from concurrent.futures import ThreadPoolExecutor
-quorra, file = sys.argv[1:]
-def one(run):
-    subprocess.run([sys.executable, "racer.py", file.format(run), str(run), "1"], check=True)
-    feed = [quorra, "feed", "--field", "depth=" + file.format(run)]
-    subprocess.run(feed, env=os.environ | {"QUORRA_RUN": str(run)})
-    open("fed", "w").close()
-list(ThreadPoolExecutor(2).map(one, range(2)))
-"""
-
-
-@pytest.mark.ordinary
-@pytest.mark.parametrize(
-    "file, counts", [("out.h5", False), ("model_0/out.h5", False), ("out-{}.h5", True)]
-)
-def test_runs_that_a_pool_starts_in_one_folder_do_not_feed_each_others_files(
-    make_cluster: MakeCluster, file: str, counts: bool
-) -> None:
-    cluster = make_cluster(KEPT).up()
-    (cluster.home / "racer.py").write_text(RACER)
-    (cluster.home / "pool.py").write_text(POOL)
-    done = run_script(cluster, f"{sys.executable} pool.py {QUORRA} {file}")
-    assert len(counted_runs(cluster)) == 2 * counts, done.stderr
-    for run in range(2):
-        assert_right_or_refused(cluster, run, np.full((3, 20), run))
-
-
-@pytest.mark.ordinary
-def test_a_driver_may_run_one_at_a_time_or_give_each_run_a_temporary_folder(
-    make_cluster: MakeCluster,
-) -> None:
-    cluster = make_cluster(KEPT | {"runs": {"count": 9}}).up()
-    job = f"{sys.executable} writer.py $at $0 && QUORRA_RUN=$0 exec {QUORRA} feed --field depth=$at"
-    script = f"""
-        seq 0 1 | xargs -n1 sh -c 'at=out.h5; {job}' | cat
-        seq 2 5 | xargs -n1 -P2 sh -c 'at=$(mktemp -d -p .)/out.h5; {job}'
-        for run in 6 7; do solve $run out.h5; feed $run out.h5; done |
-            cat | while read _; do :; done
-        at=$(mktemp -d -t solver.XXXXXX); solve 8 $at/out.h5; feed 8 $at/out.h5; rm -r $at
-    """
-    done = run_script(cluster, script)
-    assert len(counted_runs(cluster)) == 9, done.stderr
-
-
-@pytest.mark.ordinary
-@pytest.mark.parametrize(
-    "scratch, file, pattern, counts",
-    [
-        ("tmp.AbCdEf1234", "out.h5", "out.h5", False),
-        ("tmp_results", "out.h5", "out.h5", False),
-        ("model_0", "out.h5", "out.h5", False),
-        ("scratch", "flow_0000_map.h5", "flow_0000_map.h5", False),
-        ("scratch", "flow_$((0))_map.h5", "*_map.h5", False),
-        ("model_0", "flow_$QUORRA_RUN.h5", "flow_$QUORRA_RUN.h5", True),
-    ],
-)
-def test_a_name_that_all_the_launched_runs_have_is_no_runs_own(
-    make_cluster: MakeCluster, tmp_path: Path, scratch: str, file: str, pattern: str, counts: bool
-) -> None:
-    runs = {"count": 2, "concurrency": 2, "max_attempts": 1, "command": ["sh", "job.sh"]}
-    cluster = make_cluster(KEPT | {"runs": runs})
-    (cluster.home / "racer.py").write_text(RACER.replace("sys.argv[1]", "input()"))
-    (cluster.home / "job.sh").write_text(
-        f"echo $SCRATCH/{file} | {sys.executable} {cluster.home}/racer.py - $QUORRA_RUN 1\n"
-        f"trap 'touch {cluster.home}/fed' EXIT\n"
-        f'{QUORRA} feed --field "depth=$SCRATCH/{pattern}"\n'
-    )
-    if scratch.startswith("tmp."):
-        (tmp_path / scratch).mkdir(0o700)
-    cluster.environment |= {"QUORRA_PYTHON": sys.executable, "SCRATCH": str(tmp_path / scratch)}
-    cluster.up().run(check=False)
-    assert len(counted_runs(cluster)) == 2 * counts
-    for run in range(2):
-        assert_right_or_refused(cluster, run, np.full((3, 20), run))
-
-
-@pytest.mark.ordinary
-@pytest.mark.parametrize("by_hand", [False, True])
-def test_a_temporary_folder_is_a_runs_own_though_a_copy_has_changed_its_mode(
-    make_cluster: MakeCluster, by_hand: bool
-) -> None:
-    runs = {"count": 2, "concurrency": 2, "max_attempts": 1, "command": ["sh", "one.sh"]}
-    cluster = make_cluster(KEPT | {"runs": runs})
-    cluster.environment["QUORRA_PYTHON"] = sys.executable
-    (case := cluster.home / "case").mkdir()
-    case.chmod(0o755)
-    (case / "writer.py").write_text(WRITER)
-    (cluster.home / "one.sh").write_text(
-        f"at=$(mktemp -d); trap 'rm -r $at' EXIT; cp -a {case}/. $at\n"
-        f"{sys.executable} $at/writer.py $at/out.h5 $QUORRA_RUN\n"
-        f"{QUORRA} feed --field depth=$at/out.h5\n"
-    )
-    cluster.up()
-    loop = "for run in 0 1; do QUORRA_RUN=$run sh one.sh; done"
-    done = run_script(cluster, loop) if by_hand else cluster.run(check=False)
-    assert len(counted_runs(cluster)) == 2, done.stderr
-
-
-FORKING_POOL = """
-import multiprocessing, os, subprocess, sys
-def one(run):
-    feed = [sys.argv[1], "feed", "--field", f"depth={sys.argv[2 + run]}/out.h5"]
-    subprocess.run(feed, env=os.environ | {"QUORRA_RUN": str(run)})
-multiprocessing.get_context("fork").Pool(2).map(one, range(2))
-"""
-
-
-@pytest.mark.ordinary
-@pytest.mark.parametrize("folders, counts", [("run_0 run_1", True), ("model_0 model_0", False)])
-def test_a_pools_command_may_list_the_runs_own_folders(
-    make_cluster: MakeCluster, folders: str, counts: bool
-) -> None:
-    cluster = make_cluster(KEPT).up()
-    (cluster.home / "pool.py").write_text(FORKING_POOL)
-    paths = [f"results/{one}" for one in folders.split()]
-    script = f"""
-        mkdir -p {" ".join(paths)}; solve 0 {paths[0]}/out.h5; solve 1 {paths[1]}/out.h5
-        {sys.executable} pool.py {QUORRA} {" ".join(paths)}
-    """
-    done = run_script(cluster, script)
-    assert len(counted_runs(cluster)) == 2 * counts, done.stderr
-
-
-@pytest.mark.ordinary
-@pytest.mark.parametrize("solved_before", [False, True])
-def test_a_pools_workers_that_have_had_no_task_wrote_none_of_its_files(
-    make_cluster: MakeCluster, solved_before: bool
-) -> None:
-    """A file from before the pool may be any run's, in a folder that they all share."""
-    cluster = make_cluster(KEPT).up()
-    solve = 'subprocess.run([sys.executable, "writer.py", "run_0/out.h5", "0"])\n    feed = '
-    pool = FORKING_POOL.replace("range(2)", "range(1)")
-    (cluster.home / "pool.py").write_text(pool if solved_before else pool.replace("feed = ", solve))
-    script = f"mkdir run_0; solve 1 run_0/out.h5; {sys.executable} pool.py {QUORRA} ./run_0"
-    done = run_script(cluster, script)
-    assert counted_runs(cluster) == ([] if solved_before else [0]), done.stderr
-    assert_right_or_refused(cluster, 0, np.full((3, 20), 0))
-
-
-OWN = "at=$(mktemp -d -p .)"
-IN_TURN = "turn $run; feed $run $at/out.h5; over $run"
-
-
-@pytest.mark.ordinary
-@pytest.mark.parametrize(
-    "before, job, counts",
-    [
-        ("", f"({OWN}; {IN_TURN}) >/dev/null", True),
-        (f"one() {{ {OWN}; {IN_TURN}; }}", "one", True),
-        (OWN, f"({IN_TURN})", False),
-        (OWN, f"(spare=$(mktemp -d -p .); {IN_TURN})", False),
-        ("at=tmp.AbCdEfGhi0; mkdir -m 700 $at", f"({IN_TURN})", False),
-        ("", "run=$run sh one.sh", True),
-        (f"{OWN}; export AT=$at", "run=$run sh one.sh", False),
-    ],
-    ids=["subshell", "function", "shared", "and spare", "ends in 0", "script", "shared by scripts"],
-)
-def test_jobs_of_one_shell_may_each_make_a_temporary_folder(
-    make_cluster: MakeCluster, before: str, job: str, counts: bool
-) -> None:
-    """Run 0 is fed once both have written, while run 1's job is waiting."""
-    cluster = make_cluster(KEPT).up()
-    (cluster.home / "both.sh").write_text(
-        f"feed() {{ QUORRA_RUN=$1 {QUORRA} feed --field depth=$2; }}\n"
-        "after() { until [ -e $1 ]; do sleep 0.1; done; }\n"
-        f"turn() {{ [ $1 = 0 ] || after wrote0; {sys.executable} writer.py $at/out.h5 $1\n"
-        "  touch wrote$1; after wrote1; [ $1 = 0 ] || after over0; }\n"
-        "over() { touch over$1; }\n"
-    )
-    (cluster.home / "one.sh").write_text(f". ./both.sh; {OWN}; at=${{AT:-$at}}; {IN_TURN}")
-    done = run_script(cluster, f". ./both.sh\n{before}\nfor run in 0 1; do {job} & done; wait")
-    assert len(counted_runs(cluster)) == 2 * counts, done.stderr
-    for run in range(2):
-        assert_right_or_refused(cluster, run, np.full((3, 20), run))
-
-
-def test_a_file_that_two_runs_have_tried_to_send_stays_refused(
-    make_cluster: MakeCluster, tmp_path: Path
-) -> None:
-    cluster, file = make_cluster(KEPT).up(), tmp_path / "flow_0000.h5"
-    subprocess.run([sys.executable, "-c", WRITER, file, "1"], check=True)
-    feed(cluster, 1, f"--field=depth={file}")
-    for _ in range(2):
-        assert "another run has tried" in feed(cluster, 0, f"--field=depth={file}").stderr
-    assert counted_runs(cluster) == []
-
-
 @pytest.mark.parametrize("start", ["", "exec"])
 def test_a_templates_old_output_does_not_complete_a_run_that_stopped_early(
     make_cluster: MakeCluster, start: str
@@ -1017,26 +692,6 @@ def test_a_templates_old_output_does_not_complete_a_run_that_stopped_early(
     assert_control(cluster, 0, TRUE)
 
 
-@pytest.mark.parametrize("choice, steps", [("@last", 1), ("", 3)])
-def test_old_files_in_a_runs_own_scratch_folder_do_not_complete_it(
-    make_cluster: MakeCluster, tmp_path_factory: pytest.TempPathFactory, choice: str, steps: int
-) -> None:
-    """Run 0 replaces them all, run 1 stops early, and run 2 only sends what is there."""
-    scratch = tmp_path_factory.mktemp("scratch")
-    solver = "case {run} in 0) n='0 1 2';; 1) n='0 1';; *) n=;; esac; for i in $n; do "
-    solver += f"cp {{home}}/made/out-$i.vtu {scratch}/run-{{run}}; done"
-    line = f"{solver}; {QUORRA} feed --field 'depth={scratch}/run-{{run}}/out-*.vtu:H{choice}'"
-    runs = {"count": 3, "max_attempts": 1, "command": ["sh", "-c", line]}
-    cluster = make_cluster(KEPT | {"steps": steps, "runs": runs})
-    cluster.environment["QUORRA_PYTHON"] = sys.executable
-    for folder in cluster.home / "made", *(scratch / f"run-{run}" for run in range(3)):
-        folder.mkdir()
-        for step, values in enumerate(TRUE):
-            write_mesh(folder / f"out-{step}.vtu", values)
-    cluster.up().run(check=False)
-    assert sorted(counted_runs(cluster)) == [0, 2]
-
-
 def test_a_longer_try_of_the_runs_own_script_does_not_complete_it(
     make_cluster: MakeCluster,
 ) -> None:
@@ -1048,41 +703,8 @@ def test_a_longer_try_of_the_runs_own_script_does_not_complete_it(
             os.utime(file, (1e9 - age,) * 2)
         feed(cluster, run, "--field=depth=out-*.vtu:H")
     assert counted_runs(cluster) == [2, 3]
-    feed(cluster, 0, "--field=depth=out-*.vtu:H", "--own-files")
+    feed(cluster, 0, "--field=depth=out-*.vtu:H", "--by-name")
     assert_control(cluster, 0, TRUE)
-
-
-def test_a_shared_path_is_refused_once_the_concurrency_has_been_raised(
-    make_cluster: MakeCluster, tmp_path: Path
-) -> None:
-    """Run 1 is as if on another machine: no process here can be seen to be at it."""
-    file, began, go = (tmp_path / name for name in ("out.h5", "began", "go"))
-    solver = f"{sys.executable} writer.py {file} 0 {began} {go}"
-    line = f"[ {{run}} = 0 ] && {solver} && {QUORRA} feed --field depth={file}"
-    runs = {"count": 2, "concurrency": 1, "max_attempts": 1, "command": ["sh", "-c", line]}
-    cluster = make_cluster(KEPT | {"runs": runs})
-    cluster.environment["QUORRA_PYTHON"] = sys.executable
-    (cluster.home / "writer.py").write_text(WRITER)
-    with ThreadPoolExecutor() as pool:
-        study = pool.submit(cluster.up().run, check=False)
-        try:
-            wait_until(began.exists, "the first solver")
-            cluster.quorra("concurrency", "2")
-        finally:
-            go.touch()
-        study.result()
-    assert counted_runs(cluster) == []
-
-
-@pytest.mark.xfail(strict=True, reason="nothing shows that the name is the other run's too")
-def test_a_number_that_the_solver_itself_puts_in_a_shared_path_names_no_run(
-    make_cluster: MakeCluster, tmp_path: Path
-) -> None:
-    cluster, file = make_cluster(KEPT).up(), tmp_path / "flow_0000.h5"
-    for run in range(2):
-        subprocess.run([sys.executable, "-c", WRITER, file, str(run)], check=True)
-    feed(cluster, 0, f"--field=depth={file}")
-    assert_right_or_refused(cluster, 0, np.full((3, 20), 0))
 
 
 def test_delete_spares_a_file_of_which_one_component_was_left_out(

@@ -15,7 +15,6 @@ from pathlib import Path
 from typing import Collection, Iterator
 
 from quorra.errors import BadInput
-from quorra.feed.processes import Process, ancestors
 
 STOP_SIGNALS = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
 _PR_SET_PDEATHSIG = 1
@@ -34,6 +33,24 @@ class SolverFailed(Exception):
         how = f"exited with code {status}" if status > 0 else f"was killed by signal {-status}"
         super().__init__(f"the solver {how}.")
         self.code = status if status > 0 else 128 - status
+
+
+class _Process:
+    """Raises OSError if it has gone, or is not this user's."""
+
+    def __init__(self, pid: int) -> None:
+        facts = Path(f"/proc/{pid}/stat").read_bytes().rpartition(b")")[2].split()
+        self.pid, self.parent, self.began = pid, int(facts[1]), int(facts[19])
+        self.environment = os.fsdecode(Path(f"/proc/{pid}/environ").read_bytes()).split("\0")
+
+
+def _ancestors() -> Iterator[_Process]:
+    """The nearest first, for as long as they are this user's."""
+    pid = os.getppid()
+    with contextlib.suppress(OSError, IndexError):
+        while True:
+            yield (process := _Process(pid))
+            pid = process.parent
 
 
 def _prepare() -> None:
@@ -114,9 +131,6 @@ class Child:
         except OSError as error:
             raise BadInput(f"cannot run the solver {command[0]}: {error.strerror}.") from None
 
-    def pid(self) -> int:
-        return self._process.pid if self._process else 0
-
     def has_ended(self, wait: float = 0) -> bool:
         """Raises SolverFailed unless it ended well."""
         try:
@@ -146,16 +160,16 @@ class Child:
 
     def _awaits_solver(self, processes: _Processes) -> bool:
         """Whether one is `srun` or the like, and is not that which started our own script."""
-        run = os.environ.get("QUORRA_RUN")
-        script = Process(os.getpid()), *(one for one in ancestors() if one.run == run)
+        run = f"QUORRA_RUN={os.environ.get('QUORRA_RUN')}"
+        script = _Process(os.getpid()), *(one for one in _ancestors() if run in one.environment)
         began = 0 if self._process else min(one.began for one in script)
         starters = {}
         for pid, (name, _) in processes.items():
             with contextlib.suppress(OSError):
                 if _STARTERS.fullmatch(name):
-                    starters[pid] = Process(pid)
+                    starters[pid] = _Process(pid)
         # One of the earlier ones, with its helpers, may have started the script through a daemon.
-        ours = {one.pid for one in ancestors()}
+        ours = {one.pid for one in _ancestors()}
         apart = [one for one in starters.values() if one.parent not in {*starters, *ours}]
         return len(apart) > 1 or any(one.began >= began for one in starters.values())
 
@@ -163,7 +177,7 @@ class Child:
         if self._process:
             return _offspring(self._process.pid, self._mark)
         claim = os.environ.get("QUORRA_CLAIM")
-        script = {os.getpid(), *(one.pid for one in ancestors())}
+        script = {os.getpid(), *(one.pid for one in _ancestors())}
         return _offspring(None, f"QUORRA_CLAIM={claim}\0", script) if claim else {}
 
     def end(self) -> None:

@@ -16,12 +16,12 @@ import numpy as np
 import quorra
 from quorra import _native
 from quorra.errors import BadInput, QuorraError
-from quorra.feed.agreement import are_ordered_unlike, check_old_note
+from quorra.feed.agreement import are_ordered_unlike
 from quorra.feed.array_files import HDF5_SUFFIXES, NETCDF_SUFFIXES
 from quorra.feed.child import STOP_SIGNALS, Child, SolverFailed
-from quorra.feed.provenance import Provenance, Reserved
+from quorra.feed.ownership import Afterwards, Ownership, Reserved, with_run
 from quorra.feed.series import Series
-from quorra.feed.sharing import Sharing, reserve, time_on_disk
+from quorra.feed.sharing import time_on_disk
 from quorra.feed.source import Source
 
 _REFUSED = 2  # as for the other commands
@@ -137,8 +137,6 @@ class Sender:
         for source in (one for one in sources if one.directions):
             what = f"'{source.field}' along {' and '.join(sorted(source.directions))}"
             order = " and ".join(map(" ".join, source.directions.items()))
-            axes = "".join(sorted(source.directions))
-            check_old_note(self._job["dir"], source.field, axes, order)
             self.run._declare_order(what, order)
         print(f"quorra feed: run {self.run.id} counts from epoch {self.run.finish()}.", flush=True)
 
@@ -230,13 +228,14 @@ class Patience:
 
 
 def _watch(
-    job: dict[str, Any], sources: dict[Series, list[Source]], child: Child, sender: Sender
+    job: dict[str, Any], sources: dict[Series, list[Source]], child: Child, sender: Sender, ownership: Ownership
 ) -> None:
     """Sends each step as it becomes whole, until there are no more."""
     patience, ended = Patience(job), False
     while not all(series.exhausted for series in sources):
         time.sleep(patience.pause() * ended)
         ended = child.has_ended(patience.pause())
+        ownership.look_for_rivals()
         for series in (one for one in sources if not one.exhausted):
             if _send_whole(series, sources[series], sender, ended):
                 patience.note_progress()
@@ -261,10 +260,10 @@ def _check_solver_is_over(job: dict[str, Any], all_series: list[Series], child: 
         )
 
 
-def _sharing(job: dict[str, Any], since: float) -> Sharing:
-    if job["own_files"]:
-        return Sharing(None)
-    return Reserved(job, since) if job["command"] else Provenance(job)
+def _ownership(job: dict[str, Any], patterns: dict[str, str], since: float) -> Ownership:
+    if job["command"]:
+        return Reserved(job, patterns, since)
+    return Ownership() if job["own_files"] else Afterwards(job, patterns)
 
 
 def _spare_unsent(sources: dict[Series, list[Source]]) -> None:
@@ -284,8 +283,10 @@ def _spare_unsent(sources: dict[Series, list[Source]]) -> None:
 def _feed(job: dict[str, Any], sender: Sender) -> None:
     all_sources = _read_sources(job)
     since = time_on_disk() if job["command"] else 0
-    sharing = _sharing(job, since)
-    options = {"delete": job["delete"], "ids": job["ids"], "sharing": sharing}
+    ownership = _ownership(job, {source.field: source.files for source in all_sources}, since)
+    for source in all_sources:
+        source.files = with_run(source.files)
+    options = {"delete": job["delete"], "ids": job["ids"], "ownership": ownership}
     sources = {}
     for pattern in dict.fromkeys(source.files for source in all_sources):
         its_own = [source for source in all_sources if source.files == pattern]
@@ -293,18 +294,13 @@ def _feed(job: dict[str, Any], sender: Sender) -> None:
         sources[Series(pattern, since=since, arrays=arrays, **options)] = its_own
     if job["command"] and (stale := [path for series in sources for path in series.unread()]):
         raise BadInput(f"{stale[0]} is there before the solver has begun. Remove it.")
-    for series in sources if job["command"] else ():
-        run = os.environ.get("QUORRA_RUN", "")
-        reserve(series.pattern, job["dir"], int(run) if run.isdecimal() else os.getpid())
-        sharing.note_reserved(series.pattern)
     child = Child()
     try:
         child.start(job["command"])
-        sharing.note_solver(child.pid())
         # Our locks could stop the solver from opening its own files. It keeps its own setting.
         os.environ["HDF5_USE_FILE_LOCKING"] = "FALSE"
         os.environ["NCRCENV_IGNORE"] = "1"  # or NetCDF takes settings from the current folder
-        _watch(job, sources, child, sender)
+        _watch(job, sources, child, sender, ownership)
         if any(source.only_last for source in all_sources):
             _check_solver_is_over(job, list(sources), child)
     except BadInput:
@@ -312,13 +308,13 @@ def _feed(job: dict[str, Any], sender: Sender) -> None:
         raise
     finally:
         child.end()
-    for series in sources:
+    for series, its_own in sources.items():
         series.check_unchanged()
-        for source in () if job["command"] else sources[series]:
+        for source in its_own:
             series.check_are_new(source.taken)
-        if not job["command"] and any(one.only_last for one in sources[series]):
-            series.check_last_is_newest()
-    sharing.note_sent()
+        if not job["by_name"]:
+            taken = {path for source in its_own for path in source.taken}
+            series.check_order(taken, any(one.is_in_order_by_own_times() for one in its_own))
     sender.finish(all_sources)
     # Files that were there already may be the only copy of a run, so they stay until it counts.
     if job["delete"] and not job["command"]:

@@ -2,15 +2,20 @@
 
 Digits can be read in several ways: `1.10` comes before `1.9` as a time, and after it as a count.
 Where the readings disagree, the pattern and the times at which the files were written must tell.
+Nor need names rise with time at all, as 15012020 and 01022020 do not. So the order in which the
+files were written must bear them out: journal/feed-order.md.
 """
 
 from __future__ import annotations
 
+import contextlib
+import functools
 import itertools
+import locale
 import re
 from decimal import Decimal
 from pathlib import Path
-from typing import Iterable, Iterator, Mapping, NamedTuple
+from typing import Collection, Iterable, Mapping, NamedTuple
 
 from quorra.errors import BadInput
 
@@ -19,9 +24,9 @@ _DECIMALS = re.compile(r"(\d+(?:\.\d+)?)")
 _COUNTS = re.compile(r"(\d+)")
 _POINT = re.compile(r"(?<=\d)p(?=\d)")  # as in 0p25
 _MAY_BE_POINT = re.compile(r"(?<=\d)[^\d./](?=\d+(?!\D?\d))")  # as in 0_25
-_ANY_SEPARATOR = re.compile(r"(?<=\d)[^\d./](?=\d)")  # as in 0_25_0, a time and a rank
 _WITH_A_POINT = re.compile(r"\d+[.p]\d")
-_MOST_PARTS_OF_A_DATE = 6
+_COPYING_NS = 10**9  # files that are copied together get their times in any order
+_BY_NAME = "If you know that the numbers in their names rise with time, give --by-name."
 
 
 class OrderUnknown(BadInput):
@@ -34,12 +39,6 @@ class _Reading(NamedTuple):
 
     def order(self) -> list[Path]:
         return sorted(self.numbers, key=self.numbers.__getitem__)
-
-    def other_orders(self) -> Iterator[list[Path]]:
-        """Nothing in 01-02-2020 says which of its numbers comes first."""
-        count = len(next(iter(self.numbers.values())))
-        for places in itertools.permutations(range(count if count <= _MOST_PARTS_OF_A_DATE else 1)):
-            yield sorted(self.numbers, key=lambda path: [self.numbers[path][i] for i in places])
 
 
 def _could_be_written(column: Iterable[str]) -> bool:
@@ -89,6 +88,10 @@ def _exponents_are_real(paths: Iterable[Path]) -> bool:
     return len({tuple(re.findall(r"([\d.]+)[eEdD][-+]\d", path.name)) for path in paths}) > 1
 
 
+def _is_as_written(written: Mapping[Path, int], order: Iterable[Path]) -> bool:
+    return all(written[one] <= written[other] for one, other in itertools.pairwise(order))
+
+
 def in_order(pattern: str, written: Mapping[Path, int]) -> list[Path]:
     """`written` has the time at which each file was last written. Raises BadInput."""
     if len(written) < 2:
@@ -102,23 +105,14 @@ def in_order(pattern: str, written: Mapping[Path, int]) -> list[Path]:
     if not readings:
         raise _not_a_series(pattern, sorted(written))
 
-    def as_written(order: list[Path]) -> bool:
-        return all(written[one] <= written[other] for one, other in itertools.pairwise(order))
-
+    as_written = functools.partial(_is_as_written, written)
     orders = [reading.order() for reading in readings]
     meant = [order for order, reading in zip(orders, readings) if reading.at_wildcard][:1]
     meant = meant or [order for order in orders if as_written(order)] or orders
-    rivals: Iterable[list[Path]] = meant
-    # Copies have any times, so those count only if they bear out another reading in full.
-    if not as_written(meant[0]):
-        countdown = [meant[0][::-1]] if len(set(written.values())) == len(written) > 2 else []
-        others = itertools.chain(countdown, *(reading.other_orders() for reading in readings))
-        if pointed := _read(_DECIMALS, written, fixed, _ANY_SEPARATOR, apart=True):
-            others = itertools.chain(others, [pointed.order()])
-        rivals = itertools.chain(meant, filter(as_written, others))
+    rivals = list(meant)
     if (other := _read(_DECIMALS, written, fixed, _MAY_BE_POINT)) and as_written(other.order()):
         if other.at_wildcard or not any(reading.at_wildcard for reading in readings):
-            rivals = itertools.chain(rivals, [other.order()])
+            rivals.append(other.order())
     for rival in rivals:
         if pair := next((two for two in zip(meant[0], rival) if two[0] != two[1]), None):
             raise OrderUnknown(
@@ -128,6 +122,51 @@ def in_order(pattern: str, written: Mapping[Path, int]) -> list[Path]:
                 "keep their times, as cp -p does. Or else number them 1, 2, 3."
             )
     return meant[0]
+
+
+def check_writing(pattern: str, written: Mapping[Path, int]) -> None:
+    """Raises BadInput unless they were written in the order of `written`, or it cannot be wrong."""
+    for one, other in itertools.pairwise(written):
+        if written[other] < written[one]:
+            if _are_copies_of_a_count(written):
+                return
+            raise BadInput(
+                f"{other} was written before {one}, yet follows it by its name, and no times in "
+                f"the files say which is right.\n  Number the files of {pattern} 1, 2, 3, or put "
+                f"the year first. If they are copies, keep their times, as cp -p does. {_BY_NAME}"
+            )
+
+
+def _are_copies_of_a_count(written: Mapping[Path, int]) -> bool:
+    """One number that rises by equal steps misleads only if it counts down, or wraps round."""
+    reading = _read(_COUNTS, written, "") or _read(_REALS, written, "")
+    rows = [reading.numbers[path] for path in written] if reading else []
+    steps = {later[0] - row[0] for row, later in itertools.pairwise(rows)}
+    if len(rows) < 3 or len(rows[0]) > 1 or len(steps) > 1:
+        return False
+    with contextlib.suppress(locale.Error):
+        locale.setlocale(locale.LC_COLLATE, "")
+    for key in str, lambda path: locale.strxfrm(str(path)):
+        if _is_as_written(written, sorted(written, key=key)):
+            return True  # as `cp *` writes them
+    times = list(written.values())
+    gaps = [later - time for time, later in itertools.pairwise([*times, times[0]])]
+    return min(sum(gap < 0 for gap in gaps), sum(gap > 0 for gap in gaps)) > 1
+
+
+def check_end_is_not_older(written: Mapping[Path, int], taken: Collection[Path]) -> None:
+    """Than all before it, but for an initial state. It would be the end of a longer run."""
+    paths, times = list(written), list(written.values())
+    earliest = [*times[:1], *itertools.accumulate(times[1:], min)]
+    latest = [*itertools.accumulate(reversed(times), max)][::-1]
+    last_taken = max((at for at, path in enumerate(paths) if path in taken), default=0)
+    for at in range(1, last_taken + 1):
+        if latest[at] < earliest[at - 1] - _COPYING_NS:
+            raise BadInput(
+                f"{paths[at]} is older than {paths[at - 1]}, which comes before it, so it may be "
+                "left from a trial, or from a try that went further.\n  Let the script remove such "
+                f"files before it starts the solver. {_BY_NAME}"
+            )
 
 
 def _not_a_series(pattern: str, paths: list[Path]) -> BadInput:

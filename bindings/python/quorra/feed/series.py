@@ -9,22 +9,20 @@ from __future__ import annotations
 import collections
 import contextlib
 import glob
-import itertools
 import os
 import stat
 from pathlib import Path
-from typing import Any, Collection, Iterator
+from typing import Collection, Iterator
 from xml.etree import ElementTree
 
 from quorra.errors import BadInput
 from quorra.feed import selafin, vtk_files, xdmf
 from quorra.feed.array_files import HDF5_SUFFIXES, NETCDF_SUFFIXES, Hdf5, Netcdf
 from quorra.feed.hdf5_sources import arrays_behind
-from quorra.feed.order import OrderUnknown, in_order
+from quorra.feed.order import OrderUnknown, check_end_is_not_older, check_writing, in_order
 from quorra.feed.output import Output, Part
-from quorra.feed.sharing import Sharing, birth_of
-
-_COPYING_NS = 10**9  # files that are copied together get their times in any order
+from quorra.feed.ownership import Ownership
+from quorra.feed.sharing import birth_of, is_since
 
 
 def _status(path: Path) -> os.stat_result:
@@ -94,13 +92,13 @@ class Series:
         ids: str,
         since: float,
         arrays: Collection[str] = (),
-        sharing: Sharing = Sharing(None),
+        ownership: Ownership = Ownership(),
     ) -> None:
         self.pattern = pattern
         self.exhausted = False
         self.held_by = ""
         self._delete, self._ids, self._since = delete, ids, since
-        self._arrays, self._sharing = arrays, sharing
+        self._arrays, self._ownership = arrays, ownership
         self._done: dict[Path, int] = {}  # in order, with the times at which they were written
         self._stamps: dict[Path, tuple[int, int] | None] = {}  # None once deleted
         self._spent: set[Path] = set()  # to be deleted
@@ -136,43 +134,22 @@ class Series:
                 if _stamp(file) != self._stamps[file]:
                     raise _written_again(file)
 
-    def check_last_is_newest(self) -> None:
-        """A template may bring the files of a longer run, whose last the solver never reaches."""
-        if not self._done:
-            return
-        first, last = next(iter(self._done)), next(reversed(self._done))
-        is_copy = self._sharing.is_in_work_dir(last)
-        if is_copy and self._done[last] < self._done[first] - _COPYING_NS:
-            raise BadInput(
-                f"{last} is older than {first}, so it may be left from another run.\n  Keep old "
-                "output out of the study's templates."
-            )
-
     def check_are_new(self, taken: list[Path]) -> None:
         """Of the files that one field's steps came from. The first may be an initial state."""
-        for path in taken[1:] or taken:
-            for file in self._sent_from[path] - {path} or {path}:
-                self._sharing.check_is_new(file)
-        newest, wanted = None, set(taken)
         behind = [files - {path} for path, files in self._sent_from.items()]
         is_linked = self.pattern.lower().endswith(HDF5_SUFFIXES + NETCDF_SUFFIXES)
-        constant = set().union(*behind) if is_linked and all(behind) else set()
-        for path, written in self._done.items():
-            if newest and path in wanted:
-                for file in self._sent_from[path] - (constant if len(constant) == 1 else set()):
-                    self._sharing.check_follows(file, newest)
-            if not newest or written > self._done[newest]:
-                newest = path
-        self._check_end_is_not_older(wanted)
+        shared = set().union(*behind) if is_linked and all(behind) else set()
+        constant = shared if len(shared) == 1 else set()  # such as the bed
+        for path in dict.fromkeys(taken[1:] or taken):
+            for file in self._sent_from[path] - constant - {path} or {path}:
+                self._ownership.check_is_new(file)
 
-    def _check_end_is_not_older(self, wanted: set[Path]) -> None:
-        """Than all before it, but for an initial state. A copy in the names' order is never so."""
-        paths, times = list(self._done), list(self._done.values())
-        earliest: list[Any] = [*times[:1], *itertools.accumulate(times[1:], min)]
-        latest: list[Any] = [*itertools.accumulate(reversed(times), max)][::-1]
-        for at in range(1, len(paths)):
-            if latest[at] < earliest[at - 1] - _COPYING_NS and not wanted.isdisjoint(paths[at:]):
-                self._sharing.doubt_order(paths[at], paths[at - 1])
+    def check_order(self, taken: Collection[Path], has_rising_times: bool) -> None:
+        """Call once all are read. `taken` are those from which a step was sent."""
+        if not self._since:  # or none was there before the solver began
+            check_end_is_not_older(self._done, taken)
+        if not has_rising_times:
+            check_writing(self.pattern, self._done)
 
     def files_but(self, sent: Collection[Path]) -> set[Path]:
         """The real paths of its other files, and of those with their values."""
@@ -230,10 +207,7 @@ class Series:
         if not (self._since and file.exists()):
             return False
         changed = _status(file).st_ctime  # which a solver that moves or copies files cannot keep
-        return not self._is_since_solver(changed)
-
-    def _is_since_solver(self, time: float) -> bool:
-        return time >= (int(self._since) if time.is_integer() else self._since)
+        return not is_since(changed, self._since)
 
     def _take_if_whole(self, path: Path, following: Path | None, ended: bool) -> bool:
         try:
@@ -271,7 +245,7 @@ class Series:
 
         sent_from = {path} | {one.file for one in parts if one in sent}
         for file in sent_from | behind:
-            self._sharing.check_is_own(file, self.pattern)
+            self._ownership.check_is_own(file)
         read = {path} | own | behind | {one.file for one in parts if one.array in self._arrays}
         self._stamps |= {file: _stamp(file) for file in read if file not in self._stamps}
         self._done[path] = path.stat().st_mtime_ns
@@ -332,7 +306,7 @@ class Series:
         # The solver may have given an old file a new name, by a link or by moving it.
         made = birth_of(real)
         return not self._is_older_than_solver(real) and (
-            made is None or self._is_since_solver(made)
+            made is None or is_since(made, self._since)
         )
 
     def _new_frames(self, path: Path) -> Iterator[Output]:

@@ -1,0 +1,214 @@
+"""Which files are this attempt's output. journal/feed-ownership.md says why these are the rules.
+
+A file does not say who wrote it. So it must really be where no other run writes: in the launcher's
+work directory, at a path with `{run}` in it, or at one that the feed held while the solver ran.
+"""
+
+from __future__ import annotations
+
+import collections
+import contextlib
+import functools
+import os
+import re
+from pathlib import Path
+from typing import Any, Iterator
+
+from quorra.errors import BadInput
+from quorra.feed.sharing import Reservations, is_since
+
+_WILDCARD = re.compile(r"\*|\?|\[.+?\]")
+_FILLED_IN = re.compile(r"\$\{\w+\}|\$\w+|\{\w+\}")  # by the launcher, or by a shell
+_LONGEST_SCRIPT = 2**20
+_ANY = "\0"  # no file has this name, so it stands for all in its folder
+
+
+def with_run(pattern: str) -> str:
+    """Fills in `{run}`, as the launcher has if the pattern is in its command or a template."""
+    if "{run}" in pattern and not os.environ.get("QUORRA_RUN", "").isdecimal():
+        raise BadInput(f"{pattern} has {{run}} in it, so QUORRA_RUN must be the run's number.")
+    return pattern.replace("{run}", os.environ.get("QUORRA_RUN", ""))
+
+
+def _beginning_with(head: str) -> str:
+    """A regular expression for the real paths that begin as the pattern `head` does."""
+    folder = os.path.dirname(_WILDCARD.split(head)[0])
+    real = os.path.join(os.path.realpath(folder), head[len(folder) :].lstrip("/"))
+    return "[^/]*".join(map(re.escape, _WILDCARD.split(re.sub(r"/(\./|/)+", "/", real))))
+
+
+def _files_below(path: Path) -> Iterator[Path]:
+    yield from [path] if path.is_file() else ()
+    yield from (Path(at, name) for at, _, names in os.walk(path) for name in names)
+
+
+class Ownership:
+    """This one takes every file for the attempt's own, as --own-files asks."""
+
+    def check_is_own(self, file: Path) -> None:
+        """Raises BadInput if another run may have written it. It may still be an input."""
+
+    def check_is_new(self, file: Path) -> None:
+        """Raises BadInput if it was from before this attempt, when check_is_own() saw it."""
+
+    def look_for_rivals(self) -> None:
+        """Call often while the solver runs."""
+
+
+class Afterwards(Ownership):
+    """For a feed without a command. `patterns` are each field's FILES, as --field has them."""
+
+    _REMEDY = (
+        "Let the launcher's solver write in its work directory, or write {run} in the path that "
+        "--field gives, or let the feed start the solver, after --"
+    )
+
+    def __init__(self, job: dict[str, Any], patterns: dict[str, str]) -> None:
+        self._launch, self._patterns = job.get("launch"), patterns
+        self._work_dir = self._launch and Path(self._launch["work_dir"]).resolve()
+        # That is when the work directory was made.
+        self._began = self._work_dir.parent.stat().st_mtime if self._work_dir else 0
+        self._stale: set[Path] = set()
+        self._names = collections.Counter[int]()  # of each inode, in the work directory
+
+    def check_is_own(self, file: Path) -> None:
+        real = file.resolve()
+        if self._is_stale(real):
+            self._stale.add(file)
+        elif not self._is_own(real):
+            is_linked = real != Path(os.path.abspath(file))
+            raise BadInput(
+                f"{f'{file}, which is really {real},' if is_linked else real} may hold another "
+                f"run's values, so it was not sent.\n  {self._REMEDY}. If you know that no other "
+                "run can have written it, give --own-files."
+            )
+
+    def check_is_new(self, file: Path) -> None:
+        if file in self._stale:
+            raise BadInput(
+                f"{file} is from before this attempt began, so it is an input, or is left from a "
+                "trial or an earlier attempt.\n  Did the solver stop early? Remove old output "
+                "before it starts. If this run is to send that file, give --own-files."
+            )
+
+    def _is_stale(self, real: Path) -> bool:
+        """A copy of an input keeps its time, even one in the future, which no write gives."""
+        if not self._launch or (self._launch["is_feed_alone"] and self._is_named(real)):
+            return False  # the second has no solver, and sends an archive
+        status = real.stat()
+        return not is_since(status.st_mtime, self._began) or status.st_mtime > status.st_ctime + 2
+
+    def _is_own(self, real: Path) -> bool:
+        if not (self._work_dir and real.is_relative_to(self._work_dir)):
+            return self._is_named(real)
+        status = real.stat()  # it may be a hard link to what others write
+        if status.st_nlink > max(self._names[status.st_ino], 1):
+            inodes = (one.lstat().st_ino for one in _files_below(self._work_dir))
+            self._names = collections.Counter(inodes)
+        return status.st_nlink <= max(self._names[status.st_ino], 1)
+
+    def _is_named(self, real: Path) -> bool:
+        return any(re.match(one, str(real)) for one in self._named_places)
+
+    @functools.cached_property
+    def _named_places(self) -> list[str]:
+        """Regular expressions for the patterns' real paths, as far as their `{run}`."""
+        run, places = os.environ.get("QUORRA_RUN", ""), []
+        for field, given in self._patterns.items():
+            pattern = with_run(given)
+            for written in [given] if "{run}" in given else self._as_written(field):
+                before, found, after = written.partition("{run}")
+                head, tail = (
+                    ".*".join(map(re.escape, _FILLED_IN.split(one))) for one in (before, after)
+                )
+                filled = found and re.fullmatch(f"({head}{re.escape(run)}){tail}", pattern)
+                # Beside a wildcard, run 1's number would match run 10's files.
+                if filled and not re.search(r"[*?\]]\d*\{run\}|\{run\}\d*[*?[]", written):
+                    places.append(_beginning_with(filled[1]) + r"(?!\d)")
+        return places
+
+    def _as_written(self, field: str) -> list[str]:
+        """Its FILES in the launcher's command and templates, before those were filled in."""
+        words = self._launch["command"] if self._launch else []
+        # One argument may have spaces in its path.
+        whole = (re.match(rf"(?:--field=)?{re.escape(field)}=([^:@]+)", word) for word in words)
+        texts = (text.replace('"', "").replace("'", "") for text in (*words, *self._scripts))
+        in_line = re.compile(rf"--field[\s=\\]+{re.escape(field)}=([^\s:@;&|<>)]+)")
+        return [one[1] for one in whole if one] + in_line.findall("\n".join(texts))
+
+    @functools.cached_property
+    def _scripts(self) -> list[str]:
+        names = self._launch["templates"] if self._launch else []
+        files = (file for name in names for file in _files_below(Path(name)) if file.is_file())
+        small = (file for file in files if file.stat().st_size <= _LONGEST_SCRIPT)
+        return [os.fsdecode(text) for file in small if b"--field" in (text := file.read_bytes())]
+
+
+class Reserved(Afterwards):
+    """For a feed whose solver is about to start, at `since` by time_on_disk().
+
+    It holds each pattern, and raises BadInput if another run does. The files to which those refer
+    may have any names, so it also holds their folders, which runs may share if they have none such.
+    """
+
+    _REMEDY = (
+        "Give each run a folder of its own, and name that in --field, rather than a link which the "
+        "solver makes"
+    )
+
+    def __init__(self, job: dict[str, Any], patterns: dict[str, str], since: float) -> None:
+        super().__init__(job, patterns)
+        self._since, self._vouched_for = since, job["own_files"]
+        self._held: list[str] = []  # regular expressions
+        self._folders: set[Path] = set()  # that no other run has been seen to hold
+        run = os.environ.get("QUORRA_RUN", "")
+        with contextlib.suppress(OSError):  # without locks, no path is held
+            self._locks = Reservations(job["dir"], int(run) if run.isdecimal() else os.getpid())
+            for field, given in patterns.items():
+                self._hold(field, with_run(given))
+            self._hold_folder(Path.cwd())
+            self.look_for_rivals()
+
+    def check_is_own(self, file: Path) -> None:
+        if not self._vouched_for:
+            super().check_is_own(file)
+
+    def look_for_rivals(self) -> None:
+        self._folders -= {one for one in self._folders if self._locks.is_held_by_another(one / _ANY)}
+
+    def _hold(self, field: str, pattern: str) -> None:
+        self._locks.hold(real := Path(os.path.realpath(pattern)))
+        if self._locks.is_held_by_another(real):
+            raise BadInput(
+                f"another run's solver is writing {real} too, so this one was not started.\n  "
+                "Give each run a folder of its own, or put {run} in the path."
+            )
+        if not self._is_shared_by_all(field, pattern, real):
+            # With any suffix, as an XDMF file's arrays have.
+            stem = re.sub(r"\.[A-Za-z]\w*$", "", str(real))
+            self._held.append(_beginning_with(stem) + r"(\.[A-Za-z]\w*)?$")
+            self._hold_folder(Path(_WILDCARD.split(str(real))[0] + "-").parent)
+
+    def _hold_folder(self, folder: Path) -> None:
+        self._locks.hold(folder / _ANY)
+        self._folders.add(folder)
+
+    def _is_shared_by_all(self, field: str, pattern: str, real: Path) -> bool:
+        """The study says so itself, which holds even where a lock does not reach other machines."""
+        if not self._launch or real.is_relative_to(self._work_dir):
+            return False
+        home = self._launch["home"]
+        is_fixed = pattern in (one.replace("{home}", home) for one in self._as_written(field))
+        return is_fixed and real.is_relative_to(Path(home).resolve())
+
+    def _is_stale(self, real: Path) -> bool:
+        """By the time of its inode, which a solver that moves or copies files cannot keep."""
+        return not (is_since(real.stat().st_ctime, self._since) or self._is_own(real))
+
+    def _is_own(self, real: Path) -> bool:
+        if self._work_dir and real.is_relative_to(self._work_dir):
+            return super()._is_own(real)
+        if any(re.match(one, str(real)) for one in self._held) or self._is_named(real):
+            return True
+        self.look_for_rivals()
+        return any(map(real.is_relative_to, self._folders))

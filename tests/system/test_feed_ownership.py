@@ -1,0 +1,238 @@
+"""`quorra feed` sends only files that are provably this attempt's output."""
+
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+import h5py
+import numpy as np
+import pytest
+
+from quorra import BadInput
+from quorra.feed.ownership import Afterwards, Ownership, Reserved
+from quorra.feed.sharing import time_on_disk
+from support.cluster import QUORRA, Cluster, MakeCluster
+from support.given_values import counted_runs
+from support.solver_processes import environment_of
+from system.test_feed_mistakes import KEPT, TRUE, WRITER, assert_control, write_mesh
+
+
+@pytest.fixture
+def job(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> dict[str, Any]:
+    """Of run 1, which is in its work directory, study/runs/1/1 below the study file's folder."""
+    (work_dir := tmp_path / "study/runs/1/1").mkdir(parents=True)
+    (tmp_path / "study/secret").touch()
+    monkeypatch.chdir(work_dir)
+    monkeypatch.setenv("QUORRA_RUN", "1")
+    launch = {"work_dir": work_dir, "home": str(tmp_path), "is_feed_alone": False}
+    launch |= {"command": ["sh", "job.sh"], "templates": []}
+    return {"dir": tmp_path / "study", "own_files": False, "launch": launch}
+
+
+def made(path: Any, age: float | None = None) -> Path:
+    (path := Path(path)).parent.mkdir(parents=True, exist_ok=True)
+    path.touch()
+    if age:
+        os.utime(path, (time.time() - age,) * 2)
+    return path
+
+
+def is_sent(ownership: Ownership, file: Path) -> bool:
+    try:
+        ownership.check_is_own(file)
+        ownership.check_is_new(file)
+    except BadInput as refusal:
+        assert "--own-files" in str(refusal)
+        return False
+    return True
+
+
+def test_a_file_must_really_be_in_the_work_directory(job: Any, tmp_path: Path) -> None:
+    ownership, shared = Afterwards(job, {}), made(tmp_path / "shared/out.h5")
+    os.symlink(shared.parent, "folder")
+    os.symlink(shared, "soft.h5")
+    os.link(shared, "hard.h5")
+    os.symlink(made("results/own.h5"), "latest.h5")
+    os.link("results/own.h5", "twice.h5")
+    for name in "results/own.h5", "latest.h5", "twice.h5":
+        assert is_sent(ownership, Path(name)), name
+    for name in "folder/out.h5", "soft.h5", "hard.h5", shared, made("../../0/1/out.h5"):
+        assert not is_sent(ownership, Path(name)), name
+
+
+@pytest.mark.parametrize(
+    "pattern, file, is_own",
+    [
+        ("run-{run}/out.h5", "run-1/out.h5", True),
+        ("run-{run}/out.xdmf", "run-1/data/arrays.h5", True),
+        ("out-{run}.xdmf", "out-1.h5", True),
+        ("step*/out_{run}_*.vtu", "step7/out_1_3.vtu", True),
+        ("out-{run}.xdmf", "arrays.h5", False),
+        ("out-{run}.xdmf", "out-10.h5", False),
+        ("out-{run}*.vtu", "out-1.vtu", False),
+        ("out-*{run}.vtu", "out-21.vtu", False),
+        ("run-{run}/../out.h5", "run-1/../out.h5", False),
+        ("run-1/out.h5", "run-1/out.h5", False),
+        ("flow_0001.h5", "flow_0001.h5", False),
+        ("tmp.AbCdEf1234/out.h5", "tmp.AbCdEf1234/out.h5", False),
+    ],
+)
+@pytest.mark.parametrize("filled_by", ["feed", "argument", "line", "template", "feed, by hand"])
+def test_only_a_written_placeholder_names_a_run(
+    job: Any, tmp_path: Path, pattern: str, file: str, is_own: bool, filled_by: str
+) -> None:
+    given = f"{tmp_path}/{pattern}"
+    if filled_by == "feed, by hand":
+        del job["launch"]
+    elif filled_by != "feed":
+        given, line = given.replace("{run}", "1"), f'quorra feed --field "depth=$AT/{pattern}":H'
+        (script := made(tmp_path / "case/job.sh")).write_text(line)
+        job["launch"] |= {
+            "argument": {"command": ["quorra", "feed", "--field", f"depth={{home}}/{pattern}:H"]},
+            "line": {"command": ["sh", "-c", f"solve {{run}} && {line}"]},
+            "template": {"templates": [script.parent]},
+        }[filled_by]
+    assert is_sent(Afterwards(job, {"depth": given}), made(tmp_path / file)) == is_own
+
+
+@pytest.mark.parametrize("target, is_own", [("shared", False), ("elsewhere/run-1", True)])
+def test_a_path_that_names_the_run_may_not_lead_to_what_all_share(
+    job: Any, tmp_path: Path, target: str, is_own: bool
+) -> None:
+    made(tmp_path / target / "out.h5")
+    os.symlink(tmp_path / target, tmp_path / "run-1")
+    os.symlink(tmp_path, "scratch")
+    ownership = Afterwards(job, {"depth": "scratch/run-{run}/out.h5"})
+    assert is_sent(ownership, Path("scratch/run-1/out.h5")) == is_own
+
+
+@pytest.mark.parametrize("age", [60, -3600], ids=["old", "dated in the future"])
+def test_a_copy_of_an_input_is_no_output(job: Any, age: float) -> None:
+    assert not is_sent(Afterwards(job, {}), made("out.h5", age))
+    assert is_sent(Afterwards(job, {}), made("out.h5"))
+
+
+def test_a_feed_that_is_the_whole_command_sends_an_archive(job: Any, tmp_path: Path) -> None:
+    job["launch"]["is_feed_alone"] = True
+    ownership = Afterwards(job, {"depth": f"{tmp_path}/archive/{{run}}.h5"})
+    assert is_sent(ownership, made(tmp_path / "archive/1.h5", 60))
+    assert not is_sent(ownership, made("input.h5", 60))
+
+
+def reserved(job: Any, run: int, pattern: Any) -> Reserved:
+    os.environ["QUORRA_RUN"] = str(run)
+    return Reserved(job, {"depth": str(pattern)}, time_on_disk())
+
+
+def test_a_path_stays_held_once_the_solver_has_made_its_folder(job: Any, tmp_path: Path) -> None:
+    reserved(job, 1, pattern := tmp_path / "scratch/results/out.h5")
+    pattern.parent.mkdir(parents=True)
+    with pytest.raises(BadInput, match="another run's solver is writing"):
+        reserved(job, 2, pattern)
+
+
+def test_files_of_other_names_need_a_folder_that_no_other_run_has(job: Any, tmp_path: Path) -> None:
+    first = reserved(job, 1, tmp_path / "scratch/wet.xdmf")
+    assert is_sent(first, arrays := made(tmp_path / "scratch/arrays.h5"))
+    second = reserved(job, 2, tmp_path / "scratch/dry.xdmf")
+    for ownership, name in (first, "wet"), (second, "dry"):
+        assert is_sent(ownership, made(tmp_path / f"scratch/{name}.h5"))
+        assert not is_sent(ownership, made(arrays))
+
+
+def test_a_path_that_the_study_gives_to_all_its_runs_is_none_of_theirs(job: Any) -> None:
+    job["launch"]["command"] = ["quorra", "feed", "--field=depth={home}/out.h5", "--", "solve"]
+    file = Path(job["launch"]["home"], "out.h5")
+    assert not is_sent(reserved(job, 1, file), made(file))
+
+
+def launch(make_cluster: MakeCluster, command: list[str], steps: int = 3, **runs: Any) -> Cluster:
+    runs = {"count": 2, "concurrency": 2, "max_attempts": 1, "command": command} | runs
+    cluster = make_cluster(KEPT | {"steps": steps, "runs": runs})
+    cluster.environment["QUORRA_PYTHON"] = sys.executable
+    (cluster.home / "writer.py").write_text(WRITER)
+    return cluster
+
+
+def test_by_hand_the_path_must_have_the_placeholder_or_be_vouched_for(
+    make_cluster: MakeCluster,
+) -> None:
+    """Run 1's solver has written flow_0.h5 last, as every run's does."""
+    cluster = make_cluster(KEPT).up()
+
+    def feed(run: int, *arguments: str) -> Any:
+        options = {"cwd": cluster.home, "env": environment_of(cluster, run), "text": True}
+        return subprocess.run([QUORRA, "feed", *arguments], capture_output=True, **options)
+
+    for name, value in ("flow_0", 1), ("own_0", 0):
+        with h5py.File(cluster.home / f"{name}.h5", "w") as file:
+            file["depth"] = np.full((3, 20), float(value))
+    refusal = feed(0, "--field=depth=flow_0.h5")
+    assert refusal.returncode == 2 and "{run}" in refusal.stderr and "--own-files" in refusal.stderr
+    assert counted_runs(cluster) == []
+    feed(0, "--field=depth=own_{run}.h5")
+    feed(1, "--field=depth=flow_0.h5", "--own-files")
+    for run in range(2):
+        assert_control(cluster, run, np.full((3, 20), run))
+
+
+@pytest.mark.ordinary
+@pytest.mark.parametrize(
+    "file, option, counts",
+    [
+        ("out.h5", "", True),
+        ("$SCRATCH/out-{run}.h5", "", True),
+        ("$SCRATCH/out-$QUORRA_RUN.h5", "--own-files", True),
+        ("$SCRATCH/flow_0.h5", "", False),
+        ("{home}/out.h5", "", False),
+    ],
+)
+def test_launched_runs_feed_only_their_own_files(
+    make_cluster: MakeCluster, tmp_path: Path, file: str, option: str, counts: bool
+) -> None:
+    solver = f"HDF5_USE_FILE_LOCKING=FALSE {sys.executable} writer.py {file} {{run}}"
+    line = f"{solver}; {QUORRA} feed {option} --field depth={file}"
+    cluster = launch(make_cluster, ["sh", "-c", line], environment={"SCRATCH": str(tmp_path)})
+    done = cluster.up().run(check=False)
+    assert len(counted_runs(cluster)) == 2 * counts, done.stderr
+    assert counts or "may hold another run's values" in done.stdout + done.stderr
+    for run in counted_runs(cluster):
+        assert_control(cluster, run, np.full((3, 20), run))
+
+
+@pytest.mark.parametrize("choice, steps", [("@last", 1), ("", 3)])
+def test_what_a_dead_attempt_has_left_does_not_complete_the_next(
+    make_cluster: MakeCluster, tmp_path_factory: pytest.TempPathFactory, choice: str, steps: int
+) -> None:
+    """Each first attempt dies. Then run 0 replaces every step, run 1 some, and run 2 none."""
+    at = f"{tmp_path_factory.mktemp('scratch')}/run-{{run}}"
+    line = f"mkdir -p {at}; [ {{attempt}} = 1 ] && cp {{home}}/wrong/* {at} && sleep 0.1 && exit 1; "
+    line += "case {run} in 0) n='0 1 2';; 1) n='0 1';; *) n=;; esac; "
+    line += f"for i in $n; do cp {{home}}/right/out-$i.vtu {at}; done; "
+    line += f"{QUORRA} feed --field 'depth={at}/out-*.vtu:H{choice}'"
+    runs = {"count": 3, "max_attempts": 2, "stop_early": False}
+    cluster = launch(make_cluster, ["sh", "-c", line], steps, **runs)
+    for folder, sign in ("right", 1), ("wrong", -1):
+        (cluster.home / folder).mkdir()
+        for step, values in enumerate(TRUE):
+            write_mesh(cluster.home / folder / f"out-{step}.vtu", sign * values)
+    cluster.up().run(check=False)
+    assert counted_runs(cluster) == [0]
+    assert_control(cluster, 0, TRUE[-steps:])
+
+
+@pytest.mark.parametrize("option, counts", [([], False), (["--own-files"], True)])
+def test_a_link_that_the_solver_makes_does_not_evade_the_reservation(
+    make_cluster: MakeCluster, tmp_path: Path, option: list[str], counts: bool
+) -> None:
+    at = tmp_path / ("run-{run}" if counts else "shared")
+    line = f"mkdir -p {at}; ln -s {at} out; {sys.executable} writer.py out/out.h5 {{run}}"
+    command = ["quorra", "feed", "--field", "depth=out/out.h5", *option, "--", "sh", "-c", line]
+    cluster = launch(make_cluster, command)
+    cluster.environment["HDF5_USE_FILE_LOCKING"] = "FALSE"
+    done = cluster.up().run(check=False)
+    assert len(counted_runs(cluster)) == 2 * counts, done.stderr
+    assert counts or "which is really" in done.stdout + done.stderr
