@@ -2,6 +2,7 @@
 // is done in Python, by bindings/python/quorra/feed.
 #include <fmt/format.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
@@ -43,6 +44,8 @@ struct FeedOptions {
   std::vector<std::string> sources;
   std::vector<std::string> command;
   std::string ids;
+  std::string study_file;
+  bool preview = false;
   bool remove = false;
   bool any_mesh = false;
   bool any_times = false;
@@ -75,8 +78,11 @@ nlohmann::json describe_source(size_t index, const study::Study& study, const Fe
   const study::PlaceSpec& place = study.places[source.place];
   nlohmann::json field = {{"cells", place.cells}, {"steps", source.steps}, {"place", place.name}};
   field["any_times"] = options.any_times;
-  const auto spec = std::ranges::find(study.fields, source.name, &study::FieldSpec::name);
-  field["units"] = spec == study.fields.end() ? "" : spec->units;
+  const auto kept = std::ranges::find(study.fields, source.name, &study::FieldSpec::name);
+  field["units"] = kept == study.fields.end() ? "" : kept->units;
+  field["is_single"] =
+      kept != study.fields.end() && estimator::value_bytes(kept->precision) == sizeof(float);
+  field["takes_nan"] = source.missing.has_value();
   if (source.fill_value) field["fill_value"] = *source.fill_value;
   if (place.mesh) field["in_degrees"] = place.mesh->in_degrees();
   if (place.mesh && place.mesh->is_grid()) field["grid"] = place.mesh->value_shape();
@@ -118,8 +124,30 @@ nlohmann::json describe_launch(const fs::path& work_dir, const study::Study& stu
           {"templates", templates}};
 }
 
+// The checks read a study's directory. This stands in for that of a study which has not begun.
+fs::path scratch_directory_for(const study::Study& study) {
+  study::MeshFingerprints meshes(study.places.size());
+  for (size_t place = 0; place < meshes.size(); ++place) {
+    const auto& [name, cells, mesh] = study.places[place];
+    if (mesh) meshes[place] = study::fingerprint_of(*mesh, cells);
+  }
+  std::string path = fs::temp_directory_path() / "quorra-preview-XXXXXX";
+  if (!::mkdtemp(path.data()))
+    throw UserError(fmt::format("cannot make {}: {}.\n  Check TMPDIR.", path, error_text()));
+  const mode_t users_mask = ::umask(S_IRWXG | S_IRWXO);
+  study::StudyDirectory::create(path, study).store_mesh_fingerprints(meshes);
+  ::umask(users_mask);
+  return path;
+}
+
 int feed(const std::string& path, const FeedOptions& options) {
-  const study::StudyDirectory directory(path);
+  const bool has_file = !options.study_file.empty();
+  if (path.empty() && !has_file)
+    throw UserError("--dir is required.\n  Or, with --preview, give the study file with --study.");
+  const std::string python = choose_python();
+  const study::StudyDirectory directory(
+      has_file ? scratch_directory_for(study::read_study(fs::path(options.study_file)))
+               : fs::path(path));
   const study::Study study = study::read_study(directory);
   nlohmann::json job = {
       {"dir", directory.path()},
@@ -128,6 +156,8 @@ int feed(const std::string& path, const FeedOptions& options) {
       {"ids", options.ids},
       {"delete", options.remove},
       {"own_files", options.own_files},
+      {"preview", options.preview},
+      {"dir_is_scratch", has_file},
       {"by_name", options.by_name},
       {"check_mesh", !options.any_mesh},
       {"own_place", {{"name", study.places[0].name}, {"cells", study.places[0].cells}}}};
@@ -144,7 +174,6 @@ int feed(const std::string& path, const FeedOptions& options) {
   }
   if (const auto work_dir = launcher::announce_late_attach(directory.path()))
     job["launch"] = describe_launch(*work_dir, study);
-  const std::string python = choose_python();
   const fs::path prefix = own_program().parent_path().parent_path();
   ::execlp(python.c_str(), python.c_str(), "-c", kProgram, prefix.c_str(), job.dump().c_str(),
            nullptr);
@@ -153,6 +182,7 @@ int feed(const std::string& path, const FeedOptions& options) {
 
 Command::Action define(CLI::App& app) {
   const auto directory = add_directory_option(app);
+  app.get_option("--dir")->required(false);
   const auto options = std::make_shared<FeedOptions>();
   app.add_option("--field", options->sources,
                  "Where a field's values are, such as 'depth=out-*.vtu:H'. FILES may have {run}. "
@@ -164,6 +194,11 @@ Command::Action define(CLI::App& app) {
   // cannot be had back. Turn it on if the runs' output would fill the disk. See journal/feed.md and
   // journal/bugs/feed-delete-deletes-solvers-inputs.md.
   app.add_flag("--delete", options->remove, "Delete each file once it has been sent");
+  CLI::Option* const preview = app.add_flag(
+      "--preview", options->preview,
+      "Show what would be sent, and what each check finds. Sends and deletes nothing");
+  app.add_option("--study", options->study_file, "For --preview: a study file, in place of --dir")
+      ->needs(preview);
   app.add_option("--ids", options->ids, "The array of a VTK or XDMF file that has the cells' ids");
   // A .vtu of a million cells then took 0.45 s a step for 1.1, on a busy machine. Off because
   // misplaced values would count unnoticed. Turn it on only if the check refuses files that you

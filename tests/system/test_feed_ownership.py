@@ -98,15 +98,12 @@ def test_only_a_written_placeholder_names_a_run(
     assert is_sent(Afterwards(job, {"depth": given}), made(tmp_path / file)) == is_own
 
 
-@pytest.mark.parametrize("target, is_own", [("shared", False), ("elsewhere/run-1", True)])
-def test_a_path_that_names_the_run_may_not_lead_to_what_all_share(
-    job: Any, tmp_path: Path, target: str, is_own: bool
-) -> None:
-    made(tmp_path / target / "out.h5")
-    os.symlink(tmp_path / target, tmp_path / "run-1")
+def test_a_path_that_names_the_run_may_not_lead_to_what_all_share(job: Any, tmp_path: Path) -> None:
+    os.symlink(made(tmp_path / "shared/out.h5").parent, tmp_path / "run-1")
     os.symlink(tmp_path, "scratch")
-    ownership = Afterwards(job, {"depth": "scratch/run-{run}/out.h5"})
-    assert is_sent(ownership, Path("scratch/run-1/out.h5")) == is_own
+    for folder, is_own in ("run", False), ("own", True):
+        ownership = Afterwards(job, {"depth": f"scratch/{folder}-{{run}}/out.h5"})
+        assert is_sent(ownership, made(f"scratch/{folder}-1/out.h5")) == is_own
 
 
 @pytest.mark.parametrize("age", [60, -3600], ids=["old", "dated in the future"])

@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import json
 import os
+import shutil
 import signal
 import sys
 import time
@@ -13,19 +14,17 @@ from typing import Any
 
 import numpy as np
 
-import quorra
-from quorra import _native
 from quorra.errors import BadInput, QuorraError
-from quorra.feed.agreement import are_ordered_unlike
 from quorra.feed.array_files import HDF5_SUFFIXES, NETCDF_SUFFIXES
 from quorra.feed.child import STOP_SIGNALS, Child, SolverFailed
 from quorra.feed.ownership import Afterwards, Ownership, Reserved, with_run
+from quorra.feed.preview import Preview
+from quorra.feed.sender import Sender, misfit_of
 from quorra.feed.series import Series
 from quorra.feed.sharing import time_on_disk
 from quorra.feed.source import Source
 
 _REFUSED = 2  # as for the other commands
-_MOST_HELD_BYTES = 256 << 20
 _PAUSES_S = (0.05, 2.0)  # between two looks at the files, which may be on a shared disk
 
 
@@ -33,117 +32,9 @@ class Stopped(BaseException):
     """By the signal whose number is the argument."""
 
 
-def _misfit(study_dir: str, place: str, centres: Any) -> str:
-    """Why these are not the cells of the place's mesh, if they are not."""
-    library, centres = _native.library(), np.ascontiguousarray(centres, float)
-    where = os.fsencode(study_dir), place.encode()
-    if library.quorra_check_centres(*where, centres.ctypes.data, *centres.shape) == 0:
-        return ""
-    return library.quorra_error().decode(errors="replace")
-
-
-class Sender:
-    """Attaches with the first step, since only then can the mesh be checked.
-
-    That starts `step_timeout`. A field with few steps says nothing of the solver's pace, so its
-    steps are held back until the other output begins.
-    """
-
-    def __init__(self, job: dict[str, Any]) -> None:
-        self.run: quorra.Run | None = None
-        self._job = job
-        self._places: set[str] = set()
-        self._placed: dict[str, Source] = {}  # for each place, the first source that had centres
-        self._sent = dict.fromkeys(job["fields"], 0)  # or held back
-        self._held: list[tuple[Source, int, Any]] = []
-        self._held_bytes = 0
-
-    def has_begun(self) -> bool:
-        return any(self._sent.values())
-
-    def is_part_way(self) -> bool:
-        """Whether some field has begun, and has more steps to come."""
-        return any(
-            0 < sent < self._job["fields"][name]["steps"] for name, sent in self._sent.items()
-        )
-
-    def send(self, source: Source, values: Any) -> None:
-        if self._sent[source.field] == source.steps:
-            raise BadInput(
-                f"{source.files} holds more than the {source.steps} steps of '{source.field}'.\n"
-                "  Correct the study's steps, or choose some: @1: leaves out the first."
-            )
-        if self._sent[source.field] == 0 and source.centres is not None:
-            self._check_mesh(source)
-        step = self._sent[source.field]
-        self._sent[source.field] += 1
-        if self._may_hold_back(source):
-            self._held.append((source, step, values.copy()))
-            self._held_bytes += values.nbytes
-            return
-        held, self._held = self._held, []
-        for one in [*held, (source, step, values)]:
-            self._pass_on(*one)
-
-    def _may_hold_back(self, source: Source) -> bool:
-        if self.run or not self._job["command"] or all(self._sent.values()):
-            return False
-        most = max(field["steps"] for field in self._job["fields"].values())
-        return source.steps == 1 or (source.steps < most and self._held_bytes < _MOST_HELD_BYTES)
-
-    def _pass_on(self, source: Source, step: int, values: Any) -> None:
-        if source.place not in self._places:
-            self._attach(source)
-        assert self.run
-        self.run.send(source.field, step, values)
-
-    def is_on_own_place(self, source: Source) -> bool:
-        return source.place == self._job["own_place"]["name"]
-
-    def _attach(self, source: Source) -> None:
-        is_own = self.is_on_own_place(source)
-        if not self.run:
-            ids = np.arange(self._job["own_place"]["cells"])
-            centres = source.centres if is_own else None
-            self.run = quorra.attach(ids, dir=self._job["dir"], centres=centres)
-        if not is_own:
-            self.run.attach_place(source.place, np.arange(source.cells), source.centres)
-        self._places.add(source.place)
-
-    def _check_mesh(self, source: Source) -> None:
-        """Attaching checks only the centres of the first field on each place, if that has any."""
-        if misfit := _misfit(self._job["dir"], source.place, source.centres):
-            raise BadInput(
-                f"the run was refused: in {source.files}, {misfit}.\n  If its cells are in the "
-                "study's order all the same, add --any-mesh."
-            )
-        first = self._placed.setdefault(source.place, source)
-        if are_ordered_unlike(first.centres, source.centres):
-            raise BadInput(
-                f"{first.files} and {source.files} have the cells of one mesh in different orders."
-                "\n  Name an array of their ids with --ids."
-            )
-
-    def finish(self, sources: list[Source]) -> None:
-        for source in sources:
-            if (sent := self._sent[source.field]) < source.steps:
-                raise BadInput(
-                    f"the solver has ended, and {source.files} held {sent} of the {source.steps} "
-                    f"steps of '{source.field}'."
-                )
-            source.check_times()
-        assert self.run
-        # With --any-mesh there are no centres to show that an edit of the mesh has turned a raster.
-        for source in (one for one in sources if one.directions):
-            what = f"'{source.field}' along {' and '.join(sorted(source.directions))}"
-            order = " and ".join(map(" ".join, source.directions.items()))
-            self.run._declare_order(what, order)
-        print(f"quorra feed: run {self.run.id} counts from epoch {self.run.finish()}.", flush=True)
-
-
 def _read_sources(job: dict[str, Any]) -> list[Source]:
     """The first is the one to attach with, since only its centres are compared with other runs'."""
-    misfit, any_mesh = functools.partial(_misfit, job["dir"]), not job["check_mesh"]
+    misfit, any_mesh = functools.partial(misfit_of, job["dir"]), not job["check_mesh"]
     for place, file in job.get("positions", {}).items():
         with open(file, "rb") as stream:
             positions = np.frombuffer(stream.read()).reshape(-1, 3)
@@ -171,8 +62,7 @@ def _send_whole(series: Series, sources: list[Source], sender: Sender, ended: bo
         for output in series.whole_outputs(ended):
             found = True
             for source in sources:
-                for values in source.steps_in(output):
-                    sender.send(source, values)
+                sender.send_from(source, output)
         for source in sources if series.exhausted else []:
             for values in source.steps_at_end():
                 sender.send(source, values)
@@ -246,7 +136,7 @@ def _watch(
             series.delete_spent([other for other in sources if other is not series])
         if ended:
             patience.check_leftovers(list(sources))
-        elif not sender.run:
+        elif not sender.has_attached():
             patience.check_solver(sender)
 
 
@@ -286,6 +176,7 @@ def _feed(job: dict[str, Any], sender: Sender) -> None:
     ownership = _ownership(job, {source.field: source.files for source in all_sources}, since)
     for source in all_sources:
         source.files = with_run(source.files)
+    sender.begin(all_sources)
     options = {"delete": job["delete"], "ids": job["ids"], "ownership": ownership}
     sources = {}
     for pattern in dict.fromkeys(source.files for source in all_sources):
@@ -338,17 +229,28 @@ def main(job_text: str) -> int:
         if signal.getsignal(number) != signal.SIG_IGN:
             signal.signal(number, _stop)
     job = json.loads(job_text)
-    sender = Sender(job)
+    if job["preview"]:
+        # A trial is no run, so nothing can show whose its files are.
+        is_trial = "QUORRA_RUN" not in os.environ and not job["command"]
+        job |= {"delete": False, "own_files": job["own_files"] or is_trial}
+    sender = Preview(job) if job["preview"] else Sender(job)
+
+    def remove_scratch() -> None:
+        if job["dir_is_scratch"]:
+            shutil.rmtree(job["dir"], ignore_errors=True)
+
     try:
         _feed(job, sender)
         return 0
     except Stopped as stop:
+        remove_scratch()
         # As a linked solver would die, so that the launcher alone decides who is to blame.
         signal.signal(stop.args[0], signal.SIG_DFL)
         signal.raise_signal(stop.args[0])
         raise
     except (QuorraError, SolverFailed) as error:
         print(f"error: {error}", file=sys.stderr, flush=True)
-        if sender.run:
-            sender.run.abandon(str(error))
+        sender.abandon(str(error))
         return error.code if isinstance(error, SolverFailed) else _REFUSED
+    finally:
+        remove_scratch()

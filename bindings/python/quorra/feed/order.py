@@ -139,10 +139,14 @@ def check_writing(pattern: str, written: Mapping[Path, int]) -> None:
 
 def _are_copies_of_a_count(written: Mapping[Path, int]) -> bool:
     """One number that rises by equal steps misleads only if it counts down, or wraps round."""
-    reading = _read(_COUNTS, written, "") or _read(_REALS, written, "")
-    rows = [reading.numbers[path] for path in written] if reading else []
-    steps = {later[0] - row[0] for row, later in itertools.pairwise(rows)}
-    if len(rows) < 3 or len(rows[0]) > 1 or len(steps) > 1:
+
+    def counts(syntax: re.Pattern[str]) -> bool:
+        reading = _read(syntax, written, "")
+        rows = [reading.numbers[path] for path in written] if reading else []
+        steps = {later[0] - row[0] for row, later in itertools.pairwise(rows)}
+        return len(rows) > 2 and len(rows[0]) == len(steps) == 1
+
+    if not (counts(_COUNTS) or counts(_REALS)):
         return False
     with contextlib.suppress(locale.Error):
         locale.setlocale(locale.LC_COLLATE, "")
@@ -150,8 +154,8 @@ def _are_copies_of_a_count(written: Mapping[Path, int]) -> bool:
         if _is_as_written(written, sorted(written, key=key)):
             return True  # as `cp *` writes them
     times = list(written.values())
-    gaps = [later - time for time, later in itertools.pairwise([*times, times[0]])]
-    return min(sum(gap < 0 for gap in gaps), sum(gap > 0 for gap in gaps)) > 1
+    falls = sum(later < time for time, later in itertools.pairwise([*times, times[0]]))
+    return falls > 1 and times != sorted(times, reverse=True)
 
 
 def check_end_is_not_older(written: Mapping[Path, int], taken: Collection[Path]) -> None:

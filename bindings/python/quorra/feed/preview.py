@@ -1,0 +1,148 @@
+"""`quorra feed --preview`: all the feed's reading and checking, and a report in place of a run."""
+
+from __future__ import annotations
+
+import dataclasses
+import datetime
+from typing import Any, Iterator
+
+import numpy as np
+
+from quorra._arrays import Cells, holds
+from quorra.errors import BadInput
+from quorra.feed.output import Output, Step, Wanted
+from quorra.feed.sender import Sender
+from quorra.feed.source import Source
+
+
+@dataclasses.dataclass
+class _Row:
+    """One step in the files."""
+
+    file: str
+    written: str
+    time: str
+    step: int | None = None  # of the study, unless it is left out
+    least: float = np.nan
+    greatest: float = np.nan
+    missing: int = 0
+
+
+class _Watched(Output):
+    """Adds a row for each step of one array, as it is read."""
+
+    def __init__(self, output: Output, array: str, rows: list[_Row]) -> None:
+        super().__init__(output.path, output.ids)
+        self._output, self._array, self._rows = output, array, rows
+
+    def steps(self, wanted: Wanted) -> Iterator[Step]:
+        written = datetime.datetime.fromtimestamp(self.path.stat().st_mtime)
+        for step in self._output.steps(wanted):
+            if wanted.name == self._array:
+                time = "-" if step.time is None else _time(step.time, step.time_units)
+                self._rows.append(_Row(str(self.path), written.isoformat(" ", "milliseconds"), time))
+            yield step
+
+
+def _time(value: float, units: str) -> str:
+    return f"{value:.10g} {units}".strip()
+
+
+def _studys_time(time: dict[str, Any] | None, step: int) -> str:
+    if not time:
+        return "-"
+    at = time["times"][step] if time["times"] else time["start"] + time["step"] * step
+    return _time(at, time["units"])
+
+
+def _aligned(table: list[list[str]]) -> Iterator[str]:
+    widths = [max(map(len, column)) for column in zip(*table)]
+    return ("  ".join(map(str.ljust, row, widths)).rstrip() for row in table)
+
+
+class Preview(Sender):
+    """Prints its report when the run would have been finished, or abandoned."""
+
+    def __init__(self, job: dict[str, Any]) -> None:
+        super().__init__(job)
+        self._rows: dict[Source, list[_Row]] = {}
+        self._cells: dict[Source, Cells] = {}
+
+    def begin(self, sources: list[Source]) -> None:
+        self._rows = {source: [] for source in sources}
+        self._cells = {source: Cells(np.arange(source.cells)) for source in sources}
+
+    def send_from(self, source: Source, output: Output) -> None:
+        super().send_from(source, _Watched(output, source.arrays[0], self._rows[source]))
+
+    def send(self, source: Source, values: Any) -> None:
+        row, step = self._rows[source][-1], self._sent[source.field]
+        if step < source.steps:
+            row.step = step
+            self._measure(source, row, values)
+        super().send(source, values)
+
+    def abandon(self, reason: str) -> None:
+        self._print_fields()
+        print("The feed would refuse this run. The checks after that one were not made.")
+
+    def _pass_on(self, source: Source, step: int, values: Any) -> None:
+        self._places.add(source.place)
+
+    def _commit(self, sources: list[Source]) -> None:
+        self._print_fields()
+        order = "not checked, by --by-name" if self._job["by_name"] else "nothing contradicts it"
+        whose = "not checked" if self._job["own_files"] else "this run's alone"
+        print(f"The order of the files' names: {order}.\nWhose output they are: {whose}.")
+        print("Not checked, since only the servers can: whether earlier runs had the same cells.")
+        print("The feed would send this run. Nothing was sent or deleted.")
+
+    def _measure(self, source: Source, row: _Row, values: Any) -> None:
+        """Raises BadInput for what the solver's library would refuse."""
+        field, what = self._job["fields"][source.field], f"step {row.step} of '{source.field}'"
+        try:
+            plain = self._cells[source].values(values, field["takes_nan"]).ravel()
+        except ValueError as mistake:
+            raise BadInput(f"{what} {mistake}.") from None
+        is_missing = np.isnan(plain) | holds(plain, [field.get("fill_value")])
+        is_missing &= field["takes_nan"]
+        known, row.missing = plain[~is_missing], int(is_missing.sum())
+        if known.size:
+            row.least, row.greatest = known.min(), known.max()
+        with np.errstate(over="ignore"):
+            is_bad = ~is_missing & ~np.isfinite(plain.astype("f4") if field["is_single"] else plain)
+        if is_bad.any():
+            cell = is_bad.argmax()
+            raise BadInput(
+                f"{what} is {plain[cell]:g} at cell {cell}.\n  Values must be finite, in the "
+                "field's precision. If NaN means dry, give the field missing = 0."
+            )
+
+    def _print_fields(self) -> None:
+        for source, rows in self._rows.items():
+            field = self._job["fields"][source.field]
+            units = f"in {field['units']}" if field["units"] else "with no units"
+            print(f"{source.field}, from {', '.join(source.arrays)} in {source.files}")
+            print(f"  The study has {source.steps} steps of {source.cells} values, {units}.")
+            for line in *self._table(rows, field), *self._axes(source), *source.findings():
+                print(f"  {line}")
+            print()
+
+    def _table(self, rows: list[_Row], field: dict[str, Any]) -> Iterator[str]:
+        table = [["file", "written", "time", "step", "study's time", "least", "greatest", "missing"]]
+        for row in rows:
+            sent = ["-", "", "", "", ""]
+            if row.step is not None:
+                sent = [str(row.step), _studys_time(field.get("time"), row.step)]
+                sent += [f"{row.least:g}", f"{row.greatest:g}", str(row.missing)]
+            table.append([row.file, row.written, row.time, *sent])
+        return _aligned(table) if rows else iter(["No step was read."])
+
+    def _axes(self, source: Source) -> Iterator[str]:
+        if source.directions:
+            axes = ", ".join(map(" ".join, source.directions.items()))
+            yield f"Axes, as sent, the slowest first: {axes}."
+        if source.centres is not None:
+            columns = zip("xyz", np.transpose(source.centres))
+            spans = (f"{axis} from {at.min():.10g} to {at.max():.10g}" for axis, at in columns)
+            yield f"Centres: {', '.join(spans)}."

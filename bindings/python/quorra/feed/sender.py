@@ -1,0 +1,142 @@
+"""Passes a run's steps to the study."""
+
+from __future__ import annotations
+
+import os
+from typing import Any
+
+import numpy as np
+
+import quorra
+from quorra import _native
+from quorra.errors import BadInput
+from quorra.feed.agreement import are_ordered_unlike
+from quorra.feed.output import Output
+from quorra.feed.source import Source
+
+_MOST_HELD_BYTES = 256 << 20
+
+
+def misfit_of(study_dir: str, place: str, centres: Any) -> str:
+    """Why these are not the cells of the place's mesh, if they are not."""
+    library, centres = _native.library(), np.ascontiguousarray(centres, float)
+    where = os.fsencode(study_dir), place.encode()
+    if library.quorra_check_centres(*where, centres.ctypes.data, *centres.shape) == 0:
+        return ""
+    return library.quorra_error().decode(errors="replace")
+
+
+class Sender:
+    """Attaches with the first step, since only then can the mesh be checked.
+
+    That starts `step_timeout`. A field with few steps says nothing of the solver's pace, so its
+    steps are held back until the other output begins.
+    """
+
+    def __init__(self, job: dict[str, Any]) -> None:
+        self.run: quorra.Run | None = None
+        self._job = job
+        self._places: set[str] = set()
+        self._placed: dict[str, Source] = {}  # for each place, the first source that had centres
+        self._sent = dict.fromkeys(job["fields"], 0)  # or held back
+        self._held: list[tuple[Source, int, Any]] = []
+        self._held_bytes = 0
+
+    def has_begun(self) -> bool:
+        return any(self._sent.values())
+
+    def has_attached(self) -> bool:
+        return bool(self._places)
+
+    def is_part_way(self) -> bool:
+        """Whether some field has begun, and has more steps to come."""
+        return any(
+            0 < sent < self._job["fields"][name]["steps"] for name, sent in self._sent.items()
+        )
+
+    def begin(self, sources: list[Source]) -> None:
+        """Call before any is read."""
+
+    def send_from(self, source: Source, output: Output) -> None:
+        for values in source.steps_in(output):
+            self.send(source, values)
+
+    def send(self, source: Source, values: Any) -> None:
+        if self._sent[source.field] == source.steps:
+            raise BadInput(
+                f"{source.files} holds more than the {source.steps} steps of '{source.field}'.\n"
+                "  Correct the study's steps, or choose some: @1: leaves out the first."
+            )
+        if self._sent[source.field] == 0 and source.centres is not None:
+            self._check_mesh(source)
+        step = self._sent[source.field]
+        self._sent[source.field] += 1
+        if self._may_hold_back(source):
+            self._held.append((source, step, values.copy()))
+            self._held_bytes += values.nbytes
+            return
+        held, self._held = self._held, []
+        for one in [*held, (source, step, values)]:
+            self._pass_on(*one)
+
+    def _may_hold_back(self, source: Source) -> bool:
+        if self.has_attached() or not self._job["command"] or all(self._sent.values()):
+            return False
+        most = max(field["steps"] for field in self._job["fields"].values())
+        return source.steps == 1 or (source.steps < most and self._held_bytes < _MOST_HELD_BYTES)
+
+    def _pass_on(self, source: Source, step: int, values: Any) -> None:
+        if source.place not in self._places:
+            self._attach(source)
+        assert self.run
+        self.run.send(source.field, step, values)
+
+    def is_on_own_place(self, source: Source) -> bool:
+        return source.place == self._job["own_place"]["name"]
+
+    def _attach(self, source: Source) -> None:
+        is_own = self.is_on_own_place(source)
+        if not self.run:
+            ids = np.arange(self._job["own_place"]["cells"])
+            centres = source.centres if is_own else None
+            self.run = quorra.attach(ids, dir=self._job["dir"], centres=centres)
+        if not is_own:
+            self.run.attach_place(source.place, np.arange(source.cells), source.centres)
+        self._places.add(source.place)
+
+    def _check_mesh(self, source: Source) -> None:
+        """Attaching checks only the centres of the first field on each place, if that has any."""
+        if misfit := misfit_of(self._job["dir"], source.place, source.centres):
+            raise BadInput(
+                f"the run was refused: in {source.files}, {misfit}.\n  If its cells are in the "
+                "study's order all the same, add --any-mesh."
+            )
+        first = self._placed.setdefault(source.place, source)
+        if are_ordered_unlike(first.centres, source.centres):
+            raise BadInput(
+                f"{first.files} and {source.files} have the cells of one mesh in different orders."
+                "\n  Name an array of their ids with --ids."
+            )
+
+    def finish(self, sources: list[Source]) -> None:
+        for source in sources:
+            if (sent := self._sent[source.field]) < source.steps:
+                raise BadInput(
+                    f"the solver has ended, and {source.files} held {sent} of the {source.steps} "
+                    f"steps of '{source.field}'."
+                )
+            source.check_times()
+        self._commit(sources)
+
+    def abandon(self, reason: str) -> None:
+        if self.run:
+            self.run.abandon(reason)
+
+    def _commit(self, sources: list[Source]) -> None:
+        assert self.run
+        # With --any-mesh there are no centres to show that an edit of the mesh has turned a raster.
+        for source in (one for one in sources if one.directions):
+            what = f"'{source.field}' along {' and '.join(sorted(source.directions))}"
+            order = " and ".join(map(" ".join, source.directions.items()))
+            self.run._declare_order(what, order)
+        print(f"quorra feed: run {self.run.id} counts from epoch {self.run.finish()}.", flush=True)
