@@ -8,11 +8,12 @@ from __future__ import annotations
 
 import collections
 import contextlib
+import functools
 import glob
 import os
 import stat
 from pathlib import Path
-from typing import Collection, Iterator
+from typing import Callable, Collection, Iterator
 from xml.etree import ElementTree
 
 from quorra.errors import BadInput
@@ -42,22 +43,30 @@ def _parts_of(path: Path | None) -> list[Part]:
     return xdmf.parts_of(path) if path and path.suffix.lower() in xdmf.SUFFIXES else []
 
 
-def _writer_of(files: set[Path], deleted: bool = False) -> str:
-    """Says which of this user's processes on this machine has one open for writing, if any has."""
-    names = {os.path.realpath(file) + " (deleted)" * deleted for file in files}
-    for process in filter(str.isdigit, os.listdir("/proc")):
-        with contextlib.suppress(OSError):
-            if os.stat(f"/proc/{process}").st_uid != os.getuid():
-                continue
-            for descriptor in os.listdir(f"/proc/{process}/fd"):
-                link = f"/proc/{process}/fd/{descriptor}"
+class _Writers:
+    """This user's processes on this machine that had files open for writing when this was made."""
+
+    def __init__(self) -> None:
+        self._links: dict[str, list[str]] = {}  # in /proc, by the name of their file
+        for process in filter(str.isdigit, os.listdir("/proc")):
+            with contextlib.suppress(OSError):
+                if os.stat(f"/proc/{process}").st_uid != os.getuid():
+                    continue
+                for descriptor in os.listdir(f"/proc/{process}/fd"):
+                    link = f"/proc/{process}/fd/{descriptor}"
+                    with contextlib.suppress(OSError):
+                        self._links.setdefault(os.readlink(link), []).append(link)
+
+    def of(self, files: set[Path], deleted: bool = False) -> str:
+        """Says which of them still has one of these, if any has."""
+        for name in (os.path.realpath(file) + " (deleted)" * deleted for file in files):
+            for link in self._links.get(name, ()):
                 with contextlib.suppress(OSError):
-                    if (name := os.readlink(link)) in names and os.lstat(
-                        link
-                    ).st_mode & stat.S_IWUSR:
-                        program = Path(f"/proc/{process}/comm").read_text(errors="replace").strip()
-                        return f"process {process} ({program}) has {name} open for writing"
-    return ""
+                    if os.lstat(link).st_mode & stat.S_IWUSR and os.readlink(link) == name:
+                        process = Path(link).parents[1]
+                        program = (process / "comm").read_text(errors="replace").strip()
+                        return f"process {process.name} ({program}) has {name} open for writing"
+        return ""
 
 
 def _files_near(pattern: str) -> set[Path]:
@@ -117,11 +126,13 @@ class Series:
         """Those that have become whole. Each is closed before the next."""
         self.held_by = ""
         paths = self._unread_in_order(solver_has_ended)
+        # One search of /proc serves for all whose next file had been seen before it.
+        writers = functools.cache(_Writers)
         for path, following in zip(paths, [*paths[1:], None]):
             if not (following or solver_has_ended):
                 yield from self._new_frames(path)
                 return
-            if not self._take_if_whole(path, following, solver_has_ended):
+            if not self._take_if_whole(path, following, solver_has_ended, writers):
                 return
             with contextlib.closing(self._open(path)) as output:
                 yield output
@@ -170,14 +181,14 @@ class Series:
                 needed.update(part.file.resolve() for part in _parts_of(path))
             needed.add(path.resolve())
         files = {file for file in self._spent if file.resolve() not in needed}
-        if writer := _writer_of(files) if files else "":
+        if writer := _Writers().of(files) if files else "":
             return writer
         self.check_unchanged(files & self._stamps.keys())
         for file in files:
             file.unlink(missing_ok=True)
             self._stamps[file] = None
         self._spent -= files
-        if files and _writer_of(files, deleted=True):  # no stamp would show what it writes
+        if files and _Writers().of(files, deleted=True):  # no stamp would show what it writes
             raise _written_again(min(files))
         return ""
 
@@ -209,7 +220,7 @@ class Series:
         changed = _status(file).st_ctime  # which a solver that moves or copies files cannot keep
         return not is_since(changed, self._since)
 
-    def _take_if_whole(self, path: Path, following: Path | None, ended: bool) -> bool:
+    def _take_if_whole(self, path: Path, following: Path | None, ended: bool, writers: Callable[[], _Writers]) -> bool:
         try:
             parts, later_parts = _parts_of(path), _parts_of(following)
         except ElementTree.ParseError as error:
@@ -235,11 +246,11 @@ class Series:
         all_went_on = not (left_over or own & later) and all(map(Path.exists, own | later))
         if not (ended or all_went_on):
             return False
-        self.held_by = _writer_of({path} | own)
+        self.held_by = (writers() if ended or not own else _Writers()).of({path} | own)
         if self.held_by:
             return False
 
-        behind = self._whole_files_behind(path, parts, following, later_parts, ended)
+        behind = self._whole_files_behind(path, parts, following, later_parts, ended, writers)
         if behind is None:
             return False
 
@@ -264,7 +275,7 @@ class Series:
             yield from (one for one, _ in arrays_behind(file, name) if one != file)
 
     def _whole_files_behind(
-        self, path: Path, parts: list[Part], following: Path | None, later: list[Part], ended: bool
+        self, path: Path, parts: list[Part], following: Path | None, later: list[Part], ended: bool, writers: Callable[[], _Writers]
     ) -> set[Path] | None:
         """Those to which its HDF5 arrays refer, which are like pieces. None until all are whole."""
         own: set[Path] = set()
@@ -275,7 +286,7 @@ class Series:
                 return own
             its_next = set(self._files_behind(following, later))
         except OSError:  # as of a file that is still being written
-            self.held_by = _writer_of(own)
+            self.held_by = _Writers().of(own)
             if ended and not self.held_by:
                 raise
             return None
@@ -292,7 +303,7 @@ class Series:
             return None
         elif any(not one.exists() or self._is_older_than_solver(one) for one in own | its_next):
             return None
-        self.held_by = _writer_of(own)
+        self.held_by = (writers() if ended else _Writers()).of(own)
         return None if self.held_by else own
 
     def _is_ours(self, file: Path, step: Path, was_sent: bool) -> bool:
