@@ -50,5 +50,3 @@ Each of these faults leaves the very bytes that some sound solver writes, so to 
 | The files' times have no units, and their intervals are all too long by one factor | Counts in another unit. |
 | Runs write at different intervals, in a study with no times | Is steady or adaptive. Such maps are by step, and claim no time. |
 | Particles are renumbered as they move | Mixes its particles. `--ids` settles it. |
-| Without a command, in a folder that the feed accepts: another run's solver wrote the file and died, and nothing of that run is left | Wrote the file itself, as in a loop that reuses one path. |
-| Without a command: the solver always writes one path outside the work directory, which happens to have this run's number. No script, setting or process shows it to be another run's too, and this run is the first to be fed | Puts the run's number in its path. |

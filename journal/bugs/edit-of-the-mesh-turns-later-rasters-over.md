@@ -12,7 +12,7 @@ upside down beside the earlier.
 after a mere change of units, and miss a change from a grid to a file.
 
 A first mend kept a note in `locks/`. A directory from which no run had yet counted, as on a host that had just joined, had none.
-Such a note is still obeyed, since the ledger does not know the order of the runs that counted then (`test_rasters_keep_the_order_that_an_earlier_build_has_noted`).
+Only builds before 0.4.0 wrote such a note, and it is no longer read.
 
 **Cost.** One more entry in the ledger for each attempt that feeds a raster. No message or file has a new form.
 

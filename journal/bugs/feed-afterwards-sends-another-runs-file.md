@@ -13,4 +13,4 @@ own script. It leaves a note in `locks/` of what it sent, or of the rival that i
 **Cost.** A loop by hand that reuses a path outside the current folder, or on a network file system, needs `--own-files`: to the feed it looks just like
 the mistake. So do runs at once in one folder, whose files' names have neither the run's number nor a parameter of its own.
 
-**Test.** `test_two_runs_do_not_feed_one_file_that_both_their_solvers_wrote` and the three after it, in `tests/system/test_feed_mistakes.py`.
+**Since then.** This mend and its tests have given way to [one rule](../feed-ownership.md), which `tests/system/test_feed_ownership.py` tests.

@@ -11,7 +11,7 @@ the files were written in it.
 
 **Cost.** Unpadded counts such as `1_5` and `1_15` need their pattern spelt out, or their times, as `1.5` and `1.15` do.
 
-**Test.** `test_files_are_taken_in_their_order` and `test_an_order_that_the_times_contradict_is_refused`, in `tests/system/test_feed_formats.py`.
+**Test.** `test_files_are_taken_in_their_order` and `test_an_order_that_the_times_contradict_is_refused`, in `tests/system/test_feed_order.py`.
 
 A tester of this mend found the same with `case1.0.25` under the pattern `case1.*`, where `1.0` was taken for the number, and with a rank after the time, as in `0_25_0`.
 The first is now read from the wildcard on. The second is refused, if the files were written in that other order.

@@ -11,4 +11,4 @@ read`.
 
 **Cost.** None.
 
-**Test.** `test_a_driver_may_run_one_at_a_time_or_give_each_run_a_temporary_folder`, in `tests/system/test_feed_mistakes.py`.
+**Since then.** This mend and its tests have given way to [one rule](../feed-ownership.md), which `tests/system/test_feed_ownership.py` tests.

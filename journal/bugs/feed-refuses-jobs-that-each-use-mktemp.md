@@ -14,4 +14,4 @@ was on. A worker that has never read or written is no rival for a file that is n
 **Cost.** Three sound cases still need `--own-files`, because each leaves just what the mistake does: a folder that the shell makes before
 it forks the job; a pool's only folder, if it was filled before the pool began; and the right run after a feed with a mistaken `QUORRA_RUN`.
 
-**Test.** `test_jobs_of_one_shell_may_each_make_a_temporary_folder` and the one before it, in `tests/system/test_feed_mistakes.py`.
+**Since then.** This mend and its tests have given way to [one rule](../feed-ownership.md), which `tests/system/test_feed_ownership.py` tests.

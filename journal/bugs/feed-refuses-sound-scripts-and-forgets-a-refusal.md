@@ -16,5 +16,4 @@ true one.
 **Cost.** A feed with a mistaken `QUORRA_RUN` leaves just what a run that shares the path does, so the right run then needs `--own-files`.
 So does a forked pool that is given one folder, or folders whose names differ in more than their numbers: each could be one that all its workers share.
 
-**Test.** `test_a_temporary_folder_is_a_runs_own_though_a_copy_has_changed_its_mode` and the three after it, in
-`tests/system/test_feed_mistakes.py`.
+**Since then.** This mend and its tests have given way to [one rule](../feed-ownership.md), which `tests/system/test_feed_ownership.py` tests.

@@ -12,4 +12,4 @@ refused `mkdtemp` with a prefix.
 
 **Cost.** A loop by hand whose solver links to one shared folder needs `--own-files`. A solver that copies its output from a shared path, or makes a hard link to it, shows the feed nothing.
 
-**Test.** `test_a_link_that_the_solver_makes_does_not_evade_the_reservation`, in `tests/system/test_feed_mistakes.py`.
+**Since then.** This mend and its tests have given way to [one rule](../feed-ownership.md), which `tests/system/test_feed_ownership.py` tests.

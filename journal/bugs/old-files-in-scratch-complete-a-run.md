@@ -13,4 +13,4 @@ all over a second older than those before them, the first aside. Files that were
 
 **Cost.** A script that writes only an early step again, and means the old later ones to count, needs `--own-files`. So may a slow copy of a few files in no order.
 
-**Test.** `test_old_files_in_a_runs_own_scratch_folder_do_not_complete_it` and the next, in `tests/system/test_feed_mistakes.py`.
+**Since then.** This mend and its tests have given way to [one rule](../feed-ownership.md), which `tests/system/test_feed_ownership.py` tests.

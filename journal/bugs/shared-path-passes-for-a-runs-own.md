@@ -17,4 +17,4 @@ The feed also asks whether `quorra concurrency` has raised the study file's 1.
 **Cost.** A driver that keeps some other process in the runs' folder needs `--own-files`. Each feed of files outside its work directory
 reads `/proc` once.
 
-**Test.** `test_a_name_that_all_the_launched_runs_have_is_no_runs_own` and the two before it, in `tests/system/test_feed_mistakes.py`.
+**Since then.** This mend and its tests have given way to [one rule](../feed-ownership.md), which `tests/system/test_feed_ownership.py` tests.

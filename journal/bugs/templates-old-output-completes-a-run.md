@@ -12,4 +12,6 @@ exempt, as an initial state.
 
 **Cost.** A field that every run sends from a template, unchanged, needs `--own-files`.
 
+**Since then.** The copy keeps its original's time, and [that alone decides](../feed-ownership.md).
+
 **Test.** `test_a_templates_old_output_does_not_complete_a_run_that_stopped_early`, in `tests/system/test_feed_mistakes.py`.

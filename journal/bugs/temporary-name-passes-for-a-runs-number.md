@@ -11,4 +11,4 @@ for run 0's own, and the run counted with the other's values.
 
 **Cost.** None.
 
-**Test.** The case `ends in 0` of `test_jobs_of_one_shell_may_each_make_a_temporary_folder`, in `tests/system/test_feed_mistakes.py`.
+**Since then.** This mend and its tests have given way to [one rule](../feed-ownership.md), which `tests/system/test_feed_ownership.py` tests.
