@@ -12,7 +12,7 @@ upside down beside the earlier.
 after a mere change of units, and miss a change from a grid to a file.
 
 A first mend kept a note in `locks/`. A directory from which no run had yet counted, as on a host that had just joined, had none.
-Only builds before 0.4.0 wrote such a note, and it is no longer read.
+0.4.0 wrote no such note, and they are no longer read.
 
 **Cost.** One more entry in the ledger for each attempt that feeds a raster. No message or file has a new form.
 

@@ -39,7 +39,7 @@ class _Watched(Output):
         written = datetime.datetime.fromtimestamp(self.path.stat().st_mtime)
         for step in self._output.steps(wanted):
             if wanted.name == self._array:
-                time = "-" if step.time is None else _time(step.time, step.time_units)
+                time = "-" if step.when.time is None else _time(step.when.time, step.when.units)
                 self._rows.append(_Row(str(self.path), written.isoformat(" ", "milliseconds"), time))
             yield step
 
@@ -139,10 +139,7 @@ class Preview(Sender):
         return _aligned(table) if rows else iter(["No step was read."])
 
     def _axes(self, source: Source) -> Iterator[str]:
-        if source.directions:
-            axes = ", ".join(map(" ".join, source.directions.items()))
-            yield f"Axes, as sent, the slowest first: {axes}."
         if source.centres is not None:
             columns = zip("xyz", np.transpose(source.centres))
             spans = (f"{axis} from {at.min():.10g} to {at.max():.10g}" for axis, at in columns)
-            yield f"Centres: {', '.join(spans)}."
+            yield f"axes: {', '.join(spans)}"

@@ -18,7 +18,7 @@ from xml.etree import ElementTree
 
 from quorra.errors import BadInput
 from quorra.feed import selafin, vtk_files, xdmf
-from quorra.feed.array_files import HDF5_SUFFIXES, NETCDF_SUFFIXES, Hdf5, Netcdf
+from quorra.feed.array_files import HDF5_SUFFIXES, NETCDF_SUFFIXES, Hdf5, Netcdf, reader_by_content
 from quorra.feed.hdf5_sources import arrays_behind
 from quorra.feed.order import OrderUnknown, check_end_is_not_older, check_writing, in_order
 from quorra.feed.output import Output, Part
@@ -349,7 +349,9 @@ class Series:
             if not progress.is_unchanged():
                 raise _written_again(path)
             return selafin.Selafin(progress)
-        raise BadInput(f"{path} is not VTK, XDMF, NetCDF or HDF5 by its name, nor is it SELAFIN.")
+        if reader := reader_by_content(path):
+            return reader(path, self._ids)
+        raise BadInput(f"{path} is not VTK or XDMF by its name, nor NetCDF, HDF5 or SELAFIN.")
 
     def _check_ending(self, path: Path) -> None:
         """Some writers end with no newline, but then they always do."""
