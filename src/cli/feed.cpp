@@ -73,7 +73,8 @@ Seconds usual_start_timeout(const study::Study& study) {
   return std::max(kLeastStartTimeout, (steps + 2.0) * Seconds(study.runs.step_timeout));
 }
 
-nlohmann::json describe_source(size_t index, const study::Study& study, const FeedOptions& options) {
+nlohmann::json describe_source(size_t index, const study::Study& study,
+                               const FeedOptions& options) {
   const study::Source& source = study.sources[index];
   const study::PlaceSpec& place = study.places[source.place];
   nlohmann::json field = {{"cells", place.cells}, {"steps", source.steps}, {"place", place.name}};
@@ -194,9 +195,9 @@ Command::Action define(CLI::App& app) {
   // cannot be had back. Turn it on if the runs' output would fill the disk. See journal/feed.md and
   // journal/bugs/feed-delete-deletes-solvers-inputs.md.
   app.add_flag("--delete", options->remove, "Delete each file once it has been sent");
-  CLI::Option* const preview = app.add_flag(
-      "--preview", options->preview,
-      "Show what would be sent, and what each check finds. Sends and deletes nothing");
+  CLI::Option* const preview =
+      app.add_flag("--preview", options->preview,
+                   "Show what would be sent, and what each check finds. Sends and deletes nothing");
   app.add_option("--study", options->study_file, "For --preview: a study file, in place of --dir")
       ->needs(preview);
   app.add_option("--ids", options->ids, "The array of a VTK or XDMF file that has the cells' ids");

@@ -16,7 +16,7 @@ import pytest
 import quorra
 from quorra.feed.output import Wanted
 from quorra.feed.series import Series
-from support.cluster import QUORRA, TIMEOUT_S, Cluster, MakeCluster, wait_until
+from support.cluster import TIMEOUT_S, Cluster, MakeCluster, wait_until
 from support.launched import manifest_of, runs_of
 from system.solvers import file_writer
 
@@ -327,5 +327,3 @@ def test_files_that_follow_some_without_centres_are_checked_against_the_mesh(
     ]
     done = feed(cluster, tmp_path, f"{WRITE} hdf5; {WRITE} pvtu", *sources)[1]
     assert done.returncode == 2 and "out-*.pvtu, its mesh is not the study's" in done.stderr
-
-

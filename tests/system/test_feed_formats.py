@@ -19,10 +19,9 @@ from quorra.feed import vtk_files
 from quorra.feed.agreement import are_ordered_unlike, is_renumbered
 from quorra.feed.array_files import Hdf5
 from quorra.feed.clock import seconds_in
-from quorra.feed.order import in_order
 from quorra.feed.output import Wanted
 from quorra.feed.series import Series
-from quorra.feed.sharing import Sharing, time_on_disk
+from quorra.feed.sharing import time_on_disk
 from quorra.feed.source import Source
 from quorra.feed.vtk_xml import with_plain_numbers
 from system.solvers.file_writer import CENTRES, CORNERS, QUADS
@@ -57,79 +56,6 @@ def assert_reads(text: str, true: Any = TRUE, placed: bool | None = None, **opti
     assert placed is None or placed == (centres is not None)
     if placed:
         np.testing.assert_allclose(centres[:, :2], CENTRES[:, :2])
-
-
-def ordered(pattern: str, names: list[str], written: Any) -> list[str]:
-    times = {Path(name): written(name) for name in sorted(names)}
-    return [str(path) for path in in_order(pattern, times)]
-
-
-SERIES = [
-    ("dam2d-*.vtu", "dam2d-0001 dam2d-0002 dam2d-0010"),
-    ("*.vtu", "dam3D-1 dam3D-2 dam3D-10"),
-    ("run2e-*.vtu", "run2e-01 run2e-02 run2e-03"),
-    ("v1.2d-*.vtu", "v1.2d-001 v1.2d-002 v1.2d-003"),
-    ("*.vtu", "case1.9 case1.10 case1.11"),
-    ("t*.vtu", "t0.05 t0.1 t0.15 t1"),
-    ("t*.vtu", "t0.25 t0.5 t0.75"),
-    ("t*.vtu", "t0p25 t0p5 t0p75 t1"),
-    ("case1.*.vtu", "case1.0.25 case1.0.5 case1.0.75 case1.1.0"),
-    ("case1.*.vtu", "case1.0p25 case1.0p5 case1.0p75"),
-    ("t*.vtu", "t1_9 t1_10 t2_0"),
-    ("t0_*.vtu", "t0_5 t0_15 t0_25"),
-    ("t*.vtu", "t0.5000000 t9.500000 t10.00000"),
-    ("t*.vtu", "t5.0E-02 t1.0E-01 t2.0E-01"),
-    ("t*.vtu", "t2.0E+00 t5.0E+00 t1.0E+01"),
-    ("t*.vtu", "t5e-05 t0.0001 t0.00015"),
-    ("t*.vtu", "t0.000 t0.05000 t0.1000"),
-    ("run3e-*.vtu", "run3e-0.000e+00 run3e-5.000e-02 run3e-1.000e-01"),
-    ("*.vtu", "a98 a99 a100"),
-    ("*.vtu", "2020-12-31_23 2021-01-01_00 2021-01-01_01"),
-    ("*.vtu", "20200101000000000001 20200101000000000002"),
-]
-
-
-@pytest.mark.parametrize("pattern, stems", SERIES)
-@pytest.mark.parametrize("how", ["in turn", "at once", "copied"])
-def test_files_are_taken_in_their_order(pattern: str, stems: str, how: str) -> None:
-    names = [f"{stem}.vtu" for stem in stems.split()]
-    written = {"in turn": names.index, "at once": lambda _: 0, "copied": sorted(names).index}[how]
-    assert ordered(pattern, names, written) == names
-
-
-@pytest.mark.parametrize(
-    "pattern, stems",
-    [
-        ("*.vtu", "case1.5 case1.15 case1.25"),
-        ("*.vtu", "t0.25 t0.5 t0.75"),
-        ("*.vtu", "run2e-01 run2e-02"),
-    ],
-)
-def test_names_that_read_in_two_ways_need_their_times(pattern: str, stems: str) -> None:
-    names = [f"{stem}.vtu" for stem in stems.split()]
-    assert ordered(pattern, names, names.index) == names
-    with pytest.raises(BadInput, match="spell out"):
-        ordered(pattern, names, lambda _: 0)
-
-
-@pytest.mark.parametrize(
-    "pattern, stems",
-    [
-        ("case*.vtu", "case1.5 case1.15 case1.25"),
-        ("t0.*.vtu", "t0.25 t0.5 t0.75"),
-        ("*.vtu", "30-01-2020 31-01-2020 01-02-2020"),
-        ("t*.vtu", "t-3 t-2 t-1"),
-        ("t*.vtu", "t0_25 t0_5 t0_75 t1_0"),
-        ("t*.vtu", "t0_25_0 t0_5_0 t0_75_0"),
-        ("case1.*.vtu", "case1.0_25 case1.0_5 case1.0_75"),
-        ("t0.*.vtu", "t0.25.0 t0.5.0 t0.75.0"),
-        ("t*.vtu", "t1 t01 t2"),
-    ],
-)
-def test_an_order_that_the_times_contradict_is_refused(pattern: str, stems: str) -> None:
-    names = [f"{stem}.vtu" for stem in stems.split()]
-    with pytest.raises(BadInput):
-        ordered(pattern, names, names.index)
 
 
 def write_netcdf(dimensions: str, values: Any, kind: str = "NETCDF4", **others: Any) -> None:
@@ -719,38 +645,6 @@ def test_a_file_is_not_deleted_while_another_pattern_has_yet_to_read_it() -> Non
         assert Path("out-1.vtu").exists() and len(list(series.whole_outputs(True))) == 1
         one.delete_spent([other])
     assert not Path("out-1.vtu").exists()
-
-
-def test_under_a_launcher_a_run_feeds_only_what_no_other_run_writes(tmp_path: Path) -> None:
-    for folder in "study/runs/7/1", "output/7":
-        os.makedirs(folder)
-    write_mesh("output/old.vtu")
-    os.utime("output/old.vtu", (0, 0))
-    os.chdir("study/runs/7/1")
-    os.symlink(tmp_path / "output", "output")
-    launch = {"work_dir": os.getcwd(), "run": "7", "home": str(tmp_path), "links": []}
-    series = {"sharing": Sharing(launch)}
-    for name in "own.vtu", "output/7/out.vtu", "output/out7d.vtu":
-        write_mesh(name)
-    for name in "own.vtu", "output/7/out.vtu", "output/old.vtu":
-        assert_reads(name, TRUE[:1], series=series)
-    with pytest.raises(BadInput, match="all the runs share"):
-        read("output/out7d.vtu", series=series)
-
-
-def test_a_shared_folder_is_a_runs_own_if_a_placeholder_has_named_it(tmp_path: Path) -> None:
-    for folder in "study/runs/2/1", "case2/2", "case2/q350.5", "case2/q1350.5":
-        os.makedirs(folder)
-    os.chdir("study/runs/2/1")
-    launch = {"work_dir": os.getcwd(), "run": 2, "home": str(tmp_path), "links": []}
-    sharing = Sharing(launch | {"line": "solver -o {home}/case2/", "own_values": ["350.5"]})
-    for folder in "2", "q350.5":
-        (file := tmp_path / "case2" / folder / "out.h5").touch()
-        sharing.check_is_own(file)
-    for folder in "", "q1350.5":
-        (file := tmp_path / "case2" / folder / "out.h5").touch()
-        with pytest.raises(BadInput, match="all the runs share"):
-            sharing.check_is_own(file)
 
 
 @pytest.mark.parametrize("kind, extra", [("Cell", 0), ("Point", 1)])

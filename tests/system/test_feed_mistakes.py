@@ -37,9 +37,16 @@ def folder_of(cluster: Cluster, run: int) -> Path:
 
 
 def feed(cluster: Cluster, run: int, *arguments: Any, **options: Any) -> Any:
-    """Without a command, the files are vouched for: test_feed_ownership.py has those that are not."""
+    """Without a command, it vouches for the files. test_feed_ownership.py does not."""
     return subprocess.run(
-        [QUORRA, "feed", "--dir", cluster.dir, *arguments, *["--own-files"] * ("--" not in arguments)],
+        [
+            QUORRA,
+            "feed",
+            "--dir",
+            cluster.dir,
+            *arguments,
+            *["--own-files"] * ("--" not in arguments),
+        ],
         cwd=folder_of(cluster, run),
         env=environment_of(cluster, run),
         stdin=subprocess.DEVNULL,

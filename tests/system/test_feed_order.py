@@ -109,7 +109,7 @@ def test_plain_counts_may_be_written_by_several_workers() -> None:
     assert ordered("out-*.vtu", names, dict(zip(names, [1, 0, 3, 2, 5, 4])).get) == names
 
 
-# Its arguments are whether its files have times, and the name of each step, in the order of writing.
+# It is told whether its files have times, and then each NAME=STEP in the order of writing.
 SOLVER = """
 import sys, time, netCDF4
 for name, step in (one.split("=") for one in sys.argv[2:]):
@@ -129,7 +129,7 @@ def test_names_that_were_written_in_another_order_need_times_or_the_users_word(
 ) -> None:
     cluster = make_cluster(KEPT | {"runs": {"count": 9}}).up()
     dated, shuffled = "01012020=0 15012020=1 01022020=2", "5=1 7=2 1=0"
-    cases = [
+    cases: list[tuple[str, list[str], str]] = [
         ("plain 1=0 5=1 7=2", [], ""),
         (f"plain {dated}", [], "was written before"),
         (f"timed {dated}", [], "out/"),
@@ -139,7 +139,9 @@ def test_names_that_were_written_in_another_order_need_times_or_the_users_word(
     ]
     for run, (steps, options, refusal) in enumerate(cases):
         solver = f'mkdir a; cd a; {sys.executable} -c "$0" {steps}; cd ..; mv a out'
-        done = feed(cluster, run, "--field=depth=out/*.nc", *options, "--", "sh", "-c", solver, SOLVER)
+        done = feed(
+            cluster, run, "--field=depth=out/*.nc", *options, "--", "sh", "-c", solver, SOLVER
+        )
         if refusal:
             assert run not in counted_runs(cluster) and "error" in done.stderr
             assert refusal in done.stderr, done.stderr

@@ -59,7 +59,7 @@ def test_a_file_must_really_be_in_the_work_directory(job: Any, tmp_path: Path) -
     os.link("results/own.h5", "twice.h5")
     for name in "results/own.h5", "latest.h5", "twice.h5":
         assert is_sent(ownership, Path(name)), name
-    for name in "folder/out.h5", "soft.h5", "hard.h5", shared, made("../../0/1/out.h5"):
+    for name in "folder/out.h5", "soft.h5", "hard.h5", str(shared), str(made("../../0/1/out.h5")):
         assert not is_sent(ownership, Path(name)), name
 
 
@@ -161,7 +161,7 @@ def test_by_hand_the_path_must_have_the_placeholder_or_be_vouched_for(
     cluster = make_cluster(KEPT).up()
 
     def feed(run: int, *arguments: str) -> Any:
-        options = {"cwd": cluster.home, "env": environment_of(cluster, run), "text": True}
+        options: Any = {"cwd": cluster.home, "env": environment_of(cluster, run), "text": True}
         return subprocess.run([QUORRA, "feed", *arguments], capture_output=True, **options)
 
     for name, value in ("flow_0", 1), ("own_0", 0):
@@ -206,7 +206,9 @@ def test_what_a_dead_attempt_has_left_does_not_complete_the_next(
 ) -> None:
     """Each first attempt dies. Then run 0 replaces every step, run 1 some, and run 2 none."""
     at = f"{tmp_path_factory.mktemp('scratch')}/run-{{run}}"
-    line = f"mkdir -p {at}; [ {{attempt}} = 1 ] && cp {{home}}/wrong/* {at} && sleep 0.1 && exit 1; "
+    line = (
+        f"mkdir -p {at}; [ {{attempt}} = 1 ] && cp {{home}}/wrong/* {at} && sleep 0.1 && exit 1; "
+    )
     line += "case {run} in 0) n='0 1 2';; 1) n='0 1';; *) n=;; esac; "
     line += f"for i in $n; do cp {{home}}/right/out-$i.vtu {at}; done; "
     line += f"{QUORRA} feed --field 'depth={at}/out-*.vtu:H{choice}'"
@@ -219,6 +221,23 @@ def test_what_a_dead_attempt_has_left_does_not_complete_the_next(
     cluster.up().run(check=False)
     assert counted_runs(cluster) == [0]
     assert_control(cluster, 0, TRUE[-steps:])
+
+
+@pytest.mark.parametrize("brought_by", ["templates", "links"])
+def test_a_trials_file_among_the_inputs_is_not_the_runs_output(
+    make_cluster: MakeCluster, brought_by: str
+) -> None:
+    """Only run 0's solver writes, and it replaces the file where that is its own."""
+    line = "[ {run} = 1 ] || [ -L case ] || cp {home}/right.vtu case/out.vtu; "
+    line += f"{QUORRA} feed --field depth=case/out.vtu:H"
+    cluster = launch(make_cluster, ["sh", "-c", line], 1, **{brought_by: ["case"]})
+    (cluster.home / "case").mkdir()
+    write_mesh(cluster.home / "case/out.vtu", -TRUE[0])
+    write_mesh(cluster.home / "right.vtu", TRUE[0])
+    done = cluster.up().run(check=False)
+    assert 1 not in counted_runs(cluster) and "before this attempt" in done.stdout + done.stderr
+    if brought_by == "templates":
+        assert_control(cluster, 0, TRUE[:1])
 
 
 @pytest.mark.parametrize("option, counts", [([], False), (["--own-files"], True)])

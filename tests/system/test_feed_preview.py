@@ -32,7 +32,7 @@ count = 2
 
 def write(path: Path, values: Any, time: float, shift: float = 0) -> None:
     with netCDF4.Dataset(path, "w") as file:
-        axes = {"time": [time], "y": 3.5 - np.arange(4), "x": np.arange(5) + 0.5 + shift}
+        axes: Any = {"time": [time], "y": 3.5 - np.arange(4), "x": np.arange(5) + 0.5 + shift}
         for name, places in axes.items():
             file.createDimension(name, len(places))
             file.createVariable(name, "f8", name)[:] = places

@@ -3,8 +3,6 @@
 from __future__ import annotations
 
 import itertools
-import json
-from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -39,21 +37,6 @@ def are_ordered_unlike(one: Any, other: Any) -> bool:
     apart, sorted_apart, extent = _distances(one, other)
     width = extent.max() / len(one) ** (1 / max(np.count_nonzero(extent), 1))
     return apart > max(width, 4 * sorted_apart)
-
-
-def check_old_note(study_dir: str, field: str, axes: str, order: str) -> None:
-    """Earlier builds kept a raster's order in a note, so the ledger lacks that of their runs."""
-    note = Path(study_dir, "locks", f"directions-{axes}-{field}")
-    try:
-        earlier = json.loads(note.read_text())
-    except (OSError, ValueError):
-        return
-    if earlier != order:
-        raise BadInput(
-            f"'{field}' would be sent with {order}, the slowest axis first, and earlier runs count "
-            f"with {earlier}, as {note} says.\n  If the study's mesh was edited, put it back. If "
-            "not, write every run's array in the same order."
-        )
 
 
 def _in_units_of(one: When, other: When) -> When:
@@ -92,6 +75,11 @@ class Times:
             self._found[self._steps] = when
         self._doubt = self._doubt or when.doubt
         self._steps += 1
+
+    def rise_throughout(self) -> bool:
+        """Whether every step has a time, which is later than the one before."""
+        times = [one.time for one in self._found.values()]
+        return len(times) == self._steps and bool((np.diff(np.array(times, float)) > 0).all())
 
     def check(self, only_last: bool) -> str:
         """Says what it found."""

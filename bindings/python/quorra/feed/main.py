@@ -118,7 +118,11 @@ class Patience:
 
 
 def _watch(
-    job: dict[str, Any], sources: dict[Series, list[Source]], child: Child, sender: Sender, ownership: Ownership
+    job: dict[str, Any],
+    sources: dict[Series, list[Source]],
+    child: Child,
+    sender: Sender,
+    ownership: Ownership,
 ) -> None:
     """Sends each step as it becomes whole, until there are no more."""
     patience, ended = Patience(job), False

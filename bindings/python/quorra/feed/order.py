@@ -15,7 +15,7 @@ import locale
 import re
 from decimal import Decimal
 from pathlib import Path
-from typing import Collection, Iterable, Mapping, NamedTuple
+from typing import Any, Collection, Iterable, Mapping, NamedTuple
 
 from quorra.errors import BadInput
 
@@ -150,8 +150,9 @@ def _are_copies_of_a_count(written: Mapping[Path, int]) -> bool:
         return False
     with contextlib.suppress(locale.Error):
         locale.setlocale(locale.LC_COLLATE, "")
-    for key in str, lambda path: locale.strxfrm(str(path)):
-        if _is_as_written(written, sorted(written, key=key)):
+    names = sorted(map(str, written))
+    for order in names, sorted(names, key=locale.strxfrm):
+        if _is_as_written(written, map(Path, order)):
             return True  # as `cp *` writes them
     times = list(written.values())
     falls = sum(later < time for time, later in itertools.pairwise([*times, times[0]]))
@@ -161,8 +162,8 @@ def _are_copies_of_a_count(written: Mapping[Path, int]) -> bool:
 def check_end_is_not_older(written: Mapping[Path, int], taken: Collection[Path]) -> None:
     """Than all before it, but for an initial state. It would be the end of a longer run."""
     paths, times = list(written), list(written.values())
-    earliest = [*times[:1], *itertools.accumulate(times[1:], min)]
-    latest = [*itertools.accumulate(reversed(times), max)][::-1]
+    earliest: list[Any] = [*times[:1], *itertools.accumulate(times[1:], min)]
+    latest: list[Any] = [*itertools.accumulate(reversed(times), max)][::-1]
     last_taken = max((at for at, path in enumerate(paths) if path in taken), default=0)
     for at in range(1, last_taken + 1):
         if latest[at] < earliest[at - 1] - _COPYING_NS:

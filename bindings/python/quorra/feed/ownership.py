@@ -65,7 +65,7 @@ class Afterwards(Ownership):
 
     def __init__(self, job: dict[str, Any], patterns: dict[str, str]) -> None:
         self._launch, self._patterns = job.get("launch"), patterns
-        self._work_dir = self._launch and Path(self._launch["work_dir"]).resolve()
+        self._work_dir = Path(self._launch["work_dir"]).resolve() if self._launch else None
         # That is when the work directory was made.
         self._began = self._work_dir.parent.stat().st_mtime if self._work_dir else 0
         self._stale: set[Path] = set()
@@ -174,7 +174,9 @@ class Reserved(Afterwards):
             super().check_is_own(file)
 
     def look_for_rivals(self) -> None:
-        self._folders -= {one for one in self._folders if self._locks.is_held_by_another(one / _ANY)}
+        self._folders -= {
+            one for one in self._folders if self._locks.is_held_by_another(one / _ANY)
+        }
 
     def _hold(self, field: str, pattern: str) -> None:
         self._locks.hold(real := Path(os.path.realpath(pattern)))
@@ -195,7 +197,7 @@ class Reserved(Afterwards):
 
     def _is_shared_by_all(self, field: str, pattern: str, real: Path) -> bool:
         """The study says so itself, which holds even where a lock does not reach other machines."""
-        if not self._launch or real.is_relative_to(self._work_dir):
+        if not (self._launch and self._work_dir) or real.is_relative_to(self._work_dir):
             return False
         home = self._launch["home"]
         is_fixed = pattern in (one.replace("{home}", home) for one in self._as_written(field))

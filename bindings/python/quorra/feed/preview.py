@@ -40,7 +40,9 @@ class _Watched(Output):
         for step in self._output.steps(wanted):
             if wanted.name == self._array:
                 time = "-" if step.when.time is None else _time(step.when.time, step.when.units)
-                self._rows.append(_Row(str(self.path), written.isoformat(" ", "milliseconds"), time))
+                self._rows.append(
+                    _Row(str(self.path), written.isoformat(" ", "milliseconds"), time)
+                )
             yield step
 
 
@@ -129,7 +131,9 @@ class Preview(Sender):
             print()
 
     def _table(self, rows: list[_Row], field: dict[str, Any]) -> Iterator[str]:
-        table = [["file", "written", "time", "step", "study's time", "least", "greatest", "missing"]]
+        table = [
+            ["file", "written", "time", "step", "study's time", "least", "greatest", "missing"]
+        ]
         for row in rows:
             sent = ["-", "", "", "", ""]
             if row.step is not None:

@@ -220,7 +220,9 @@ class Series:
         changed = _status(file).st_ctime  # which a solver that moves or copies files cannot keep
         return not is_since(changed, self._since)
 
-    def _take_if_whole(self, path: Path, following: Path | None, ended: bool, writers: Callable[[], _Writers]) -> bool:
+    def _take_if_whole(
+        self, path: Path, following: Path | None, ended: bool, writers: Callable[[], _Writers]
+    ) -> bool:
         try:
             parts, later_parts = _parts_of(path), _parts_of(following)
         except ElementTree.ParseError as error:
@@ -275,7 +277,13 @@ class Series:
             yield from (one for one, _ in arrays_behind(file, name) if one != file)
 
     def _whole_files_behind(
-        self, path: Path, parts: list[Part], following: Path | None, later: list[Part], ended: bool, writers: Callable[[], _Writers]
+        self,
+        path: Path,
+        parts: list[Part],
+        following: Path | None,
+        later: list[Part],
+        ended: bool,
+        writers: Callable[[], _Writers],
     ) -> set[Path] | None:
         """Those to which its HDF5 arrays refer, which are like pieces. None until all are whole."""
         own: set[Path] = set()

@@ -62,7 +62,9 @@ def _ranges_of(path: Path) -> Iterator[int]:
     for folder in path.parents:
         with contextlib.suppress(OSError):
             status = folder.stat()
-            name = f"{_machine_and_device(status.st_dev)} {status.st_ino} {path.relative_to(folder)}"
+            name = (
+                f"{_machine_and_device(status.st_dev)} {status.st_ino} {path.relative_to(folder)}"
+            )
             digest = hashlib.sha256(os.fsencode(name)).digest()
             yield int.from_bytes(digest[:5], "big") * _RUNS_APART
 
@@ -86,7 +88,8 @@ class Reservations:
     def is_held_by_another(self, path: Path) -> bool:
         """That run may have taken it before its solver made the folders that lead to it."""
         return any(
-            start < stop and self._ask(fcntl.F_OFD_GETLK, fcntl.F_WRLCK, start, stop) != fcntl.F_UNLCK
+            start < stop
+            and self._ask(fcntl.F_OFD_GETLK, fcntl.F_WRLCK, start, stop) != fcntl.F_UNLCK
             for first in _ranges_of(path)
             for start, stop in [
                 (first, first + self._byte),

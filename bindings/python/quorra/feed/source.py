@@ -67,6 +67,7 @@ class Source:
         numbers = {"first": 0, "stop": 2**62, "stride": 1}
         self._chosen = range(*(int(parts[name] or usual) for name, usual in numbers.items()))
         self._times = Times(self.files, self.field, self.steps, field.get("time"))
+        self._times_seen = Times(self.files, self.field, self.steps, None)  # with those left out
         self._any_times: bool = field.get("any_times", False)
         self._units: str = field.get("units", "")
         self._rows: dict[str, str] = {}  # that it has given, by array
@@ -80,6 +81,7 @@ class Source:
         """The values of those to send now."""
         for arrays in zip(*map(output.steps, self._wanted), strict=True):
             self._seen += 1
+            self._times_seen.add(arrays[0].when)
             if not (self.only_last or self._seen - 1 in self._chosen):
                 self.left_out.add(output.path)
                 continue
@@ -104,6 +106,9 @@ class Source:
         """Call once all its steps have been given."""
         if not self._any_times:
             self._findings["times"] = self._times.check(only_last=self.only_last)
+
+    def is_in_order_by_own_times(self) -> bool:
+        return not self._any_times and self._times_seen.rise_throughout()
 
     def findings(self) -> list[str]:
         """A line for each check, for a person to read. Call it after check_times()."""
