@@ -110,6 +110,7 @@ void Templates::read(File file, std::set<fs::path> above, std::vector<File>& fil
   file.is_folder = fs::is_directory(status);
   if (!file.is_folder) {
     std::string bytes = read_whole(path);
+    file.modified = fs::last_write_time(reach(path));
     file.mode = status.permissions();
     file.checksum = checksum(platform::bytes_of(bytes));
     file.is_incidental |= is_study_file(path, bytes) ||
@@ -151,13 +152,15 @@ void Templates::copy_into(const fs::path& work_dir, const study::Placeholders& v
     const fs::path to = work_dir / file.place;
     fs::create_directories(reach(file.is_folder ? to : to.parent_path()));
     if (file.is_folder) continue;
-    const std::string bytes = filled(bytes_of(file), values);
+    const std::string original = bytes_of(file), bytes = filled(original, values);
     std::ofstream copy(reach(to));
     copy << bytes;
     copy.close();  // where NFS reports a spent quota
     if (!copy) throw fs::filesystem_error("cannot write", to, {errno, std::generic_category()});
     const fs::perms by_others = fs::perms::group_write | fs::perms::others_write;
     fs::permissions(reach(to), (file.mode | fs::perms::owner_write) & ~by_others);
+    // Or make would take it for new, and `quorra feed` for this attempt's output.
+    if (bytes == original) fs::last_write_time(reach(to), file.modified);
   }
 }
 

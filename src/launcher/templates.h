@@ -26,6 +26,7 @@ class Templates {
     bool is_folder = false;
     bool is_incidental = false;  // it lies among the inputs, but is none
     std::filesystem::perms mode = {};
+    std::filesystem::file_time_type modified = {};
     uint64_t checksum = 0;
     std::optional<std::string> bytes;  // unless there are too many to keep
   };
