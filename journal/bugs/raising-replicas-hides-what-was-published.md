@@ -9,20 +9,15 @@ leader showed maps without that run, until there was room.
 
 **Cause.** A leader asked whether the voters that it could not trust were a quorum by its own `replicas`. The leader that they had followed may have had fewer.
 
-**Fix.** If a voter is absent, it and the forgetful must not be a quorum by two replicas. A read must meet every majority. At a standstill, the leader goes by the
-number of holders in the published ledger, or by a bare majority if a `Commit` is among the entries in doubt.
+**First fix.** Every leader allowed for others that might have had fewer replicas. That left two cases open. Two ranks became three, with three replicas; then the first
+two went back, with `witness/`, etcd forgot, and the third was down, and the leader showed the old manifest. And where a disk that every quorum needs filled between an
+epoch's record and its `Commit`, a new leader showed no maps, since it could not rule out a smaller quorum.
 
-We did not record `replicas` with the voters. That needs a new format, and the larger quorum would then be needed to lower it.
+**Fix.** [Each voter set has its own figure](../replicas-in-the-ledger.md), so nothing is guessed, which mends the second case. For the first, a host's copy of the definition
+says which entry published it, and counts as a high-water mark. Any copy that survives on the leading host exposes the old disks.
 
-**Still open.** Disks that go back to before a raise look just like a study that has only now been edited, whatever the later ledger records. Two ranks became three, with three replicas.
-Then the first two went back, with `witness/`, etcd forgot, and the third was down. The leader showed the old manifest, although only two disks were lost. A high-water mark that has not gone back prevents it.
-To wait for the added rank instead would stop every study whose new rank fails before it has joined, and would not be enough. Hosts with their own directories that go back whole know nothing of the raise or of that rank, so no rule could make them wait. The guarantees say from when the new figure applies.
+**What is left** is [a limit](../../docs/reference/limits.md#disks-that-go-back). If everything that knew of the raise has gone back or is off, the disks are those of a
+study that was never raised and lost power, which must resume. To wait for the added rank would stop every study whose new rank fails before it has joined, and hosts
+that go back whole know nothing of that rank anyway.
 
-**Cost.** No format changes. With four replicas and five voters, the study waits if one is absent while two have yet to catch up, as it does with three. With three replicas on one host, one rank of three no longer shows maps.
-
-**Still open.** Where no room can be set aside, and a disk that every quorum needs fills between an epoch's record and its `Commit`, a new leader shows no maps until there is room.
-It cannot tell that from the second case above, where those maps would lack an acknowledged run. `ShortDisks.MapsAreShownThoughADiskThatEveryQuorumNeedsFillsJustBeforeACommit` is expected to fail.
-
-**Test.** `RaisingThemDoesNotHideWhatASmallerQuorumPublished` and `FullRankDoesNotVouchForWhatWasPublishedWithoutIt` in
-[change_of_replicas_test.cpp](../../tests/sim/scenarios/change_of_replicas_test.cpp), and `AllowsForTheSmallerQuorumsOfFewerReplicas` in
-[voter_set_test.cpp](../../tests/unit/protocol/ledger/voter_set_test.cpp). `DisksFromBeforeARaiseAreExposedThoughTheMarkGoesBackToo` is expected to fail.
+**Test.** [change_of_replicas_test.cpp](../../tests/sim/scenarios/change_of_replicas_test.cpp), and `ShortDisks.MapsAreShownThoughADiskThatEveryQuorumNeedsFillsJustBeforeACommit`.

@@ -6,8 +6,8 @@
 
 **Cause.** Three replicas need all of three voters, and only a quorum can appoint others.
 
-**Fix.** Until every shard has its new copies, a quorum by the former figure is enough, provided that all of it is caught up. Such a majority has forgotten nothing, so it
-misses no entry, however many disks are lost. The new copies wait until the voters that are there can form the larger quorum.
+**Fix.** At first, a caught-up quorum by the former figure was enough until every shard had its new copies. Now [the figure changes with the voters](../replicas-in-the-ledger.md),
+and only once those that are up can form the larger quorum.
 
 **Cost.** None.
 

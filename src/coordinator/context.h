@@ -31,30 +31,21 @@ struct LeaderContext {
   // everything that earlier leaders may have shown.
   bool serving() const { return term != 0 && published_head().term == term; }
 
+  // What the ledger asks for. A raise is acted on at once, and a lowering only once it is
+  // published, because a later leader could otherwise take it back.
+  uint32_t replicas() const { return std::max(appended().replicas(), published().replicas()); }
   // How many holders each shard should have.
   uint32_t copies_wanted() const {
-    if (!config.may_keep_one_copy) return config.replicas;
+    if (!appended().replicas_asked().may_keep_one_copy) return replicas();
     const auto& members = appended().members();
     const auto stays = [](const auto& member) { return !member.second.draining; };
-    return members.size() > 1 && std::ranges::count_if(members, stays) == 1 ? 1 : config.replicas;
+    return members.size() > 1 && std::ranges::count_if(members, stays) == 1 ? 1 : replicas();
   }
   // How many must have a run before it counts. One is enough only once the ranks that leave hold
   // nothing, or a run could be left with one of those alone.
   uint32_t copies_to_commit() const {
-    return appended().loads().size() == 1 ? copies_wanted() : config.replicas;
+    return appended().loads().size() == 1 ? copies_wanted() : replicas();
   }
-
-  // `replicas`, or its former figure while some shard has yet to get the copies of a raise.
-  uint32_t replicas_reached(const protocol::LedgerState& ledger) const;
-  // Likewise, but never lowered to one, whose quorums need not span hosts. It goes by the appended
-  // ledger, so a Commit that follows the last of those copies always needs the larger quorum.
-  uint32_t replicas_for_quorums() const {
-    return config.replicas <= 2 ? config.replicas : std::max(replicas_reached(appended()), 2U);
-  }
-  // As VoterSet's. But a raise may call for voters that are down, and only a quorum can appoint
-  // others. So until it is reached, the former quorum will do if none of it can have forgotten.
-  bool is_safe_quorum(const protocol::VoterSet& voter_set,
-                      const std::function<protocol::Vote(const RankName&)>& vote_of) const;
 };
 
 }  // namespace quorra::coordinator

@@ -27,9 +27,9 @@ class CoordinatorNode : public Coordinator {
                              if (leader_) leader_->forget(channel_id);
                            }}),
         election_(loop, store, config_.card, [this] { follow_election_.request(); }) {
-    if (!config_.version_of_replicas) return;
     election_.compare_replicas([this] {
-      return Replicas{config_.version_of_replicas(), config_.replicas};
+      const protocol::AskForReplicas own = config_.replicas();
+      return Replicas{own.edition, own.replicas.count};
     });
   }
 
@@ -117,6 +117,7 @@ class CoordinatorNode : public Coordinator {
     inbound_.dismiss_all();  // they call again, and say everything afresh
     if (!leadership_) return;
     spdlog::info("elected");
+    if (config_.defined_at) witness_.note(config_.defined_at());
     // Without the mark a rollback would go unseen. Another coordinator may be able to read it.
     std::optional<Witness::Reading> witnessed = witness_.read();
     if (!witnessed) return election_.resign(1s);

@@ -23,12 +23,12 @@ struct Health;
 struct CoordinatorConfig {
   protocol::NodeCard card;
   study::Layout layout;
-  uint32_t replicas = 2;
-  // If set, the version of the newest study file that is known to ask for those.
-  std::function<uint64_t()> version_of_replicas;
-  // All ranks but one may be drained, and that one then keeps the only copies. The quorums still go
-  // by `replicas`, so the others may be lost at any point on their way out.
-  bool may_keep_one_copy = false;
+  // What this host's study file asks for. The leader goes by the ledger, and tells it of a later
+  // edition.
+  std::function<protocol::AskForReplicas()> replicas;
+  // If set, the entry that published this host's copy of the study's definition. It counts as a
+  // high-water mark.
+  std::function<uint64_t()> defined_at;
   protocol::Settings settings;  // at founding; later changes are submitted
   protocol::Rows rows;          // likewise
   Duration rank_timeout = study::kDefaultRankTimeout;

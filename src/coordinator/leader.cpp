@@ -58,7 +58,7 @@ bool Leader::may_publish(uint64_t index) {
   const std::span<const protocol::VoterSet> sets = context_.ledger.voter_sets();
   uint64_t needed = 1;
   for (size_t i = 1; i < sets.size() && sets[i].from <= index; ++i) {
-    if (sets[i].outgrows(sets[i - 1], context_.config.replicas)) needed = sets[i].from;
+    if (sets[i].outgrows(sets[i - 1])) needed = sets[i].from;
   }
   if (witness_.has_reached(needed)) return true;
   witness_.note(index);
@@ -166,6 +166,7 @@ void Leader::step_after_takeover() {
   sequencer_.lengthen_to(rivals_.longest_superseded_by(context_.ledger));
   register_newcomers();
   if (founded()) {
+    ask_for_replicas();
     sessions_.send_entries();
     // Publication comes first, since attempts are answered only from the published ledger, and the
     // next proposal waits for it. That comes last, because a placement that has just been submitted
@@ -197,9 +198,16 @@ void Leader::step_after_takeover() {
     sequencer_.submit(context_.config.settings);
     if (context_.config.rows.count > 0)
       sequencer_.submit(protocol::FixRows{.after = context_.config.rows});
-    placement_.found();
+    sequencer_.submit(context_.config.replicas());
+    placement_.found(context_.config.replicas().replicas.count);
   }
   sequencer_.append_if_due();
+}
+
+void Leader::ask_for_replicas() {
+  const protocol::AskForReplicas ask = context_.config.replicas();
+  if (sequencer_.is_appended(replicas_ticket_) && context_.appended().is_news(ask))
+    replicas_ticket_ = sequencer_.submit(ask);
 }
 
 void Leader::register_newcomers() {
@@ -295,7 +303,7 @@ void Leader::yield_if_without_quorum() {
   };
   const auto are_a_quorum = [this](const std::function<bool(const RankName&)>& includes) {
     return std::ranges::all_of(context_.ledger.voter_sets(), [&](const protocol::VoterSet& set) {
-      return set.is_quorum(context_.replicas_for_quorums(), includes);
+      return set.is_quorum(includes);
     });
   };
   if (context_.term == 0 || are_a_quorum(is_reached)) {
@@ -397,9 +405,9 @@ std::string Leader::waiting_for() const {
         "room on the disks of {}, before more runs are acknowledged. Make some, or add a rank on "
         "the same host or a new one{}",
         describe_ranks(ledger, full),
-        context_.config.replicas > 1 ? ". A study on two hosts needs room on both, so it may take "
-                                       "a rank on a third host, or draining the full one"
-                                     : "");
+        context_.replicas() > 1 ? ". A study on two hosts needs room on both, so it may take "
+                                  "a rank on a third host, or draining the full one"
+                                : "");
   }
   if (const auto ranks = epochs_.overloaded(); !ranks.empty()) {
     return fmt::format(
@@ -422,7 +430,7 @@ std::string Leader::waiting_for() const {
     return fmt::format(
         "{} copies of shards {}, before more runs are acknowledged. They are being rebuilt if "
         "there are ranks enough; if not, start another rank or bring back {}",
-        context_.config.replicas, describe_shards(shards), absent_holders(shards));
+        context_.replicas(), describe_shards(shards), absent_holders(shards));
   }
   if (const auto ranks = epochs_.short_of_memory(); !ranks.empty()) {
     return fmt::format(
@@ -435,7 +443,7 @@ std::string Leader::waiting_for() const {
   for (ShardId shard = 0; shard < ledger.shards(); ++shard) {
     if (ledger.is_back_on_one_host(shard)) on_one_host.push_back(shard);
   }
-  if (!on_one_host.empty() && epochs_.blocked()) {
+  if (!on_one_host.empty() && context_.replicas() > 1 && epochs_.blocked()) {
     return fmt::format(
         "copies of shards {} on a second host, before more runs are acknowledged. They are being "
         "made if another host is up and has room; if not, add one, or drain those that cannot help",

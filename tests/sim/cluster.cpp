@@ -128,8 +128,11 @@ void CoordinatorMachine::start() {
         node_, node_, *store_, own_mark_ ? *own_mark_ : cluster_.high_water_mark,
         {.card = {name_, node_.address(), "host-" + name_, "/data/" + name_},
          .layout = cluster_.layout,
-         .replicas = cluster_.replicas,
-         .may_keep_one_copy = shape.may_keep_one_copy,
+         .replicas =
+             [&shape] {
+               return protocol::AskForReplicas{{shape.replicas, shape.may_keep_one_copy}};
+             },
+         .defined_at = [this] { return defined_at; },
          .settings = {.run_count = shape.runs, .concurrency = shape.runs, .max_attempts = 1000},
          .rank_timeout = shape.rank_timeout,
          .least_hedge = shape.least_hedge,

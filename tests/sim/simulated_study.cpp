@@ -116,6 +116,32 @@ protocol::RunState SimulatedStudy::state_of(RunId run) {
   return state;
 }
 
+void SimulatedStudy::set_replicas(uint32_t count, std::set<const CoordinatorMachine*> stale) {
+  replicas = count;
+  checker.edit_begun();
+  pursue(++edits_, stale);
+}
+
+void SimulatedStudy::pursue(uint32_t edit, const std::set<const CoordinatorMachine*>& stale) {
+  if (edit != edits_ || !is_being_edited()) return;
+  viewer.submit({}, [=, this](const protocol::LedgerState& ledger, coordinator::Coordinator&) {
+    if (edit != edits_) return;
+    const std::string text = fmt::format("edit {}", edit);
+    if (ledger.revision().bytes() != text) {
+      const protocol::Terms terms{.settings = ledger.settings_of_study_file(),
+                                  .replicas = {replicas, shape.may_keep_one_copy}};
+      return viewer.submit(protocol::redefine(ledger.revision(), ledger.settings().run_count,
+                                              protocol::cut_into_pieces(text), terms),
+                           [](const auto&, auto&) {});
+    }
+    checker.edit_published(ledger.revision().entry);
+    for (CoordinatorMachine& machine : coordinators) {
+      if (!stale.contains(&machine)) machine.defined_at = ledger.revision().entry;
+    }
+  });
+  world.after(250ms, [=, this] { pursue(edit, stale); });
+}
+
 void SimulatedStudy::await(const std::string& what, const std::function<bool()>& condition,
                            Duration timeout) {
   if (world.run_until(condition, timeout)) return;
@@ -131,6 +157,7 @@ void SimulatedStudy::await_rest() {
       if (rank.node().still_slowed()) untidiness = rank.name() + " is still slowed";
       if (rank.restarting()) untidiness = rank.name() + " has failed, and is not back yet";
     }
+    if (is_being_edited()) untidiness = "an edit is not published";
     if (untidiness.empty()) return;
   }
   throw Violation("bounded and replicated at rest", untidiness + ". " + complaint());

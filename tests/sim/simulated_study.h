@@ -45,6 +45,10 @@ class SimulatedStudy : public Cluster {
   void submit(const std::vector<protocol::Operation>& operations,
               const std::function<void(const protocol::LedgerState&)>& reader = nullptr);
   protocol::RunState state_of(RunId run);
+  // Returns at once. The edit is repeated until a leader has published it, or another replaces it.
+  // The hosts of the coordinators in `stale` never hear of it.
+  void set_replicas(uint32_t count, std::set<const CoordinatorMachine*> stale = {});
+  bool is_being_edited() const { return checker.is_being_edited(); }
 
   void await(const std::string& what, const std::function<bool()>& condition,
              Duration timeout = 60s);
@@ -62,6 +66,11 @@ class SimulatedStudy : public Cluster {
   Checker checker{*this};
   Viewer viewer{*this, checker};
   std::deque<Solver> solvers;
+
+ private:
+  void pursue(uint32_t edit, const std::set<const CoordinatorMachine*>& stale);
+
+  uint32_t edits_ = 0;
 };
 
 }  // namespace quorra::simulated

@@ -297,6 +297,7 @@ bool Node::is_outdated() {
     return false;
   }
   if (cluster::replicas_now(roster_, server_) == study_.server.replicas &&
+      server_.replicas_given == study_.server.replicas_given &&
       study::fewest_replicas(server_) == study::fewest_replicas(study_.server) &&
       server_.etcd == study_.server.etcd) {
     if (roster_.study_texts() == texts_) version_of_replicas_ = roster_.study_texts_version();

@@ -20,15 +20,14 @@ Vote vote_of(const LeaderContext& context, const RankSessions& sessions, const R
 
 std::vector<MissingVote> missing_votes(const LeaderContext& context, const RankSessions& sessions) {
   const protocol::LedgerState& ledger = context.appended();
-  const uint32_t replicas = context.config.replicas;
   const auto vote = [&](const RankName& name) { return vote_of(context, sessions, name); };
   const auto is_absent = [&](const RankName& name) { return vote(name) == Vote::kAbsent; };
 
   std::map<RankName, std::string> hosts;  // of the missing
   bool certain = true;
   for (const protocol::VoterSet& set : context.ledger.voter_sets()) {
-    certain &= !set.is_quorum(replicas, [&](auto& name) { return vote(name) != Vote::kCaughtUp; });
-    if (context.is_safe_quorum(set, vote)) continue;
+    certain &= !set.is_quorum([&](auto& name) { return vote(name) != Vote::kCaughtUp; });
+    if (set.is_safe_quorum(vote)) continue;
     for (size_t i = 0; i < set.voters.size(); ++i) {
       if (is_absent(set.voters[i])) hosts[set.voters[i]] = set.hosts[i];
     }
@@ -48,7 +47,7 @@ std::vector<MissingVote> missing_votes(const LeaderContext& context, const RankS
     if (!helps.contains(host)) {
       helps[host] =
           has_every_shard && std::ranges::all_of(context.ledger.voter_sets(), [&](const auto& set) {
-            return set.is_safe_quorum(replicas, if_replaced);
+            return set.is_safe_quorum(if_replaced);
           });
     }
     missing.push_back({rank, helps[host], helps[host] && certain});

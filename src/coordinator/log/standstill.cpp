@@ -36,13 +36,7 @@ bool Standstill::has_everything(bool answers_only) const {
            sessions_.at(voter).report.persisted.index > context_.published().index();
   };
   const protocol::VoterSet& voter_set = context_.ledger.voter_sets().front();
-  // The leader that would have published it may have had fewer replicas. The holders show that only
-  // some time after a lowering, so where runs are at stake any majority is suspected.
-  const uint32_t theirs = context_.appended().epoch() > context_.published().epoch()
-                              ? 1
-                              : context_.replicas_reached(context_.published());
-  return voter_set.meets_every_quorum(context_.replicas_for_quorums(), vouches) &&
-         !voter_set.is_quorum(theirs, may_have_more);
+  return voter_set.meets_every_quorum(vouches) && !voter_set.is_quorum(may_have_more);
 }
 
 }  // namespace quorra::coordinator

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <map>
-#include <set>
+#include <vector>
 
 #include "coordinator/log/sequencer.h"
 
@@ -16,8 +16,8 @@ class VoterCheck {
       : context_(context), sessions_(sessions), sequencer_(sequencer) {}
 
   // Whether these voters may be appointed now, in place of others. If not, ask again at each step.
-  // Every `Appoint` that was submitted must have been appended.
-  bool allows(const std::set<RankName>& voters);
+  // Every `Constitute` that was submitted must have been appended.
+  bool allows(const protocol::VoterSet& next);
   // Whether, since the last call, there is a new reason to have every rank report.
   bool wants_reports() { return std::exchange(wants_reports_, false); }
 
@@ -36,7 +36,7 @@ class VoterCheck {
   const LeaderContext& context_;
   const RankSessions& sessions_;
   const Sequencer& sequencer_;
-  std::map<std::set<RankName>, Question> asked_;  // about each change that is wanted
+  std::map<std::vector<RankName>, Question> asked_;  // about each change that is wanted
   bool wants_reports_ = false;
 };
 

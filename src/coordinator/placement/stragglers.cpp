@@ -39,6 +39,7 @@ void Stragglers::tick(const Reach& reach) {
   Observation seen = observer_.observe();
   for (const RankName& name : reach.worth_shedding()) seen.ranks.at(name).out_of_reach = true;
   seen.solvers_reach_some = reach.reaches_some();
+  shedder_.set_replicas(context_.replicas());
   const std::vector<RankName> causes = shedder_.observe(context_.now(), seen);
   note_late_shards(seen.delays, causes);
   for (auto& [name, rank] : sessions_.views()) {

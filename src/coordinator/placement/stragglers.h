@@ -20,7 +20,7 @@ class Stragglers {
       : context_(context),
         sessions_(sessions),
         observer_(context, sessions, epochs, placement),
-        shedder_(context.config.replicas) {}
+        shedder_(context.replicas()) {}
 
   void tick(const Reach& reach);
   void receive(protocol::ChannelId channel_id, const wire::SpeedTest& speed_test);

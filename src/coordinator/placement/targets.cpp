@@ -183,6 +183,7 @@ std::map<ShardId, Holders> TargetChooser::repair(const std::set<RankName>& keep,
     ranks_[source].rebuilding += kWorkToSend + (source == present.front() ? 0 : kWorkToLoad);
   }
   for (ShardId shard = 0; shard < shards_.size(); ++shard) {
+    if (shards_[shard].holders.size() > replicas_) drop_surplus(shard, staying[shard], full);
     const Ids holders = replace_missing(shard, std::move(staying[shard]), urgent[shard]);
     if (holders != shards_[shard].holders) moves_[shard] = names_of(holders);
   }
@@ -303,6 +304,26 @@ void TargetChooser::restore_second_host(ShardId shard) {
   take_room(shard, *heir);
   holders.push_back(*heir);
   retarget(shard, holders);
+}
+
+// A copy that is an epoch or two behind is on its way, so only its absence counts against it.
+void TargetChooser::drop_surplus(ShardId shard, Ids& holders,
+                                 const std::set<RankName>& full) const {
+  const auto demerits = [&](Id id) {
+    const Rank& rank = ranks_[id];
+    return std::tuple(!rank.host, shares_host(id, holders), !shards_[shard].copies.contains(id),
+                      full.contains(rank.name), ranks_[holders.front()].paired[id], rank.backups);
+  };
+  const auto drop_one = [&] {
+    std::erase(holders, std::ranges::max(holders | std::views::drop(1), {}, demerits));
+  };
+  while (holders.size() > replicas_) drop_one();
+  if (holders.size() < std::max(replicas_, 2U)) return;
+  // If they are all on one host, one makes way for a rank on another.
+  const auto is_elsewhere = [&](Id id) { return ranks_[id].host != ranks_[holders.front()].host; };
+  const auto could_help = [&](Id id) { return is_elsewhere(id) && fits(shard, id); };
+  if (std::ranges::none_of(holders, is_elsewhere) && std::ranges::any_of(candidates_, could_help))
+    drop_one();
 }
 
 TargetChooser::Ids TargetChooser::replace_missing(ShardId shard, Ids holders, bool urgent) {

@@ -38,11 +38,11 @@ class TargetChooser {
   // the others.
   std::vector<protocol::Place> found();
   // New holders for the shards that need them. A holder stays if it is a candidate or in `keep`,
-  // and the rest are replaced if possible. A shard is short of a copy until its holders in `failed`
-  // are replaced, so that copying is spread over as many ranks as possible. Then, as far as others
-  // have room, the remaining shards leave the ranks that are `full`, and any that is back on one
-  // host gets a second. Last, primaries go to ranks that have memory for them. If none has, one
-  // that is `awake` stays primary, although it is leaving.
+  // and the rest are replaced if possible. Backups beyond `replicas` are dropped. A shard is short
+  // of a copy until its holders in `failed` are replaced, so that copying is spread over as many
+  // ranks as possible. Then, as far as others have room, the remaining shards leave the ranks that
+  // are `full`, and any that is back on one host gets a second. Last, primaries go to ranks that
+  // have memory for them. If none has, one that is `awake` stays primary, although it is leaving.
   std::map<ShardId, Holders> repair(const std::set<RankName>& keep,
                                     const std::set<RankName>& failed,
                                     const std::set<RankName>& full = {},
@@ -92,6 +92,7 @@ class TargetChooser {
   int clashes(const Ids& holders) const;
   std::optional<Id> pick_backup(ShardId shard, const Ids& holders, bool urgent = false,
                                 const Ids& barred = {}) const;
+  void drop_surplus(ShardId shard, Ids& holders, const std::set<RankName>& full) const;
   Ids replace_missing(ShardId shard, Ids holders, bool urgent);
   bool fits(ShardId shard, Id rank) const;
   void take_room(ShardId shard, Id rank);

@@ -173,7 +173,7 @@ struct FixRows {
   QUORRA_FIELDS(before, after)
 };
 
-// Nominates the ranks that are to vote on the ledger. Until the first, the founding holders do.
+// As Constitute, in the ledgers that 0.4.0 wrote.
 struct Appoint {
   std::vector<RankName> voters;
   QUORRA_FIELDS(voters)
@@ -215,11 +215,21 @@ struct Draft {
   QUORRA_FIELDS(index, piece)
 };
 
+// The copies that a study's file asks for.
+struct Replicas {
+  uint32_t count = 0;  // 0 says nothing
+  // All ranks but one may be drained, or be yet to join, and that one then keeps the only copies.
+  bool may_keep_one_copy = false;
+  bool operator==(const Replicas&) const = default;
+  QUORRA_FIELDS(count, may_keep_one_copy)
+};
+
 // What the ledger itself must know of a definition.
 struct Terms {
   Settings settings;  // applied as that operation is
   uint32_t rows = 0;  // of design.table, which the run count cannot pass; 0 if there is none
-  QUORRA_FIELDS(settings, rows)
+  Replicas replicas;
+  QUORRA_FIELDS(settings, rows, replicas)
 };
 
 // Makes the next revision of the study's definition: the first pieces of the present one, and then
@@ -235,9 +245,27 @@ struct Define {
   QUORRA_FIELDS(edits, runs, kept, drafted, digest, terms)
 };
 
-using Operation = std::variant<Register, Drain, Place, Settings, Claim, Admit, Fence, Commit,
-                               ResetFailures, Amend, Appoint, AttemptTimer, CopyTimer, SilenceTimer,
-                               Cancel, ComparePlaces, FixRows, Draft, Define>;
+// What a leader's own study file asks for. Not valid after a later edition, or a Define that says.
+// A study that 0.4.0 stored keeps at least the copies that it has, since the first leader's host
+// may have missed a raise.
+struct AskForReplicas {
+  Replicas replicas;
+  uint64_t edition = 0;
+  QUORRA_FIELDS(replicas, edition)
+};
+
+// Nominates the ranks that are to vote on the ledger, and the figure by which their quorums are
+// judged. Until the first, the founding holders vote.
+struct Constitute {
+  std::vector<RankName> voters;
+  uint32_t replicas = 0;
+  QUORRA_FIELDS(voters, replicas)
+};
+
+using Operation =
+    std::variant<Register, Drain, Place, Settings, Claim, Admit, Fence, Commit, ResetFailures,
+                 Amend, Appoint, AttemptTimer, CopyTimer, SilenceTimer, Cancel, ComparePlaces,
+                 FixRows, Draft, Define, AskForReplicas, Constitute>;
 
 struct Entry {
   Term term = 0;

@@ -36,6 +36,7 @@ void LedgerState::apply(const Entry& entry) {
   for (const Operation& operation : entry.operations) {
     std::visit([this](const auto& chosen) { apply(chosen); }, operation);
   }
+  if (placement_version_ == index_) infer_replicas();
 }
 
 RunState LedgerState::state_of(RunId run) const {
@@ -84,6 +85,33 @@ bool LedgerState::retired(const RankName& rank) const {
          !voters_.contains(rank);
 }
 
+uint32_t LedgerState::replicas() const {
+  const auto& [count, may_keep_one_copy] = asked_.replicas;
+  if (count == 0) return replicas_of_voters_;
+  const auto is_at_work = [this](const auto& member) { return !retired(member.first); };
+  return may_keep_one_copy && std::ranges::count_if(members_, is_at_work) <= 1 ? 1 : count;
+}
+
+// 0.4.0 recorded no figure. It promised none that the holders had not reached.
+void LedgerState::infer_replicas() {
+  if (asked_.replicas.count > 0 || loads_.empty()) return;
+  size_t fewest = members_.size();
+  for (const std::vector<RankName>& holders : placement_) {
+    if (!holders.empty()) fewest = std::min(fewest, holders.size());
+  }
+  replicas_of_voters_ = static_cast<uint32_t>(fewest);
+}
+
+bool LedgerState::is_news(const AskForReplicas& ask) const {
+  return ask.replicas.count > 0 && (asked_.replicas.count == 0 || ask.edition > asked_.edition);
+}
+
+void LedgerState::apply(const AskForReplicas& ask) {
+  if (!is_news(ask)) return;
+  const bool keeps_its_copies = asked_.replicas.count == 0 && ask.replicas.count < replicas();
+  asked_ = {keeps_its_copies ? Replicas{replicas()} : ask.replicas, ask.edition};
+}
+
 bool LedgerState::spans_hosts(std::span<const RankName> ranks) const {
   return std::ranges::any_of(ranks, [&](const RankName& rank) {
     return members_.at(rank).card.host != members_.at(ranks.front()).card.host;
@@ -123,6 +151,7 @@ void LedgerState::apply(const Place& place) {
   if (homes_[place.shard].empty()) {  // the study is being founded
     homes_[place.shard] = place.holders.front();
     voters_.insert(distinct.begin(), distinct.end());
+    replicas_of_voters_ = replicas();
     voters_span_hosts_ = voters_span_hosts_ || spans_hosts(place.holders);
   }
   if (voters_span_hosts_ && spans_hosts(place.holders)) has_spanned_hosts_[place.shard] = true;
@@ -165,6 +194,7 @@ void LedgerState::apply(const Define& define) {
   pieces.insert(pieces.end(), draft.begin(), draft.begin() + define.drafted);
   if (digest_of(pieces) != define.digest) return;
   revision_ = {define.edits + 1, index_, define.digest, define.terms, std::move(pieces)};
+  if (define.terms.replicas.count > 0) asked_ = {define.terms.replicas, UINT64_MAX};
   apply(settings);
   QUORRA_CHECK(settings_.run_count == settings.run_count);
 }
@@ -358,12 +388,13 @@ void LedgerState::excuse(Attempt& attempt, bool doubtful) {
       earlier);
 }
 
-void LedgerState::apply(const Appoint& appoint) {
+void LedgerState::apply(const Constitute& constitute) {
   const auto is_member = [this](const RankName& rank) { return members_.contains(rank); };
-  if (loads_.empty() || appoint.voters.empty() || !std::ranges::all_of(appoint.voters, is_member))
-    return;
-  voters_ = {appoint.voters.begin(), appoint.voters.end()};
-  voters_span_hosts_ = spans_hosts(appoint.voters);
+  const auto& [voters, replicas] = constitute;
+  if (loads_.empty() || voters.empty() || !std::ranges::all_of(voters, is_member)) return;
+  voters_ = {voters.begin(), voters.end()};
+  replicas_of_voters_ = std::max(replicas, 1U);
+  voters_span_hosts_ = spans_hosts(voters);
   for (ShardId shard = 0; shard < shards(); ++shard) {
     has_spanned_hosts_[shard] =
         voters_span_hosts_ && (has_spanned_hosts(shard) || spans_hosts(holders(shard)));

@@ -120,6 +120,14 @@ class LedgerState {
   std::span<const ShardId> held_shards(const RankName& rank) const;
   // The last to be nominated. Ledger::voter_sets() says when they take over.
   const std::set<RankName>& voters() const { return voters_; }
+  uint32_t replicas_of_voters() const { return replicas_of_voters_; }
+  // Its count is 0 in a ledger that 0.4.0 wrote.
+  const Replicas& replicas_asked() const { return asked_.replicas; }
+  // Whether it would change what is recorded.
+  bool is_news(const AskForReplicas& ask) const;
+  // What that comes to with the present ranks; or if nothing was asked, the fewest holders of any
+  // shard. 0 until the study is founded or asked.
+  uint32_t replicas() const;
   // Whether the rank is draining, and has given up all its shards and its vote.
   bool retired(const RankName& rank) const;
   // The index of the last entry that changed a shard's holders, the voters or a rank's address.
@@ -142,11 +150,14 @@ class LedgerState {
   void apply(const Cancel& cancel);
   void apply(const Commit& commit);
   void apply(const ResetFailures& reset);
-  void apply(const Appoint& appoint);
+  void apply(const Appoint& appoint) { apply(Constitute{appoint.voters, replicas_of_voters_}); }
+  void apply(const Constitute& constitute);
+  void apply(const AskForReplicas& ask);
   void apply(const AttemptTimer& timer);
   void apply(const CopyTimer& timer);
   void apply(const SilenceTimer& timer);
 
+  void infer_replicas();
   bool spans_hosts(std::span<const RankName> ranks) const;
   std::string why_refused(const Admit& admit) const;
   void hold_to_one_mesh(const Attempt& attempt, const PlaceMesh& given);
@@ -185,6 +196,8 @@ class LedgerState {
   Primaries primaries_;
   std::map<RankName, std::vector<ShardId>> held_;
   std::set<RankName> voters_;
+  uint32_t replicas_of_voters_ = 0;
+  AskForReplicas asked_;
   uint64_t placement_version_ = 0;
 };
 

@@ -1,7 +1,8 @@
-// The ledger does not say what `replicas` was when an entry was published, and it may have changed.
+// `replicas` is in the ledger, and changes with the voters. No coordinator here has a file that
+// says so.
 #include <gmock/gmock.h>
 
-#include "sim/known_issue.h"
+#include "sim/autopsy.h"
 #include "sim/simulated_study.h"
 
 namespace quorra::simulated {
@@ -11,7 +12,7 @@ using testing::HasSubstr;
 using testing::SizeIs;
 
 void set_replicas(SimulatedStudy& study, uint32_t replicas) {
-  study.replicas = replicas;
+  study.set_replicas(replicas);
   for (CoordinatorMachine& machine : study.coordinators) machine.start();
 }
 
@@ -78,8 +79,7 @@ void go_back_to_before_a_raise(bool high_water_mark_rises) {
 TEST(ChangeOfReplicas, TheMarkExposesDisksFromBeforeARaise) { go_back_to_before_a_raise(true); }
 
 TEST(ChangeOfReplicas, DisksFromBeforeARaiseAreExposedThoughTheMarkGoesBackToo) {
-  known_issue("the study looks as if it had only now been edited",
-              [] { go_back_to_before_a_raise(false); });
+  go_back_to_before_a_raise(false);
 }
 
 // Two of three voters have a run whose leader died as it acknowledged it. The third has no room.
@@ -136,6 +136,82 @@ TEST(ChangeOfReplicas, RaisingThemDoesNotWaitForAVoterThatIsDown) {
     study.complete_runs(2, 4);
     EXPECT_THAT(study.query().manifest, SizeIs(4));
   }
+}
+
+TEST(ChangeOfReplicas, CoordinatorsThatMissedARaiseKeepAllTheCopiesAfterAPowerCut) {
+  SimulatedStudy study({.ranks = 3, .replicas = 1});
+  study.complete_runs(0, 2);
+  study.set_replicas(2, {&study.coordinators[0], &study.coordinators[1]});
+  study.await_rest();
+  study.cut_all_power();
+  study.etcd.forget_everything();
+  study.start_all();
+  study.complete_runs(2, 3);
+  for (size_t lost : {0, 1}) {
+    study.checker.harm(study.ranks[lost]);
+    study.ranks[lost].swap_disk({});
+    study.ranks[lost].start();
+    study.await_rest();
+    EXPECT_THAT(study.query().manifest, SizeIs(3));
+  }
+  EXPECT_EQ(study.status().replicas, 2);
+}
+
+// The copy that is to stay has damage which nobody has noticed.
+TEST(ChangeOfReplicas, LoweringThemKeepsNoDamagedCopyInPlaceOfASoundOne) {
+  for (size_t damaged = 0; damaged < 2; ++damaged) {
+    SimulatedStudy study({.ranks = 2, .shards = 48});
+    study.complete_runs(0, 3);
+    study.await_rest();
+    const Snapshot before = study.query();
+    SimulatedDisk& disk = study.ranks[damaged].disk();
+    study.checker.harm(study.ranks[damaged]);
+    for (const std::string& name : disk.list()) {
+      if (name.starts_with("shard-")) disk.flip_bit(name);
+    }
+    study.set_replicas(1);
+    study.await("the extra copies to go", [&] { return copies_on_disk(study) <= 48; });
+    study.cut_all_power();
+    study.start_all();
+    EXPECT_EQ(study.query().maps, before.maps);
+  }
+}
+
+TEST(ChangeOfReplicas, LoweringThemToTwoLeavesEveryShardOnBothHosts) {
+  SimulatedStudy study({.ranks = 4, .ranks_on_first_host = 3, .replicas = 4, .shards = 8});
+  study.complete_runs(0, 2);
+  study.set_replicas(2);
+  study.await("the extra copies to go", [&] { return copies_on_disk(study) == 16; });
+  EXPECT_EQ(Autopsy(study).ledger().appended().loads().at(study.ranks[3].name()), 8);
+}
+
+TEST(ChangeOfReplicas, LoweringThemDuringADrainFindsAnotherSecondHost) {
+  SimulatedStudy study({.ranks = 3, .ranks_on_first_host = 2, .replicas = 3});
+  study.complete_runs(0, 2);
+  study.submit({protocol::Drain{study.ranks[2].name()}});
+  study.add_rank();
+  study.set_replicas(2);
+  study.await("the drain", [&] { return study.ranks[2].retired(); });
+  study.await_rest();
+}
+
+// The two that are left could be all that a study with two replicas had ever known.
+TEST(ChangeOfReplicas, LoweringThemTakesTheLargerQuorum) {
+  SimulatedStudy study({.ranks = 3, .replicas = 3});
+  study.complete_runs(0, 2);
+  study.ranks[2].cut_power();
+  study.set_replicas(2);
+  study.world.run_for(30s);
+  EXPECT_TRUE(study.is_being_edited());
+  EXPECT_EQ(copies_on_disk(study), 3 * study.shape.shards);
+  EXPECT_THAT(study.complaint(), HasSubstr("--replace " + study.ranks[2].name()));
+
+  study.checker.harm(study.ranks[2]);
+  study.ranks[2].swap_disk({});
+  study.ranks[2].start_elsewhere();
+  study.complete_runs(2, 3);
+  study.await_rest();
+  EXPECT_EQ(copies_on_disk(study), 2 * study.shape.shards);
 }
 
 }  // namespace

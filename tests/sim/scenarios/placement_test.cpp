@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 
 #include "sim/autopsy.h"
-#include "sim/known_issue.h"
 #include "sim/shed_watch.h"
 #include "sim/workload.h"
 
@@ -33,20 +32,16 @@ TEST(Placement, BackupsAreSpreadAndShardsAreHomeAfterFaultUponFault) {
 
 TEST(Placement, LoweringReplicasDropsTheExtraCopies) {
   SimulatedStudy study({.ranks = 4});
-  const auto set_replicas = [&](uint32_t replicas) {
-    study.replicas = replicas;
-    for (CoordinatorMachine& machine : study.coordinators) machine.start();
-  };
   const auto await_copies = [&](size_t each) {
     study.await("the copies to match",
                 [&] { return copies_on_disk(study) == each * study.shape.shards; });
   };
-  set_replicas(3);
+  study.set_replicas(3);
   study.complete_runs(0, 2);
   await_copies(3);
-  set_replicas(2);
+  study.set_replicas(2);
   study.complete_runs(2, 4);
-  known_issue("lowering replicas frees no disk", [&] { await_copies(2); });
+  await_copies(2);
 }
 
 // No job stalls, since a rank that stands still for seconds is rightly shed.

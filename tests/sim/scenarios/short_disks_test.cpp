@@ -310,29 +310,27 @@ TEST(ShortDisks, StudyResumesToShowMapsWhereNotAByteCanBeWritten) {
 }
 
 TEST(ShortDisks, MapsAreShownThoughADiskThatEveryQuorumNeedsFillsJustBeforeACommit) {
-  known_issue("a leader with fewer replicas could have published what two ranks have", [] {
-    SimulatedStudy study({.ranks = 3, .replicas = 3});
-    restart_as_on_nfs(study);
-    study.complete_runs(0, 3);
-    study.await_rest();
-    const auto checker = study.fabric.on_send;
-    study.fabric.on_send = [&study, checker](const Node& from, const Address& to, ByteView head,
-                                             auto& payload) {
-      checker(from, to, head, payload);
-      const wire::Message message = decode<wire::Message>(head);
-      const auto* entries = std::get_if<wire::Entries>(&message);
-      if (!entries) return;
-      for (const protocol::Entry& entry : entries->excerpt.entries) {
-        for (const protocol::Operation& operation : entry.operations) {
-          if (std::holds_alternative<protocol::Commit>(operation)) study.ranks[2].disk().quota = 0;
-        }
+  SimulatedStudy study({.ranks = 3, .replicas = 3});
+  restart_as_on_nfs(study);
+  study.complete_runs(0, 3);
+  study.await_rest();
+  const auto checker = study.fabric.on_send;
+  study.fabric.on_send = [&study, checker](const Node& from, const Address& to, ByteView head,
+                                           auto& payload) {
+    checker(from, to, head, payload);
+    const wire::Message message = decode<wire::Message>(head);
+    const auto* entries = std::get_if<wire::Entries>(&message);
+    if (!entries) return;
+    for (const protocol::Entry& entry : entries->excerpt.entries) {
+      for (const protocol::Operation& operation : entry.operations) {
+        if (std::holds_alternative<protocol::Commit>(operation)) study.ranks[2].disk().quota = 0;
       }
-    };
-    study.launch(3);
-    study.world.run_for(10s);
-    study.leader()->start();
-    study.query();
-  });
+    }
+  };
+  study.launch(3);
+  study.world.run_for(10s);
+  study.leader()->start();
+  study.query();
 }
 
 // The ranks go on in a file of which a part was never stored.

@@ -125,6 +125,48 @@ TEST_F(LedgerTest, ARankMayVoteWithoutShardsAndRetiresOnlyOnceDismissed) {
   EXPECT_TRUE(ledger.appended().retired("b"));
 }
 
+TEST_F(LedgerTest, AChangeOfReplicasNeedsAQuorumByBothFigures) {
+  append({Register{{"a"}}, Register{{"b"}}, AskForReplicas{{2}}, Place{0, {"a", "b"}}});
+  append({Define{.runs = 100, .digest = digest_of({}), .terms = {.replicas = {1}}}});
+  EXPECT_EQ(state().replicas(), 1);
+  EXPECT_EQ(ledger.nominations().back().replicas, 2);
+  append({Constitute{{"a", "b"}, 1}});
+  ledger.append({.term = 1, .published = ledger.head().index});
+  ASSERT_EQ(ledger.voter_sets().size(), 2);
+  EXPECT_EQ(ledger.voter_sets()[0].replicas, 2);
+  EXPECT_EQ(ledger.voter_sets()[1].replicas, 1);
+
+  append({AskForReplicas{{3}, 7}});
+  EXPECT_EQ(state().replicas(), 1) << "a leader's own file outweighed the definition";
+}
+
+TEST_F(LedgerTest, TheDefaultIsTwoReplicasWhileASecondRankHasNotRetired) {
+  append({Register{{"a"}}, AskForReplicas{{2, true}}, Place{0, {"a"}}});
+  EXPECT_EQ(state().replicas(), 1);
+  EXPECT_EQ(state().replicas_of_voters(), 1);
+  append({Register{{"b"}}});
+  EXPECT_EQ(state().replicas(), 2);
+  append({Constitute{{"a", "b"}, 2}, Drain{"b"}});
+  EXPECT_EQ(state().replicas(), 2);
+  append({Constitute{{"a"}, 2}});
+  EXPECT_EQ(state().replicas(), 1);
+}
+
+TEST_F(LedgerTest, AStoredStudyKeepsTheCopiesThatItHadReachedWhateverItsFirstLeaderAsks) {
+  append({Register{{"a"}}, Register{{"b"}}, Register{{"c"}}, Place{0, {"a"}}, Place{1, {"b"}}});
+  append({Place{0, {"a", "b", "c"}}});
+  EXPECT_EQ(ledger.nominations().back().replicas, 1);
+  append({Place{1, {"b", "c"}}});
+  EXPECT_EQ(ledger.nominations().back().replicas, 2);
+
+  Ledger informed = ledger;
+  append({AskForReplicas{{1}}});
+  EXPECT_EQ(state().replicas(), 2);
+  informed.append({1, {AskForReplicas{{3}}, Place{1, {"b", "c", "a"}}}});
+  EXPECT_EQ(informed.appended().replicas(), 3);
+  EXPECT_EQ(informed.nominations().back().replicas, 2) << "nobody checked for the larger quorum";
+}
+
 TEST_F(LedgerTest, NewVotersWaitUntilAnEntryRecordsTheirNominationAsPublished) {
   append({Register{{"a"}}, Register{{"b"}}, Place{0, {"a"}}, Place{1, {"a"}}});
   append({Place{0, {"b"}}, Place{1, {"b"}}, Appoint{{"b"}}});

@@ -10,8 +10,7 @@ namespace {
 // Sets of voters are bit masks. A voter's name is its number, and its host's is a letter.
 bool is_safe_by_definition(const VoterSet& set, uint32_t replicas, const std::vector<Vote>& votes) {
   const auto is_quorum = [&](unsigned mask) {
-    return set.is_quorum(replicas,
-                         [&](const RankName& name) { return mask >> (name[0] - '0') & 1; });
+    return set.is_quorum([&](const RankName& name) { return mask >> (name[0] - '0') & 1; });
   };
   std::map<Vote, unsigned> with;
   std::map<std::string, unsigned> on;
@@ -38,34 +37,35 @@ TEST(VoterSet, IsSafeExactlyIfNoToleratedLossHidesAQuorum) {
       set.hosts.emplace_back(1, host);
     }
     for (const uint32_t replicas : {1, 2, 3}) {
+      set.replicas = replicas;
       const auto restarted = [](const RankName&) { return Vote::kDoubted; };
-      EXPECT_TRUE(set.is_safe_quorum(replicas, restarted)) << layout << " after a power cut";
+      EXPECT_TRUE(set.is_safe_quorum(restarted)) << layout << " after a power cut";
       for (unsigned digits = 0; digits < 1U << 2 * layout.size(); ++digits) {
         std::vector<Vote> votes;
         for (size_t i = 0; i < layout.size(); ++i) votes.push_back(Vote(digits >> 2 * i & 3));
         const auto vote_of = [&](const RankName& name) { return votes[name[0] - '0']; };
-        ASSERT_EQ(set.is_safe_quorum(replicas, vote_of),
-                  is_safe_by_definition(set, replicas, votes))
+        ASSERT_EQ(set.is_safe_quorum(vote_of), is_safe_by_definition(set, replicas, votes))
             << layout << ", " << replicas << " replicas, votes " << digits;
       }
     }
   }
 }
 
-// An earlier leader, or a later one, may have had fewer replicas.
-TEST(VoterSet, AllowsForTheSmallerQuorumsOfFewerReplicas) {
-  const VoterSet five{.voters = {"0", "1", "2", "3", "4"}, .hosts = {"a", "a", "b", "b", "c"}};
-  const auto without_the_last = [](const std::string& doubted) {
-    return [=](const RankName& name) {
-      return name == "4" ? Vote::kAbsent : heard(doubted.find(name) == std::string::npos);
-    };
+TEST(VoterSet, OutgrowsThoseThatAllowedForFewerLosses) {
+  const auto on = [](std::string_view layout, uint32_t replicas) {
+    VoterSet set{.replicas = replicas};
+    for (const char host : layout) {
+      set.voters.push_back(std::to_string(set.voters.size()));
+      set.hosts.emplace_back(1, host);
+    }
+    return set;
   };
-  EXPECT_TRUE(five.is_safe_quorum(4, without_the_last("0")));
-  EXPECT_FALSE(five.is_safe_quorum(4, without_the_last("01")));
-
-  const VoterSet three{.voters = {"0", "1", "2"}, .hosts = {"a", "a", "a"}};
-  EXPECT_TRUE(three.meets_every_quorum(3, [](const RankName& name) { return name != "0"; }));
-  EXPECT_FALSE(three.meets_every_quorum(3, [](const RankName& name) { return name == "0"; }));
+  EXPECT_TRUE(on("abc", 2).outgrows(on("abc", 1)));
+  EXPECT_TRUE(on("aaaaa", 3).outgrows(on("aaaaa", 2)));
+  EXPECT_TRUE(on("aaa", 3).outgrows(on("aa", 3)));
+  EXPECT_TRUE(on("aab", 2).outgrows(on("aaa", 2)));
+  EXPECT_FALSE(on("abc", 2).outgrows(on("abc", 3)));
+  EXPECT_FALSE(on("abcd", 2).outgrows(on("ab", 2)));
 }
 
 }  // namespace

@@ -1,0 +1,92 @@
+"""`replicas` is raised and lowered on hosts that each have their own directory."""
+
+from support.cluster import wait_until, within
+
+
+def copies_on_disk(site) -> int:
+    found = set()
+    for machine in site.machines:
+        names = machine.call("find", site.dir, "-name", "shard-*").stdout.split()
+        found |= {name.rsplit("-", 1)[0] for name in names}
+    return len(found)
+
+
+def stop_coordinator(machine) -> None:
+    def found() -> list[str]:
+        return [pid for name, pid in machine.processes().items() if name.startswith("coordinator")]
+
+    machine.shell(f"kill -STOP {wait_until(found, 'its coordinator', 30)[0]}")
+
+
+def test_the_disks_have_as_many_copies_as_the_last_edit_asks_for(site):
+    machines = site.three_apart()
+    shards = sum(rank["primaries"] for rank in machines[0].nodes("rank"))
+
+    def await_copies(each: int) -> None:
+        wait_until(lambda: copies_on_disk(site) == each * shards, f"{each} copies", 30)
+
+    for run, (machine, replicas) in enumerate(zip(machines, (3, 1, 2)), start=2):
+        site.revise(server={"replicas": replicas})
+        machine.must("up", site.file, "--host", machine.name)
+        assert machine.status()["replicas"] == replicas
+        assert machine.counts(run)
+        await_copies(replicas)
+
+    assert machines[0].is_replicated()
+    emptied = machines[1]
+    machines[0].must("invite", "invitation")
+    emptied.off()
+    emptied.on()
+    emptied.shell(f"rm -r {site.dir}")
+    emptied.must("boot", "--host", emptied.name, "--invitation", "invitation")
+    assert machines[0].manifest() == [0, 1, 2, 3, 4]
+
+
+def test_a_coordinator_that_missed_a_rise_of_replicas_keeps_two_copies_after_a_power_cut(site):
+    site.dir = site.local / "D"
+    site.revise(server={"ranks": 3, "replicas": 1})
+    n01, n02, stale = machines = site.add("n01", "n02", "n03")
+    n01.must("up", site.file, "--host", "n01", "--ranks", 1, "--no-wait")
+    n01.must("invite", "invitation")
+    n02.must("server", "--invitation", "invitation", "--host", "n02", "--no-wait")
+    stale.must("server", "--invitation", "invitation", "--host", "n03")
+
+    def leave_little_room_for_the_roster():
+        stale.shell(
+            f"cd {site.dir}; cp -a roster ../old; mount -t tmpfs -o size=400k,mode=700 x roster;"
+            "cp -a ../old/. roster; rm -r ../old"
+        )
+
+    stale.off()
+    stale.on()
+    leave_little_room_for_the_roster()
+    stale.must("boot", "--host", "n03")
+    site.revise(server={"replicas": 2})
+    site.file.write_text(site.file.read_text() + "# too long for that roster\n" * 16_000)
+    n01.must("up", site.file, "--no-wait")
+    wait_until(lambda: n01.status().get("replicas") == 2, "the rise", 30)
+    assert n01.is_replicated() and n01.counts(0)
+
+    for machine in machines:
+        machine.off()  # etcd begins again without its data
+    for machine in n02, stale:  # n01 stays off
+        machine.on()
+    leave_little_room_for_the_roster()
+    stale.must("boot", "--host", "n03")
+    stale.plug("down")  # until the other coordinator has been made slow
+    n02.must("boot", "--host", "n02")
+    stop_coordinator(n02)
+    stale.plug("up")
+
+    def serves_with(replicas: int) -> bool:
+        status = stale.status()
+        return bool(status.get("serving")) and status["replicas"] == replicas
+
+    assert not within(20, lambda: serves_with(1)), "it goes by one copy"
+
+    n01.on()
+    n01.must("boot", "--host", "n01")
+    stop_coordinator(n01)
+    wait_until(lambda: stale.status().get("leader") == "coordinator-n03-0", "it to lead", 30)
+    assert stale.counts(1) and serves_with(2)
+    assert copies_on_disk(site) == 2 * sum(rank["primaries"] for rank in stale.nodes("rank"))
