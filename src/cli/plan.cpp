@@ -119,13 +119,15 @@ json plan_of(const study::Study& study, const Options& options) {
 }
 
 void print_sampling_error(const study::Study& study, const json& plan) {
-  const auto limit = [](const json& percentile) {
-    return percentile.is_null() ? "no limit" : fmt::format("p{:.3g}", percentile.get<double>());
+  // Rounded outwards: `way` is -1 for a lower end.
+  const auto limit = [](const json& percentile, double way) -> std::string {
+    if (percentile.is_null()) return "no limit";
+    return fmt::format("p{:g}", way * std::ceil(way * 100 * percentile.get<double>() - 1e-9) / 100);
   };
   Table limits = {{"percentile", "from", "to"}};
   for (const json& one : plan["errors"]) {
-    limits.push_back(
-        {shown(one["percentile"]), limit(one["confidence"][0]), limit(one["confidence"][1])});
+    limits.push_back({shown(one["percentile"]), limit(one["confidence"][0], -1),
+                      limit(one["confidence"][1], 1)});
   }
   fmt::print(
       "Sampling error: where among the {} runs the true percentile lies, with 95% confidence\n{}\n",
