@@ -140,6 +140,19 @@ def test_files_of_other_names_need_a_folder_that_no_other_run_has(job: Any, tmp_
         assert not is_sent(ownership, made(arrays))
 
 
+def test_a_held_pattern_does_not_take_in_a_longer_number(job: Any, tmp_path: Path) -> None:
+    first = reserved(job, 1, tmp_path / "scratch/out-1*.h5")
+    reserved(job, 10, tmp_path / "scratch/out-10*.h5")
+    assert not is_sent(first, made(tmp_path / "scratch/out-10_0.h5"))
+
+
+def test_a_placeholder_may_be_in_a_python_template(job: Any, tmp_path: Path) -> None:
+    line = f'run(["quorra", "feed", "--field", "depth={tmp_path}/{{run}}.h5"])'
+    (script := tmp_path / "job.py").write_text(line)
+    job["launch"]["templates"] = [script]
+    assert is_sent(Afterwards(job, {"depth": f"{tmp_path}/1.h5"}), made(tmp_path / "1.h5"))
+
+
 def test_a_path_that_the_study_gives_to_all_its_runs_is_none_of_theirs(job: Any) -> None:
     job["launch"]["command"] = ["quorra", "feed", "--field=depth={home}/out.h5", "--", "solve"]
     file = Path(job["launch"]["home"], "out.h5")

@@ -12,7 +12,7 @@ import pytest
 
 from support.cluster import QUORRA, MakeCluster
 from support.given_values import counted_runs
-from system.test_feed_mistakes import KEPT, TRUE, feed, folder_of
+from system.test_feed_mistakes import KEPT, TRUE, feed, folder_of, write_mesh
 
 STUDY = """
 name = "preview"
@@ -40,8 +40,8 @@ def write(path: Path, values: Any, time: float, shift: float = 0) -> None:
         file["time"].units, file["depth"].units = "seconds", "m"
 
 
-def preview(folder: Path, *arguments: str, **variables: str) -> Any:
-    (folder / "study.toml").write_text(STUDY)
+def preview(folder: Path, *arguments: str, study: str = STUDY, **variables: str) -> Any:
+    (folder / "study.toml").write_text(study)
     (scratch := folder / "tmp").mkdir(exist_ok=True)
     done = subprocess.run(
         [QUORRA, "feed", "--preview", "--study", "study.toml", *arguments],
@@ -69,6 +69,19 @@ def test_a_preview_shows_each_step_before_the_study_has_begun(tmp_path: Path) ->
     for words in "in m.", "x from 0.5 to 4.5, y from 0.5 to 3.5", "they are: not checked":
         assert words in done.stdout
     assert len(list(tmp_path.glob("out-*.nc"))) == 4
+
+
+def test_a_preview_checks_against_a_mesh_in_a_file_and_ends_with_its_refusal(
+    tmp_path: Path,
+) -> None:
+    study = STUDY.replace("shape = [5, 4]", 'file = "mesh.vtu"')
+    for step in range(3):
+        write_mesh(tmp_path / f"out-{step}.vtu", TRUE[step])
+    for stride, options, code in (1, "", 0), (-1, "", 2), (-1, "--any-mesh", 0):
+        write_mesh(tmp_path / "mesh.vtu", TRUE[0], slice(None, None, stride))
+        done = preview(tmp_path, "--field=depth=out-*.vtu:H", *options.split(), study=study)
+        assert done.returncode == code, done.stderr
+        assert ("its mesh is not the study's" in done.stdout) == bool(code)
 
 
 def test_a_preview_runs_the_solver_and_passes_its_failure_on(tmp_path: Path) -> None:

@@ -18,6 +18,7 @@ from quorra.errors import BadInput
 from quorra.feed.sharing import Reservations, is_since
 
 _WILDCARD = re.compile(r"\*|\?|\[.+?\]")
+_NUMBER_RUNS_ON = re.compile(r"[*?\]]\d|\d[*?[]")  # as out-1* does, into run 10's files
 _FILLED_IN = re.compile(r"\$\{\w+\}|\$\w+|\{\w+\}")  # by the launcher, or by a shell
 _LONGEST_SCRIPT = 2**20
 _ANY = "\0"  # no file has this name, so it stands for all in its folder
@@ -122,8 +123,7 @@ class Afterwards(Ownership):
                     ".*".join(map(re.escape, _FILLED_IN.split(one))) for one in (before, after)
                 )
                 filled = found and re.fullmatch(f"({head}{re.escape(run)}){tail}", pattern)
-                # Beside a wildcard, run 1's number would match run 10's files.
-                if filled and not re.search(r"[*?\]]\d*\{run\}|\{run\}\d*[*?[]", written):
+                if filled and not _NUMBER_RUNS_ON.search(f"{before[-1:]}0{after[:1]}"):
                     places.append(_beginning_with(filled[1]) + r"(?!\d)")
         return places
 
@@ -133,8 +133,10 @@ class Afterwards(Ownership):
         # One argument may have spaces in its path.
         whole = (re.match(rf"(?:--field=)?{re.escape(field)}=([^:@]+)", word) for word in words)
         texts = (text.replace('"', "").replace("'", "") for text in (*words, *self._scripts))
-        in_line = re.compile(rf"--field[\s=\\]+{re.escape(field)}=([^\s:@;&|<>)]+)")
-        return [one[1] for one in whole if one] + in_line.findall("\n".join(texts))
+        in_line = re.compile(rf"--field[\s=\\,]+{re.escape(field)}=([^\s:@;&|<>)]+)")
+        return [one[1] for one in whole if one] + [
+            one.rstrip(",]") for one in in_line.findall("\n".join(texts))
+        ]
 
     @functools.cached_property
     def _scripts(self) -> list[str]:
@@ -188,7 +190,8 @@ class Reserved(Afterwards):
         if not self._is_shared_by_all(field, pattern, real):
             # With any suffix, as an XDMF file's arrays have.
             stem = re.sub(r"\.[A-Za-z]\w*$", "", str(real))
-            self._held.append(_beginning_with(stem) + r"(\.[A-Za-z]\w*)?$")
+            if not _NUMBER_RUNS_ON.search(stem):
+                self._held.append(_beginning_with(stem) + r"(\.[A-Za-z]\w*)?$")
             self._hold_folder(Path(_WILDCARD.split(str(real))[0] + "-").parent)
 
     def _hold_folder(self, folder: Path) -> None:

@@ -2,8 +2,10 @@
 
 from __future__ import annotations
 
+import contextlib
 import dataclasses
 import datetime
+import os
 from typing import Any, Iterator
 
 import numpy as np
@@ -85,19 +87,20 @@ class Preview(Sender):
         super().send(source, values)
 
     def abandon(self, reason: str) -> None:
-        self._print_fields()
-        print("The feed would refuse this run. The checks after that one were not made.")
+        self._report(f"The feed would refuse this run, and check no further: {reason}")
 
     def _pass_on(self, source: Source, step: int, values: Any) -> None:
         self._places.add(source.place)
 
     def _commit(self, sources: list[Source]) -> None:
-        self._print_fields()
         order = "not checked, by --by-name" if self._job["by_name"] else "nothing contradicts it"
         whose = "not checked" if self._job["own_files"] else "this run's alone"
-        print(f"The order of the files' names: {order}.\nWhose output they are: {whose}.")
-        print("Not checked, since only the servers can: whether earlier runs had the same cells.")
-        print("The feed would send this run. Nothing was sent or deleted.")
+        self._report(
+            f"The order of the files' names: {order}.",
+            f"Whose output they are: {whose}.",
+            "Not checked, since only the servers can: whether earlier runs had the same cells.",
+            "The feed would send this run. Nothing was sent or deleted.",
+        )
 
     def _measure(self, source: Source, row: _Row, values: Any) -> None:
         """Raises BadInput for what the solver's library would refuse."""
@@ -120,15 +123,19 @@ class Preview(Sender):
                 "field's precision. If NaN means dry, give the field missing = 0."
             )
 
-    def _print_fields(self) -> None:
-        for source, rows in self._rows.items():
-            field = self._job["fields"][source.field]
-            units = f"in {field['units']}" if field["units"] else "with no units"
-            print(f"{source.field}, from {', '.join(source.arrays)} in {source.files}")
-            print(f"  The study has {source.steps} steps of {source.cells} values, {units}.")
-            for line in *self._table(rows, field), *self._axes(source), *source.findings():
-                print(f"  {line}")
-            print()
+    def _report(self, *verdict: str) -> None:
+        lines = [*(line for source in self._rows for line in self._describe(source)), *verdict, ""]
+        with contextlib.suppress(BrokenPipeError), open(1, "wb", closefd=False) as output:
+            output.write(os.fsencode("\n".join(lines)))  # a file's name may be in any encoding
+
+    def _describe(self, source: Source) -> Iterator[str]:
+        field, rows = self._job["fields"][source.field], self._rows[source]
+        units = f"in {field['units']}" if field["units"] else "with no units"
+        yield f"{source.field}, from {', '.join(source.arrays)} in {source.files}"
+        yield f"  The study has {source.steps} steps of {source.cells} values, {units}."
+        for line in *self._table(rows, field), *self._axes(source), *source.findings():
+            yield f"  {line}"
+        yield ""
 
     def _table(self, rows: list[_Row], field: dict[str, Any]) -> Iterator[str]:
         table = [
