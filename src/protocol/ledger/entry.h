@@ -11,6 +11,7 @@
 
 #include "platform/base/codec.h"
 #include "platform/env/network.h"
+#include "protocol/ledger/model.h"
 #include "study/fingerprint.h"
 #include "study/ids.h"
 
@@ -265,7 +266,7 @@ struct Constitute {
 using Operation =
     std::variant<Register, Drain, Place, Settings, Claim, Admit, Fence, Commit, ResetFailures,
                  Amend, Appoint, AttemptTimer, CopyTimer, SilenceTimer, Cancel, ComparePlaces,
-                 FixRows, Draft, Define, AskForReplicas, Constitute>;
+                 FixRows, Draft, Define, AskForReplicas, Constitute, UseModel>;
 
 struct Entry {
   Term term = 0;

@@ -64,6 +64,7 @@ class LedgerState {
   const Settings& settings_of_study_file() const { return settings_of_study_file_; }
   const Rows& rows() const { return rows_; }
   const Revision& revision() const { return revision_; }
+  const ModelHistory& models() const { return models_; }
 
   Epoch epoch() const { return static_cast<Epoch>(epochs_.size() - 1); }
   const EpochRecord& at(Epoch epoch) const { return epochs_.at(epoch); }
@@ -143,6 +144,7 @@ class LedgerState {
   void apply(const Draft& draft);
   void apply(const Define& define);
   bool may_have(uint32_t run_count) const;
+  void apply(const UseModel& use) { models_.apply(use, at(epoch()).runs, running_.size()); }
   void apply(const Claim& claim);
   void apply(const Admit& admit);
   void apply(const ComparePlaces& compare);
@@ -170,6 +172,7 @@ class LedgerState {
   Settings settings_of_study_file_;
   Rows rows_;
   Revision revision_;
+  ModelHistory models_;
   std::vector<Piece> draft_;
   std::vector<EpochRecord> epochs_{1};
   std::vector<RunId> manifest_;

@@ -1,0 +1,49 @@
+// The model is what turns a run's parameters into its values, as far as Quorra can see it: the
+// command and the templates. The ledger has their digests, so that two do not mix in one map.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "platform/base/codec.h"
+
+namespace quorra::protocol {
+
+struct ModelPart {
+  std::string name;  // a key of the study file, or a file in the work directory
+  uint64_t digest = 0;
+  auto operator<=>(const ModelPart&) const = default;
+  QUORRA_FIELDS(name, digest)
+};
+
+using Model = std::vector<ModelPart>;  // ascending
+
+constexpr size_t kMostModelParts = 500;
+constexpr size_t kLongestPartName = 200;
+
+// An operation. It says what runs are launched from. Once a model is recorded and a run has counted
+// or is running, another is valid only if the user has said that it is the same.
+struct UseModel {
+  Model model;
+  bool is_same = false;
+  QUORRA_FIELDS(model, is_same)
+};
+
+class ModelHistory {
+ public:
+  struct Version {
+    Model model;
+    uint32_t runs_before = 0;  // in the manifest when it was recorded
+  };
+
+  // `counted` and `running` are numbers of runs.
+  void apply(const UseModel& use, uint32_t counted, size_t running);
+  bool would_change(const UseModel& use, uint32_t counted, size_t running) const;
+  // Oldest first. The user has said of each that it is the same as the one before.
+  const std::vector<Version>& versions() const { return versions_; }
+
+ private:
+  std::vector<Version> versions_;
+};
+
+}  // namespace quorra::protocol
