@@ -42,6 +42,9 @@ class Endpoint : public std::enable_shared_from_this<Endpoint> {
   void pump();
   void launch(Frame frame);
   void arrive();
+  void begin_waiting();
+  void check_opening();
+  void stand_in_line(Node& target, uint64_t process, Time until);
   void knock();
   void deliver();
   void notify_closed(const std::string& reason);
@@ -58,6 +61,9 @@ class Endpoint : public std::enable_shared_from_this<Endpoint> {
   size_t in_flight_bytes_ = 0;
   Time last_arrival_;
   Time last_heard_;
+  Link::Wait wait_ = Link::Wait::kNone;
+  bool in_line_ = false;
+  bool paid_ = false;
   bool closed_;
   bool dialled_ = false;
   bool opened_ = false;
@@ -76,6 +82,7 @@ class Endpoint::Handle final : public Link {
   }
   size_t queued_bytes() const override { return end_->queued_bytes_; }
   Time last_heard() const override { return end_->last_heard_; }
+  Wait wait() const override { return end_->wait_; }
 
  private:
   std::shared_ptr<Endpoint> end_;
@@ -136,7 +143,7 @@ void Endpoint::launch(Frame frame) {
 
 // Each call moves the oldest frame in flight, so order holds however the calls are delayed.
 void Endpoint::arrive() {
-  if (black_ || in_flight_.empty()) return;
+  if (black_ || in_line_ || in_flight_.empty()) return;
   const Task again = [self = shared_from_this()] { self->arrive(); };
   Node* const target = fabric_.find(remote_);
   const bool opening = in_flight_.front().kind == Frame::Kind::kOpen;
@@ -145,11 +152,60 @@ void Endpoint::arrive() {
     return fabric_.stalled_.push_back(again);
   }
   if (!target || !target->running()) return notify_closed("connection refused");
+  if (opening) begin_waiting();
   if (target->paused()) {
     fabric_.stalled_.push_back(again);
     return target->run_in(target->process(), [&fabric = fabric_] { fabric.retry_stalled(); });
   }
-  opening ? knock() : deliver();
+  if (!opening) return deliver();
+  if (paid_ || fabric_.greeting_price + fabric_.exchange_price == 0s) return knock();
+  in_line_ = true;
+  stand_in_line(*target, target->process(),
+                target->door.greetings.join(fabric_.world().now(), fabric_.greeting_price));
+}
+
+void Endpoint::begin_waiting() {
+  if (wait_ != Link::Wait::kNone) return;
+  wait_ = Link::Wait::kUngreeted;
+  check_opening();
+}
+
+void Endpoint::check_opening() {
+  if (opened_ || closed_) return;
+  const Duration left = last_heard_ + kOpeningDeadline - node_.now();
+  if (left <= 0s) return notify_closed("the peer did not answer in time");
+  node_.after(left, [end = weak_from_this()] {
+    if (const auto self = end.lock()) self->check_opening();
+  });
+}
+
+void Endpoint::stand_in_line(Node& target, uint64_t process, Time until) {
+  World& world = fabric_.world();
+  if (closed_ || black_) return;
+  if (fabric_.reaches(local_, remote_) && fabric_.reaches(remote_, local_) && target.powered() &&
+      !target.paused()) {
+    if (target.process() != process) return notify_closed("connection reset");
+    if (wait_ == Link::Wait::kUngreeted && world.now() >= until) {
+      wait_ = Link::Wait::kGreeted;
+      if (!node_.door.can_resume || !target.door.can_resume) {
+        until = node_.acceptor() ? world.now() + fabric_.exchange_price
+                                 : target.door.exchanges.join(world.now(), fabric_.exchange_price);
+      }
+    }
+    if (wait_ == Link::Wait::kGreeted) last_heard_ = node_.now();
+    if (world.now() >= until) {
+      node_.door.can_resume = target.door.can_resume =
+          node_.door.can_resume || target.door.can_resume || node_.acceptor();
+      in_line_ = false;
+      paid_ = true;
+      return arrive();
+    }
+  }
+  constexpr Duration kBetweenLooks = 100ms;
+  world.after(until > world.now() ? std::min(until - world.now(), kBetweenLooks) : kBetweenLooks,
+              [self = shared_from_this(), &target, process, until] {
+                self->stand_in_line(target, process, until);
+              });
 }
 
 void Endpoint::knock() {
@@ -160,6 +216,8 @@ void Endpoint::knock() {
   peer_ = peer;
   peer->peer_ = weak_from_this();
   opened_ = peer->opened_ = true;
+  wait_ = Link::Wait::kNone;
+  last_heard_ = node_.now();
   schedule_pump();
   target.acceptor()(peer->handle());
 }

@@ -21,6 +21,11 @@ class Fabric {
   double bytes_per_second = 1e9;  // of each link
   size_t window_bytes = 1 << 16;  // in flight on each link, beyond which the sender's queue grows
   double repeat_chance = 0;       // that a frame is delivered twice
+  // What a new link costs its listener. Every caller waits in silence to be greeted, and costs that
+  // even if it has hung up. Unless both ends can resume, a key exchange follows, for which clients
+  // stand in a second line and are told so.
+  Duration greeting_price{};
+  Duration exchange_price{};
   // Optional. Sees each frame as it is handed to a link.
   std::function<void(const Node& from, const std::string& to, ByteView head, const Buffer& payload)>
       on_send;

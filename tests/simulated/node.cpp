@@ -2,6 +2,17 @@
 
 namespace quorra::simulated {
 
+Time Line::join(Time now, Duration price) {
+  while (!callers_.empty() && callers_.front().second <= now) callers_.pop_front();
+  return callers_.emplace_back(now, (callers_.empty() ? now : callers_.back().second) + price)
+      .second;
+}
+
+Duration Line::backlog(Time now) const {
+  const auto first = std::ranges::upper_bound(callers_, now, {}, &std::pair<Time, Time>::second);
+  return first == callers_.end() ? Duration{} : now - first->first;
+}
+
 Node::Node(Fabric& fabric, std::string address) : fabric_(fabric), address_(std::move(address)) {
   fabric_.plug_in(*this);
 }
@@ -17,6 +28,7 @@ void Node::start(const std::function<std::shared_ptr<void>()>& program) {
   program_.reset();
   held_.clear();
   acceptor_ = nullptr;
+  door = {};
   running_ = powered_ = true;
   ++process_;
   fabric_.retry_stalled();
@@ -85,6 +97,10 @@ void Node::offload(Lane lane, Task work, Task done) {
     std::exchange(work, nullptr)();
     after(wait(), std::move(report));
   });
+}
+
+Duration Node::backlog() const {
+  return std::max(door.greetings.backlog(world().now()), door.exchanges.backlog(world().now()));
 }
 
 std::unique_ptr<Link> Node::connect(const std::string& address) {

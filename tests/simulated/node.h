@@ -1,11 +1,24 @@
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <set>
 
 #include "simulated/fabric.h"
 
 namespace quorra::simulated {
+
+// Callers who are served one at a time, in the order of their coming.
+class Line {
+ public:
+  // Returns when this one will have been served.
+  Time join(Time now, Duration price);
+  // For how long the first in line has waited.
+  Duration backlog(Time now) const;
+
+ private:
+  std::deque<std::pair<Time, Time>> callers_;  // when each came, and will have been served
+};
 
 // One machine, which runs one process at a time. It is that process's Loop and Network. A new node
 // is already running, so a test may use it without start(). Don't run the world once it is gone.
@@ -57,7 +70,14 @@ class Node final : public Loop, public Network {
   void offload(Lane lane, Task work, Task done) override;
   std::unique_ptr<Link> connect(const std::string& address) override;
   void listen(Acceptor accept) override { acceptor_ = std::move(accept); }
+  Duration backlog() const override;
   const Acceptor& acceptor() const { return acceptor_; }
+
+  // What the present process has for opening links.
+  struct Door {
+    Line greetings, exchanges;
+    bool can_resume = false;
+  } door;
 
  private:
   Fabric& fabric_;

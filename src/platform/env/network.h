@@ -18,6 +18,11 @@ constexpr size_t kMaxFramePartBytes = size_t{2} << 30;
 // A node never gives its last descriptors to callers, so that it can always open a file or dial.
 constexpr size_t kSpareDescriptors = 64;
 
+// A listener that keeps a caller in line says so this often.
+constexpr Duration kReassurancePeriod = 500ms;
+// A link that has not opened is closed when its peer has said nothing for this long.
+constexpr Duration kOpeningDeadline = 10s;
+
 // An ordered, authenticated connection between two nodes of one study. It may break at any time,
 // or go silent without breaking. Destroying it closes it and drops what is unsent; no handler is
 // called afterwards. It may be destroyed from inside its own handlers.
@@ -33,6 +38,14 @@ class Link {
     Task on_drained;
   };
 
+  // How far a link that is not yet open has got. Once it is waiting, a new one would only wait
+  // longer.
+  enum class Wait {
+    kNone,       // it is open, or the peer's machine has not taken the call
+    kUngreeted,  // the machine has, but the process is busy or paused
+    kGreeted,  // the process has proved itself, and counts as heard while it keeps the link in line
+  };
+
   virtual ~Link() = default;
   // Call once, before returning to the loop.
   virtual void start(Handlers handlers) = 0;
@@ -41,6 +54,7 @@ class Link {
   virtual size_t queued_bytes() const = 0;
   // When bytes last arrived, even part of a frame; at first, when the link was made.
   virtual Time last_heard() const = 0;
+  virtual Wait wait() const = 0;
 };
 
 class Network {
@@ -51,6 +65,8 @@ class Network {
   virtual std::unique_ptr<Link> connect(const std::string& address) = 0;
   // Starts accepting at this node's address. `accept` sees only peers that hold the secret.
   virtual void listen(Acceptor accept) = 0;
+  // For how long some caller may have been waiting, because this node has yet to get round to it.
+  virtual Duration backlog() const = 0;
 };
 
 }  // namespace quorra::inline platform

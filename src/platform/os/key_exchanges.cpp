@@ -1,48 +1,55 @@
 #include "platform/os/key_exchanges.h"
 
 namespace quorra::inline platform {
-namespace {
 
-// Once the oldest has waited this long, the newest go first. Otherwise an overloaded listener would
-// serve only those that are about to hang up and call again.
-constexpr Duration kOrderlyWait = 250ms;
-
-}  // namespace
-
-std::shared_ptr<void> KeyExchanges::add(bool for_node, Task exchange) {
-  const auto handle = std::make_shared<Task>(std::move(exchange));
-  (for_node ? nodes_ : clients_).push_back({loop_.now(), handle});
-  await_turn();
-  return handle;
+size_t KeyExchange::Wire::read(std::span<const iovec> parts) {
+  const size_t count = std::min(heard.size(), parts.front().iov_len);
+  std::copy_n(heard.data(), count, static_cast<std::byte*>(parts.front().iov_base));
+  heard = heard.subspan(count);
+  return count;
 }
 
-// The exchanges get as long as all the rest of the turn took, so neither can starve the other.
-void KeyExchanges::await_turn() {
-  if (std::exchange(awaiting_turn_, true)) return;
-  loop_.after({}, lifetime_.guard([this, since = loop_.now()] { take_turn(loop_.now() - since); }));
+size_t KeyExchange::Wire::write(std::span<const iovec> parts) {
+  const auto* data = static_cast<const std::byte*>(parts.front().iov_base);
+  said.insert(said.end(), data, data + parts.front().iov_len);
+  return parts.front().iov_len;
 }
 
-void KeyExchanges::take_turn(Duration share) {
-  awaiting_turn_ = false;
-  const Time until = loop_.now() + share;
-  for (int done = 0; done == 0 || (done < kMostPerTurn && loop_.now() < until); ++done) {
-    std::shared_ptr<Task> exchange = take_next(nodes_);
-    if (!exchange) exchange = take_next(clients_);
-    if (!exchange) return;
-    (*exchange)();
+Bytes KeyExchange::advance(ByteView heard) {
+  wire_.heard = heard;
+  if (tls_.open()) secret_ = tls_.exported_secret();
+  return std::exchange(wire_.said, {});
+}
+
+std::shared_ptr<void> KeyExchanges::add(bool urgent, Task work, Task done) {
+  if (!urgent && ordinary_.size() >= most_waiting_) return nullptr;
+  const auto job = std::make_shared<Job>(std::move(work), std::move(done));
+  (urgent ? urgent_ : ordinary_).push_back({loop_.now(), job});
+  start_some();
+  return job;
+}
+
+Duration KeyExchanges::backlog() const {
+  return ordinary_.empty() ? Duration{} : loop_.now() - ordinary_.front().since;
+}
+
+void KeyExchanges::start_some() {
+  while (under_way_ < kMostUnderWay && !(urgent_.empty() && ordinary_.empty())) {
+    std::list<Waiting>& line = urgent_.empty() ? ordinary_ : urgent_;
+    const std::shared_ptr<Job> job = line.front().job.lock();
+    line.pop_front();
+    if (!job) continue;
+    const Task done = lifetime_.guard([this, wanted = std::weak_ptr(job)] {
+      --under_way_;
+      start_some();
+      if (const auto job = wanted.lock()) job->done();
+    });
+    threads_.submit([&loop = loop_, work = std::move(job->work), done] {
+      work();
+      loop.after({}, done);
+    });
+    ++under_way_;
   }
-  await_turn();
-}
-
-std::shared_ptr<Task> KeyExchanges::take_next(std::deque<Waiting>& queue) {
-  while (!queue.empty()) {
-    const Waiting& oldest = queue.front();
-    const bool in_order = oldest.exchange.expired() || loop_.now() - oldest.since < kOrderlyWait;
-    std::shared_ptr<Task> exchange = (in_order ? oldest : queue.back()).exchange.lock();
-    in_order ? queue.pop_front() : queue.pop_back();
-    if (exchange) return exchange;
-  }
-  return nullptr;
 }
 
 }  // namespace quorra::inline platform

@@ -12,7 +12,7 @@
 namespace quorra::inline platform {
 namespace {
 
-constexpr int kAcceptsPerTurn = 32;
+constexpr int kAcceptsPerTurn = 128;
 // A peer has at least this long to prove itself, however many others are waiting.
 constexpr Duration kGrace = 250ms;
 constexpr Duration kPause = 20ms;
@@ -39,8 +39,12 @@ void Listener::await_callers() {
 }
 
 void Listener::accept_some() {
+  const Time since = std::exchange(behind_since_, std::nullopt).value_or(loop_.now());
   for (int i = 0; i < kAcceptsPerTurn; ++i) {
-    if (places_.size() >= most_strangers_ && !evict_oldest()) return pause();
+    if (places_.size() >= most_strangers_ && !evict_oldest()) {
+      behind_since_ = since;
+      return pause();
+    }
     if (!has_descriptor_for_caller() && !evict_oldest()) return pause();
     Descriptor caller(
         accept4(socket_.native_handle(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
@@ -48,11 +52,12 @@ void Listener::accept_some() {
       const auto place = places_.insert(places_.end(), Place{loop_.now()});
       place->stranger = vet_(std::move(caller), [this, place] { places_.erase(place); });
     } else if (errno == EAGAIN) {
-      break;
+      return await_callers();
     } else if (errno != ECONNABORTED && !evict_oldest()) {
       return pause();  // Out of descriptors or memory. Callers wait in the kernel's backlog.
     }
   }
+  behind_since_ = since;
   await_callers();
 }
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <list>
 #include <memory>
+#include <optional>
 
 #include "platform/os/address.h"
 #include "platform/os/os_loop.h"
@@ -24,6 +25,9 @@ class Listener {
   Listener(OsLoop& loop, BoundPort port, size_t most_strangers);
 
   void start(Vet vet);
+  // For how long it has had more callers than it could accept. A lack of descriptors does not
+  // count, since time will not mend that.
+  Duration backlog() const { return behind_since_ ? loop_.now() - *behind_since_ : Duration{}; }
 
  private:
   struct Place {
@@ -43,6 +47,7 @@ class Listener {
   const size_t most_strangers_;
   Vet vet_;
   std::list<Place> places_;
+  std::optional<Time> behind_since_;
   Lifetime lifetime_;
 };
 

@@ -21,13 +21,13 @@ constexpr int kLowPriority = 5;
 constexpr unsigned kLeastLoadThreads = 4;
 constexpr unsigned kLookupThreads = 4;
 
+}  // namespace
+
 unsigned usable_cores() {
   cpu_set_t cores;
   if (sched_getaffinity(0, sizeof cores, &cores) == 0) return CPU_COUNT(&cores);
   return std::max(1u, std::thread::hardware_concurrency());
 }
-
-}  // namespace
 
 struct OsLoop::Parts {
   explicit Parts(LaneSizes sizes)

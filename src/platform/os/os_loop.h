@@ -13,6 +13,8 @@ namespace quorra::inline platform {
 
 namespace asio = boost::asio;
 
+unsigned usable_cores();
+
 // The most threads in each lane. A thread starts only when work finds all the others busy.
 struct LaneSizes {
   unsigned compute = 0;  // 0: one for each core that this process may use

@@ -1,6 +1,7 @@
 #include "platform/os/os_network.h"
 
 #include "platform/base/errors.h"
+#include "platform/os/descriptor_limit.h"
 #include "platform/os/listener.h"
 #include "platform/os/tcp_link.h"
 
@@ -8,19 +9,21 @@ namespace quorra::inline platform {
 namespace {
 
 constexpr size_t kMostStrangers = 4096;
+constexpr unsigned kMostExchangeThreads = 4;
 
 }  // namespace
 
 struct OsNetwork::Parts {
   OsLoop& loop;
-  LinkKey key;
+  LinkEnd end;
   std::string address;
-  KeyExchanges exchanges{loop};
+  std::optional<KeyExchanges> exchanges;
+  std::set<std::shared_ptr<void>> proved;  // callers whose links are not yet open
   std::optional<Listener> listener;
 };
 
 OsNetwork::OsNetwork(OsLoop& loop, const Credentials& credentials)
-    : parts_(new Parts{loop, LinkKey(credentials)}) {}
+    : parts_(new Parts{loop, {LinkKey(credentials)}}) {}
 
 OsNetwork::OsNetwork(OsLoop& loop, const Credentials& credentials, const std::string& bind_address,
                      const std::string& host)
@@ -30,7 +33,9 @@ OsNetwork::OsNetwork(OsLoop& loop, const Credentials& credentials, const std::st
     const std::string name = host.empty() ? address.host : host;
     parts_->listener.emplace(loop, bind_port(address, name), kMostStrangers);
     parts_->address = HostPort{name, address.port}.text();
-    parts_->key.is_node = true;
+    parts_->end.key.is_node = true;
+    parts_->exchanges.emplace(loop, std::clamp(usable_cores() / 2, 1U, kMostExchangeThreads),
+                              descriptor_limit() / 4);
   } catch (const NetworkError& error) {
     throw UserError("cannot listen at " + bind_address + ": " + error.what() +
                     ".\n  This node has not started.\n  Give it another address.");
@@ -42,22 +47,31 @@ OsNetwork::~OsNetwork() = default;
 const std::string& OsNetwork::address() const { return parts_->address; }
 
 std::unique_ptr<Link> OsNetwork::connect(const std::string& address) {
-  return std::make_unique<TcpLink>(parts_->loop, parts_->key, address);
+  return std::make_unique<TcpLink>(parts_->loop, parts_->end, address);
 }
 
 void OsNetwork::listen(Acceptor accept) {
   QUORRA_CHECK(parts_->listener.has_value());
-  parts_->listener->start([&parts = *parts_, accept](Descriptor caller, const Task& release) {
-    const auto stranger = std::make_shared<std::unique_ptr<Link>>();
-    const auto vetted = [&accept, release, &held = *stranger](bool proved) {
-      std::unique_ptr<Link> link = std::move(held);
+  parts_->listener->start([&parts = *parts_, accept](Descriptor socket, const Task& release) {
+    const auto caller = std::make_shared<std::unique_ptr<Link>>();
+    const auto on_proved = [&parts, release, held = std::weak_ptr(caller)] {
+      parts.proved.insert(held.lock());
       release();
-      if (proved) accept(std::move(link));
     };
-    *stranger = std::make_unique<TcpLink>(parts.loop, parts.key, parts.address, std::move(caller),
-                                          parts.exchanges, vetted);
-    return stranger;
+    const auto on_settled = [&parts, &accept, release, held = std::weak_ptr(caller)](bool open) {
+      const auto caller = held.lock();
+      if (parts.proved.erase(caller) == 0) release();
+      if (open) accept(std::move(*caller));
+    };
+    *caller = std::make_unique<TcpLink>(parts.loop, parts.end, parts.address, std::move(socket),
+                                        TcpLink::Door{*parts.exchanges, on_proved, on_settled});
+    return caller;
   });
+}
+
+Duration OsNetwork::backlog() const {
+  if (!parts_->listener) return {};
+  return std::max(parts_->listener->backlog(), parts_->exchanges->backlog());
 }
 
 }  // namespace quorra::inline platform

@@ -13,7 +13,7 @@ namespace quorra::inline platform {
 // version or address. Trying that same peer again will not help.
 constexpr std::string_view kHandshakeRefused = "handshake refused";
 
-// The real Network: TLS over TCP, as specified in docs/guide/security.md. An address is
+// The real Network: encrypted links over TCP, as specified in docs/guide/security.md. An address is
 // "host:port", where the host is a name, an IPv4 address, or an IPv6 address in brackets.
 //
 // Use it and its links only on the loop's thread, or while the loop is not running. Links may
@@ -33,6 +33,7 @@ class OsNetwork final : public Network {
 
   std::unique_ptr<Link> connect(const std::string& address) override;
   void listen(Acceptor accept) override;
+  Duration backlog() const override;
 
  private:
   struct Parts;

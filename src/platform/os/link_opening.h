@@ -1,0 +1,89 @@
+#pragma once
+
+#include "platform/env/network.h"
+#include "platform/os/handshake.h"
+#include "platform/os/key_exchanges.h"
+#include "platform/os/resumption_keys.h"
+
+namespace quorra::inline platform {
+
+// What a process brings to each of its links.
+struct LinkEnd {
+  LinkKey key;
+  std::shared_ptr<ResumptionKeys> resumption = std::make_shared<ResumptionKeys>();
+};
+
+// Takes a new connection as far as a secret that only its two ends know: the handshake, and then a
+// resumption or else a key exchange (docs/guide/security.md). It reads nothing that comes after.
+class LinkOpening {
+ public:
+  // Each may destroy the opening, except the first.
+  struct Handlers {
+    Task on_proved;  // the peer holds the study's secret
+    std::function<void(const Digest& secret)> on_agreed;
+    std::function<void(const std::string& reason)> on_failed;
+  };
+
+  // A listener has `exchanges`, and a dialer none. That and `socket` must outlive the opening.
+  LinkOpening(Loop& loop, Socket& socket, LinkEnd end, const Address& listener,
+              KeyExchanges* exchanges, Handlers handlers);
+
+  // When the peer last said something, once it has proved itself.
+  std::optional<Time> last_heard() const { return last_heard_; }
+
+ private:
+  // After the handshake the two sides speak in notes. Each is its kind in one byte, the size of its
+  // body in two, and the body.
+  enum class Note : uint8_t {
+    kResume = 1,  // from the dialer, with the name of a resumption key
+    kResumed,     // the listener has that key
+    kUnknown,     // it has not
+    kTls,         // a part of the key exchange
+    kWait,        // the dialer is in line for that
+  };
+  static constexpr size_t kNoteHeadBytes = 3;
+  using Step = void (LinkOpening::*)();
+
+  bool is_dialer() const { return exchanges_ == nullptr; }
+  // A task that takes `step` if the opening is still there, and reports any failure.
+  Task task(Step step);
+  void say(ByteView bytes);
+  void say(Note note, ByteView body = {});
+  void greet();
+  void offer();
+  void read_note();
+  void hear_as_dialer(Note note, ByteView body);
+  void hear_as_listener(Note note, ByteView body);
+  void advance_as_dialer(ByteView heard);
+  void join_line(ByteView heard);
+  void reassure();
+  void leave_line();
+  void go_on_with_exchange(ByteView said);
+  void resume(const ResumptionKeys::Key& key);
+  void agree(Digest secret);
+
+  // What a listener shares with the thread that works for it.
+  struct Work {
+    std::optional<KeyExchange> exchange;
+    Bytes said;
+    std::exception_ptr failure;
+  };
+
+  Loop& loop_;
+  Socket& socket_;
+  const LinkEnd end_;
+  KeyExchanges* const exchanges_;
+  const Handlers handlers_;
+  Handshake handshake_;
+  Bytes note_ = Bytes(kNoteHeadBytes);
+  size_t note_filled_ = 0;
+  std::optional<ResumptionKeys::Key> offered_;  // if this is the dialer
+  bool dialer_has_keys_ = false;
+  bool has_answered_ = false;  // the first part of the key exchange
+  std::shared_ptr<Work> work_;
+  std::shared_ptr<void> place_in_line_;
+  std::optional<Time> last_heard_;
+  Lifetime lifetime_;
+};
+
+}  // namespace quorra::inline platform
