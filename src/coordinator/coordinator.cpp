@@ -113,8 +113,10 @@ class CoordinatorNode : public Coordinator {
     if (leadership_ == election_.leadership()) return;
     leadership_ = election_.leadership();
     note_what_is_published();
+    // A leader's callers call again, and say everything afresh. A standby's have been redirected,
+    // or are only asking who leads, and are about to find out.
+    if (leader_) inbound_.dismiss_all();
     leader_.reset();
-    inbound_.dismiss_all();  // they call again, and say everything afresh
     if (!leadership_) return;
     spdlog::info("elected");
     if (config_.defined_at) witness_.note(config_.defined_at());

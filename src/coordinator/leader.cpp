@@ -122,6 +122,7 @@ void Leader::tick() {
   if (was_paused) sessions_.reset_silence();
   step();
   if (resigned_) return;
+  election_.note_backlog(sessions_.backlog());
   reach_.tick();
   if (was_paused || !context_.serving() || !election_.in_touch() || epochs_.blocked() ||
       !sequencer_.missing_voters().empty() || !witness_.problem().empty()) {
@@ -282,7 +283,7 @@ void Leader::yield_if_isolated() {
   if (std::ranges::all_of(context_.ledger.voter_sets(), hears_half) ||
       election_.coordinators().size() < 2) {
     last_in_company_ = context_.now();
-  } else if (context_.now() - last_in_company_ > study::kIsolationTimeout) {
+  } else if (sessions_.heard_until() - last_in_company_ > study::kIsolationTimeout) {
     resign("most ranks cannot be heard from here", study::kAbstention);
   }
 }
@@ -312,7 +313,8 @@ void Leader::yield_if_without_quorum() {
     return;
   }
   // If the others are dead it must stay, since it may still show maps and a successor could not.
-  if (are_a_quorum(is_alive) && election_.should_make_way(context_.now() - last_with_quorum_)) {
+  if (are_a_quorum(is_alive) &&
+      election_.should_make_way(sessions_.heard_until() - last_with_quorum_)) {
     resign("its entries reach too few voters, and another host may do better", study::kAbstention);
   }
 }

@@ -69,7 +69,7 @@ constexpr Duration kLeaderLinkTick = 250ms;
 constexpr Duration kLeaderSearchAfter = 1250ms;
 // After this long a rank votes against the leader, and a standby that has most votes takes over.
 constexpr Duration kVoteAfter = 2s;
-// After this long they hang up, and dial the next coordinator.
+// After this long they hang up, and dial the next coordinator, unless the link is waiting in line.
 constexpr Duration kLeaderSilence = 2500ms;
 constexpr Duration kLongestLeaderRedialPause = 200ms;
 // Solvers are so many that their calls could keep a coordinator from ever hearing its ranks. So
@@ -79,6 +79,10 @@ constexpr Duration kLongestSolverPause = 2s;
 constexpr Duration kLongestRequestPause = 8s;
 constexpr Duration pause_in_trouble(Duration so_far, Duration longest) {
   return std::clamp<Duration>((so_far - 3s) / 3, 0s, longest);
+}
+// A crowd of so many attempts that has lost its leader spreads its calls over this time.
+constexpr Duration spread_of_crowd(uint32_t attempts) {
+  return std::min<Duration>(attempts * 200us, kLongestSolverPause);
 }
 
 static_assert(kLeaderSearchAfter % kLeaderLinkTick == 0s && kVoteAfter % kLeaderLinkTick == 0s,
@@ -109,6 +113,20 @@ static_assert(kComplaintsToDepose < kLoneComplaintsToDepose,
 static_assert(kLeaderSilence + kLongestLeaderRedialPause < kLeaderSearchAfter + kComplaintsToDepose,
               "Solvers must have tried a new connection before their complaints depose a leader.");
 
+// Overload: a leader that is this far behind with its callers says so in etcd, this often.
+// Complaints then begin afresh, and votes wait until it has not said so for kBusyExcuse.
+
+constexpr Duration kBusyAfter = 500ms;
+constexpr Duration kBusyNotePeriod = 500ms;
+constexpr Duration kBusyExcuse = 1500ms;
+// No more is allowed for, so that an endless flood of callers cannot hide the dead for ever.
+constexpr Duration kLongestBacklog = 2min;
+
+static_assert(2 * kBusyNotePeriod + kUrgentPollPeriod < std::min(kBusyExcuse, kComplaintsToDepose),
+              "One late note must not cost a busy leader its post.");
+static_assert(kBusyExcuse + kUrgentPollPeriod < kVoteAfter,
+              "A leader that is killed while busy must be replaced as soon as any other.");
+
 // How the leader judges a rank.
 
 // The default of server.rank_timeout: a rank that is silent for this long loses its shards.
@@ -124,6 +142,10 @@ constexpr Duration kLatenessWindow = 5s;
 // The longest that a new leader awaits a rank's first word. At least half of the rank's time is
 // taken to have passed in the election, or under earlier leaders.
 constexpr Duration first_word_within(Duration rank_timeout) { return rank_timeout / 2; }
+// But it waits on for as long as other ranks keep arriving, with no longer gap than this.
+constexpr Duration gap_in_arrivals(Duration rank_timeout) {
+  return std::min<Duration>(rank_timeout / 3, 1s);
+}
 
 static_assert(kRecentReport < kLatenessWindow / 2,
               "The last report of a rank that is cut off must not be enough to shed another.");

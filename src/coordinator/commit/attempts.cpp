@@ -73,8 +73,8 @@ void Attempts::hang_up_on_silent_callers() {
   });
   std::erase_if(callers_, [this](const auto& entry) {
     const auto& [channel_id, caller] = entry;
-    const bool silent =
-        caller.told_to_wait && context_.now() - *caller.told_to_wait > study::kSolverSilence;
+    const bool silent = caller.told_to_wait &&
+                        sessions_.heard_until() - *caller.told_to_wait > study::kSolverSilence;
     if (silent) context_.inbound.dismiss(channel_id);
     return silent;
   });
@@ -318,7 +318,9 @@ void Attempts::consider(protocol::ChannelId channel_id, Caller& caller) {
     turned_away_[caller.request->run] = context_.now();
     caller.request.reset();
     caller.told_to_wait = context_.now();
-    context_.inbound.send(channel_id, wire::RetryLater{kRetryMilliseconds, std::move(reason)});
+    const uint32_t delay_ms = std::max(
+        kRetryMilliseconds, whole_milliseconds(study::spread_of_crowd(callers_.size()) / 2));
+    context_.inbound.send(channel_id, wire::RetryLater{delay_ms, std::move(reason)});
     return;
   }
   turned_away_.erase(caller.request->run);
@@ -371,8 +373,9 @@ std::string Attempts::why_wait(const Caller& caller) {
   // retry.
   if (rival != watches_.end() && request.claim == 0 &&
       rival->second.last_heard <= caller.first_asked) {
-    if (!callers_.contains(rival->second.channel_id) && in_order_for(study::kSolverSilence) &&
-        context_.now() - rival->second.silent_since > study::kSolverSilence) {
+    if (!callers_.contains(rival->second.channel_id) &&
+        has_heard_in_order_for(study::kSolverSilence) &&
+        silence_of(rival->second) > study::kSolverSilence) {
       fence(rival->first, {.reason = "its solver went away, and another has taken up the run"});
     }
     return "an earlier attempt at this run may still be alive";
@@ -420,7 +423,7 @@ void Attempts::fence_the_dead() {
 void Attempts::look_for_the_overdue() {
   const CoordinatorConfig& config = context_.config;
   hang_up_on_silent_callers();
-  if (!in_order_for(std::min(study::kTimeToReconnect, config.silence_timeout))) return;
+  if (!has_heard_in_order_for(std::min(study::kTimeToReconnect, config.silence_timeout))) return;
   next_look_ = context_.now() +
                std::min({kTimerPeriod, config.silence_timeout / 2, config.step_timeout / 2});
   for (const auto& [token, watch] : watches_) {
@@ -434,7 +437,7 @@ Time Attempts::fence_if_overdue(Token token, const Watch& watch) {
   const Duration stall =
       std::max(config.step_timeout, watch.sealed_at ? 10 * config.silence_timeout : Duration{});
   const bool stalled = context_.now() - watch.last_progress > stall;
-  if (context_.now() - watch.silent_since > config.silence_timeout) {
+  if (silence_of(watch) > config.silence_timeout) {
     fence_for_silence(token, watch);
   } else if (watch.sealed_at && stalled) {
     fence(token, {.reason = fmt::format(
@@ -456,7 +459,8 @@ Time Attempts::fence_if_overdue(Token token, const Watch& watch) {
                       "take that long, raise the step timeout",
                       seconds(stall), watch.slabs_sent, config.layout.sends())});
   }
-  return std::min(watch.silent_since + config.silence_timeout, watch.last_progress + stall);
+  return std::min(watch.silent_since + config.silence_timeout + sessions_.backlog() / 2,
+                  watch.last_progress + stall);
 }
 
 void Attempts::hear_local_launcher(const std::string& process) {
@@ -500,9 +504,11 @@ void Attempts::record_silences() {
   const Time now = context_.now();
   const Duration tolerance = std::max(
       kTimerPeriod / 2, std::min((now - began_) / 4, context_.config.silence_timeout / 30));
+  const Duration spread = 2 * study::spread_of_crowd(live());  // a crowd takes that long to call
   for (const auto& [token, watch] : watches_) {
-    const Duration silence = now - watch.silent_since;
-    const uint32_t actual = silence < study::kSolverSilence ? 0 : whole_milliseconds(silence);
+    const Duration silence = silence_of(watch);
+    const uint32_t actual =
+        silence < study::kSolverSilence + spread ? 0 : whole_milliseconds(silence);
     const uint32_t recorded = context_.appended().timer_of(token).silent_ms;
     if (std::abs(int64_t{actual} - recorded) * 1ms >= tolerance) {
       timers_ticket_ = sequencer_.submit(protocol::AttemptTimer{token, watch.slabs_sent, actual});
@@ -549,11 +555,12 @@ void Attempts::hand_off(Token token, wire::HandOff order) {
 
 void Attempts::send_heartbeat(const wire::Coordinators& heartbeat) {
   heartbeat_ = heartbeat;
+  heartbeat_->attempts = std::max(context_.appended().running().size(), callers_.size());
   for (const auto& [channel_id, caller] : callers_) {
     const auto watch = watches_.find(caller.token);
     const bool resting = watch != watches_.end() && watch->second.channel_id == channel_id &&
                          watch->second.resting_until;
-    if (!resting) context_.inbound.send_if_idle(channel_id, heartbeat);
+    if (!resting) context_.inbound.send_if_idle(channel_id, *heartbeat_);
   }
 }
 

@@ -122,8 +122,15 @@ class Attempts {
   std::string why_wait(const Caller& caller);
   bool may_admit_unbuffered() const;
   void fit_unbuffered_to_staging();
-  // Whether a live solver has had this long to reach this leader, with nothing out of order.
   bool in_order_for(Duration span) const { return context_.now() - in_order_since_ > span; }
+  // Whether a live solver has had this long to reach this leader, with nothing out of order.
+  bool has_heard_in_order_for(Duration span) const {
+    return in_order_for(span + sessions_.backlog());
+  }
+  // Leaving out the time for which its solver may have been waiting to be heard.
+  Duration silence_of(const Watch& watch) const {
+    return sessions_.heard_until() - watch.silent_since;
+  }
   void excuse_progress(Watch& watch, Duration span) const;
   void look_for_the_overdue();
   // Returns when it will be overdue, unless it is heard from.

@@ -87,6 +87,23 @@ bool Election::should_make_way(Duration without_quorum) {
   return true;
 }
 
+// The note goes by way of etcd, which a leader must reach anyway. Each differs from the last, so a
+// leader that has died or caught up need not take it back.
+void Election::note_backlog(Duration backlog) {
+  if (!leadership_ || backlog < study::kBusyAfter || loop_.now() < next_busy_note_) return;
+  next_busy_note_ = loop_.now() + study::kBusyNotePeriod;
+  store_.transact(
+      {.expect = {{keys::kLeader, leadership_}}, .puts = {{keys::kBusy, to_etcd(loop_.random())}}},
+      [](const auto&) {});
+}
+
+// Its successor would have the same callers, who would all have lost their places in line.
+void Election::excuse_busy_leader() {
+  busy_until_ = loop_.now() + study::kBusyExcuse;
+  complaints_ = {};
+  unreachable_leader_.drop();
+}
+
 void Election::hear_complaint(const Address& leader, uint64_t solver) {
   if (!leader_ || leader_->address != leader) return;
   const Time now = loop_.now();
@@ -133,7 +150,7 @@ bool Election::leader_is_voted_out() const {
     ++against;
     voters = std::max(voters, vote.voters);
   }
-  return against > voters / 2;
+  return against > voters / 2 && loop_.now() >= busy_until_;
 }
 
 // Those that have voted for longer than an ordinary failover takes.
@@ -232,6 +249,8 @@ void Election::observe(const MetaStore::Result& result) {
       if (const auto bid = from_etcd<Bid>(value)) leader_ = bid->card;
     } else if (key == keys::kPublished) {
       published_ = std::max(published_, from_etcd<uint64_t>(value).value_or(0));
+    } else if (key == keys::kBusy) {
+      if (std::exchange(busy_note_, value) != value) excuse_busy_leader();
     } else if (key == keys::kReplicas) {
       note = value;
     } else if (key.starts_with(keys::kStranded)) {

@@ -18,6 +18,7 @@ inline const std::string kCluster = "cluster/";
 inline const std::string kLeader = "cluster/leader";
 inline const std::string kCoordinators = "cluster/coordinators/";
 inline const std::string kStranded = "cluster/stranded/";
+inline const std::string kBusy = "cluster/busy";
 inline const std::string kPublished = "cluster/published";
 inline const std::string kReplicas = "cluster/replicas";
 }  // namespace keys
@@ -32,8 +33,8 @@ struct Replicas {
 
 // Picks the leader by a key in etcd, and keeps the list of coordinators. A standby bids for the key
 // when its lease ends, when most voters hear no leader, or when solvers or clients keep
-// complaining. The winner may only try to lead: answers stay correct even if two coordinators
-// believe that they have won.
+// complaining. The last two wait while the leader says that it is busy. The winner may only try to
+// lead: answers stay correct even if two coordinators believe that they have won.
 class Election {
  public:
   // `changed` is called whenever leadership() may have changed.
@@ -56,6 +57,9 @@ class Election {
   bool has_missed_more_replicas() const;
   // That the leader cannot read from ranks that are up. It is kept here, to outlast a term.
   Grievance& unreadable_ranks() { return unreadable_ranks_; }
+
+  // The leader is so far behind with its callers. If that is far, it tells the standbys.
+  void note_backlog(Duration backlog);
 
   // A solver reaches this coordinator but not `leader`. If that goes on, this one takes its place.
   void hear_complaint(const Address& leader, uint64_t solver);
@@ -101,6 +105,7 @@ class Election {
   bool is_calm_standby() const;
   bool leader_is_cut_off() const;
   bool leader_is_voted_out() const;
+  void excuse_busy_leader();
   std::vector<RankName> steady_voters() const;
   void keep_lease();
   void replace_lease();
@@ -131,6 +136,9 @@ class Election {
   std::optional<Time> open_since_;  // while the post is there to be bid for
   uint32_t times_made_way_ = 0;
   uint64_t made_way_at_index_ = 0;
+  std::optional<std::string> busy_note_;  // the last that was read
+  Time busy_until_;                       // by that note
+  Time next_busy_note_;
   Complaints complaints_;
   Grievance unreadable_ranks_;
   Grievance unreachable_leader_;

@@ -4,6 +4,7 @@ namespace quorra::protocol {
 
 Channel::Channel(std::unique_ptr<Link> link, Handlers handlers) : link_(std::move(link)) {
   const auto close = lifetime_.guard([this, on_closed = handlers.on_closed](std::string reason) {
+    heard_before_closing_ = last_heard();
     link_.reset();
     on_closed(reason);
   });

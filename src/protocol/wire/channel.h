@@ -31,10 +31,12 @@ class Channel {
 
   void send(const wire::Message& message, std::vector<Buffer> payload = {});
   size_t queued_bytes() const { return link_ ? link_->queued_bytes() : 0; }
-  Time last_heard() const { return link_ ? link_->last_heard() : Time{}; }
+  Time last_heard() const { return link_ ? link_->last_heard() : heard_before_closing_; }
+  Link::Wait wait() const { return link_ ? link_->wait() : Link::Wait::kNone; }
 
  private:
   std::unique_ptr<Link> link_;
+  Time heard_before_closing_;
   Lifetime lifetime_;
 };
 

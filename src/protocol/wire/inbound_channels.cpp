@@ -3,7 +3,7 @@
 namespace quorra::protocol {
 
 InboundChannels::InboundChannels(Network& network, Handlers handlers)
-    : handlers_(std::move(handlers)) {
+    : network_(network), handlers_(std::move(handlers)) {
   network.listen([this](std::unique_ptr<Link> link) {
     const ChannelId channel_id = ++last_;
     const auto on_message = [this, channel_id](wire::Message& message, Buffer payload) {

@@ -30,6 +30,7 @@ class InboundChannels {
   void send_if_idle(ChannelId channel_id, const wire::Message& message);
   bool present(ChannelId channel_id) const { return channels_.contains(channel_id); }
   size_t queued_bytes(ChannelId channel_id) const;
+  Duration backlog() const { return network_.backlog(); }
   // Closes its channel. on_left is not called.
   void dismiss(ChannelId channel_id) { channels_.erase(channel_id); }
   void dismiss_all() { channels_.clear(); }
@@ -45,6 +46,7 @@ class InboundChannels {
 
   void release_bulk(ChannelId channel_id);
 
+  const Network& network_;
   Handlers handlers_;
   std::map<ChannelId, Inbound> channels_;
   ChannelId last_ = 0;

@@ -17,6 +17,7 @@ void LeaderFinder::dial(const std::function<std::vector<Address>()>& candidates)
     std::erase_if(asked_, [this](const auto& entry) {
       const auto& [address, asked] = entry;
       if (!asked.channel) return true;
+      if (asked.channel->wait() != Link::Wait::kNone) return false;
       uint32_t& doublings = doublings_[address];
       if (asked.unanswered < kMostUnanswered << doublings) return false;
       doublings += is_patient_ && doublings < kMostDoublings;
@@ -39,6 +40,8 @@ void LeaderFinder::ask(bool complain, const std::optional<wire::WhoLeads::Vote>&
   ++rounds_;
   for (auto& [address, asked] : asked_) {
     if (!asked.channel) continue;
+    // Questions would only pile up. One is enough to be answered when its turn comes.
+    if (asked.channel->wait() != Link::Wait::kNone && asked.channel->queued_bytes() > 0) continue;
     ++asked.unanswered;
     const bool unreachable = complain && asked.times_named >= kNamingsBeforeComplaint;
     asked.channel->send(wire::WhoLeads{unreachable ? asked.named : Address(), vote});

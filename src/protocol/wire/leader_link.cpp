@@ -9,6 +9,10 @@ namespace {
 
 constexpr Duration kFirstPause = 10ms;
 
+Duration any_up_to(Loop& loop, Duration most) {
+  return Duration(loop.random() % (most.count() + 1));
+}
+
 }  // namespace
 
 LeaderLink::LeaderLink(Loop& loop, Network& network, Contacts& contacts, Handlers handlers,
@@ -29,11 +33,29 @@ void LeaderLink::send(const wire::Message& message) {
 
 void LeaderLink::watch() {
   if (resting_) return;
-  if (channel_ &&
-      loop_.now() - std::max(channel_->last_heard(), rested_until_) > study::kLeaderSilence) {
+  const Link::Wait wait = channel_ ? channel_->wait() : Link::Wait::kNone;
+  if (channel_ && wait == Link::Wait::kNone && silence() > study::kLeaderSilence + spread_)
     hang_up("no answer");
+  // A coordinator that says to wait is alive and within reach, and more calls would only slow it.
+  if (wait == Link::Wait::kGreeted && caller_ != Caller::kRank &&
+      silence() < study::kLeaderSearchAfter) {
+    return;
   }
-  if (++ticks_without_leader_ < study::kLeaderSearchAfter / study::kLeaderLinkTick) return;
+  if (++ticks_without_leader_ * study::kLeaderLinkTick >= study::kLeaderSearchAfter + search_delay_)
+    search();
+}
+
+Duration LeaderLink::silence() const {
+  return loop_.now() - std::max(channel_->last_heard(), rested_until_);
+}
+
+// For longer than any link takes to open.
+bool LeaderLink::is_in_line() const {
+  return channel_ && channel_->wait() != Link::Wait::kNone &&
+         loop_.now() - dialled_at_ > study::kLeaderLinkTick;
+}
+
+void LeaderLink::search() {
   const bool may_dial = loop_.now() >= finder_may_dial_at_;
   if (may_dial) finder_may_dial_at_ = loop_.now() + courtesy();
   if (!may_dial && caller_ == Caller::kRequest) return;
@@ -43,7 +65,7 @@ void LeaderLink::watch() {
   }
   const auto others = [this] {
     std::vector<Address> known = contacts_.coordinators();
-    if (trouble_.empty()) std::erase(known, address_);
+    if (trouble_.empty() || (is_in_line() && caller_ != Caller::kRank)) std::erase(known, address_);
     return known;
   };
   const bool votes =
@@ -84,6 +106,7 @@ void LeaderLink::dial() {
   channel_.emplace(network_.connect(address_),
                    Channel::Handlers{[this](wire::Message& message, Buffer) { receive(message); },
                                      [this](const std::string& reason) { hang_up(reason); }});
+  dialled_at_ = loop_.now();
   Task(handlers_.on_connected)();
 }
 
@@ -104,6 +127,11 @@ void LeaderLink::receive(wire::Message& message) {
   if (const auto* admitted = std::get_if<wire::Admitted>(&message)) note(admitted->published);
   if (const auto* list = std::get_if<wire::Coordinators>(&message)) {
     note(list->published);
+    if (const Duration spread = study::spread_of_crowd(list->attempts);
+        std::exchange(spread_, spread) != spread) {
+      search_delay_ =
+          any_up_to(loop_, 2 * spread) / study::kLeaderLinkTick * study::kLeaderLinkTick;
+    }
     if (std::exchange(learnt_, list->addresses) != list->addresses) contacts_.learn(learnt_);
     return;
   }
@@ -113,12 +141,15 @@ void LeaderLink::receive(wire::Message& message) {
 
 void LeaderLink::hang_up(const std::string& reason) {
   trouble_ = "coordinator " + address_ + ": " + reason;
+  // A call that nobody took has cost nothing.
+  const bool was_taken = channel_ && channel_->last_heard() > dialled_at_;
   channel_.reset();
   resting_ = false;
   const Duration pause =
       std::min(study::kLongestLeaderRedialPause, kFirstPause * (1 << std::min(failures_++, 10u)));
   const bool follow_at_once = !suggested_.empty() && failures_ == 1;
-  loop_.after(follow_at_once ? Duration{} : std::max(pause, courtesy()),
+  const Duration turn = was_taken ? any_up_to(loop_, spread_) : Duration{};
+  loop_.after(follow_at_once ? Duration{} : std::max({jittered(loop_, pause), courtesy(), turn}),
               lifetime_.guard([this] { dial(); }));
 }
 

@@ -40,6 +40,9 @@ class LeaderLink {
 
  private:
   void watch();
+  Duration silence() const;
+  bool is_in_line() const;
+  void search();
   void hear_of(const Address& leader, bool first_hand);
   void note(const Head& published);
   Duration courtesy();
@@ -54,6 +57,9 @@ class LeaderLink {
   const Caller caller_;
   std::optional<Channel> channel_;
   Address address_;
+  Time dialled_at_;
+  Duration spread_{};        // over which the solvers of this study spread their calls
+  Duration search_delay_{};  // this one's place in that
   Address suggested_;
   bool resting_ = false;
   Time rested_until_;

@@ -38,9 +38,10 @@ struct WhoLeads {
 // Sent by the leader to solvers and ranks, about once a second. The leader comes first.
 struct Coordinators {
   std::vector<Address> addresses;
-  Head published;  // all zeros until the leader serves
-  Bytes filler;    // to ranks: see kFullPacket
-  QUORRA_FIELDS(addresses, published, filler)
+  Head published;         // all zeros until the leader serves
+  Bytes filler;           // to ranks: see kFullPacket
+  uint32_t attempts = 0;  // to solvers: how many would call at once, if this leader failed
+  QUORRA_FIELDS(addresses, published, filler, attempts)
 };
 
 // The leader greets a rank, and keeps in touch, with so much filler. A path that loses full-size

@@ -1,0 +1,111 @@
+// Overload may delay, but it never feeds itself, and costs no healthy run.
+#include <gmock/gmock.h>
+
+#include <ranges>
+
+#include "sim/simulated_study.h"
+
+namespace quorra::simulated {
+namespace {
+
+constexpr RunId kRuns = 60;
+
+// Each of its solvers stands for hundreds, so a link is as many times dearer than a real one.
+class Crowds : public testing::Test {
+ protected:
+  void gather(uint32_t steps = 1) {
+    for (RunId run = 0; run < kRuns; ++run)
+      study.launch(run, {.senders = 1, .stop_after_steps = steps});
+    study.await(
+        "the admissions", [&] { return std::ranges::all_of(study.solvers, &Solver::admitted); },
+        200s);
+  }
+
+  void finish_all() {
+    for (Solver& solver : study.solvers) solver.go_on();
+    study.await(
+        "every outcome",
+        [&] {
+          return std::ranges::all_of(study.solvers, [](auto& one) { return !!one.outcome(); });
+        },
+        600s);
+    EXPECT_TRUE(std::ranges::all_of(study.solvers, &Solver::counted));
+  }
+
+  void note_term() {
+    if (CoordinatorMachine* leader = study.leader(); leader && leader->health().term != 0)
+      terms.insert(leader->health().term);
+  }
+
+  SimulatedStudy study{{.coordinators = 3, .runs = kRuns}};
+  std::set<Term> terms;
+  Ticker watcher{study.add_node("watcher"), 20ms, [this] { note_term(); }};
+};
+
+TEST_F(Crowds, ThatWaitForKeyExchangesUnseatNobody) {
+  study.await_rest();
+  study.fabric.exchange_price = 300ms;
+  gather();
+  study.leader()->node().kill();
+  study.world.run_for(60s);
+  finish_all();
+  EXPECT_EQ(terms.size(), 2);
+}
+
+TEST_F(Crowds, ThatWaitInSilenceForANewLeaderLoseNoRunAndUnseatNobody) {
+  gather();
+  study.fabric.greeting_price = 60ms;
+  study.leader()->node().kill();
+  study.world.run_for(90s);
+  study.fabric.greeting_price = 0s;
+  finish_all();
+  EXPECT_EQ(terms.size(), 2);
+}
+
+TEST_F(Crowds, DoNotHideASolverThatHasDied) {
+  gather();
+  study.fabric.greeting_price = 60ms;
+  study.solvers.front().kill();
+  study.leader()->node().kill();
+  study.world.run_for(60s);
+  EXPECT_NE(study.state_of(0), protocol::RunState::kRunning);
+}
+
+TEST_F(Crowds, ReplaceALeaderThatIsCutOffFromThemAsSoonAsEver) {
+  study.fabric.exchange_price = 50ms;
+  gather();
+  study.world.run_for(10s);
+  const CoordinatorMachine* first = study.leader();
+  for (const Solver& solver : study.solvers) {
+    study.fabric.cut(solver.node().address(), first->node().address());
+    study.fabric.cut(first->node().address(), solver.node().address());
+  }
+  study.await(
+      "another leader", [&] { return study.leader() && study.leader() != first; }, 7s);
+  finish_all();
+}
+
+TEST(NewLeader, WaitsForRanksThatAreStillArriving) {
+  SimulatedStudy study({.ranks = 9, .shards = 9});
+  study.complete_runs(0, 2);
+  study.await_rest();
+  const auto placements = [&] {
+    uint64_t version = 0;
+    study.submit({}, [&](const auto& ledger) { version = ledger.placement_version(); });
+    return version;
+  };
+  const uint64_t before = placements();
+  CoordinatorMachine* first = study.leader();
+  for (RankMachine& rank : study.ranks | std::views::drop(5)) rank.node().pause();
+  first->node().kill();
+  study.await("another leader", [&] { return study.leader() != nullptr; });
+  for (RankMachine& rank : study.ranks | std::views::drop(5)) {
+    study.world.run_for(600ms);
+    rank.node().resume();
+  }
+  study.await_rest();
+  EXPECT_EQ(placements(), before);
+}
+
+}  // namespace
+}  // namespace quorra::simulated
