@@ -34,9 +34,13 @@ def freeze(case: Case, archive: Path) -> None:
         home = Path(folder)
         with hosts_of(case, home) as hosts:
             first = hosts[0]
+            first.revise(case.earlier or {})
             start_apart(hosts) if case.apart else first.up()
             first.wait_until_healthy()
             send_runs(first, values(), range(STORED_RUNS))
+            if case.earlier:
+                first.revise(case.study)
+                first.up().wait_until_healthy()
             first.quorra("export", home / "served.nc")
             first.kill_everything() if case.killed else first.down()
             with tarfile.open(archive, "w:xz") as packed:

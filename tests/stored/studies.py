@@ -34,6 +34,7 @@ class Case:
     study: dict[str, Any]
     killed: bool = False
     apart: bool = False  # each of HOSTS has a directory of its own
+    earlier: dict[str, Any] | None = None  # where its file differed, until the runs were sent
 
 
 # Archives depend on these, so add cases, and never change one.
@@ -45,6 +46,8 @@ CASES = {
     "stated-stopped": Case(depth(precision="float64", moments=True) | {"error": 2}),
     "stated-killed": Case({"error": 2, "thresholds": [0.5]} | TABLE, killed=True),
     "three-directories": Case({"error": 2} | TABLE, apart=True),
+    "replicas-lowered": Case({"server": {"replicas": 2}}, earlier={"server": {"replicas": 3}}),
+    "replicas-raised": Case({"server": {"replicas": 3}}, earlier={"server": {"replicas": 1}}),
 }
 
 
