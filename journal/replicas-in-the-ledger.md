@@ -2,14 +2,14 @@
 
 **The problem.** Each coordinator read `replicas` from its own host's copy of the study file. Three open bugs came of that.
 [A stale coordinator kept too few copies](bugs/stale-leader-keeps-too-few-copies.md). So [nobody dared drop the copies of a lowering](bugs/lowering-replicas-keeps-the-extra-copies.md).
-And every leader had to [guess at its predecessors' quorums](bugs/raising-replicas-hides-what-was-published.md), in four places, by three different rules.
+And every leader had to [guess at its predecessors' quorums](bugs/raising-replicas-hides-what-was-published.md).
 
 **The options.** Only the last was built; the first two had been.
 
 - *A note in etcd.* It is lost whenever every host restarts.
 - *Allow for every smaller figure.* It is safe for quorums, but says nothing of how many copies to keep, and it refused maps that a full disk need not have held up.
 - *One figure in the ledger, in force at once.* An entry that lowers it could then be published by the lower quorum alone. The model loses an entry that way
-  (`WITHOUT_QUORUM_OF_FORMER_REPLICAS`), if a disk was lost before the lowering.
+  (`WITHOUT_QUORUM_OF_FORMER_REPLICAS`).
 - *Two figures.* The definition says what is wanted, and placement and commits go by that. Each voter set has its own, and quorums go by that. The second follows the first
   through the ordinary change of voters, with its joint quorum and its check for signs of life.
 
