@@ -14,7 +14,7 @@ To measure that, 354 arrays of the NetCDF, HDF5 and XDMF files in MDAL's test da
 | Refused | 19 | 57 |
 
 The 59 are XMDF results, whose mesh is in another file, and series at boundaries and structures. Of the 57, 26 have rows that are not steps, 8 are
-in feet, 8 are classes, 11 have a mesh that cannot be read, and 4 are damaged. The 11 are logs of iterations, and TUFLOW FV's faces of layers.
+in feet, 8 are classes, 11 have a mesh that cannot be read, and 4 refer to values that are not there. The 11 are logs of iterations, and TUFLOW FV's faces of layers.
 
 ## Which readers
 

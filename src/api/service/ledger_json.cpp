@@ -69,6 +69,7 @@ Json RunTally::count(const protocol::LedgerState& ledger, const coordinator::Hea
           {"committed", committed},
           {"failed", failed},
           {"resubmitted", resubmitted},
+          {"without_centres", ledger.runs_without_centres()},
           {"sealed", health.sealed}};
 }
 

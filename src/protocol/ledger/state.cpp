@@ -276,6 +276,15 @@ void LedgerState::apply(const ComparePlaces& compare) {
   }
 }
 
+uint32_t LedgerState::runs_without_centres() const {
+  const auto own = meshes_.find("");
+  if (own == meshes_.end()) return manifest_.size();
+  const std::set<RunId>& gave = own->second.runs;
+  const size_t live =
+      std::ranges::count_if(running_, [&](RunId run) { return gave.contains(run); });
+  return manifest_.size() + live - gave.size();
+}
+
 // An attempt that is fenced leaves no trace, so its mesh binds nobody afterwards.
 void LedgerState::hold_to_one_mesh(const Attempt& attempt, const PlaceMesh& given) {
   auto& [runs, mesh] = meshes_[given.place];

@@ -85,6 +85,9 @@ class LedgerState {
   // The fields in which some run of that epoch's manifest had a value rounded to float32.
   std::set<uint32_t> rounded_fields(Epoch epoch) const;
 
+  // Of the newest manifest, those that gave no fingerprint of the study's own place.
+  uint32_t runs_without_centres() const;
+
   RunState state_of(RunId run) const;
   // Oldest first. Attempt number n is at index n - 1.
   std::span<const Attempt> attempts_at(RunId run) const;
