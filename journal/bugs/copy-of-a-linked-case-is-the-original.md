@@ -7,14 +7,16 @@ others counted with its parameter.
 
 **Cause.** The launcher links a folder that the command names, and `cp -r` copies a link as a link.
 
-**Fix.** A line that copies such a link with `cp` or `rsync` is refused, and so is one that has `sed -i` inside it. The message offers
+**First fix.** A line that copies such a link with `cp` or `rsync` is refused, and so is one that has `sed -i` inside it. The message offers
 `{home}/case` and `templates`.
 
-**Cost.** A line that only reads its copy must be changed too. A shell script that the command names is read for such a copy too,
+**Its cost.** A line that only reads its copy must be changed too. A shell script that the command names is read for such a copy too,
 with its arguments. One in another language, or that reaches the name by a longer way, is left to [a later check](script-rewrites-a-shared-input.md).
 
 A tester of the first mend found that it refused `cp -r "$1"/* .`, whose copy is a true one (`test_a_script_may_copy_what_is_in_a_linked_case`).
 That mend stopped reading a script at `pushd`, took any word "shift" for the command, and no longer linked the folder of `"case"/*.dat`
-(`AQuotedFolderIsLinkedThoughAWildcardFollowsIt`). A further tester found these, and they are mended too.
+(`AQuotedFolderIsBroughtThoughAWildcardFollowsIt`). A further tester found these, and they are mended too.
 
-**Test.** `AShellLineMayNotTakeALinkForItsOwnCopyOfTheCase` and the next, in `tests/unit/launcher/work_dirs_test.cpp`.
+**Fix.** [Each attempt now has its own copies](../work-directories.md), which replaces all of that.
+
+**Test.** `WhateverAShellLineDoesToItsInputsIsItsOwn` and the next, in `tests/unit/launcher/mirror_test.cpp`.

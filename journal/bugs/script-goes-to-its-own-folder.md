@@ -6,9 +6,11 @@
 
 **Cause.** The launcher makes a script's path absolute, so that it can find its neighbours. Its own folder is then the study file's.
 
-**Fix.** The files there that such a script names are [checked as shared inputs are](script-rewrites-a-shared-input.md). To refuse the script itself would refuse
+**First fix.** The files there that such a script names are [checked as shared inputs are](script-rewrites-a-shared-input.md). To refuse the script itself would refuse
 a sound one, which goes there only to start its solver.
 
-**Cost.** As for that check, whose gaps it shares.
+**Its cost.** As for that check, whose gaps it shares.
 
-**Test.** `NorCanOneWhoseScriptGoesToItsOwnFolderToWriteItsInput`, in `tests/unit/launcher/work_dirs_test.cpp`.
+**Fix.** [Each attempt now has its own copies](../work-directories.md), which replaces all of that.
+
+**Test.** `AndWhateverItFindsBesideItself`, in `tests/unit/launcher/mirror_test.cpp`.

@@ -8,35 +8,11 @@ command, but cannot foresee what a program does.
 
 **Cause.** Nothing checked that what the launcher had linked stayed as it was.
 
-**Fix.** A shell script's `> "$1"` now gives each run its own file, as the command's does. For the rest, the launcher notes the size, the times and both ends of
-each shared file in the work directory. `finish` compares them before it seals the attempt, and refuses the run if a file has been rewritten and then read.
-The launcher could not do that itself, since the servers acknowledge a run without asking it.
+**First fix.** The launcher noted the size, the times and both ends of up to 500 shared files, and `finish` refused the run if one had been rewritten and then read.
+Sound studies write beside their inputs too, so that left out files that had only grown, were named as logs or after a run, were new, or had not been read. A tester found
+that it refused runs for each other's `mktemp` folders, and took the 2 of `(2/3)` for a folder. Once those were mended, nine of twelve runs that appended to an input still counted
+with another's parameter, and a run that only opened an HDF5 file for writing was refused.
 
-Sound studies write beside their inputs too, so these are left out:
+**Fix.** [Each attempt now has its own copies](../work-directories.md), and the survey is deleted.
 
-| What | Why |
-|---|---|
-| A file that has only grown, or is named as a log, a lock, a status or the progress | Runs append to shared logs. |
-| One whose time of reading has not moved | It is an output. Where that time is not kept, as on NFS, a rewritten file is taken to have been read. |
-| A name with a digit or one of the table's values, unless the command or its scripts spell it out | It may be one run's own, left by an earlier attempt. |
-| A new file, unless they spell out its name, do not append to it, and it is known to have been read | Runs collect their results in shared folders. |
-| A name that they do not spell out, if it has appeared since the launcher began or is a private folder's | `mktemp` may have given it to one run. |
-| A program | Its owner may mend it while runs are in flight. |
-| What the command reaches by `{home}/` or `../` | It does not look like the run's own. This is how to share a file on purpose. |
-| All but 500 files and folders, those that are spelt out first | Each attempt pays for the look. |
-
-Two other mends were rejected by argument. To copy every linked folder would hide collected results. To stop the study at the first change would stop it
-whenever its owner edits a file.
-
-**Cost.** Up to 500 looks at files when an attempt starts, and again when it finishes. An edit of a shared input by hand costs each run in flight an attempt.
-So does a cache that the first runs make there. A script that rewrites a shared input is refused even with `concurrency = 1`, where it may be sound: its `sed -i`
-would find nothing to replace in the second run. A shared output that is replaced by renaming is refused too, since it looks like the result of `sed -i` until the solver
-has read that; and so is a file that is opened for writing, if that alone changes its time. The user's file may have been overwritten by then, and the message says to put it back.
-
-A tester of this mend found that it refused runs for each other's `mktemp` folders, took the 2 of `(2/3)` for a folder, and checked a `{home}/` path inside a linked folder.
-Those are mended (`NeitherAnotherRunsFolderNorWhatIsNamedFromHomeIsASharedInput`).
-
-**Still open.** An input that is written in one of the ways of the table goes unnoticed. So does one that only the first attempts edit.
-
-**Test.** `test_no_run_counts_with_what_another_wrote_in_a_linked_case`, whose second case is expected to fail, and `test_a_script_may_write_an_input_that_is_one_of_its_arguments`, in
-`tests/system/test_feed_mistakes.py`. `ARunWhoseScriptRewritesASharedInputCannotCount` and the next, in `tests/unit/launcher/work_dirs_test.cpp`.
+**Test.** `tests/system/test_work_dirs.py` and `tests/unit/launcher/mirror_test.cpp`.

@@ -127,13 +127,13 @@ bool write_results(const study::StudyDirectory& directory, const study::Study& s
                     shown(counts["total"]), study.runs.count);
   }
   const auto report = [&](size_t most_failures) {
-    return fmt::format("{}{}: {} of {} runs counted, {} resubmitted, {} failed.\n{}\n{}{}{}{}{}",
-                       paragraph(kept ? "" : "WARNING: " + verdict.text), directory.identity().name,
-                       shown(counts["committed"]), shown(counts["total"]),
-                       shown(counts["resubmitted"]), failed.size(), failures(failed, most_failures),
-                       paragraph(tolerances), paragraph(ending.core_time),
-                       paragraph(verdict.statement), paragraph(kept ? verdict.text : ""),
-                       readable_accuracy(exported.accuracy));
+    return fmt::format(
+        "{}{}: {} of {} runs counted, {} resubmitted, {} failed.\n{}\n{}{}{}{}{}",
+        paragraph(kept ? "" : "WARNING: " + verdict.text), directory.identity().name,
+        shown(counts["committed"]), shown(counts["total"]), shown(counts["resubmitted"]),
+        failed.size(), failures(failed, most_failures), paragraph(tolerances),
+        paragraph(ending.remarks) + paragraph(ending.core_time), paragraph(verdict.statement),
+        paragraph(kept ? verdict.text : ""), readable_accuracy(exported.accuracy));
   };
   replace_file(directory.path() / study::Entry::kReport, report(SIZE_MAX));
   fmt::print("\n{}\nThe maps are in {}\n", report(kMostFailuresPrinted), maps.string());

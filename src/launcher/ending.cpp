@@ -22,8 +22,10 @@ constexpr std::string_view kWaitReasonFile = "notice.txt";
 }  // namespace
 
 void write_ending(const std::filesystem::path& study_dir, const Ending& ending) {
-  const nlohmann::json json = {
-      {"outcome", ending.outcome}, {"message", ending.message}, {"core_time", ending.core_time}};
+  const nlohmann::json json = {{"outcome", ending.outcome},
+                               {"message", ending.message},
+                               {"core_time", ending.core_time},
+                               {"remarks", ending.remarks}};
   replace_file(study_dir / study::Entry::kLauncher / kEndingFile,
                json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
 }
@@ -34,7 +36,8 @@ std::optional<Ending> read_ending(const std::filesystem::path& study_dir) {
   if (!text) return std::nullopt;
   try {
     const auto json = nlohmann::json::parse(*text);
-    return Ending{json.at("outcome"), json.at("message"), json.at("core_time")};
+    return Ending{json.at("outcome"), json.at("message"), json.at("core_time"),
+                  json.value("remarks", "")};
   } catch (const nlohmann::json::exception&) {
     return std::nullopt;  // the next launcher writes it again
   }

@@ -18,6 +18,7 @@ struct Ending {
   Outcome outcome = Outcome::kComplete;
   std::string message;
   std::string core_time;  // see CoreTime::describe
+  std::string remarks;    // see Workspace::conclude
 };
 
 // The launcher writes it last of all. One that dies without having done so should be restarted.

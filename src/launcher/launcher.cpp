@@ -61,6 +61,7 @@ std::optional<Ending> Launcher::step(TimePoint now) {
   try {
     if (now_ >= next_follow_) follow_the_ledger();
     look_into_ended_jobs();
+    release_leftovers();
     start_leftover_claims();
     fence_attempts_without_jobs(*jobs);
     reset_blameless_failures(*jobs);
@@ -70,7 +71,9 @@ std::optional<Ending> Launcher::step(TimePoint now) {
     let_finishing_jobs_give_way();
     start_runs();
     std::optional<Ending> end = ending(*jobs);
-    if (end) end->core_time = (CoreTime(core_time_) += peers_.core_time).describe();
+    if (!end) return end;
+    end->core_time = (CoreTime(core_time_) += peers_.core_time).describe();
+    end->remarks = workspace_.conclude(is_first() && book_.open().empty());
     return end;
   } catch (const api::ApiError& error) {
     if (!error.temporary()) throw;
@@ -140,7 +143,11 @@ bool Launcher::stop(bool doubtful) {
   } catch (const api::ApiError& error) {
     spdlog::warn("open attempts are left for the next launcher to give up: {}", error.what());
   }
-  return scheduler_.cancel_all();
+  if (!scheduler_.cancel_all()) return false;
+  for (const auto& [id, seen] : watched_) {
+    if (book_.committed(id)) workspace_.release(id, true);
+  }
+  return true;
 }
 
 std::string Launcher::wait_reason() const {
@@ -213,9 +220,24 @@ void Launcher::follow_the_ledger() {
 }
 
 void Launcher::look_into_ended_jobs() {
+  const bool has_news = workspace_.watch_inputs();
   for (auto& [id, seen] : watched_) {
-    if (seen.ended && !seen.explained)
-      seen.explained = book_.committed(id) || scheduler_.look_into(id);
+    const bool is_unexplained = seen.ended && !seen.explained;
+    if ((has_news || is_unexplained) && !seen.changed_input && !book_.committed(id))
+      seen.changed_input = workspace_.changed_input(id);
+    if (is_unexplained) seen.explained = book_.committed(id) || scheduler_.look_into(id);
+  }
+}
+
+// Of jobs that ended while their launcher was down. Another's may still be at work.
+void Launcher::release_leftovers() {
+  if (!is_first() || !std::exchange(may_have_leftovers_, peers_.present > 0) || peers_.present > 0)
+    return;
+  for (const JobId id : workspace_.unreleased()) {
+    const bool is_known =
+        id.run < book_.settings().run_count && id.attempt <= book_[id.run].attempts;
+    if (is_known && !watched_.contains(id) && !book_.open_attempt(id))
+      workspace_.release(id, book_.committed(id));
   }
 }
 
@@ -253,6 +275,7 @@ std::optional<protocol::Fence> Launcher::fence_for(const protocol::Attempt& atte
   }
   const Watch& seen = watched_.at(id);
   const bool attached = attempt.state == protocol::Attempt::State::kLive;
+  if (seen.changed_input) return excused(id, *seen.changed_input + ".", Excuse::kSure);
   std::string reason;
   if (seen.ended && !seen.explained) return std::nullopt;
   if (seen.ended && now_ - *seen.ended >= kTimeToReportItself) {
@@ -279,6 +302,7 @@ bool Launcher::late_to_attach(const Watch& seen) const {
 
 std::optional<Launcher::Excuse> Launcher::excuse_for(JobId id, const JobStatus& status) const {
   const Watch& seen = watched_.at(id);
+  if (seen.changed_input) return Excuse::kSure;
   // It ended while it waited for the servers, or they used up a good part of its time.
   if (seen.waited_as || (status.out_of_time && 10 * seen.outages > status.ran_for))
     return Excuse::kSure;
@@ -363,11 +387,9 @@ void Launcher::end_jobs_without_attempts(const Jobs& jobs) {
       ++entry;
     } else if (seen.ended) {
       account_for(seen, jobs.at(id), book_.committed(id));
-      if (book_.committed(id)) {
-        workspace_.release(id);
-      } else {
+      workspace_.release(id, book_.committed(id));
+      if (!book_.committed(id))
         spdlog::info("run {}, attempt {}: the solver {}", id.run, id.attempt, jobs.at(id).how);
-      }
       // If its values did not reach the servers, it may be its node that cannot.
       const bool is_unexplained =
           book_.was_doubtful(id) && !jobs.at(id).blameless && !met_an_outage(seen);
@@ -380,7 +402,11 @@ void Launcher::end_jobs_without_attempts(const Jobs& jobs) {
     } else {
       if (!seen.attempt_ended) seen.attempt_ended = now_;
       const auto grace = book_.committed(id) ? config_.runs.exit_timeout : kTimeForLastWords;
-      if (now_ - *seen.attempt_ended >= grace) scheduler_.cancel(id);
+      if (now_ - *seen.attempt_ended >= grace) {
+        if (book_.committed(id) && !std::exchange(seen.timed_out, true))
+          workspace_.note_exit_timeout(id);
+        scheduler_.cancel(id);
+      }
       ++entry;
     }
   }
@@ -522,8 +548,8 @@ std::vector<protocol::Claim> Launcher::choose_runs() {
   paced_claims_ = book_.claims();
   settle_failures();
   const size_t wanted =
-      std::min({free_places(), scheduler_.room(), pacer_.allowance(now_, book_.commit_capacity()),
-                refusal_ ? size_t{1} : SIZE_MAX});
+      std::min({free_places(), scheduler_.room(), workspace_.room(),
+                pacer_.allowance(now_, book_.commit_capacity()), refusal_ ? size_t{1} : SIZE_MAX});
   const std::vector<RunId>& failing_runs = streak_.failing_runs();
   std::vector<protocol::Claim> claims;
   uint32_t outstanding = book_.outstanding_runs() + book_.failed_runs() - settled_failures_;

@@ -67,7 +67,9 @@ class Launcher {
     std::optional<TimePoint> ended;
     bool explained = false;  // its status says who was to blame for its end
     std::optional<TimePoint> attempt_ended;
-    std::optional<TimePoint> gave_way;  // it has held no place since
+    bool timed_out = false;                    // by exit_timeout
+    std::optional<std::string> changed_input;  // see Workspace
+    std::optional<TimePoint> gave_way;         // it has held no place since
     std::optional<CoreTime::Finish> finish;
     LauncherClock::duration outages{};  // how long the servers have been out, or kept it waiting
     // Its attempt's state when the servers last kept it waiting, unless it has got further since.
@@ -82,6 +84,7 @@ class Launcher {
   void watch(const Jobs& jobs);
   void follow_the_ledger();
   void look_into_ended_jobs();
+  void release_leftovers();
   void start_leftover_claims();
   void fence_attempts_without_jobs(const Jobs& jobs);
   std::optional<protocol::Fence> fence_for(const protocol::Attempt& attempt,
@@ -137,6 +140,7 @@ class Launcher {
   TimePoint last_answer_;
   std::optional<TimePoint> last_outage_;  // when it ended
   bool in_outage_ = false;
+  bool may_have_leftovers_ = true;
   std::optional<StartRefused> refusal_;  // of the last start
   LauncherClock::duration backoff_{};
   TimePoint next_start_;

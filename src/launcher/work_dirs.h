@@ -1,11 +1,11 @@
 #pragma once
 
-#include <deque>
 #include <filesystem>
-#include <future>
 #include <set>
 
-#include "launcher/input_survey.h"
+#include "launcher/collector.h"
+#include "launcher/input_lists.h"
+#include "launcher/large_inputs.h"
 #include "launcher/templates.h"
 #include "launcher/workspace.h"
 #include "platform/os/credentials.h"
@@ -23,7 +23,13 @@ class WorkDirs : public Workspace {
   JobSpec prepare(JobId id) override;
   bool was_prepared(JobId id) const override;
   bool attaches_late(JobId id) const override;
-  void release(JobId id) override;
+  size_t room() const override;
+  bool watch_inputs() override;
+  std::optional<std::string> changed_input(JobId id) const override;
+  void release(JobId id, bool counted) override;
+  std::vector<JobId> unreleased() const override { return collector_.expected(); }
+  void note_exit_timeout(JobId id) override;
+  std::string conclude(bool is_last) override;
   std::string describe_parameters(RunId run) override;
   std::string quote_log(JobId id, size_t lines) const override;
   std::filesystem::path work_dir(JobId id) const;
@@ -34,14 +40,8 @@ class WorkDirs : public Workspace {
  private:
   const study::ParameterTable& table_with(RunId run);
   study::Placeholders placeholders_for(JobId id);
-  void place_inputs(const std::filesystem::path& work_dir, const study::Placeholders& values) const;
-  bool is_beside_the_study_file(const std::filesystem::path& path) const;
-  std::optional<std::filesystem::path> copy_of(const std::filesystem::path& path) const;
-  std::string anchored(const std::string& argument, const std::filesystem::path& work_dir) const;
-  void bring_paths_named_in(const std::vector<std::string>& command,
-                            const std::filesystem::path& work_dir) const;
-  void check_inputs_are_own(const std::filesystem::path& work_dir) const;
-  study::SharedInputs survey_shared_inputs(const JobSpec& spec, const study::Placeholders& values);
+  void follow_flags();
+  void pass_on(const std::set<std::filesystem::path>& flags, JobId id) const;
 
   study::Study study_;
   std::filesystem::path study_dir_;
@@ -50,10 +50,14 @@ class WorkDirs : public Workspace {
   bool guarded_;
   Templates templates_;
   study::ParameterTable table_;
-  InputSurvey survey_;
-  // A job that could not be started is prepared again. Those that counted are forgotten.
+  Collector collector_;
+  InputLists lists_;
+  LargeInputs large_;
+  std::set<std::filesystem::path> flags_;
+  LauncherClock::time_point next_watch_;
+  LauncherClock::duration took_to_prepare_ = std::chrono::milliseconds(125);  // a guess at first
+  // A job that could not be started is prepared again. Those that have ended are forgotten.
   std::set<std::filesystem::path> prepared_;
-  std::deque<std::future<void>> removals_;
 };
 
 // For a job to call: runs.step_timeout is not to limit its time to attach. Returns its work

@@ -17,8 +17,20 @@ class Workspace {
   virtual bool was_prepared(JobId id) const = 0;
   // Whether the job has said that it will attach only once its solver has written something.
   virtual bool attaches_late(JobId id) const = 0;
-  // The job's run has been counted, and its last process has gone.
-  virtual void release(JobId id) = 0;
+  // The most attempts that should be prepared in one step, so that the launcher is not long silent.
+  virtual size_t room() const { return SIZE_MAX; }
+  // Whether changed_input() may have news. Cheap to call often.
+  virtual bool watch_inputs() { return false; }
+  // Why the attempt must not count, if an input that it shares with others has been written.
+  virtual std::optional<std::string> changed_input(JobId /*id*/) const { return std::nullopt; }
+  // The attempt has ended, and its last process has gone.
+  virtual void release(JobId id, bool counted) = 0;
+  // Those of any launcher whose release has not been completed.
+  virtual std::vector<JobId> unreleased() const { return {}; }
+  // The job's run has been counted, and it is about to be killed.
+  virtual void note_exit_timeout(JobId /*id*/) {}
+  // Completes the releases, and returns paragraphs for the report. `is_last`: no attempt is open.
+  virtual std::string conclude(bool /*is_last*/) { return {}; }
   // The run's parameters, in brackets after a space; or nothing if it has none.
   virtual std::string describe_parameters(RunId run) = 0;
   // A paragraph that names the job's log and quotes its last lines, starting with a newline.

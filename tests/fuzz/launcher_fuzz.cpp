@@ -30,7 +30,7 @@ struct Machine : launcher::Scheduler, launcher::Workspace {
   launcher::JobSpec prepare(launcher::JobId) override { return {}; }
   bool attaches_late(launcher::JobId) const override { return false; }
   bool was_prepared(launcher::JobId) const override { return false; }
-  void release(launcher::JobId) override {}
+  void release(launcher::JobId, bool) override {}
   std::string describe_parameters(RunId) override { return {}; }
   std::string quote_log(launcher::JobId, size_t) const override { return {}; }
 

@@ -633,43 +633,6 @@ def test_a_script_may_write_an_input_that_is_one_of_its_arguments(
     assert (cluster.home / "input.dat").read_text() == "from a trial"
 
 
-# Run 0 reads its input only after run 1 has written its own.
-EDITOR = """
-import pathlib, shutil, sys, time, numpy, quorra
-run, mode, home = int(sys.argv[1]), sys.argv[2], pathlib.Path(__file__).parent
-def after(name):
-    while not (home / name).exists():
-        time.sleep(0.05)
-shutil.copy("case", "own", follow_symlinks=False)
-if run == 1:
-    after("wrote-0")
-with open("own/input.dat", mode) as file:
-    print(run, file=file)
-(home / f"wrote-{run}").touch()
-after("wrote-1")
-value = float(pathlib.Path("own/input.dat").read_text().split()[-1])
-with quorra.attach(numpy.arange(20)) as writer:
-    for step in range(3):
-        writer.send("depth", step, numpy.full(20, value))
-"""
-LIKE_A_LOG = pytest.mark.xfail(strict=True, reason="a shared log is appended to in the same way")
-
-
-@pytest.mark.parametrize("mode", ["w", pytest.param("a", marks=LIKE_A_LOG)])
-def test_no_run_counts_with_what_another_wrote_in_a_linked_case(
-    make_cluster: MakeCluster, mode: str
-) -> None:
-    command = [sys.executable, "edit.py", "{run}", mode, "case"]
-    runs = {"count": 2, "concurrency": 2, "max_attempts": 1, "command": command}
-    cluster = make_cluster(KEPT | {"runs": runs})
-    (cluster.home / "edit.py").write_text(EDITOR)
-    (cluster.home / "case").mkdir()
-    (cluster.home / "case/input.dat").write_text("9\n")
-    done = cluster.up().run(check=False)
-    assert_right_or_refused(cluster, 0, np.zeros((3, 20)))
-    assert "runs.templates" in done.stderr
-
-
 def test_a_script_may_copy_what_is_in_a_linked_case(make_cluster: MakeCluster) -> None:
     runs = {"count": 1, "max_attempts": 1, "command": ["sh", "job.sh", "case"]}
     cluster = make_cluster(KEPT | {"runs": runs})

@@ -231,7 +231,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
   JobSpec prepare(JobId) override { return {}; }
   bool attaches_late(JobId) const override { return false; }
   bool was_prepared(JobId id) const override { return solvers_.contains(id); }
-  void release(JobId) override {}
+  void release(JobId, bool) override {}
   std::string describe_parameters(RunId) override { return {}; }
   std::string quote_log(JobId, size_t) const override { return "\nits last words"; }
 

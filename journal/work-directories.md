@@ -1,0 +1,69 @@
+# Each attempt's files are its own
+
+## The problem
+
+The launcher linked whatever the command named, so a run that wrote an input wrote every run's. Two layers of guesses stood against that: a
+parser of shell lines, which knew `sed -i`, `cp -r`, `rsync`, `pushd` and `shift`, and a survey of up to 500 files, which `finish` compared by size, ends
+and time of reading. Each had exemptions for sound scripts, and both still failed in both directions. Nine of twelve runs that appended to an input counted with
+another's parameter, because a shared log grows in the same way. A run that only opened a shared HDF5 file `r+` was refused. No check can tell these apart.
+
+## The design
+
+Whatever the command or `links` names is copied, so nothing needs to know what a script does with it.
+
+| Question | Answer | Why |
+|---|---|---|
+| Where does a named folder go? | Under its name, as a real folder. | As a link to a private copy, `cp -r case a; cp -r case b` would give one folder twice. |
+| And a script, or a file that is a whole argument? | To `.mirror/ITS/FULL/PATH`, with its neighbours. | It may import them, go to its folder, or be one part of a shapefile. In the work directory itself, a trial's outputs among them would pass for the run's. |
+| How many neighbours? | The files, and subfolders of up to 2,000 entries in all. Hidden and crowded folders are linked, as are three levels above. | The study file may lie in a repository or a home folder, and each attempt pays. |
+| `cd case; cat ../common/x` | `common` comes too, if the command, a script or a text in `case` has `../common`. | Through the old link, `..` was the user's folder. This is a guess, but a wrong one only leaves a file missing. |
+| Compiled programs | Run from where they are. | `$ORIGIN` must find their libraries. |
+| Results | A counted run's new files are renamed into the original folder, never over anything. | What it changed, or whose name is taken, stays in its work directory, even with `remove_work_dirs`. |
+| Do later runs get those results? | Never. Each path is logged before it is moved to. | A list taken at the launcher's start is not enough: after a restart, `>> case/params` or OpenFOAM's latest time would be another run's. |
+| A launcher that is killed | The next does the collection again, from `launcher/mirrors/RUN-ATTEMPT`. | Each step can be repeated, and none follows a link. |
+| `touch STOP` beside a script | Empty files in the study file's folder are passed on to running attempts. | It worked when scripts ran in place, and the tests' own solvers wait so. |
+
+## Large files
+
+An attempt copies 64 MiB of what is named, and 8 MiB of neighbours, besides all files of up to 64 KiB. For the rest these were weighed, by argument unless there is a figure.
+
+| Option | Verdict |
+|---|---|
+| Link to the original, and refuse any change | The user's file is harmed before anyone knows. And h5py changes a file's time as it opens it `r+`, so sound runs are refused. |
+| The same, comparing contents | Each run reads gigabytes. It misses a write that is undone, and HDF5's lock still fails the second run that opens the file. |
+| Make it read-only | A script without `set -e` goes on with the old values. It does not stop root. |
+| A copy for each attempt, perhaps reused by the next | Right by construction, but 2 GB is 1.2 TB for 600 solvers, and as much page cache. |
+| Reflinks | Not on ext4, Lustre or most NFS, so the rest would be needed anyway. |
+| Overlays and namespaces | Many clusters forbid them, and they do not follow `srun`. |
+| **One copy for all, the stand-in, until a run writes it** | Chosen. Readers pay for one copy. A write spoils only the stand-in. The attempts that have it are ended at no cost to their runs, and later ones get their own copies. |
+
+The link to a stand-in is a hard one, because `Path.resolve()` would follow a symbolic one away from the file's neighbours. That rules out `ctime`, which each new link changes. So a write
+is known by size and `mtime`: in `finish`, which is what keeps the run from counting, and about four times a second by the launcher, which makes the finding permanent.
+
+Stand-ins take at most 16 GiB, 1 GiB if only for neighbours, and a quarter of the free space each. Any further file is linked to its original, as is a compiled program that a shell line or `links` names. A change
+to one of those refuses the attempts that had it, and stops the launching.
+
+## What it costs
+
+The time from making a work directory to starting its job, in studies of 12 runs on ext4. The versions alternated, three times each, on 32 cores at a load of about 50. Files had 1 to 7 kB.
+
+| Inputs | With links | First attempt | Median of the others |
+|---|---|---|---|
+| 10 files in `links` | 2 ms | 3 to 7 ms | 2 to 6 ms |
+| 20,000 files in `links` | 1 to 6 ms | 0.8 to 1.0 s | 0.27 to 0.46 s |
+| 20,000 files beside the script, not named | under 1 ms | 48 ms | 3 to 6 ms |
+| One file of 2 GB in `links` | 5 to 6 ms | 0.6 to 2.8 s | 5 to 7 ms |
+
+A counted attempt's copies are deleted, so it leaves no more than before. The launcher prepares about a second's worth of attempts in a step, so that it is not taken for dead. No network file system was
+timed. There, a large tree that is only read is better named as `{home}/...`. Handing an unchanged mirror on to the next attempt would cost a `stat` for each file in place of a copy; that is untried.
+
+## Wrong guesses
+
+- That the launcher would shrink. The parser and the survey, some 700 lines with their check, went. But collecting results, stand-ins and keeping neighbours within reach took about 1,300.
+- That each named path could be mirrored as it was met. A script's links to the folders above it then took the name of `../tool`, which stayed shared. And a link inside a named subfolder became a
+  second copy of its target. Both were found by `mirror_test.cpp`. Named paths now go first, and then their folders from the deepest up.
+
+## What stays shared
+
+Absolute paths and `{home}/`; the linked neighbours above; and what a compiled program finds beside itself. A run that writes a large file, and puts back both its contents and
+its time between two of the launcher's looks, is not noticed.

@@ -1,0 +1,336 @@
+#include "launcher/command_inputs.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <iterator>
+#include <sstream>
+
+#include "launcher/templates.h"
+#include "platform/os/files.h"
+#include "platform/os/held_folder.h"
+
+namespace quorra::launcher {
+namespace {
+
+namespace fs = std::filesystem;
+using Extent = InputLists::Extent;
+
+constexpr int kLevelsAbove = 3;
+constexpr size_t kLongestScript = 256 << 10;
+constexpr std::array<std::string_view, 12> kScriptSuffixes = {
+    ".py", ".pyc", ".sh", ".bash", ".js", ".mjs", ".cjs", ".jl", ".R", ".m", ".pl", ".rb"};
+// The number after these names no folder, though a trial may have left one for that time.
+constexpr std::array<std::string_view, 4> kOptionsOfRanks = {"-n", "-np", "--np", "--ntasks"};
+
+std::vector<std::string> words_in(std::string line) {
+  for (size_t at = 0; (at = line.find_first_of("\"'", at)) != line.npos; ++at) {
+    const bool has_wildcard = line.find_first_of("*?[", at) < line.find_first_of(" \t\n;&|()", at);
+    if (line[at + 1] == '/' && !has_wildcard) line.erase(at, 1);  // "case"/input is one word
+  }
+  std::ranges::replace_if(
+      line, [](char letter) { return std::string_view("=\"';&|()<>").find(letter) != SIZE_MAX; },
+      ' ');
+  std::istringstream stream(line);
+  return {std::istream_iterator<std::string>(stream), {}};
+}
+
+// As in --option=path.
+size_t start_of_path_in(const std::string& argument) {
+  return argument.starts_with('-') ? argument.find('=') + 1 : 0;
+}
+
+bool is_number(std::string_view word) {
+  if (word.starts_with('+')) word.remove_prefix(1);
+  double number = 0;
+  return !word.empty() && std::from_chars(word.begin(), word.end(), number).ptr == word.end();
+}
+
+fs::path normal(const fs::path& path) {
+  const fs::path result = path.lexically_normal();
+  return result.has_filename() ? result : result.parent_path();
+}
+
+bool is_outside(const fs::path& path) {
+  return path.is_absolute() || (!path.empty() && *normal(path).begin() == "..");
+}
+
+bool is_file(const fs::path& path) { return fs::is_regular_file(reach(path)); }
+bool is_compiled(const fs::path& path) { return is_file(path) && start_of(path, 4) == "\177ELF"; }
+bool is_script(const fs::path& path) {
+  return is_file(path) && (start_of(path, 2) == "#!" ||
+                           std::ranges::count(kScriptSuffixes, path.extension().string()) > 0);
+}
+
+fs::path in_side_mirror(const fs::path& original) { return kSideMirror / original.relative_path(); }
+
+class Bringer {
+ public:
+  Bringer(const study::Study& study, const study::Placeholders& values, InputLists& lists,
+          Mirror& mirror)
+      : study_(study),
+        values_(values),
+        lists_(lists),
+        mirror_(mirror),
+        home_(fs::canonical(reach(study.home))) {
+    for (const std::string& input : study.runs.templates)
+      in_work_dir_[normal(home_ / input)] = destination_of(input);
+    const std::vector<std::string> words =
+        words_in(study::fill(fmt::to_string(fmt::join(study.runs.command, " ")), values));
+    for (auto word = std::ranges::find(words, "feed"); words.end() - word > 2 && *word != "--";
+         ++word) {
+      if (*word == "--field") fed_.insert(normal(word[2].substr(0, word[2].find_first_of(":@"))));
+    }
+  }
+
+  std::vector<std::string> bring(const fs::path& way_to_work_dir) {
+    for (const std::string& link : study_.runs.links) bring_link(link);
+    std::vector<std::string> command;
+    std::map<size_t, Named> arguments;
+    for (const std::string& argument : study_.runs.command) {
+      std::string& filled = command.emplace_back(study::fill(argument, values_));
+      const size_t start = start_of_path_in(filled);
+      const fs::path path = filled.substr(start);
+      if (command.size() == 1 && on_search_path(filled)) continue;
+      if (const auto copy = copy_of(path)) {
+        if (argument.find("{home}") == argument.npos) filled.replace(start, filled.npos, *copy);
+      } else if (!is_number(path.native()) && is_input(path) &&
+                 (is_outside(path) || is_file(home_ / path))) {
+        if (is_outside(path) || !mirror_.has(path))
+          arguments[command.size() - 1] = {path, argument.find("{run}") != argument.npos};
+      } else {
+        find_paths_in(argument);
+      }
+    }
+    bring_words(arguments);
+    for (const auto& [at, named] : arguments) {
+      const bool is_here = !is_outside(named.path) && mirror_.has(named.path);
+      const fs::path path = is_here ? normal(named.path) : bring_aside(named);
+      const size_t start = start_of_path_in(command[at]);
+      command[at].resize(start);
+      command[at] += way_to_work_dir / (named.path.has_filename() ? path : path / "");
+      // A solver may open by its name the file that its script wrote as "$1".
+      if (path.is_relative() && !normal(named.path).has_parent_path() &&
+          scripts_.find(named.path.filename()) == scripts_.npos && !is_script(home_ / named.path))
+        mirror_.add_link(path, normal(named.path));
+    }
+    mirror_aside();
+    return command;
+  }
+
+ private:
+  struct Named {
+    fs::path path;  // from the study file's folder
+    bool is_for_this_run = false;
+    bool is_whole = true;
+  };
+
+  // What `quorra feed` is to read is each run's output, whatever a trial has left.
+  bool is_input(const fs::path& path) {
+    return !path.empty() && path.is_relative() && !fed_.contains(normal(path)) &&
+           lists_.is_input(home_ / path) && !lists_.may_be_planted(home_ / *normal(path).begin());
+  }
+
+  void bring_link(const std::string& link) {
+    const fs::path path = study::fill(link, values_), place = destination_of(path);
+    const fs::path original = fs::canonical(reach(home_ / path));
+    if (link.starts_with("{home}/")) {
+      mirror_.add_link(original, place);
+      in_work_dir_[normal(home_ / path)] = place;
+    } else {
+      bring_to(place, {path, link.find("{run}") != link.npos});
+    }
+  }
+
+  fs::path top_of(const fs::path& path) const {
+    return fs::canonical(reach(home_ / *path.begin()));
+  }
+
+  void bring_to(const fs::path& place, const Named& named, const fs::path& top = {}) {
+    const fs::path original = normal(home_ / named.path);
+    if (is_compiled(original)) return mirror_.add_compiled_program(original, place);
+    // An interpreter follows the link, and finds the script's modules.
+    if (is_script(original) && !place.has_parent_path())
+      return mirror_.add_link(bring_aside(named), place);
+    mirror_.add(lists_.list(original, Extent::kWhole, top), place, named.is_for_this_run);
+    in_work_dir_[original] = place;
+  }
+
+  // Where the work directory has it, if it is in a template from outside the study file's folder.
+  std::optional<fs::path> copy_of(const fs::path& path) const {
+    const fs::path original = normal(home_ / path);
+    for (const std::string& input : study_.runs.templates) {
+      const fs::path folder = normal(home_ / input);
+      if (!is_outside(input) || !is_outside(path) || !is_within(original, folder)) continue;
+      const fs::path inner = original.lexically_relative(folder);
+      const bool is_shell_line = inner.native().find_first_of(" \t\n;&|") != std::string::npos;
+      if (is_shell_line && !mirror_.has(destination_of(input) / inner)) continue;
+      const fs::path copy = normal(destination_of(input) / inner);
+      if (!path.has_filename()) return copy / "";  // a last slash means much to rsync
+      // A script's bare name would be sought on the PATH.
+      return original == folder && is_file(original) ? "." / copy : copy;
+    }
+    return std::nullopt;
+  }
+
+  void find_paths_in(const std::string& argument) {
+    const std::string whole = study::fill(argument, values_);
+    const fs::path as_one = whole.substr(start_of_path_in(whole));  // it may have spaces
+    for (const std::string& word :
+         is_input(as_one) ? std::vector{as_one.string()} : words_in(whole)) {
+      const std::string before = std::exchange(last_word_, word);
+      const bool is_for_this_run = argument.find("{run}") != argument.npos &&
+                                   argument.find(word) == argument.npos &&
+                                   word.find(values_.at("run")) != word.npos;
+      fs::path path = normal(word);
+      if (const auto copy = path.is_absolute() ? copy_of(path) : std::nullopt) {
+        throw UserError(fmt::format(
+            "its command names {}, which is the original of a template, and not the run's own "
+            "copy.\n  Write {} instead, which is in the work directory",
+            word, copy->string()));
+      }
+      const bool is_lock = awaits_lock_ && !word.starts_with('-') && !is_number(word);
+      awaits_lock_ = word == "flock" || (awaits_lock_ && !is_lock);
+      // As in results/{run}.csv.
+      const bool is_result = is_for_this_run && !fed_.contains(path) && !is_input(path);
+      if (is_result) path = path.parent_path();
+      if (is_outside(path) || path == "." || path == "solver.log" || !is_input(path) ||
+          (is_number(word) && std::ranges::count(kOptionsOfRanks, before) > 0))
+        continue;
+      if (is_lock) mirror_.add_link(home_ / path, path);  // the runs take turns by it
+      if (!mirror_.has(*path.begin())) words_.push_back({path, is_for_this_run, !is_result});
+    }
+  }
+
+  // With the folders that they lie in, and what any of them reaches as ../NAME.
+  void bring_words(const std::map<size_t, Named>& arguments) {
+    std::set<fs::path> folders;
+    const auto read = [&](const Named& named) {
+      if (!is_script(home_ / named.path)) return;
+      scripts_ += start_of(home_ / named.path, kLongestScript);
+    };
+    for (const auto& [at, named] : arguments) read(named);
+    std::ranges::for_each(words_, read);
+    for (Named word : words_) {
+      // A link within its folder is made with the other neighbours.
+      const fs::path real = fs::canonical(reach(home_ / word.path));
+      if (is_within(real, top_of(word.path)))
+        word.path = normal(*word.path.begin() / real.lexically_relative(top_of(word.path)));
+      if (word.is_whole) bring_to(word.path, word, top_of(word.path));
+      if (!word.is_whole) folders.insert(word.path);
+      for (fs::path up = word.path.parent_path(); !up.empty(); up = up.parent_path())
+        folders.insert(up);
+    }
+    for (auto folder = folders.rbegin(); folder != folders.rend(); ++folder) {
+      mirror_.add(lists_.list(home_ / *folder, Extent::kNeighbours, top_of(*folder)), *folder);
+      in_work_dir_[home_ / *folder] = *folder;
+    }
+    for (const auto& [original, place] : std::map(in_work_dir_)) {
+      if (!mirror_.list_at(place)) continue;
+      const Input& folder = *mirror_.list_at(place);
+      std::set<std::string> names = lists_.names_above(folder);
+      find_names_above(scripts_ + fmt::to_string(fmt::join(study_.runs.command, " ")), names);
+      for (const std::string& name : names) {
+        const fs::path beside = (folder.source.parent_path() / name).lexically_relative(home_);
+        if (name == "solver.log" || mirror_.has(place.parent_path() / name) || !is_input(beside) ||
+            is_within(home_, normal(home_ / beside)))
+          continue;
+        if (is_file(home_ / beside)) {
+          bring_to(place.parent_path() / name, {beside});
+        } else {
+          mirror_.add(lists_.list(home_ / beside, Extent::kNeighbours), place.parent_path() / name);
+        }
+      }
+    }
+  }
+
+  // Returns the path that it will have from the work directory.
+  fs::path bring_aside(const Named& named) {
+    fs::path original = normal(home_ / named.path);
+    if (is_compiled(original) || is_within(home_, original)) return original;
+    aside_[original] = named.is_for_this_run;
+    if (is_file(original) && fs::is_symlink(reach_name(original))) {
+      const fs::path real = fs::canonical(reach(original));
+      aside_[real] = named.is_for_this_run;
+      mirror_.add_link(in_side_mirror(real), in_side_mirror(original));
+    }
+    if (is_script(original)) bring_folders_named_by(original);
+    return in_side_mirror(original);
+  }
+
+  // However crowded they are, if the script can find its own folder.
+  void bring_folders_named_by(const fs::path& script) {
+    const std::string text = start_of(script, kLongestScript);
+    const auto has = [&](const std::string& word) { return text.find(word) != text.npos; };
+    if (!has("$0") && !has("${0") && !has("BASH_SOURCE") && !has("__file__")) return;
+    for (const Input& beside :
+         lists_.list(script.parent_path(), Extent::kNeighbours, home_).contents) {
+      if (beside.kind == Input::Kind::kCrowded && has(beside.name))
+        aside_.emplace(script.parent_path() / beside.name, false);
+    }
+  }
+
+  // Scripts and files that are whole arguments come with their neighbours. So they have a mirror of
+  // their own, where a trial's outputs among those are not taken for the run's.
+  void mirror_aside() {
+    if (aside_.empty()) return;
+    for (const auto& [original, place] : in_work_dir_) {
+      if (!is_within(home_, original)) mirror_.add_link(place, in_side_mirror(original));
+    }
+    std::map<fs::path, Extent, std::greater<>> folders;  // each before those that it lies in
+    for (const auto& [path, is_for_this_run] : aside_) {
+      mirror_.add(lists_.list(path, Extent::kWhole, home_), in_side_mirror(path), is_for_this_run);
+      int above = 0;
+      for (fs::path up = path.parent_path(); above < kLevelsAbove && up.has_relative_path();
+           up = up.parent_path()) {
+        const bool is_near = is_within(up, home_) || (up == path.parent_path() && is_file(path));
+        above += !is_near;
+        if (is_near || !folders.contains(up))
+          folders[up] = is_near ? Extent::kNeighbours : Extent::kLinks;
+      }
+    }
+    for (const auto& [folder, extent] : folders)
+      mirror_.add(lists_.list(folder, extent, home_), in_side_mirror(folder));
+  }
+
+  const study::Study& study_;
+  const study::Placeholders& values_;
+  InputLists& lists_;
+  Mirror& mirror_;
+  const fs::path home_;
+  std::map<fs::path, fs::path> in_work_dir_;  // the place of each original
+  std::set<fs::path> fed_;
+  std::vector<Named> words_;
+  std::map<fs::path, bool> aside_;  // whether each is for this run
+  std::string last_word_;
+  bool awaits_lock_ = false;
+  std::string scripts_;  // their text
+};
+
+}  // namespace
+
+std::vector<std::string> bring_inputs(const study::Study& study, const study::Placeholders& values,
+                                      const fs::path& way_to_work_dir, InputLists& lists,
+                                      Mirror& mirror) {
+  return Bringer(study, values, lists, mirror).bring(way_to_work_dir);
+}
+
+std::set<fs::path> meant_to_be_shared(const study::Study& study) {
+  std::string text = fmt::to_string(fmt::join(study.runs.command, " "));
+  for (const auto& [name, value] : study.runs.environment) text += ' ' + value;
+  std::set<fs::path> paths;
+  std::error_code error;
+  for (const std::string& word : words_in(text)) {
+    if (!word.starts_with("{home}/")) continue;
+    paths.insert(normal(study::fill(word, {{"home", fs::canonical(reach(study.home), error)}})));
+  }
+  return paths;
+}
+
+fs::path mirrored_home(const study::Study& study) {
+  return in_side_mirror(fs::canonical(reach(study.home)));
+}
+
+}  // namespace quorra::launcher

@@ -1,0 +1,174 @@
+#include "launcher/input_lists.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+
+#include "launcher/templates.h"
+#include "platform/os/files.h"
+#include "platform/os/held_folder.h"
+#include "study/directory/entries.h"
+
+namespace quorra::launcher {
+namespace {
+
+namespace fs = std::filesystem;
+using Kind = Input::Kind;
+
+// Each attempt pays for these entries, though its run may need none of them.
+constexpr size_t kMostUnnamed = 2000;
+constexpr size_t kMostLinksAbove = 256;
+constexpr size_t kMostSearchedBytes = 32 << 10;
+
+// A study's folder in a --data-dir is named after its timeline.
+bool holds_servers_data(const std::string& name) {
+  return name.starts_with("quorra-") && name.size() == 23 &&
+         name.find_first_not_of("0123456789abcdef", 7) == name.npos;
+}
+
+}  // namespace
+
+std::string start_of(const fs::path& file, size_t most) {
+  std::string text(most, '\0');
+  text.resize(std::ifstream(reach(file)).read(text.data(), std::ssize(text)).gcount());
+  return text;
+}
+
+bool is_within(const fs::path& path, const fs::path& folder) {
+  return (path / "").native().starts_with((folder / "").native());
+}
+
+void find_names_above(std::string_view text, std::set<std::string>& names) {
+  for (size_t at = 0; (at = text.find("../", at)) != text.npos;) {
+    at += 3;
+    const std::string_view name =
+        text.substr(at, text.find_first_of("/ \t\r\n\"'`;:,&|<>()", at) - at);
+    if (name.find_first_not_of('.') != name.npos && name.size() <= NAME_MAX) names.emplace(name);
+  }
+}
+
+struct InputLists::Walk {
+  fs::path root;
+  Extent extent;
+  std::vector<fs::path> above;  // the folders that are being read
+  size_t unnamed_room = kMostUnnamed;
+};
+
+InputLists::InputLists(const fs::path& study_dir, Collector& collector,
+                       std::set<fs::path> meant_to_be_shared)
+    : runs_(study_dir / study::Entry::kRuns),
+      trust_(study_dir),
+      collector_(collector),
+      meant_to_be_shared_(std::move(meant_to_be_shared)) {}
+
+// Any word of a command is tried as a path, so one that this user cannot follow is simply no path.
+bool InputLists::is_input(const fs::path& path) {
+  std::error_code error;
+  fs::path real = fs::canonical(reach(path), error);
+  if (error && may_pass(error.value())) throw fs::filesystem_error("cannot examine", path, error);
+  if (error) return false;
+  if (const auto known = inputs_.find(path); known != inputs_.end()) return known->second;
+  const std::set<std::string>& collected = collector_.collected();
+  while (real.has_relative_path() && !collected.contains(real)) real = real.parent_path();
+  return inputs_[path] = !real.has_relative_path();
+}
+
+bool InputLists::is_never_copied(const fs::path& path) const {
+  const bool is_folder = fs::is_directory(reach(path));
+  if (::access(reach(path).c_str(), is_folder ? R_OK | X_OK : R_OK) != 0) return true;
+  if (!is_folder) return !fs::is_regular_file(reach(path)) || belongs_to_a_study(path);
+  try {
+    return is_same_file(path, runs_) || holds_servers_data(path.filename()) ||
+           belongs_to_a_study(path);
+  } catch (const fs::filesystem_error&) {
+    return true;  // it has a study's entries, which this user may not examine
+  }
+}
+
+// It gives up when `room` is spent.
+void InputLists::list_into(Input& folder, Walk& walk, size_t& room, bool are_neighbours) {
+  std::vector<std::string> names;
+  for (const fs::path& entry : fs::directory_iterator(reach(folder.source))) {
+    if (room == 0 || --room == 0) return;
+    names.push_back(entry.filename());
+  }
+  std::ranges::sort(names);
+  // Only now, since a result is recorded before it is moved.
+  std::erase_if(names, [&, &collected = collector_.collected()](const std::string& name) {
+    return collected.contains(folder.source / name) || trust_.may_be_planted(folder.source / name);
+  });
+  walk.above.push_back(folder.source);
+  for (const std::string& name : names) {
+    const fs::path path = folder.source / name;
+    Input input = {.name = name, .source = path};
+    std::error_code error;
+    const bool is_link = fs::is_symlink(reach_name(path), error);
+    if (is_link && walk.extent != Extent::kLinks)
+      input.source = fs::weakly_canonical(reach(path), error);
+    if (error || !fs::exists(reach(input.source), error)) continue;
+    const auto leads_back = [&](const fs::path& above) { return is_within(above, input.source); };
+    if (is_link && walk.extent != Extent::kLinks && is_within(input.source, walk.root) &&
+        is_within(folder.source, walk.root)) {
+      input = {Kind::kLink, name, input.source.lexically_relative(folder.source)};
+    } else if (walk.extent == Extent::kLinks || is_never_copied(input.source) ||
+               std::ranges::any_of(walk.above, leads_back) ||
+               (walk.extent == Extent::kNeighbours && meant_to_be_shared_.contains(path))) {
+      input.kind = Kind::kShared;
+    } else if (!fs::is_directory(reach(input.source))) {
+      input.kind = Kind::kFile;
+    } else if (!are_neighbours && !is_link) {
+      input.kind = Kind::kFolder;
+      list_into(input, walk, room, false);
+    } else if (!(are_neighbours && name.starts_with('.'))) {
+      size_t left = walk.unnamed_room;
+      list_into(input, walk, left, false);
+      if (left > 0) {
+        input.kind = Kind::kFolder;
+        walk.unnamed_room = std::min(walk.unnamed_room, left);
+      } else {
+        input.kind = Kind::kCrowded;
+        input.contents.clear();
+        spdlog::warn(
+            "{} has many files, so the runs share it unless a script, runs.command or runs.links "
+            "names it",
+            input.source.string());
+      }
+    }
+    folder.contents.push_back(std::move(input));
+  }
+  walk.above.pop_back();
+}
+
+const Input& InputLists::list(const fs::path& path, Extent extent, const fs::path& top) {
+  if (const auto known = lists_.find({path, extent, top}); known != lists_.end())
+    return known->second;
+  Input input = {.source = fs::canonical(reach(path))};
+  if (!fs::is_directory(reach(input.source))) {
+    if (!is_never_copied(input.source)) input.kind = Kind::kFile;
+  } else if (extent != Extent::kWhole || !is_never_copied(input.source)) {
+    input.kind = Kind::kFolder;
+    Walk walk = {!top.empty() && is_within(input.source, top) ? top : input.source, extent};
+    input.are_neighbours = extent != Extent::kWhole;
+    size_t room = extent == Extent::kLinks ? kMostLinksAbove : SIZE_MAX;
+    if (::access(reach(input.source).c_str(), R_OK) == 0)
+      list_into(input, walk, room, extent == Extent::kNeighbours);
+  }
+  return lists_[{path, extent, top}] = std::move(input);
+}
+
+const std::set<std::string>& InputLists::names_above(const Input& input) {
+  const auto [found, is_new] = names_above_.try_emplace(&input);
+  for (std::vector<const Input*> left(is_new, &input); !left.empty();) {
+    const Input& next = *left.back();
+    left.pop_back();
+    for (const Input& inner : next.contents) left.push_back(&inner);
+    if (next.kind != Kind::kFile) continue;
+    const std::string text = start_of(next.source, kMostSearchedBytes);
+    if (text.find('\0') == text.npos) find_names_above(text, found->second);
+  }
+  return found->second;
+}
+
+}  // namespace quorra::launcher

@@ -1,0 +1,79 @@
+// What the user's folders hold. Each is listed once, and what the study's runs have added to it is
+// left out, so that no run's output becomes another's input.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <set>
+#include <vector>
+
+#include "launcher/collector.h"
+#include "study/directory/trust.h"
+
+namespace quorra::launcher {
+
+struct Input {
+  enum class Kind : uint8_t {
+    kFile,
+    kFolder,
+    kLink,     // to another input of its list
+    kShared,   // there can be no copy of it
+    kCrowded,  // a folder that is shared, since nothing names it and it is large
+  };
+  Kind kind = Kind::kShared;
+  std::string name;
+  std::filesystem::path source;  // without links; or what a kLink says
+  std::vector<Input> contents;
+  bool are_neighbours = false;  // its contents
+};
+
+// Everything here throws std::filesystem::filesystem_error or FileError.
+class InputLists {
+ public:
+  enum class Extent : uint8_t {
+    kWhole,
+    kNeighbours,  // nothing names them, so crowded and hidden folders among them are shared
+    kLinks,       // all are shared; and a crowded folder has none
+  };
+
+  // Neighbours that are among `meant_to_be_shared` are so.
+  InputLists(const std::filesystem::path& study_dir, Collector& collector,
+             std::set<std::filesystem::path> meant_to_be_shared);
+
+  // Whether it is there, and is no run's result.
+  bool is_input(const std::filesystem::path& path);
+  // A word may be meant as a program on the PATH, so a stranger's file must not make a path of it.
+  bool may_be_planted(const std::filesystem::path& path) const {
+    return trust_.may_be_planted(path);
+  }
+  // For a path that is an input. If it lies in `top`, which has no links and is mirrored too, a
+  // link to anything there stays a link.
+  const Input& list(const std::filesystem::path& path, Extent extent,
+                    const std::filesystem::path& top = {});
+  // Each NAME of a ../NAME in the text of an input's small files.
+  const std::set<std::string>& names_above(const Input& input);
+
+ private:
+  struct Walk;
+  void list_into(Input& folder, Walk& walk, size_t& room, bool are_neighbours);
+  bool is_never_copied(const std::filesystem::path& path) const;
+
+  std::filesystem::path runs_;
+  study::Trust trust_;
+  Collector& collector_;
+  std::set<std::filesystem::path> meant_to_be_shared_;
+  std::map<std::filesystem::path, bool> inputs_;
+  std::map<std::tuple<std::string, Extent, std::string>, Input> lists_;
+  std::map<const Input*, std::set<std::string>> names_above_;
+};
+
+// Adds each NAME of a ../NAME.
+void find_names_above(std::string_view text, std::set<std::string>& names);
+
+// Up to `most` bytes, or none if it cannot be read.
+std::string start_of(const std::filesystem::path& file, size_t most);
+
+// Whether it is `folder` or lies in it, by their spelling.
+bool is_within(const std::filesystem::path& path, const std::filesystem::path& folder);
+
+}  // namespace quorra::launcher

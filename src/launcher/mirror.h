@@ -1,0 +1,53 @@
+// One attempt's own copy of its inputs: real folders, copies of small files, and for large ones
+// whatever LargeInputs gives. Nothing that is in the work directory already is replaced.
+#pragma once
+
+#include "launcher/collector.h"
+#include "launcher/input_lists.h"
+#include "launcher/large_inputs.h"
+
+namespace quorra::launcher {
+
+// Its calls throw as those of LargeInputs do. `path` is relative to the work directory.
+class Mirror {
+ public:
+  Mirror(std::filesystem::path work_dir, LargeInputs& large);
+
+  // If only this run has that original, nothing would be gained by sharing its large files.
+  void add(const Input& list, const std::filesystem::path& path, bool is_for_this_run = false);
+  // Programs find their libraries from their real paths.
+  void add_compiled_program(const std::filesystem::path& original,
+                            const std::filesystem::path& path);
+  // `target` is relative to the work directory too, unless it is absolute.
+  void add_link(const std::filesystem::path& target, const std::filesystem::path& path);
+  bool has(const std::filesystem::path& path) const;
+  // What a folder was filled from, or null.
+  const Input* list_at(const std::filesystem::path& folder) const {
+    return filled_.contains(folder) ? filled_.at(folder) : nullptr;
+  }
+
+  const std::vector<Placed>& placed() const { return placed_; }
+  const std::vector<study::SharedInput>& shared() const { return shared_; }
+
+ private:
+  // What may still be spent.
+  struct Budget {
+    uint64_t largest_copy;
+    uint64_t copies;
+    uint64_t stand_ins;  // for all the attempts together
+  };
+  bool make_way_to(const std::filesystem::path& path);
+  void place(const Input& input, const std::string& path, Budget& budget, bool may_be_taken);
+  void place_file(const std::filesystem::path& source, const std::string& path, Budget& budget);
+  void make_copies(size_t first);
+
+  std::filesystem::path work_dir_;
+  LargeInputs& large_;
+  Budget named_ = {64 << 20, 64 << 20, 16ULL << 30};
+  Budget neighbours_ = {1 << 20, 8 << 20, 1 << 30};
+  std::vector<Placed> placed_;
+  std::map<std::string, const Input*> filled_;
+  std::vector<study::SharedInput> shared_;
+};
+
+}  // namespace quorra::launcher

@@ -1,0 +1,168 @@
+"""Each attempt's files are its own, and a counted run's results reach the user's folders."""
+
+import os
+import signal
+import socket
+import sys
+from typing import Any
+
+import h5py
+import numpy as np
+import pytest
+
+import quorra
+from support.cluster import Cluster, MakeCluster, wait_until
+from support.given_values import ONE_RANK, counted_runs
+
+# The test's lines set `value`. No run goes on from `meet()` until all have come to it.
+SOLVER = """
+import os, pathlib, sys, time, h5py, numpy, quorra
+run, home = int(os.environ["QUORRA_RUN"]), pathlib.Path(sys.argv[1])
+def meet():
+    (home / f"met-{{run}}").touch()
+    while len(list(home.glob("met-*"))) < {runs}:
+        time.sleep(0.05)
+def send(value):
+    with quorra.attach(numpy.arange(4)) as writer:
+        writer.send("depth", 0, numpy.full(4, float(value)))
+{lines}
+"""
+RUNS = 2
+
+
+def study_of(make_cluster: MakeCluster, lines: str, **runs: Any) -> Cluster:
+    command = [sys.executable, "solver.py", "{home}", "case"]
+    runs = {"count": RUNS, "concurrency": RUNS, "max_attempts": 1, "command": command} | runs
+    fields = {"depth": {"keep_values": True}}
+    cluster = make_cluster({"cells": 4, "steps": 1, "fields": fields, "runs": runs, **ONE_RANK})
+    (cluster.home / "solver.py").write_text(SOLVER.format(runs=RUNS, lines=lines))
+    (cluster.home / "case").mkdir()
+    return cluster
+
+
+def assert_each_run_sent_its_number(cluster: Cluster) -> None:
+    values = quorra.open(cluster.dir)["depth_values"]
+    sent = {int(run): float(values.sel(run=run).values.flat[0]) for run in values["run"].values}
+    assert sent == {run: run for run in range(RUNS)}
+
+
+APPENDS = """
+with open("case/input", "a") as file:
+    print(run, file=file)
+meet()
+pathlib.Path(f"case/result-{run}").write_text(str(run))
+send(open("case/input").read().split()[-1])
+"""
+
+
+@pytest.mark.parametrize(
+    "scheduler", [pytest.param("local", marks=pytest.mark.ordinary), "packed", "slurm"]
+)
+def test_runs_that_append_to_an_input_each_read_their_own(
+    make_cluster: MakeCluster, request: pytest.FixtureRequest, scheduler: str
+) -> None:
+    cluster = study_of(make_cluster, APPENDS, scheduler=scheduler)
+    (cluster.home / "case/input").write_text("9\n")
+    if scheduler == "slurm":
+        cluster.revise({"runs": {"slurm": {"poll_interval": 0.5}}})
+        cluster.environment |= request.getfixturevalue("slurm").variables
+    if scheduler == "packed":
+        cluster.revise({"runs": {"packed": {"script": True}}})
+        (nodes := cluster.home / "nodes").write_text(f"{socket.gethostname()} 8\n")
+        cluster.environment["QUORRA_NODEFILE"] = str(nodes)
+    report = cluster.run().stdout
+    assert_each_run_sent_its_number(cluster)
+    found = {file.name: file.read_text() for file in (cluster.home / "case").iterdir()}
+    assert found == {"input": "9\n", "result-0": "0", "result-1": "1"}
+    assert "Run 0 and 1 more wrote files that stay in the work directory" in report
+
+
+OPENS = """
+with h5py.File("case/terrain.h5", "r+") as file:
+    if {changes}:
+        file["bed"][0] = run
+    meet()
+    send(file["bed"][0] if {changes} else run)
+"""
+
+
+@pytest.mark.parametrize("changes", [False, True])
+def test_runs_may_open_a_large_file_for_writing(make_cluster: MakeCluster, changes: bool) -> None:
+    cluster = study_of(make_cluster, OPENS.format(changes=changes))
+    with h5py.File(terrain := cluster.home / "case/terrain.h5", "w") as file:
+        file["bed"] = np.full(9 << 20, 9.0)
+    written = terrain.stat().st_mtime_ns
+    cluster.run()
+    assert_each_run_sent_its_number(cluster)
+    assert terrain.stat().st_mtime_ns == written
+    assert changes or not list(cluster.dir.glob("runs/*/2/.mirror")), "the copies take no room"
+
+
+def stop_launcher(cluster: Cluster) -> int:
+    (pid,) = [node["pid"] for node in cluster.status()["nodes"] if node["role"] == "launcher"]
+    os.kill(pid, signal.SIGSTOP)
+    return int(pid)
+
+
+WAITS = """
+(home / f"ready-{run}").touch()
+while not (home / "go").exists():
+    time.sleep(0.05)
+"""
+OVERWRITES = """
+with open("case/terrain", "r+b", buffering=0) as file:
+    file.write(bytes([run]))
+    meet()
+    file.seek(0)
+    try:
+        send(file.read(1)[0])
+    finally:
+        (home / f"tried-{run}").touch()
+"""
+
+
+def wait_for_all(cluster: Cluster, mark: str) -> None:
+    wait_until(lambda: len(list(cluster.home.glob(f"{mark}-*"))) == RUNS, f"the runs' {mark}")
+
+
+def test_the_library_refuses_a_shared_write_that_no_launcher_sees(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = study_of(make_cluster, WAITS + OVERWRITES)
+    with open(cluster.home / "case/terrain", "wb") as file:
+        file.truncate(65 << 20)
+    running = cluster.start_run()
+    wait_for_all(cluster, "ready")
+    launcher = stop_launcher(cluster)
+    (cluster.home / "go").touch()
+    wait_for_all(cluster, "tried")
+    counted = counted_runs(cluster)
+    os.kill(launcher, signal.SIGCONT)
+    assert counted == []
+    assert running.wait(120) == 0
+    assert_each_run_sent_its_number(cluster)
+
+
+def test_the_next_launcher_collects_the_results_of_one_that_was_killed(
+    make_cluster: MakeCluster,
+) -> None:
+    lines = 'pathlib.Path(f"case/result-{run}").touch()\nsend(run)\n(home / f"done-{run}").touch()'
+    cluster = study_of(make_cluster, WAITS + lines, remove_work_dirs=True)
+    running = cluster.start_run()
+    wait_for_all(cluster, "ready")
+    launcher = stop_launcher(cluster)
+    (cluster.home / "go").touch()
+    wait_for_all(cluster, "done")
+    os.kill(launcher, signal.SIGKILL)
+    assert running.wait(120) == 0
+    assert sorted(os.listdir(cluster.home / "case")) == ["result-0", "result-1"]
+    assert os.listdir(cluster.dir / "runs") == []
+
+
+def test_the_log_and_the_report_say_when_exit_timeout_kills_a_solver(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = study_of(make_cluster, "send(run)\ntime.sleep(600)", exit_timeout="0.5s")
+    report = cluster.run().stdout
+    assert "Run 0 and 1 more counted, but the solver was killed 0.5 s later" in report
+    assert "raise runs.exit_timeout" in (cluster.dir / "runs/1/1/solver.log").read_text()

@@ -1,0 +1,291 @@
+// Each attempt's files are its own. The jobs here are real shells, which take turns.
+#include <fmt/core.h>
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "launcher/work_dirs.h"
+#include "platform/os/files.h"
+#include "platform/os/process.h"
+#include "unit/scratch.h"
+
+namespace quorra::launcher {
+namespace {
+
+namespace fs = std::filesystem;
+using ::testing::HasSubstr;
+using Command = std::vector<std::string>;
+
+constexpr uintmax_t kLarge = 65 << 20;
+
+class MirrorTest : public testing::Test {
+ protected:
+  MirrorTest() {
+    study_.home = home_;
+    study_.design.given = study::parse_csv("q\nA\nB\nC\n", "table");
+    for (const char* file : {"deck", "case/deck", "case/0/U", "common/deck", "../above/deck"})
+      write(file, "Q\n");
+  }
+
+  void write(const std::string& name, const std::string& text) const {
+    replace_file((home_ / name).lexically_normal(), text, 0755);
+    fs::last_write_time(home_ / name, fs::file_time_type::clock::now() - std::chrono::hours(1));
+  }
+  void write_large(const std::string& name, uintmax_t size = kLarge) const {
+    write(name, "Q\n");
+    fs::resize_file(home_ / name, size);
+    fs::last_write_time(home_ / name, fs::file_time_type::clock::now() - std::chrono::hours(1));
+  }
+  // A new launcher.
+  void launch(const Command& command) {
+    study_.runs.command = command;
+    launcher_.reset();
+    launcher_ = std::make_unique<WorkDirs>(study_, dir_, Credentials{.secret = "secret"}, 3);
+  }
+  JobSpec prepare(RunId run) { return launcher_->prepare({run, ++attempts_[run]}); }
+  static std::string output_of(const JobSpec& spec) {
+    const std::string job = "cd " + shell_line({spec.work_dir}) + " && " + shell_line(spec.command);
+    EXPECT_EQ(std::system((job + " > solver.log").c_str()), 0) << job;
+    return read_file(spec.log).value_or("");
+  }
+  std::string count(RunId run) {
+    launcher_->release({run, attempts_[run]}, true);
+    return launcher_->conclude(false);
+  }
+  std::map<fs::path, std::string> users_files() const {
+    std::map<fs::path, std::string> files;
+    for (const auto& entry : fs::recursive_directory_iterator(home_.parent_path()))
+      files[entry] = entry.is_regular_file() ? *read_file(entry) : "";
+    return files;
+  }
+  // Two runs print this with their own parameter for {}, and the user's files stay as they were.
+  void expect_own(const Command& command, const std::string& output) {
+    SCOPED_TRACE(shell_line(command));
+    const auto before = users_files();
+    launch(command);
+    const JobSpec first = prepare(0), second = prepare(1);
+    EXPECT_EQ(output_of(first), fmt::format(fmt::runtime(output), "A"));
+    EXPECT_EQ(output_of(second), fmt::format(fmt::runtime(output), "B"));
+    EXPECT_EQ(users_files(), before);
+  }
+
+  const ScratchDirectory scratch_;
+  const fs::path home_ = scratch_.path / "project/home";
+  const fs::path dir_ = scratch_.path / "study";
+  study::Study study_;
+  std::unique_ptr<WorkDirs> launcher_;
+  std::map<RunId, uint32_t> attempts_;
+};
+
+TEST_F(MirrorTest, WhateverAShellLineDoesToItsInputsIsItsOwn) {
+  write("prepare", "echo $1 >> deck");
+  for (const char* line :
+       {"echo {q} >> deck; cat deck", "echo {q}>>./case/deck; cat case/deck",
+        "./prepare {q} && cat deck", "echo {q} | tee -a case/0/U >/dev/null; cat case/0/U",
+        "cd case && sed -i '$a{q}' 0/U && cat 0/U",
+        "ln -s case own; echo {q} >> own/0/U; cat o*/0/U",
+        "cp -r case a; cp -a case b; echo {q} >> a/deck; echo X >> b/deck; cat a/deck",
+        "cd case; echo {q} >> ../common/deck; cat ../common/deck",
+        "test -d case; echo Q > case/new; echo {q} >> case/new; cat case/new"}) {
+    expect_own({"sh", "-c", line}, "Q\n{}\n");
+  }
+  expect_own({"sh", "-c", "echo {q} > ./deck && cat $0", "deck"}, "{}\n");
+  expect_own({"sh", "-c", "cat deck && echo {q} > deck"}, "Q\n");
+}
+
+TEST_F(MirrorTest, SoIsWhateverAScriptIsGiven) {
+  write(
+      "job.sh",
+      R"(for f in "$2" "$2/deck"; do [ -f "$f" ] && cd / && echo $1 >> "$f" && cat "$f"; done; :)");
+  write("my case/my deck", "Q\n");
+  for (const char* path : {"deck", "case/0/U", "../above", "../above/deck", "my case/my deck"})
+    expect_own({"sh", "job.sh", "{q}", path}, "Q\n{}\n");
+  write("job.sh", R"(cp -r "$2" own; echo $1 >> "own/my deck"; cat own/my*)");
+  expect_own({"sh", "job.sh", "{q}", "my case"}, "Q\n{}\n");
+  write("job.sh", R"(echo $1 > "$2"; cat dec?)");
+  expect_own({"sh", "job.sh", "{q}", "deck"}, "{}\n");
+  write("job.sh", "echo $1 >> above/deck; echo $1 >> case/deck; cat case/deck");
+  study_.runs.links = {"case", home_.parent_path() / "above"};
+  expect_own({"sh", "job.sh", "{q}"}, "Q\n{}\n");
+}
+
+TEST_F(MirrorTest, AndWhateverItFindsBesideItself) {
+  write("Allrun", "#!/bin/sh\ncd \"${0%/*}\"; echo $1 >> case/0/U; cat case/0/U");
+  expect_own({"./Allrun", "{q}"}, "Q\n{}\n");
+  write("case/Allrun", "#!/bin/sh\ncd \"${0%/*}\"; echo $1 >> ../common/deck; cat ../common/deck");
+  expect_own({"case/Allrun", "{q}"}, "Q\n{}\n");
+  expect_own({"sh", "-c", "case/Allrun {q}"}, "Q\n{}\n");
+  write("helper.py", "from pathlib import Path\ndeck = Path(__file__).with_name('deck')");
+  write("job.py",
+        "import sys; from helper import deck\nprint(sys.argv[1], file=deck.open('a'), flush=True)\n"
+        "print(deck.read_text(), end='')");
+  fs::create_symlink("../job.py", home_ / "common/linked.py");
+  expect_own({"/usr/bin/python3", "job.py", "{q}"}, "Q\n{}\n");
+  expect_own({"/usr/bin/python3", "common/linked.py", "{q}"}, "Q\n{}\n");
+  expect_own({"sh", "-c", "/usr/bin/python3 job.py {q}"}, "Q\n{}\n");
+}
+
+TEST_F(MirrorTest, AScriptFindsItsFilledTemplatesAndWhatIsAboveItsFolder) {
+  write("case/deck", "{q}\n");
+  write("Allrun", "#!/bin/sh\ncd \"${0%/*}\"; cat ../above/deck case/deck");
+  study_.runs.templates = {"case"};
+  expect_own({"./Allrun"}, "Q\n{}\n");
+}
+
+TEST_F(MirrorTest, LinksAmongTheInputsLeadToTheAttemptsOwnFiles) {
+  fs::create_symlink(home_ / "case/deck", home_ / "case/0/inner");
+  fs::create_symlink("../../above", home_ / "case/outer");
+  fs::create_symlink("../deck", home_ / "case/file");
+  fs::create_symlink("..", home_ / "case/0/back");
+  fs::create_symlink("absent", home_ / "case/dangling");
+  for (const char* line :
+       {"echo {q} >> case/0/inner; cat case/0/back/deck",
+        "cd case; echo {q} >> outer/deck; cat outer/deck", "cd case; echo {q} >> file; cat file"}) {
+    expect_own({"sh", "-c", line}, "Q\n{}\n");
+  }
+}
+
+TEST_F(MirrorTest, CopiesKeepTheirTimesSoThatMakeDoesNotTakeThemForNew) {
+  write_large("case/terrain");
+  launch({"solver", "case"});
+  const JobSpec spec = prepare(0);
+  for (const char* name : {"case/deck", "case/terrain"})
+    EXPECT_EQ(fs::last_write_time(spec.work_dir / name), fs::last_write_time(home_ / name));
+}
+
+TEST_F(MirrorTest, WhatIsNamedFromHomeAndALockAreShared) {
+  write("gpu", "");
+  study_.runs.links = {"{home}/common"};
+  launch({"sh", "-c", "flock -w 9 gpu echo {q} | tee -a {home}/deck >> common/deck"});
+  output_of(prepare(0));
+  const JobSpec spec = prepare(1);
+  output_of(spec);
+  EXPECT_TRUE(is_same_file(spec.work_dir / "gpu", home_ / "gpu"));
+  for (const char* name : {"deck", "common/deck"}) EXPECT_EQ(read_file(home_ / name), "Q\nA\nB\n");
+}
+
+TEST_F(MirrorTest, OnlyACountedRunsNewFilesReachTheOriginalFolderAndNoneIsLost) {
+  for (const bool removes : {false, true}) {
+    study_.runs.remove_work_dirs = removes;
+    const std::string folder = removes ? "common" : "case";
+    launch({"sh", "-c",
+            "cd " + folder + "; mkdir new; echo {q} | tee -a new/{run} last deck; rm -rf 0"});
+    const std::vector specs = {prepare(0), prepare(1), prepare(2)};
+    for (const JobSpec& spec : specs) output_of(spec);
+    launcher_->release({2, attempts_[2]}, false);
+    count(0);
+    EXPECT_THAT(count(1), HasSubstr("Run 0 and 1 more wrote files that stay"));
+    EXPECT_EQ(read_file(home_ / folder / "new/0"), "A\n");
+    EXPECT_EQ(read_file(home_ / folder / "new/1"), "B\n");
+    EXPECT_FALSE(exists(home_ / folder / "new/2"));
+    EXPECT_EQ(read_file(home_ / folder / "last"), "A\n");
+    EXPECT_EQ(read_file(home_ / folder / "deck"), "Q\n");
+    EXPECT_EQ(read_file(home_ / "case/0/U"), "Q\n");
+    EXPECT_EQ(read_file(specs[1].work_dir / folder / "last"), "B\n");
+    EXPECT_EQ(read_file(specs[1].work_dir / folder / "deck"), "Q\nB\n");
+    EXPECT_EQ(exists(specs[1].log), !removes);
+    EXPECT_TRUE(launcher_->unreleased().empty());
+  }
+}
+
+TEST_F(MirrorTest, NoRunIsGivenAnothersResultEvenByALaterLauncher) {
+  write("job.sh", "mkdir $2/100 && echo $1 | tee -a $3 >> ${0%/*}/beside; cat $3 ${0%/*}/beside");
+  for (RunId run = 0; run < 3; ++run) {
+    if (run != 1) launch({"sh", "job.sh", "{q}", "case", "case/params"});
+    EXPECT_EQ(output_of(prepare(run)), fmt::format("{0}\n{0}\n", char('A' + run)));
+    count(run);
+    EXPECT_EQ(read_file(home_ / "beside"), "A\n");
+  }
+}
+
+TEST_F(MirrorTest, ACollectionThatIsDoneAgainTakesNothingOfTheUsers) {
+  launch({"sh", "-c", "echo {q} > case/new-{run}; rm -r common; ln -s {home}/common .; cat deck"});
+  const JobSpec spec = prepare(0);
+  output_of(spec);
+  auto expected = users_files();
+  expected[home_ / "case/new-0"] = "A\n";
+  const std::string record = *read_file(dir_ / "launcher/mirrors/0-1");
+  for (int again = 0; again < 2; ++again) {
+    replace_file(dir_ / "launcher/mirrors/0-1", record);
+    launch(study_.runs.command);
+    EXPECT_THAT(launcher_->unreleased(), ::testing::ElementsAre(JobId{0, 1}));
+    EXPECT_EQ(count(0), "");
+    EXPECT_EQ(users_files(), expected);
+    EXPECT_TRUE(is_symlink(spec.work_dir / "case")) << "the copies take no room";
+  }
+}
+
+TEST_F(MirrorTest, NorDoTwoThatAreDoneAtOnce) {
+  for (int file = 0; file < 300; ++file) std::ofstream(home_ / "case" / std::to_string(file + 1));
+  const auto before = users_files();
+  launch({"solver", "case"});
+  for (int turn = 0; turn < 20; ++turn) {
+    prepare(0);
+    for (int other = 0; other < 7; ++other) launcher_->release({0, attempts_[0]}, true);
+    count(0);
+    ASSERT_EQ(users_files(), before);
+  }
+}
+
+TEST_F(MirrorTest, ResultsReachAFolderOnAnotherFileSystem) {
+  const fs::path elsewhere = "/dev/shm" / scratch_.path.filename();
+  ASSERT_TRUE(fs::create_directory(elsewhere));
+  fs::create_symlink(elsewhere, home_ / "results");
+  launch({"sh", "-c", "cd results; echo {q} | tee {run} > last"});
+  for (RunId run = 0; run < 2; ++run) {
+    output_of(prepare(run));
+    count(run);
+  }
+  const std::map<std::string, std::string> files = {{"0", "A\n"}, {"1", "B\n"}, {"last", "A\n"}};
+  EXPECT_EQ(read_folder(elsewhere), files);
+  EXPECT_EQ(list_folder(elsewhere).size(), 3);
+  fs::remove_all(elsewhere);
+}
+
+TEST_F(MirrorTest, ALargeFileIsCopiedOnceUntilARunWritesIt) {
+  write_large("case/terrain");
+  launch({"sh", "-c", "echo {q} | dd of=case/terrain conv=notrunc status=none"});
+  const JobSpec first = prepare(0), second = prepare(1);
+  EXPECT_TRUE(is_same_file(first.work_dir / "case/terrain", second.work_dir / "case/terrain"));
+  EXPECT_FALSE(launcher_->changed_input({1, 1}));
+  output_of(first);
+  EXPECT_TRUE(launcher_->watch_inputs());
+  // Nor does it help to put the file's time back.
+  fs::last_write_time(first.work_dir / "case/terrain", fs::last_write_time(home_ / "case/terrain"));
+  for (RunId run = 0; run < 2; ++run) EXPECT_TRUE(launcher_->changed_input({run, 1}));
+  for (RunId run = 0; run < 2; ++run) {
+    const JobSpec spec = prepare(run);
+    EXPECT_EQ(start_of(spec.work_dir / "case/terrain", 2), "Q\n");
+    output_of(spec);
+    EXPECT_FALSE(launcher_->changed_input({run, 2}));
+    launcher_->conclude(true);
+    launch(study_.runs.command);
+  }
+  EXPECT_EQ(start_of(home_ / "case/terrain", 2), "Q\n");
+}
+
+TEST_F(MirrorTest, AWriteToAFileThatIsTooLargeToCopyStopsTheLaunching) {
+  write_large("case/terrain", 17ULL << 30);
+  launch({"sh", "-c", "echo {q} >> case/terrain"});
+  const JobSpec spec = prepare(0);
+  prepare(1);
+  EXPECT_FALSE(launcher_->changed_input({1, 1}));
+  output_of(spec);
+  EXPECT_TRUE(launcher_->changed_input({1, 1}));
+  EXPECT_THAT([&] { prepare(2); },
+              ::testing::Throws<StartRefused>(::testing::Field(&StartRefused::lasting, true)));
+}
+
+TEST_F(MirrorTest, ACrowdedNeighbourIsNotCopiedButACrowdedInputIs) {
+  for (int file = 0; file < 2001; ++file) std::ofstream(home_ / "common" / std::to_string(file));
+  write("job.sh", "cd ${0%/*}; for f in c*; do [ -L $f ] && echo $f; done");
+  launch({"sh", "job.sh"});
+  EXPECT_EQ(output_of(prepare(0)), "common\n");
+  write("job.sh", "cd ${0%/*}; echo $1 >> common/2000; cat common/2000");
+  expect_own({"sh", "job.sh", "{q}"}, "{}\n");
+  study_.runs.links = {"common"};
+  expect_own({"sh", "-c", "cd comm*; echo {q} >> 2000; cat 2000"}, "{}\n");
+}
+
+}  // namespace
+}  // namespace quorra::launcher
