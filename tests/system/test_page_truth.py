@@ -134,6 +134,7 @@ def test_servers_that_have_stopped_are_not_shown_as_up(
     cluster = make_cluster(GRID).up()
     page.open(page_link(cluster))
     page.wait_for_text("replication", "copies")
+    page.wait_for_text("one-disk", "all their copies on one disk")
     cluster.down()
     page.wait_for_text("connection", "Disconnected")
     assert {row[1] for row in page.rows("server-list")} == {"unknown"}

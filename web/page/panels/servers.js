@@ -13,7 +13,7 @@ export class ServersPanel {
     this.#api = api;
   }
 
-  show({ nodes, serving, fully_replicated, weakness, late_shards }) {
+  show({ nodes, serving, fully_replicated, weakness, one_disk, late_shards }) {
     const ranks = nodes.filter(({ role }) => role === "rank");
     const folded = new Map(ranks.map(({ name, stats }) => [name, stats.values_folded]));
     const time = performance.now();
@@ -22,6 +22,7 @@ export class ServersPanel {
 
     const copies = fully_replicated ? "every shard has all its copies" : "some shards lack a copy";
     fill(byId("replication"), serving ? weakness || copies : "");
+    fill(byId("one-disk"), ...(one_disk ? [oneDiskNote()] : []));
     fill(byId("late-shards"), ...late_shards.map(lateNote));
     const causes = new Set(late_shards.map(({ rank }) => rank));
     const isWell = ({ name, state }) => state === "up" && !causes.has(name);
@@ -79,6 +80,12 @@ function ranges(shards) {
     .filter((shard) => !all.has(shard - 1))
     .map((first, i) => (first === lasts[i] ? first : `${first}-${lasts[i]}`))
     .join(", ");
+}
+
+function oneDiskNote() {
+  const text =
+    " Results have all their copies on one disk or file system, and would be lost with it.";
+  return html("p", {}, badge("one disk", "warn"), text);
 }
 
 function lateNote({ rank, shards, seconds }) {
