@@ -21,7 +21,7 @@ API, Python, the page and every file agree without code of their own. Zones are 
 
 Only a date that begins with a year of four digits is read. We did not accept `13/03/2020` for being unambiguous: the
 same user's next study may begin on the 1st. Text that begins with a digit, or has two numbers, is taken for a date and
-refused; "since the 1953 breach" stays a label. "March 2020" is a label too, so a GIS counts it from 1970.
+refused; "since the 1953 breach" stays a label. A month's name with a year is refused too.
 
 Weeks, months and years keep their values in `maps.nc`, with "after" in place of "since". The file for a GIS has them in
 seconds, with UDUNITS' mean month and year.
@@ -37,8 +37,8 @@ seconds, with UDUNITS' mean month and year.
 Medians of 21 alternating starts, on a busy machine: `quorra --version` took 22 ms for 19, since PROJ is loaded, and
 `quorra plan` 38 ms with a `crs` for 27 without. Each process looks a system up once. The solver's library does not link it.
 
-PROJ gives no CF parameters, so the grid mapping has `crs_wkt` and no `grid_mapping_name`. A reader that knows only the
-parameters finds no system.
+PROJ gives no CF parameters. The file for a GIS has them from a table of ours, for longitude and latitude and four common
+projections. For other projections, and in `maps.nc`, a reader that takes no `crs_wkt` finds no system.
 
 Files for a GIS are scaled to the system's unit, so that they keep their EPSG code. `maps.nc`, Python and XDMF keep the
 user's numbers, and PROJ restates the system in the mesh's unit. Plain "ft" means the system's own foot if it has one:
@@ -59,3 +59,16 @@ study has a date or a `crs` is out of date once, so that the old labels do not l
 - **Numbers that are typed.** Chromium's own input drops the comma of "1,5" before any script sees it, so the inputs take text.
 - **Live.** Only the launcher's host knows that a study stopped early, and Ctrl-C leaves no record. So the page says what it
   can see, that no run is running. It allows 3 s between runs, or 30 s in a study without a `command`.
+
+## What a tester who had not written it found
+
+Of 21 systems and grids, read back with GDAL and pyproj:
+
+- One row or column was put at (0, 0) by GDAL's NetCDF driver. `GeoTransform` alone placed the column, but upside down, so
+  a column is now written from the north. Without a `crs` there is no variable to carry that attribute.
+- A site's `.prj` in kilometres lost its `TOWGS84` in `maps.nc`, which moved it by 115 m.
+- `EPSG:4979` left the GeoTIFF without a usable system. `OGC:CRS84` and a `.prj` with a byte-order mark were refused.
+- Longitudes over 180, grads, south-facing axes and ESRI's compound systems were right.
+
+The bundle had no `proj.db`, so it refused every `crs` on a machine without PROJ. It now has its own.
+With a table of 26 MB, `/v1/study` took 0.17 to 0.22 s on a busy machine; the page rests ten times as long between calls.

@@ -78,7 +78,9 @@ std::string standard_date(const std::string& text) {
 
 TimeUnits::TimeUnits(const std::string& text) : plain(text), standard(text) {
   static const std::regex kOrigin(R"(\s(since|after|from)\s+)", std::regex::icase);
-  static const std::regex kLikeADate(R"(^-?\d|\d\D+\d)");  // unlike "the 1953 breach"
+  static const std::regex kLikeADate(  // unlike "the 1953 breach"
+      R"(^-?\d|\d\D+\d|^(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\W*\d{4}$)",
+      std::regex::icase);
   std::string origin;
   if (std::smatch word; std::regex_search(text, word, kOrigin)) {
     plain = word.prefix();

@@ -45,7 +45,13 @@ def test_an_ordinary_user_runs_a_study_from_the_bundle_where_there_is_only_a_she
         with archive.open("rb") as packed:
             run("tar", "xz", stdin=packed, cwd=home, user=USER, group=USER, extra_groups=[])
 
-        study = f'. ./quorra-*/activate && quorra run "$QUORRA_BUNDLE/{TRIAL}" --dir trial'
+        trial = (ROOT / "examples" / "bundle" / "study.toml").read_text()
+        (home / "placed.toml").write_text(trial.replace("[mesh]", '[mesh]\ncrs = "EPSG:27700"'))
+        assert (home / "placed.toml").read_text() != trial
+        study = (
+            f'. ./quorra-*/activate && quorra run "$QUORRA_BUNDLE/{TRIAL}" --dir trial && '
+            "quorra plan placed.toml"
+        )
         enter = (
             "mount -t proc proc proc && mount --rbind /dev dev && "
             f'env -i "$(command -v chroot)" --userspec {USER}:{USER} . /bin/sh -c "$0"'

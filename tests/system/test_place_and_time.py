@@ -13,6 +13,7 @@ from osgeo import gdal, osr
 import quorra
 from support.cluster import Cluster, MakeCluster
 from support.exports import export, in_qgis
+from support.given_values import send_runs
 
 gdal.UseExceptions()
 
@@ -29,6 +30,12 @@ def on_a_square(make_cluster: MakeCluster, points: Any, mesh: Any, **more: Any) 
 
 def prj(code: str, dialect: str) -> str:
     return pyproj.CRS(code).to_wkt(dialect)
+
+
+# A site's own datum, which only its shift puts on the earth.
+SHIFTED = pyproj.CRS(
+    "+proj=tmerc +lat_0=49 +lon_0=-2 +x_0=400000 +ellps=airy +towgs84=446,-125,542"
+).to_wkt("WKT1_GDAL")
 
 
 def longitude_and_latitude(crs: Any, x: float, y: float) -> Any:
@@ -104,6 +111,9 @@ def test_what_could_misplace_the_maps_is_refused_at_once(
         ("EPSG:2222", "m", [213000, 300000], 1 / 0.3048),
         ("EPSG:31467", "km", [3500, 5400], 1000),  # northing first
         ("EPSG:4326", None, [5, 50], 1),
+        ("EPSG:4979", None, [5, 50], 1),  # with heights
+        ("OGC:CRS84", None, [5, 50], 1),
+        pytest.param(SHIFTED, "km", [452, 306], 1000, id="shifted"),
         ("ESRI:102003", "km", [100, 200], 1000),
         pytest.param(prj("EPSG:2263", "WKT1_ESRI"), "km", [301, 61], 3937 / 1.2, id="prj"),
     ],
@@ -140,3 +150,33 @@ def test_qgis_puts_a_mesh_in_kilometres_in_its_place(make_cluster: MakeCluster, 
     cluster = on_a_square(make_cluster, points, {"units": "km", "crs": crs})
     seen = in_qgis(export(cluster, "gis.nc", "--gis"))
     assert (seen["crs"], seen["nodes"]) == ("EPSG:27700", (1000 * points[:, :2]).tolist())
+
+
+@pytest.mark.parametrize("shape", [[6, 1], [1, 6], [3, 2]], ids=str)
+def test_gdal_places_a_raster_even_if_it_is_one_cell_across(
+    make_cluster: MakeCluster, shape: list[int]
+) -> None:
+    crs = "\ufeff" + prj("EPSG:27700", "WKT1_ESRI") + "\r\n"  # as Windows saves it
+    mesh = {"shape": shape, "origin": [452000, 206000], "spacing": [2, 5], "crs": crs}
+    cluster = make_cluster(SMALL | {"cells": 6, "mesh": mesh}).up()
+    send_runs(cluster, np.arange(12, dtype="f4").reshape(1, 2, 6))
+    gis = export(cluster, "gis.nc", "--gis")
+    first = xarray.open_dataset(gis).depth_max.sel(x=452001, y=206002.5)
+    assert first.values.tolist() == [0, 6]
+    raster = gdal.Open(f'NETCDF:"{gis}":depth_max')
+    assert raster.GetGeoTransform() == (452000, 2, 0, 206000 + 5 * shape[1], 0, -5)
+    assert raster.ReadAsArray()[0, ::-1].ravel().tolist() == list(range(6))
+
+
+@pytest.mark.parametrize("code", [27700, 2263, 5070, 3035, 4326])
+def test_a_reader_that_takes_no_wkt_finds_the_projection(
+    make_cluster: MakeCluster, code: int
+) -> None:
+    mesh = {"shape": [3, 2], "crs": f"EPSG:{code}"}
+    cluster = make_cluster(SMALL | {"cells": 6, "mesh": mesh}).up()
+    raster = xarray.open_dataset(export(cluster, "gis.nc", "--gis"))
+    said, expected = raster[raster.depth_max.grid_mapping].attrs, pyproj.CRS(code).to_cf()
+    assert said["grid_mapping_name"] == expected["grid_mapping_name"]
+    for name, value in expected.items():
+        if not isinstance(value, str) and name != "inverse_flattening":
+            assert said[name] == pytest.approx(value, rel=1e-12), name

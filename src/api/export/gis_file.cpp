@@ -93,16 +93,31 @@ class GisFile final : public NetcdfWriter {
       return check(nc_put_vara_double(id(), map, start + untimed, count + untimed, numbers.data()));
     }
     raster_->for_each_stretch(block, [&](Raster::Stretch part) {
-      const size_t start[] = {part.step, part.row, part.column};
+      const size_t start[] = {part.step, in_file(1, part.row), part.column};
       const size_t count[] = {1, 1, part.count};
       check(nc_put_vara_double(id(), map, start + untimed, count + untimed, &numbers[part.offset]));
     });
   }
 
  private:
+  // GDAL ignores the coordinates of a single column, and takes its first row for the northmost.
+  size_t in_file(size_t axis, size_t index) const {
+    return axis == 1 && raster_->size[0] == 1 ? raster_->size[1] - 1 - index : index;
+  }
+
   void put_crs() {
     if (!system_) return;
     const int crs = put_grid_mapping(kCrs, system_->wkt);
+    put_text(crs, "grid_mapping_name", system_->grid_mapping.name);
+    for (const auto& [name, values] : system_->grid_mapping.parameters)
+      check(nc_put_att_double(id(), crs, name.c_str(), NC_DOUBLE, values.size(), values.data()));
+    // GDAL cannot tell the spacing from the coordinates of one row or column.
+    if (raster_ && std::ranges::min(raster_->size) == 1) {
+      const auto& [size, corner, spacing] = *raster_;
+      put_text(crs, "GeoTransform",
+               fmt::format("{} {} 0 {} 0 {}", corner[0], spacing[0],
+                           corner[1] + size[1] * spacing[1], -spacing[1]));
+    }
     if (system_->epsg == 0) return put_text(crs, "wkt", system_->wkt);
     check(nc_put_att_int(id(), crs, "epsg", NC_INT, 1, &system_->epsg));
     put_text(crs, "EPSG_code", fmt::format("EPSG:{}", system_->epsg));
@@ -122,8 +137,9 @@ class GisFile final : public NetcdfWriter {
     for (const size_t axis : {1, 0}) {
       const std::string name(1, "xy"[axis]);
       define_dimension(name, raster_->size[axis]);
-      fill(define_coordinate(name, name, axis), raster_->size[axis],
-           [&](size_t i) { return raster_->corner[axis] + (i + 0.5) * raster_->spacing[axis]; });
+      fill(define_coordinate(name, name, axis), raster_->size[axis], [&](size_t i) {
+        return raster_->corner[axis] + (in_file(axis, i) + 0.5) * raster_->spacing[axis];
+      });
       dimensions_.push_back(name);
     }
   }

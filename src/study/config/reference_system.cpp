@@ -12,6 +12,7 @@
 #include <regex>
 
 #include "platform/base/errors.h"
+#include "platform/os/process.h"
 
 namespace quorra::study {
 namespace {
@@ -32,6 +33,46 @@ std::string spelling_of(std::string name) {
   return name.size() > 3 && name.ends_with('s') ? name.substr(0, name.size() - 1) : name;
 }
 
+// A bundle has the database that suits its PROJ, whatever the machine has or PROJ_DATA names.
+PJ_CONTEXT* new_context() {
+  PJ_CONTEXT* const context = proj_context_create();
+  proj_log_level(context, PJ_LOG_NONE);
+  const std::filesystem::path ours = own_program().parent_path() / "../share/quorra/proj.db";
+  if (std::error_code ignored; std::filesystem::exists(ours, ignored))
+    proj_context_set_database_path(context, ours.c_str(), nullptr, nullptr);
+  return context;
+}
+
+// CF's names for EPSG's methods of projection, and for their parameters.
+struct Projection {
+  std::string name;
+  std::vector<std::pair<int, std::string>> parameters;
+};
+
+const std::map<std::string, Projection>& cf_projections() {
+  const std::string meridian = "longitude_of_central_meridian", parallel = "standard_parallel",
+                    latitude = "latitude_of_projection_origin",
+                    longitude = "longitude_of_projection_origin", east = "false_easting",
+                    north = "false_northing";
+  const decltype(Projection::parameters) conic = {{8821, latitude}, {8822, meridian},
+                                                  {8823, parallel}, {8824, parallel},
+                                                  {8826, east},     {8827, north}};
+  static const std::map<std::string, Projection> kProjections = {
+      {"9807",
+       {"transverse_mercator",
+        {{8801, latitude},
+         {8802, meridian},
+         {8805, "scale_factor_at_central_meridian"},
+         {8806, east},
+         {8807, north}}}},
+      {"9802", {"lambert_conformal_conic", conic}},
+      {"9822", {"albers_conical_equal_area", conic}},
+      {"9820",
+       {"lambert_azimuthal_equal_area",
+        {{8801, latitude}, {8802, longitude}, {8806, east}, {8807, north}}}}};
+  return kProjections;
+}
+
 struct Unit {
   std::string name;
   double size = 0;  // in metres, or in radians
@@ -40,15 +81,15 @@ struct Unit {
 class System {
  public:
   // Throws std::invalid_argument, with what is wrong.
-  explicit System(const std::string& text) {
-    proj_log_level(context(), PJ_LOG_NONE);
+  explicit System(std::string text) {
+    if (text.starts_with("\xEF\xBB\xBF")) text.erase(0, 3);  // as Windows may begin a .prj file
     if (!proj_context_get_database_path(context())) {
       throw std::invalid_argument(
           "mesh.crs cannot be looked up, since PROJ's database, proj.db, was not found.\n  Install "
           "PROJ's data, or set PROJ_DATA to its folder.");
     }
     // PROJ would take other texts for the name that is most like them.
-    static const std::regex kCode(R"((\w+):(\d{1,9})(\+\d{1,9})?)");
+    static const std::regex kCode(R"((\w+):(\w+)(\+\d+)?)");
     std::smatch code;
     const bool is_code = text.size() < 40 && std::regex_match(text, code, kCode);
     if (is_code || text.find('[') != text.npos) whole_ = own(proj_create(context(), text.c_str()));
@@ -69,9 +110,8 @@ class System {
     proj_cs_get_axis_info(context(), axes.get(), 0, nullptr, nullptr, nullptr, &unit_.size, &unit,
                           nullptr, nullptr);
     unit_.name = unit;
-    if (is_code && spelling_of(code[1]) == "epsg" && proj_get_type(whole_.get()) == type &&
-        proj_cs_get_axis_count(context(), axes.get()) == 2)
-      epsg_ = std::stoi(code[2]);
+    if (is_code && spelling_of(code[1]) == "epsg" && proj_get_type(whole_.get()) == type)
+      epsg_ = std::atoi(code.str(2).c_str());
   }
 
   std::string units() const {
@@ -84,27 +124,84 @@ class System {
     const Unit unit = unit_named(mesh_units);
     ReferenceSystem system = {wkt_of(whole_), epsg_, geographic_, units()};
     system.wkt_in_mesh_units = system.wkt;
+    system.grid_mapping = grid_mapping();
     if (is_near(unit.size, unit_.size)) return system;
     system.scale = unit.size / unit_.size;
     const auto alter = geographic_ ? proj_crs_alter_cs_angular_unit : proj_crs_alter_cs_linear_unit;
-    system.wkt_in_mesh_units = wkt_of(own(
-        alter(context(), horizontal_part().get(), unit.name.c_str(), unit.size, nullptr, nullptr)));
+    Object altered = own(
+        alter(context(), horizontal_part().get(), unit.name.c_str(), unit.size, nullptr, nullptr));
+    if (const Object bound = horizontal_part(PJ_TYPE_BOUND_CRS); bound && altered) {
+      const Object hub = own(proj_get_target_crs(context(), bound.get()));
+      const Object shift = own(proj_crs_get_coordoperation(context(), bound.get()));
+      altered = own(proj_crs_create_bound_crs(context(), altered.get(), hub.get(), shift.get()));
+    }
+    system.wkt_in_mesh_units = wkt_of(altered);
     return system;
   }
 
  private:
   PJ_CONTEXT* context() const { return context_.get(); }
 
-  // Without its heights, and its shift to another datum.
-  Object horizontal_part() const {
+  // Without its heights, and its shift to another datum. Or else the `layer` around that, if any.
+  Object horizontal_part(std::optional<PJ_TYPE> layer = std::nullopt) const {
     Object part = own(whole_ ? proj_clone(context(), whole_.get()) : nullptr);
     while (part) {
       const PJ_TYPE type = proj_get_type(part.get());
-      if (type != PJ_TYPE_COMPOUND_CRS && type != PJ_TYPE_BOUND_CRS) break;
+      if (type == layer) break;
+      if (type != PJ_TYPE_COMPOUND_CRS && type != PJ_TYPE_BOUND_CRS)
+        return layer ? own(nullptr) : std::move(part);
       part = own(type == PJ_TYPE_BOUND_CRS ? proj_get_source_crs(context(), part.get())
                                            : proj_crs_get_sub_crs(context(), part.get(), 0));
     }
     return part;
+  }
+
+  GridMapping grid_mapping() const {
+    const Object plane = horizontal_part();
+    GridMapping mapping;
+    if (geographic_) {
+      if (!is_near(unit_.size, kDegree)) return {};
+      mapping.name = "latitude_longitude";
+    } else {
+      const Object conversion = own(proj_crs_get_coordoperation(context(), plane.get()));
+      const char* method = nullptr;
+      if (conversion)
+        proj_coordoperation_get_method_info(context(), conversion.get(), nullptr, nullptr, &method);
+      const auto projection = cf_projections().find(method ? method : "");
+      if (projection == cf_projections().end()) return {};
+      mapping.name = projection->second.name;
+      const std::map<int, double> values = parameters_of(conversion);
+      for (const auto& [code, name] : projection->second.parameters) {
+        if (!values.contains(code)) return {};
+        mapping.parameters[name].push_back(values.at(code));
+      }
+    }
+    double major = 0, minor = 0, meridian = 0, radians = 0;
+    proj_ellipsoid_get_parameters(context(), own(proj_get_ellipsoid(context(), plane.get())).get(),
+                                  &major, &minor, nullptr, nullptr);
+    proj_prime_meridian_get_parameters(context(),
+                                       own(proj_get_prime_meridian(context(), plane.get())).get(),
+                                       &meridian, &radians, nullptr);
+    mapping.parameters["semi_major_axis"] = {major};
+    mapping.parameters["semi_minor_axis"] = {minor};
+    mapping.parameters["longitude_of_prime_meridian"] = {meridian * (radians / kDegree)};
+    return mapping;
+  }
+
+  // By their EPSG codes, in degrees and in the unit of the axes.
+  std::map<int, double> parameters_of(const Object& conversion) const {
+    std::map<int, double> values;
+    for (int i = 0; i < proj_coordoperation_get_param_count(context(), conversion.get()); ++i) {
+      const char *code = nullptr, *category = nullptr;
+      double value = 0, size = 0;
+      proj_coordoperation_get_param(context(), conversion.get(), i, nullptr, nullptr, &code, &value,
+                                    nullptr, &size, nullptr, nullptr, nullptr, &category);
+      if (!code || !category) continue;
+      const std::string_view kind = category;
+      const double unit = kind == "angular" ? kDegree : kind == "linear" ? unit_.size : 1;
+      values[std::atoi(code)] = value * (size / unit);
+    }
+    return values;
   }
 
   std::string wkt_of(const Object& system) const {
@@ -140,7 +237,7 @@ class System {
         name, units(), geographic_ ? "\"degrees\"" : R"("m", "km" or "ft")"));
   }
 
-  std::unique_ptr<PJ_CONTEXT, decltype(&proj_context_destroy)> context_{proj_context_create(),
+  std::unique_ptr<PJ_CONTEXT, decltype(&proj_context_destroy)> context_{new_context(),
                                                                         proj_context_destroy};
   Object whole_ = own(nullptr);
   bool geographic_ = false;

@@ -1,6 +1,7 @@
 // Where on earth a mesh is, as PROJ understands its `crs`. Any thread may call these.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -9,13 +10,20 @@
 
 namespace quorra::study {
 
+// A system in CF's own terms, for readers that take no WKT. Only the common kinds have a name.
+struct GridMapping {
+  std::string name;
+  std::map<std::string, std::vector<double>> parameters;
+};
+
 struct ReferenceSystem {
   std::string wkt;
-  int epsg = 0;  // if the study names it by one such code, and it has only two axes
+  int epsg = 0;  // if the study names it by one such code
   bool geographic = false;
   std::string units;  // of its axes, as UDUNITS spells them
   double scale = 1;   // multiplies the mesh's x and y, to give them in those units
   std::string wkt_in_mesh_units;
+  GridMapping grid_mapping;
 };
 
 // Nothing if the mesh has no `crs`. Throws UserError, which begins with `context`, if that is

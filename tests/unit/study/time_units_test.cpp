@@ -28,7 +28,8 @@ TEST(TimeUnits, NoReaderIsGivenADateThatItCouldMisread) {
   for (const std::string date :
        {"01/03/2020", "01-03-2020", "13.03.2020", "20-03-01", "1 March 2020", "March 1, 2020",
         "01JAN2020 00:00", "2020-02-30", "2020-13-01", "2020-03-01 6:00 PM", "2020-03-01 06:00 CET",
-        "2020-03-01 25:00", "2020-03-01 06:30.5", "2020-03-01-06", "01032020", "06:00"}) {
+        "2020-03-01 25:00", "2020-03-01 06:30.5", "2020-03-01-06", "01032020", "06:00",
+        "March 2020", "sept. 1953", "JAN2020"}) {
     const TimeUnits units("hours since " + date);
     EXPECT_EQ(units.unclear_date, date);
     EXPECT_EQ(units.standard, "hours after " + date);
