@@ -1,6 +1,6 @@
 # Links: what a byte costs, and whom to let in
 
-Since 0.4.0 every link uses TLS: binding the proofs to an address, as described below,
+Since 0.4.0 every link is encrypted, [now in records of its own](crowds.md): binding the proofs to an address, as described below,
 [was not enough](bugs/relay-takes-over-authenticated-link.md).
 
 **The problem.** The whole server has about 4 ns for each value, and a float32 value is four bytes on

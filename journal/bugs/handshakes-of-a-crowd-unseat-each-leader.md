@@ -12,6 +12,8 @@ and each new leader made everybody call again.
 A caller that has hung up costs no exchange. Once the oldest has waited for 250 ms the newest goes first, so that the work is spent on those who will still be there.
 And in each turn of the loop the exchanges get only as long as all else took, so a lease or an open link never waits for the queue. Which key exchange is used remains the machine's choice.
 
+That was not enough: 3,000 runs and one kill still gave leader after leader. [The second mend](../crowds.md) replaced the turns, and the newest going first.
+
 **Cost.** Seven of the hello's 39 random bytes are now that mark. Earlier builds of the protocol take them for random still. Under overload, an unlucky solver hangs up and calls again.
 
 **Test.** `RealNetwork.ANodeDoesNotWaitForTheKeyExchangesOfACrowd` and `AnOpenLinkDoesNotWaitForTheKeyExchangesOfACrowd`. `campaign FOLDER crowd` held in two trials of two, and went on 9 and 20 s after the storm.
