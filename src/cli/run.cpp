@@ -107,6 +107,14 @@ std::string failures(json failed, size_t most) {
       count > most ? "  ... report.txt lists them all.\n" : "");
 }
 
+std::string unchecked_meshes(const json& counts) {
+  if (counts.value("without_centres", 0) == 0) return "";
+  return fmt::format(
+      "The order of the cells was not checked for {} of the {} counted runs, because they gave no "
+      "centres of the study's mesh.",
+      shown(counts["without_centres"]), shown(counts["committed"]));
+}
+
 // Returns whether the maps keep the stated error, if there is one.
 bool write_results(const study::StudyDirectory& directory, const study::Study& study,
                    const launcher::Ending& ending) {
@@ -133,7 +141,8 @@ bool write_results(const study::StudyDirectory& directory, const study::Study& s
         shown(counts["committed"]), shown(counts["total"]), shown(counts["resubmitted"]),
         failed.size(), failures(failed, most_failures), paragraph(tolerances),
         paragraph(ending.remarks) + paragraph(ending.core_time), paragraph(verdict.statement),
-        paragraph(kept ? verdict.text : ""), readable_accuracy(exported.accuracy));
+        paragraph(kept ? verdict.text : "") + paragraph(unchecked_meshes(counts)),
+        readable_accuracy(exported.accuracy));
   };
   replace_file(directory.path() / study::Entry::kReport, report(SIZE_MAX));
   fmt::print("\n{}\nThe maps are in {}\n", report(kMostFailuresPrinted), maps.string());

@@ -38,7 +38,7 @@ def test_anugas_centroids_count_only_on_the_studys_mesh(
 
 def test_the_runs_whose_cells_were_not_checked_are_counted(make_cluster: MakeCluster) -> None:
     """Run 0 gives centres, 1 has a file without any, 2 is refused, and 3 waives the check."""
-    cluster = make_cluster(KEPT | {"runs": {"count": 4}}).up()
+    cluster = make_cluster(KEPT | {"runs": {"count": 4, "command": ["false"]}}).up()
     for run, cells in (0, slice(None)), (2, slice(None, None, -1)), (3, slice(None)):
         for step in range(3):
             write_mesh(folder_of(cluster, run) / f"{step}.vtu", TRUE[step], cells)
@@ -48,6 +48,10 @@ def test_the_runs_whose_cells_were_not_checked_are_counted(make_cluster: MakeClu
     feed(cluster, 1, "--field=depth=out.h5")
     assert sorted(counted_runs(cluster)) == [0, 1, 3]
     assert cluster.status()["runs"]["without_centres"] == 2
+    cluster.quorra("cancel", "2")
+    cluster.run(check=False)
+    report = " ".join((cluster.dir / "report.txt").read_text().split())
+    assert "The order of the cells was not checked for 2 of the 3 counted runs" in report
 
 
 def test_polyhedra_are_read_as_a_recent_vtk_saves_them(make_cluster: MakeCluster) -> None:
