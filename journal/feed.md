@@ -38,6 +38,27 @@ its byte order. The feed now reads the XML itself.
 
 SELAFIN has a reader of its own, of 100 lines, because it must stop cleanly at any byte of a growing file. It is tested on a file that GDAL wrote.
 
+## Many small files
+
+For each file, the feed searched `/proc` for a process that was writing it. With some 600 processes on the machine, that took 70 of 84 s for 2,000 files, under a profiler.
+One search now serves all the files whose successors had been seen before it. Only a step with pieces, while its solver runs, still gets its own.
+
+These are the seconds for one whole `quorra feed`, three times each, 0.4.0 and the new build in turn. The machine's 32 cores had a load of 30 to 47, and the old times follow the number of
+files that its processes had open. The new build also has the new checks of meshes, order and ownership. With a command, the solver was `cp`, and `--delete` was given.
+
+| Files | Fed | 0.4.0 | Now | `--preview` |
+|---|---|---|---|---|
+| 2,000 NetCDF, of 400 cells | afterwards | 79, 55, 186 | 5.2, 7.3, 8.8 | 5.9, 7.8, 6.1 |
+| | with a command | 42, 101, 84 | 6.7, 8.5, 5.8 | |
+| 2,000 `.vtu`, of 400 cells | afterwards | 75, 49, 69 | 5.1, 5.4, 6.2 | 4.8, 5.8, 4.6 |
+| | with a command | 40, 88, 215 | 4.8, 7.5, 6.0 | |
+| 4 NetCDF, of 2,000,000 cells | afterwards | 1.7, 1.6, 2.0 | 1.3, 1.8, 1.2 | 1.0, 0.9, 0.8 |
+| | with a command | 1.8, 1.9, 1.3 | 1.4, 1.5, 1.3 | |
+| 4 `.vtu`, of 500,000 cells | afterwards | 3.2, 3.5, 4.0 | 3.4, 3.5, 3.4 | 3.6, 3.0, 2.9 |
+| | with a command | 3.4, 3.6, 3.4 | 3.6, 3.2, 2.7 | |
+
+The gain on small files will be less on a quiet machine, which was not measured. What is left, about 3 ms a file, is mostly opening it and reading its coordinates and times.
+
 ## What no check can tell
 
 Each of these faults leaves the very bytes that some sound solver writes, so to refuse them would be to refuse that solver.

@@ -240,8 +240,8 @@ def test_what_a_dead_attempt_has_left_does_not_complete_the_next(
 def test_a_trials_file_among_the_inputs_is_not_the_runs_output(
     make_cluster: MakeCluster, brought_by: str
 ) -> None:
-    """Only run 0's solver writes, and it replaces the file where that is its own."""
-    line = "[ {run} = 1 ] || [ -L case ] || cp {home}/right.vtu case/out.vtu; "
+    """Only run 0's solver replaces it."""
+    line = "[ {run} = 1 ] || cp {home}/right.vtu case/out.vtu; "
     line += f"{QUORRA} feed --field depth=case/out.vtu:H"
     cluster = launch(make_cluster, ["sh", "-c", line], 1, **{brought_by: ["case"]})
     (cluster.home / "case").mkdir()
@@ -249,8 +249,7 @@ def test_a_trials_file_among_the_inputs_is_not_the_runs_output(
     write_mesh(cluster.home / "right.vtu", TRUE[0])
     done = cluster.up().run(check=False)
     assert 1 not in counted_runs(cluster) and "before this attempt" in done.stdout + done.stderr
-    if brought_by == "templates":
-        assert_control(cluster, 0, TRUE[:1])
+    assert_control(cluster, 0, TRUE[:1])
 
 
 @pytest.mark.parametrize("option, counts", [([], False), (["--own-files"], True)])
