@@ -323,7 +323,7 @@ int drain(const std::string& path, const std::vector<std::string>& names, Decide
   std::erase_if(leaving, [](const cluster::NodeSpec& spec) {
     return spec.state == cluster::NodeSpec::State::kRetired;
   });
-  const study::ServerSpec server = cluster::last_started(roster).server;
+  const study::ServerSpec server = cluster::start_keys(roster).server;
   const uint32_t replicas = study::fewest_replicas(server);
   check_enough_remain(roster, server, leaving, replicas, "Nothing was drained.");
   check_some_answer(roster, roll.silent, leaving);

@@ -1,10 +1,11 @@
 #include <fmt/core.h>
 
+#include "api/client/access.h"
+#include "api/client/definition.h"
 #include "api/export/file_seal.h"
 #include "cli/command.h"
 #include "cli/operate/original.h"
 #include "cli/operate/results.h"
-#include "cli/operate/revision.h"
 #include "cli/start/started_study.h"
 #include "cluster/roster/assignment.h"
 #include "launcher/ending.h"
@@ -68,7 +69,9 @@ int export_study(const std::string& path, api::ExportOptions options, bool if_st
   const bool is_the_studys = options.file.empty();
   if (is_the_studys) options.file = api::maps_file(directory);
   const auto servers = start_if_stopped(directory);
-  const api::Exported done = export_with_progress(directory, study_as_agreed(directory), options);
+  api::ApiClient api(api::api_access(directory));
+  const api::Exported done =
+      export_with_progress(directory, api::published_study(api, directory), options);
   if (is_the_studys && done.is_final) launcher::note_final_maps(directory.path());
   fmt::print("{} holds epoch {}, with {} runs, in {}.\n", options.file.string(), done.epoch,
              done.runs, readable_bytes(done.bytes));

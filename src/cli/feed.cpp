@@ -136,7 +136,8 @@ fs::path scratch_directory_for(const study::Study& study) {
   if (!::mkdtemp(path.data()))
     throw UserError(fmt::format("cannot make {}: {}.\n  Check TMPDIR.", path, error_text()));
   const mode_t users_mask = ::umask(S_IRWXG | S_IRWXO);
-  study::StudyDirectory::create(path, study).store_mesh_fingerprints(meshes);
+  study::StudyDirectory::create(path, study)
+      .store(study::Cache{{study.text, study.table_text, meshes, study.source_times}});
   ::umask(users_mask);
   return path;
 }

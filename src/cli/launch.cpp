@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "cli/command.h"
+#include "cli/operate/definition.h"
 #include "cli/operate/original.h"
 #include "cluster/roster/node_lock.h"
 #include "cluster/supervisor/processes.h"
@@ -91,7 +92,11 @@ int launch(const Options& options) {
   while ((found = wait_for_study(*options.directory, name, patience, std::exchange(doubt, 0s))) ==
          Found::kRunning) {
     const study::StudyDirectory directory = open_original(*options.directory);
-    const study::Study study = study::read_study(directory);
+    if (study::has_proposal(directory.path())) {  // the ledger is about to have another study
+      std::this_thread::sleep_for(200ms);
+      continue;
+    }
+    const study::Study study = study_to_launch(directory);
     check_packs(study, site.allocation);
     const auto lock =
         cluster::NodeLock::try_take(directory, directory.path() / study::Entry::kLocks / name,

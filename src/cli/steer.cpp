@@ -3,6 +3,7 @@
 
 #include "api/client/access.h"
 #include "cli/command.h"
+#include "cli/operate/definition.h"
 #include "cli/operate/original.h"
 #include "launcher/retry.h"
 #include "platform/base/errors.h"
@@ -27,9 +28,20 @@ int steer(const std::string& path, std::string_view otherwise,
   return 0;
 }
 
+// An edit that was started without waiting would otherwise undo a later command.
+void put_edit_first(api::ApiClient& api, cluster::Roster& roster) try {
+  settle_pending(api, roster);
+} catch (const api::ApiError& error) {
+  if (error.temporary()) throw;
+  fmt::print(stderr, "warning: the last edit of the study's file was refused: {}\n", error.what());
+}
+
 int change_setting(const std::string& path, const json& change, std::string_view otherwise) {
   return steer(path, otherwise, [&](api::ApiClient& api) {
+    cluster::Roster roster{study::StudyDirectory(path)};
+    put_edit_first(api, roster);
     const json now = api.post("/v1/settings", change);
+    if (change.contains("run_count")) catch_up(api, roster);  // so that a start knows the new runs
     fmt::print("The study has {} runs, {} at once{}.\n", now["run_count"].dump(),
                now["concurrency"].dump(), now["paused"] ? ", and is paused" : "");
   });

@@ -6,7 +6,6 @@
 #include <random>
 
 #include "api/client/access.h"
-#include "api/client/rows.h"
 #include "launcher/doorbell.h"
 #include "launcher/launcher.h"
 #include "launcher/packed_scheduler.h"
@@ -39,66 +38,52 @@ void raise_jobs_flag(const study::StudyDirectory& directory, const study::Study&
 
 class StudyChanged : public std::exception {};
 
-// A launcher learns of its runs only from answers that also have the ledger's rows. So this throws
-// UserError before it could start one from a table that lacks them.
-class RowCheck {
- public:
-  RowCheck(const study::Study& study, const std::atomic<bool>& stop) : study_(study), stop_(stop) {}
-
-  nlohmann::json operator()(nlohmann::json answer) {
-    const protocol::Rows rows = api::rows_in(answer);
-    if (rows.count == 0 || rows == checked_ || stop_) return answer;
-    api::check_rows(study_.design.given, rows);
-    checked_ = rows;
-    return answer;
-  }
-
- private:
-  const study::Study& study_;
-  const std::atomic<bool>& stop_;
-  protocol::Rows checked_;
-};
+// A launcher learns of its runs only from answers that name the ledger's definition. So it hears of
+// an edit before it could start a run from what that has replaced.
+bool names_another(const nlohmann::json& answer, const std::string& digest) {
+  return (answer.contains("open") || answer.contains("granted")) &&
+         answer.value("definition", "") != digest;
+}
 
 // Once `stop` is set, calls give up after two seconds: frozen servers must not delay it.
-std::unique_ptr<Servers> servers_of_same_rows(const study::StudyDirectory& directory,
-                                              const study::Study& study,
-                                              const std::atomic<bool>& stop) {
+std::unique_ptr<Servers> first_launchers_servers(const study::StudyDirectory& directory,
+                                                 const study::Study& study,
+                                                 const std::atomic<bool>& stop) {
   const auto client = std::make_shared<api::ApiClient>(api::api_access(directory), 0ms,
                                                        [&stop] { return stop.load(); });
   return servers_through(
-      [client, checked = RowCheck(study, stop)](const std::string& target,
-                                                const nlohmann::json& body) mutable {
-        return checked(body.is_null() ? client->get(target) : client->post(target, body));
+      [client, &stop, digest = study::digest_of(study)](const std::string& target,
+                                                        const nlohmann::json& body) {
+        nlohmann::json answer = body.is_null() ? client->get(target) : client->post(target, body);
+        if (!stop && names_another(answer, digest))
+          throw UserError("the study has been edited, so the launcher starts again.");
+        return answer;
       },
       fmt::format("{} {:x}", kFirstOwner, std::random_device()()));
 }
 
 // A further launcher may outlive a `quorra run` that is killed, and the next may bring another
-// file. So these calls throw StudyChanged before they show anything that could start a job: a
-// claim, more runs, or the ledger after a call that failed, whose claim may yet have been granted.
-std::unique_ptr<Servers> servers_of_same_study(const study::StudyDirectory& directory,
-                                               const study::Study& study,
-                                               const std::atomic<bool>& stop) {
+// file, or be given in another folder. So these calls throw StudyChanged before they show a claim,
+// or the ledger after a call that failed, whose claim may yet have been granted.
+std::unique_ptr<Servers> further_launchers_servers(const study::StudyDirectory& directory,
+                                                   const study::Study& study,
+                                                   const std::atomic<bool>& stop) {
   const auto client = std::make_shared<api::ApiClient>(api::api_access(directory), 0ms,
                                                        [&stop] { return stop.load(); });
-  const auto check = [client, digest = study::digest_of(study), home = study.home,
-                      path = directory.path()] {
-    if (client->get("/v1/study").value("definition", "") != digest ||
-        study::StudyDirectory(path).identity().home != home)
-      throw StudyChanged();
+  const auto is_started_otherwise = [home = study.home, path = directory.path()] {
+    return study::has_proposal(path) || study::StudyDirectory(path).identity().home != home;
   };
   return servers_through(
-      [client, check, checked = RowCheck(study, stop), &stop, sure = false,
-       runs = nlohmann::json()](const std::string& target, const nlohmann::json& body) mutable {
-        bool doubt = !std::exchange(sure, false);
+      [client, is_started_otherwise, &stop, digest = study::digest_of(study), sure = false](
+          const std::string& target, const nlohmann::json& body) mutable {
+        const bool doubt = !std::exchange(sure, false);
         nlohmann::json answer = body.is_null() ? client->get(target) : client->post(target, body);
-        if (answer.contains("settings") && answer["settings"]["run_count"] != runs) {
-          runs = answer["settings"]["run_count"];
-          doubt = true;
-        }
-        if ((doubt && !stop) || (answer.contains("granted") && !answer["granted"].empty())) check();
+        const bool has_claims = answer.contains("granted") && !answer["granted"].empty();
+        if (!stop &&
+            (names_another(answer, digest) || ((doubt || has_claims) && is_started_otherwise())))
+          throw StudyChanged();
         sure = true;
-        return checked(std::move(answer));
+        return answer;
       });
 }
 
@@ -111,8 +96,8 @@ class Shift {
         further_(further),
         stop_(stop),
         stop_is_doubtful_(site.stop_is_doubtful),
-        servers_(further ? servers_of_same_study(directory, study, stop)
-                         : servers_of_same_rows(directory, study, stop)),
+        servers_(further ? further_launchers_servers(directory, study, stop)
+                         : first_launchers_servers(directory, study, stop)),
         work_dirs_(study, directory.path(), directory.credentials(),
                    directory.layout().estimator.planned_runs),
         scheduler_(make_scheduler(study.runs, site.allocation)),

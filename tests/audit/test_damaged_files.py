@@ -40,10 +40,11 @@ def test_one_hosts_damaged_roster_does_not_change_the_study(site):
     n01, _, n03 = site.three_apart()
     before = n01.inflows()
     # one bit, on one host's disk
-    with open(n03.disk / "D/roster/study", "r+b") as file:
-        damaged = file.read().replace(b'"max" = 2', b'"max" = 3')
-        file.seek(0)
-        file.write(damaged)
+    for name in "definition", "spare/definition":
+        with open(n03.disk / "D" / name, "r+b") as file:
+            damaged = file.read().replace(b'"max" = 2', b'"max" = 3')
+            file.seek(0)
+            file.write(damaged)
     time.sleep(15)
     n01.must("export", "later.nc")
     with xarray.open_dataset(site.home / "later.nc") as maps:
@@ -73,7 +74,7 @@ def test_a_failed_read_of_the_roster_retires_no_rank(make_faulty_cluster, faults
     play(cluster, [0])
     cluster.down()
 
-    with faults.during("open", ESTALE, "quorra_up", "/roster/study"):
+    with faults.during("open", ESTALE, "quorra_up", "/roster/start-keys"):
         refused = cluster.quorra("up", cluster.study_file, check=False).returncode
     if refused:
         cluster.up()
@@ -82,7 +83,7 @@ def test_a_failed_read_of_the_roster_retires_no_rank(make_faulty_cluster, faults
     assert [rank["state"] for rank in cluster.nodes("rank")] == ["up"] * 3
 
 
-@pytest.mark.parametrize("file", ["roster/rank-0.duty", "roster/study", "witness", "locks"])
+@pytest.mark.parametrize("file", ["roster/rank-0.duty", "roster/start-keys", "witness", "locks"])
 def test_a_damaged_small_file_is_survived_or_named(site, file):
     site.three_sharing()[0].must("down")
     path = site.dir / file
@@ -93,7 +94,7 @@ def test_a_damaged_small_file_is_survived_or_named(site, file):
         mark = next(path.glob("coordinator-*"))
         mark.write_text("9" + mark.read_text())
     else:
-        path.write_bytes(path.read_bytes().replace(b"name", b"nbme", 1))
+        path.write_bytes(path.read_bytes().replace(b"na", b"nb", 1))
     (n04,) = site.add("n04")  # the next allocation
     done = n04.quorra("up", site.file, "--host", "n04", "--timeout", 8)
     if done.returncode == 0:

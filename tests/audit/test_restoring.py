@@ -53,7 +53,7 @@ def test_an_archive_is_viewed_on_a_machine_that_is_none_of_its_hosts(site):
     maps = n01.call(sys.executable, "-c", MAPS, site.dir).stdout
     n01.must("down")
     n01.shell("mkdir archive && tar -C D -c . | tar -C archive -x && rm -r D")
-    n01.shell("rm archive/roster/study archive/spare/roster/study")
+    n01.shell("rm archive/roster/start-keys archive/spare/roster/start-keys")
     n01.off()
 
     site.dir = site.home / "archive"

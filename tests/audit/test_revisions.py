@@ -113,19 +113,18 @@ def test_a_stale_export_has_no_old_rows_while_the_supervisors_are_paused(site):
     n01, n02, n03, n04, n05 = edit_without_n04(site)
     signal_supervisors([n01, n02, n03, n05], "STOP")
     n04.on()
-    assert not n04.accepts("export", timeout=70)
-    signal_supervisors([n01, n02, n03, n05], "CONT")
     n04.must("export", timeout=70)
+    signal_supervisors([n01, n02, n03, n05], "CONT")
     assert n04.call(sys.executable, "-c", FILE, site.dir / "maps.nc").stdout.strip() == str(TRUE)
 
 
-def test_a_table_that_the_ledger_lacks_is_not_served_and_can_be_put_right(make_cluster):
+def test_the_ledgers_table_is_served_though_every_host_has_an_older_one(make_cluster):
     cluster = make_cluster(synthetic_study(2))
     table = cluster.home / "cases.csv"
     table.write_text("inflow\n1\n2\n3\n4\n")
     cluster.revise({"design": {"table": "cases.csv"}})
     cluster.up().down()
-    texts = ["definition", "spare/definition", "roster/study", "spare/roster/study"]
+    texts = ["definition", "spare/definition", "roster/revision.presence", "design.csv"]
     old = {name: (cluster.dir / name).read_bytes() for name in texts}
     table.write_text("inflow\n1\n2\n30\n40\n")
     cluster.revise({"runs": {"count": 4}})
@@ -133,13 +132,15 @@ def test_a_table_that_the_ledger_lacks_is_not_served_and_can_be_put_right(make_c
     for name, contents in old.items():  # as if every host that had the edit had been lost
         (cluster.dir / name).write_bytes(contents)
     table.write_text("inflow\n1\n2\n3\n4\n")
+    cluster.revise({"runs": {"count": 2}})
     cluster.up("--no-wait").wait_until_healthy()
-    assert "missed an edit" in cluster.quorra("export", check=False).stderr
-    assert "missed an edit" in cluster.quorra("runs", check=False).stderr
-    assert "parameters" in cluster.quorra("export", cluster.home / "bare.nc").stderr
-    with xarray.open_dataset(cluster.home / "bare.nc") as bare:
-        assert "depth" in bare and "parameter_inflow" not in bare
+    assert cluster.quorra("runs").stdout.split()[-1] == "40"
+    play(cluster, [3])
+    cluster.quorra("export")
+    with xarray.open_dataset(cluster.dir / "maps.nc") as maps:
+        assert maps["parameter_inflow"].values.tolist() == [40]
     table.write_text("inflow\n1\n2\n30\n40\n")
+    cluster.revise({"runs": {"count": 4}})
     cluster.up()
     assert cluster.quorra("runs").stdout.split()[-1] == "40"
 

@@ -12,10 +12,11 @@ namespace {
 
 // A line is the route's letter, then a target, a space and a body.
 const std::map<char, void (*)(api::RouteContext&, const api::CallPtr&)> kRoutes = {
-    {'a', api::get_attempts}, {'c', api::post_claims},  {'d', api::post_drain},
-    {'e', api::get_epochs},   {'f', api::post_fences},  {'m', api::get_metrics},
-    {'n', api::get_snapshot}, {'p', api::post_retries}, {'r', api::get_runs},
-    {'s', api::get_status},   {'t', api::post_settings}};
+    {'a', api::get_attempts},   {'c', api::post_claims},   {'d', api::post_drain},
+    {'e', api::get_epochs},     {'f', api::post_fences},   {'m', api::get_metrics},
+    {'n', api::get_snapshot},   {'p', api::post_retries},  {'r', api::get_runs},
+    {'s', api::get_status},     {'t', api::post_settings}, {'x', api::post_pieces},
+    {'y', api::post_proposals}, {'z', api::get_definition}};
 
 // Publishes whatever it is given, at once.
 class EagerCoordinator final : public coordinator::Coordinator {
@@ -76,6 +77,10 @@ c/ {"claims":[{"run":5,"attempt":1,"owner":"me"}]}
 f/ {"fences":[{"run":5,"attempt":1,"reason":"why","counts":false}]}
 p/ {"runs":[5]}
 t/ {"run_count":9,"concurrency":4,"max_attempts":1,"paused":true}
+x/ {"hex":"0000"}
+y/ {"pieces":[1],"edits":["0"],"concurrency":2}
+y/ {"pieces":[],"first":true}
+z/?unless=0
 d/ {"rank":"a","draining":true}
 a/?cursor=0&wait=1
 r/?state=waiting&first=1&limit=2

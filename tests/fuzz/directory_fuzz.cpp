@@ -28,6 +28,8 @@ constexpr const char* kFiles[] = {"identity",
                                   "launcher/ending.json",
                                   "roster/tenure",
                                   "roster/study",
+                                  "roster/start-keys",
+                                  "definition.proposed",
                                   "roster/rank-0.duty",
                                   "roster/rank-0.presence",
                                   "roster/supervisor-a.duty"};
@@ -43,7 +45,10 @@ fs::path make_directory() {
   launcher::write_ending(directory.path(), {});
   cluster::Roster roster(directory);
   roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kUp});
-  roster.set(cluster::StudyTexts{study.text});
+  const study::Definition definition{study.text};
+  roster.map().post("study", std::string(text_of(encode(definition))));  // as format 7 did
+  roster.set(cluster::StartKeys::of(study));
+  directory.store(study::Proposal{definition, {"edited"}, 1});
   roster.set(cluster::NodeSpec{"rank-0", cluster::Role::kRank, {"a"}});
   roster.set("rank-0", cluster::NodeStatus{"a:3"});
   roster.set(cluster::NodeSpec{"supervisor-a", cluster::Role::kSupervisor, {"a"}});
@@ -76,8 +81,9 @@ void read_everything(const fs::path& path) {
   launcher::read_ending(path);
   cluster::Roster roster(directory);
   roster.wants("a");
-  roster.study_texts();
-  roster.note_runs(roster.runs_of_study_texts() + 1);
+  cluster::last_started(roster);
+  cluster::cached_definition(roster);
+  roster.set_revision("next");
   for (const cluster::NodeSpec& spec : roster.wanted_nodes({})) roster.node_status(spec.name);
   cluster::add_node(roster, cluster::Role::kRank, {"a"}, true);
   directory.definition();

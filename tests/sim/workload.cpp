@@ -4,6 +4,8 @@ namespace quorra::simulated {
 
 Workload::Workload(SimulatedStudy& study, Options options)
     : study_(study), options_(options), ticker_(study.add_node("launcher"), 400ms, [this] {
+        if (options_.edits_text && study_.world.chance(0.5))
+          complete_ ? editor_.look() : editor_.edit();
         if (complete_) return;
         study_.viewer.submit({}, [this](const protocol::LedgerState& ledger,
                                         coordinator::Coordinator&) { follow(ledger); });

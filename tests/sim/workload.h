@@ -1,5 +1,6 @@
 #pragma once
 
+#include "sim/editor.h"
 #include "sim/export.h"
 
 namespace quorra::simulated {
@@ -14,6 +15,7 @@ class Workload {
     bool steady = false;
     bool claims = true;   // or else solvers just attach, as when they are started elsewhere
     bool spread = false;  // see Solver::Options
+    bool edits_text = false;  // see Editor
     double unbuffered_share = 0;
     double fingerprinted_share = 0;  // of which some are on the wrong mesh
   };
@@ -49,6 +51,7 @@ class Workload {
   uint64_t slots_ = UINT64_MAX;
   std::vector<View> views_;
   std::deque<Export> exports_;
+  Editor editor_{study_};
   bool complete_ = false;
   Ticker ticker_;
 };

@@ -99,7 +99,7 @@ def test_whatever_decides_what_is_run_must_be_closed_to_others(make_cluster):
     cluster.run()
     subprocess.run(["chmod", "go=rX", cluster.dir, *cluster.dir.glob("*/")], check=True)
     (cluster.dir / "study.toml").chmod(0o644)
-    inside = "study.toml identity roster roster/study runs runs/0 logs locks nodes/rank-0 ."
+    inside = "study.toml identity roster roster/start-keys runs runs/0 logs locks nodes/rank-0 ."
     for path in ((cluster.dir / name).resolve() for name in inside.split()):
         mode = path.stat().st_mode
         path.chmod(mode | 0o002)

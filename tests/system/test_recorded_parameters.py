@@ -384,7 +384,7 @@ def test_an_allocation_that_outlives_a_killed_run_launches_the_edited_study(make
         further.wait()
 
 
-def test_a_launcher_starts_no_run_from_a_table_that_the_ledger_lacks(make_cluster):
+def test_a_launcher_goes_by_the_ledger_whatever_the_directory_has(make_cluster):
     cluster = echo_study(make_cluster, [1, 2, 3, 4])
     cluster.run()
     definitions = cluster.dir / "definition", cluster.dir / "spare/definition"
@@ -394,29 +394,19 @@ def test_a_launcher_starts_no_run_from_a_table_that_the_ledger_lacks(make_cluste
     cluster.up().quorra("pause")
     running = cluster.start_run()
     wait_until(lambda: cluster.processes("launcher"), "the launcher")
-    new = {file: file.read_bytes() for file in definitions}
 
-    def miss_the_edit(*nodes: str) -> None:
-        victims = [pid for name in nodes for pid in cluster.processes(name)]
-        for pid in victims:  # so that only their successors see the old files
-            send_signal(pid, signal.SIGSTOP)
-        for file, contents in old.items():
-            replace = file.with_suffix(".old")
-            replace.write_bytes(contents)
-            replace.rename(file)
-        for pid in victims:
-            send_signal(pid, signal.SIGKILL)
-
-    # Each leader looks at these files once, and puts them right. That must be over first.
-    miss_the_edit("coordinator-0", "coordinator-1")
-    wait_until(lambda: all(file.read_bytes() == new[file] for file in new), "the leader's look")
-    log = cluster.dir / "logs/launcher.log"
-    earlier = log.read_text().count("missed an edit")
-    miss_the_edit("launcher")
+    nodes = "coordinator-0", "coordinator-1", "launcher"
+    victims = [pid for name in nodes for pid in cluster.processes(name)]
+    for pid in victims:  # so that only their successors see the old files
+        send_signal(pid, signal.SIGSTOP)
+    for file, contents in old.items():
+        replace = file.with_suffix(".old")
+        replace.write_bytes(contents)
+        replace.rename(file)
+    for pid in victims:
+        send_signal(pid, signal.SIGKILL)
     cluster.quorra("resume")
-    wait_until(lambda: log.read_text().count("missed an edit") > earlier, "the launcher's refusal")
-    assert len(studies.attempts_started(cluster.dir)) == 2
-    for file, contents in new.items():
-        file.write_bytes(contents)
+
     assert running.wait(60) == 0
+    assert sorted(quorra.open(cluster.dir).parameter_inflow.values) == [1, 2, 30, 40]
     assert_parameters_are_what_the_solvers_got(cluster)

@@ -84,10 +84,14 @@ void check_settings(const json& settings) {
   flag(settings, "paused");
 }
 
-void check_table(const json& answer) {
-  if (!answer.contains("table")) return;
-  whole(object(answer, "table"), "rows", kMostRuns);
-  text(answer["table"], "digest");
+void check_definition(const json& answer) {
+  if (answer.contains("definition")) text(answer, "definition");
+}
+
+void check_missing(const json& answer) {
+  const json& missing = member(answer, "missing");
+  require(missing.is_array() && std::ranges::all_of(missing, &json::is_number_unsigned), "missing",
+          "a list of whole numbers");
 }
 
 void check_counts(const json& runs) {
@@ -166,7 +170,7 @@ void check_status(const json& status) {
 }
 
 void check_snapshot(const json& snapshot) {
-  check_table(snapshot);
+  check_definition(snapshot);
   whole(snapshot, "epoch");
   real(snapshot, "pin_seconds", kHuge);
   if (snapshot.contains("epoch_bookmark")) text(snapshot, "epoch_bookmark");
@@ -218,7 +222,7 @@ void check_runs(const json& page) {
 }
 
 void check_news(const json& news) {
-  check_table(news);
+  check_definition(news);
   whole(news, "cursor", UINT64_MAX);
   real(news, "commit_capacity", kHuge);
   check_counts(member(news, "runs"));
@@ -245,11 +249,11 @@ const std::map<std::string_view, void (*)(const json&)> kChecks = {
        whole(answer, "handoffs");
      }},
     {"/v1/leader", [](const json& answer) { flag(answer, "leading"); }},
+    {"/v1/proposals", check_missing},
     {"/v1/runs", check_runs},
     {"/v1/settings", check_settings},
     {"/v1/snapshot", check_snapshot},
     {"/v1/status", check_status},
-    {"/v1/table", check_table},
     {"/v1/tolerances",
      [](const json& answer) {
        whole(answer, "runs", kMostRuns);

@@ -11,7 +11,7 @@
 
 #include "api/client/access.h"
 #include "api/client/decoding.h"
-#include "api/client/rows.h"
+#include "api/client/definition.h"
 #include "api/export/file_seal.h"
 #include "api/export/flat_maps.h"
 #include "api/export/gauges.h"
@@ -20,6 +20,7 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
+#include "study/config/revision.h"
 #include "study/mesh/study_fingerprint.h"
 
 namespace quorra::api {
@@ -524,12 +525,23 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   const study::Layout& layout = directory.layout();
   const fs::file_time_type replaces = version_of(options.file);
   const Hurry hurry = [&options] { return !options.why_give_up().empty(); };
-  const nlohmann::json snapshot = ApiClient(access, kTimeout, hurry).get("/v1/snapshot");
+  ApiClient client(access, kTimeout, hurry);
+  const nlohmann::json snapshot = client.get("/v1/snapshot");
+  // Any definition that the ledger has from now on has the parameters of the snapshot's runs.
+  std::optional<study::Study> edited;
+  if (snapshot.value("definition", "") != study::digest_of(study)) {
+    const std::optional<study::Cache> published = fetch_definition(client, std::nullopt);
+    if (published) edited = study::study_of(published->definition, directory);
+    contents.lacks_parameters = !published;
+  }
   // The maps need no table. But maps.nc may have the last record of the runs' parameters.
-  contents.lacks_parameters = !has_rows(study.design.given, rows_in(snapshot));
   if (contents.lacks_parameters &&
-      fs::weakly_canonical(options.file) == fs::weakly_canonical(maps_file(directory)))
-    check_rows(study.design.given, rows_in(snapshot));
+      fs::weakly_canonical(options.file) == fs::weakly_canonical(maps_file(directory))) {
+    throw UserError(
+        "the ledger has yet to be given the table of the runs' parameters, so maps.nc was left as "
+        "it is.\n  Give `quorra up` the right table, or start a host that has it. If it is lost, "
+        "`quorra export NAME.nc` still writes the maps.");
+  }
   snapshot.at("epoch").get_to(contents.epoch);
   snapshot.at("manifest").get_to(contents.manifest);
   const fs::path arrays = as_xdmf ? fs::path(options.file).replace_extension(".h5") : options.file;
@@ -539,10 +551,10 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   snapshot.at("failed").get_to(contents.failed);
   if (!contents.lacks_parameters) {
     const uint32_t planned = layout.estimator.planned_runs;
-    contents.parameters = parameters_of(contents.manifest, study, planned);
-    contents.failed_parameters = parameters_of(contents.failed, study, planned);
+    const study::Study& of_runs = edited ? *edited : study;
+    contents.parameters = parameters_of(contents.manifest, of_runs, planned);
+    contents.failed_parameters = parameters_of(contents.failed, of_runs, planned);
   }
-  ApiClient client(access, kTimeout, hurry);
   const nlohmann::json accuracy = fetch_accuracy(directory, contents, hurry);
   contents.verdict = {accuracy.at("statement"), accuracy.at("verdict"), accuracy.at("outside")};
   for (const study::FieldSpec& field : contents.fields) {

@@ -54,8 +54,11 @@ coordinator::Coordinator::Reader RouteContext::reader(const CallPtr& call, Ledge
                                                       Task otherwise) {
   return lifetime_.guard([=, this](const protocol::LedgerState* ledger) {
     call->run_or_fail([&] {
-      if (ledger) check_not_behind(*call, coordinator_);
-      if (ledger) return step(*ledger);
+      if (ledger) {
+        check_not_behind(*call, coordinator_);
+        study_info.follow(*ledger);
+        return step(*ledger);
+      }
       if (otherwise) return otherwise();
       throw unavailable(health());
     });

@@ -5,7 +5,6 @@
 #include "api/service/answer_cache.h"
 #include "api/service/ledger_json.h"
 #include "api/service/long_lists.h"
-#include "api/service/other_hosts.h"
 #include "api/service/study_info.h"
 #include "platform/os/os_network.h"
 
@@ -61,10 +60,11 @@ class RouteContext {
   const AnswerCache::Counts& answer_counts() const { return answer_cache_.counts(); }
 
   const StudyInfo& study_info;
-  OtherHosts other_hosts;
   const Credentials credentials;
   LongLists long_lists;
   std::vector<std::weak_ptr<const Call>> waiting_viewers;  // for news of attempts
+  std::map<uint64_t, protocol::Piece> pieces;  // that were sent for a proposal, by checksum
+  std::weak_ptr<const void> defining;          // while one is on its way into the ledger
   std::map<RunId, Time> claim_renewals;  // when the owner of each run's last claim last called
 
  private:

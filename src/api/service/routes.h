@@ -27,6 +27,14 @@ void post_retries(RouteContext& context, const CallPtr& call);
 void post_settings(RouteContext& context, const CallPtr& call);
 void post_drain(RouteContext& context, const CallPtr& call);
 
+// definition_routes.cpp
+void get_definition(RouteContext& context, const CallPtr& call);
+void post_pieces(RouteContext& context, const CallPtr& call);
+void post_proposals(RouteContext& context, const CallPtr& call);
+
+// growth.cpp. Throws a 400 unless the ranks that are up have room for a study of `count` runs.
+void check_growth(uint32_t count, const protocol::LedgerState& ledger, const RouteContext& context);
+
 // Each in a file named after it.
 std::unique_ptr<Query> map_query(const StudyInfo& study_info, const Call& call);
 std::unique_ptr<Query> accuracy_query(const StudyInfo& study_info, const Call& call);

@@ -1,6 +1,5 @@
 #include <fmt/core.h>
 
-#include "api/client/rows.h"
 #include "api/service/routes.h"
 #include "platform/http/text.h"
 #include "platform/os/descriptor_limit.h"
@@ -66,10 +65,10 @@ void show_run(RouteContext& context, const CallPtr& call, const protocol::Ledger
   const uint32_t count = ledger.settings().run_count;
   const RunId run = parse_whole(call->argument, "the run id", UINT32_MAX);
   if (run >= count) throw http::Error(404, fmt::format("the study has only {} runs.", count));
-  context.offload(call, [&study_info = context.study_info, call, count, rows = ledger.rows(),
-                         one = record_of(run, ledger)] {
-    call->reply(run_json(one, study_info, *call, *study_info.parameters(count, rows)));
-  });
+  context.offload(call,
+                  [&study_info = context.study_info, call, count, one = record_of(run, ledger)] {
+                    call->reply(run_json(one, study_info, *call, *study_info.parameters(count)));
+                  });
 }
 
 // Adds a list to `page`, item by item: as one tree, it would take many times the room of its text.
@@ -115,13 +114,12 @@ void show_runs(RouteContext& context, const CallPtr& call, const protocol::Ledge
                      {"cursor", ledger.ended().size()},
                      {"next", chosen.next < count ? Json(chosen.next) : Json()},
                      {"settings", settings_json(ledger.settings())}};
-  context.offload(
-      call, [&study_info = context.study_info, call, count, rows = ledger.rows(), records, page] {
-        const auto parameters = study_info.parameters(count, rows);
-        call->reply(with_list(page, "runs", *records, [&](const RunRecord& record) {
-          return run_json(record, study_info, *call, *parameters);
-        }));
-      });
+  context.offload(call, [&study_info = context.study_info, call, count, records, page] {
+    const auto parameters = study_info.parameters(count);
+    call->reply(with_list(page, "runs", *records, [&](const RunRecord& record) {
+      return run_json(record, study_info, *call, *parameters);
+    }));
+  });
 }
 
 void list_runs(RouteContext& context, const CallPtr& call, const protocol::LedgerState& ledger) {
@@ -155,9 +153,10 @@ void show_attempts(RouteContext& context, const CallPtr& call, const protocol::L
                {"runs", context.count_runs(ledger)},
                {"settings", settings_json(ledger.settings())},
                {"open", Json::array()}};
-  add_rows(page, ledger.rows());
   const uint32_t slabs = context.study_info.layout.sends();
-  context.offload(call, [call, slabs, page, ended, open, renewed_s_ago]() mutable {
+  context.offload(call, [call, slabs, page, ended, open, renewed_s_ago, &context,
+                         runs = ledger.settings().run_count]() mutable {
+    page.update(context.study_info.name_definition(runs));
     for (const protocol::Attempt& one : open) {
       Json& attempt = page["open"].emplace_back(attempt_json(one, call->health, slabs));
       if (renewed_s_ago.contains(one.run)) attempt["renewed_s_ago"] = renewed_s_ago.at(one.run);
@@ -221,12 +220,13 @@ void get_snapshot(RouteContext& context, const CallPtr& call) {
                     {"pin_seconds", seconds(lifetime)},
                     {"planned_runs", ledger.settings().run_count},
                     {"failed", context.failed_runs(ledger)}};
-    add_rows(members, ledger.rows());
-    context.offload(call, [call, snapshot = std::move(snapshot), members = std::move(members)] {
-      Json answer = snapshot.describe(true);
-      answer.update(members);
-      call->reply(answer);
-    });
+    context.offload(call,
+                    [&context, call, snapshot = std::move(snapshot), members = std::move(members)] {
+                      Json answer = snapshot.describe(true);
+                      answer.update(members);
+                      answer.update(context.study_info.name_definition(members["planned_runs"]));
+                      call->reply(answer);
+                    });
   });
 }
 
@@ -262,10 +262,12 @@ void get_epochs(RouteContext& context, const CallPtr& call) {
 }
 
 void get_table(RouteContext& context, const CallPtr& call) {
-  context.read(call, [call](const protocol::LedgerState& ledger) {
-    Json answer = Json::object();
-    add_rows(answer, ledger.rows());
-    call->reply(answer);
+  context.read(call, [&context, call](const protocol::LedgerState& ledger) {
+    context.offload(call, [&context, call, runs = ledger.settings().run_count] {
+      Json answer = context.study_info.name_definition(runs);
+      answer.erase("definition");
+      call->reply(answer);
+    });
   });
 }
 

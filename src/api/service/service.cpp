@@ -70,6 +70,7 @@ const std::vector<Route> kRoutes = {
     {"GET", "/v1/holders", {"epoch"}, get_holders},
     {"GET", "/v1/epochs", {}, get_epochs},
     {"GET", "/v1/table", {}, get_table},
+    {"GET", "/v1/definition", {"unless"}, get_definition},
     {"GET",
      "/v1/maps/",
      {"statistics", "planes", "steps", "cells", "box", "manifest", "format", "epoch"},
@@ -90,6 +91,8 @@ const std::vector<Route> kRoutes = {
     {"POST", "/v1/cancellations", {}, post_cancellations},
     {"POST", "/v1/retries", {}, post_retries},
     {"POST", "/v1/settings", {}, post_settings},
+    {"POST", "/v1/pieces", {}, post_pieces},
+    {"POST", "/v1/proposals", {}, post_proposals},
     {"POST", "/v1/drain", {}, post_drain},
 };
 
@@ -165,10 +168,9 @@ class QueryService::Router {
 
   const std::string& url() const { return server_.url(); }
 
-  void serve(Loop& loop, coordinator::Coordinator& coordinator, OtherHosts other_hosts) {
+  void serve(Loop& loop, coordinator::Coordinator& coordinator) {
     context_.emplace(study_info_, credentials_, loop, coordinator,
                      [this] { server_.reclaim_payload(); });
-    context_->other_hosts = std::move(other_hosts);
     server_.start({[this](http::Request& request) { admit(request); },
                    [this](http::Request request, http::Reply reply) {
                      const auto call = std::make_shared<Call>(std::move(request), std::move(reply));
@@ -204,6 +206,7 @@ class QueryService::Router {
     call->argument = call->request.path.substr(route.path.size());
     context_->after({}, call, [this, call, &route] {
       const coordinator::Health& health = call->health = context_->health();
+      study_info_.set_leading(health.leading);
       const bool another_leads = !health.leading && health.leader && health.leader->url != url();
       if (route.needs_leader && another_leads && !call->request.relayed) return relay(route, *call);
       route.answer(*context_, call);
@@ -244,9 +247,8 @@ QueryService::~QueryService() = default;
 
 const std::string& QueryService::url() const { return router_->url(); }
 
-void QueryService::serve(Loop& loop, coordinator::Coordinator& coordinator,
-                         OtherHosts other_hosts) {
-  router_->serve(loop, coordinator, std::move(other_hosts));
+void QueryService::serve(Loop& loop, coordinator::Coordinator& coordinator) {
+  router_->serve(loop, coordinator);
 }
 
 }  // namespace quorra::api

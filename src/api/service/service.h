@@ -5,7 +5,6 @@
 #include <memory>
 #include <string>
 
-#include "api/service/other_hosts.h"
 #include "coordinator/coordinator.h"
 #include "study/directory/directory.h"
 
@@ -24,7 +23,7 @@ class QueryService {
   // For the coordinator's NodeCard.
   const std::string& url() const;
   // Starts answering. `loop` is the coordinator's.
-  void serve(Loop& loop, coordinator::Coordinator& coordinator, OtherHosts other_hosts);
+  void serve(Loop& loop, coordinator::Coordinator& coordinator);
 
  private:
   class Router;

@@ -2,9 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "api/client/rows.h"
+#include "api/service/verdict.h"
 #include "platform/http/framing.h"
 #include "study/config/reference_system.h"
+#include "study/config/revision.h"
 #include "study/config/study_file.h"
 #include "study/mesh/study_fingerprint.h"
 #include "study/sampling/design.h"
@@ -119,7 +120,61 @@ uint32_t StudyInfo::field_named(const std::string& name) const {
                                      fmt::join(names, ", ")));
 }
 
+void StudyInfo::follow(const protocol::LedgerState& ledger) const {
+  const std::lock_guard lock(followed_mutex_);
+  if (followed_->revision.entry != ledger.revision().entry || followed_->rows != ledger.rows())
+    followed_ = std::make_shared<Followed>(Followed{ledger.revision(), ledger.rows()});
+}
+
+std::shared_ptr<const StudyInfo::Followed> StudyInfo::followed() const {
+  const std::lock_guard lock(followed_mutex_);
+  return followed_;
+}
+
+std::shared_ptr<const study::Study> StudyInfo::study_of(const protocol::Revision& revision) const {
+  const auto find = [&] { return std::ranges::find(parsed_, revision.digest, &Parsed::first); };
+  std::unique_lock lock(parsed_mutex_);
+  if (const auto known = find(); known != parsed_.end() && known->second) return known->second;
+  lock.unlock();  // a large proposal must not hold up the readers of the present revision
+  const study::Definition definition = study::definition_in(revision.bytes());
+  const auto parsed = std::make_shared<const study::Study>(
+      directory_
+          ? study::study_of(definition, *directory_)
+          : study::parse_study(definition.study, "study.toml", study.home, definition.table));
+  lock.lock();
+  const bool first_is_present = parsed_[0].first == followed()->revision.digest;
+  if (find() == parsed_.end()) parsed_[first_is_present] = {revision.digest, parsed};
+  return parsed;
+}
+
 std::shared_ptr<const study::Study> StudyInfo::latest() const {
+  const auto ledger = followed();
+  return leading_ && ledger->revision.number > 0 ? study_of(ledger->revision) : last_started();
+}
+
+std::shared_ptr<const study::Study> StudyInfo::study_of_runs() const {
+  const auto ledger = followed();
+  if (ledger->revision.number > 0) return study_of(ledger->revision);
+  auto started = last_started();
+  check_rows(started->design.given, ledger->rows);
+  return started;
+}
+
+Json StudyInfo::name_definition(uint32_t runs) const try {
+  const auto now = study_of_runs();
+  const std::lock_guard lock(name_mutex_);
+  if (named_ != std::pair(now, runs)) {
+    name_ = {{"definition", study::digest_of(*now)}};
+    if (const protocol::Rows rows = rows_of(now->design.given, runs); rows.count > 0)
+      name_["table"] = {{"rows", rows.count}, {"digest", fmt::format("{:016x}", rows.digest)}};
+    named_ = {now, runs};
+  }
+  return name_;
+} catch (const UserError&) {
+  return Json::object();  // the maps need no table
+}
+
+std::shared_ptr<const study::Study> StudyInfo::last_started() const {
   const std::lock_guard lock(latest_mutex_);
   if (!directory_) return latest_;
   try {
@@ -175,20 +230,11 @@ Json StudyInfo::describe() const {
   return description;
 }
 
-std::shared_ptr<const study::ParameterTable> StudyInfo::parameters(
-    uint32_t runs, const protocol::Rows& rows) const {
-  // Other hosts may have added to the table, or changed its spare rows, since this node began.
-  const auto now = study.design.given.names.empty() ? nullptr : latest();
+std::shared_ptr<const study::ParameterTable> StudyInfo::parameters(uint32_t runs) const {
+  const auto now = runs == 0 ? latest() : study_of_runs();
   const std::lock_guard lock(parameters_mutex_);
-  if (std::exchange(parameters_of_, now) != now) {
-    parameters_.reset();
-    rows_checked_ = {};
-  }
-  const study::Design& design = (now ? *now : study).design;
-  if (rows.count > 0 && rows != rows_checked_) {
-    check_rows(design.given, rows);
-    rows_checked_ = rows;
-  }
+  if (std::exchange(parameters_of_, now) != now) parameters_.reset();
+  const study::Design& design = now->design;
   if (!parameters_ || parameters_->rows.size() < runs) {
     parameters_ = std::make_shared<study::ParameterTable>(
         study::draw_parameters(design, layout.estimator.planned_runs, runs));

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "api/service/call.h"
 #include "estimator/moments/regressor.h"
+#include "protocol/ledger/state.h"
 #include "study/directory/directory.h"
 #include "study/sampling/table.h"
 #include "study/study.h"
@@ -17,9 +19,16 @@ class StudyInfo {
             std::optional<study::StudyDirectory> directory = {})
       : study(std::move(study)), layout(std::move(layout)), directory_(std::move(directory)) {}
 
-  // The study as it was last started, since its mesh, time and units may be corrected while it
-  // runs. This reads two files.
+  // A leader calls these on its loop, with each published ledger that it answers from.
+  void follow(const protocol::LedgerState& ledger) const;
+  void set_leading(bool leading) const { leading_ = leading; }
+
+  // The study as it is now, since its mesh, time and units may be corrected while it runs. Only a
+  // leader has the ledger's; others read the directory's.
   std::shared_ptr<const study::Study> latest() const;
+  // The last two that were asked for are kept. Throws UserError or CorruptData.
+  std::shared_ptr<const study::Study> study_of(const protocol::Revision& revision) const;
+  std::filesystem::path path() const { return directory_ ? directory_->path() : study.home; }
 
   // Throws a 404 that lists the fields.
   uint32_t field_named(const std::string& name) const;
@@ -32,9 +41,11 @@ class StudyInfo {
 
   // These may take a second when first called, so keep them off the loops.
   Json describe() const;
-  // Has at least `runs` rows. Throws UserError if this host's table lacks the ledger's `rows`.
-  std::shared_ptr<const study::ParameterTable> parameters(uint32_t runs,
-                                                          const protocol::Rows& rows = {}) const;
+  // Has at least `runs` rows, of the ledger that was last followed. If that has no definition yet,
+  // they are the directory's, and it throws UserError unless those are the ledger's rows.
+  std::shared_ptr<const study::ParameterTable> parameters(uint32_t runs) const;
+  // The members `definition` and `table`, by which an answer names where those came from.
+  Json name_definition(uint32_t runs) const;
   // The body of /v1/mesh, for the place of this name, or else the study's own.
   std::shared_ptr<const Buffer> mesh(const std::optional<std::string>& place = {}) const;
 
@@ -47,7 +58,23 @@ class StudyInfo {
     estimator::Regressor no_runs, longest;  // of the manifests that were asked about
   };
 
+  struct Followed {
+    protocol::Revision revision;
+    protocol::Rows rows;
+  };
+  using Parsed = std::pair<uint64_t, std::shared_ptr<const study::Study>>;  // by its digest
+
+  std::shared_ptr<const Followed> followed() const;
+  std::shared_ptr<const study::Study> last_started() const;
+  // Null if the ledger has no definition, and the directory's lacks its rows.
+  std::shared_ptr<const study::Study> study_of_runs() const;
+
   const std::optional<study::StudyDirectory> directory_;
+  mutable std::atomic<bool> leading_ = false;
+  mutable std::mutex followed_mutex_;
+  mutable std::shared_ptr<const Followed> followed_ = std::make_shared<Followed>();
+  mutable std::mutex parsed_mutex_;
+  mutable std::array<Parsed, 2> parsed_;
   mutable std::mutex regressing_mutex_;
   mutable std::map<uint32_t, Regressing> regressing_;  // by field
   mutable std::mutex latest_mutex_;
@@ -56,7 +83,9 @@ class StudyInfo {
   mutable std::mutex parameters_mutex_;
   mutable std::shared_ptr<const study::ParameterTable> parameters_;
   mutable std::shared_ptr<const study::Study> parameters_of_;
-  mutable protocol::Rows rows_checked_;  // in that
+  mutable std::mutex name_mutex_;
+  mutable std::pair<std::shared_ptr<const study::Study>, uint32_t> named_;  // with so many runs
+  mutable Json name_;
   mutable std::mutex order_mutex_;
   mutable std::shared_ptr<const std::vector<RunId>> order_;
   mutable std::mutex mesh_mutex_;

@@ -1,15 +1,9 @@
 #include <fmt/core.h>
 
-#include "api/client/rows.h"
 #include "api/service/routes.h"
-#include "platform/base/readable.h"
 #include "study/config/study_file.h"
 #include "study/directory/claim.h"
-#include "study/kept_values.h"
 #include "study/sampling/design.h"
-#include "study/sizing/memory.h"
-#include "study/slab_size.h"
-#include "study/state_memory.h"
 
 namespace quorra::api {
 namespace {
@@ -86,13 +80,14 @@ void submit_claims(RouteContext& context, const CallPtr& call,
                                          {"reason", why_refused(claim, ledger)}});
           }
         }
-        context.offload(call, [call, answer, &study_info, runs = ledger.settings().run_count,
-                               rows = ledger.rows()]() mutable {
-          const auto table = study_info.parameters(runs, rows);
-          for (Json& one : answer["granted"])
-            one["parameters"] = parameters_json(*table, one["run"]);
-          call->reply(answer);
-        });
+        context.offload(call,
+                        [call, answer, &study_info, runs = ledger.settings().run_count]() mutable {
+                          const auto table = study_info.parameters(runs);
+                          answer.update(study_info.name_definition(runs));
+                          for (Json& one : answer["granted"])
+                            one["parameters"] = parameters_json(*table, one["run"]);
+                          call->reply(answer);
+                        });
       });
 }
 
@@ -124,77 +119,13 @@ protocol::Amend amend_in(const Json& changes) {
   return amend;
 }
 
-// The start's own rule, for the ranks that are there now.
-void check_memory(uint32_t count, const protocol::LedgerState& ledger,
-                  const RouteContext& context) {
-  using State = coordinator::RankHealth::State;
-  const study::Study& study = context.study_info.study;
-  const study::MemoryPlan before(study, context.study_info.layout, ledger.settings().run_count),
-      after(study, context.study_info.layout, count);
-  uint64_t room_before = 0, room_after = 0;
-  for (const coordinator::RankHealth& rank : context.health().ranks) {
-    if (rank.state == State::kDown || rank.state == State::kDraining ||
-        rank.state == State::kRetired)
-      continue;
-    room_before += before.most_primaries(double(rank.stats.memory_budget), rank.stats.threads);
-    room_after += after.most_primaries(double(rank.stats.memory_budget), rank.stats.threads);
-  }
-  if (room_after >= std::min<uint64_t>(room_before, ledger.shards())) return;
-  throw http::Error(
-      400,
-      fmt::format("the study cannot grow to {} runs: the ranks that are up would have memory "
-                  "for {} of its {} shards. Ask for fewer, or add a host with `quorra server`.",
-                  count, room_after, ledger.shards()));
-}
-
-// Whoever has chosen a budget for overflow has chosen how far series may outgrow their plan.
-void check_room_for_markers(uint32_t count, const protocol::LedgerState& ledger,
-                            const RouteContext& context) {
-  const StudyInfo& study_info = context.study_info;
-  if (study_info.study.server.overflow_memory == 0) return;
-  const auto of_shard = [&](uint32_t runs) {
-    return study::beyond_slots(study_info.layout, runs).growth / study_info.layout.shards();
-  };
-  const double each = of_shard(count);
-  if (each <= of_shard(ledger.settings().run_count)) return;
-  for (const coordinator::RankHealth& rank : context.health().ranks) {
-    const double needed = each * double(ledger.primary_shards(rank.card.name).size());
-    const auto budget = double(rank.stats.overflow_budget);  // 0 until it has reported
-    if (budget == 0 || needed <= budget) continue;
-    throw http::Error(
-        400,
-        fmt::format("the study cannot grow to {} runs: to keep the stated error, {} would need "
-                    "{} beyond the memory that was planned, and has {}. Ask for fewer, add "
-                    "ranks, or raise server.overflow_memory and start the servers again.",
-                    count, rank.card.name, readable_bytes(needed), readable_bytes(budget)));
-  }
-}
-
-void check_run_count(uint32_t count, const protocol::Settings& present,
-                     const StudyInfo& study_info) {
-  if (count < present.run_count) {
-    throw http::Error(400, fmt::format("the study has {} runs, and that number never shrinks. "
-                                       "Pause it to stop early.",
-                                       present.run_count));
-  }
-  for (const study::Field& field : study_info.layout.fields) {
-    const uint32_t most =
-        estimator::make_estimator(study_info.layout.spec_of(field), field.precision)->max_runs();
-    if (count > most)
-      throw http::Error(400, fmt::format("a study can have {} runs at most.", most));
-  }
-  if (const std::string why = why_too_many_kept_values(study_info.layout, count); !why.empty()) {
-    throw http::Error(400, why);
-  }
-  if (const std::string why = why_slabs_too_large(study_info.layout, count); !why.empty()) {
-    throw http::Error(400, why);
-  }
-  const auto now = study_info.latest();
-  const study::ParameterTable& given = now->design.given;
-  if (!given.names.empty() && count > given.rows.size()) {
+void check_table_has(uint32_t count, const protocol::LedgerState& ledger) {
+  if (ledger.revision().number == 0 && ledger.rows().count > 0 && count > ledger.rows().count)
+    throw http::Error(503, "the ledger has yet to be given the study's table. Try again.");
+  if (const uint32_t rows = ledger.revision().terms.rows; rows > 0 && count > rows) {
     throw http::Error(400, fmt::format("the file of parameters had only {} rows when the study "
                                        "was last started. Add rows, and restart it.",
-                                       given.rows.size()));
+                                       rows));
   }
 }
 
@@ -275,123 +206,8 @@ void post_retries(RouteContext& context, const CallPtr& call) {
                  [=](const protocol::LedgerState&) { call->reply(body); });
 }
 
-// Ranks share a disk if their directories lie side by side, as those of several hosts may.
-void check_room_for_kept_values(uint32_t count, const protocol::LedgerState& ledger,
-                                const RouteContext& context) {
-  if (count <= ledger.settings().run_count) return;
-  const double runs = count - ledger.at(ledger.epoch()).runs;
-  std::map<std::pair<std::string, std::string>, double> needs;
-  for (const coordinator::RankHealth& rank : context.health().ranks) {
-    const protocol::NodeCard& card = rank.card;
-    if (!rank.stats.free_bytes || rank.state == coordinator::RankHealth::State::kDown) continue;
-    const uint64_t disk = rank.stats.disk_identity;
-    double& needed =
-        needs[{disk ? std::to_string(disk) : card.host, card.dir.substr(0, card.dir.rfind('/'))}];
-    for (const ShardId shard : ledger.held_shards(card.name))
-      needed += runs * double(context.study_info.layout.kept_bytes({shard, shard + 1}));
-    if (needed <= double(*rank.stats.free_bytes)) continue;
-    throw http::Error(
-        400,
-        fmt::format("the study cannot grow to {} runs: their kept values need at least {} more "
-                    "disk on {}, and {} is free. Ask for fewer, make room, or add ranks.",
-                    count, readable_bytes(needed), card.host,
-                    readable_bytes(double(*rank.stats.free_bytes))));
-  }
-}
-
-namespace {
-
-using Operations = std::vector<protocol::Operation>;
-
-// Checks the count, and then gives `submit` what must go before it in the ledger. `expected` are
-// the rows that the caller has for these runs, if it has said.
-void prepare_to_grow(uint32_t count, const protocol::Rows& expected,
-                     const protocol::LedgerState& ledger, RouteContext& context,
-                     const CallPtr& call, const std::function<void(Operations)>& submit) {
-  if (expected.count > context.study_info.latest()->design.given.rows.size())
-    throw http::Error(503, "the leader has yet to store the new rows of design.table. Try again.");
-  check_run_count(count, ledger.settings(), context.study_info);
-  check_room_for_kept_values(count, ledger, context);
-  check_memory(count, ledger, context);
-  check_room_for_markers(count, ledger, context);
-  if (context.study_info.study.design.given.names.empty() ||
-      count <= std::max(ledger.settings().run_count, ledger.rows().count))
-    return submit({});
-  context.offload(call, [=, &context, present = ledger.rows()] {
-    const protocol::FixRows fix{present, context.other_hosts.before_extension(present, count)};
-    if (expected.count > 0 && expected != fix.after) {
-      throw http::Error(503,
-                        "the leader has other rows in design.table for the new runs. Try again "
-                        "once all hosts answer.");
-    }
-    context.after({}, call, [=] { submit({fix}); });
-  });
-}
-
-// If the file has changed nothing, nothing is written, so that a study starts on full disks too.
-void take_study_file(RouteContext& context, const CallPtr& call, const Json& body) {
-  check_members(body,
-                {"from_study_file", "run_count", "concurrency", "max_attempts", "edited", "table"});
-  const protocol::Settings wanted = {.run_count = whole_member(body, "run_count"),
-                                     .concurrency = whole_member(body, "concurrency", 1),
-                                     .max_attempts = whole_member(body, "max_attempts", 1),
-                                     .edited = whole_member(body, "edited")};
-  const protocol::Rows expected = rows_in(body);
-  const auto is_applied = [wanted](const protocol::LedgerState& ledger) {
-    return ledger.settings().run_count >= wanted.run_count &&
-           !wanted.is_edit_of(ledger.settings_of_study_file());
-  };
-  const auto confirm = [=](const protocol::LedgerState& ledger) {
-    if (!is_applied(ledger)) throw http::Error(503, "another change came between. Try again.");
-    call->reply(settings_json(ledger.settings()));
-  };
-  context.read(call, [=, &context](const protocol::LedgerState& ledger) {
-    if (is_applied(ledger)) return confirm(ledger);
-    const protocol::Settings& given = ledger.settings_of_study_file();
-    protocol::Settings settings = wanted.edited < given.edited ? given : wanted;
-    settings.run_count = std::max(wanted.run_count, ledger.settings().run_count);
-    const auto submit = [=, &context](Operations operations) {
-      operations.emplace_back(settings);
-      context.submit(call, std::move(operations), confirm);
-    };
-    if (settings.run_count == ledger.settings().run_count) return submit({});
-    prepare_to_grow(settings.run_count, expected, ledger, context, call, submit);
-  });
-}
-
-// `of_file` may be an edit that the ledger has yet to be given. It goes first, since it was made
-// first, and would otherwise undo the amendment when it came.
-void amend_settings(RouteContext& context, const CallPtr& call, const protocol::Amend& amend,
-                    const std::optional<protocol::Settings>& of_file,
-                    const RouteContext::LedgerStep& confirm) {
-  context.read(call, [=, &context](const protocol::LedgerState& ledger) {
-    Operations edits;
-    if (of_file && of_file->is_edit_of(ledger.settings_of_study_file())) {
-      protocol::Settings edit = *of_file;
-      edit.run_count = ledger.settings().run_count;
-      edits.emplace_back(edit);
-    }
-    const auto submit = [=, &context](Operations operations) {
-      operations.insert(operations.end(), edits.begin(), edits.end());
-      operations.emplace_back(amend);
-      context.submit(call, std::move(operations), confirm);
-    };
-    if (!amend.run_count) return submit({});
-    prepare_to_grow(*amend.run_count, {}, ledger, context, call, submit);
-  });
-}
-
-}  // namespace
-
 void post_settings(RouteContext& context, const CallPtr& call) {
-  const Json changes = call->body(
-      {"run_count", "concurrency", "max_attempts", "paused", "from_study_file", "edited", "table"});
-  if (changes.contains("from_study_file")) {
-    if (changes["from_study_file"] != true)
-      throw http::Error(400, "'from_study_file' must be true, or be left out.");
-    return take_study_file(context, call, changes);
-  }
-  check_members(changes, {"run_count", "concurrency", "max_attempts", "paused"});
+  const Json changes = call->body({"run_count", "concurrency", "max_attempts", "paused"});
   const auto confirm = [call, changes](const protocol::LedgerState& ledger) {
     const Json settings = settings_json(ledger.settings());
     for (const auto& [name, value] : changes.items()) {
@@ -400,22 +216,19 @@ void post_settings(RouteContext& context, const CallPtr& call) {
     }
     call->reply(settings);
   };
-  const protocol::Amend amend = amend_in(changes);
-  if ((!amend.concurrency && !amend.max_attempts) || !context.other_hosts.settings)
-    return amend_settings(context, call, amend, std::nullopt, confirm);
-  context.read(call, [=, &context](const protocol::LedgerState& ledger) {
-    context.offload(call, [=, &context, rows = ledger.rows()] {
-      const std::optional<protocol::Settings> of_file = context.other_hosts.settings(rows);
-      context.after({}, call,
-                    [=, &context] { amend_settings(context, call, amend, of_file, confirm); });
-    });
+  context.read(call, [=, &context, amend = amend_in(changes)](const protocol::LedgerState& ledger) {
+    if (amend.run_count) {
+      check_growth(*amend.run_count, ledger, context);
+      check_table_has(*amend.run_count, ledger);
+    }
+    context.submit(call, {amend}, confirm);
   });
 }
 
 static std::optional<http::Error> objection_to(const protocol::Drain& drain, RouteContext& context,
                                                const protocol::LedgerState& ledger) {
   const size_t staying = coordinator::count_heirs(ledger, context.health(), drain.rank);
-  const uint32_t replicas = study::fewest_replicas(context.study_info.study.server);
+  const uint32_t replicas = study::fewest_replicas(context.study_info.latest()->server);
   if (!drain.draining || staying >= replicas) return std::nullopt;
   return http::Error(400, fmt::format("without {}, {} ranks would have to hold {} replicas. "
                                       "Add a rank first, or bring back one that is down.",

@@ -8,11 +8,11 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <csignal>
 
+#include "api/service/verdict.h"
 #include "cli/node/stamp.h"
 #include "cluster/supervisor/processes.h"
 #include "platform/os/held_folder.h"
 #include "platform/os/os_file.h"
-#include "study/config/study_file.h"
 #include "study/directory/origin.h"
 #include "study/directory/trust.h"
 
@@ -59,19 +59,14 @@ bool has_an_heir(const study::DataOwner& us, const study::DataOwner& recorded,
 
 Node::Node(const study::StudyDirectory& directory, const std::string& name)
     : directory_(directory),
-      study_(study::read_study(directory_)),
       roster_(directory_),
+      study_(cluster::last_started(roster_)),
       spec_(spec_of(roster_, name)),
       data_dir_(roster_.data_dir(spec_)),
       last_status_(roster_.node_status(name)),
       stop_requested_(cluster::catch_stop_signals()) {
   hold_data_folder();
   server_ = study_.server;
-  if (spec_.role == cluster::Role::kCoordinator) {  // a host's own copy of the file may trail
-    texts_ = roster_.study_texts();
-    study_.server = server_ = cluster::last_started(roster_).server;
-    version_of_replicas_ = roster_.study_texts_version();
-  }
   if (spec_.role == cluster::Role::kRank) check_stamp(roster_, spec_);
   take_data_dir();
   // If it cannot be created, a role that needs the directory says so.
@@ -191,6 +186,11 @@ cluster::HostPlan Node::host_plan() const {
   return host_plan_;
 }
 
+protocol::AskForReplicas Node::ask_for_replicas() const {
+  const std::lock_guard lock(mutex_);
+  return {api::replicas_of(server_), edition_};
+}
+
 void Node::run(OsLoop& loop, Task before_stop) {
   try {
     exchange_with_roster();  // so that no node is seen at work before its address is known
@@ -264,16 +264,14 @@ void Node::exchange_with_roster() {
   const bool is_chosen =
       spec_.role == cluster::Role::kCoordinator || spec_.role == cluster::Role::kEtcd;
   if (is_chosen) roster_.refresh();
-  // The supervisors start and stop nodes by the newest texts, so the members must count by those.
-  if (is_chosen && changes_seen_ != roster_.map().changes()) {
-    if (auto texts = roster_.study_texts(); texts != texts_) {
-      server_ = cluster::last_started(roster_).server;
-      texts_ = std::move(texts);
-    }
-  }
   std::unique_lock lock(mutex_);
   if (std::exchange(changes_seen_, roster_.map().changes()) != roster_.map().changes()) {
     disturbed_ = Time::clock::now();
+    // The supervisors start and stop nodes by the newest keys, so the members must count by those.
+    if (roster_.start_keys()) {
+      server_ = cluster::start_keys(roster_).server;
+      edition_ = roster_.map().items().at(cluster::Roster::kStartKeysKey).version;
+    }
     if (spec_.role == cluster::Role::kCoordinator) host_plan_ = {roster_, server_};
     etcd_members_.clear();
     for (const cluster::NodeSpec& spec : roster_.wanted_nodes(server_)) {
@@ -288,22 +286,11 @@ void Node::exchange_with_roster() {
   }
 }
 
-// A coordinator cannot change the study's replicas or its etcd while it runs, so it is started
-// afresh.
+// A coordinator cannot change its etcd while it runs, so it is started afresh.
 bool Node::is_outdated() {
-  const std::lock_guard roster_lock(roster_mutex_);
-  if (spec_.role != cluster::Role::kCoordinator ||
-      std::exchange(changes_examined_, changes_seen_) == changes_seen_) {
-    return false;
-  }
-  if (cluster::replicas_now(roster_, server_) == study_.server.replicas &&
-      server_.replicas_given == study_.server.replicas_given &&
-      study::fewest_replicas(server_) == study::fewest_replicas(study_.server) &&
-      server_.etcd == study_.server.etcd) {
-    if (roster_.study_texts() == texts_) version_of_replicas_ = roster_.study_texts_version();
-    return false;
-  }
-  spdlog::info("server.replicas or server.etcd has changed, so it restarts");
+  const std::lock_guard lock(mutex_);
+  if (spec_.role != cluster::Role::kCoordinator || server_.etcd == study_.server.etcd) return false;
+  spdlog::info("server.etcd has changed, so it restarts");
   return true;
 }
 

@@ -48,9 +48,8 @@ class Node {
   // Until that, so that whoever waits for this rank on any host knows that it is at work.
   void announce_recovery();
   std::map<std::string, cluster::NodeStatus> etcd_members() const;
-  cluster::HostPlan host_plan() const;  // for a coordinator
-  // Likewise. That of the newest study file which is known to have the replicas of study().
-  uint64_t version_of_replicas() const { return version_of_replicas_; }
+  cluster::HostPlan host_plan() const;                // for a coordinator
+  protocol::AskForReplicas ask_for_replicas() const;  // likewise
 
   // Runs the loop until it is stopped, or the process is asked to stop. In that case it
   // calls `before_stop`, if there is one, and runs for a moment longer.
@@ -69,22 +68,19 @@ class Node {
   bool is_outdated();
 
   study::StudyDirectory directory_;
-  study::Study study_;
   std::mutex roster_mutex_;  // for the items in roster_, and changes_seen_
   cluster::Roster roster_;
+  study::Study study_;
   cluster::NodeSpec spec_;
   std::filesystem::path data_dir_;
   std::unique_ptr<cluster::NodeLock> data_lock_;  // if that is outside the study's directory
   cluster::NodeStatus last_status_;
   const std::atomic<bool>& stop_requested_;
   uint64_t changes_seen_ = 0;
-  uint64_t changes_examined_ = 0;  // by is_outdated()
-  // The roster's newest, for a coordinator or an etcd member.
-  std::optional<cluster::StudyTexts> texts_;
-  study::ServerSpec server_;
-  std::atomic<uint64_t> version_of_replicas_ = 0;
 
   mutable std::mutex mutex_;
+  study::ServerSpec server_;  // the roster's newest
+  uint64_t edition_ = 0;      // of that
   std::optional<cluster::NodeStatus> node_status_;
   std::map<std::string, cluster::NodeStatus> etcd_members_;
   cluster::HostPlan host_plan_;

@@ -16,7 +16,6 @@
 #include "platform/os/os_disk.h"
 #include "platform/os/os_network.h"
 #include "protocol/wire/messages.h"
-#include "study/config/study_file.h"
 
 namespace quorra::cli {
 namespace {
@@ -216,7 +215,7 @@ void stand_in_for_the_dead(const study::StudyDirectory& directory, cluster::Rost
     if (one_is_starting || !may_replace || !is_among(rank, leaving)) continue;
     if (lost.value_or(rank.host_config.host) != rank.host_config.host) continue;
     lost = rank.host_config.host;
-    if (cluster::last_started(roster).server.replicas > 1)
+    if (cluster::start_keys(roster).server.replicas > 1)
       cluster::check_keeps_second_host(roster, leaving, heir->host, up);
     // In one write with the move, so that the rank leaves even if this command is killed.
     rank.state = cluster::NodeSpec::State::kLeaving;
@@ -289,7 +288,7 @@ std::vector<std::string> await_departure(const study::StudyDirectory& directory,
                                          const std::vector<cluster::NodeSpec>& nodes,
                                          const std::set<std::string>& hosts_up,
                                          std::chrono::seconds timeout) {
-  const study::ServerSpec server = study::read_study(directory).server;
+  const study::ServerSpec server = cluster::start_keys(roster).server;
   for (const auto deadline = Clock::now() + timeout;; std::this_thread::sleep_for(kPoll)) {
     std::map<Address, cluster::NodeSpec> leaving;
     for (const cluster::NodeSpec& spec : nodes) {
@@ -309,7 +308,7 @@ std::vector<std::string> await_departure(const study::StudyDirectory& directory,
 
 std::optional<std::string> await_service(const study::StudyDirectory& directory,
                                          cluster::Roster& roster, std::chrono::seconds timeout) {
-  const study::ServerSpec server = study::read_study(directory).server;
+  const study::ServerSpec server = cluster::start_keys(roster).server;
   for (const auto deadline = Clock::now() + timeout;; std::this_thread::sleep_for(kPoll)) {
     const std::optional<std::string> wanted =
         why_not_serving(directory, roster, roster.wanted_nodes(server));

@@ -27,10 +27,10 @@ constexpr auto kWaitForAnAnswer = 15s;
 struct Invitation {
   std::string secret;
   std::string identity;
-  cluster::StudyTexts texts;
+  study::Definition definition;
   std::vector<cluster::MapItem> items;
   std::vector<std::string> earlier_timelines;
-  QUORRA_FIELDS(secret, identity, texts, items, earlier_timelines)
+  QUORRA_FIELDS(secret, identity, definition, items, earlier_timelines)
 };
 
 Invitation read_invitation(const fs::path& file, const study::Trust& trust) {
@@ -123,11 +123,9 @@ void drop_files_that_have_no_readable_copy(const Invitation& invitation, const f
 
 void write_invitation(const study::StudyDirectory& directory, const fs::path& file) {
   cluster::Roster roster(directory);
-  const study::Definition definition = directory.definition();
-  Invitation invitation{
-      directory.secret(),
-      directory.identity_text(),
-      {definition.study, definition.table, directory.mesh_fingerprints(), definition.times}};
+  std::optional<study::Cache> cache = cluster::cached_definition(roster);
+  Invitation invitation{directory.secret(), directory.identity_text(),
+                        cache ? std::move(cache->definition) : directory.definition()};
   invitation.items = roster.map().list();
   invitation.earlier_timelines = directory.earlier_timelines();
   const std::string contents = fmt::format("{}{}", kHeading, text_of(encode(invitation)));
@@ -168,10 +166,7 @@ std::vector<cluster::MapItem> accept_invitation(const fs::path& file, const fs::
                     path.string(), file.string()));
   }
   drop_files_that_have_no_readable_copy(invitation, path);
-  if (!study::has_definition(path)) {
-    directory.store_mesh_fingerprints(invitation.texts.meshes);
-    directory.store_texts({invitation.texts.study, invitation.texts.table, invitation.texts.times});
-  }
+  if (!study::read_cache(path)) directory.store(study::Cache{invitation.definition});
   return invitation.items;
 }
 

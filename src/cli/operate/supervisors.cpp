@@ -119,7 +119,6 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout,
                                    std::function<void()> if_slow) {
   const std::atomic<bool>& stop_requested = cluster::catch_stop_signals();
   StatusReader reader(directory_);
-  const study::ServerSpec server = cluster::last_started(roster_).server;
   const auto began = Clock::now();
   auto last_progress = began, last_not_serving = began, last_call = began;
   // A node that fails and restarts goes round the same few reasons, which is no progress.
@@ -156,9 +155,10 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout,
     }
     const bool serving = status["serving"] == true;
     if (!serving) last_not_serving = now;
-    // A coordinator that has other replicas is about to restart.
+    // Those of an edit come later, with the ledger's verdict.
     if (serving && all_up && status["settled"] == true &&
-        status["replicas"] == cluster::replicas_now(roster_, server)) {
+        (study::has_proposal(directory_.path()) ||
+         status["replicas"] == cluster::start_keys(roster_).server.replicas)) {
       if (const std::string weakness = status["weakness"]; !weakness.empty())
         fmt::print(stderr, "warning: a host's loss could stop the study: {}.\n", weakness);
       return true;

@@ -15,7 +15,6 @@
 #include "platform/base/readable.h"
 #include "platform/os/accounts.h"
 #include "platform/os/files.h"
-#include "study/config/study_file.h"
 
 namespace quorra::cli {
 namespace {
@@ -38,8 +37,8 @@ std::string readable_counts(const json& status) {
 
 StatusReader::StatusReader(const study::StudyDirectory& directory)
     : directory_(directory),
-      study_(study::read_study(directory)),
       roster_(directory),
+      server_(cluster::start_keys(roster_).server),
       api_(api::api_access(directory), std::chrono::milliseconds(0)) {}
 
 void StatusReader::call_other_hosts() {
@@ -67,13 +66,13 @@ std::string StatusReader::full_disk() const {
 }
 
 json StatusReader::ask_coordinators() {
-  json status = {{"name", study_.name},
+  json status = {{"name", directory_.identity().name},
                  {"serving", false},
                  {"url", nullptr},
                  {"leader", nullptr},
                  {"epoch", nullptr},
                  {"committed", nullptr},
-                 {"replicas", cluster::replicas_now(roster_, study_.server)},
+                 {"replicas", cluster::replicas_now(roster_, server_)},
                  {"fully_replicated", false},
                  {"settled", false},
                  {"weakness", ""},
@@ -146,7 +145,7 @@ json StatusReader::read() {
   for (const json& node : status["nodes"]) reported[node["name"]] = &node;
 
   json nodes = json::array();
-  std::vector<cluster::NodeSpec> specs = roster_.wanted_nodes(study_.server);
+  std::vector<cluster::NodeSpec> specs = roster_.wanted_nodes(server_);
   std::ranges::stable_sort(specs, {}, &cluster::NodeSpec::role);
   const bool launching = roster_.is_running(cluster::Roster::kRunLock);
   bool any_running = false;

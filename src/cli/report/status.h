@@ -30,8 +30,8 @@ class StatusReader {
   nlohmann::json describe(const cluster::NodeSpec& spec, const nlohmann::json* reported) const;
 
   const study::StudyDirectory& directory_;
-  study::Study study_;
   cluster::Roster roster_;
+  study::ServerSpec server_;
   api::ApiClient api_;
   std::set<std::string> answering_;
 };

@@ -99,7 +99,7 @@ void join(cluster::Roster roster, const study::Study& study, const Request& requ
   }
   if (gets_ranks) cluster::add_last_resorts(roster, host_config);
   cluster::keep_enough_ranks(roster, host_config.host,
-                             study::fewest_replicas(cluster::last_started(roster).server));
+                             study::fewest_replicas(cluster::start_keys(roster).server));
   roster.set_joining(host_config.host, {});
   const cluster::ServerMode mode = roster.mode();
   if (request.command == Request::Command::kServer ? !roster.wants(host_config.host) || mode.reading
@@ -121,7 +121,7 @@ void take_leave(cluster::Roster& roster, Supervisors& supervisors, const std::st
     const std::string& its_host = rank.host_config.host;
     return up.contains(its_host) && roster.absence(its_host) == cluster::Absence::kNone;
   };
-  const uint32_t replicas = study::fewest_replicas(cluster::last_started(roster).server);
+  const uint32_t replicas = study::fewest_replicas(cluster::start_keys(roster).server);
   const auto enough_stay = [&] {
     return std::ranges::count_if(cluster::active(roster, cluster::Role::kRank), stays) >= replicas;
   };
@@ -187,7 +187,7 @@ bool start_host(const std::string& path, const std::string& invitation, const Re
     study::Study study = study::read_study(directory);
     start = prepare_start(directory, request, heard);
     if (!start->decision.why_idle.empty()) return;
-    study.runs.count = cluster::last_started(start->roster).runs.count;  // ours may be out of date
+    study.runs.count = cluster::start_keys(start->roster).runs;  // ours may be out of date
     const std::map<cluster::Role, uint32_t> to_add = nodes_to_add(study, request, *start);
     commit_to_start(*start);
     if (!new_host) new_host.emplace(directory, start->roster, start->host_config.host);

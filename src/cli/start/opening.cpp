@@ -3,14 +3,11 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
-#include "api/client/rows.h"
-#include "cli/operate/revision.h"
 #include "cli/start/scout.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/host_config.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
-#include "study/config/design_keys.h"
 #include "study/config/revision.h"
 #include "study/config/study_file.h"
 #include "study/directory/high_water_mark.h"
@@ -191,7 +188,7 @@ void deal(cluster::Roster& roster, const study::ServerSpec& server, bool recount
   if (!host_options.ranks && (listed || on_new_host))
     cluster::adopt_abandoned_nodes(roster, host_configs, start.decision.running, finds_data);
   cluster::configure_host(roster, start.host_config);
-  const study::ServerSpec before = cluster::last_started(roster).server;
+  const study::ServerSpec before = cluster::start_keys(roster).server;
   const auto top_up = [&](cluster::Role role, size_t now, size_t was) {
     const std::vector<cluster::HostConfig> hosts =
         now == was ? cluster::hosts_open_to(roster, role, host_configs) : host_configs;
@@ -219,16 +216,6 @@ void borrow_to_read(cluster::Roster& roster, const HostStart& start) {
   if (!start.decision.was_up) cluster::borrow_nodes(roster, here, start.decision.running);
 }
 
-// Whether the ledger says that `study` has the runs' rows, and that `before` has not.
-bool puts_rows_right(const study::StudyDirectory& directory, const study::Study& before,
-                     const study::Study& study) try {
-  api::ApiClient api(api::api_access(directory), 0ms);
-  const protocol::Rows rows = ledgers_rows(api);
-  return api::has_rows(study.design.given, rows) && !api::has_rows(before.design.given, rows);
-} catch (const api::ApiError&) {
-  return false;
-}
-
 // Coordinators that ask different ones would each be elected.
 void check_same_etcd(const study::ServerSpec& before, const study::ServerSpec& now) {
   if (before.etcd == now.etcd ||
@@ -241,34 +228,18 @@ void check_same_etcd(const study::ServerSpec& before, const study::ServerSpec& n
 
 }  // namespace
 
+bool is_first_start(const cluster::Roster& roster) {
+  return !roster.start_keys() && !roster.definition_of_format_7();
+}
+
 void check_same_study(const study::StudyDirectory& directory, const cluster::Roster& roster,
                       const study::Study& study, bool servers_run) {
-  const study::Study before = cluster::last_started(roster);
-  study::check_revision(before, study, directory.path(), roster.runs_taken());
-  if (servers_run) check_same_etcd(before.server, study.server);
-  const auto& old_rows = before.design.given.rows;
-  const auto& new_rows = study.design.given.rows;
-  const auto changed = std::ranges::mismatch(old_rows, new_rows).in1;
-  if (changed != old_rows.end() && puts_rows_right(directory, before, study)) {
-    study::Study mended = before;
-    mended.design.given = study.design.given;
-    return study::check_parameters_unchanged(
-        mended, study, directory.layout().estimator.planned_runs, study.runs.count);
-  }
-  // Rows are noted on their table before the ledger takes them. The last file's count says less,
-  // since its start may have failed.
-  const uint32_t noted = std::min<size_t>(roster.runs_of_study_texts(), old_rows.size());
-  const uint32_t counted = std::min(before.runs.count, study.runs.count);
-  const uint32_t taken = std::min<size_t>(roster.runs_taken(), old_rows.size());
-  study::check_parameters_unchanged(
-      before, study, directory.layout().estimator.planned_runs,
-      noted > 0 && roster.study_texts() ? noted : std::max(counted, taken));
-  // They could be asked at any moment to extend the study along the table that they know.
-  if (!servers_run || changed == old_rows.end()) return;
-  throw UserError(fmt::format(
-      "the row of design.table for run {} has changed, while the servers are up with the old one.\n"
-      "  Nothing was changed. Stop them with `quorra down`, and give this command again.",
-      changed - old_rows.begin()));
+  if (servers_run) check_same_etcd(cluster::start_keys(roster).server, study.server);
+  const std::optional<study::Cache> cache = cluster::cached_definition(roster);
+  if (!cache) return study::check_fits(study, directory.layout(), directory.path());
+  if (study::digest_of(cache->definition) == study::digest_of(study)) return;
+  study::check_revision(study::study_of(cache->definition, directory), study, directory.layout(),
+                        cache->mark.runs, directory.path());
 }
 
 study::StudyDirectory open_or_create(const fs::path& path, const study::Study& study,
@@ -305,8 +276,8 @@ Assignment assign_nodes(const study::Study& study, const HostOptions& host_optio
   cluster::Roster roster = start.roster;
   std::vector<cluster::HostConfig> host_configs =
       host_options.hosts.empty() ? std::vector{here} : listed_hosts(roster, study, host_options);
-  const bool founding = !roster.study_texts();
-  const study::Study before = cluster::last_started(roster);
+  const bool founding = is_first_start(roster);
+  const cluster::StartKeys before = cluster::start_keys(roster);
 
   if (!start.decision.was_up) cluster::give_back_nodes(roster);
   if (command == Request::Command::kRead && !founding) {
@@ -323,7 +294,7 @@ Assignment assign_nodes(const study::Study& study, const HostOptions& host_optio
   const uint32_t on_this_disk =
       one_disk ? study.server.ranks
                : cluster::active(roster, cluster::Role::kRank, here.host).size();
-  study::check_room_for_kept_values(study, directory.layout(), founding ? 0 : before.runs.count,
+  study::check_room_for_kept_values(study, directory.layout(), founding ? 0 : before.runs,
                                     machine_of_ranks(directory, here),
                                     {on_this_disk, study.server.ranks});
 
@@ -334,17 +305,23 @@ Assignment assign_nodes(const study::Study& study, const HostOptions& host_optio
   return {std::move(roster), std::move(host_configs)};
 }
 
-void store_study(study::StudyDirectory& directory, cluster::Roster& stored,
-                 const study::Study& study, cluster::Roster draft) {
+study::Proposal store_study(study::StudyDirectory& directory, const cluster::Roster& roster,
+                            const study::Study& study) {
   directory.revise(study);
-  study::MeshFingerprints meshes = draft.study_texts().value_or(cluster::StudyTexts()).meshes;
-  meshes.resize(study.places.size());
-  for (size_t place = 0; place < meshes.size(); ++place) {
-    meshes[place] = take_mesh(directory, study.places[place], meshes[place]);
-  }
-  draft.set(cluster::StudyTexts{study.text, study.table_text, meshes, study.source_times});
-  stored.store(draft);
-  directory.store_mesh_fingerprints(meshes);
+  std::optional<study::Cache> cache = cluster::cached_definition(roster);
+  const std::optional<study::Proposal> pending = study::read_proposal(directory.path());
+  study::Definition file{study.text, study.table_text, {}, study.source_times};
+  if (pending || cache) file.meshes = (pending ? pending->definition : cache->definition).meshes;
+  file.meshes.resize(study.places.size());
+  for (size_t place = 0; place < file.meshes.size(); ++place)
+    file.meshes[place] = take_mesh(directory, study.places[place], file.meshes[place]);
+  if (is_first_start(roster) && cache && cache->mark.revision == 0)
+    directory.store(cache.emplace(study::Cache{file}));
+  const bool is_an_edit = pending || !cache || cache->definition != file;
+  study::Proposal proposal =
+      study::proposal_for(std::move(file), study.runs.concurrency, cache, pending);
+  is_an_edit ? directory.store(proposal) : directory.renew_mesh_fingerprints();
+  return proposal;
 }
 
 void check_room(const study::StudyDirectory& directory, const cluster::Roster& roster,

@@ -20,7 +20,11 @@ struct HostOptions {
   std::string group;              // to open the directory to
 };
 
-// Refuses a study file that would change what is fixed, or any run's parameters.
+// Whether no command has yet dealt out the nodes.
+bool is_first_start(const cluster::Roster& roster);
+
+// Refuses a study file that would change what is fixed, or any run's parameters, as far as this
+// directory can tell. The ledger has the last word.
 void check_same_study(const study::StudyDirectory& directory, const cluster::Roster& roster,
                       const study::Study& study, bool servers_run);
 
@@ -43,9 +47,10 @@ struct Assignment {
 Assignment assign_nodes(const study::Study& study, const HostOptions& host_options,
                         Request::Command command, const HostStart& start);
 
-// Stores the study file, its meshes, and the roster that was made for it.
-void store_study(study::StudyDirectory& directory, cluster::Roster& stored,
-                 const study::Study& study, cluster::Roster draft);
+// What the study file asks of the ledger. This stores its meshes, and the proposal if it is an
+// edit.
+study::Proposal store_study(study::StudyDirectory& directory, const cluster::Roster& roster,
+                            const study::Study& study);
 
 // Refuses if the host, which is this machine, cannot hold its ranks and `more`. Warns if it has too
 // few descriptors for them.

@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "api/client/access.h"
-#include "api/client/rows.h"
-#include "cli/operate/revision.h"
+#include "api/client/definition.h"
+#include "cli/operate/definition.h"
 #include "cli/operate/stopping.h"
 #include "cli/operate/turn.h"
 #include "cluster/roster/assignment.h"
@@ -137,9 +137,21 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   hosts_at_first_ =
       start.roster.hosts_recorded_before(std::chrono::system_clock::time_point::max());
   // Again, now that the other hosts have been heard.
-  if (!reading_) check_same_study(*directory_, start.roster, study_, !decision.running.empty());
-  if (reading_) study_.runs.count = cluster::last_started(start.roster).runs.count;
+  const bool keeps_keys = !reading_ && look_for_edits(start);
+  if (!reading_)
+    check_same_study(*directory_, start.roster, study_, !decision.running.empty() && !keeps_keys);
+  const cluster::StartKeys keys = cluster::start_keys(start.roster);
+  if (reading_) study_.runs.count = keys.runs;
+  if (keeps_keys) study_.server = keys.server;
+  if (!is_first_start(start.roster) &&
+      study::fewest_replicas(study_.server) > keys.server.replicas) {
+    fmt::print(stderr,
+               "If you have raised replicas before, and did not lower it again, the study's disks "
+               "have gone back.\n");
+  }
   Assignment assignment = assign_nodes(study_, host_options, command, start);
+  if (reading_ ? is_first_start(start.roster) : !keeps_keys)
+    assignment.roster.set(cluster::StartKeys::of(study_));
   const bool stays_up = command == Request::Command::kUp;
   cluster::stop_processes(start.roster, {cluster::kLauncherName});
   if (!stays_up) take_run_lock(start.roster);
@@ -152,13 +164,12 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   cluster::Roster& roster = roster_.emplace(*directory_);
   if (run_lock_) roster.set_runner(host_config_.host, ProcessId::own());
   if (decision.was_up && !new_host_) new_host_.emplace(*directory_, roster, host_config_.host);
-  texts_before_ = roster.study_texts();
-  runs_taken_before_ = roster.runs_taken();
-  if (reading_ && texts_before_) {  // its own may be out of date
-    roster.store(assignment.roster);
-  } else {
-    store_study(*directory_, roster, study_, std::move(assignment.roster));
+  if (!reading_) {
+    if (heard_ && heard_ != study::read_cache(directory_->path())) directory_->store(*heard_);
+    proposal_ = store_study(*directory_, roster, study_);
+    is_an_edit_ = study::has_proposal(directory_->path());
   }
+  roster.store(assignment.roster);
   may_borrow_ = !reading_ && (!decision.was_up || decision.running.empty()) &&
                 host_options.hosts.empty() && !awaits_others_;
   if (!decision.was_up) {
@@ -178,6 +189,28 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   supervisors_->await_newborns();
   WriteGuard::check();
   stop_at_end_ = !decision.was_up;
+}
+
+// An edit starts from what the ledger has now, if a leader can say. But a file that is as this
+// directory last had it, on a host that has been away, is no edit, and must not undo another's.
+// Returns whether the roster shows that there has been one.
+bool StartedStudy::look_for_edits(const HostStart& start) {
+  const std::optional<study::Cache> cache = study::read_cache(directory_->path());
+  is_unedited_ = cache && cache->mark.entry > 0 && !study::has_proposal(directory_->path()) &&
+                 study::digest_of(cache->definition) == study::digest_of(study_) &&
+                 !start.decision.running.contains(host_config_.host);
+  if (is_unedited_) {
+    const std::string revision = start.roster.revision();
+    return !revision.empty() && revision != study::digest_of(study_);
+  }
+  if (start.decision.running.empty()) return false;
+  try {
+    api::ApiClient api(api::api_access(*directory_), 0ms, [] { return true; });
+    heard_ = api::fetch_definition(api, cache);
+  } catch (const api::ApiError&) {
+    // The ledger tells later whether the edit was stale.
+  }
+  return false;
 }
 
 void StartedStudy::take_run_lock(const cluster::Roster& roster) {
@@ -232,11 +265,19 @@ bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {
   }
   displaced_mode_.reset();
   if (new_host_) new_host_->dismiss();
-  if (!reading_) apply_changes();
-  return true;
+  if (reading_) return true;
+  apply_changes();
+  return !is_an_edit_ ||
+         supervisors_->wait_until_ready(timeout);  // for the copies that it asks for
 }
 
 void StartedStudy::leave_up() {
+  try {
+    // Even a file that is no edit may ask for more than the ledger has, as after a restore.
+    if (proposal_ && !is_an_edit_) directory_->store(*proposal_);
+  } catch (const FileError& error) {
+    if (!lacks_room(error.code())) throw;
+  }
   stop_at_end_ = false;
   if (new_host_) new_host_->dismiss();
 }
@@ -258,52 +299,21 @@ void StartedStudy::borrow_from_absent_hosts() try {
   fmt::print(stderr, "warning: this host cannot stand in for the others: {}\n", error.what());
 }
 
-// Hosts that were down at the start may have had a file that this one has never seen.
-void StartedStudy::check_file_stands() {
-  agree_on_texts(*roster_);
-  const std::optional<cluster::StudyTexts> texts = roster_->study_texts();
-  if (!texts || (texts->study == study_.text && texts->table == study_.table_text)) return;
-  directory_->store_texts({texts->study, texts->table, texts->times});
-  check_same_study(*directory_, *roster_, study_, false);
-  throw UserError(fmt::format(
-      "the study has been started with another study file or table, which this command had not "
-      "seen.\n  No run was launched. Compare yours with those in {}. To use yours all the same, "
-      "give "
-      "this command again.",
-      directory_->path().string()));
-}
-
-// The hosts that have the right one may not have answered.
-void StartedStudy::check_table(const protocol::Rows& rows) {
-  if (api::has_rows(study_.design.given, rows)) return;
-  take_back_file();
-  api::check_rows(study_.design.given, rows);
-}
-
-void StartedStudy::apply_changes() {
-  check_file_stands();
+void StartedStudy::apply_changes() try {
   api::ApiClient api(api::api_access(*directory_));
-  try {
-    check_table(ledgers_rows(api));
-    const uint32_t runs = hand_over(api, study_, *roster_);
-    const protocol::Rows rows = ledgers_rows(api);  // again, since the study may have grown
-    check_table(rows);
-    announce_runs(*roster_, runs, rows);
-  } catch (const api::ApiError& error) {
-    if (!error.temporary()) take_back_file();
-    throw;
-  }
-}
-
-// The ledger has refused its table, or its count, for which every node would go on planning.
-void StartedStudy::take_back_file() {
-  agree_on_texts(*roster_);
-  // Unless the study has more runs than the old table is known to be right for.
-  if (!texts_before_ || roster_->runs_taken() > runs_taken_before_) return;
-  roster_->set(*texts_before_);
-  directory_->store_texts({texts_before_->study, texts_before_->table, texts_before_->times});
-  directory_->store_mesh_fingerprints(texts_before_->meshes);
-  agree_on_texts(*roster_);
+  settle(api, *roster_, *proposal_);
+  proposal_.reset();
+} catch (const api::ApiError& error) {
+  if (error.status != api::kStaleProposal) throw;
+  proposal_.reset();
+  const bool goes_on = is_unedited_ && !run_lock_;
+  const std::string message = fmt::format(
+      "the study has been started with another study file or table, which this command had not "
+      "seen.\n  {} Compare yours with those in {}. To use yours all the same, give this command "
+      "again.",
+      goes_on ? "The servers go by those." : "No run was launched.", directory_->path().string());
+  if (!goes_on) throw UserError(message);
+  fmt::print(stderr, "warning: {}\n", message);
 }
 
 std::unique_ptr<StartedStudy> start_if_stopped(const study::StudyDirectory& directory) {

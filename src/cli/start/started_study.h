@@ -8,7 +8,6 @@
 #include "cli/operate/supervisors.h"
 #include "cli/start/host_start.h"
 #include "cli/start/opening.h"
-#include "protocol/ledger/entry.h"
 
 namespace quorra::cli {
 
@@ -39,10 +38,8 @@ class StartedStudy {
                      Request::Command command);
   void take_run_lock(const cluster::Roster& roster);
   void borrow_from_absent_hosts();
-  void check_file_stands();
-  void check_table(const protocol::Rows& rows);
+  bool look_for_edits(const HostStart& start);
   void apply_changes();
-  void take_back_file();
   std::optional<cluster::ServerMode> mode_of_the_others();
 
   study::Study study_;
@@ -57,8 +54,10 @@ class StartedStudy {
   std::set<std::string> hosts_at_first_;
   // That of another host's `quorra run`, which may only be cut off from here.
   std::optional<cluster::ServerMode> displaced_mode_;
-  std::optional<cluster::StudyTexts> texts_before_;
-  uint32_t runs_taken_before_ = 0;
+  std::optional<study::Proposal> proposal_;  // until the ledger has judged it
+  std::optional<study::Cache> heard_;        // from a leader, at the start
+  bool is_an_edit_ = false;                  // so that the proposal has been stored
+  bool is_unedited_ = false;                 // since this directory last heard from the ledger
   bool stop_at_end_ = false;
   bool may_borrow_ = false;
   bool reading_ = false;

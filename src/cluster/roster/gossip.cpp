@@ -147,7 +147,7 @@ Replies gossip_once(const study::StudyDirectory& directory, Roster& roster, Tell
   const std::vector<std::string_view> endings[] = {{},
                                                    {Roster::kSpecSuffix, Roster::kAbsenceSuffix},
                                                    {Roster::kModeKey, Roster::kToldSuffix},
-                                                   {Roster::kStudyKey},
+                                                   {Roster::kStartKeysKey, Roster::kRevisionKey},
                                                    {Roster::kSpecSuffix, Roster::kNodeStatusSuffix},
                                                    {Roster::kNodeStatusSuffix}};
   gossip.tell_only(endings[static_cast<size_t>(tell)]);

@@ -80,7 +80,7 @@ struct Replies {
 
 // What a command passes on. Never more than it has changed itself, because a stopped host's roster
 // may hold an old order to stop. The hosts' absences go with the node specs.
-enum class Tell : uint8_t { kNothing, kNodeSpecs, kMode, kStudy, kNodesAndStatuses, kStatuses };
+enum class Tell : uint8_t { kNothing, kNodeSpecs, kMode, kRevision, kNodesAndStatuses, kStatuses };
 
 // For commands: one exchange with every host. Blocks for up to a few seconds.
 Replies gossip_once(const study::StudyDirectory& directory, Roster& roster,

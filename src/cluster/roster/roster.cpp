@@ -6,9 +6,25 @@
 #include "cluster/roster/node_lock.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
+#include "study/config/revision.h"
 #include "study/config/study_file.h"
 #include "study/directory/high_water_mark.h"
 #include "study/directory/spare.h"
+
+template <>
+struct nlohmann::adl_serializer<std::chrono::nanoseconds> {
+  static void to_json(json& out, std::chrono::nanoseconds time) { out = time.count(); }
+  static void from_json(const json& in, std::chrono::nanoseconds& time) {
+    time = std::chrono::nanoseconds(in.get<int64_t>());
+  }
+};
+
+namespace quorra::study {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServerSpec, ranks, replicas, replicas_given, coordinators,
+                                   etcd_members, etcd, host, base_port, tls, threads,
+                                   staging_memory, handoff_disk, overflow_memory,
+                                   checkpoint_log_ratio, rank_timeout, pin_lifetime)
+}  // namespace quorra::study
 
 namespace quorra::cluster {
 
@@ -45,6 +61,8 @@ void from_json(const nlohmann::json& json, HostConfig& config) {
   }
 }
 
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StartKeys, server, runs, scheduler, silence_timeout,
+                                   step_timeout)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Home, host_config, port, starts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, url, dir, pid, problem, recovering,
                                    bytes_read)
@@ -69,18 +87,11 @@ void from_json(const nlohmann::json& json, NodeSpec& spec) {
 
 namespace {
 
-constexpr char kExtensionSuffix[] = ".extension";
+constexpr char kStudyKeyOfFormat7[] = "study";
 constexpr char kJoiningSuffix[] = ".joining";
 constexpr char kStartsSuffix[] = ".starts";
 // The map passes over names that begin with a dot.
 constexpr char kSharingPrefix[] = ".used-by-";
-
-// In a version of the study's texts. Without it, that is a time in microseconds, as any item's is.
-constexpr uint64_t kHasRuns = uint64_t{1} << 63;
-
-uint64_t version_of_texts(uint32_t runs, uint32_t seconds) {
-  return kHasRuns | uint64_t{runs} << 32 | seconds;
-}
 
 // Only a node that is given other data has the time for a version. A lesser change adds a little to
 // the last, so that one made on a host that has missed a greater change does not undo it.
@@ -161,12 +172,37 @@ uint32_t replicas_now(const Roster& roster, const study::ServerSpec& server) {
              : study::fewest_replicas(server);
 }
 
+StartKeys StartKeys::of(const study::Study& study) {
+  const study::RunsSpec& runs = study.runs;
+  return {study.server, runs.count, runs.scheduler, runs.silence_timeout, runs.step_timeout};
+}
+
+std::optional<study::Cache> cached_definition(const Roster& roster) {
+  std::optional<study::Cache> cache = study::read_cache(roster.directory().path());
+  if (cache && cache->mark.revision > 0) return cache;
+  std::optional<study::Definition> newer = roster.definition_of_format_7();
+  return newer ? study::Cache{std::move(*newer)} : cache;
+}
+
+StartKeys start_keys(const Roster& roster) {
+  std::optional<StartKeys> keys = roster.start_keys();
+  if (!keys) return StartKeys::of(last_started(roster));
+  keys->server.replicas = replicas_now(roster, keys->server);
+  return *keys;
+}
+
 study::Study last_started(const Roster& roster) {
   const study::StudyDirectory& directory = roster.directory();
-  const std::optional<StudyTexts> texts = roster.study_texts();
-  study::Study study = texts ? study::parse_study(texts->study, directory.study_file(),
-                                                  directory.identity().home, texts->table)
-                             : study::read_study(directory);
+  const std::optional<study::Cache> cache =
+      study::has_proposal(directory.path()) ? std::nullopt : cached_definition(roster);
+  study::Study study =
+      study::study_of(cache ? cache->definition : directory.definition(), directory);
+  if (const std::optional<StartKeys> keys = roster.start_keys()) {
+    study.server = keys->server;
+    study.runs.scheduler = keys->scheduler;
+    study.runs.silence_timeout = keys->silence_timeout;
+    study.runs.step_timeout = keys->step_timeout;
+  }
   study.server.replicas = replicas_now(roster, study.server);
   return study;
 }
@@ -301,50 +337,23 @@ void Roster::set_runner(const std::string& host, const std::optional<ProcessId>&
   map_.post(runner_key(host), to_text(process ? process->text() : ""));
 }
 
-std::optional<StudyTexts> Roster::study_texts() const {
-  const auto item = map_.items().find(kStudyKey);
+std::optional<StartKeys> Roster::start_keys() const { return read<StartKeys>(kStartKeysKey); }
+
+void Roster::set(const StartKeys& keys) { map_.post(kStartKeysKey, to_text(keys)); }
+
+std::string Roster::revision() const { return read<std::string>(kRevisionKey).value_or(""); }
+
+void Roster::set_revision(const std::string& digest) {
+  map_.post(kRevisionKey, to_text(digest));
+  if (map_.items().contains(kStudyKeyOfFormat7)) map_.merge({{kStudyKeyOfFormat7, UINT64_MAX, ""}});
+}
+
+std::optional<study::Definition> Roster::definition_of_format_7() const try {
+  const auto item = map_.items().find(kStudyKeyOfFormat7);
   if (item == map_.items().end()) return std::nullopt;
-  try {
-    return decode<StudyTexts>(bytes_of(item->second.text));
-  } catch (const CorruptData&) {
-    return std::nullopt;
-  }
-}
-
-void Roster::set(const StudyTexts& texts) {
-  map_.refresh(kStudyKey);
-  if (texts == study_texts()) return;
-  const auto now = static_cast<uint32_t>(std::chrono::system_clock::now().time_since_epoch() / 1s);
-  const uint64_t version =
-      std::max(version_of_texts(runs_of_study_texts(), now), study_texts_version() + 1);
-  map_.merge({{kStudyKey, version, std::string(text_of(encode(texts)))}});
-}
-
-uint64_t Roster::study_texts_version() const {
-  const auto item = map_.items().find(kStudyKey);
-  return item == map_.items().end() ? 0 : item->second.version;
-}
-
-uint32_t Roster::study_texts_edited() const {
-  const uint64_t version = study_texts_version();
-  return static_cast<uint32_t>(version & kHasRuns ? version : version / 1'000'000);
-}
-
-uint32_t Roster::runs_of_study_texts() const {
-  const uint64_t version = study_texts_version();
-  const auto noted = static_cast<uint32_t>(version & kHasRuns ? (version & ~kHasRuns) >> 32 : 0);
-  return std::max(noted, directory_.layout().estimator.planned_runs);
-}
-
-// The time stays that of the edit, so a note cannot make old texts win over newer ones.
-bool Roster::note_runs(uint32_t runs) {
-  const std::optional<StudyTexts> compared = study_texts();
-  map_.refresh(kStudyKey);
-  if (study_texts() != compared) return false;
-  if (study_texts_version() == 0 || runs <= runs_of_study_texts()) return true;
-  const uint64_t version = version_of_texts(runs, study_texts_edited());
-  map_.merge({{kStudyKey, version, map_.items().at(kStudyKey).text}});
-  return true;
+  return decode<study::Definition>(bytes_of(item->second.text));
+} catch (const CorruptData&) {
+  return std::nullopt;
 }
 
 std::map<Role, uint32_t> Roster::joining(const std::string& host) const {
@@ -368,18 +377,6 @@ uint64_t Roster::starts_in(const std::vector<MapItem>& items, const std::string&
 
 void Roster::set_starts(const std::string& rank, uint64_t starts) {
   map_.post(rank + kStartsSuffix, to_text(starts));
-}
-
-uint32_t Roster::runs_taken() const {
-  uint32_t most = runs_of_study_texts();
-  for (const auto& [key, item] : map_.items()) {
-    if (key.ends_with(kExtensionSuffix)) most = std::max(most, read<uint32_t>(key).value_or(0));
-  }
-  return most;
-}
-
-void Roster::note_extension(const std::string& coordinator, uint32_t runs) {
-  if (runs > runs_taken()) map_.post(coordinator + kExtensionSuffix, to_text(runs));
 }
 
 std::set<std::string> Roster::hosts_recorded_before(
@@ -472,8 +469,9 @@ void Roster::store(const Roster& draft) {
   }
   std::ranges::stable_partition(items,
                                 [&](const MapItem& item) { return !retired.contains(item.key); });
-  // The study's texts last, since a start applies only what differs from them.
-  std::ranges::stable_partition(items, [](const MapItem& item) { return item.key != kStudyKey; });
+  // The start keys last, since a start applies only what differs from them.
+  std::ranges::stable_partition(items,
+                                [](const MapItem& item) { return item.key != kStartKeysKey; });
   map_.merge(items);
 }
 

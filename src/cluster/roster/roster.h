@@ -85,14 +85,16 @@ struct ServerMode {
   bool ends_jobs = false;  // for kDown: each host is to end those that a killed launcher has left
 };
 
-// A study file, and what a host needs of the files that it names.
-struct StudyTexts {
-  std::string study;
-  std::string table;
-  study::MeshFingerprints meshes;
-  study::SourceTimes times;
-  bool operator==(const StudyTexts&) const = default;
-  QUORRA_FIELDS(study, table, meshes, times)
+// The keys of a study's file that its servers need in order to start, and so before they can have
+// the ledger's definition. They apply at once, and no answer depends on them.
+struct StartKeys {
+  study::ServerSpec server;
+  uint32_t runs = 0;  // to plan memory for
+  study::SchedulerKind scheduler = study::SchedulerKind::kLocal;
+  std::chrono::nanoseconds silence_timeout{};
+  std::chrono::nanoseconds step_timeout{};
+
+  static StartKeys of(const study::Study& study);
 };
 
 // Not thread-safe. Setters throw UserError.
@@ -110,13 +112,14 @@ class Roster {
   static void forget(const study::StudyDirectory& directory,
                      const std::function<bool(const std::string& key)>& chosen);
 
-  // How the keys of three kinds of item end, and two other keys.
+  // How the keys of three kinds of item end, and three other keys.
   static constexpr char kSpecSuffix[] = ".duty";
   static constexpr char kNodeStatusSuffix[] = ".presence";
   static constexpr char kAbsenceSuffix[] = ".absence";
   static constexpr char kToldSuffix[] = ".told.presence";
   static constexpr char kModeKey[] = "tenure";
-  static constexpr char kStudyKey[] = "study";
+  static constexpr char kStartKeysKey[] = "start-keys";
+  static constexpr char kRevisionKey[] = "revision.presence";
 
   const study::StudyDirectory& directory() const { return directory_; }
   ReplicatedMap& map() { return map_; }
@@ -143,17 +146,15 @@ class Roster {
   // have ended.
   std::optional<ProcessId> runner(const std::string& host) const;
   void set_runner(const std::string& host, const std::optional<ProcessId>& process);
-  // The study as last started, for hosts that do not share the directory.
-  std::optional<StudyTexts> study_texts() const;
-  void set(const StudyTexts& texts);
-  // Of two texts, those with which the ledger has had more runs win, and only then the later. So no
-  // edit on a host that has missed some runs can replace the table that those were launched with.
-  uint64_t study_texts_version() const;  // 0 if there are none
-  uint32_t study_texts_edited() const;   // in seconds, and later than any that these replaced
-  uint32_t runs_of_study_texts() const;  // at least those with which the study was created
-  // Says that the ledger has so many runs, or is about to. Hear the other hosts first, and compare
-  // the texts with the ledger's rows. Does nothing, and is false, if they have since been replaced.
-  bool note_runs(uint32_t runs);
+  // Nothing until the study has been started by this release.
+  std::optional<StartKeys> start_keys() const;
+  void set(const StartKeys& keys);
+  // The digest of the definition that some host last found in the ledger, or empty. It only tells
+  // the others when to look.
+  std::string revision() const;
+  void set_revision(const std::string& digest);
+  // Format 7 kept the definition here. It is dropped with the first set_revision().
+  std::optional<study::Definition> definition_of_format_7() const;
   // How many nodes of each role a host will have, while a command is adding them; or else empty.
   std::map<Role, uint32_t> joining(const std::string& host) const;
   void set_joining(const std::string& host, const std::map<Role, uint32_t>& counts);
@@ -163,10 +164,6 @@ class Roster {
   void set_starts(const std::string& rank, uint64_t starts);
   static constexpr uint64_t kAnyStarts = UINT64_MAX;
   static constexpr char kOtherRanks[] = "other-ranks";  // stands for those that have no count yet
-  // The most runs that the ledger may have. A coordinator notes an extension along a table before
-  // the ledger has it, so that a stopped study can tell which rows are taken.
-  uint32_t runs_taken() const;
-  void note_extension(const std::string& coordinator, uint32_t runs);
 
   // The hosts whose supervisors' specs were written by then, by the writer's clock.
   std::set<std::string> hosts_recorded_before(std::chrono::system_clock::time_point time) const;
@@ -238,7 +235,14 @@ std::string supervisor_name(const std::string& host);
 // fatal.
 uint32_t replicas_now(const Roster& roster, const study::ServerSpec& server);
 
-// The roster's copy comes first, because it may have news from other hosts. It has replicas_now().
+// The directory's cache. If that is of format 7, the roster's copy comes first, because it may have
+// news from other hosts.
+std::optional<study::Cache> cached_definition(const Roster& roster);
+
+// The roster's, or else those of the study as it was last started here. They have replicas_now().
+StartKeys start_keys(const Roster& roster);
+
+// The study as it was last started here, with those.
 study::Study last_started(const Roster& roster);
 
 }  // namespace quorra::cluster

@@ -10,7 +10,6 @@
 #include "cluster/roster/host_config.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
-#include "study/config/study_file.h"
 
 namespace quorra::cluster {
 namespace {
@@ -40,10 +39,10 @@ void log_failure(const Task& task) {
 }  // namespace
 
 Supervisor::Supervisor(Loop& loop, Network& network, study::StudyDirectory directory,
-                       study::Study study, std::string host, Task on_done)
+                       study::ServerSpec server, std::string host, Task on_done)
     : loop_(loop),
       directory_(std::move(directory)),
-      study_(std::move(study)),
+      server_(std::move(server)),
       host_(std::move(host)),
       on_done_(std::move(on_done)),
       roster_(directory_),
@@ -99,12 +98,7 @@ void Supervisor::tick() {
 }
 
 void Supervisor::follow_roster() {
-  const std::optional<StudyTexts> texts = roster_.study_texts();
-  if (texts) directory_.store_mesh_fingerprints(texts->meshes);
-  if (texts && (texts->study != study_.text || texts->table != study_.table_text)) {
-    directory_.store_texts({texts->study, texts->table, texts->times});
-    study_ = study::read_study(directory_);
-  }
+  server_ = roster_.start_keys().value_or(StartKeys{server_}).server;
   give_back_nodes(roster_, host_);
   std::set<std::string> started;
   for (const NodeSpec& rank : active(roster_, Role::kRank)) {
@@ -112,7 +106,7 @@ void Supervisor::follow_roster() {
   }
   if (std::exchange(started_ranks_, started) != started) notice_hosts_apart(roster_, host_);
   if (roster_.absence(host_) == Absence::kSilent) roster_.set(host_, Absence::kNone);
-  const std::vector<NodeSpec> wanted_nodes = roster_.wanted_nodes(study_.server);
+  const std::vector<NodeSpec> wanted_nodes = roster_.wanted_nodes(server_);
   present_.clear();
   for (const NodeSpec& spec : active(roster_, Role::kSupervisor)) {
     const std::string& host = spec.host_config.host;
@@ -245,8 +239,7 @@ void Supervisor::drain_dead_lenders() {
 // A smaller etcd would survive no more than one that has a dead member, and takes seconds to found.
 bool Supervisor::can_do_without(const std::string& host) const {
   const auto members = [this](const std::string& absent) {
-    return std::ranges::count(roster_.wanted_nodes(study_.server, absent), Role::kEtcd,
-                              &NodeSpec::role);
+    return std::ranges::count(roster_.wanted_nodes(server_, absent), Role::kEtcd, &NodeSpec::role);
   };
   return members(host) >= members({});
 }

@@ -12,14 +12,15 @@
 
 namespace quorra::cluster {
 
-// Makes one host match the roster: keeps its nodes running, stops those that are not wanted, and
-// keeps its own study directory up to date. It holds nothing that the nodes cannot do without,
+// Makes one host match the roster: keeps its nodes running, and stops those that are not wanted.
+// It holds nothing that the nodes cannot do without,
 // so it may be killed and replaced while the nodes run on.
 class Supervisor {
  public:
-  // Calls `on_done` when the host's nodes are no longer wanted.
-  Supervisor(Loop& loop, Network& network, study::StudyDirectory directory, study::Study study,
-             std::string host, Task on_done);
+  // Calls `on_done` when the host's nodes are no longer wanted. `server` stands until the roster
+  // has start keys.
+  Supervisor(Loop& loop, Network& network, study::StudyDirectory directory,
+             study::ServerSpec server, std::string host, Task on_done);
 
   // Stops the host's nodes on another thread, which then calls `on_stopped`. If the loop runs
   // meanwhile the supervisor only answers calls, so that a slow stop is not taken for silence.
@@ -37,7 +38,7 @@ class Supervisor {
 
   Loop& loop_;
   study::StudyDirectory directory_;
-  study::Study study_;
+  study::ServerSpec server_;
   std::string host_;
   Task on_done_;
   Roster roster_;

@@ -4,6 +4,9 @@
 
 #include <map>
 
+#include "study/config/design_keys.h"
+#include "study/config/study_file.h"
+
 namespace quorra::study {
 namespace {
 
@@ -91,26 +94,88 @@ Facts fixed_facts(const Study& study) {
   return facts;
 }
 
-}  // namespace
+Facts facts_of(const Layout& layout) {
+  Facts facts;
+  for (const Place& place : layout.places)
+    facts[place.name == layout.places[0].name ? "cells" : "the size of places." + place.name] =
+        fmt::to_string(place.cells);
+  for (const Field& field : layout.fields)
+    facts["fields." + field.name] = fmt::format("{} steps long", field.steps);
+  return facts;
+}
 
-void check_revision(const Study& before, const Study& revised,
-                    const std::filesystem::path& directory, uint32_t runs_taken) {
-  std::string differences;
-  Facts old_facts = fixed_facts(before), new_facts = fixed_facts(revised);
-  for (const auto& [key, was] : old_facts) new_facts.try_emplace(key, "unset");
-  for (const auto& [key, now] : new_facts) {
-    const std::string& was = old_facts.try_emplace(key, "unset").first->second;
-    if (now != was) differences += fmt::format("  {} was {}, and is now {}.\n", key, was, now);
+std::string differences(Facts before, Facts revised) {
+  std::string lines;
+  for (const auto& [key, was] : before) revised.try_emplace(key, "unset");
+  for (const auto& [key, now] : revised) {
+    const std::string& was = before.try_emplace(key, "unset").first->second;
+    if (now != was) lines += fmt::format("  {} was {}, and is now {}.\n", key, was, now);
   }
-  if (const uint32_t least = std::min(before.runs.count, runs_taken); revised.runs.count < least) {
-    differences += fmt::format("  runs.count was {}, and is now {}; it may only grow.\n", least,
-                               revised.runs.count);
-  }
+  return lines;
+}
+
+void refuse_if_any(const std::string& differences, const std::filesystem::path& directory) {
   if (differences.empty()) return;
   throw UserError(
       fmt::format("{} holds a different study.\n{}  Nothing was changed. Use another --dir for a "
                   "new study, or undo the edits to resume this one.",
                   directory.string(), differences));
+}
+
+}  // namespace
+
+Study study_of(const Definition& definition, const StudyDirectory& directory) {
+  Study study = parse_study(definition.study, directory.study_file(), directory.identity().home,
+                            definition.table);
+  for (uint32_t place = 0; place < study.places.size(); ++place) {
+    std::optional<MeshSpec>& mesh = study.places[place].mesh;
+    if (!mesh || mesh->is_grid()) continue;
+    mesh = place < definition.meshes.size()
+               ? directory.recorded_mesh(*mesh, definition.meshes[place])
+               : directory.recorded_mesh(*mesh, place);
+  }
+  return study;
+}
+
+void check_revision(const Study& before, const Study& revised, const Layout& layout, uint32_t runs,
+                    const std::filesystem::path& directory) {
+  const uint32_t planned = layout.estimator.planned_runs;
+  const uint32_t taken = std::max(runs, planned);
+  std::string changes = differences(fixed_facts(before), fixed_facts(revised));
+  if (const uint32_t least = std::min(before.runs.count, taken); revised.runs.count < least) {
+    changes += fmt::format("  runs.count was {}, and is now {}; it may only grow.\n", least,
+                           revised.runs.count);
+  }
+  refuse_if_any(changes, directory);
+  // Those that are drawn are all the same if the first are.
+  const size_t rows = before.design.given.rows.size();
+  check_parameters_unchanged(before, revised, planned,
+                             rows > 0 ? std::min<size_t>(taken, rows) : planned);
+}
+
+void check_fits(const Study& revised, const Layout& layout,
+                const std::filesystem::path& directory) {
+  refuse_if_any(differences(facts_of(layout), facts_of(revised.fresh_layout())), directory);
+}
+
+Proposal proposal_for(Definition file, uint32_t concurrency, const std::optional<Cache>& cache,
+                      const std::optional<Proposal>& pending) {
+  Proposal proposal{std::move(file), {}, concurrency};
+  const bool is_restored = cache && cache->mark.revision > 0 && cache->mark.entry == 0;
+  if (!cache || is_restored) return proposal;
+  proposal.edits = {digest_of(cache->definition)};
+  if (!pending) return proposal;
+  // It may have been published, with nobody left here to hear of that. So may those before it.
+  proposal.edits.push_back(digest_of(pending->definition));
+  proposal.edits.insert(proposal.edits.end(), pending->edits.begin(), pending->edits.end());
+  std::ranges::sort(proposal.edits);
+  proposal.edits.erase(std::ranges::unique(proposal.edits).begin(), proposal.edits.end());
+  return proposal;
+}
+
+bool is_stale(const Proposal& proposal, const std::string& present) {
+  return !proposal.edits.empty() && !std::ranges::count(proposal.edits, present) &&
+         digest_of(proposal.definition) != present;
 }
 
 }  // namespace quorra::study

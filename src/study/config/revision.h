@@ -1,15 +1,32 @@
+// The rules for editing a study. Only study_of() does any I/O. Everything here throws UserError.
 #pragma once
 
 #include <filesystem>
+#include <optional>
 
+#include "study/directory/directory.h"
 #include "study/study.h"
 
 namespace quorra::study {
 
-// Throws UserError unless `revised` may take the place of `before` in the study's `directory`:
-// nothing may change that gives meaning to the runs that have been counted. A count may be
-// taken back as far as `runs_taken`, since the servers may have refused the rest.
-void check_revision(const Study& before, const Study& revised,
-                    const std::filesystem::path& directory, uint32_t runs_taken = UINT32_MAX);
+// With the directory's copies of its meshes.
+Study study_of(const Definition& definition, const StudyDirectory& directory);
+
+// Throws unless `revised` may take the place of `before` in the study's `directory`: nothing may
+// change that gives meaning to its `runs`, or to those that the layout was planned for. A count may
+// be taken back as far as those.
+void check_revision(const Study& before, const Study& revised, const Layout& layout, uint32_t runs,
+                    const std::filesystem::path& directory);
+
+// The little of that which the layout alone can tell, for a directory that has lost its cache.
+void check_fits(const Study& revised, const Layout& layout, const std::filesystem::path& directory);
+
+// What a start with this file asks of the ledger. It may replace whatever this directory has seen
+// published or has proposed, and nothing else.
+Proposal proposal_for(Definition file, uint32_t concurrency, const std::optional<Cache>& cache,
+                      const std::optional<Proposal>& pending);
+
+// Whether it was made without sight of the `present` definition, which differs from it.
+bool is_stale(const Proposal& proposal, const std::string& present);
 
 }  // namespace quorra::study

@@ -12,25 +12,62 @@ namespace {
 
 namespace fs = std::filesystem;
 
-struct Record {
-  Definition definition;
-  bool wrote_study_file = false;  // and not the user
-  bool wrote_table = false;
-  QUORRA_FIELDS(definition, wrote_study_file, wrote_table)
+// Which of the copies for people Quorra wrote, and not the user.
+struct Copies {
+  bool study_file = false;
+  bool table = false;
+  QUORRA_FIELDS(study_file, table)
 };
 
-std::string contents_of(const Record& record) {
-  Bytes bytes = encode(record);
+// What one of the two files holds.
+template <class Contents>
+struct Record {
+  Contents contents;
+  Copies copies;
+};
+
+std::string checksummed(const auto&... members) {
+  Bytes bytes;
+  (Encoder(bytes).put(members), ...);
   Encoder(bytes).put(checksum(bytes));
   return std::string(text_of(bytes));
 }
 
-std::optional<Record> record_in(const std::optional<std::string>& contents) {
+std::optional<Decoder> if_sound(const std::optional<std::string>& contents) {
   if (!contents || contents->size() <= sizeof(uint64_t)) return std::nullopt;
   const ByteView bytes = bytes_of(*contents);
   const ByteView body = bytes.first(bytes.size() - sizeof(uint64_t));
   if (checksum(body) != decode<uint64_t>(bytes.last(sizeof(uint64_t)))) return std::nullopt;
-  return decode<Record>(body);
+  return Decoder(body);
+}
+
+std::optional<Record<Cache>> cache_in(const fs::path& study_path) {
+  const std::optional<std::string> contents = read_with_spare(study_path, Entry::kDefinition);
+  std::optional<Decoder> decoder = if_sound(contents);
+  if (!decoder) return std::nullopt;
+  Record<Cache> record;
+  auto& [definition, mark] = record.contents;
+  decoder->get(definition.study);
+  decoder->get(definition.table);
+  decoder->get(definition.times);
+  decoder->get(record.copies);
+  if (decoder->rest().empty()) return record;  // format 7 ends here
+  decoder->get(definition.meshes);
+  decoder->get(mark);
+  return record;
+}
+
+void write(const fs::path& study_path, const Cache& cache, Copies copies) {
+  const auto& [study, table, meshes, times] = cache.definition;
+  store_with_spare(study_path, Entry::kDefinition,
+                   checksummed(study, table, times, copies, meshes, cache.mark));
+}
+
+std::optional<Record<Proposal>> proposal_in(const fs::path& study_path) {
+  const std::optional<std::string> contents = read_file(study_path / Entry::kProposal);
+  std::optional<Decoder> decoder = if_sound(contents);
+  if (!decoder) return std::nullopt;
+  return Record<Proposal>{decoder->next<Proposal>(), decoder->next<Copies>()};
 }
 
 // Returns whether the file is now Quorra's copy of `text`.
@@ -47,40 +84,90 @@ bool renew_copy(const fs::path& file, bool was_ours, const std::string& old_text
   return true;
 }
 
+// Makes the copies, which are of what was last started here, those of `now`.
+Copies renew_copies(const fs::path& study_path, const Definition& now) {
+  Record<Definition> old;
+  try {
+    if (auto proposal = proposal_in(study_path)) {
+      old = {std::move(proposal->contents.definition), proposal->copies};
+    } else if (auto cache = cache_in(study_path)) {
+      old = {std::move(cache->contents.definition), cache->copies};
+    }
+  } catch (const FileError&) {
+    // It is about to be replaced, and the copies are then left alone.
+  }
+  return {renew_copy(study_path / Entry::kStudyFile, old.copies.study_file, old.contents.study,
+                     now.study),
+          renew_copy(study_path / Entry::kTable, old.copies.table, old.contents.table, now.table)};
+}
+
+std::string digest_of(const std::string& study, const std::string& table) {
+  return fmt::format("{:016x}", checksum(bytes_of(study), checksum(bytes_of(table))));
+}
+
 }  // namespace
 
-std::string digest_of(const Study& study) {
-  return fmt::format("{:016x}", checksum(encode(Definition{study.text, study.table_text})));
+std::string digest_of(const Definition& definition) {
+  return digest_of(definition.study, definition.table);
 }
 
-bool has_definition(const fs::path& study_path) {
-  return record_in(read_with_spare(study_path, Entry::kDefinition)).has_value();
+std::string digest_of(const Study& study) { return digest_of(study.text, study.table_text); }
+
+std::string bytes_for_ledger(const Definition& definition) {
+  Bytes rest = encode(Definition{definition.study, "", definition.meshes, definition.times});
+  Encoder(rest).put(uint64_t{definition.table.size()});
+  return definition.table + std::string(text_of(rest));
 }
+
+Definition definition_in(std::string_view bytes) {
+  if (bytes.size() < sizeof(uint64_t)) throw CorruptData("a definition is cut short");
+  const std::string_view body = bytes.substr(0, bytes.size() - sizeof(uint64_t));
+  const auto table = decode<uint64_t>(bytes_of(bytes.substr(body.size())));
+  if (table > body.size()) throw CorruptData("a definition's table is cut short");
+  auto definition = decode<Definition>(bytes_of(body.substr(table)));
+  definition.table = body.substr(0, table);
+  return definition;
+}
+
+std::optional<Cache> read_cache(const fs::path& study_path) {
+  std::optional<Record<Cache>> record = cache_in(study_path);
+  return record ? std::optional(std::move(record->contents)) : std::nullopt;
+}
+
+std::optional<Proposal> read_proposal(const fs::path& study_path) {
+  std::optional<Record<Proposal>> record = proposal_in(study_path);
+  return record ? std::optional(std::move(record->contents)) : std::nullopt;
+}
+
+bool has_proposal(const fs::path& study_path) { return is_there(study_path / Entry::kProposal); }
 
 Definition read_definition(const fs::path& study_path) {
+  if (auto proposal = read_proposal(study_path)) return std::move(proposal->definition);
+  if (auto cache = read_cache(study_path)) return std::move(cache->definition);
   const fs::path file = study_path / Entry::kDefinition;
-  const std::optional<std::string> contents = read_with_spare(study_path, Entry::kDefinition);
-  if (std::optional<Record> record = record_in(contents)) return std::move(record->definition);
   throw UserError(
       fmt::format("cannot read {}: {}.\n  The study's results are safe. Give `quorra up` or "
                   "`quorra run` the study's file, which writes it again.",
-                  file.string(), contents ? "it is damaged" : "it is missing"));
+                  file.string(), is_there(file) ? "it is damaged" : "it is missing"));
 }
 
-void store_definition(const fs::path& study_path, const Definition& definition) {
-  Record old;
-  try {
-    old = record_in(read_with_spare(study_path, Entry::kDefinition)).value_or(Record());
-  } catch (const FileError&) {
-    // It is about to be replaced, and the copies for people are then left alone.
-  }
-  const std::string contents =
-      contents_of({definition,
-                   renew_copy(study_path / Entry::kStudyFile, old.wrote_study_file,
-                              old.definition.study, definition.study),
-                   renew_copy(study_path / Entry::kTable, old.wrote_table, old.definition.table,
-                              definition.table)});
-  store_with_spare(study_path, Entry::kDefinition, contents);
+void store_cache(const fs::path& study_path, const Cache& cache) {
+  const std::optional<Record<Proposal>> proposal = proposal_in(study_path);
+  write(study_path, cache,
+        proposal ? proposal->copies : renew_copies(study_path, cache.definition));
+}
+
+void store_proposal(const fs::path& study_path, const Proposal& proposal) {
+  replace_file(study_path / Entry::kProposal,
+               checksummed(proposal, renew_copies(study_path, proposal.definition)));
+}
+
+void withdraw_proposal(const fs::path& study_path, const Proposal& proposal) {
+  const auto is_another = [&] { return read_proposal(study_path).value_or(proposal) != proposal; };
+  if (!has_proposal(study_path) || is_another()) return;
+  if (const std::optional<Cache> cache = read_cache(study_path))
+    write(study_path, *cache, renew_copies(study_path, cache->definition));
+  if (!is_another()) remove_file(study_path / Entry::kProposal);
 }
 
 }  // namespace quorra::study

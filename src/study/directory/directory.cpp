@@ -177,7 +177,7 @@ StudyDirectory StudyDirectory::create(const fs::path& path, const Study& study,
                                       const Layout& layout) {
   write_lineage(path, {new_secret()});
   record_origin(path);
-  store_definition(path, {study.text, study.table_text, study.source_times});
+  store_cache(path, {{study.text, study.table_text, {}, study.source_times}});
   FileHighWaterMark::begin(path);
   const Identity identity{.study_id = unguessable<uint64_t>(),
                           .name = study.name,
@@ -222,8 +222,8 @@ std::vector<fs::path> StudyDirectory::mend() const {
 void StudyDirectory::renew_spares() const {
   for (const Entry entry : kSpared) {
     try {
-      if (entry == Entry::kOrigin || (entry == Entry::kDefinition && !has_definition(path_)))
-        continue;  // record_origin() and revise() write those
+      if (entry == Entry::kOrigin || (entry == Entry::kDefinition && !read_cache(path_)))
+        continue;  // record_origin() and store() write those
       if (entry == Entry::kGroup && !is_open_to_a_group(path_)) {
         remove_file(spare_of(path_, entry));
       } else {
@@ -235,11 +235,24 @@ void StudyDirectory::renew_spares() const {
   }
 }
 
-void StudyDirectory::store_texts(const Definition& definition) const {
-  store_definition(path_, definition);
+void StudyDirectory::store(const Cache& cache) const {
+  store_cache(path_, cache);
+  renew_mesh_fingerprints();
 }
 
-void StudyDirectory::store_mesh_fingerprints(const MeshFingerprints& meshes) const {
+void StudyDirectory::store(const Proposal& proposal) const {
+  store_proposal(path_, proposal);
+  renew_mesh_fingerprints();
+}
+
+void StudyDirectory::withdraw(const Proposal& proposal) const {
+  withdraw_proposal(path_, proposal);
+  renew_mesh_fingerprints();
+}
+
+void StudyDirectory::renew_mesh_fingerprints() const {
+  const MeshFingerprints meshes = definition().meshes;
+  if (meshes.empty()) return;  // they are not known
   const bool any = std::ranges::any_of(meshes, [](const auto& mesh) { return mesh.has_value(); });
   const std::string contents(any ? text_of(encode(meshes)) : "");
   if (any || is_there(path_ / Entry::kFingerprint) ||
@@ -273,18 +286,22 @@ void StudyDirectory::store_mesh(const fs::path& file, const MeshFingerprint& fin
 MeshSpec StudyDirectory::recorded_mesh(MeshSpec mesh, uint32_t place) const {
   try {
     const MeshFingerprints meshes = mesh_fingerprints();
-    mesh.fingerprint =
-        place < meshes.size() && meshes[place] ? text_of(encode(*meshes[place])) : "";
+    return recorded_mesh(mesh, place < meshes.size() ? meshes[place] : std::nullopt);
   } catch (const UserError&) {
     mesh.fingerprint = "unknown";  // no file matches it, but the study can still be started
+    return mesh;
   }
+}
+
+MeshSpec StudyDirectory::recorded_mesh(MeshSpec mesh,
+                                       const std::optional<MeshFingerprint>& fingerprint) const {
+  mesh.fingerprint = fingerprint ? text_of(encode(*fingerprint)) : "";
   const fs::path copy = mesh_copy(path_, bytes_of(mesh.fingerprint));
   if (is_there(copy)) mesh.file = copy;
   return mesh;
 }
 
 void StudyDirectory::revise(const Study& study) {
-  store_texts({study.text, study.table_text, study.source_times});
   const Identity identity = revised(identity_, study);
   if (encode(identity) != encode(identity_)) write_identity(path_, identity);
   identity_ = identity;
@@ -299,6 +316,10 @@ void StudyDirectory::begin_timeline(const Lineage& lineage) const {
   erase_origin(path_);
   fs::remove(reach(path_ / Entry::kAuthority));
   sync_file_system(path_);  // whatever made the copy has not waited for the disk
+  if (std::optional<Cache> cache = read_cache(path_)) {  // the ranks' ledger may be shorter
+    cache->mark.entry = 0;
+    store_cache(path_, *cache);
+  }
   write_lineage(path_, lineage);
   record_origin(path_);
 }

@@ -70,11 +70,13 @@ class StudyDirectory {
   // keeps other commands from changing the study.
   void renew_spares() const;
 
-  // Records a newer version of the study's file. The layout stays as it is.
+  // Records what a newer version of the study's file says of this machine. The layout stays.
   void revise(const Study& study);
-  // The part of that which a host with a copy of the directory needs.
-  void store_texts(const Definition& definition) const;
-  void store_mesh_fingerprints(const MeshFingerprints& meshes) const;
+  // Those of definition.h. They also leave the solvers the fingerprints of definition().
+  void store(const Cache& cache) const;
+  void store(const Proposal& proposal) const;
+  void withdraw(const Proposal& proposal) const;
+  void renew_mesh_fingerprints() const;
   // Keeps a copy of a mesh's file, which has this fingerprint.
   void store_mesh(const std::filesystem::path& file, const MeshFingerprint& fingerprint) const;
 
@@ -111,6 +113,8 @@ class StudyDirectory {
   // `mesh`, with the fingerprint that the study was last started with, and with this directory's
   // copy of that file. On a host that has no copy, it still names the original file.
   MeshSpec recorded_mesh(MeshSpec mesh, uint32_t place) const;
+  // Likewise, with this fingerprint.
+  MeshSpec recorded_mesh(MeshSpec mesh, const std::optional<MeshFingerprint>& fingerprint) const;
   std::filesystem::path log_file(const std::string& node) const {
     return path_ / Entry::kLogs / (node + ".log");
   }

@@ -17,6 +17,7 @@ enum class Entry : uint8_t {
   kInvitation,
   kGroup,
   kDefinition,
+  kProposal,
   kStudyFile,
   kTable,
   kFingerprint,
@@ -54,11 +55,12 @@ constexpr EntryFacts kEntries[] = {
     {Entry::kOrigin, "origin", EntryKind::kInput},                   // see origin.h
     {Entry::kEarlierTimelines, "restored-from", EntryKind::kInput},  // one on each line
     {Entry::kRestoring, "restoring", EntryKind::kInput},  // the timeline of an unfinished restore
-    {Entry::kAuthority, "authority.pem", EntryKind::kInput},  // for clients of HTTPS
-    {Entry::kInvitation, "invitation", EntryKind::kInput},    // into a restored study
-    {Entry::kGroup, "group", EntryKind::kInput},              // see trust.h
-    {Entry::kDefinition, "definition", EntryKind::kInput},    // see definition.h
-    {Entry::kStudyFile, "study.toml", EntryKind::kInput},     // copies of its texts, for people
+    {Entry::kAuthority, "authority.pem", EntryKind::kInput},       // for clients of HTTPS
+    {Entry::kInvitation, "invitation", EntryKind::kInput},         // into a restored study
+    {Entry::kGroup, "group", EntryKind::kInput},                   // see trust.h
+    {Entry::kDefinition, "definition", EntryKind::kInput},         // see definition.h
+    {Entry::kProposal, "definition.proposed", EntryKind::kInput},  // likewise
+    {Entry::kStudyFile, "study.toml", EntryKind::kInput},  // copies of its texts, for people
     {Entry::kTable, "design.csv", EntryKind::kInput},
     {Entry::kFingerprint, "fingerprint", EntryKind::kInput},  // of its [mesh], encoded
     {Entry::kMeshes, "meshes", EntryKind::kInput},            // called after their fingerprints

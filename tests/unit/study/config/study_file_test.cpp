@@ -178,7 +178,9 @@ TEST(StudyFile, ImpossibleValuesAreRefusedByName) {
 
 TEST(Revision, MayChangeHowAStudyRunsButNotWhatItMeans) {
   const auto revise_to = [](const Text& text) {
-    return [=] { check_revision(Text{}.parse(), text.parse(), "/d"); };
+    return [=] {
+      check_revision(Text{}.parse(), text.parse(), Text{}.parse().fresh_layout(), 0, "/d");
+    };
   };
   EXPECT_NO_THROW(revise_to({.runs = "count = 11\ncommand = [\"x\"]", .server = "ranks = 5"})());
   EXPECT_THAT(revise_to({.top = "cells = 999\nsteps = 4\nseed = 1"}),

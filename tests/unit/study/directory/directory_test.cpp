@@ -53,8 +53,7 @@ TEST_F(Directory, RefusesASpareSecretThatOthersCouldRead) {
 
 TEST_F(Directory, NoDamageToOneFileChangesWhatIsRead) {
   const MeshFingerprints meshes = {MeshFingerprint()};
-  created_.store_mesh_fingerprints(meshes);
-  created_.store_texts({"name = 'dam'", "inflow\n1\n"});
+  created_.store(Cache{{"name = 'dam'", "inflow\n1\n", meshes}});
   created_.begin_timeline({StudyDirectory::new_secret(), {created_.timeline()}});
   const StudyDirectory before(path_);
   for (const Entry entry : {Entry::kSecret, Entry::kIdentity, Entry::kEarlierTimelines,
@@ -67,7 +66,7 @@ TEST_F(Directory, NoDamageToOneFileChangesWhatIsRead) {
         EXPECT_EQ(after.secret(), before.secret());
         EXPECT_EQ(encode(after.identity()), encode(before.identity()));
         EXPECT_THAT(after.earlier_timelines(), ElementsAre(created_.timeline()));
-        EXPECT_EQ(after.definition(), (Definition{"name = 'dam'", "inflow\n1\n"}));
+        EXPECT_EQ(after.definition(), (Definition{"name = 'dam'", "inflow\n1\n", meshes}));
         EXPECT_EQ(after.mesh_fingerprints(), meshes);
       });
       fs::remove(file);
@@ -121,6 +120,41 @@ TEST_F(Directory, IsMigratedFromFormat7WhereverThatWasCutShort) {
     EXPECT_EQ(read_file(path_ / "identity"), now);
     EXPECT_EQ(read_file(path_ / "spare/identity"), sealed("identity", now));
   }
+}
+
+TEST_F(Directory, AProposalStandsInFrontOfTheCacheUntilItIsWithdrawn) {
+  const Cache cache{{"old", "a\n1\n", {std::nullopt}}, {2, 40, 1}};
+  const Proposal proposal{{"new", "a\n2\n", {MeshFingerprint()}}};
+  const auto expect_to_read = [&](const Definition& definition) {
+    EXPECT_EQ(created_.definition(), definition);
+    EXPECT_EQ(created_.mesh_fingerprints(), definition.meshes);
+    EXPECT_EQ(read_file(path_ / "study.toml"), definition.study);
+    EXPECT_EQ(read_file(path_ / "design.csv"), definition.table);
+    EXPECT_EQ(read_cache(path_), cache);
+  };
+  created_.store(Cache{{"older", "a\n0\n"}});
+  created_.store(proposal);
+  created_.store(cache);
+  expect_to_read(proposal.definition);
+  created_.withdraw({{"an earlier one"}});
+  expect_to_read(proposal.definition);
+  created_.withdraw(proposal);
+  expect_to_read(cache.definition);
+}
+
+TEST_F(Directory, ARestoredCacheIsNoHighWaterMark) {
+  created_.store(Cache{{"text"}, {2, 40, 7}});
+  created_.begin_timeline({StudyDirectory::new_secret(), {created_.timeline()}});
+  EXPECT_EQ(read_cache(path_)->mark, (Mark{2, 0, 7}));
+}
+
+TEST(Definition, ComesBackFromTheLedgersBytesWhichBeginWithTheTable) {
+  const Definition definition{"name = 'dam'", "inflow\n1\n", {MeshFingerprint()}, {.steps = 3}};
+  const std::string bytes = bytes_for_ledger(definition);
+  EXPECT_TRUE(bytes.starts_with(definition.table));
+  EXPECT_EQ(definition_in(bytes), definition);
+  for (size_t size = 0; size < bytes.size(); ++size)
+    EXPECT_THROW(definition_in(bytes.substr(0, size)), CorruptData);
 }
 
 TEST_F(Directory, ACopyIsKnownForOneUnlessTheUserSaysOtherwise) {

@@ -1,0 +1,54 @@
+#include "api/service/verdict.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace quorra::api {
+
+Standing Standing::of(const protocol::LedgerState& ledger) {
+  return {ledger.revision(), ledger.settings(), ledger.settings_of_study_file(), ledger.rows()};
+}
+
+protocol::Rows rows_of(const study::ParameterTable& table, uint32_t count) {
+  protocol::Rows rows{static_cast<uint32_t>(std::min<size_t>(count, table.rows.size()))};
+  if (table.names.empty() || rows.count == 0) return {};
+  rows.digest = checksum(encode(table.names));
+  for (uint32_t run = 0; run < rows.count; ++run)
+    rows.digest = checksum(encode(table.rows[run]), rows.digest);
+  return rows;
+}
+
+void check_rows(const study::ParameterTable& table, const protocol::Rows& rows) {
+  if (rows_of(table, rows.count) == rows) return;
+  throw UserError(fmt::format(
+      "the study's {} runs have other parameters than the first rows of design.table as this host "
+      "has it, so that table was not used.\n  Give `quorra up` the right table, or start a host "
+      "that has it. If it is lost, `quorra export NAME.nc` still writes the maps.",
+      rows.count));
+}
+
+protocol::Replicas replicas_of(const study::ServerSpec& server) {
+  return {server.replicas_given ? server.replicas : study::ServerSpec().replicas,
+          !server.replicas_given && server.ranks == 1};
+}
+
+protocol::Terms terms_of(const study::Study& study) {
+  // With stop_at, the launcher goes on from this count.
+  return {.settings = {.run_count = study.runs.count_after(0),
+                       .concurrency = study.runs.concurrency,
+                       .max_attempts = study.runs.max_attempts},
+          .rows = static_cast<uint32_t>(study.design.given.rows.size()),
+          .replicas = replicas_of(study.server)};
+}
+
+bool is_recorded(const Standing& standing, uint64_t digest, const protocol::Terms& terms) {
+  const protocol::Settings& given = standing.settings_of_study_file;
+  return standing.revision.number > 0 && standing.revision.digest == digest &&
+         standing.settings.run_count >= terms.settings.run_count &&
+         (terms.replicas.count == 0 || terms.replicas == standing.revision.terms.replicas) &&
+         given.concurrency == terms.settings.concurrency &&
+         given.max_attempts == terms.settings.max_attempts;
+}
+
+}  // namespace quorra::api

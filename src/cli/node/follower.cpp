@@ -1,0 +1,69 @@
+#include "cli/node/follower.h"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+
+#include "cli/operate/definition.h"
+#include "cluster/roster/assignment.h"
+
+namespace quorra::cli {
+namespace {
+
+constexpr Duration kPeriod = 250ms;
+constexpr Duration kAfterFailure = 5s;
+
+}  // namespace
+
+Follower::Follower(const study::StudyDirectory& directory, std::string host)
+    : roster_(directory),
+      host_(std::move(host)),
+      thread_([this](const std::stop_token& stop) { work(stop); }) {}
+
+void Follower::work(const std::stop_token& stop) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any stopping;
+  for (Duration pause = kPeriod;
+       !stopping.wait_for(lock, stop, pause, [&] { return stop.stop_requested(); });) {
+    pause = kPeriod;
+    try {
+      follow(stop);
+    } catch (const api::ApiError& error) {
+      if (!error.temporary()) spdlog::error("the study's file was refused: {}", error.what());
+    } catch (const std::exception& error) {
+      spdlog::warn("the study's file and the ledger are not in step: {}", error.what());
+      pause = kAfterFailure;
+    }
+  }
+}
+
+void Follower::follow(const std::stop_token& stop) {
+  roster_.map().refresh(cluster::Roster::kRevisionKey);
+  if (followed_ == roster_.revision() && !study::has_proposal(roster_.directory().path())) return;
+  roster_.refresh();
+  if (!acts_for_the_directory()) return;
+  const auto stops = [&] { return stop.stop_requested(); };
+  api::ApiClient api(api::api_access(roster_.directory()), 0ms, stops);
+  settle_pending(api, roster_, stops);
+  if (followed_ == roster_.revision()) return;
+  const std::optional<study::Cache> cache = catch_up(api, roster_);
+  followed_ = cache ? study::digest_of(cache->definition) : roster_.revision();
+}
+
+// Of the many hosts that may share it, the few that run coordinators are enough.
+bool Follower::acts_for_the_directory() const {
+  const std::optional<cluster::StartKeys> keys = roster_.start_keys();
+  bool another_does = false;
+  for (const cluster::NodeSpec& spec :
+       roster_.wanted_nodes(keys.value_or(cluster::StartKeys()).server)) {
+    if (spec.role != cluster::Role::kCoordinator) continue;
+    const std::string& host = spec.host_config.host;
+    if (host == host_) return true;
+    another_does |= cluster::uses_this_directory(roster_, host) &&
+                    roster_.is_running(cluster::supervisor_name(host));
+  }
+  return !another_does;
+}
+
+}  // namespace quorra::cli

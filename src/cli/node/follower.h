@@ -1,0 +1,30 @@
+#pragma once
+
+#include <thread>
+
+#include "cluster/roster/roster.h"
+
+namespace quorra::cli {
+
+// A supervisor's thread, which keeps the directory's cache of the definition up to date, and takes
+// the ledger an edit that was started without waiting. It calls the leader once at first, and then
+// only when there is a proposal or the roster says that there is another revision.
+class Follower {
+ public:
+  Follower(const study::StudyDirectory& directory, std::string host);
+
+  // Does not wait for it.
+  void stop() { thread_.request_stop(); }
+
+ private:
+  void work(const std::stop_token& stop);
+  void follow(const std::stop_token& stop);
+  bool acts_for_the_directory() const;
+
+  cluster::Roster roster_;
+  const std::string host_;
+  std::optional<std::string> followed_;  // the roster's revision, when the cache was last compared
+  std::jthread thread_;
+};
+
+}  // namespace quorra::cli

@@ -1,0 +1,125 @@
+#include "cli/operate/definition.h"
+
+#include <algorithm>
+#include <thread>
+
+#include "api/client/definition.h"
+#include "cluster/roster/assignment.h"
+#include "cluster/roster/gossip.h"
+#include "platform/os/files.h"
+#include "study/config/revision.h"
+#include "study/config/study_file.h"
+
+namespace quorra::cli {
+namespace {
+
+constexpr auto kGraceForStragglers = 10s;
+constexpr auto kPoll = 100ms;
+
+// Blocks for up to a few seconds, if any host has a directory of its own.
+void call_other_hosts(cluster::Roster& roster) {
+  roster.refresh();
+  const auto shares = [&](const cluster::NodeSpec& spec) {
+    return cluster::uses_this_directory(roster, spec.host_config.host);
+  };
+  if (!std::ranges::all_of(cluster::active(roster, cluster::Role::kSupervisor), shares))
+    cluster::gossip_once(roster.directory(), roster, cluster::Tell::kRevision);
+}
+
+// The ledger has the truth, so a study runs on a full disk whatever its cache says.
+void if_there_is_room(const cluster::Roster& roster, const Task& store) try {
+  if (!roster.directory().is_replaced()) store();
+} catch (const FileError& error) {
+  if (!lacks_room(error.code())) throw;
+}
+
+void record_first(api::ApiClient& api, cluster::Roster& roster) {
+  if (roster.definition_of_format_7()) call_other_hosts(roster);
+  for (std::optional<study::Cache> cache :
+       {cluster::cached_definition(roster), study::read_cache(roster.directory().path())}) {
+    if (!cache) continue;
+    if (cache->definition.meshes.empty())
+      cache->definition.meshes = roster.directory().mesh_fingerprints();
+    try {
+      return api::record_first(api, cache->definition);
+    } catch (const api::ApiError& error) {
+      if (error.temporary()) throw;
+    }
+  }
+}
+
+void adopt_start_keys(cluster::Roster& roster, const study::Definition& definition) {
+  roster.set(cluster::StartKeys::of(study::study_of(definition, roster.directory())));
+}
+
+}  // namespace
+
+std::optional<study::Cache> catch_up(api::ApiClient& api, cluster::Roster& roster) {
+  const study::StudyDirectory& directory = roster.directory();
+  const std::optional<study::Cache> known = study::read_cache(directory.path());
+  std::optional<study::Cache> cache = api::fetch_definition(api, known);
+  if (!cache) {
+    record_first(api, roster);
+    cache = api::fetch_definition(api, known);
+  }
+  if (!cache) return std::nullopt;
+  if_there_is_room(roster, [&] {
+    if (cache != known) directory.store(*cache);
+    roster.refresh();
+    if (!roster.start_keys()) adopt_start_keys(roster, cache->definition);
+    roster.set_revision(study::digest_of(cache->definition));
+  });
+  return cache;
+}
+
+void settle(api::ApiClient& api, cluster::Roster& roster, const study::Proposal& proposal) {
+  const study::StudyDirectory& directory = roster.directory();
+  const auto conclude = [&] {
+    const std::optional<study::Cache> cache = catch_up(api, roster);
+    if_there_is_room(roster, [&] {
+      if (study::read_proposal(directory.path()).value_or(proposal) != proposal) return;
+      if (cache) adopt_start_keys(roster, cache->definition);
+      directory.withdraw(proposal);
+    });
+  };
+  const uint64_t changes = roster.map().changes();
+  catch_up(api, roster);  // so that the first definition is judged like any other
+  try {
+    api::propose(api, proposal);
+  } catch (const api::ApiError& error) {
+    if (!error.temporary()) conclude();
+    throw;
+  }
+  conclude();
+  if (roster.map().changes() != changes) call_other_hosts(roster);
+}
+
+void settle_pending(api::ApiClient& api, cluster::Roster& roster,
+                    const std::function<bool()>& give_up) {
+  const std::filesystem::path& path = roster.directory().path();
+  if (!study::has_proposal(path) || roster.mode().reading) return;
+  if (roster.is_running(cluster::Roster::kRunLock) && !roster.is_running(cluster::kLauncherName))
+    return;
+  catch_up(api, roster);  // which throws until the study serves
+  for (const auto deadline = std::chrono::steady_clock::now() + kGraceForStragglers;
+       api.get("/v1/status").at("settled") != true && std::chrono::steady_clock::now() < deadline;
+       std::this_thread::sleep_for(kPoll)) {
+    if (give_up() || !study::has_proposal(path)) return;
+  }
+  if (const std::optional<study::Proposal> proposal = study::read_proposal(path))
+    return settle(api, roster, *proposal);
+  if (!study::has_proposal(path)) return;
+  roster.directory().withdraw({});
+  throw UserError(
+      "an edit of the study's file was damaged while it waited, and has been dropped.\n  Give "
+      "`quorra up` the file again.");
+}
+
+study::Study study_to_launch(const study::StudyDirectory& directory) try {
+  api::ApiClient api(api::api_access(directory), 0ms);
+  return api::published_study(api, directory);
+} catch (const api::ApiError&) {
+  return study::read_study(directory);
+}
+
+}  // namespace quorra::cli

@@ -1,0 +1,29 @@
+// Takes a directory's proposal to the ledger, and brings back what the ledger has. Everything here
+// throws UserError or ApiError.
+#pragma once
+
+#include "api/client/access.h"
+#include "cluster/roster/roster.h"
+
+namespace quorra::cli {
+
+// Leaves the ledger's definition in the directory's cache, and has the other hosts look for it. A
+// ledger that has none is first given the newest that the hosts have. Nothing if that is refused,
+// for lack of the runs' rows.
+std::optional<study::Cache> catch_up(api::ApiClient& api, cluster::Roster& roster);
+
+// Has the ledger judge the proposal. Unless the error that it throws is temporary, the proposal is
+// then withdrawn, and the cache and the start keys are the ledger's.
+void settle(api::ApiClient& api, cluster::Roster& roster, const study::Proposal& proposal);
+
+// The same for the directory's own, if it has one, once the ranks have said what room they have.
+// It is left waiting while the study is only being read, or a `quorra run` is starting.
+void settle_pending(
+    api::ApiClient& api, cluster::Roster& roster,
+    const std::function<bool()>& give_up = [] { return false; });
+
+// The study from which to launch runs. If no leader answers, it is as last started here, and the
+// launcher finds out whether that is right.
+study::Study study_to_launch(const study::StudyDirectory& directory);
+
+}  // namespace quorra::cli
