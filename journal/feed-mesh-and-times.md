@@ -53,8 +53,9 @@ square raster for its transpose.
   coordinates come first, and a file of GDAL's that has only a transform is refused.
 - Any table of two columns whose name spoke of cells was taken for points. On real files, that placed HEC-RAS's faces by `Faces Cell Indexes`.
 - A y that changes with time was taken for a moving mesh. In a channel it is the depth.
-- A name that ends in x or y, with units of length, was a sign of a mesh. So is `bathymetry`.
-- The code that guesses was meant to shrink. `grid.py` did, from 290 lines to 237, but finding the coordinates grew from 118 lines to about 530.
+- A name that ends in x or y, with units of length, was a sign of a mesh. But `bathymetry` is such a name, and `x_bary` without units was missed: of 21 further
+  layouts that were made up to be misread, 10 were. The sign is now a pair of names that differ as x and y do, and are not those of a known vector.
+- The code that guesses was meant to shrink. `grid.py` did, from 290 lines to 237, but finding the coordinates grew from 118 lines to about 560.
 
 ## Cost
 
@@ -69,5 +70,5 @@ Processor time to read 20 steps of a million cells, as the median of five, in tw
 
 ## What it cannot tell
 
-Coordinates whose names, attributes and units all say nothing of a mesh look like data, as `qx` and `qy` are. Times without units are compared only in
+Coordinates whose names, attributes and units all say nothing of a mesh look like data, as `qx` and `qy` are. Nor does an attribute such as `ymin` say which way up a raster is. Times without units are compared only in
 proportion. A step that is late by less than its type's round-off passes.

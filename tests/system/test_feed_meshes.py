@@ -124,6 +124,13 @@ UNSTRUCTURED: dict[str, Callable[[], str]] = {
     "ANUGA's centroids": lambda: by_corners("volumes", "n vertices", QUADS),
     "only in degrees": lambda: listed("lon", "lat"),
     "unknown names": lambda: listed("p", "q", {"coordinates": "q p"}),
+    "unknown twins": lambda: listed("x_bary", "y_bary"),
+    "east and north": lambda: listed("east", "north"),
+    "each cell's corners": lambda: listed(
+        "u",
+        "v",
+        **{f"FlowElemContour_{it}": ("n four", CORNERS[QUADS, at]) for at, it in enumerate("xy")},
+    ),
     "HEC-RAS": hec_ras,
     "HEC-RAS with ghosts": lambda: hec_ras(ghosts=7),
     "XMDF": lambda: in_groups({"m/Nodes/NodeLocs": CORNERS, "m/Elements/Nodeids": QUADS + 1}),
@@ -144,6 +151,8 @@ UNREADABLE: dict[str, Callable[[], str]] = {
     "UGRID without its table": lambda: ugrid(QUADS[:5], "other corner"),
     "a mesh in another file": lambda: listed("u", "v", {"mesh": "SCHISM_hgrid"}),
     "cells in one list": lambda: in_groups({"points": CORNERS, "connectivity": QUADS.ravel()}),
+    "CGNS": lambda: in_groups({f"Grid/Coordinate{it}/ data": np.ones(30) for it in "XY"}),
+    "triangles alone": lambda: in_groups({"p": CORNERS, "tri": QUADS}),
     "records": lambda: in_groups({"cells": np.zeros(20, [("x", "f8"), ("y", "f8")])}),
     "cells without a place": lambda: listed(
         "u", "v", x=("n", np.ma.masked_less(XX.ravel(), 1)), y=("n", YY.ravel())
@@ -159,7 +168,9 @@ def test_a_mesh_that_cannot_be_read_is_refused_unless_that_is_waived(kind: str) 
 
 
 @BOTH
-@pytest.mark.parametrize("pair", ["qx qy", "u_x u_y", "V_x V_y", "xmomentum ymomentum", "zs z0"])
+@pytest.mark.parametrize(
+    "pair", ["qx qy", "u_x u_y", "V_x V_y", "xmomentum ymomentum", "zs z0", "slope_x slope_y"]
+)
 def test_a_file_that_says_nothing_of_its_mesh_is_accepted(file: str, pair: str) -> None:
     listed(*pair.split(), bathymetry=("n", TRUE[0], METRES))
     assert_reads(file, placed=False, grid=[], misfit=fits_only(CENTRES[::-1]))
@@ -252,6 +263,7 @@ def test_a_raster_is_turned_by_whatever_places_it(file: str, kind: str) -> None:
         {"attributes": {"coordinates": "p q"}, "p": ("x", X), "q": ("y", Y[::-1])},
         {"attributes": {"transform": [1.0, 0, 0, 0, -1, 4]}},
         {"attributes": {"xllcorner": 0.0, "yllcorner": 0.0, "cellsize": 1.0}},
+        {"attributes": {"y0": 4.0, "dy": -1.0}},
         {"geotransform": ("six", [0.0, 1, 0, 4, 0, -1])},
         {
             "attributes": {"transform": [1.0, 0, 0, 0, -1, 4]},
@@ -334,6 +346,11 @@ def test_times_that_cannot_be_read_are_refused_unless_that_is_waived(others: Any
     with pytest.raises(BadInput, match="--any-times"):
         read(timed(**others), time=HOURLY)
     assert_reads("out.nc", time=HOURLY, any_times=True)
+
+
+def test_a_count_of_steps_and_a_temperature_called_t_are_no_unreadable_times() -> None:
+    assert_reads(timed(time=("n0", [0, 1, 2], {"units": "steps"})), time=HOURLY)
+    assert_reads(timed(t=("n0 n", TRUE)), time=HOURLY)
 
 
 def test_files_whose_dates_cannot_be_compared_are_refused() -> None:

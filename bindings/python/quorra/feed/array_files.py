@@ -30,7 +30,8 @@ def _is_bare_dimension(variable: Variable) -> bool:
 
 def _may_matter(path: str) -> bool:
     """Of a variable in another group than an array's, which is not opened otherwise."""
-    return names.may_place(name := path.rpartition("/")[2]) or names.is_time(name)
+    *_, group, name = path.split("/")
+    return names.may_place(name) or names.is_time(name) or "coord" in group.lower()
 
 
 def _first_centres(grid: Grid, cells: int) -> Any:

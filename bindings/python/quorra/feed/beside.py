@@ -339,17 +339,23 @@ class Places:
 
     def _settle_the_rest(self) -> None:
         """Variables of unknown meaning are the x and y if the study's mesh has just those."""
-        signs = Signs(self._around, self._places)
+        has_both = {"x", "y"} <= self.found.keys()  # which count up, and yet may be lengths
+        has_mesh = self._wanted.in_degrees is not None and not has_both
+        signs = Signs(self._around, self._places, has_mesh)
         read = {one.name for one in self.found.values()}
-        has_mesh = self._wanted.in_degrees is not None
-        if {"x", "y"} <= self.found.keys():  # which count up, and yet may be lengths
-            read |= {one.name for one in signs.variables if names.role_of(one.name, one)}
-        elif has_mesh and not self._wanted.any_mesh:
+        read |= {one.name for one in signs.variables if has_both and names.role_of(one.name, one)}
+        if has_mesh and not self._wanted.any_mesh:
             lists = [self._list(one) for one in signs.variables[:_MOST_TRIED] if one.is_numeric]
+            lists += [  # which may be those of each cell's corners
+                one._replace(
+                    axes=one.axes[:-1], values=np.ma.masked_invalid(one.values).mean(-1).data
+                )
+                for one in lists
+                if one.values.shape[:-1] == self._sizes
+            ]
             for found in self._fitted((x, y) for x in lists for y in lists if x is not y):
                 columns = [np.broadcast_to(one.values, self._sizes) for one in found.values()]
                 if not self._wanted.misfit(np.stack(columns, -1).reshape(-1, 2)):
                     self.found = found
                     return
-        has_both = {"x", "y"} <= self.found.keys()
-        self.unread = ", ".join([*signs.unread(read, has_mesh and not has_both)][:6])
+        self.unread = ", ".join([*signs.unread(read)][:6])

@@ -28,7 +28,7 @@ _BY_CF = {
     "time": r"t|times?|\w+ +since .*",
     "layer": r"layers?|lev|levels?|depth|height|sigma",
 }
-_LISTS = "xyz?|lonlat|latlon|triangles?|quads?|volumes|nv|ikle"
+_LISTS = "xyz?|lonlat|latlon|tris?|triangles?|simplices|quads?|volumes|nv|ikle"
 _TABLE = rf"(?:(?:{_PLACE}|{_LISTS})\d*)+(?:index|indexe|indice|id)?s?"
 _MESH = "coord|topolog|connect|geometr|easting|northing|longitude|latitude"
 

@@ -13,6 +13,7 @@ from quorra.feed.grid import Dimension
 from quorra.feed.output import When
 
 _NOT_THE_TIME = re.compile("step|dt|delta|cpu|wall|reference|b(ou)?nds|max|min(?!ute)")
+_NO_UNITS = re.compile("1|-|none|non-?dim.*|dimensionless|(time ?)?steps?|iterations?|count|index")
 _A_RECENT_DATE = 1e9  # in seconds since 1970
 
 
@@ -77,7 +78,7 @@ def _units_of(one: Variable, around: Surroundings) -> str:
         words = re.findall(r"[a-z]{3,}|(?<=[\[(_])[a-z]+(?=[\])]|$)", text.lower())
         if word := next(filter(clock.seconds_in, words), ""):
             return word
-    is_number = one.units().lower() in ("1", "-", "none", "nondimensional", "dimensionless")
+    is_number = _NO_UNITS.fullmatch(one.units().lower())
     return "s" if around.is_sww() else "" if is_number else one.units()
 
 
@@ -115,7 +116,7 @@ def _in_attributes(around: Surroundings, axis: Dimension) -> Iterator[list[When]
 def _other_times(around: Surroundings, axis: Dimension) -> str:
     """Times that are not one for each step, unless they are on an axis of another name."""
     for one in around.near if axis.size > 1 else ():
-        if _is_called_time(one) and one.size > 1:
+        if _is_called_time(one) and one.size > 1 and one.stored.shape != around.array.stored.shape:
             if axis.name in one.axes or not (axis.name and all(one.axes)):
                 return f"'{one.name}' has the shape {one.stored.shape}, for {axis.size} steps"
     return ""
