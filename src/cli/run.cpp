@@ -15,6 +15,7 @@
 #include "cluster/roster/host_config.h"
 #include "cluster/supervisor/supervisor.h"
 #include "launcher/ending.h"
+#include "launcher/model_guard.h"
 #include "launcher/retry.h"
 #include "platform/os/files.h"
 #include "study/config/study_file.h"
@@ -126,6 +127,8 @@ bool write_results(const study::StudyDirectory& directory, const study::Study& s
   const bool kept = verdict.outside == 0;
   const json failed = api.get("/v1/runs?state=failed")["runs"];
   const json counts = api.get("/v1/attempts")["runs"];
+  const json model = api.get("/v1/model");
+  launcher::note_model(directory.path(), model);
   std::string tolerances = exported.tolerance_verdict;
   using enum launcher::Ending::Outcome;
   if (counts["total"] < study.runs.count && counts["committed"] > 0 &&
@@ -135,14 +138,15 @@ bool write_results(const study::StudyDirectory& directory, const study::Study& s
                     shown(counts["total"]), study.runs.count);
   }
   const auto report = [&](size_t most_failures) {
-    return fmt::format(
-        "{}{}: {} of {} runs counted, {} resubmitted, {} failed.\n{}\n{}{}{}{}{}",
-        paragraph(kept ? "" : "WARNING: " + verdict.text), directory.identity().name,
-        shown(counts["committed"]), shown(counts["total"]), shown(counts["resubmitted"]),
-        failed.size(), failures(failed, most_failures), paragraph(tolerances),
-        paragraph(ending.remarks) + paragraph(ending.core_time), paragraph(verdict.statement),
-        paragraph(kept ? verdict.text : "") + paragraph(unchecked_meshes(counts)),
-        readable_accuracy(exported.accuracy));
+    return fmt::format("{}{}: {} of {} runs counted, {} resubmitted, {} failed.\n{}\n{}{}{}{}{}{}",
+                       paragraph(kept ? "" : "WARNING: " + verdict.text), directory.identity().name,
+                       shown(counts["committed"]), shown(counts["total"]),
+                       shown(counts["resubmitted"]), failed.size(), failures(failed, most_failures),
+                       paragraph(tolerances), paragraph(model.at("statement").get<std::string>()),
+                       paragraph(ending.remarks) + paragraph(ending.core_time),
+                       paragraph(verdict.statement),
+                       paragraph(kept ? verdict.text : "") + paragraph(unchecked_meshes(counts)),
+                       readable_accuracy(exported.accuracy));
   };
   replace_file(directory.path() / study::Entry::kReport, report(SIZE_MAX));
   fmt::print("\n{}\nThe maps are in {}\n", report(kMostFailuresPrinted), maps.string());

@@ -73,6 +73,11 @@ std::shared_ptr<StartOptions> add_start_options(CLI::App& app) {
   app.add_option_function<uint32_t>(
       "--ranks", [&host_options](uint32_t ranks) { host_options.ranks = ranks; },
       "Start only this many ranks, and wait for `quorra server` to bring the rest");
+  // Lets a study go on after a harmless edit; there is no gain to measure. Off because any other
+  // edit mixes two models in one map, for good. Give it once, after such an edit. See
+  // journal/one-model.md.
+  app.add_flag("--same-model", host_options.is_same_model,
+               "Declare that a change of the command or the templates alters no result");
   app.add_option("--timeout", options->timeout_s,
                  "Give up if the servers come no nearer to serving for this many seconds")
       ->capture_default_str();

@@ -8,6 +8,7 @@
 #include "api/client/access.h"
 #include "launcher/doorbell.h"
 #include "launcher/launcher.h"
+#include "launcher/model_guard.h"
 #include "launcher/packed_scheduler.h"
 #include "launcher/slurm_scheduler.h"
 #include "launcher/work_dirs.h"
@@ -103,7 +104,9 @@ class Shift {
         scheduler_(make_scheduler(study.runs, site.allocation)),
         peers_(directory.path(), further ? site.allocation.name : "", study.runs.silence_timeout),
         doorbell_(site.host, site.listen.empty() ? site.host : site.listen, peers_.own().notify),
-        launcher_(make_config(study, site.allocation), *servers_, *scheduler_, work_dirs_) {}
+        launcher_(make_config(study, site.allocation), *servers_, *scheduler_, work_dirs_) {
+    hold_to_one_model(work_dirs_.templates(), directory, stop);
+  }
 
   // Returns nothing, and ends every job, if it is stopped or `goes_on` says no. That is asked
   // before each step, and is given the launcher's wait reason.

@@ -5,8 +5,10 @@
 
 #include <algorithm>
 #include <fstream>
+#include <map>
 
 #include "platform/base/text.h"
+#include "platform/base/utf8.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
 #include "study/directory/entries.h"
@@ -36,9 +38,16 @@ bool is_named_as(const fs::path& path, const std::vector<const char*>& patterns)
   });
 }
 
+// By the keys that every one has, in whichever of TOML's ways they are written.
 bool is_study_file(const fs::path& path, std::string_view text) {
-  return path.extension() == ".toml" && text.find("[runs]") != text.npos &&
-         text.find("[fields") != text.npos;
+  const auto has = [text](const char* key) { return text.find(key) != text.npos; };
+  return path.extension() == ".toml" && has("name") && has("steps") && has("fields") &&
+         has("runs") && has("count") && has("command");
+}
+
+// What `quorra run` prints may have been sent to any name. It is empty at first.
+bool may_be_our_output(std::string_view text) {
+  return text.empty() || text.substr(0, 4096).find("Watch it at http") != text.npos;
 }
 
 std::string read_whole(const fs::path& path) {
@@ -113,7 +122,9 @@ void Templates::read(File file, std::set<fs::path> above, std::vector<File>& fil
     file.modified = fs::last_write_time(reach(path));
     file.mode = status.permissions();
     file.checksum = checksum(platform::bytes_of(bytes));
-    file.is_incidental |= is_study_file(path, bytes) ||
+    const std::optional<std::string> text = text_in(bytes);
+    file.digest = text ? checksum(platform::bytes_of(as_plain_text(*text))) : file.checksum;
+    file.is_incidental |= is_study_file(path, bytes) || may_be_our_output(bytes) ||
                           (!study_.design.file.empty() && is_same_file(path, study_.design.file));
     if (bytes_kept_ + bytes.size() <= kMostBytesKept) {
       bytes_kept_ += bytes.size();
@@ -148,6 +159,7 @@ std::string Templates::bytes_of(const File& file) const {
 }
 
 void Templates::copy_into(const fs::path& work_dir, const study::Placeholders& values) const {
+  if (check_) check_();
   for (const File& file : files()) {
     const fs::path to = work_dir / file.place;
     fs::create_directories(reach(file.is_folder ? to : to.parent_path()));
@@ -189,6 +201,42 @@ void Templates::check_placeholders() const {
       check.add_unfilled(path.lexically_relative(study_.home), *text, "List it in runs.templates.");
   }
   check.finish();
+}
+
+protocol::Model Templates::model() const {
+  const auto portable = [home = (study_.home / "").string()](std::string text) {
+    for (size_t at = 0; home != "/" && (at = text.find(home)) != text.npos;)
+      text.replace(at, home.size(), "{home}/");
+    return encode(text);
+  };
+  std::map<std::string, uint64_t> parts;
+  for (const std::string& argument : study_.runs.command)
+    parts["runs.command"] = checksum(portable(argument), parts["runs.command"]);
+  const auto add = [&](std::string name, uint64_t digest) {
+    const size_t room = protocol::kLongestPartName;
+    const bool fits = name.size() <= room && utf8_prefix(name) == name.size();
+    if (!fits || parts.size() + 1 >= protocol::kMostModelParts) {
+      digest = checksum(platform::bytes_of(name), digest);
+      name = "another of the templates";
+    }
+    parts[name] += digest;
+  };
+  const std::vector<std::string> parameters = study::draw_parameters(study_.design, 0, 0).names;
+  for (const auto& [name, value] : study_.runs.environment) {
+    const auto is_parameter = [&](const study::Braces& braces) {
+      return std::ranges::count(parameters, braces.name) > 0;
+    };
+    if (std::ranges::any_of(study::braces_in(value), is_parameter))
+      add("runs.environment." + name, checksum(portable(value)));
+  }
+  std::map<fs::path, uint64_t> digests;  // a later template replaces an earlier one
+  for (const File& file : files()) {
+    if (!file.is_folder && !file.is_incidental) digests[file.place] = file.digest;
+  }
+  for (const auto& [place, digest] : digests) add(place, digest);
+  protocol::Model model;
+  for (const auto& [name, digest] : parts) model.push_back({name, digest});
+  return model;
 }
 
 void check_placeholders(const study::Study& study, const fs::path& study_dir) try {

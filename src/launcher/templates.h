@@ -2,8 +2,10 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <set>
 
+#include "protocol/ledger/model.h"
 #include "study/sampling/placeholders.h"
 #include "study/study.h"
 
@@ -18,6 +20,14 @@ class Templates {
   void copy_into(const std::filesystem::path& work_dir, const study::Placeholders& values) const;
   // Refuses whatever is meant for a parameter and would not be filled in, here or in the command.
   void check_placeholders() const;
+  // Digests of each, of the command, and of the variables that have parameters. They do not depend
+  // on where the study is, on the ends of lines, or on logs and the like among the templates.
+  protocol::Model model() const;
+
+  // copy_into() first calls `check`, which may throw.
+  void before_each_copy(std::function<void()> check) { check_ = std::move(check); }
+  // So that they are read again.
+  void forget() { files_.reset(); }
 
  private:
   struct File {
@@ -28,6 +38,7 @@ class Templates {
     std::filesystem::perms mode = {};
     std::filesystem::file_time_type modified = {};
     uint64_t checksum = 0;
+    uint64_t digest = 0;               // of its text, however that is saved
     std::optional<std::string> bytes;  // unless there are too many to keep
   };
 
@@ -37,6 +48,7 @@ class Templates {
 
   study::Study study_;
   std::filesystem::path study_dir_;
+  std::function<void()> check_;
   mutable std::optional<std::vector<File>> files_;
   mutable size_t bytes_kept_ = 0;
 };

@@ -1,6 +1,7 @@
 // Requests about runs and settings, one on each line, are answered or refused, and never get a 5xx.
 #include <spdlog/spdlog.h>
 
+#include "api/service/model_routes.h"
 #include "api/service/routes.h"
 #include "harness.h"
 #include "platform/http/text.h"
@@ -12,11 +13,12 @@ namespace {
 
 // A line is the route's letter, then a target, a space and a body.
 const std::map<char, void (*)(api::RouteContext&, const api::CallPtr&)> kRoutes = {
-    {'a', api::get_attempts},   {'c', api::post_claims},   {'d', api::post_drain},
-    {'e', api::get_epochs},     {'f', api::post_fences},   {'m', api::get_metrics},
-    {'n', api::get_snapshot},   {'p', api::post_retries},  {'r', api::get_runs},
-    {'s', api::get_status},     {'t', api::post_settings}, {'x', api::post_pieces},
-    {'y', api::post_proposals}, {'z', api::get_definition}};
+    {'a', api::get_attempts},  {'c', api::post_claims},  {'d', api::post_drain},
+    {'e', api::get_epochs},    {'f', api::post_fences},  {'m', api::get_metrics},
+    {'n', api::get_snapshot},  {'p', api::post_retries}, {'r', api::get_runs},
+    {'o', api::get_model},     {'u', api::post_models},  {'s', api::get_status},
+    {'t', api::post_settings}, {'x', api::post_pieces},  {'y', api::post_proposals},
+    {'z', api::get_definition}};
 
 // Publishes whatever it is given, at once.
 class EagerCoordinator final : public coordinator::Coordinator {
@@ -86,6 +88,8 @@ a/?cursor=0&wait=1
 r/?state=waiting&first=1&limit=2
 r/5
 n/?epoch=0&brief=true
+u/ {"parts":{"runs.command":"01"},"same":true}
+o/?epoch=0
 e/
 m/
 s/)")})};

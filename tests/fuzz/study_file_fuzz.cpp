@@ -3,7 +3,8 @@
 
 #include "harness.h"
 #include "platform/http/text.h"
-#include "study/sampling/design.h"
+#include "study/sampling/placeholder_check.h"
+#include "study/sampling/saved_table.h"
 
 namespace quorra {
 namespace {
@@ -13,11 +14,15 @@ constexpr uint32_t kMostRunsDrawn = 100;
 
 void read(ByteView input) {
   const auto [text, table] = http::cut(text_of(input), kSeparator);
-  const study::Study study =
-      study::parse_study(std::string(text), "study.toml", fresh_folder(), std::string(table));
+  const study::Study study = study::parse_study(std::string(text), "study.toml", fresh_folder(),
+                                                study::plain_csv(table, "design.csv"));
   QUORRA_CHECK(study.fresh_layout().shards() > 0);
   const uint32_t runs = std::min(study.runs.count, kMostRunsDrawn);
   study::draw_parameters(study.design, runs, runs).describe(0);
+  study::PlaceholderCheck check(study.design, runs);
+  study::fill(text, {{"a", "1.5"}});
+  check.add_template("in.txt", text);
+  check.finish();
 }
 
 }  // namespace

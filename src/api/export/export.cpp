@@ -563,6 +563,9 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
     contents.tolerance_verdict =
         client.get(fmt::format("/v1/tolerances?epoch={}", contents.epoch)).at("verdict");
   }
+  const nlohmann::json model = client.get(fmt::format("/v1/model?epoch={}", contents.epoch));
+  if (model.at("digest").is_string()) contents.model = model["digest"];
+  contents.model_statement = model.at("statement");
   contents.sensitivity_warning = fetch_sensitivity_warning(client, contents);
   if (options.fields.empty() && options.percentiles.empty() && !options.step && !format.flat &&
       !options.without_values && !contents.lacks_parameters) {

@@ -105,6 +105,7 @@ struct Contents {
   Verdict verdict;
   std::string sensitivity_warning;  // of all the fields
   std::string tolerance_verdict;
+  std::string model, model_statement;  // from /v1/model; empty if none was recorded
   // These are empty unless the file has all of the study's fields and percentiles.
   std::string study_id;
   std::string made_from;  // a digest of all but the epoch
@@ -176,7 +177,9 @@ inline Facts facts_about(const Contents& contents) {
                  {"sensitivity_warning", contents.sensitivity_warning},
                  {"stated_error", contents.verdict.statement},
                  {"stated_error_verdict", contents.verdict.text},
-                 {"tolerance_verdict", contents.tolerance_verdict}};
+                 {"tolerance_verdict", contents.tolerance_verdict},
+                 {"model", contents.model},
+                 {"model_statement", contents.model_statement}};
   for (const auto& fact : facts_about_step(contents)) facts.push_back(fact);
   std::erase_if(facts, [](const auto& fact) { return fact.second.empty(); });
   return facts;

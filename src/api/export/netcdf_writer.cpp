@@ -157,6 +157,8 @@ void NetcdfWriter::put_identity(const Contents& contents) {
   put_text(NC_GLOBAL, "stated_error", contents.verdict.statement);
   put_text(NC_GLOBAL, "stated_error_verdict", contents.verdict.text);
   put_text(NC_GLOBAL, "tolerance_verdict", contents.tolerance_verdict);
+  put_text(NC_GLOBAL, "model", contents.model);
+  put_text(NC_GLOBAL, "model_statement", contents.model_statement);
   if (const unsigned long long outside = contents.verdict.outside; !contents.verdict.text.empty()) {
     check(
         nc_put_att_ulonglong(id_, NC_GLOBAL, "cells_outside_stated_error", NC_UINT64, 1, &outside));

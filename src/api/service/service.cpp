@@ -5,6 +5,7 @@
 #include "api/client/access.h"
 #include "api/client/tokens.h"
 #include "api/service/bookmark.h"
+#include "api/service/model_routes.h"
 #include "api/service/page.h"
 #include "api/service/routes.h"
 #include "platform/http/framing.h"
@@ -68,6 +69,7 @@ const std::vector<Route> kRoutes = {
     {"GET", "/metrics", {}, get_metrics},
     {"GET", "/v1/snapshot", {"epoch", "brief"}, get_snapshot},
     {"GET", "/v1/holders", {"epoch"}, get_holders},
+    {"GET", "/v1/model", {"epoch"}, get_model},
     {"GET", "/v1/epochs", {}, get_epochs},
     {"GET", "/v1/table", {}, get_table},
     {"GET", "/v1/definition", {"unless"}, get_definition},
@@ -87,6 +89,7 @@ const std::vector<Route> kRoutes = {
     {"GET", "/v1/runs/", {}, get_runs},
     {"GET", "/v1/attempts", {"cursor", "wait", "owner"}, get_attempts},
     {"POST", "/v1/claims", {}, post_claims},
+    {"POST", "/v1/models", {}, post_models},
     {"POST", "/v1/fences", {}, post_fences},
     {"POST", "/v1/cancellations", {}, post_cancellations},
     {"POST", "/v1/retries", {}, post_retries},

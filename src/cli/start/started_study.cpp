@@ -105,6 +105,7 @@ StartedStudy::StartedStudy(const fs::path& study_file, const fs::path& path,
                     study_file.string()));
   }
   if (command == Request::Command::kRun) launcher::check_placeholders(study_, path);
+  model_.emplace(study_, path, host_options.is_same_model, command == Request::Command::kRun);
   start(path, host_options, command);
 }
 
@@ -266,6 +267,7 @@ bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {
   displaced_mode_.reset();
   if (new_host_) new_host_->dismiss();
   if (reading_) return true;
+  settle_model();
   apply_changes();
   return !is_an_edit_ ||
          supervisors_->wait_until_ready(timeout);  // for the copies that it asks for
@@ -297,6 +299,11 @@ void StartedStudy::borrow_from_absent_hosts() try {
   });
 } catch (const UserError& error) {
   fmt::print(stderr, "warning: this host cannot stand in for the others: {}\n", error.what());
+}
+
+void StartedStudy::settle_model() try { model_->settle(*directory_); } catch (const UserError&) {
+  directory_->withdraw(*proposal_);  // or the rest of the edit would be applied later
+  throw;
 }
 
 void StartedStudy::apply_changes() try {

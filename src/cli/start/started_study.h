@@ -7,6 +7,7 @@
 
 #include "cli/operate/supervisors.h"
 #include "cli/start/host_start.h"
+#include "cli/start/model_check.h"
 #include "cli/start/opening.h"
 
 namespace quorra::cli {
@@ -39,11 +40,13 @@ class StartedStudy {
   void take_run_lock(const cluster::Roster& roster);
   void borrow_from_absent_hosts();
   bool look_for_edits(const HostStart& start);
+  void settle_model();
   void apply_changes();
   std::optional<cluster::ServerMode> mode_of_the_others();
 
   study::Study study_;
   bool awaits_others_;
+  std::optional<ModelCheck> model_;
   std::unique_ptr<cluster::NodeLock> run_lock_;
   std::optional<study::StudyDirectory> directory_;
   std::optional<cluster::Roster> roster_;

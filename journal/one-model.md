@@ -1,0 +1,34 @@
+# One model in each map
+
+## The problem
+
+A template was edited between two starts of a study, from `{inflow}` to `{inflow}e2`. Half of the runs in the map were then 100 times larger, and nothing said so.
+The same happened after an edit of `command`, or of a template while the launcher ran, since each attempt read the templates afresh.
+
+## Options
+
+None was measured.
+
+| Option | Why not |
+|---|---|
+| Warn in the report that the runs differ. | A counted run cannot be taken out again. |
+| Keep the digest in a file of the study's directory. | Hosts may each have a directory, and a file cannot know whether a run is in flight. |
+| Put it in the study's definition. | Templates change without the study being started again, and a host that only serves does not have them. |
+| A digest in each `Claim`. | Existing operations cannot change, and a launcher of one's own has none to give. |
+| Compare the templates at each attempt, and stop on a change. | A log that grows among them would stop a sound study. |
+| Keep a copy of the templates in the ledger. | A case can have gigabytes of mesh. |
+
+## The design
+
+`UseModel` records a digest for each file and for the command. The ledger takes another only while no run is counted or open, or on the user's word.
+A launcher reads the templates once. It offers their digests *after* it has claimed an attempt and before it fills anything, so its own open claim keeps the
+model from changing between the check and the run. That covers a launcher that restarts, and further ones that read other files, without any lock.
+`quorra run` and `quorra up` make the same offer first, only to refuse sooner. Once a run has counted, a launcher asks every 5 s at most.
+
+`templates = ["."]` takes in the study file, its table and the batch job's log, all of which change in ordinary use. They are left out of the digest, by name or
+by content, as is what editors and version control leave. An empty file is left out too, because the output of `quorra run` begins as one.
+
+## Limits
+
+The solver's own program, `links`, and scripts that are no templates have no digest: mending a solver and resuming is ordinary, and is what the guide says to do.
+A study that 0.4.0 stored has its command in its definition, so a change of that is refused. Its templates are taken as they are at the first start, and the record says how many runs came before.

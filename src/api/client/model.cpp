@@ -1,0 +1,63 @@
+#include "api/client/model.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+namespace quorra::api {
+namespace {
+
+constexpr size_t kMostChangesNamed = 8;
+
+std::string in_hex(uint64_t digest) { return fmt::format("{:016x}", digest); }
+
+}  // namespace
+
+std::string digest_of(const protocol::Model& model) { return in_hex(checksum(encode(model))); }
+
+nlohmann::json parts_json(const protocol::Model& model) {
+  nlohmann::json parts = nlohmann::json::object();
+  for (const auto& [name, digest] : model) parts[name] = in_hex(digest);
+  return parts;
+}
+
+protocol::Model model_in(const nlohmann::json& parts) {
+  protocol::Model model;
+  for (const auto& [name, digest] : parts.get<std::map<std::string, std::string>>())
+    model.push_back({name, std::strtoull(digest.c_str(), nullptr, 16)});
+  return model;
+}
+
+std::string changes_between(const protocol::Model& before, const protocol::Model& after) {
+  std::map<std::string, std::pair<std::optional<uint64_t>, std::optional<uint64_t>>> parts;
+  for (const auto& [name, digest] : before) parts[name].first = digest;
+  for (const auto& [name, digest] : after) parts[name].second = digest;
+  std::vector<std::string> changes;
+  for (const auto& [name, digests] : parts) {
+    const auto& [was, now] = digests;
+    if (was == now) continue;
+    changes.push_back(name + (!was ? " was added" : now ? " was changed" : " was removed"));
+  }
+  if (const size_t count = changes.size(); count > kMostChangesNamed) {
+    changes.resize(kMostChangesNamed);
+    changes.push_back(fmt::format("and {} more", count - kMostChangesNamed));
+  }
+  return fmt::to_string(fmt::join(changes, ", "));
+}
+
+nlohmann::json offer_model(ApiClient& api, const protocol::UseModel& use) {
+  return api.post("/v1/models", {{"parts", parts_json(use.model)}, {"same", use.is_same}});
+}
+
+std::string objection_to(const protocol::Model& model, const nlohmann::json& answer) {
+  const protocol::Model recorded = model_in(answer.at("parts"));
+  if (recorded == model) return "";
+  return fmt::format(
+      "{}, after runs {}, so the maps would mix two models.\n  Undo the change, or use another "
+      "--dir "
+      "for a new study. If the change cannot alter any result, give `quorra run` --same-model",
+      changes_between(recorded, model),
+      answer.at("runs") == 0 ? "were started that may yet count" : "had counted");
+}
+
+}  // namespace quorra::api

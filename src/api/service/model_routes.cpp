@@ -1,0 +1,69 @@
+#include "api/service/model_routes.h"
+
+#include <fmt/format.h>
+
+#include "api/client/model.h"
+
+namespace quorra::api {
+namespace {
+
+// The versions that the first `runs` of the manifest may have been launched from; or all of them.
+Json model_json(const protocol::LedgerState& ledger, std::optional<Epoch> epoch = {}) {
+  const uint32_t runs = ledger.at(epoch.value_or(ledger.epoch())).runs;
+  Json answer = {
+      {"runs", runs}, {"digest", nullptr}, {"parts", Json::object()}, {"versions", Json::array()}};
+  std::string statement;
+  const protocol::Model* last = nullptr;
+  for (const auto& [model, runs_before] : ledger.models().versions()) {
+    if (epoch && runs_before >= runs) break;
+    const std::string digest = digest_of(model);
+    const std::string changes = last ? changes_between(*last, model) : "";
+    if (last) {
+      statement += fmt::format(" With {} counted, {}, which was declared to be the same model: {}.",
+                               runs_before == 1 ? "1 run" : fmt::format("{} runs", runs_before),
+                               changes, digest);
+    } else {
+      statement = fmt::format("The command and the templates have the digest {}.", digest);
+      if (runs_before > 0)
+        statement += fmt::format(" None was recorded for the first {} of the runs.", runs_before);
+    }
+    answer["versions"].push_back(
+        {{"digest", digest}, {"runs_before", runs_before}, {"changes", changes}});
+    last = &model;
+  }
+  if (last) answer.update({{"digest", digest_of(*last)}, {"parts", parts_json(*last)}});
+  answer["statement"] = statement;
+  return answer;
+}
+
+}  // namespace
+
+void get_model(RouteContext& context, const CallPtr& call) {
+  context.read(call, [call](const protocol::LedgerState& ledger) {
+    call->reply(model_json(ledger, call->number("epoch", ledger.epoch())));
+  });
+}
+
+// Nothing is written unless it changes something, so that a study starts on full disks too.
+void post_models(RouteContext& context, const CallPtr& call) {
+  const Json body = call->body({"parts", "same"});
+  const protocol::UseModel use = {model_in(body.at("parts")), body.value("same", false)};
+  const auto is_too_long = [](const protocol::ModelPart& part) {
+    return part.name.size() > protocol::kLongestPartName;
+  };
+  if (use.model.empty() || use.model.size() > protocol::kMostModelParts ||
+      std::ranges::any_of(use.model, is_too_long)) {
+    throw http::Error(400, fmt::format("'parts' must have 1 to {} names, of up to {} bytes.",
+                                       protocol::kMostModelParts, protocol::kLongestPartName));
+  }
+  const auto reply = [call](const protocol::LedgerState& ledger) {
+    call->reply(model_json(ledger));
+  };
+  context.read(call, [=, &context](const protocol::LedgerState& ledger) {
+    const uint32_t counted = ledger.at(ledger.epoch()).runs;
+    if (!ledger.models().would_change(use, counted, ledger.running().size())) return reply(ledger);
+    context.submit(call, {use}, reply);
+  });
+}
+
+}  // namespace quorra::api

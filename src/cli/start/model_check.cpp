@@ -1,0 +1,55 @@
+#include "cli/start/model_check.h"
+
+#include "api/client/access.h"
+#include "api/client/model.h"
+#include "launcher/model_guard.h"
+#include "platform/os/files.h"
+#include "study/config/study_file.h"
+#include "study/directory/entries.h"
+
+namespace quorra::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Nothing where no run could be launched, as on a host that has only the study file.
+std::optional<protocol::Model> model_of(const study::Study& study, const fs::path& directory) try {
+  if (study.runs.command.empty()) return std::nullopt;
+  return launcher::Templates(study, directory).model();
+} catch (const fs::filesystem_error&) {
+  return std::nullopt;
+}
+
+// 0.4.0 recorded no model. Its command is known, but its templates only as they are now.
+std::optional<protocol::Model> last_model_of(study::Study study, const fs::path& directory) try {
+  if (!is_there(directory / study::Entry::kRuns)) return std::nullopt;
+  study.runs = study::read_study(study::StudyDirectory(directory)).runs;
+  return model_of(study, directory);
+} catch (const UserError&) {
+  return std::nullopt;  // the start reports it, or mends it
+}
+
+}  // namespace
+
+ModelCheck::ModelCheck(const study::Study& study, const fs::path& directory, bool is_same,
+                       bool launches)
+    : model_(model_of(study, directory)), is_same_(is_same), launches_(launches) {
+  if (!model_ || !study::StudyDirectory::holds_study(directory)) return;
+  if (!is_same) launcher::check_noted_model(directory, *model_);
+  last_ = last_model_of(study, directory);
+}
+
+void ModelCheck::settle(const study::StudyDirectory& directory) const {
+  if (!model_) return;
+  api::ApiClient api(api::api_access(directory));
+  if (api.get("/v1/model").at("digest").is_null()) {
+    if (!launches_ && !last_) return;
+    if (last_) api::offer_model(api, {*last_});
+  }
+  const nlohmann::json answer = api::offer_model(api, {*model_, is_same_});
+  launcher::note_model(directory.path(), answer);
+  const std::string objection = api::objection_to(*model_, answer);
+  if (!objection.empty()) throw UserError(objection + ".");
+}
+
+}  // namespace quorra::cli

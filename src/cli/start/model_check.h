@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "protocol/ledger/model.h"
+#include "study/directory/directory.h"
+#include "study/study.h"
+
+namespace quorra::cli {
+
+// Refuses to start a study whose command or templates are not those of its runs. Both calls throw
+// UserError.
+class ModelCheck {
+ public:
+  // Before the study is started. `is_same` is --same-model. Unless this command `launches` the
+  // runs, a study that has never had a launcher is left without a model.
+  ModelCheck(const study::Study& study, const std::filesystem::path& directory, bool is_same,
+             bool launches);
+
+  // Once the servers are ready.
+  void settle(const study::StudyDirectory& directory) const;
+
+ private:
+  std::optional<protocol::Model> model_;
+  std::optional<protocol::Model> last_;  // by the file with which it was last started
+  bool is_same_;
+  bool launches_;
+};
+
+}  // namespace quorra::cli

@@ -1,0 +1,66 @@
+#include "launcher/model_guard.h"
+
+#include "api/client/access.h"
+#include "api/client/model.h"
+#include "launcher/scheduler.h"
+#include "platform/os/files.h"
+#include "study/directory/entries.h"
+
+namespace quorra::launcher {
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+
+// Once a run has counted, the model changes only on the user's word, so there is no hurry to hear.
+constexpr auto kAskAgainAfter = 5s;
+
+std::filesystem::path note_in(const std::filesystem::path& study_dir) {
+  return study_dir / study::Entry::kLauncher / "model";
+}
+
+}  // namespace
+
+void hold_to_one_model(Templates& templates, const study::StudyDirectory& directory,
+                       const std::atomic<bool>& stop) {
+  const auto api = std::make_shared<api::ApiClient>(api::api_access(directory), 0ms,
+                                                    [&stop] { return stop.load(); });
+  templates.before_each_copy([&templates, api, path = directory.path(),
+                              ask_at = std::optional<Clock::time_point>()]() mutable {
+    if (ask_at && Clock::now() < *ask_at) return;
+    nlohmann::json answer;
+    try {
+      answer = api::offer_model(*api, {templates.model()});
+    } catch (const api::ApiError& error) {
+      if (ask_at) return;
+      throw StartRefused(std::string("its model could not be recorded: ") + error.what(),
+                         !error.temporary());
+    }
+    ask_at.reset();
+    note_model(path, answer);
+    if (!api::objection_to(templates.model(), answer).empty()) {
+      templates.forget();  // the user may have declared an edit, or undone one
+      const std::string objection = api::objection_to(templates.model(), answer);
+      if (!objection.empty()) throw UserError(objection);
+    }
+    if (answer.at("runs") > 0) ask_at = Clock::now() + kAskAgainAfter;
+  });
+}
+
+void note_model(const std::filesystem::path& study_dir, const nlohmann::json& answer) try {
+  if (answer.at("runs") == 0 || answer.at("digest").is_null()) return;
+  const std::string note = answer.at("parts").dump();
+  if (try_read_file(note_in(study_dir)) != note) replace_hint(note_in(study_dir), note);
+} catch (const FileError&) {
+  // The ledger has it.
+}
+
+void check_noted_model(const std::filesystem::path& study_dir, const protocol::Model& model) try {
+  const auto parts = nlohmann::json::parse(try_read_file(note_in(study_dir)).value_or(""));
+  const std::string objection = api::objection_to(model, {{"parts", parts}, {"runs", 1}});
+  if (!objection.empty()) throw UserError(objection + ".");
+} catch (const nlohmann::json::exception&) {
+  // There is no sound note.
+}
+
+}  // namespace quorra::launcher
