@@ -7,7 +7,7 @@ import subprocess
 import pytest
 
 from support.cluster import Cluster, MakeCluster, send_signal, wait_until
-from support.given_values import saved
+from support.given_values import play_ids, saved
 from support.templated import inflows, templated_study
 from support.viewer import Viewer
 
@@ -66,6 +66,23 @@ def test_a_refused_edit_can_be_undone_whole(make_cluster: MakeCluster) -> None:
     cluster.revise({"runs": {"count": 2, "command": command}})
     cluster.run()
     assert inflows(cluster) == [1, 2]
+
+
+def test_a_study_that_recorded_no_model_is_held_to_its_command(make_cluster: MakeCluster) -> None:
+    cluster = templated_study(make_cluster, TEXT).up()
+    play_ids(cluster, [0])
+    assert Viewer(cluster).json("/v1/model")["digest"] is None
+    cluster.down()
+    (cluster.dir / "runs").mkdir(exist_ok=True)  # as the launcher of 0.4.0 left it
+
+    command = cluster.study["runs"]["command"]
+    cluster.revise({"runs": {"command": [*command, "--turbulent"]}})
+    for _ in range(2):
+        refused = cluster.run(check=False)
+        assert refused.returncode == 2 and "runs.command was changed" in refused.stderr
+    cluster.revise({"runs": {"command": command}})
+    cluster.run()
+    assert "None was recorded for the first 1 " in saved(cluster).attrs["model_statement"]
 
 
 def test_a_model_that_has_counted_no_run_may_be_mended(make_cluster: MakeCluster) -> None:
