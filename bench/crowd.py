@@ -31,7 +31,7 @@ def await_attached(study: Study, runs: int) -> None:
     def attached() -> bool:
         time.sleep(0.5)
         status = study.cluster.status()
-        return bool((status["runs"] or {}).get("running", 0) + status["committed"] >= runs)
+        return bool((status["runs"] or {}).get("running", 0) + (status["committed"] or 0) >= runs)
 
     wait_until(attached, f"{runs} runs to attach", 600)
 

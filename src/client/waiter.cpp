@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cstdio>
 
 #include "study/timeouts.h"
@@ -9,7 +10,9 @@
 namespace quorra::client {
 namespace {
 
-constexpr Duration kCheckEvery = 100ms;
+// Thousands of waiting runs that each woke ten times a second would starve their own sending
+// threads.
+Duration between_checks(Duration waited) { return std::clamp<Duration>(waited / 4, 100ms, 1s); }
 
 }  // namespace
 
@@ -55,7 +58,8 @@ void Waiter::check() {
 
 void Waiter::until(const std::function<bool(const AsyncTransport::News&)>& wanted) {
   const auto over = [&](const AsyncTransport::News& news) { return wanted(news) || news.outcome; };
-  while (!transport_.wait(kCheckEvery, over)) check();
+  const Time began = Clock::now();
+  while (!transport_.wait(between_checks(Clock::now() - began), over)) check();
   check_not_refused(transport_);
 }
 

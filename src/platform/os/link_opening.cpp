@@ -9,7 +9,7 @@ constexpr char kOutOfTurn[] = "the peer spoke out of turn";
 
 }  // namespace
 
-LinkOpening::LinkOpening(Loop& loop, Socket& socket, LinkEnd end, const Address& listener,
+LinkOpening::LinkOpening(OsLoop& loop, Socket& socket, LinkEnd end, const Address& listener,
                          KeyExchanges* exchanges, Handlers handlers)
     : loop_(loop),
       socket_(socket),
@@ -65,7 +65,7 @@ void LinkOpening::greet() {
 
 void LinkOpening::offer() {
   offered_ = end_.resumption->preferred();
-  if (!offered_) return advance_as_dialer({});
+  if (!offered_) return await_own_turn({});
   say(Note::kResume, encode(offered_->name));
   socket_.when_readable(task(&LinkOpening::read_note));
 }
@@ -87,8 +87,8 @@ void LinkOpening::read_note() {
 
 void LinkOpening::hear_as_dialer(Note note, ByteView body) {
   if (note == Note::kResumed && !work_) return resume(offered_.value());
-  if (note == Note::kUnknown && !work_) return advance_as_dialer({});
-  if (note == Note::kTls && work_) return advance_as_dialer(body);
+  if (note == Note::kUnknown && !work_) return await_own_turn({});
+  if (note == Note::kTls && work_) return await_own_turn(body);
   if (note != Note::kWait || !work_) throw NetworkError(kOutOfTurn);
   socket_.when_readable(task(&LinkOpening::read_note));
 }
@@ -104,10 +104,17 @@ void LinkOpening::hear_as_listener(Note note, ByteView body) {
   socket_.when_readable(task(&LinkOpening::read_note));
 }
 
-// A dialer asks for as many exchanges as it likes, so it does them on its own loop.
-void LinkOpening::advance_as_dialer(ByteView heard) {
+// A dialer works on its own loop, since a solver should not get more threads.
+void LinkOpening::await_own_turn(ByteView heard) {
+  say(handshake_.take_output());
+  heard_.assign(heard.begin(), heard.end());
+  owes_answer_ = true;
+  loop_.when_free(task(&LinkOpening::advance_as_dialer), /*goes_first=*/work_ != nullptr);
+}
+
+void LinkOpening::advance_as_dialer() {
   if (!work_) (work_ = std::make_shared<Work>())->exchange.emplace(handshake_.session_key(), true);
-  go_on_with_exchange(work_->exchange->advance(heard));
+  go_on_with_exchange(work_->exchange->advance(heard_));
 }
 
 void LinkOpening::join_line(ByteView heard) {
@@ -125,6 +132,7 @@ void LinkOpening::join_line(ByteView heard) {
   place_in_line_ =
       exchanges_->add(has_begun || handshake_.peer_is_node(), work, task(&LinkOpening::leave_line));
   if (!place_in_line_) throw NetworkError("too many are waiting for a key exchange");
+  owes_answer_ = true;
   if (!has_begun) loop_.after(kReassurancePeriod, task(&LinkOpening::reassure));
 }
 
@@ -132,7 +140,6 @@ void LinkOpening::reassure() {
   if (has_answered_) return;
   if (socket_.peer_has_closed()) throw NetworkError("closed by the peer");
   say(Note::kWait);
-  last_heard_ = loop_.now();  // its silence is none of its doing
   loop_.after(kReassurancePeriod, task(&LinkOpening::reassure));
 }
 
@@ -144,6 +151,8 @@ void LinkOpening::leave_line() {
 }
 
 void LinkOpening::go_on_with_exchange(ByteView said) {
+  owes_answer_ = false;
+  last_heard_ = loop_.now();
   if (!said.empty()) say(Note::kTls, said);
   const std::optional<Digest>& secret = work_->exchange->secret();
   if (!secret) return socket_.when_readable(task(&LinkOpening::read_note));

@@ -25,11 +25,13 @@ class LinkOpening {
   };
 
   // A listener has `exchanges`, and a dialer none. That and `socket` must outlive the opening.
-  LinkOpening(Loop& loop, Socket& socket, LinkEnd end, const Address& listener,
+  LinkOpening(OsLoop& loop, Socket& socket, LinkEnd end, const Address& listener,
               KeyExchanges* exchanges, Handlers handlers);
 
-  // When the peer last said something, once it has proved itself.
-  std::optional<Time> last_heard() const { return last_heard_; }
+  bool peer_is_node() const { return handshake_.peer_is_node(); }
+  // When the peer last said something, once it has proved itself. Its silence does not count while
+  // it is waiting for this side.
+  std::optional<Time> last_heard() const { return owes_answer_ ? loop_.now() : last_heard_; }
 
  private:
   // After the handshake the two sides speak in notes. Each is its kind in one byte, the size of its
@@ -54,7 +56,8 @@ class LinkOpening {
   void read_note();
   void hear_as_dialer(Note note, ByteView body);
   void hear_as_listener(Note note, ByteView body);
-  void advance_as_dialer(ByteView heard);
+  void await_own_turn(ByteView heard);
+  void advance_as_dialer();
   void join_line(ByteView heard);
   void reassure();
   void leave_line();
@@ -69,7 +72,7 @@ class LinkOpening {
     std::exception_ptr failure;
   };
 
-  Loop& loop_;
+  OsLoop& loop_;
   Socket& socket_;
   const LinkEnd end_;
   KeyExchanges* const exchanges_;
@@ -80,6 +83,8 @@ class LinkOpening {
   std::optional<ResumptionKeys::Key> offered_;  // if this is the dialer
   bool dialer_has_keys_ = false;
   bool has_answered_ = false;  // the first part of the key exchange
+  bool owes_answer_ = false;
+  Bytes heard_;  // by a dialer, until its turn
   std::shared_ptr<Work> work_;
   std::shared_ptr<void> place_in_line_;
   std::optional<Time> last_heard_;

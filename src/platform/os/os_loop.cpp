@@ -6,6 +6,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/steady_timer.hpp>
+#include <list>
 #include <map>
 
 #include "platform/os/credentials.h"
@@ -20,6 +21,7 @@ constexpr int kLowPriority = 5;
 // A load makes many small reads, and must not starve beside the handoffs that only it can end.
 constexpr unsigned kLeastLoadThreads = 4;
 constexpr unsigned kLookupThreads = 4;
+constexpr Duration kLeastShareOfTurn = 5ms;  // for when_free()
 
 }  // namespace
 
@@ -67,12 +69,32 @@ struct OsLoop::Parts {
     });
   }
 
+  void await_turn_for_long_tasks() {
+    if (long_tasks.empty() || std::exchange(awaits_turn, true)) return;
+    asio::post(context, [this, since = Time::clock::now()] { run_long_tasks(since); });
+  }
+
+  // They get as long as all the rest of the turn took, so neither can starve the other.
+  void run_long_tasks(Time since) {
+    awaits_turn = false;
+    const Time now = Time::clock::now(), until = now + std::max(now - since, kLeastShareOfTurn);
+    while (!long_tasks.empty()) {
+      const Task task = std::move(long_tasks.front().second);
+      long_tasks.pop_front();
+      task();
+      if (Time::clock::now() >= until) break;
+    }
+    await_turn_for_long_tasks();
+  }
+
   std::set<int> sockets;  // outlives the tasks that may own them
   asio::io_context context{1};
   asio::executor_work_guard<asio::io_context::executor_type> keep_running{context.get_executor()};
   asio::steady_timer alarm{context};
-  std::multimap<Time, Task> timed_tasks;  // Unlike Asio's timers, it keeps ties in order.
-  ThreadPool lanes[6];                    // by Lane
+  std::multimap<Time, Task> timed_tasks;        // Unlike Asio's timers, it keeps ties in order.
+  std::list<std::pair<Time, Task>> long_tasks;  // each with when it was given
+  bool awaits_turn = false;
+  ThreadPool lanes[6];  // by Lane
   ThreadPool lookups{"lookup", kLookupThreads};
 };
 
@@ -80,6 +102,7 @@ OsLoop::OsLoop(LaneSizes lanes) : parts_(std::make_unique<Parts>(lanes)) {}
 
 OsLoop::~OsLoop() {
   finish_work();
+  std::exchange(parts_->long_tasks, {});
   std::exchange(parts_->timed_tasks, {});  // Their destructors may still use the loop.
 }
 
@@ -122,6 +145,16 @@ void OsLoop::offload(Lane lane, Task work, Task done) {
 // Ticks fall on multiples of their period, so those of all a host's processes coincide too.
 Duration OsLoop::until_tick(Duration period) const {
   return period * 3 / 2 - (now().time_since_epoch() + period / 2) % period;
+}
+
+void OsLoop::when_free(Task task, bool goes_first) {
+  auto& tasks = parts_->long_tasks;
+  tasks.emplace(goes_first ? tasks.begin() : tasks.end(), now(), std::move(task));
+  parts_->await_turn_for_long_tasks();
+}
+
+Duration OsLoop::backlog() const {
+  return parts_->long_tasks.empty() ? Duration{} : now() - parts_->long_tasks.front().first;
 }
 
 void OsLoop::offload_lookup(Task work, Task done) {

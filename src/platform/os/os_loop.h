@@ -50,6 +50,11 @@ class OsLoop final : public Loop {
   void offload(Lane lane, Task work, Task done) override;
   Duration until_tick(Duration period) const override;
 
+  // For tasks that are long or many, but must run on the loop's own thread. Each turn runs only
+  // some, so that however many wait, they do not hold up the rest. For the loop's thread.
+  void when_free(Task task, bool goes_first = false);
+  // For how long the first of those has waited.
+  Duration backlog() const;
   // Like offload(), in a lane of its own for name lookups, which may hang for many seconds.
   void offload_lookup(Task work, Task done);
   // For sockets and signal sets that live on this loop.

@@ -71,7 +71,8 @@ void OsNetwork::listen(Acceptor accept) {
 
 Duration OsNetwork::backlog() const {
   if (!parts_->listener) return {};
-  return std::max(parts_->listener->backlog(), parts_->exchanges->backlog());
+  return std::max(
+      {parts_->listener->backlog(), parts_->exchanges->backlog(), parts_->loop.backlog()});
 }
 
 }  // namespace quorra::inline platform

@@ -27,14 +27,18 @@ LeaderLink::LeaderLink(Loop& loop, Network& network, Contacts& contacts, Handler
 }
 
 void LeaderLink::send(const wire::Message& message) {
-  if (std::exchange(resting_, false)) rested_until_ = loop_.now();
+  if (std::exchange(resting_, false)) excused_until_ = loop_.now();
   if (channel_) channel_->send(message);
 }
 
 void LeaderLink::watch() {
+  // If this tick is late, so is the rest of this process, which may not even have called yet.
+  const Time now = loop_.now();
+  const Duration lateness = now - std::exchange(last_tick_, now) - 2 * study::kLeaderLinkTick;
+  if (channel_ && lateness > 0s) excused_until_ = std::min(now, now - silence() + lateness);
   if (resting_) return;
   const Link::Wait wait = channel_ ? channel_->wait() : Link::Wait::kNone;
-  if (channel_ && wait == Link::Wait::kNone && silence() > study::kLeaderSilence + spread_)
+  if (channel_ && wait == Link::Wait::kNone && silence() > study::kLeaderSilence + 3 * spread_)
     hang_up("no answer");
   // A coordinator that says to wait is alive and within reach, and more calls would only slow it.
   if (wait == Link::Wait::kGreeted && caller_ != Caller::kRank &&
@@ -46,7 +50,7 @@ void LeaderLink::watch() {
 }
 
 Duration LeaderLink::silence() const {
-  return loop_.now() - std::max(channel_->last_heard(), rested_until_);
+  return loop_.now() - std::max(channel_->last_heard(), excused_until_);
 }
 
 // For longer than any link takes to open.

@@ -62,7 +62,8 @@ class LeaderLink {
   Duration search_delay_{};  // this one's place in that
   Address suggested_;
   bool resting_ = false;
-  Time rested_until_;
+  Time excused_until_;  // the leader's silence, by a rest or by a delay here
+  Time last_tick_ = loop_.now();
   uint32_t ticks_without_leader_ = 0;
   std::optional<LeaderFinder> finder_;
   Time finder_may_dial_at_;
