@@ -1,7 +1,6 @@
 #include "launcher/node.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 
 #include <random>
 
@@ -219,12 +218,6 @@ std::optional<Ending> run_further_launcher(const study::StudyDirectory& director
 } catch (const StudyChanged&) {
   spdlog::info("the study has been started with another file, so that is read again");
   return std::nullopt;
-}
-
-double launching_since(const study::StudyDirectory& directory) {
-  struct stat status = {};
-  ::stat(jobs_flag_file(directory).c_str(), &status);
-  return double(status.st_mtim.tv_sec) + 1e-9 * double(status.st_mtim.tv_nsec);
 }
 
 std::string other_machine_with_jobs(const study::StudyDirectory& directory) {

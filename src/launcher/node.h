@@ -36,9 +36,6 @@ std::optional<Ending> run_further_launcher(const study::StudyDirectory& director
                                            std::chrono::seconds patience,
                                            const std::atomic<bool>& stop);
 
-// When the present first launcher began, in seconds by the clock of the study's disk; or else 0.
-double launching_since(const study::StudyDirectory& directory);
-
 // For a stop that comes when the first launcher has been killed: does what it would have done. Call
 // it once that is not running. It does nothing if the last one ended in good order.
 void end_orphaned_jobs(const study::StudyDirectory& directory, const study::Study& study);
