@@ -26,6 +26,9 @@ Program source is exempt unless the parameter has no placeholder, since its comp
 
 What is left: a parameter that is mentioned nowhere is accepted, and so is a wholly different name when every parameter has a placeholder.
 
+A tester who had not written it got maps of zeros in two more ways, both now refused: a placeholder in a file that only a shell line names, and `{inflow:.2f}` in a job
+script that has one line of Python with an f-string. The table's reader also refused lists such as `(1 0 0)`, which 0.4.0 passed on; they are words again.
+
 ## Tables
 
 The ledger has a digest of the rows, so a reader that left out empty rows would have renumbered a stored study's runs. The old reader is therefore frozen, and reads

@@ -112,7 +112,30 @@ void PlaceholderCheck::add(const Text& text) {
         "the value alone, or {{ {1} }} to keep the braces.",
         text.place_of(braces.whole), braces.whole));
   }
+  if (text.is_source && has_format_strings(text.text)) check_left_to_python(text);
   note_other_marks(text);
+}
+
+// One line of Python in a job script keeps all its formats from being filled.
+void PlaceholderCheck::check_left_to_python(const Text& text) {
+  const auto has_any = [](std::string_view part, std::initializer_list<const char*> marks) {
+    return std::ranges::any_of(marks, [&](auto mark) { return part.find(mark) != part.npos; });
+  };
+  const bool may_span_lines = has_any(text.text, {"f\"\"\"", "f'''", ".format("});
+  const bool is_program = is_source(text.name, text.text);
+  if (is_program && may_span_lines) return;
+  for (const Braces& braces : all_braces_in(text.text)) {
+    if (braces.form == Form::kPlain || braces.form == Form::kOther || is_allowed(braces.whole) ||
+        std::ranges::count(table_.names, braces.name) == 0)
+      continue;
+    const std::string_view before = text.text.substr(0, text.offset_of(braces.whole));
+    if (has_any(before.substr(before.rfind('\n') + 1), {"f\"", "f'", "fr\"", "fr'"})) continue;
+    const std::string refusal =
+        text.refusal(braces.whole, "is in a text that has Python's f-strings or .format()",
+                     fmt::format("Write {{{}}}, or move the Python to another file.", braces.name));
+    if (!is_program && !may_span_lines) throw UserError(refusal);
+    if_unused_.emplace(braces.name, refusal);
+  }
 }
 
 void PlaceholderCheck::check_format(const Text& text, const Braces& braces) try {

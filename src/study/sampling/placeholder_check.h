@@ -39,6 +39,7 @@ class PlaceholderCheck {
   void add(const Text& text);
   void check_format(const Text& text, const Braces& braces);
   void check_unknown(const Text& text, const Braces& braces);
+  void check_left_to_python(const Text& text);
   void note_other_marks(const Text& text);
   bool is_allowed(std::string_view mark) const;
 

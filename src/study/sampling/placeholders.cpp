@@ -69,11 +69,16 @@ bool has_format_strings(std::string_view text) {
   return text.find(".format(") != text.npos;
 }
 
-std::vector<Braces> braces_in(std::string_view text) {
+std::vector<Braces> all_braces_in(std::string_view text) {
   std::vector<Braces> found;
   for (size_t open = text.find('{'); open != text.npos; open = text.find('{', open + 1)) {
     if (const std::optional<Braces> braces = braces_at(text, open)) found.push_back(*braces);
   }
+  return found;
+}
+
+std::vector<Braces> braces_in(std::string_view text) {
+  std::vector<Braces> found = all_braces_in(text);
   const auto is_not_plain = [](const Braces& braces) { return braces.form != Form::kPlain; };
   if (std::ranges::any_of(found, is_not_plain) && has_format_strings(text))
     std::erase_if(found, is_not_plain);

@@ -30,6 +30,9 @@ bool has_format_strings(std::string_view text);
 // form is, since the others are then that program's own.
 std::vector<Braces> braces_in(std::string_view text);
 
+// With those others too.
+std::vector<Braces> all_braces_in(std::string_view text);
+
 // What takes the place of `braces`. Throws UserError if the value does not suit their format.
 std::string formatted(const Braces& braces, const std::string& value);
 

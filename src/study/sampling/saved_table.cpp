@@ -45,6 +45,10 @@ bool may_have_thousands(const std::string& text, char mark) {
 bool is_dressed_number(const std::string& text) {
   static const std::regex kDigits(R"([-+]?[\d.,]*\d[\d.,]*-?)");
   static const std::regex kDate(R"(\d\d?\.\d\d?\.\d+)");
+  // As in (1 0 0) or 1,2,3. A mark between thousands has three digits after it, or lakhs two.
+  static const std::regex kList(R"(\(?[-+]?[\d.]+(( +[-+]?[\d.]+)+|(, ?[-+]?[\d.]+){2,})\)?)");
+  static const std::regex kGrouped(R"(\(?[-+]?[1-9]\d{0,2}(,\d\d)*([ ,]\d{3})+(\.\d*)?\)?)");
+  if (matches(text, kList) && !matches(text, kGrouped)) return false;
   std::string bare = text;
   std::erase_if(bare, [](unsigned char c) {
     return c >= 0x80 || std::string_view(" '%$()").find(char(c)) != std::string_view::npos;

@@ -78,6 +78,15 @@ TEST(Placeholders, AParameterWithoutOneMakesAnyMarkSuspect) {
   EXPECT_THAT(refusal_of("a.py", "q = '{inflw}'"), HasSubstr("Did you mean {inflow}?"));
 }
 
+TEST(Placeholders, OneThatPythonElsewhereInItsFileKeepsFromBeingFilledIsRefused) {
+  for (const std::string mark : {"{inflow:.2f}", "{{ inflow }}"}) {
+    const std::string text = "echo " + mark + " > deck\npython -c 'print(f\"{x}\")'";
+    EXPECT_THAT(refusal_of("job.sh", text), AllOf(HasSubstr("job.sh:1: "), HasSubstr(mark)));
+    EXPECT_THAT(refusal_of("job.sh", text, "{inflow}"), HasSubstr(mark));
+    EXPECT_EQ(refusal_of("job.sh", text, "", {mark}), "");
+  }
+}
+
 TEST(Placeholders, ASolverMayLookItsParametersUp) {
   EXPECT_EQ(refusal_of("job.sh", "inflow=$(awk 'NR == {run} + 2 {print}' t.csv); ./a ${inflow}"),
             "");

@@ -31,7 +31,8 @@ TEST(SavedTable, EveryProgramsFileGivesTheSameTable) {
 TEST(SavedTable, APlainFileIsKeptAsItIs) {
   for (const char* text :
        {"\xEF\xBB\xBFq, mesh\r\n1.50,\"a, \"\"b\"\"\"\r\n\r\n2e3,", "period\n10\n100\nPMF\n",
-        "q,day,note\n+1,01.02.2020,\n1d3,2020-02-01,x;y\nnan,3,\n", "mesh\nfine\ncoarse\n", ""})
+        "q,day,note\n+1,01.02.2020,\n1d3,2020-02-01,x;y\nnan,3,\n", "mesh\nfine\ncoarse\n", "",
+        "u,gates,banks\n(1.5 0 0),1 2 3,\"1,2,3\"\n(2 0 0),1 12,\"4,5,6\"\n"})
     EXPECT_EQ(plain_csv(text, "t.csv"), text);
 }
 
