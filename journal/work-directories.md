@@ -63,6 +63,23 @@ timed. There, a large tree that is only read is better named as `{home}/...`. Ha
 - That each named path could be mirrored as it was met. A script's links to the folders above it then took the name of `../tool`, which stayed shared. And a link inside a named subfolder became a
   second copy of its target. Both were found by `mirror_test.cpp`. Named paths now go first, and then their folders from the deepest up.
 
+## What a tester who had not written it found
+
+Some 25 studies of 24 short runs, three at a time, were run on 0.4.0 and on the mirror, once each, on a busy machine.
+
+| Study | 0.4.0 | Mirror | Now | The rule |
+|---|---|---|---|---|
+| `hyd/{run}.csv`, of 10,000 | 4.7 s | 21.4 s | 5.3 s | In a numbered series of 256 or more, the other runs' members are no neighbours. |
+| `cases/{run}/in`, of 4,000 | 4.8 s | 15.6 s | 5.0 s | The same. |
+| 10,000 `slurm-N.out` beside the script | 4.7 s | 18.9 s | 5.2 s | Nor is such a series of batch logs. |
+| A crowded `env`, and a script with `os.environ` | 3.8 s | 26.3 s | 4.0 s | A mention is a whole word. |
+| `$(dirname $0)/venv/bin/python` | 4.7 s | 31.5 s | 5.6 s | Environments are never copied. |
+| A link in the case to a solver with `$ORIGIN/../lib` | Works | Every run fails | Works | Such a program, and any that is linked from elsewhere, is not copied. |
+| An unrelated file of 1.2 GB grows beside the script | Works | The study stops | The runs in flight start again, once | It is left out once it changes. To share it unwatched would let runs write a trial's output together. |
+
+Reading the code also showed that `remove_work_dirs` silently deleted what a run had appended to a file in `links`. Running a script in place whenever its folder is
+crowded was rejected: a study would lose its protection as logs piled up. Any other crowd of files beside a script is still copied for each attempt.
+
 ## What stays shared
 
 Absolute paths and `{home}/`; the linked neighbours above; and what a compiled program finds beside itself. A run that writes a large file, and puts back both its contents and

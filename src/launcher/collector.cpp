@@ -115,6 +115,8 @@ class Collector::Removal {
                      : was(Placed::Kind::kFile) && (study::FileState::of(path) == placed->state ||
                                                     have_same_bytes(path, placed->original))) {
         fs::remove(reach(path));
+      } else if (placed && placed->keeps_changes) {
+        keep(folder / name, placed->original, "the original is not overwritten");
       } else if (original.empty()) {
         if (collector_.removes_work_dirs_) fs::remove_all(reach(path));
       } else if (placed) {

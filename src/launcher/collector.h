@@ -22,7 +22,8 @@ struct Placed {
   std::string original;  // empty if the folder only leads to others
   Kind kind = Kind::kFile;
   study::FileState state;
-  QUORRA_FIELDS(path, original, kind, state)
+  bool keeps_changes = false;  // even in the work directory itself, where all else is the run's
+  QUORRA_FIELDS(path, original, kind, state, keeps_changes)
 };
 
 // It keeps its records in the study's directory, for all the study's launchers. Only one thread may

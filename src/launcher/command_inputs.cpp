@@ -25,18 +25,6 @@ constexpr std::array<std::string_view, 12> kScriptSuffixes = {
 // The number after these names no folder, though a trial may have left one for that time.
 constexpr std::array<std::string_view, 4> kOptionsOfRanks = {"-n", "-np", "--np", "--ntasks"};
 
-std::vector<std::string> words_in(std::string line) {
-  for (size_t at = 0; (at = line.find_first_of("\"'", at)) != line.npos; ++at) {
-    const bool has_wildcard = line.find_first_of("*?[", at) < line.find_first_of(" \t\n;&|()", at);
-    if (line[at + 1] == '/' && !has_wildcard) line.erase(at, 1);  // "case"/input is one word
-  }
-  std::ranges::replace_if(
-      line, [](char letter) { return std::string_view("=\"';&|()<>").find(letter) != SIZE_MAX; },
-      ' ');
-  std::istringstream stream(line);
-  return {std::istream_iterator<std::string>(stream), {}};
-}
-
 // As in --option=path.
 size_t start_of_path_in(const std::string& argument) {
   return argument.starts_with('-') ? argument.find('=') + 1 : 0;
@@ -77,8 +65,10 @@ class Bringer {
         home_(fs::canonical(reach(study.home))) {
     for (const std::string& input : study.runs.templates)
       in_work_dir_[normal(home_ / input)] = destination_of(input);
-    const std::vector<std::string> words =
-        words_in(study::fill(fmt::to_string(fmt::join(study.runs.command, " ")), values));
+    const std::string line =
+        study::fill(fmt::to_string(fmt::join(study.runs.command, " ")), values);
+    const std::vector<std::string> words = words_in(line);
+    mirror_.add_mentions(line);
     for (auto word = std::ranges::find(words, "feed"); words.end() - word > 2 && *word != "--";
          ++word) {
       if (*word == "--field") fed_.insert(normal(word[2].substr(0, word[2].find_first_of(":@"))));
@@ -141,7 +131,17 @@ class Bringer {
       in_work_dir_[normal(home_ / path)] = place;
     } else {
       bring_to(place, {path, link.find("{run}") != link.npos});
+      mirror_.keep_changes_to(place);
     }
+  }
+
+  // The part of a path that leads to the environment that it lies in, if any. An environment has
+  // tens of thousands of files, which know where they were installed.
+  std::optional<fs::path> environment_around(const fs::path& path) const {
+    for (fs::path up = path.parent_path(); up.has_relative_path(); up = up.parent_path()) {
+      if (!is_within(home_, normal(home_ / up)) && is_environment(home_ / up)) return up;
+    }
+    return std::nullopt;
   }
 
   fs::path top_of(const fs::path& path) const {
@@ -200,6 +200,10 @@ class Bringer {
           (is_number(word) && std::ranges::count(kOptionsOfRanks, before) > 0))
         continue;
       if (is_lock) mirror_.add_link(home_ / path, path);  // the runs take turns by it
+      if (const auto environment = environment_around(path)) {
+        words_.push_back({*environment});
+        continue;
+      }
       if (!mirror_.has(*path.begin())) words_.push_back({path, is_for_this_run, !is_result});
     }
   }
@@ -249,7 +253,8 @@ class Bringer {
   // Returns the path that it will have from the work directory.
   fs::path bring_aside(const Named& named) {
     fs::path original = normal(home_ / named.path);
-    if (is_compiled(original) || is_within(home_, original)) return original;
+    if (is_compiled(original) || is_within(home_, original) || environment_around(original))
+      return original;
     aside_[original] = named.is_for_this_run;
     if (is_file(original) && fs::is_symlink(reach_name(original))) {
       const fs::path real = fs::canonical(reach(original));
@@ -264,10 +269,11 @@ class Bringer {
   void bring_folders_named_by(const fs::path& script) {
     const std::string text = start_of(script, kLongestScript);
     const auto has = [&](const std::string& word) { return text.find(word) != text.npos; };
+    mirror_.add_mentions(text);
     if (!has("$0") && !has("${0") && !has("BASH_SOURCE") && !has("__file__")) return;
     for (const Input& beside :
          lists_.list(script.parent_path(), Extent::kNeighbours, home_).contents) {
-      if (beside.kind == Input::Kind::kCrowded && has(beside.name))
+      if (beside.kind == Input::Kind::kCrowded && mirror_.mentions(beside.name))
         aside_.emplace(script.parent_path() / beside.name, false);
     }
   }
@@ -310,6 +316,18 @@ class Bringer {
 };
 
 }  // namespace
+
+std::vector<std::string> words_in(std::string line) {
+  for (size_t at = 0; (at = line.find_first_of("\"'", at)) != line.npos; ++at) {
+    const bool has_wildcard = line.find_first_of("*?[", at) < line.find_first_of(" \t\n;&|()", at);
+    if (line[at + 1] == '/' && !has_wildcard) line.erase(at, 1);  // "case"/input is one word
+  }
+  std::ranges::replace_if(
+      line, [](char letter) { return std::string_view("=\"';&|()<>").find(letter) != SIZE_MAX; },
+      ' ');
+  std::istringstream stream(line);
+  return {std::istream_iterator<std::string>(stream), {}};
+}
 
 std::vector<std::string> bring_inputs(const study::Study& study, const study::Placeholders& values,
                                       const fs::path& way_to_work_dir, InputLists& lists,

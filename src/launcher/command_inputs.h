@@ -8,6 +8,9 @@
 
 namespace quorra::launcher {
 
+// Those of a shell line that may be paths.
+std::vector<std::string> words_in(std::string line);
+
 // Mirrors runs.links, and what runs.command names, in a work directory that has its templates.
 // Returns the command for it. Throws as Mirror does, and UserError.
 std::vector<std::string> bring_inputs(const study::Study& study, const study::Placeholders& values,

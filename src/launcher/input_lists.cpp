@@ -1,5 +1,6 @@
 #include "launcher/input_lists.h"
 
+#include <fnmatch.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -20,7 +21,22 @@ using Kind = Input::Kind;
 // Each attempt pays for these entries, though its run may need none of them.
 constexpr size_t kMostUnnamed = 2000;
 constexpr size_t kMostLinksAbove = 256;
+constexpr size_t kShortestSeries = 256;
 constexpr size_t kMostSearchedBytes = 32 << 10;
+constexpr size_t kMostBytesBeforeRunPath = 4 << 20;
+
+bool is_job_log(const std::string& name) {
+  return ::fnmatch("slurm-*.out", name.c_str(), 0) == 0 ||
+         ::fnmatch("*.[oe][1-9][0-9][0-9][0-9]*", name.c_str(), 0) == 0;
+}
+
+// A copy would not find the libraries or modules that lie beside the real file.
+bool must_run_in_place(const fs::path& file, bool is_linked) {
+  if (::access(reach(file).c_str(), X_OK) != 0) return false;
+  const std::string start = start_of(file, 4);
+  if (start != "\177ELF") return is_linked && start.starts_with("#!");
+  return is_linked || start_of(file, kMostBytesBeforeRunPath).find("$ORIGIN/..") != SIZE_MAX;
+}
 
 // A study's folder in a --data-dir is named after its timeline.
 bool holds_servers_data(const std::string& name) {
@@ -38,6 +54,17 @@ std::string start_of(const fs::path& file, size_t most) {
 
 bool is_within(const fs::path& path, const fs::path& folder) {
   return (path / "").native().starts_with((folder / "").native());
+}
+
+std::string without_digits(std::string name) {
+  std::erase_if(name, [](unsigned char letter) { return std::isdigit(letter); });
+  return name;
+}
+
+bool is_environment(const fs::path& folder) {
+  std::error_code error;
+  return fs::exists(reach(folder / "pyvenv.cfg"), error) ||
+         fs::exists(reach(folder / "conda-meta"), error);
 }
 
 void find_names_above(std::string_view text, std::set<std::string>& names) {
@@ -81,7 +108,7 @@ bool InputLists::is_never_copied(const fs::path& path) const {
   if (!is_folder) return !fs::is_regular_file(reach(path)) || belongs_to_a_study(path);
   try {
     return is_same_file(path, runs_) || holds_servers_data(path.filename()) ||
-           belongs_to_a_study(path);
+           is_environment(path) || belongs_to_a_study(path);
   } catch (const fs::filesystem_error&) {
     return true;  // it has a study's entries, which this user may not examine
   }
@@ -99,6 +126,14 @@ void InputLists::list_into(Input& folder, Walk& walk, size_t& room, bool are_nei
   std::erase_if(names, [&, &collected = collector_.collected()](const std::string& name) {
     return collected.contains(folder.source / name) || trust_.may_be_planted(folder.source / name);
   });
+  std::map<std::string, size_t> alike;
+  for (const std::string& name : names) alike[without_digits(name)] += are_neighbours;
+  const auto is_in_series = [&](const std::string& name) {
+    const std::string letters = without_digits(name);
+    return letters != name && alike.at(letters) >= kShortestSeries;
+  };
+  std::erase_if(names, [&](const auto& name) { return is_job_log(name) && is_in_series(name); });
+  std::ranges::stable_partition(names, std::not_fn(is_in_series));  // which would take all the room
   walk.above.push_back(folder.source);
   for (const std::string& name : names) {
     const fs::path path = folder.source / name;
@@ -117,7 +152,7 @@ void InputLists::list_into(Input& folder, Walk& walk, size_t& room, bool are_nei
                (walk.extent == Extent::kNeighbours && meant_to_be_shared_.contains(path))) {
       input.kind = Kind::kShared;
     } else if (!fs::is_directory(reach(input.source))) {
-      input.kind = Kind::kFile;
+      input.kind = must_run_in_place(input.source, is_link) ? Kind::kShared : Kind::kFile;
     } else if (!are_neighbours && !is_link) {
       input.kind = Kind::kFolder;
       list_into(input, walk, room, false);
@@ -130,12 +165,14 @@ void InputLists::list_into(Input& folder, Walk& walk, size_t& room, bool are_nei
       } else {
         input.kind = Kind::kCrowded;
         input.contents.clear();
-        spdlog::warn(
+        spdlog::log(
+            is_in_series(name) ? spdlog::level::debug : spdlog::level::warn,
             "{} has many files, so the runs share it unless a script, runs.command or runs.links "
             "names it",
             input.source.string());
       }
     }
+    input.is_in_series = is_in_series(name);
     folder.contents.push_back(std::move(input));
   }
   walk.above.pop_back();

@@ -25,6 +25,7 @@ struct Input {
   std::filesystem::path source;  // without links; or what a kLink says
   std::vector<Input> contents;
   bool are_neighbours = false;  // its contents
+  bool is_in_series = false;    // of many neighbours whose names differ only in their digits
 };
 
 // Everything here throws std::filesystem::filesystem_error or FileError.
@@ -66,6 +67,11 @@ class InputLists {
   std::map<std::tuple<std::string, Extent, std::string>, Input> lists_;
   std::map<const Input*, std::set<std::string>> names_above_;
 };
+
+std::string without_digits(std::string name);
+
+// Whether it is a virtual environment of Python's, or conda's.
+bool is_environment(const std::filesystem::path& folder);
 
 // Adds each NAME of a ../NAME.
 void find_names_above(std::string_view text, std::set<std::string>& names);

@@ -81,6 +81,15 @@ const study::SharedInput* LargeInputs::link(const fs::path& original, study::Fil
   return &shared.input;
 }
 
+bool LargeInputs::is_unsettled(const fs::path& original, study::FileState state,
+                               uint64_t most_bytes) const {
+  const auto found = shared_.find(original);
+  if (found == shared_.end()) return false;
+  const Shared& shared = found->second;
+  return shared.input.stand_in.empty() ? shared.original != state || shared.is_written
+                                       : shared.original != state && state.size > most_bytes;
+}
+
 // An empty file takes the name of a stand-in that has been written, so that it cannot look whole
 // again when a run puts back its contents and its time.
 bool LargeInputs::find_changes() {

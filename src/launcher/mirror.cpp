@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "platform/os/held_folder.h"
+#include "study/sampling/table.h"
 
 namespace quorra::launcher {
 namespace {
@@ -30,6 +31,19 @@ Mirror::Mirror(fs::path work_dir, LargeInputs& large)
 bool Mirror::has(const fs::path& path) const {
   std::error_code error;
   return fs::exists(fs::symlink_status(reach(work_dir_ / path), error));
+}
+
+void Mirror::keep_changes_to(const fs::path& path) {
+  for (Placed& one : placed_)
+    one.keeps_changes |= one.kind == Placed::Kind::kFile && one.path == path.native();
+}
+
+bool Mirror::mentions(std::string_view name) const {
+  for (size_t at = 0; (at = mentions_.find(name, at + 1)) != mentions_.npos;) {
+    if (!study::is_in_names(mentions_[at - 1]) && !study::is_in_names(mentions_[at + name.size()]))
+      return true;
+  }
+  return false;
 }
 
 // False if the way leads through a link, which may lead to the user's own folders. The neighbours
@@ -76,14 +90,40 @@ void Mirror::place(const Input& input, const std::string& path, Budget& budget, 
     if (gone || !filled_.emplace(path, &input).second) return;
     if (!is_taken) make_folder_like(at, mode);
     placed_.push_back({path, input.source, Placed::Kind::kFolder});
-    for (const Input& inner : input.contents)
-      place(inner, path + '/' + inner.name, budget, is_taken);
+    for (const Input* inner : needed_of(input, path))
+      place(*inner, path + '/' + inner->name, budget, is_taken);
   } else if (!is_taken && input.kind == Input::Kind::kFile) {
     place_file(input.source, path, budget);
   } else if (!is_taken) {
     fs::create_symlink(input.source, reach(at));
     placed_.push_back({path, input.source, Placed::Kind::kLink});
   }
+}
+
+// If the command has named in/7.shp, then in/7.prj is its neighbour, but in/8.shp and in/8.prj are
+// another run's. With those, a study's cost would grow as the square of its runs.
+std::vector<const Input*> Mirror::needed_of(const Input& folder, const std::string& path) const {
+  const auto stem_of = [](const std::string& name) { return name.substr(0, name.find('.')); };
+  std::set<std::string> named, stems, series;
+  if (folder.are_neighbours) {
+    for (const Placed& one : placed_) {
+      if (one.path.starts_with(path) && one.path.rfind('/') == path.size())
+        named.insert(one.path.substr(path.size() + 1));
+    }
+  }
+  for (const Input& inner : folder.contents) {
+    if (!inner.is_in_series || !named.contains(inner.name)) continue;
+    stems.insert(stem_of(inner.name));
+    series.insert(without_digits(stem_of(inner.name)));
+  }
+  std::vector<const Input*> needed;
+  for (const Input& inner : folder.contents) {
+    const std::string stem = stem_of(inner.name);
+    const bool is_anothers =
+        inner.is_in_series && !stems.contains(stem) && series.contains(without_digits(stem));
+    if (!is_anothers) needed.push_back(&inner);
+  }
+  return needed;
 }
 
 // A copy is left to make_copies(), and has no state until then.
@@ -93,6 +133,11 @@ void Mirror::place_file(const fs::path& source, const std::string& path, Budget&
   const bool fits = state->size <= std::min(budget.largest_copy, budget.copies);
   const bool is_copied = fits || state->size <= std::min(budget.largest_copy, kAlwaysCopiedBytes);
   if (fits) budget.copies -= state->size;
+  // It may be any other work of the user's, which must not stop the study nor be copied each time.
+  if (!is_copied && &budget == &neighbours_ &&
+      large_.is_unsettled(source, *state, named_.largest_copy) &&
+      !mentions(source.filename().native()))
+    return;
   const study::SharedInput* const shared =
       is_copied ? nullptr : large_.link(source, *state, work_dir_ / path, budget.stand_ins);
   if (shared) shared_.push_back(*shared);
@@ -107,7 +152,11 @@ void Mirror::make_copies(size_t first) {
     for (size_t at = thread * count / threads; at < (thread + 1) * count / threads; ++at) {
       Placed& file = placed_[first + at];
       if (file.kind != Placed::Kind::kFile || file.state != study::FileState()) continue;
-      copy_input(file.original, work_dir_ / file.path);
+      try {
+        copy_input(file.original, work_dir_ / file.path);
+      } catch (const fs::filesystem_error&) {
+        if (study::FileState::of(file.original)) throw;  // or else the user has just removed it
+      }
       file.state = study::FileState::of(work_dir_ / file.path).value_or(file.state);
     }
   };

@@ -20,6 +20,11 @@ class Mirror {
                             const std::filesystem::path& path);
   // `target` is relative to the work directory too, unless it is absolute.
   void add_link(const std::filesystem::path& target, const std::filesystem::path& path);
+  // If it is a file, and the run changes it, runs.remove_work_dirs spares it.
+  void keep_changes_to(const std::filesystem::path& path);
+  // The text of the attempt's command and scripts, which may mention their neighbours.
+  void add_mentions(const std::string& text) { mentions_ += text + '\n'; }
+  bool mentions(std::string_view name) const;
   bool has(const std::filesystem::path& path) const;
   // What a folder was filled from, or null.
   const Input* list_at(const std::filesystem::path& folder) const {
@@ -39,12 +44,14 @@ class Mirror {
   bool make_way_to(const std::filesystem::path& path);
   void place(const Input& input, const std::string& path, Budget& budget, bool may_be_taken);
   void place_file(const std::filesystem::path& source, const std::string& path, Budget& budget);
+  std::vector<const Input*> needed_of(const Input& folder, const std::string& path) const;
   void make_copies(size_t first);
 
   std::filesystem::path work_dir_;
   LargeInputs& large_;
   Budget named_ = {64 << 20, 64 << 20, 16ULL << 30};
   Budget neighbours_ = {1 << 20, 8 << 20, 1 << 30};
+  std::string mentions_ = "\n";
   std::vector<Placed> placed_;
   std::map<std::string, const Input*> filled_;
   std::vector<study::SharedInput> shared_;

@@ -7,6 +7,7 @@
 #include <fstream>
 #include <map>
 
+#include "launcher/command_inputs.h"
 #include "platform/base/text.h"
 #include "platform/base/utf8.h"
 #include "platform/os/files.h"
@@ -77,8 +78,10 @@ std::string filled(std::string bytes, const study::Placeholders& values) {
 // Small files that the command or runs.links names, or that are in folders that they name.
 std::vector<fs::path> unfilled_inputs(const study::Study& study) {
   std::vector<std::string> names = study.runs.links;
-  for (const std::string& word : study.runs.command)
+  for (const std::string& word : study.runs.command) {
     names.push_back(word.substr(word.starts_with('-') ? word.find('=') + 1 : 0));
+    std::ranges::remove_copy(words_in(word), std::back_inserter(names), std::string(names.back()));
+  }
   std::vector<fs::path> files;
   std::error_code error;
   size_t seen = 0;
@@ -87,7 +90,7 @@ std::vector<fs::path> unfilled_inputs(const study::Study& study) {
       files.push_back(path);
   };
   for (const std::string& name : names) {
-    if (name.empty() || name == "." || name.starts_with('/')) continue;
+    if (name.find_first_not_of("./") == name.npos || name.starts_with('/')) continue;
     add(study.home / name);
     for (fs::recursive_directory_iterator entry(study.home / name, error), end;
          entry != end && ++seen < kMostUnfilled; entry.increment(error))

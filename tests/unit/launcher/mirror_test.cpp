@@ -287,5 +287,87 @@ TEST_F(MirrorTest, ACrowdedNeighbourIsNotCopiedButACrowdedInputIs) {
   expect_own({"sh", "-c", "cd comm*; echo {q} >> 2000; cat 2000"}, "{}\n");
 }
 
+TEST_F(MirrorTest, NorIsOneWhoseNameIsOnlyPartOfAWord) {
+  for (int file = 0; file < 2001; ++file) std::ofstream(home_ / "common" / std::to_string(file));
+  write("job.sh", "cd ${0%/*}; for f in c*; do [ -L $f ] && echo $f; done  # commonly uncommon");
+  launch({"sh", "job.sh"});
+  EXPECT_EQ(output_of(prepare(0)), "common\n");
+}
+
+TEST_F(MirrorTest, OtherRunsInputsAndTheLogsOfBatchJobsAreNoNeighbours) {
+  for (int number = 0; number < 300; ++number) {
+    fs::create_directories(home_ / fmt::format("cases/{}", number));
+    for (const char* name :
+         {"cases/{}/deck", "common/q{}.shp", "common/q{}.prj", "slurm-{}.out", "common/tile{}"})
+      std::ofstream(home_ / fmt::format(fmt::runtime(name), number)) << "Q\n";
+  }
+  write("cases/mesh", "Q\n");
+  write("job.sh", "export LC_ALL=C; cd ${0%/*}; echo * cases/* common/q*; ls common/t* | wc -l");
+  launch({"sh", "job.sh", "cases/{run}/deck", "common/q{run}.shp"});
+  EXPECT_EQ(output_of(prepare(1)),
+            "case cases common deck job.sh cases/1 cases/mesh common/q1.prj common/q1.shp\n300\n");
+  launch({"sh", "-c", "cat common/q{run}.shp; cd comm*; echo q*"});
+  EXPECT_EQ(output_of(prepare(2)), "Q\nq2.prj q2.shp\n");
+  launch({"sh", "-c", "cat common/q{run}.shp; ls common | wc -l"});
+  EXPECT_EQ(output_of(prepare(2)), "Q\n901\n");
+}
+
+TEST_F(MirrorTest, InstalledProgramsRunFromWhereTheyAre) {
+  write("venv/pyvenv.cfg", "");
+  write("common/conda/conda-meta/history", "");
+  for (const char* name : {"venv/bin/tool", "common/conda/bin/tool", "../above/tool"})
+    write(name, "#!/bin/sh\nrealpath $0");
+  fs::create_symlink("../../above/tool", home_ / "case/tool");
+  write("job.sh", "cd ${0%/*}; venv/bin/tool; case/tool");
+  const auto real = [&](const char* name) { return canonical(home_ / name).string() + '\n'; };
+  const std::pair<Command, std::string> cases[] = {
+      {{"venv/bin/tool"}, real("venv/bin/tool")},
+      {{"sh", "-c", "common/conda/bin/tool"}, real("common/conda/bin/tool")},
+      {{"sh", "-c", "cd case; ./tool"}, real("case/tool")},
+      {{"sh", "job.sh"}, real("venv/bin/tool") + real("case/tool")}};
+  for (const auto& [command, output] : cases) {
+    launch(command);
+    EXPECT_EQ(output_of(prepare(0)), output);
+  }
+  write("common/solver", "\177ELF $ORIGIN/../lib");
+  launch({"solver", "common"});
+  EXPECT_TRUE(is_same_file(prepare(0).work_dir / "common/solver", home_ / "common/solver"));
+}
+
+TEST_F(MirrorTest, ALargeNeighbourThatNothingMentionsIsLeftOutOnceItChanges) {
+  write("job.sh", "cd ${0%/*}; echo *.nc");
+  for (const uintmax_t size : {kLarge, uintmax_t{2} << 30}) {
+    write_large("other.nc", size);
+    launch({"sh", "job.sh"});
+    EXPECT_EQ(output_of(prepare(0)), "other.nc\n");
+    fs::resize_file(home_ / "other.nc", size + 1);
+    EXPECT_EQ(output_of(prepare(1)), "*.nc\n");
+  }
+  write("job.sh", "cd ${0%/*}; echo {q} >> other.nc");
+  launch({"sh", "job.sh"});
+  output_of(prepare(0));
+  EXPECT_THROW(prepare(1), StartRefused);
+}
+
+TEST_F(MirrorTest, WhatARunAddsToALinkedFileIsNotDeleted) {
+  study_.runs.remove_work_dirs = true;
+  study_.runs.links = {"deck"};
+  launch({"sh", "-c", "echo {q} | tee -a dec?"});
+  const JobSpec spec = prepare(0);
+  output_of(spec);
+  EXPECT_THAT(count(0), HasSubstr("Run 0 wrote files that stay"));
+  EXPECT_EQ(read_file(spec.work_dir / "deck"), "Q\nA\n");
+}
+
+TEST_F(MirrorTest, APlaceholderInAFileThatAShellLineNamesIsRefused) {
+  write("case/deck", "{q}\n");
+  for (const char* line : {"solver < case/deck", "cd case && solver"}) {
+    study_.runs.count = 3;
+    study_.runs.command = {"sh", "-c", line};
+    EXPECT_THAT([&] { check_placeholders(study_, dir_); },
+                ::testing::ThrowsMessage<UserError>(HasSubstr("List it in runs.templates")));
+  }
+}
+
 }  // namespace
 }  // namespace quorra::launcher
