@@ -26,12 +26,7 @@ class CoordinatorNode : public Coordinator {
                            [this](protocol::ChannelId channel_id) {
                              if (leader_) leader_->forget(channel_id);
                            }}),
-        election_(loop, store, config_.card, [this] { follow_election_.request(); }) {
-    election_.compare_replicas([this] {
-      const protocol::AskForReplicas own = config_.replicas();
-      return Replicas{own.edition, own.replicas.count};
-    });
-  }
+        election_(loop, store, config_.card, [this] { follow_election_.request(); }) {}
 
   void read(Reader reader) override { submit({}, std::move(reader)); }
 
@@ -81,12 +76,6 @@ class CoordinatorNode : public Coordinator {
           witness_.problem().empty()
               ? "a coordinator to be elected"
               : "a coordinator that can keep the high-water mark: " + witness_.problem();
-      if (election_.has_missed_more_replicas()) {
-        health.waiting_for =
-            "a coordinator whose host has stored the study file that raised server.replicas. Make "
-            "room on " +
-            config_.card.host + ", or give `quorra up` there with that file";
-      }
     }
     if (!election_.in_touch() && config_.missing_room) {
       if (std::string room = config_.missing_room(); !room.empty()) health.waiting_for = room;

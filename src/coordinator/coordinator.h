@@ -23,9 +23,7 @@ struct Health;
 struct CoordinatorConfig {
   protocol::NodeCard card;
   study::Layout layout;
-  // What this host's study file asks for. The leader goes by the ledger, and tells it of a later
-  // edition.
-  std::function<protocol::AskForReplicas()> replicas;
+  protocol::Replicas replicas;  // only for a ledger that has no figure yet
   // If set, the entry that published this host's copy of the study's definition. It counts as a
   // high-water mark.
   std::function<uint64_t()> defined_at;

@@ -167,7 +167,8 @@ void Leader::step_after_takeover() {
   sequencer_.lengthen_to(rivals_.longest_superseded_by(context_.ledger));
   register_newcomers();
   if (founded()) {
-    ask_for_replicas();
+    if (context_.appended().replicas_asked().count == 0 && !sequencer_.reshaping())
+      sequencer_.submit(protocol::AskForReplicas{context_.config.replicas});  // 0.4.0 stored it
     sessions_.send_entries();
     // Publication comes first, since attempts are answered only from the published ledger, and the
     // next proposal waits for it. That comes last, because a placement that has just been submitted
@@ -199,16 +200,10 @@ void Leader::step_after_takeover() {
     sequencer_.submit(context_.config.settings);
     if (context_.config.rows.count > 0)
       sequencer_.submit(protocol::FixRows{.after = context_.config.rows});
-    sequencer_.submit(context_.config.replicas());
-    placement_.found(context_.config.replicas().replicas.count);
+    sequencer_.submit(protocol::AskForReplicas{context_.config.replicas});
+    placement_.found(context_.config.replicas.count);
   }
   sequencer_.append_if_due();
-}
-
-void Leader::ask_for_replicas() {
-  const protocol::AskForReplicas ask = context_.config.replicas();
-  if (sequencer_.is_appended(replicas_ticket_) && context_.appended().is_news(ask))
-    replicas_ticket_ = sequencer_.submit(ask);
 }
 
 void Leader::register_newcomers() {

@@ -42,7 +42,6 @@ class Leader {
   void tick();
   void step();
   void step_after_takeover();
-  void ask_for_replicas();
   void register_newcomers();
   void record_silent_ranks();
   void direct_ranks(bool always);
@@ -77,7 +76,6 @@ class Leader {
   bool founding_ = false;
   uint64_t sequence_ = 0;
   std::map<RankName, Sequencer::Ticket> registrations_;  // the last of each
-  Sequencer::Ticket replicas_ticket_ = 0;
   Sequencer::Ticket timers_ticket_ = 0;
   uint64_t ticks_ = 0;
   Time last_tick_;

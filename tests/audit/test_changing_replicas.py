@@ -90,3 +90,19 @@ def test_a_coordinator_that_missed_a_rise_of_replicas_keeps_two_copies_after_a_p
     wait_until(lambda: stale.status().get("leader") == "coordinator-n03-0", "it to lead", 30)
     assert stale.counts(1) and serves_with(2)
     assert copies_on_disk(site) == 2 * sum(rank["primaries"] for rank in stale.nodes("rank"))
+
+
+def test_a_start_with_the_file_that_a_stopped_host_last_had_drops_no_copy(site):
+    n01, _, n03 = site.three_apart()
+    shards = sum(rank["primaries"] for rank in n01.nodes("rank"))
+    old = site.file.read_text()
+    n03.must("down", "--host", "n03")
+    site.revise(server={"replicas": 3})
+    n01.must("up", site.file, "--no-wait")
+    wait_until(lambda: n01.status().get("replicas") == 3, "the raise", 30)
+
+    site.file.write_text(old)
+    n03.must("up", site.file, "--host", "n03")
+
+    assert n03.counts(2) and n03.status()["replicas"] == 3
+    assert copies_on_disk(site) == 3 * shards

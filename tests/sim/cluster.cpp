@@ -128,10 +128,7 @@ void CoordinatorMachine::start() {
         node_, node_, *store_, own_mark_ ? *own_mark_ : cluster_.high_water_mark,
         {.card = {name_, node_.address(), "host-" + name_, "/data/" + name_},
          .layout = cluster_.layout,
-         .replicas =
-             [&shape] {
-               return protocol::AskForReplicas{{shape.replicas, shape.may_keep_one_copy}};
-             },
+         .replicas = {shape.replicas, shape.may_keep_one_copy},
          .defined_at = [this] { return defined_at; },
          .settings = {.run_count = shape.runs, .concurrency = shape.runs, .max_attempts = 1000},
          .rank_timeout = shape.rank_timeout,

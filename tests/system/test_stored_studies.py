@@ -92,6 +92,13 @@ def test_a_stored_study_opens_whole_and_goes_on_to_its_end(
     if field.get("keep_values"):
         kept = maps["depth_values"].transpose("run", "step", "cell").values
         np.testing.assert_array_equal(kept, values()[manifest])
+    replicas = first.study["server"].get("replicas", 2)
+    ranks = first.wait_for(lambda status: status["replicas"] == replicas, "the file's replicas")
+    shards = sum(node.get("primaries", 0) for node in ranks["nodes"])
+    first.wait_for(
+        lambda status: sum(n.get("backups", 0) for n in status["nodes"]) == (replicas - 1) * shards,
+        "as many copies as the file asks for",
+    )
     if "design" in first.study:
         assert list(maps["parameter_inflow"].values) == list(100 + manifest)
 

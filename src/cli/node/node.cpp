@@ -8,7 +8,6 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <csignal>
 
-#include "api/service/verdict.h"
 #include "cli/node/stamp.h"
 #include "cluster/supervisor/processes.h"
 #include "platform/os/held_folder.h"
@@ -186,11 +185,6 @@ cluster::HostPlan Node::host_plan() const {
   return host_plan_;
 }
 
-protocol::AskForReplicas Node::ask_for_replicas() const {
-  const std::lock_guard lock(mutex_);
-  return {api::replicas_of(server_), edition_};
-}
-
 void Node::run(OsLoop& loop, Task before_stop) {
   try {
     exchange_with_roster();  // so that no node is seen at work before its address is known
@@ -268,10 +262,7 @@ void Node::exchange_with_roster() {
   if (std::exchange(changes_seen_, roster_.map().changes()) != roster_.map().changes()) {
     disturbed_ = Time::clock::now();
     // The supervisors start and stop nodes by the newest keys, so the members must count by those.
-    if (roster_.start_keys()) {
-      server_ = cluster::start_keys(roster_).server;
-      edition_ = roster_.map().items().at(cluster::Roster::kStartKeysKey).version;
-    }
+    if (roster_.start_keys()) server_ = cluster::start_keys(roster_).server;
     if (spec_.role == cluster::Role::kCoordinator) host_plan_ = {roster_, server_};
     etcd_members_.clear();
     for (const cluster::NodeSpec& spec : roster_.wanted_nodes(server_)) {

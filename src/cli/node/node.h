@@ -48,8 +48,7 @@ class Node {
   // Until that, so that whoever waits for this rank on any host knows that it is at work.
   void announce_recovery();
   std::map<std::string, cluster::NodeStatus> etcd_members() const;
-  cluster::HostPlan host_plan() const;                // for a coordinator
-  protocol::AskForReplicas ask_for_replicas() const;  // likewise
+  cluster::HostPlan host_plan() const;  // for a coordinator
 
   // Runs the loop until it is stopped, or the process is asked to stop. In that case it
   // calls `before_stop`, if there is one, and runs for a moment longer.
@@ -80,7 +79,6 @@ class Node {
 
   mutable std::mutex mutex_;
   study::ServerSpec server_;  // the roster's newest
-  uint64_t edition_ = 0;      // of that
   std::optional<cluster::NodeStatus> node_status_;
   std::map<std::string, cluster::NodeStatus> etcd_members_;
   cluster::HostPlan host_plan_;

@@ -70,12 +70,6 @@ bool Election::has_standby_elsewhere() const {
       coordinators_, [this](const protocol::NodeCard& card) { return card.host != card_.host; });
 }
 
-bool Election::has_missed_more_replicas() const {
-  if (!own_replicas_) return false;
-  const Replicas own = own_replicas_();
-  return own.version < noted_replicas_.version && own.count < noted_replicas_.count;
-}
-
 bool Election::should_make_way(Duration without_quorum) {
   if (std::exchange(made_way_at_index_, published_) != published_) times_made_way_ = 0;
   if (without_quorum <=
@@ -237,7 +231,7 @@ void Election::write(MetaStore::Transaction transaction, Task on_success) {
 
 void Election::observe(const MetaStore::Result& result) {
   last_answer_ = loop_.now();
-  std::optional<std::string> holder, note;
+  std::optional<std::string> holder;
   leader_.reset();
   coordinators_.clear();
   stranded_.clear();
@@ -251,8 +245,6 @@ void Election::observe(const MetaStore::Result& result) {
       published_ = std::max(published_, from_etcd<uint64_t>(value).value_or(0));
     } else if (key == keys::kBusy) {
       if (std::exchange(busy_note_, value) != value) excuse_busy_leader();
-    } else if (key == keys::kReplicas) {
-      note = value;
     } else if (key.starts_with(keys::kStranded)) {
       const auto names = from_etcd<std::vector<RankName>>(value).value_or(std::vector<RankName>{});
       stranded_.insert(names.begin(), names.end());
@@ -272,19 +264,9 @@ void Election::observe(const MetaStore::Result& result) {
   }
   if (leadership_ && holder != leadership_) bid_.clear();
   set_leadership(holder == bid_ ? holder : std::nullopt);
-  const Replicas noted = from_etcd<Replicas>(note.value_or("")).value_or(Replicas());
-  noted_replicas_ = std::max(noted_replicas_, noted);  // since etcd may lose it
-  const bool is_outdated = has_missed_more_replicas();
-  if (is_outdated && leadership_) resign(1s);
   if (lease_ == 0) return;
 
   MetaStore::Transaction next;
-  if (own_replicas_) {
-    if (const Replicas newest = std::max(own_replicas_(), noted_replicas_); newest > noted) {
-      next.expect.push_back({keys::kReplicas, note});
-      next.puts.push_back({keys::kReplicas, to_etcd(newest)});
-    }
-  }
   const std::string my_key = keys::kCoordinators + card_.name;
   if (std::exchange(registered_, lease_) != lease_ || !result.values.contains(my_key)) {
     next.puts.push_back({my_key, to_etcd(card_), lease_});
@@ -293,8 +275,7 @@ void Election::observe(const MetaStore::Result& result) {
     next.puts.push_back({my_stranded_key, to_etcd(names), lease_});
   // There is no need to wait for the lease of an earlier term or process of this same node.
   const bool vacant = !leader_ || (leader_->name == card_.name && leader_->dir == card_.dir);
-  const bool is_open =
-      !leadership_ && !is_outdated && (vacant || leader_is_voted_out() || leader_is_cut_off());
+  const bool is_open = !leadership_ && (vacant || leader_is_voted_out() || leader_is_cut_off());
   open_since_ = is_open ? std::optional(open_since_.value_or(loop_.now())) : std::nullopt;
   const Duration wait = is_reluctant_ && has_standby_elsewhere() ? kReluctance : 0s;
   if (is_open && loop_.now() >= std::max(abstain_until_, *open_since_ + wait) && lease_is_fresh()) {

@@ -20,16 +20,7 @@ inline const std::string kCoordinators = "cluster/coordinators/";
 inline const std::string kStranded = "cluster/stranded/";
 inline const std::string kBusy = "cluster/busy";
 inline const std::string kPublished = "cluster/published";
-inline const std::string kReplicas = "cluster/replicas";
 }  // namespace keys
-
-// The copies that a coordinator would keep, and the version of the study file that says so.
-struct Replicas {
-  uint64_t version = 0;
-  uint32_t count = 0;
-  auto operator<=>(const Replicas&) const = default;
-  QUORRA_FIELDS(version, count)
-};
 
 // Picks the leader by a key in etcd, and keeps the list of coordinators. A standby bids for the key
 // when its lease ends, when most voters hear no leader, or when solvers or clients keep
@@ -51,10 +42,6 @@ class Election {
   bool has_standby_elsewhere() const;
   // A reluctant coordinator bids only once those of other hosts have had time to.
   void set_reluctant(bool reluctant) { is_reluctant_ = reluctant; }
-  // The ledger does not say how many copies to keep, so coordinators note that in etcd. One that
-  // would keep fewer than a newer file asks for neither bids nor goes on leading.
-  void compare_replicas(std::function<Replicas()> own) { own_replicas_ = std::move(own); }
-  bool has_missed_more_replicas() const;
   // That the leader cannot read from ranks that are up. It is kept here, to outlast a term.
   Grievance& unreadable_ranks() { return unreadable_ranks_; }
 
@@ -131,8 +118,6 @@ class Election {
   Time lease_fresh_until_;
   Time abstain_until_;
   bool is_reluctant_ = false;
-  std::function<Replicas()> own_replicas_;
-  Replicas noted_replicas_;
   std::optional<Time> open_since_;  // while the post is there to be bid for
   uint32_t times_made_way_ = 0;
   uint64_t made_way_at_index_ = 0;

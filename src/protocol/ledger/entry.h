@@ -246,13 +246,12 @@ struct Define {
   QUORRA_FIELDS(edits, runs, kept, drafted, digest, terms)
 };
 
-// What a leader's own study file asks for. Not valid after a later edition, or a Define that says.
-// A study that 0.4.0 stored keeps at least the copies that it has, since the first leader's host
-// may have missed a raise.
+// What a leader's own study file asks for. Valid only if the ledger has no figure yet: from then on
+// only a Define changes it. A study that 0.4.0 stored keeps at least the copies that it has, since
+// the first leader's host may have missed a raise.
 struct AskForReplicas {
   Replicas replicas;
-  uint64_t edition = 0;
-  QUORRA_FIELDS(replicas, edition)
+  QUORRA_FIELDS(replicas)
 };
 
 // Nominates the ranks that are to vote on the ledger, and the figure by which their quorums are

@@ -86,7 +86,7 @@ bool LedgerState::retired(const RankName& rank) const {
 }
 
 uint32_t LedgerState::replicas() const {
-  const auto& [count, may_keep_one_copy] = asked_.replicas;
+  const auto& [count, may_keep_one_copy] = replicas_asked_;
   if (count == 0) return replicas_of_voters_;
   const auto is_at_work = [this](const auto& member) { return !retired(member.first); };
   return may_keep_one_copy && std::ranges::count_if(members_, is_at_work) <= 1 ? 1 : count;
@@ -94,7 +94,7 @@ uint32_t LedgerState::replicas() const {
 
 // 0.4.0 recorded no figure. It promised none that the holders had not reached.
 void LedgerState::infer_replicas() {
-  if (asked_.replicas.count > 0 || loads_.empty()) return;
+  if (replicas_asked_.count > 0 || loads_.empty()) return;
   size_t fewest = members_.size();
   for (const std::vector<RankName>& holders : placement_) {
     if (!holders.empty()) fewest = std::min(fewest, holders.size());
@@ -102,14 +102,9 @@ void LedgerState::infer_replicas() {
   replicas_of_voters_ = static_cast<uint32_t>(fewest);
 }
 
-bool LedgerState::is_news(const AskForReplicas& ask) const {
-  return ask.replicas.count > 0 && (asked_.replicas.count == 0 || ask.edition > asked_.edition);
-}
-
 void LedgerState::apply(const AskForReplicas& ask) {
-  if (!is_news(ask)) return;
-  const bool keeps_its_copies = asked_.replicas.count == 0 && ask.replicas.count < replicas();
-  asked_ = {keeps_its_copies ? Replicas{replicas()} : ask.replicas, ask.edition};
+  if (replicas_asked_.count > 0) return;
+  replicas_asked_ = ask.replicas.count < replicas() ? Replicas{replicas()} : ask.replicas;
 }
 
 bool LedgerState::spans_hosts(std::span<const RankName> ranks) const {
@@ -194,7 +189,7 @@ void LedgerState::apply(const Define& define) {
   pieces.insert(pieces.end(), draft.begin(), draft.begin() + define.drafted);
   if (digest_of(pieces) != define.digest) return;
   revision_ = {define.edits + 1, index_, define.digest, define.terms, std::move(pieces)};
-  if (define.terms.replicas.count > 0) asked_ = {define.terms.replicas, UINT64_MAX};
+  if (define.terms.replicas.count > 0) replicas_asked_ = define.terms.replicas;
   apply(settings);
   QUORRA_CHECK(settings_.run_count == settings.run_count);
 }

@@ -126,9 +126,7 @@ class LedgerState {
   const std::set<RankName>& voters() const { return voters_; }
   uint32_t replicas_of_voters() const { return replicas_of_voters_; }
   // Its count is 0 in a ledger that 0.4.0 wrote.
-  const Replicas& replicas_asked() const { return asked_.replicas; }
-  // Whether it would change what is recorded.
-  bool is_news(const AskForReplicas& ask) const;
+  const Replicas& replicas_asked() const { return replicas_asked_; }
   // What that comes to with the present ranks; or if nothing was asked, the fewest holders of any
   // shard. 0 until the study is founded or asked.
   uint32_t replicas() const;
@@ -203,7 +201,7 @@ class LedgerState {
   std::map<RankName, std::vector<ShardId>> held_;
   std::set<RankName> voters_;
   uint32_t replicas_of_voters_ = 0;
-  AskForReplicas asked_;
+  Replicas replicas_asked_;
   uint64_t placement_version_ = 0;
 };
 

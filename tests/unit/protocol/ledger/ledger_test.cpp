@@ -136,7 +136,7 @@ TEST_F(LedgerTest, AChangeOfReplicasNeedsAQuorumByBothFigures) {
   EXPECT_EQ(ledger.voter_sets()[0].replicas, 2);
   EXPECT_EQ(ledger.voter_sets()[1].replicas, 1);
 
-  append({AskForReplicas{{3}, 7}});
+  append({AskForReplicas{{3}}});
   EXPECT_EQ(state().replicas(), 1) << "a leader's own file outweighed the definition";
 }
 
