@@ -106,3 +106,14 @@ def test_a_start_with_the_file_that_a_stopped_host_last_had_drops_no_copy(site):
 
     assert n03.counts(2) and n03.status()["replicas"] == 3
     assert copies_on_disk(site) == 3 * shards
+
+
+def test_ranks_leave_when_one_edit_lowers_both_ranks_and_replicas(make_cluster):
+    study = make_cluster({"server": {"ranks": 3, "replicas": 3}}).up()
+    study.revise({"server": {"ranks": 1, "replicas": 1}})
+    study.up()
+
+    def working() -> list[str]:
+        return [node["name"] for node in study.nodes("rank") if node["state"] == "up"]
+
+    wait_until(lambda: len(working()) == 1, "two ranks to be drained", 30)

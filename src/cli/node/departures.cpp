@@ -1,7 +1,5 @@
 #include "cli/node/departures.h"
 
-#include "study/config/study_file.h"
-
 namespace quorra::cli {
 namespace {
 
@@ -27,12 +25,13 @@ void Departures::begin_next(const protocol::LedgerState* ledger) {
   busy_ = false;
   if (!ledger) return;
   const coordinator::Health health = coordinator_.health();
+  const auto [copies, may_keep_one_copy] = ledger->replicas_asked();
   for (const RankName& rank : waiting()) {
     if (!ledger->members().contains(rank)) continue;
     if (ledger->members().at(rank).draining) {
       begun_.insert(rank);
     } else if (coordinator::count_heirs(*ledger, health, rank) >=
-               study::fewest_replicas(node_.study().server)) {
+               (may_keep_one_copy ? 1 : copies)) {
       busy_ = true;
       return coordinator_.submit({protocol::Drain{rank, true}},
                                  lifetime_.guard(std::bind_front(&Departures::begin_next, this)));
