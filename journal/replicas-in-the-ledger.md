@@ -30,3 +30,7 @@ superseded. So that is part of [the stated limit](../docs/reference/limits.md#di
 **What the simulation found.** The first rule for the surplus only dropped holders. If the one holder on a second host was being drained, that left two on one host, the move was refused, and the
 drain never ended: 6 of 4,000 seeds with crowded hosts and edits. One of them now makes way for a rank elsewhere. A first scenario for damaged copies also passed with the rereading taken out. It catches
 that with 48 shards in place of 4, and is now among the planted bugs.
+
+At first the seeds lowered the figure only while fewer disks were harmed than the new one bears. Without that courtesy, one seed in 14,500 with edits lost a run: a host was destroyed, the
+figure went from 2 to 1, and a commit counted what that host had last reported. One replica promises nothing of a lost disk, but that disk was lost while there were two. So a report
+now counts only if its rank has the entry that changed the figure.

@@ -189,7 +189,8 @@ void LedgerState::apply(const Define& define) {
   pieces.insert(pieces.end(), draft.begin(), draft.begin() + define.drafted);
   if (digest_of(pieces) != define.digest) return;
   revision_ = {define.edits + 1, index_, define.digest, define.terms, std::move(pieces)};
-  if (define.terms.replicas.count > 0) replicas_asked_ = define.terms.replicas;
+  if (const Replicas& asked = define.terms.replicas; asked.count > 0 && asked != replicas_asked_)
+    std::tie(replicas_asked_, replicas_changed_at_) = std::pair(asked, index_);
   apply(settings);
   QUORRA_CHECK(settings_.run_count == settings.run_count);
 }

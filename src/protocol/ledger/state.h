@@ -127,6 +127,8 @@ class LedgerState {
   uint32_t replicas_of_voters() const { return replicas_of_voters_; }
   // Its count is 0 in a ledger that 0.4.0 wrote.
   const Replicas& replicas_asked() const { return replicas_asked_; }
+  // The index of the last entry whose Define changed that.
+  uint64_t replicas_changed_at() const { return replicas_changed_at_; }
   // What that comes to with the present ranks; or if nothing was asked, the fewest holders of any
   // shard. 0 until the study is founded or asked.
   uint32_t replicas() const;
@@ -202,6 +204,7 @@ class LedgerState {
   std::set<RankName> voters_;
   uint32_t replicas_of_voters_ = 0;
   Replicas replicas_asked_;
+  uint64_t replicas_changed_at_ = 0;
   uint64_t placement_version_ = 0;
 };
 

@@ -195,6 +195,29 @@ TEST(ChangeOfReplicas, LoweringThemDuringADrainFindsAnotherSecondHost) {
   study.await_rest();
 }
 
+// A primary has logged a run, and is destroyed, while its backup holds the commit up.
+TEST(ChangeOfReplicas, LoweringThemCountsNoCopyOnADiskThatWasAlreadyLost) {
+  SimulatedStudy study({.ranks = 5, .shards = 1, .rank_timeout = 20s, .least_hedge = 30s});
+  study.complete_runs(0, 1);
+  study.await_rest();
+  const std::vector<RankName> holders = Autopsy(study).ledger().appended().holders(0);
+  RankMachine& primary = *std::ranges::find(study.ranks, holders[0], &RankMachine::name);
+  RankMachine& backup = *std::ranges::find(study.ranks, holders[1], &RankMachine::name);
+  Solver& solver = study.start_run(1, 1);
+  study.fabric.cut(primary.node().address(), backup.node().address());
+  solver.go_on();
+  study.world.run_for(500ms);
+  ASSERT_FALSE(solver.outcome());
+  study.checker.harm(primary);
+  primary.destroy();
+
+  study.set_replicas(1);
+  study.world.run_for(5s);
+  ASSERT_FALSE(study.is_being_edited());
+  EXPECT_TRUE(study.finish(solver).counted);
+  EXPECT_THAT(study.query().manifest, SizeIs(2));
+}
+
 // The two that are left could be all that a study with two replicas had ever known.
 TEST(ChangeOfReplicas, LoweringThemTakesTheLargerQuorum) {
   SimulatedStudy study({.ranks = 3, .replicas = 3});
