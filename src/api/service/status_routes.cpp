@@ -180,7 +180,8 @@ bool copies_share_a_disk(const protocol::LedgerState& ledger, const coordinator:
     if (holders.empty()) continue;
     const RankStats& first = stats[holders.front()];
     const auto is_with_first = [&](const RankName& rank) {
-      return first.disk_identity && stats[rank].disk_identity == first.disk_identity;
+      return (first.device_identity && stats[rank].device_identity == first.device_identity) ||
+             (first.disk_identity && stats[rank].disk_identity == first.disk_identity);
     };
     if (std::all_of(holders.begin() + 1, holders.end(), is_with_first)) return true;
   }

@@ -279,6 +279,13 @@ std::unique_ptr<Disk> open_disk(const fs::path& directory, size_t most_descripto
 
 void void_disk_lock(const fs::path& directory) { create_empty_file(directory / kVoidLockName); }
 
+uint64_t device_identity(const std::filesystem::path& folder) {
+  struct stat status {};
+  const std::optional<std::string> boot = try_read_file("/proc/sys/kernel/random/boot_id");
+  if (!boot || stat(reach(folder).c_str(), &status) != 0) return 0;
+  return checksum(bytes_of(fmt::format("{}{}", *boot, status.st_dev)));
+}
+
 uint64_t folder_identity(const std::filesystem::path& folder) {
   struct statx status {};
   struct statfs system {};

@@ -26,4 +26,7 @@ void void_disk_lock(const std::filesystem::path& directory);
 // 0 if the file system gives no way to tell.
 uint64_t folder_identity(const std::filesystem::path& folder);
 
+// The same for all the folders of one file system, on one machine. 0 if it cannot be told.
+uint64_t device_identity(const std::filesystem::path& folder);
+
 }  // namespace quorra::inline platform
