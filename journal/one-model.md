@@ -28,6 +28,9 @@ model from changing between the check and the run. That covers a launcher that r
 `templates = ["."]` takes in the study file, its table and the batch job's log, all of which change in ordinary use. They are left out of the digest, by name or
 by content, as is what editors and version control leave. An empty file is left out too, because the output of `quorra run` begins as one.
 
+A tester who had not written it found that results gathered in `{home}/results` under such a template, and an exported `maps.nc`, were taken for another model, which
+would also have stopped a launcher that restarted. What the study file names as `{home}/...` is now left out, unless it has a parameter. Then it is refused, since the solver would read the unfilled original.
+
 ## Limits
 
 The solver's own program, `links`, and scripts that are no templates have no digest: mending a solver and resuming is ordinary, and is what the guide says to do.

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <fstream>
 #include <map>
+#include <regex>
 
 #include "launcher/command_inputs.h"
 #include "platform/base/text.h"
@@ -30,8 +31,8 @@ const std::vector<const char*> kLitter = {
     "*~",    "#*#",   ".#*",       ".*.sw?",      ".~lock.*",
     ".nfs*", ".git*", ".svn",      ".hg",         "*.log",
     "log",   "log.*", ".DS_Store", "__pycache__", ".ipynb_checkpoints"};
-// What batch systems write beside the study file.
-const std::vector<const char*> kJobLogs = {"*.out", "*.err", "*.[oe][0-9]*", "logs"};
+// What batch systems and `quorra export` write beside the study file.
+const std::vector<const char*> kJobLogs = {"*.out", "*.err", "*.[oe][0-9]*", "logs", "maps.nc"};
 
 bool is_named_as(const fs::path& path, const std::vector<const char*>& patterns) {
   return std::ranges::any_of(patterns, [name = path.filename()](const char* pattern) {
@@ -73,6 +74,28 @@ std::string filled(std::string bytes, const study::Placeholders& values) {
   if (!wide) return study::fill(*text, values);
   if (auto result = recoded(study::fill(*text, values), "UTF-8", wide)) return std::move(*result);
   throw UserError("a template is in UTF-16, in which the name of {home} cannot be written");
+}
+
+bool has_parameter(std::string_view text, const study::Study& study) {
+  const std::vector<std::string> names = study::draw_parameters(study.design, 0, 0).names;
+  return std::ranges::any_of(study::braces_in(text), [&](const study::Braces& braces) {
+    return std::ranges::count(names, braces.name) > 0;
+  });
+}
+
+// Whether the study file names it, or a folder around it that is no template, as {home}/...
+bool is_shared(const fs::path& file, const study::Study& study) {
+  static const std::regex kRun(R"(\{(run|attempt)(:[^}]*)?\})");
+  return std::ranges::any_of(meant_to_be_shared(study), [&](const fs::path& shared) {
+    const std::string pattern = std::regex_replace(
+        shared.lexically_relative(fs::weakly_canonical(reach(study.home))).string(), kRun,
+        "[0-9]*");
+    const auto covers = [&](const fs::path& name) {
+      return ::fnmatch(pattern.c_str(), name.lexically_normal().c_str(),
+                       FNM_PATHNAME | FNM_LEADING_DIR) == 0;
+    };
+    return covers(file) && std::ranges::none_of(study.runs.templates, covers);
+  });
 }
 
 // Small files that the command or runs.links names, or that are in folders that they name.
@@ -129,6 +152,8 @@ void Templates::read(File file, std::set<fs::path> above, std::vector<File>& fil
     file.digest = text ? checksum(platform::bytes_of(as_plain_text(*text))) : file.checksum;
     file.is_incidental |= is_study_file(path, bytes) || may_be_our_output(bytes) ||
                           (!study_.design.file.empty() && is_same_file(path, study_.design.file));
+    // The runs gather their results there.
+    file.is_incidental |= is_shared(file.name, study_) && !has_parameter(text.value_or(""), study_);
     if (bytes_kept_ + bytes.size() <= kMostBytesKept) {
       bytes_kept_ += bytes.size();
       file.bytes = std::move(bytes);
@@ -186,11 +211,19 @@ void Templates::check_placeholders() const {
   for (const std::string& link : runs.links) check.add_value("runs.links", link);
   for (const auto& [name, value] : runs.environment)
     check.add_value("runs.environment." + name, value);
+  const std::set<fs::path> shared = meant_to_be_shared(study_);
   for (const File& file : files()) {
     if (file.is_folder || file.is_incidental) continue;
     const std::string bytes = bytes_of(file);
     if (const std::optional<std::string> text = text_in(bytes)) {
       check.add_template(file.name, *text);
+      if (shared.contains(fs::weakly_canonical(reach(study_.home)) / file.name) &&
+          has_parameter(*text, study_)) {
+        throw UserError(fmt::format(
+            "{{home}}/{} is the original of a template, so the solver would get it unfilled. "
+            "Nothing was started.\n  Write {} instead, which is the run's own copy.",
+            file.name.string(), file.place.string()));
+      }
     } else {
       check.add_unfilled(
           file.name, bytes,
@@ -224,13 +257,8 @@ protocol::Model Templates::model() const {
     }
     parts[name] += digest;
   };
-  const std::vector<std::string> parameters = study::draw_parameters(study_.design, 0, 0).names;
   for (const auto& [name, value] : study_.runs.environment) {
-    const auto is_parameter = [&](const study::Braces& braces) {
-      return std::ranges::count(parameters, braces.name) > 0;
-    };
-    if (std::ranges::any_of(study::braces_in(value), is_parameter))
-      add("runs.environment." + name, checksum(portable(value)));
+    if (has_parameter(value, study_)) add("runs.environment." + name, checksum(portable(value)));
   }
   std::map<fs::path, uint64_t> digests;  // a later template replaces an earlier one
   for (const File& file : files()) {

@@ -369,5 +369,36 @@ TEST_F(MirrorTest, APlaceholderInAFileThatAShellLineNamesIsRefused) {
   }
 }
 
+TEST_F(MirrorTest, SoIsTheOriginalOfATemplateThatHasOne) {
+  write("case/deck", "{q}\n");
+  study_.runs.count = 3;
+  study_.runs.templates = {"case"};
+  study_.runs.command = {"solver", "--in={home}/case/deck"};
+  EXPECT_THAT([&] { check_placeholders(study_, dir_); },
+              ::testing::ThrowsMessage<UserError>(HasSubstr("Write case/deck instead")));
+  study_.runs.command = {"solver", "{home}/case/0/U", "{home}/case"};
+  EXPECT_NO_THROW(check_placeholders(study_, dir_));
+}
+
+TEST_F(MirrorTest, ResultsThatAreGatheredAmongTheTemplatesAreNoChangeOfModel) {
+  study_.runs.templates = {".", "case"};
+  study_.runs.command = {"solver",        "{home}/out/r{run:03d}.csv",
+                         "{home}/common", "{home}/case",
+                         "{home}/{q}",    "{home}/"};
+  const auto model = [&] { return Templates(study_, dir_).model(); };
+  auto before = model();
+  for (const char* name : {"out/r001.csv", "common/all", "maps.nc"}) {
+    write(name, "1\n");
+    EXPECT_EQ(model(), before) << name;
+  }
+  for (const char* name : {"deck", "case/deck", "out/rain.csv"}) {
+    write(name, "1\n");
+    EXPECT_NE(model(), before) << name;
+    before = model();
+  }
+  write("common/deck", "{q}\n");
+  EXPECT_NE(model(), before);
+}
+
 }  // namespace
 }  // namespace quorra::launcher
