@@ -51,7 +51,7 @@ void Attempts::receive(protocol::ChannelId channel_id, const wire::Attach& attac
 
 // Each live attempt has a descriptor set aside, even if it has yet to find this leader. Solvers
 // that are only waiting must not crowd out those, or the ranks.
-bool Attempts::has_descriptor_for(protocol::ChannelId channel_id, Token token) const {
+bool Attempts::has_descriptor_for(protocol::ChannelId channel_id, Token token) {
   const protocol::LedgerState& ledger = context_.appended();
   const size_t most = study::most_attempts_of_coordinator(context_.config.descriptor_limit,
                                                           sessions_.views().size());
@@ -59,11 +59,17 @@ bool Attempts::has_descriptor_for(protocol::ChannelId channel_id, Token token) c
       ledger.find(token)) {
     return true;
   }
-  const size_t live = std::ranges::count_if(
-      ledger.running(), [&](RunId run) { return ledger.attempts_at(run).back().token != 0; });
-  const size_t waiting = std::ranges::count_if(
-      callers_, [&](const auto& caller) { return !ledger.find(caller.second.token); });
-  return live + waiting < most;
+  // Counting takes a pass over every attempt, so a crowd of newcomers shares one.
+  if (!descriptors_taken_ || !context_.serving()) {
+    const size_t live = std::ranges::count_if(
+        ledger.running(), [&](RunId run) { return ledger.attempts_at(run).back().token != 0; });
+    const size_t waiting = std::ranges::count_if(
+        callers_, [&](const auto& caller) { return !ledger.find(caller.second.token); });
+    descriptors_taken_ = live + waiting;
+  }
+  if (*descriptors_taken_ >= most) return false;
+  ++*descriptors_taken_;
+  return true;
 }
 
 // A solver that waits has no attempt to be fenced, so nothing else would free its descriptor.
@@ -180,6 +186,7 @@ void Attempts::offer_rest(Token token, Watch& watch) {
 }
 
 void Attempts::forget(protocol::ChannelId channel_id) {
+  descriptors_taken_.reset();
   const auto caller = callers_.extract(channel_id);
   const auto found = caller ? watches_.find(caller.mapped().token) : watches_.end();
   if (found == watches_.end()) return;
@@ -240,6 +247,7 @@ void Attempts::follow_ledger() {
 void Attempts::step() {
   follow_ledger();
   link_room_.reset();
+  descriptors_taken_.reset();
   // Only a caller's request, or the ledger, gives serve() anything to do.
   const std::pair indices(context_.appended().index(), context_.published().index());
   if (std::exchange(served_at_, indices) != indices) {

@@ -110,7 +110,7 @@ class Attempts {
     }
   };
 
-  bool has_descriptor_for(protocol::ChannelId channel_id, Token token) const;
+  bool has_descriptor_for(protocol::ChannelId channel_id, Token token);
   void hang_up_on_silent_callers();
   LinkRoom& link_room();
   void warn_of_descriptors(const std::string& node);
@@ -167,7 +167,8 @@ class Attempts {
   Time next_look_;                    // for attempts that are overdue
   Time timers_saved_at_;
   Sequencer::Ticket timers_ticket_ = 0;
-  std::optional<LinkRoom> link_room_;  // in this step
+  std::optional<LinkRoom> link_room_;        // in this step
+  std::optional<size_t> descriptors_taken_;  // since the last step, or the last link that closed
   Time next_warning_;
   uint64_t seals_seen_ = 0;
   uint64_t followed_index_ = 0;

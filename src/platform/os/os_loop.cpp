@@ -21,7 +21,9 @@ constexpr int kLowPriority = 5;
 // A load makes many small reads, and must not starve beside the handoffs that only it can end.
 constexpr unsigned kLeastLoadThreads = 4;
 constexpr unsigned kLookupThreads = 4;
-constexpr Duration kLeastShareOfTurn = 5ms;  // for when_free()
+// For when_free().
+constexpr Duration kLeastShareOfTurn = 5ms, kLongestGathering = 500ms;
+constexpr size_t kTasksOfAFullTurn = 16;
 
 }  // namespace
 
@@ -71,7 +73,17 @@ struct OsLoop::Parts {
 
   void await_turn_for_long_tasks() {
     if (long_tasks.empty() || std::exchange(awaits_turn, true)) return;
-    asio::post(context, [this, since = Time::clock::now()] { run_long_tasks(since); });
+    await_quiet_turn(Time::clock::now());
+  }
+
+  // A turn hears of at most 128 sockets, and one that matters may be behind thousands. So for as
+  // long as turns bring many new tasks, they only gather them.
+  void await_quiet_turn(Time since) {
+    asio::post(context, [this, since, before = long_tasks.size()] {
+      const bool more_may_wait = long_tasks.size() >= before + kTasksOfAFullTurn &&
+                                 Time::clock::now() - since < kLongestGathering;
+      more_may_wait ? await_quiet_turn(since) : run_long_tasks(since);
+    });
   }
 
   // They get as long as all the rest of the turn took, so neither can starve the other.
