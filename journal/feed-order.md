@@ -23,7 +23,11 @@ Otherwise `--by-name` is the user's word. It is apart from `--own-files`, which 
 A rise of the files' times does not show that they are one try's: a longer try leaves an ending whose times rise too. So, without a command, a series is also refused if its last files are all
 over a second older than those before them.
 
-**What is left.** Files with no times of their own, and with misleading names, count wrongly if their order of writing is lost too: they were copied in the order of those names,
+**A tester who had not written it** found one fault each way. Dates that end with the year counted wrongly once `cp *` had hidden the order of writing, so such names are now
+refused wherever neither day-first nor month-first gives their order. And `cp *` of the times 0, 600, 1200, 1800, 2000 was refused for its uneven steps. An order that is just the alphabet's now
+passes, unless it counts down or the numbers may be decimals; so does a shuffled count from 0. Three files in a folder's own order may still look like a wrap, and be refused.
+
+**What is left.** Files with no times of their own, and with other misleading names, count wrongly if their order of writing is lost too: they were copied in the order of those names,
 or written within one tick of the disk's clock. So does a count that wraps round more than once and still has equal steps. `--preview` shows the order.
 
 **Tests.** `tests/system/test_feed_order.py`.

@@ -147,3 +147,44 @@ def test_names_that_were_written_in_another_order_need_times_or_the_users_word(
             assert refusal in done.stderr, done.stderr
         else:
             assert_control(cluster, run, np.repeat([[0], [1], [2]], 20, axis=1))
+
+
+@pytest.mark.parametrize(
+    "stems",
+    [
+        "01012020 15012020 01022020 15022020",
+        "12302020 12312020 01012021",
+        "30-01-2020 31-01-2020 01-02-2020",
+        "012020 072020 012021 072021",
+        "31122020_2300 01012021_0000",
+    ],
+)
+@pytest.mark.parametrize("how", ["copied", "at once"])
+def test_dates_that_end_with_the_year_are_refused_though_a_copy_hides_it(
+    stems: str, how: str
+) -> None:
+    names = [f"out_{stem}.nc" for stem in stems.split()]
+    with pytest.raises(BadInput, match="year first"):
+        ordered("out_*.nc", names, lambda name: sorted(names).index(name) * (how == "copied"))
+
+
+@pytest.mark.parametrize(
+    "stems",
+    [
+        "0 600 1200 1800 2000",
+        "97 203 1011 1450",
+        "1_t60 2_t120 9_t540 10_t600",
+        "01012020 15012020 31012020",
+        "01312020 02012020 03012020",
+        "20121220 20121920 20122020",
+        "001900 002000 012000 022000",
+    ],
+)
+def test_any_numbers_may_be_copied_in_the_order_of_the_alphabet(stems: str) -> None:
+    names = [f"out_{stem}.nc" for stem in stems.split()]
+    assert ordered("out_*.nc", names, sorted(names).index) == names
+
+
+def test_uneven_numbers_from_zero_may_be_copied_in_their_folders_order() -> None:
+    names = [f"out-{step:04}.vtu" for step in (0, 97, 203, 290, 411, 500)]
+    assert ordered("out-*.vtu", names, dict(zip(names, [1, 0, 3, 2, 5, 4])).get) == names

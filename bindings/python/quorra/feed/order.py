@@ -25,6 +25,7 @@ _COUNTS = re.compile(r"(\d+)")
 _POINT = re.compile(r"(?<=\d)p(?=\d)")  # as in 0p25
 _MAY_BE_POINT = re.compile(r"(?<=\d)[^\d./](?=\d+(?!\D?\d))")  # as in 0_25
 _WITH_A_POINT = re.compile(r"\d+[.p]\d")
+_YEAR_LAST = re.compile(r"(?<!\d)(\d\d)\D?(?:(\d\d)\D?)?((?:19|20)\d\d)(?!\d)")
 _COPYING_NS = 10**9  # files that are copied together get their times in any order
 _BY_NAME = "If you know that the numbers in their names rise with time, give --by-name."
 
@@ -129,34 +130,56 @@ def check_writing(pattern: str, written: Mapping[Path, int]) -> None:
     for one, other in itertools.pairwise(written):
         if written[other] < written[one]:
             if _are_copies_of_a_count(written):
-                return
+                break
             raise BadInput(
                 f"{other} was written before {one}, yet follows it by its name, and no times in "
                 f"the files say which is right.\n  Number the files of {pattern} 1, 2, 3, or put "
                 f"the year first. If they are copies, keep their times, as cp -p does. {_BY_NAME}"
             )
+    _check_dates(pattern, list(written))
+
+
+def _check_dates(pattern: str, paths: list[Path]) -> None:
+    """A copy of files whose dates end with the year is written in the same wrong order."""
+    found = [_YEAR_LAST.findall(str(path)) for path in paths]
+    if not all(found):
+        return
+    written = [(int(first), int(second or 0), int(year)) for *_, (first, second, year) in found]
+    month_first = [(year, first, second) for first, second, year in written]
+    day_first = [(year, second, first) for first, second, year in written]
+    readings = [
+        it for it in (day_first, month_first) if all(0 < m < 13 and d < 32 for _, m, d in it)
+    ]
+    if readings and not any(dates == sorted(dates) for dates in readings):
+        dates = readings[0]
+        at = next(at for at in range(1, len(dates)) if dates[at] < dates[at - 1])
+        raise BadInput(
+            f"{paths[at]} follows {paths[at - 1]} by its number, but not as a date, and no times "
+            f"in the files say which is right.\n  Number the files of {pattern} 1, 2, 3, or put "
+            f"the year first. {_BY_NAME}"
+        )
 
 
 def _are_copies_of_a_count(written: Mapping[Path, int]) -> bool:
-    """One number that rises by equal steps misleads only if it counts down, or wraps round."""
+    """A number that rises from 0, or by equal steps, misleads only if it counts down or wraps."""
 
     def counts(syntax: re.Pattern[str]) -> bool:
         reading = _read(syntax, written, "")
         rows = [reading.numbers[path] for path in written] if reading else []
         steps = {later[0] - row[0] for row, later in itertools.pairwise(rows)}
-        return len(rows) > 2 and len(rows[0]) == len(steps) == 1
+        return len(rows) > 2 and len(rows[0]) == 1 and (len(steps) == 1 or rows[0][0] == 0)
 
-    if not (counts(_COUNTS) or counts(_REALS)):
-        return False
+    is_count, times = counts(_COUNTS) or counts(_REALS), list(written.values())
+    counts_down = times == sorted(times, reverse=True)
     with contextlib.suppress(locale.Error):
         locale.setlocale(locale.LC_COLLATE, "")
     names = sorted(map(str, written))
     for order in names, sorted(names, key=locale.strxfrm):
         if _is_as_written(written, map(Path, order)):
-            return True  # as `cp *` writes them
-    times = list(written.values())
+            # As `cp *` writes them, but so does a solver that counts down, or has 0_25 and 0_5.
+            return is_count or not (counts_down or re.search(r"\d\D\d", Path(names[0]).name))
     falls = sum(later < time for time, later in itertools.pairwise([*times, times[0]]))
-    return falls > 1 and times != sorted(times, reverse=True)
+    return is_count and falls > 1 and not counts_down
 
 
 def check_end_is_not_older(written: Mapping[Path, int], taken: Collection[Path]) -> None:
