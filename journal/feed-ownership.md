@@ -30,8 +30,12 @@ folder, and takes such files only if it has seen no other run's mark there. It l
 Writing the tests showed a hole in 0.4.0's lock. That was named after the nearest folder that existed, so a second run took another lock once the first's solver had made its
 output folder. A run now looks for others' locks under every folder above.
 
-**Cost.** These need `{run}` or `--own-files` now: a loop by hand without a command, `mktemp -d`, `$$`, a job's id, `$QUORRA_RUN` or a parameter in the path, a link that the
-solver makes out of its folder, and output that is unpacked with its old times. The comparison of times trusts a scratch disk's clock to agree with the study's disk's.
-A solver that copies its output from a shared path still shows the feed nothing.
+**Cost.** These need `{run}` or `--own-files` now: a loop by hand without a command, `mktemp -d`, `$$`, a job's id, `$QUORRA_RUN` or a parameter in the path, and a link that the
+solver makes out of its folder. A solver that copies its output from a shared path still shows the feed nothing, and nor does a run that comes and goes between two looks.
+
+**A tester who had not written it** found that `tar x` or `cp -p` of results into the work directory was refused, as were files moved from a disk whose clock was ahead. Such files
+now count if none of the run's is new, and if no input has the same size and time. Comparing their births with the log's was rejected: a quick `cp` falls in the same tick.
+The price is 0.4.0's: a script that copies a trial's output from elsewhere, and whose solver writes nothing yet succeeds, sends that output, as it always has with a plain `cp`.
+A scratch disk's clock could also pass a dead attempt's files, or refuse new ones. It is now compared with the work directory's, by a temporary file on each.
 
 **Tests.** `tests/system/test_feed_ownership.py`.

@@ -118,11 +118,8 @@ nlohmann::json describe_launch(const fs::path& work_dir, const study::Study& stu
   for (const std::string& name : study.runs.templates) templates.push_back(study.home / name);
   const bool is_feed =
       command.size() > 1 && fs::path(command[0]).filename() == "quorra" && command[1] == "feed";
-  return {{"work_dir", work_dir},
-          {"command", command},
-          {"is_feed_alone", is_feed},
-          {"home", study.home},
-          {"templates", templates}};
+  return {{"work_dir", work_dir}, {"command", command},        {"is_feed_alone", is_feed},
+          {"home", study.home},   {"links", study.runs.links}, {"templates", templates}};
 }
 
 // The checks read a study's directory. This stands in for that of a study which has not begun.

@@ -1,8 +1,10 @@
 """`quorra feed` sends only files that are provably this attempt's output."""
 
 import os
+import shutil
 import subprocess
 import sys
+import tarfile
 import time
 from pathlib import Path
 from typing import Any
@@ -12,6 +14,7 @@ import numpy as np
 import pytest
 
 from quorra import BadInput
+from quorra.feed import sharing
 from quorra.feed.ownership import Afterwards, Ownership, Reserved
 from quorra.feed.sharing import time_on_disk
 from support.cluster import QUORRA, Cluster, MakeCluster
@@ -28,7 +31,7 @@ def job(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> dict[str, Any]:
     monkeypatch.chdir(work_dir)
     monkeypatch.setenv("QUORRA_RUN", "1")
     launch = {"work_dir": work_dir, "home": str(tmp_path), "is_feed_alone": False}
-    launch |= {"command": ["sh", "job.sh"], "templates": []}
+    launch |= {"command": ["sh", "job.sh"], "templates": [], "links": []}
     return {"dir": tmp_path / "study", "own_files": False, "launch": launch}
 
 
@@ -107,16 +110,44 @@ def test_a_path_that_names_the_run_may_not_lead_to_what_all_share(job: Any, tmp_
 
 
 @pytest.mark.parametrize("age", [60, -3600], ids=["old", "dated in the future"])
-def test_a_copy_of_an_input_is_no_output(job: Any, age: float) -> None:
-    assert not is_sent(Afterwards(job, {}), made("out.h5", age))
+@pytest.mark.parametrize("brought_by", ["name", "command", "links", "templates", "a script"])
+def test_a_copy_of_an_input_is_no_output(
+    job: Any, tmp_path: Path, age: float, brought_by: str
+) -> None:
+    original = made(tmp_path / ("out.h5" if brought_by == "name" else "far/case/trial.h5"), age)
+    if brought_by == "a script":
+        made(f".mirror/{original}")
+    elif brought_by != "name":
+        job["launch"][brought_by] = ["mv far/case own" if brought_by == "command" else "far/case"]
+    assert not is_sent(Afterwards(job, {}), Path(shutil.copy2(original, "out.h5")))
     assert is_sent(Afterwards(job, {}), made("out.h5"))
+
+
+@pytest.mark.parametrize("age", [60, -3600], ids=["old", "from a disk whose clock is ahead"])
+def test_results_that_keep_their_times_count_unless_others_are_new(job: Any, age: float) -> None:
+    ownership = Afterwards(job, {})
+    assert is_sent(ownership, unpacked := made("depth.h5", age))
+    assert is_sent(ownership, made("speed.h5")) and not is_sent(ownership, unpacked)
+
+
+@pytest.mark.parametrize("ahead", [-600, 600])
+def test_a_scratch_disks_files_are_dated_by_its_own_clock(
+    job: Any, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, ahead: int
+) -> None:
+    """The work directory is 1000 s old by its disk's clock, which is not this one."""
+    lag = {Path.cwd(): ahead}
+    monkeypatch.setattr(sharing, "_time_in", lambda folder: time.time() - lag.get(folder, 0))
+    os.utime("..", (time.time() - ahead - 1000,) * 2)
+    for age, is_new in (990, True), (1010, False):
+        ownership = Afterwards(job, {"depth": f"{tmp_path}/scratch/{{run}}.h5"})
+        assert is_sent(ownership, made(tmp_path / "scratch/1.h5", age)) == is_new
 
 
 def test_a_feed_that_is_the_whole_command_sends_an_archive(job: Any, tmp_path: Path) -> None:
     job["launch"]["is_feed_alone"] = True
     ownership = Afterwards(job, {"depth": f"{tmp_path}/archive/{{run}}.h5"})
     assert is_sent(ownership, made(tmp_path / "archive/1.h5", 60))
-    assert not is_sent(ownership, made("input.h5", 60))
+    assert not is_sent(ownership, Path(shutil.copy2(made(tmp_path / "input.h5", 60), ".")))
 
 
 def reserved(job: Any, run: int, pattern: Any) -> Reserved:
@@ -264,3 +295,22 @@ def test_a_link_that_the_solver_makes_does_not_evade_the_reservation(
     done = cluster.up().run(check=False)
     assert len(counted_runs(cluster)) == 2 * counts, done.stderr
     assert counts or "which is really" in done.stdout + done.stderr
+
+
+@pytest.mark.ordinary
+@pytest.mark.parametrize(
+    "fetch", ["tar xf {home}/kept/{run}.tar", "cp -p {home}/kept/{run}.h5 out.h5"]
+)
+def test_a_script_may_unpack_or_copy_results_with_their_old_times(
+    make_cluster: MakeCluster, fetch: str
+) -> None:
+    cluster = launch(make_cluster, ["sh", "-c", f"{fetch} && {QUORRA} feed --field depth=out.h5"])
+    (kept := cluster.home / "kept").mkdir()
+    for run in range(2):
+        with h5py.File(kept / f"{run}.h5", "w") as file:
+            file["depth"] = np.full((3, 20), float(run))
+        with tarfile.open(kept / f"{run}.tar", "w") as archive:
+            archive.add(made(kept / f"{run}.h5", 60), "out.h5")
+    cluster.up().run()
+    for run in range(2):
+        assert_control(cluster, run, np.full((3, 20), run))

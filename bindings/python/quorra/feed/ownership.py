@@ -9,13 +9,14 @@ from __future__ import annotations
 import collections
 import contextlib
 import functools
+import glob
 import os
 import re
 from pathlib import Path
 from typing import Any, Iterator
 
 from quorra.errors import BadInput
-from quorra.feed.sharing import Reservations, is_since
+from quorra.feed.sharing import Reservations, clock_ahead, is_since
 
 _WILDCARD = re.compile(r"\*|\?|\[.+?\]")
 _NUMBER_RUNS_ON = re.compile(r"[*?\]]\d|\d[*?[]")  # as out-1* does, into run 10's files
@@ -38,9 +39,17 @@ def _beginning_with(head: str) -> str:
     return "[^/]*".join(map(re.escape, _WILDCARD.split(re.sub(r"/(\./|/)+", "/", real))))
 
 
-def _files_below(path: Path) -> Iterator[Path]:
+def _files_below(path: Path, but: Path | None = None) -> Iterator[Path]:
     yield from [path] if path.is_file() else ()
-    yield from (Path(at, name) for at, _, names in os.walk(path) for name in names)
+    for at, folders, names in os.walk(path):
+        folders[:] = (one for one in folders if Path(at, one) != but)
+        yield from (Path(at, name) for name in names)
+
+
+def _likeness(file: Path) -> tuple[int, int]:
+    """What a copy keeps, on any disk."""
+    status = file.stat()
+    return status.st_size, int(status.st_mtime)
 
 
 class Ownership:
@@ -70,13 +79,16 @@ class Afterwards(Ownership):
         # That is when the work directory was made.
         self._began = self._work_dir.parent.stat().st_mtime if self._work_dir else 0
         self._stale: set[Path] = set()
+        self._has_written = False
         self._names = collections.Counter[int]()  # of each inode, in the work directory
 
     def check_is_own(self, file: Path) -> None:
         real = file.resolve()
         if self._is_stale(real):
             self._stale.add(file)
-        elif not self._is_own(real):
+        elif self._is_own(real):
+            self._has_written = True
+        else:
             is_linked = real != Path(os.path.abspath(file))
             raise BadInput(
                 f"{f'{file}, which is really {real},' if is_linked else real} may hold another "
@@ -85,7 +97,8 @@ class Afterwards(Ownership):
             )
 
     def check_is_new(self, file: Path) -> None:
-        if file in self._stale:
+        # Results that are unpacked are all old. Old ones among new ones are a trial's.
+        if file in self._stale and (self._has_written or not self._was_brought(file.resolve())):
             raise BadInput(
                 f"{file} is from before this attempt began, so it is an input, or is left from a "
                 "trial or an earlier attempt.\n  Did the solver stop early? Remove old output "
@@ -96,8 +109,33 @@ class Afterwards(Ownership):
         """A copy of an input keeps its time, even one in the future, which no write gives."""
         if not self._launch or (self._launch["is_feed_alone"] and self._is_named(real)):
             return False  # the second has no solver, and sends an archive
-        status = real.stat()
-        return not is_since(status.st_mtime, self._began) or status.st_mtime > status.st_ctime + 2
+        assert self._work_dir
+        status, began = real.stat(), self._began
+        if not real.is_relative_to(self._work_dir):
+            began += clock_ahead(real.parent, self._work_dir)
+        return not is_since(status.st_mtime, began) or status.st_mtime > status.st_ctime + 2
+
+    def _was_brought(self, real: Path) -> bool:
+        """Whether the attempt has put it in the work directory, and it is no copy of an input."""
+        is_inside = self._work_dir and real.is_relative_to(self._work_dir) and self._is_own(real)
+        return bool(is_inside) and _likeness(real) not in self._inputs
+
+    @functools.cached_property
+    def _inputs(self) -> set[tuple[int, int]]:
+        """The likenesses of all that the launcher may have copied."""
+        assert self._launch and self._work_dir
+        home, mirror = self._launch["home"], self._work_dir / ".mirror"
+        words = re.split(r"[\s;&|<>()='\"]+", " ".join(self._launch["command"]))
+        names = [one for one in words if re.match(r"(\.+/)*\w", one)]
+        names += [*self._launch["links"], *self._launch["templates"]]
+        patterns = [_FILLED_IN.sub("*", str(one).replace("{home}/", "")) for one in names]
+        patterns += map(glob.escape, os.listdir(self._work_dir))
+        # The work directories, and so the file itself, may well be below one of these.
+        runs = self._work_dir.parents[1]
+        found = {Path(home, it) for one in patterns for it in glob.glob(one, root_dir=home)}
+        files = [it for one in found for it in _files_below(one.resolve(), but=runs)]
+        files += ("/" / one.relative_to(mirror) for one in _files_below(mirror))
+        return {_likeness(one) for one in files if one.is_file()}
 
     def _is_own(self, real: Path) -> bool:
         if not (self._work_dir and real.is_relative_to(self._work_dir)):

@@ -21,13 +21,27 @@ _STATX, _STATX_BTIME = struct.Struct("I76xqI"), 0x800
 _RUNS_APART = 2**16
 
 
+def _time_in(folder: Path) -> float:
+    with tempfile.TemporaryFile(dir=folder, prefix=".quorra") as file:
+        return os.fstat(file.fileno()).st_ctime
+
+
 def time_on_disk() -> float:
     """By the clock that stamps the work directory's files, which may be another machine's."""
     try:
-        with tempfile.TemporaryFile(dir=".", prefix=".quorra") as file:
-            return os.fstat(file.fileno()).st_ctime
+        return _time_in(Path())
     except OSError:
         return time.time() - 1
+
+
+@functools.cache
+def clock_ahead(folder: Path, of: Path) -> float:
+    """By how much the one's disk stamps files later than the other's, if that is sure."""
+    try:
+        before, its_own, after = _time_in(of), _time_in(folder), _time_in(of)
+    except OSError:
+        return 0
+    return 0 if before - 1 <= its_own <= after + 1 else its_own - after
 
 
 def is_since(stamp: float, moment: float) -> bool:
