@@ -68,7 +68,16 @@ Processor time to read 20 steps of a million cells, as the median of five, in tw
 | A north-up raster | 30 and 39 ms | 21 and 22 ms |
 | A bare array | 10 and 10 ms | 12 and 12 ms |
 
+## What a tester who had not written it found
+
+Of about 400 small files in other programs' spellings, these kinds counted wrongly, and are mended (`tests/system/test_feed_spellings.py`): layers or members taken for steps; a file's date
+hiding its time; times in HDF5 by other names, and SCHISM's without units; survey feet, and times mapped as lengths; classes with a dry 0; `ScaleFactor`, `gain`, and a fill value for the whole file;
+and north-up rasters whose lines have unknown names, which the study's grid now identifies. HEC-RAS's dates and a bare `cellsize` were needlessly refused.
+On 412 arrays of MDAL's test data, only five verdicts changed: tables of time and flow, which are now refused as metres.
+
 ## What it cannot tell
+
+Units of different kinds, such as m/s for m, pass unless one is a time. So do times that are all the same, and another starting date than the study's.
 
 Coordinates whose names, attributes and units all say nothing of a mesh look like data, as `qx` and `qy` are. Nor does an attribute such as `ymin` say which way up a raster is. Times without units are compared only in
 proportion. A step that is late by less than its type's round-off passes.

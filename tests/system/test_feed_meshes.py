@@ -260,7 +260,7 @@ def test_a_raster_is_turned_by_whatever_places_it(file: str, kind: str) -> None:
 @pytest.mark.parametrize(
     "others",
     [
-        {"attributes": {"coordinates": "p q"}, "p": ("x", X), "q": ("y", Y[::-1])},
+        {"attributes": {"coordinates": "p q"}, "p": ("x", X + 9), "q": ("y", Y[::-1])},
         {"attributes": {"transform": [1.0, 0, 0, 0, -1, 4]}},
         {"attributes": {"xllcorner": 0.0, "yllcorner": 0.0, "cellsize": 1.0}},
         {"attributes": {"y0": 4.0, "dy": -1.0}},
@@ -416,9 +416,20 @@ def test_feet_are_not_mapped_as_metres() -> None:
 @pytest.mark.parametrize(
     "alike, unlike",
     [
-        ("m, Meters, M, m AOD, metres above datum", "ft NAVD88, Feet, cm, mm"),
-        ("m/s, m s-1, m s^-1, M/S, meters per second, m s**-1", "ft/s, cm s-1, knots, mm/h"),
-        ("m3/s, m^3/s, m³/s, m3 s-1, cms", "cfs, l/s, m3/h"),
+        (
+            "m, Meters, M, m AOD, metres above datum",
+            "ft NAVD88, Feet, US_survey_foot, ftNAVD, cm, mm, dm, 0.01 m, 1e-3 m, hours",
+        ),
+        (
+            "m/s, m s-1, m s^-1, M/S, meters per second, m s**-1, ms-1",
+            "ft/s, cms-1, mph, cm s-1, knots, mm/h",
+        ),
+        (
+            "m3/s, m^3/s, m³/s, m3 s-1, cms, cubic metres per second",
+            "cfs, cubic feet per second, l/s, m3/h",
+        ),
+        ("h, hours since 2020-01-01", "days since 2020-01-01, m"),
+        ("Pa", "lb/ft2, kPa"),
         ("degC, °C, degrees_Celsius", "K, degF"),
     ],
 )

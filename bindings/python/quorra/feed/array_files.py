@@ -75,6 +75,8 @@ class _ArrayFile(Output):
             raise self.lacks(wanted, self._names())
         self._check_ids(array)
         around, dimensions = self._surroundings(array), self._dimensions(array)
+        if not array.fills():  # the file may give one for all its arrays
+            array = array._replace(attributes=around.as_variable().fills() | array.attributes)
         cells = wanted.cells
         if dimensions and dimensions[-1].size > cells:
             if cells_before_ghosts(around, dimensions[-1].size) == cells:
@@ -151,7 +153,8 @@ class _ArrayFile(Output):
             return len(sizes) >= wanted.vector and math.prod(places) == wanted.cells
 
         named = [axis for axis, one in enumerate(dimensions) if one.role == "time"]
-        choices: list[int | None] = [0, None] if dimensions and not dimensions[0].role else [None]
+        may_be_first = dimensions and not (dimensions[0].role or names.is_stack(dimensions[0].name))
+        choices: list[int | None] = [0, None] if may_be_first else [None]
         timed = {one.axes for one in around.near if names.is_time(one.name)}
         choices[:0] = [at for at, one in enumerate(dimensions) if one.name and (one.name,) in timed]
         if named:

@@ -15,7 +15,7 @@ import numpy as np
 
 from quorra.feed import names
 from quorra.feed.decoding import Surroundings, Variable
-from quorra.feed.grid import Coordinate, Dimension, are_indices
+from quorra.feed.grid import Coordinate, Dimension, are_indices, is_monotonic
 from quorra.feed.output import Wanted
 from quorra.feed.signs import Signs
 
@@ -297,7 +297,7 @@ class Places:
             for x, y in (one for one in pairs if one[0].values.shape == one[1].values.shape):
                 first = corners.max() + 1 - len(x.values)
                 if is_declared or "start_index" in table.attributes:
-                    first = int(table.text("start_index") or 0) if first <= 1 else first
+                    first = int(float(table.text("start_index") or 0)) if first <= 1 else first
                 if x.values.ndim == 1 and first in (0, 1) and corners.max() - first < len(x.values):
                     name = f"{x.name} and {table.name}"
                     means = (_means(one.values, corners - first) for one in (x, y))
@@ -337,6 +337,27 @@ class Places:
             for role, (a, b, c) in zip("xy", numbers.reshape(2, 3))
         }
 
+    def _by_lines_of_the_mesh(self) -> Found:
+        """Of any names: a row that has the x of the study's grid, and a column that has its y."""
+        if self._sizes[::-1] != self._wanted.grid or len(self._sizes) != 2 or self.found:
+            return {}
+        lines: list[list[Coordinate]] = [[], []]
+        for one in (it for it in self._around.near if it.is_numeric and it.axes != (it.name,)):
+            for axis, size in enumerate(self._sizes):
+                if one.stored.shape not in ((size,), self._sizes):
+                    continue
+                index = (slice(None), 0) if axis == 0 else (0, slice(None))
+                line = one.numbers(... if len(one.stored.shape) == 1 else index)
+                name = one.axes[axis if len(one.axes) == 2 else 0]
+                if is_monotonic(line) and name in ("", self._places[axis].name):
+                    lines[axis].append(Coordinate(one.name, self._spread(line, [axis])))
+        fitting = []
+        for y, x in (two for two in itertools.product(*lines) if two[0].name != two[1].name):
+            columns = np.meshgrid(*(np.sort(one.values.ravel()) for one in (x, y)))
+            if not self._wanted.misfit(np.stack(columns, -1).reshape(-1, 2)):
+                fitting.append({"x": x, "y": y})
+        return fitting[0] if len(fitting) == 1 else {}
+
     def _settle_the_rest(self) -> None:
         """Variables of unknown meaning are the x and y if the study's mesh has just those."""
         has_both = {"x", "y"} <= self.found.keys()  # which count up, and yet may be lengths
@@ -345,6 +366,9 @@ class Places:
         read = {one.name for one in self.found.values()}
         read |= {one.name for one in signs.variables if has_both and names.role_of(one.name, one)}
         if has_mesh and not self._wanted.any_mesh:
+            if found := self._by_lines_of_the_mesh():
+                self.found = found
+                return
             lists = [self._list(one) for one in signs.variables[:_MOST_TRIED] if one.is_numeric]
             lists += [  # which may be those of each cell's corners
                 one._replace(

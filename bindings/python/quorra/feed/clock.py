@@ -22,10 +22,12 @@ _SECONDS = {
 _YEARS = {"months?": 1 / 12, "a|y|yrs?|years?": 1}
 _DAYS_IN_A_YEAR = {"360_day": 360, "365_day": 365, "noleap": 365, "366_day": 366, "all_leap": 366}
 _DATE = re.compile(
-    r"""(\d+)-(\d\d?)-(\d\d?) (?: [t_ ]+ (\d\d?) (?: :(\d\d?) (?: :(\d\d?(?:\.\d*)?) )? )? )?
+    r"""(\d+)[-/](\d\d?)[-/](\d\d?) (?: [t_ ]+ (\d\d?) (?: :(\d\d?) (?: :(\d\d?(?:\.\d*)?) )? )? )?
         \s* (?:z|utc|gmt)? \s* (?: ([-+])(\d\d?) (?: :?(\d\d) )? )?""",
     re.VERBOSE,
 )
+_MONTHS = "jan feb mar apr may jun jul aug sep oct nov dec".split()
+_NAMED_MONTH = re.compile(rf"^(\d\d?)[- ]?({'|'.join(_MONTHS)})[- ]?(\d{{4}})")  # as in 31dec2020
 
 
 def split_units(units: str) -> tuple[str, str]:
@@ -43,7 +45,9 @@ def seconds_in(word: str, calendar: str = "") -> float | None:
 def seconds_at(moment: str, calendar: str = "") -> float | None:
     """From some moment that depends only on the calendar."""
     # cftime's own parser passes over an hour with no minutes, and a zone such as -6.
-    if not (parts := _DATE.fullmatch(moment)):
+    moment = _NAMED_MONTH.sub(lambda it: f"{it[3]}-{_MONTHS.index(it[2]) + 1}-{it[1]}", moment)
+    # With slashes, only four digits show that the year comes first.
+    if not (parts := _DATE.fullmatch(moment)) or re.match(r"\d{1,3}/", moment):
         return None
     import cftime
 

@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import math
 import operator
+import re
 from pathlib import PurePosixPath
 from typing import Any, Callable, Iterable, NamedTuple
 
@@ -12,8 +13,16 @@ import numpy as np
 
 from quorra._arrays import NETCDF_FILL, holds
 
-# In lower case, and without underscores.
-_FILL_NAMES = "fillvalue", "missingvalue", "codemissingvalue", "nodata", "nodatavalue", "dryvalue"
+# In lower case, and with only their letters.
+_FILL_NAMES = re.compile(
+    "(code)?(fill|missing|invalid|undef|dry)val(ue)?s?|nodata(val|value)?s?|undef"
+)
+_PACKING = {"scalefactor": "scale_factor", "addoffset": "add_offset"}
+_OTHER_PACKING = "scale", "gain", "slope", "scaling", "scalingfactor", "multiplier"
+
+
+def _letters(name: str) -> str:
+    return re.sub("[^a-z]", "", name.lower())
 
 
 def attributes_of_hdf5(owner: Any) -> dict[str, Any]:
@@ -113,14 +122,10 @@ class Variable(NamedTuple):
         if values.dtype.kind not in "iuf":
             return values
         values = values.astype(values.dtype.newbyteorder("="), copy=False)
-        own = [
-            value
-            for name, value in self.attributes.items()
-            if name.lower().replace("_", "") in _FILL_NAMES
-        ]
+        own = [*self.fills().values()]
+        packing = self._packing()
         # Packed values use every integer, apart from those that the array sets aside itself.
-        is_packed = "scale_factor" in self.attributes or "add_offset" in self.attributes
-        may_be_data = is_packed and values.dtype.kind != "f" and own
+        may_be_data = packing and values.dtype.kind != "f" and own
         fills = [self.unwritten, NETCDF_FILL, *own, None if may_be_data else fill_value]
         missing = holds(values, fills)
         signed = values.dtype
@@ -128,9 +133,9 @@ class Variable(NamedTuple):
             values = values.view(f"u{signed.itemsize}")
             missing |= holds(values, fills)
         unpacked = values
-        if (scale := self._numbers("scale_factor")).size:
+        if (scale := self._numbers(packing.get("scale_factor", ""))).size:
             unpacked = unpacked.astype(np.result_type(values.dtype, scale, "f4")) * scale[0]
-        if (offset := self._numbers("add_offset")).size:
+        if (offset := self._numbers(packing.get("add_offset", ""))).size:
             unpacked = unpacked.astype(np.result_type(unpacked.dtype, offset, "f4")) + offset[0]
         both = self._numbers("valid_range")
         lowest = both[:1] if both.size == 2 else self._numbers("valid_min")
@@ -143,6 +148,25 @@ class Variable(NamedTuple):
                     rounded = compared.dtype.type(limit) if compared.dtype.kind == "f" else limit
                 missing |= beyond(compared, rounded)
         return np.ma.array(unpacked, mask=missing) if missing.any() else np.asarray(unpacked)
+
+    def fills(self) -> dict[str, Any]:
+        """The attributes that give a value for none."""
+        named = self.attributes.items()
+        return {name: value for name, value in named if _FILL_NAMES.fullmatch(_letters(name))}
+
+    def _packing(self) -> dict[str, str]:
+        """How it spells CF's attributes. Raises ValueError if it is packed in another way."""
+        spelt = {_letters(name): name for name in self.attributes}
+        found = {usual: spelt[name] for name, usual in _PACKING.items() if name in spelt}
+        for name in (spelt[one] for one in _OTHER_PACKING if one in spelt):
+            factor = np.ravel(self.attributes[name])
+            if self.kind in "iu" and not found and factor.dtype.kind in "iuf" and any(factor != 1):
+                raise ValueError(
+                    f"'{self.name}' holds whole numbers, and has the attribute {name} = "
+                    f"{factor[0]:g}, which may multiply or divide them.\n  Give it the attribute "
+                    "scale_factor, by which they are multiplied."
+                )
+        return found
 
     def _numbers(self, attribute: str) -> Any:
         """Raises ValueError if it is text, and not that of numbers."""

@@ -83,7 +83,7 @@ class Grid:
         return {
             str(self._roles[axis]): "rising" if self._sorts or keys[0] < keys[-1] else "falling"
             for axis in (() if self.doubt else self._axes)
-            if (keys := self._keys.get(axis)) is not None and (self._sorts or _is_monotonic(keys))
+            if (keys := self._keys.get(axis)) is not None and (self._sorts or is_monotonic(keys))
         }
 
     def _turned(self, values: Any) -> Any:
@@ -160,9 +160,9 @@ class Grid:
         if "x" not in self._found or (axis := (x := self._found["x"]).axis()) not in self._keys:
             return ""
         given = x.values.ravel()
-        may_be = x.in_degrees or (x.in_degrees is None and not _is_monotonic(given))
+        may_be = x.in_degrees or (x.in_degrees is None and not is_monotonic(given))
         unwrapped = np.unwrap(given, period=360)
-        if axis is None or not (may_be and 180 < np.ptp(given) <= 360 and _is_monotonic(unwrapped)):
+        if axis is None or not (may_be and 180 < np.ptp(given) <= 360 and is_monotonic(unwrapped)):
             return ""
         readings = [given, given % 360, (given + 180) % 360 - 180, 180 - (180 - given) % 360]
         for self._keys[axis] in readings + [unwrapped + turn for turn in (0, -360, 360)]:
@@ -171,7 +171,7 @@ class Grid:
                 return ""
         x.values, self._keys[axis] = given.reshape(x.values.shape), unwrapped
         is_global = np.ptp(unwrapped) + 1.5 * abs(np.diff(unwrapped)).max() > 360
-        if is_global and not (self._has_mesh_file() or _is_monotonic(given)):
+        if is_global and not (self._has_mesh_file() or is_monotonic(given)):
             return "its longitudes go round the world, and begin again on the way"
         return ""
 
@@ -229,7 +229,7 @@ def _steps(lines: Any, are_longitudes: bool | None) -> Any:
     return (np.diff(lines) + 180) % 360 - 180 if are_longitudes else np.diff(lines)
 
 
-def _is_monotonic(coordinates: Any) -> bool:
+def is_monotonic(coordinates: Any) -> bool:
     return bool((np.diff(coordinates) > 0).all() or (np.diff(coordinates) < 0).all())
 
 

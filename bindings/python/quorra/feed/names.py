@@ -77,6 +77,12 @@ def is_gauge(name: str) -> bool:
     )
 
 
+def is_stack(dimension: str) -> bool:
+    """Of layers, or of an ensemble's members, which are not steps."""
+    stacks = "layer|laydim|siglay|siglev|sigma|^s_(rho|w)$|^kmax|reali[sz]ation|member|ensemble"
+    return bool(re.search(stacks, dimension.lower()))
+
+
 def is_time(name: str) -> bool:
     before = "(res|sim|simulation|model|out|output|ocean|valid|solution|save|x)?"
     units = "(s|secs?|seconds|min|minutes|h|hours|days)"

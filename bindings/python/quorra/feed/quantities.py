@@ -17,13 +17,17 @@ _LENGTH, _TIME = (1, 0, 0, 0), (0, 1, 0, 0)
 _UNITS = {
     "m|met(er|re)s?|m(nn|aod|ahd|asl)": (1, _LENGTH),
     "km|kilomet(er|re)s?": (1e3, _LENGTH),
+    "dm|decimet(er|re)s?": (1e-1, _LENGTH),
     "cm|centimet(er|re)s?": (1e-2, _LENGTH),
     "mm|millimet(er|re)s?": (1e-3, _LENGTH),
-    "ft|feet|foot|ftus": (0.3048, _LENGTH),
+    "(us)?(ft|feet|foot)(us|navd|ngvd|msl)?": (0.3048, _LENGTH),
     "in|inch|inches": (0.0254, _LENGTH),
     "mps": (1, (1, -1, 0, 0)),
     "fps": (0.3048, (1, -1, 0, 0)),
     "kt|knots?": (1852 / 3600, (1, -1, 0, 0)),
+    "mph": (0.44704, (1, -1, 0, 0)),
+    "acres?": (4046.8564224, (2, 0, 0, 0)),
+    "ha|hectares?": (1e4, (2, 0, 0, 0)),
     "l|lit(er|re)s?": (1e-3, (3, 0, 0, 0)),
     "cms|cumecs?": (1, (3, -1, 0, 0)),
     "cfs|cusecs?": (0.3048**3, (3, -1, 0, 0)),
@@ -31,10 +35,20 @@ _UNITS = {
     "hpa|mbar": (100, (0, 0, 1, 0)),
     "kpa": (1e3, (0, 0, 1, 0)),
     "bar": (1e5, (0, 0, 1, 0)),
+    "psf": (47.880259, (0, 0, 1, 0)),
+    "psi": (6894.7573, (0, 0, 1, 0)),
     # These sizes only tell the scales apart.
     "k|kelvin": (1, (0, 0, 0, 1)),
     "degc|celsius": (2, (0, 0, 0, 1)),
     "degf|fahrenheit": (3, (0, 0, 0, 1)),
+}
+_SPELLINGS = {
+    r" since .*": "",
+    r"\b(us|u\.s\.|international)[ _]+(survey[ _]+)?(?=f)": "",
+    r"\b(cubic|cu) +([a-z]+)": r"\g<2>3",
+    r"\b(square|sq) +([a-z]+)": r"\g<2>2",
+    r"\b(c?m)s-1": r"\1 s-1",
+    r"\blbf?/ft2": "psf",
 }
 
 
@@ -43,7 +57,11 @@ def _measure(units: str) -> tuple[float, tuple[int, ...]] | None:
     """Words that follow the units, as in "ft NAVD88", are passed over."""
     text = units.lower().translate(str.maketrans("²³", "23", "^()[]")).replace(" per ", "/")
     text = re.sub(r"(°|deg(rees?)?)[ _]?([cf])[a-z]*", r"deg\3", text.replace("**", ""))
+    for spelt, usual in _SPELLINGS.items():
+        text = re.sub(spelt, usual, text)
     size, powers, has_ended = 1.0, np.zeros(4, int), False
+    if factor := re.match(r"(\d+(\.\d+)?(e-?\d+)?) ", text):  # as in "0.01 m"
+        size, text = float(factor[1]), text[factor.end() :]
     for mark, word, digits in re.findall(r"(/?)\s*([^\W\d]+|\d+)(-?\d+)?", text):
         known = next((it for spelt, it in _UNITS.items() if re.fullmatch(spelt, word)), None)
         if not known and (seconds := clock.seconds_in(word)):
@@ -70,9 +88,12 @@ def is_time(units: str) -> bool:
 
 
 def are_unlike(units: str, others: str) -> bool:
-    """Whether they are known, and are different units of one kind."""
-    one, other = _measure(units), _measure(others)
-    return bool(one and other and one[1] == other[1] and not math.isclose(one[0], other[0]))
+    """Whether they are known, and are different units of one kind, or only one is of time."""
+    if not ((one := _measure(units)) and (other := _measure(others))):
+        return False
+    if one[1] != other[1]:
+        return _TIME in (one[1], other[1])
+    return not math.isclose(one[0], other[0])
 
 
 def units_of(around: Surroundings) -> str:
@@ -111,4 +132,10 @@ def holds_classes(array: Variable, values: Any) -> bool:
     flags = array.attributes.get("flag_values", ())
     if isinstance(flags, (str, bytes)):
         flags = np.array(re.findall(r"-?\d+", array.text("flag_values")), int)
-    return np.size(flags) > 1 and bool(np.isin(np.ma.compressed(values), flags).all())
+    if np.size(flags) == 0:
+        return len(array.text("flag_meanings").split()) > 1 and values.dtype.kind in "iu"
+    # Dry cells may be in no class, and a measure may be 0 everywhere.
+    numbers = np.ma.compressed(values)
+    is_flag = np.isin(numbers, flags)
+    is_dry = (numbers == 0) & (values.dtype.kind in "iu" and min(np.ravel(flags)) == 1)
+    return np.size(flags) > 1 and bool((is_flag | is_dry).all())

@@ -17,7 +17,7 @@ from quorra.feed.grid import Dimension
 from quorra.feed.quantities import is_length
 
 _PLACING = re.compile(
-    "(geo)?transform|affine|[xy](ll|ul)(corner|center)?|ul[xy](map)?|[xy]?origin[xy]?|cellsize"
+    "(geo)?transform|affine|[xy](ll|ul)(corner|center)?|ul[xy](map)?|[xy]?origin[xy]?"
 )
 _SPACING = re.compile("d(elta)?(y|lat)|yres|pixelheight|(y|pixel)?(spacing|size|resolution)y?")
 _VECTOR = re.compile(

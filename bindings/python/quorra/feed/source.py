@@ -141,7 +141,7 @@ class Source:
         if step.is_classes and "class" not in self._units.lower():
             if quantities.is_known(step.units) or quantities.is_known(self._units):
                 raise BadInput(
-                    f"{what} holds the numbers of classes, by its flag_values, and they would be "
+                    f"{what} holds the numbers of classes, by its flags, and they would be "
                     f"mapped as {self._units or step.units}.\n  Send an array of the values "
                     'themselves. To map the numbers, give the field units = "class".'
                 )

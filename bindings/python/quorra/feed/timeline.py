@@ -26,14 +26,22 @@ def times_of(around: Surroundings, axis: Dimension) -> list[When]:
         variables = [one for one in others if axis.size > 1 and _is_along(one, axis)]
     variables += [axis.variable] if axis.variable else []
     readings = [_read(one, around) for one in variables] + [*_in_attributes(around, axis)]
+    readings = [one for one in readings if not (one[0].doubt and _may_be_a_label(one))]
     if not readings:
         return [When(doubt=_other_times(around, axis))] * axis.size
 
     def rank(times: list[When]) -> int:
+        if _may_be_a_label(times):
+            return 3
         is_known = clock.seconds_in(clock.split_units(times[0].units)[0])
         return 0 if is_known else 1 if times[0].doubt else 2
 
     return min(readings, key=rank)
+
+
+def _may_be_a_label(times: list[When]) -> bool:
+    """A date that is the same for all a file's steps may say when it was made, or its run began."""
+    return names.plain(times[0].name) == "date" and len(set(times)) == 1
 
 
 def _is_called_time(one: Variable) -> bool:
@@ -57,7 +65,8 @@ def _is_along(one: Variable, axis: Dimension) -> bool:
 def _may_be_time(one: Variable, axis: Dimension) -> bool:
     if _is_called_time(one):
         return True
-    if not (axis.name and axis.name in one.axes) or _NOT_THE_TIME.search(one.name.lower()):
+    is_its = axis.name in one.axes if axis.name else axis.size > 1 and not any(one.axes)
+    if not is_its or _NOT_THE_TIME.search(one.name.lower()):
         return False
     word, moment = clock.split_units(one.units())
     is_counted = one.is_numeric and axis.size > 1 and clock.seconds_in(word)
@@ -79,7 +88,9 @@ def _units_of(one: Variable, around: Surroundings) -> str:
         if word := next(filter(clock.seconds_in, words), ""):
             return word
     is_number = _NO_UNITS.fullmatch(one.units().lower())
-    return "s" if around.is_sww() else "" if is_number else one.units()
+    if around.is_sww() or "i23d" in one.attributes:  # ANUGA's and SCHISM's
+        return "s"
+    return "" if is_number else one.units()
 
 
 def _read(one: Variable, around: Surroundings) -> list[When]:
@@ -97,10 +108,13 @@ def _of_text(text: str, name: str, calendar: str) -> When:
     if (seconds := clock.seconds_at(text.lower(), calendar)) is not None:
         origin = clock.seconds_at("1970-1-1", calendar) or 0
         return When(seconds - origin, "s since 1970-1-1", calendar, name=name)
+    if parts := re.fullmatch(r"(\d+):(\d\d):(\d\d(?:\.\d*)?)", text):
+        return When(float(np.dot([*map(float, parts.groups())], [3600, 60, 1])), "s", name=name)
     try:
         return When(float(text), name=name)
     except ValueError:
-        return When(doubt=f"'{name}' has \"{text}\", which is no date like 2020-12-31 23:59")
+        doubt = f"'{name}' has \"{text}\", which is no date like 2020-12-31 23:59"
+        return When(name=name, doubt=doubt)
 
 
 def _in_attributes(around: Surroundings, axis: Dimension) -> Iterator[list[When]]:
