@@ -29,14 +29,15 @@ struct Wire final : Stream {
 
 void fuzz(ByteView input) {
   Decoder decoder(input);
+  const auto kind = static_cast<CipherKind>(input.size() % 4);
   Wire wire;
   wire.step = decoder.next<uint8_t>() + 1;
   Bytes place(decoder.next<uint8_t>());
   std::string said = decoder.next<std::string>(), heard;
   const iovec part{said.data(), said.size()};
-  RecordWriter(wire, RecordKeys::from({}, true)).write({&part, 1});
+  RecordWriter(wire, RecordKeys::from(kind, {}, true)).write({&part, 1});
   wire.write_from(decoder.rest());
-  RecordReader reader(wire, RecordKeys::from({}, false));
+  RecordReader reader(wire, RecordKeys::from(kind, {}, false));
   try {
     while (reader.read().bytes > 0) {
       while (const auto text = reader.next(place)) heard += text_of(*text);

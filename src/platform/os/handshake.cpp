@@ -8,8 +8,6 @@ namespace quorra::inline platform {
 namespace {
 
 constexpr std::array<char, 6> kMagic{'Q', 'U', 'O', 'R', 'R', 'A'};
-// It is long, since earlier builds of this protocol put random bytes in its place.
-constexpr std::array<char, 7> kNodeMark{'A', ' ', 'N', 'O', 'D', 'E', '.'};
 
 ByteView raw(const auto& value) { return std::as_bytes(std::span(&value, 1)); }
 
@@ -23,8 +21,8 @@ LinkKey::LinkKey(const Credentials& credentials)
     : key(derive_key(credentials, "link")), study(checksum(bytes_of(credentials.study_id))) {}
 
 Handshake::Handshake(const LinkKey& key, Side side, std::string_view listener)
-    : key_(key.key), mine_{kMagic, key.version, key.study, checksum(bytes_of(listener)), side} {
-  if (key.is_node) mine_.mark = kNodeMark;
+    : key_(key.key), mine_{kMagic, key.version, key.study,  checksum(bytes_of(listener)),
+                           side,   key.is_node, key.ciphers} {
   fill_random(mine_.nonce);
   if (side == Side::kDialer) say(raw(mine_));
 }
@@ -41,7 +39,7 @@ void Handshake::filled(size_t count) {
   if (received_ == sizeof(Greeting)) on_proof();
 }
 
-bool Handshake::peer_is_node() const { return theirs_.hello.mark == kNodeMark; }
+bool Handshake::peer_is_node() const { return theirs_.hello.is_node == 1; }
 
 void Handshake::on_hello() {
   const Hello& hello = theirs_.hello;
@@ -64,6 +62,12 @@ void Handshake::on_proof() {
   const Side other = mine_.side == Side::kDialer ? Side::kListener : Side::kDialer;
   if (!same_secret(theirs_.proof, proof_by(other))) {
     refuse("the peer has a different secret; use the one in this study's directory");
+  }
+  ciphers_ = AgreedCiphers::between(mine_.ciphers, theirs_.hello.ciphers);
+  if (!ciphers_) {
+    refuse(
+        "the two machines' OpenSSL settings allow no TLS 1.3 suite in common; add "
+        "TLS_AES_256_GCM_SHA384 to Ciphersuites in the openssl.cnf of both");
   }
   if (mine_.side == Side::kDialer) say(proof_by(Side::kDialer));
 }

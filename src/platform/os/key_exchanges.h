@@ -12,7 +12,8 @@ namespace quorra::inline platform {
 // prefers. It takes milliseconds, and does no I/O, so any one thread at a time may work on it.
 class KeyExchange {
  public:
-  KeyExchange(const Digest& key, bool is_dialer) : tls_(wire_, key, is_dialer) {}
+  KeyExchange(const Digest& key, CipherKind cipher, bool is_dialer)
+      : tls_(wire_, key, cipher, is_dialer) {}
 
   // Takes what the other side said; at first a dialer has nothing. Returns what to say, if
   // anything. Throws NetworkError.

@@ -113,7 +113,10 @@ void LinkOpening::await_own_turn(ByteView heard) {
 }
 
 void LinkOpening::advance_as_dialer() {
-  if (!work_) (work_ = std::make_shared<Work>())->exchange.emplace(handshake_.session_key(), true);
+  if (!work_) {
+    work_ = std::make_shared<Work>();
+    work_->exchange.emplace(handshake_.session_key(), handshake_.ciphers().key_exchange, true);
+  }
   go_on_with_exchange(work_->exchange->advance(heard_));
 }
 
@@ -121,9 +124,10 @@ void LinkOpening::join_line(ByteView heard) {
   const bool has_begun = work_ != nullptr;
   if (!has_begun) work_ = std::make_shared<Work>();
   const Task work = [work = work_, key = handshake_.session_key(),
+                     cipher = handshake_.ciphers().key_exchange,
                      heard = Bytes(heard.begin(), heard.end())] {
     try {
-      if (!work->exchange) work->exchange.emplace(key, false);
+      if (!work->exchange) work->exchange.emplace(key, cipher, false);
       work->said = work->exchange->advance(heard);
     } catch (...) {
       work->failure = std::current_exception();
@@ -166,9 +170,9 @@ void LinkOpening::resume(const ResumptionKeys::Key& key) {
   agree(keyed_digest(key.secret, handshake_.session_key()));
 }
 
-void LinkOpening::agree(Digest secret) {
+void LinkOpening::agree(const Digest& secret) {
   const auto on_agreed = handlers_.on_agreed;
-  on_agreed(secret);
+  on_agreed(RecordKeys::from(handshake_.ciphers().records, secret, is_dialer()));
 }
 
 }  // namespace quorra::inline platform

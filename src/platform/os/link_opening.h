@@ -3,6 +3,7 @@
 #include "platform/env/network.h"
 #include "platform/os/handshake.h"
 #include "platform/os/key_exchanges.h"
+#include "platform/os/records.h"
 #include "platform/os/resumption_keys.h"
 
 namespace quorra::inline platform {
@@ -20,7 +21,7 @@ class LinkOpening {
   // Each may destroy the opening, except the first.
   struct Handlers {
     Task on_proved;  // the peer holds the study's secret
-    std::function<void(const Digest& secret)> on_agreed;
+    std::function<void(const RecordKeys& keys)> on_agreed;
     std::function<void(const std::string& reason)> on_failed;
   };
 
@@ -63,7 +64,7 @@ class LinkOpening {
   void leave_line();
   void go_on_with_exchange(ByteView said);
   void resume(const ResumptionKeys::Key& key);
-  void agree(Digest secret);
+  void agree(const Digest& secret);
 
   // What a listener shares with the thread that works for it.
   struct Work {
