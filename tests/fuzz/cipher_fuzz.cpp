@@ -2,6 +2,8 @@
 // altered.
 #include "platform/os/cipher.h"
 
+#include <algorithm>
+
 #include "harness.h"
 
 namespace quorra {
