@@ -42,9 +42,9 @@ constexpr double kLedgerWithinProgram = 5e6;  // the rest took 68 MB, with its l
 constexpr double kRestingLedgerBytes = 1500, kRestingFingerprintBytes = 900;
 constexpr double kSentLedgerBytes = 2750, kSentFingerprintBytes = 2250;
 constexpr double kFetchedLedgerBytes = 3800, kFetchedFingerprintBytes = 4300;
-constexpr double kTlsLinkBytes = 40e3;        // measured: 33 kB, while it is idle
-constexpr double kTlsReadingBytes = 72e3;     // it reads 64 KiB ahead while values arrive
-constexpr double kTlsPeerWriteBytes = 600e3;  // what is being encrypted for another rank
+constexpr double kLinkBytes = 10e3;  // measured: 4 kB while it is idle, without its sender's state
+constexpr double kReadingBytes = 72e3;     // a record that has arrived in part
+constexpr double kPeerWriteBytes = 300e3;  // records for which another rank's socket had no room
 constexpr double kStackBytes = 1e6;
 // A small study needs no more of either than a few times its state.
 constexpr double kTransferBytes = 16e6;  // parts of checkpoints, scrubbing and answers
@@ -69,7 +69,7 @@ MemoryPlan::MemoryPlan(const Study& study, const Layout& layout, uint32_t runs)
   }
   const double peers = 2.0 * study.server.ranks;
   solvers_links_ = double(most_links(study, layout, solver_ranks_in(study.runs.command)));
-  peers_links_ = peers * (kTlsLinkBytes + kTlsReadingBytes) + peers / 2 * kTlsPeerWriteBytes;
+  peers_links_ = peers * (kLinkBytes + kReadingBytes) + peers / 2 * kPeerWriteBytes;
 }
 
 // Only a run that has a slot in staging sends values, apart from a few that are handed off.
@@ -77,7 +77,7 @@ double MemoryPlan::links(double slots) const {
   const double runs = std::max(std::min(study_.runs.concurrency, study_.runs.count), 1u);
   const double reading =
       std::min(solvers_links_ * slots / runs + kKeeperDescriptors, solvers_links_);
-  return peers_links_ + solvers_links_ * kTlsLinkBytes + reading * kTlsReadingBytes;
+  return peers_links_ + solvers_links_ * kLinkBytes + reading * kReadingBytes;
 }
 
 void MemoryPlan::add(Load& load, ShardRange shards) const {

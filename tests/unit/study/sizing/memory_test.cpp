@@ -89,7 +89,7 @@ TEST_F(Lockgate, LinksAreEncryptedWhateverThePageIs) {
   EXPECT_EQ(MemoryPlan(with_https, layout, study.runs.count).least(1), plan.least(1));
 }
 
-// A link was seen to take 33 kB while idle, and 99 kB while values arrived.
+// A link was seen to take 4 kB while idle. While values arrive, it may hold a record of 66 kB too.
 TEST(MemoryPlan, OnlyTheLinksOfStagedRunsAreReading) {
   Study few = study_of(400'000, 4, 2), many = few;
   few.runs.concurrency = 100;
@@ -100,8 +100,8 @@ TEST(MemoryPlan, OnlyTheLinksOfStagedRunsAreReading) {
     };
     return (most(many) - most(few)) / (many.runs.concurrency - few.runs.concurrency);
   };
-  EXPECT_NEAR(of_a_link(200e6), 43e3, 10e3);
-  EXPECT_GE(of_a_link(2e9), 99e3);
+  EXPECT_NEAR(of_a_link(200e6), 13e3, 5e3);
+  EXPECT_GE(of_a_link(2e9), 70e3);
 }
 
 TEST(MemoryPlan, SmallStudyFitsASmallMachineWithManyCores) {
