@@ -37,16 +37,18 @@ def await_attached(study: Study, runs: int) -> None:
 
 
 def await_return(study: Study, runs: int) -> None:
-    """Until one coordinator has as many descriptors as there are runs, which its log cannot say."""
+    """Until one coordinator has a descriptor for each run that is still under way."""
 
     def returned() -> bool:
         time.sleep(0.2)
-        pids = [node["pid"] for node in study.cluster.nodes("coordinator") if node["pid"]]
+        status = study.cluster.status()
+        left = runs - (status["committed"] or 0)
+        pids = [n["pid"] for n in status["nodes"] if n["role"] == "coordinator" and n["pid"]]
         with suppress(psutil.NoSuchProcess):
-            return any(psutil.Process(pid).num_fds() >= runs for pid in pids)
+            return any(psutil.Process(pid).num_fds() >= left for pid in pids)
         return False
 
-    wait_until(returned, "the runs to return", 60)
+    wait_until(returned, "the runs to return", 600)
 
 
 def measure(workload: Crowd) -> Figures:

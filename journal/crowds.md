@@ -45,3 +45,45 @@ Timers do not simply pause while the leader is busy, or a study that is always b
 
 **What is left.** A leader that is always behind, and also cut off from some solvers, is not replaced on their complaints. A caller that is not even greeted within 10 s
 still calls again.
+
+## What each change gains
+
+`scripts/bench crowd --runs 3000 --concurrency 3000 --seconds 35`, on four cores of a busy machine, with switches that were not kept. Each is one trial. No run was lost in any, since the runs
+are short enough to end a storm. Every row has the records, and the pacing of the next section.
+
+| Only this | Elections | All attached after | Coordinators' CPU |
+|---|---|---|---|
+| Nothing | 7 | 17 s | 88 s |
+| Exchanges on threads | 8 | 8 s | 83 s |
+| Spreading the calls | 7 | 21 s | 76 s |
+| Resuming | 2 | 10 s | 24 s |
+| Keeping one's place, the backlog and the note in etcd | 1 | 14 s | 24 s |
+| **All** | **1** | **7 s** | **16 s** |
+
+We had expected the threads to matter most. They only halve the time to attach: a storm asks for more exchanges than any number of cores can do. The rules alone end it. Spreading showed no gain by itself at this size.
+
+In the simulation, 60 solvers wait 60 ms each to be greeted by a new leader. With every rule there are 2 terms. Without the note in etcd there are 9, and without the backlog 10. If callers do not keep their place, a run is lost.
+With none of those rules there are 19 terms, and 9 of 3,000 random seeds fail.
+
+After three kills of the leader of 240 idle ranks, none was declared down. The audit's `crowd` held.
+
+## When cores are short
+
+10,000 runs, with their servers, on few cores. The first build held on 16 cores, and on two it fenced over a thousand runs without any kill. Four more things were wrong:
+
+- **Waiting runs woke ten times a second,** which took nine tenths of the time. They now slow to once a second.
+- **A process that hosts many runs did all their key exchanges in one turn,** ahead of its heartbeats. And a late loop took its own delay for its peer's silence.
+- **etcd's answers waited behind every solver's link,** until the lease lapsed. With over 1,000 sockets, clients' links now wait in a queue that gets half of each turn.
+- **That queue did not help at first,** and we blamed runnable threads, wrongly. Asio hears of 128 sockets in a turn, so the wait had only moved into the kernel. Turns now gather all that is ready before they serve it.
+
+| Cores | Build | Elections | Runs lost | All attached after | All back after the kill |
+|---|---|---|---|---|---|
+| 16 | The first | 1 | 0 | 18 s | 4.2 s |
+| 16 | The last | 1 | 0 | 14 s | 3.8 s |
+| 4 | Without gathering, twice | 2 and 2 | 0 | 42 and 44 s | 5.3 and 4.0 s |
+| 4 | The last but one change, and the last | 1 and 1 | 0 | 46 s; not timed | 3.8 s; not timed |
+| 2 | Without gathering | 2 | 0 | 79 s | 16 s |
+| 2 | The last, at a load of 130 | 4 or more | Over 2,700 | | |
+
+**Two cores are not mended.** There the leader competes with forty sending threads, and still loses its lease. Whether the last row is worse because of gathering, or of the other work on those cores, is not known.
+On four cores, passes over every attempt led its profile: `Attempts::serve`, `link_room`, `follow_ledger` and the status. The next steps are to visit only what has changed, and to renew the lease off the loop.
