@@ -72,7 +72,7 @@ Processor time to read 20 steps of a million cells, as the median of five, in tw
 
 Of about 400 small files in other programs' spellings, these kinds counted wrongly, and are mended (`tests/system/test_feed_spellings.py`): layers or members taken for steps; a file's date
 hiding its time; times in HDF5 by other names, and SCHISM's without units; survey feet, and times mapped as lengths; classes with a dry 0; `ScaleFactor`, `gain`, and a fill value for the whole file;
-and north-up rasters whose lines have unknown names, which the study's grid now identifies. HEC-RAS's dates and a bare `cellsize` were needlessly refused.
+and north-up rasters whose lines have unknown names, which the study's grid now identifies. HEC-RAS's dates, a bare `cellsize`, and an origin that gives the study's cells were needlessly refused.
 On 412 arrays of MDAL's test data, only five verdicts changed: tables of time and flow, which are now refused as metres.
 
 ## What it cannot tell

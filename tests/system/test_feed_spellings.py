@@ -24,7 +24,7 @@ from system.test_feed_formats import (  # noqa: F401
     read,
     write_netcdf,
 )
-from system.test_feed_meshes import METRES, MINUTELY, is_counted_on, ugrid, write_hdf5
+from system.test_feed_meshes import METRES, MINUTELY, is_counted_on, listed, ugrid, write_hdf5
 
 MINUTES = np.arange(3) * 60.0
 
@@ -109,3 +109,33 @@ def test_classes_need_not_list_every_number(flags: Any) -> None:
     write_netcdf("time n", (TRUE % 3).astype("i1"), attributes=METRES | meanings | flags)
     with pytest.raises(BadInput, match="numbers of classes"):
         read("out.nc", units="m")
+
+
+@pytest.mark.parametrize(
+    "values, attributes",
+    [
+        (GRIDS, {"origin": [0.0, 0.0], "dx": 1.0, "dy": 1.0}),
+        (GRIDS, {"origin": [0.5, 0.5, 0], "spacing": [1, 1, 1]}),
+        (GRIDS, {"x_origin": 0.0, "y_origin": 0.0, "dx": 1.0}),
+        (FLIPPED, {"origin": [0.0, 4.0], "dx": 1.0, "dy": -1.0}),
+    ],
+)
+def test_rows_begin_at_an_origin_that_gives_the_studys_cells(values: Any, attributes: Any) -> None:
+    write_hdf5({"depth": values}, {"/": attributes})
+    assert_reads("out.h5", placed=True, misfit=fits_only(CENTRES))
+
+
+@pytest.mark.parametrize(
+    "attributes",
+    [{"origin": [0, 4], "dx": 1, "dy": 1}, {"xmin": 0, "ymax": 4}, {"north": 4, "south": 0}],
+)
+def test_a_raster_that_is_placed_by_its_top_is_refused(attributes: Any) -> None:
+    write_hdf5({"depth": FLIPPED}, {"/": attributes})
+    with pytest.raises(BadInput, match="--any-mesh"):
+        read("out.h5", misfit=fits_only(CENTRES))
+
+
+@pytest.mark.parametrize("names", ["px py", "xi yi"])
+def test_points_with_short_names_are_compared_with_the_mesh(names: str) -> None:
+    text = listed(*names.split())
+    assert is_counted_on(CENTRES, text) and not is_counted_on(CENTRES[::-1], text)

@@ -358,6 +358,37 @@ class Places:
                 fitting.append({"x": x, "y": y})
         return fitting[0] if len(fitting) == 1 else {}
 
+    def _by_origin(self) -> Found:
+        """Rows that begin at an origin, if its spacings then give just the study's cells."""
+        given = {
+            names.plain(name): np.ravel(value)
+            for one in self._around.holders()[::-1]
+            for name, value in one.attributes.items()
+            if np.ravel(value).dtype.kind in "iuf"
+        }
+
+        def pair(*spellings: str) -> list[float]:
+            for one in (it.split() for it in spellings if {*it.split()} <= given.keys()):
+                return [*np.concatenate([given[name] for name in one]), np.nan][:2]
+            return [np.nan] * 2
+
+        origin = pair("origin", "xorigin yorigin", "originx originy")
+        spacing = pair("dx dy", "spacing", "dx dx", "cellsize cellsize")
+        if self.found or len(self._sizes) != 2 or not np.isfinite(origin + spacing).all():
+            return {}
+        if self._places[0].role == "x" or self._places[1].role == "y":
+            return {}
+        for half in 0.5, 0:  # it may be a corner or a centre
+            x, y = (
+                start + step * (np.arange(size) + half)
+                for start, step, size in zip(origin, spacing, self._sizes[::-1])
+            )
+            centres = np.stack(np.meshgrid(np.sort(x), np.sort(y)), -1).reshape(-1, 2)
+            if not self._wanted.misfit(centres):
+                lines = {"x": self._spread(x, [1]), "y": self._spread(y, [0])}
+                return {role: Coordinate("origin", line) for role, line in lines.items()}
+        return {}
+
     def _settle_the_rest(self) -> None:
         """Variables of unknown meaning are the x and y if the study's mesh has just those."""
         has_both = {"x", "y"} <= self.found.keys()  # which count up, and yet may be lengths
@@ -366,7 +397,7 @@ class Places:
         read = {one.name for one in self.found.values()}
         read |= {one.name for one in signs.variables if has_both and names.role_of(one.name, one)}
         if has_mesh and not self._wanted.any_mesh:
-            if found := self._by_lines_of_the_mesh():
+            if found := self._by_lines_of_the_mesh() or self._by_origin():
                 self.found = found
                 return
             lists = [self._list(one) for one in signs.variables[:_MOST_TRIED] if one.is_numeric]

@@ -21,7 +21,7 @@ _PLACING = re.compile(
 )
 _SPACING = re.compile("d(elta)?(y|lat)|yres|pixelheight|(y|pixel)?(spacing|size|resolution)y?")
 _VECTOR = re.compile(
-    "^.$|^h?[uvq].{0,2}$|vel|speed|wind|mom|flux|flow(?!elem|link)|disch|slope|grad|tau|stress"
+    "^[^pi]$|^h?[uvq].{0,2}$|vel|speed|wind|mom|flux|flow(?!elem|link)|disch|slope|grad|tau|stress"
     "|force|mann|rough|disp"
 )
 
@@ -58,12 +58,15 @@ class Signs:
             yield from (
                 f"'{it.name}'" for it in around.near if it.is_numeric and _is_placing(it.name)
             )
+            spelt = {names.plain(name) for it in around.holders() for name in it.attributes}
+            tops = ["north", "ytop"] + ["ymax", "maxy"] * (not spelt & {"ymin", "miny"})
             for name, value in (item for it in around.holders() for item in it.attributes.items()):
                 is_numbers = np.ravel(value).dtype.kind in "iuf" or "transform" in name.lower()
                 falls = _SPACING.fullmatch(names.plain(name)) and "-" in str(value).replace(
                     "e-", ""
                 )
-                if is_numbers and (falls or _is_placing(name)):
+                is_top = names.plain(name) in tops
+                if is_numbers and (falls or is_top or _is_placing(name)):
                     yield f"the attribute {name}"
         for link in ("mesh", "grid", "coordinates") if has_mesh and not read else ():
             for name in around.array.text(link).split():
