@@ -37,6 +37,19 @@ that a coordinator starts with, stay in the roster as `start-keys`. No answer de
 **That a file which differs from the ledger's is always an edit.** A host that has been away, and is started with its old file,
 would then undo the others' edit. A file that equals the host's own cache proposes nothing.
 
+## What it costs
+
+A table of a million rows and 48 MB, with 400,000 runs on three ranks of one busy machine. Each figure is from one try.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| First `quorra up` | 16.0 s | 19.2 s |
+| `up` again, from a stop | 16.7 s | 11.6 s |
+| `up` with an edited comment | 13.9 s | 12.0 s |
+| A rank's memory | 475 MB | 293 MB |
+| etcd's memory | 30 MB | 330 MB |
+| The directory | 236 MB | 511 MB |
+
 ## Limits
 
 - A definition has at most 512 MiB. Every rank keeps every revision's new pieces, so an edit near the top of a large table costs that table again.

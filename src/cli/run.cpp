@@ -62,7 +62,7 @@ void stand_in_for_supervisor(StartedStudy& started) try {
     return;
   }
   cluster::gossip_once(started.directory(), roster);
-  cluster::list_coordinators(roster, roster.wanted_nodes(cluster::last_started(roster).server));
+  cluster::list_coordinators(roster, roster.wanted_nodes(cluster::start_keys(roster).server));
 } catch (const FileError&) {
   // The next round tries again.
 }

@@ -29,19 +29,29 @@ int steer(const std::string& path, std::string_view otherwise,
 }
 
 // An edit that was started without waiting would otherwise undo a later command.
-void put_edit_first(api::ApiClient& api, cluster::Roster& roster) try {
+void put_edit_first(api::ApiClient& api, const study::StudyDirectory& directory) try {
+  if (!study::has_proposal(directory.path())) return;
+  cluster::Roster roster(directory);
   settle_pending(api, roster);
 } catch (const api::ApiError& error) {
   if (error.temporary()) throw;
   fmt::print(stderr, "warning: the last edit of the study's file was refused: {}\n", error.what());
 }
 
+// So that a start here can refuse an edit of their rows at once.
+void note_new_runs(api::ApiClient& api, const study::StudyDirectory& directory) try {
+  cluster::Roster roster(directory);
+  catch_up(api, roster);
+} catch (const std::runtime_error&) {
+  // The study has grown, and the ledger would refuse that edit all the same.
+}
+
 int change_setting(const std::string& path, const json& change, std::string_view otherwise) {
   return steer(path, otherwise, [&](api::ApiClient& api) {
-    cluster::Roster roster{study::StudyDirectory(path)};
-    put_edit_first(api, roster);
+    const study::StudyDirectory directory(path);
+    put_edit_first(api, directory);
     const json now = api.post("/v1/settings", change);
-    if (change.contains("run_count")) catch_up(api, roster);  // so that a start knows the new runs
+    if (change.contains("run_count")) note_new_runs(api, directory);
     fmt::print("The study has {} runs, {} at once{}.\n", now["run_count"].dump(),
                now["concurrency"].dump(), now["paused"] ? ", and is paused" : "");
   });

@@ -1,6 +1,8 @@
 // Requests about runs and settings, one on each line, are answered or refused, and never get a 5xx.
 #include <spdlog/spdlog.h>
 
+#include <boost/algorithm/hex.hpp>
+
 #include "api/service/model_routes.h"
 #include "api/service/routes.h"
 #include "harness.h"
@@ -74,7 +76,11 @@ void fuzz(ByteView input) {
 }
 
 std::vector<Bytes> fuzz_seeds() {
-  return {joined({bytes_of(R"(c/ {"count":2,"owner":"me"}
+  const std::string definition = study::bytes_for_ledger({small_study().study.text});
+  const std::string edit =
+      fmt::format("x/ {}\ny/ {}\nz/", api::Json{{"hex", boost::algorithm::hex(definition)}}.dump(),
+                  api::Json{{"pieces", {checksum(bytes_of(definition))}}, {"first", true}}.dump());
+  return {joined({bytes_of(edit)}), joined({bytes_of(R"(c/ {"count":2,"owner":"me"}
 c/ {"claims":[{"run":5,"attempt":1,"owner":"me"}]}
 f/ {"fences":[{"run":5,"attempt":1,"reason":"why","counts":false}]}
 p/ {"runs":[5]}

@@ -125,3 +125,13 @@ def test_a_stored_study_whose_hosts_differ_keeps_its_last_edit(
     assert inflow_of(hosts[2], 3) == 40
     assert Viewer(hosts[2]).json("/v1/study")["fields"][0]["units"] == "ft"
     assert hosts[2].status()["settings"]["concurrency"] == 7
+
+
+def test_a_stored_study_is_not_migrated_under_its_old_servers(hosts: list[Cluster]) -> None:
+    host = hosts[0]
+    identity = (host.dir / "identity").read_bytes()
+    with open(host.dir / "locks/rank-0", "r+") as lock:
+        fcntl.lockf(lock, fcntl.LOCK_EX)  # as its rank would
+        refused = host.quorra("up", host.study_file, "--no-wait", check=False)
+    assert "earlier release" in refused.stderr
+    assert (host.dir / "identity").read_bytes() == identity

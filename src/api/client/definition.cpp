@@ -48,6 +48,11 @@ std::optional<study::Cache> fetch_definition(ApiClient& api,
   return study::Cache{study::definition_in(text_of(decoder.rest())), mark};
 } catch (const CorruptData& fault) {
   throw ApiError::bad_answer("/v1/definition", fault.what());
+} catch (const ApiError& error) {
+  if (error.status != 404) throw;
+  throw ApiError(404,
+                 "the study's servers are of an earlier release of Quorra.\n  Nothing was changed. "
+                 "Stop them with `quorra down`, and give this command again.");
 }
 
 study::Study published_study(ApiClient& api, const study::StudyDirectory& directory) {

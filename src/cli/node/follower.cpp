@@ -11,7 +11,7 @@ namespace quorra::cli {
 namespace {
 
 constexpr Duration kPeriod = 250ms;
-constexpr Duration kAfterFailure = 5s;
+constexpr Duration kLongPause = 5s;
 
 }  // namespace
 
@@ -28,27 +28,30 @@ void Follower::work(const std::stop_token& stop) {
        !stopping.wait_for(lock, stop, pause, [&] { return stop.stop_requested(); });) {
     pause = kPeriod;
     try {
-      follow(stop);
+      pause = follow(stop);
     } catch (const api::ApiError& error) {
       if (!error.temporary()) spdlog::error("the study's file was refused: {}", error.what());
     } catch (const std::exception& error) {
       spdlog::warn("the study's file and the ledger are not in step: {}", error.what());
-      pause = kAfterFailure;
+      pause = kLongPause;
     }
   }
 }
 
-void Follower::follow(const std::stop_token& stop) {
+Duration Follower::follow(const std::stop_token& stop) {
   roster_.map().refresh(cluster::Roster::kRevisionKey);
-  if (followed_ == roster_.revision() && !study::has_proposal(roster_.directory().path())) return;
+  if (followed_ == roster_.revision() && !study::has_proposal(roster_.directory().path()))
+    return kPeriod;
   roster_.refresh();
-  if (!acts_for_the_directory()) return;
+  if (!acts_for_the_directory()) return kLongPause;
   const auto stops = [&] { return stop.stop_requested(); };
   api::ApiClient api(api::api_access(roster_.directory()), 0ms, stops);
   settle_pending(api, roster_, stops);
-  if (followed_ == roster_.revision()) return;
-  const std::optional<study::Cache> cache = catch_up(api, roster_);
-  followed_ = cache ? study::digest_of(cache->definition) : roster_.revision();
+  if (const std::string revision = roster_.revision(); followed_ != revision) {
+    catch_up(api, roster_);
+    followed_ = revision;
+  }
+  return kPeriod;
 }
 
 // Of the many hosts that may share it, the few that run coordinators are enough.

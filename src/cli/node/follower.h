@@ -18,7 +18,7 @@ class Follower {
 
  private:
   void work(const std::stop_token& stop);
-  void follow(const std::stop_token& stop);
+  Duration follow(const std::stop_token& stop);  // returns how long to pause
   bool acts_for_the_directory() const;
 
   cluster::Roster roster_;

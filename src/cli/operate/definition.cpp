@@ -57,6 +57,8 @@ void adopt_start_keys(cluster::Roster& roster, const study::Definition& definiti
 std::optional<study::Cache> catch_up(api::ApiClient& api, cluster::Roster& roster) {
   const study::StudyDirectory& directory = roster.directory();
   const std::optional<study::Cache> known = study::read_cache(directory.path());
+  roster.refresh();
+  const std::string announced = roster.revision();
   std::optional<study::Cache> cache = api::fetch_definition(api, known);
   if (!cache) {
     record_first(api, roster);
@@ -67,7 +69,8 @@ std::optional<study::Cache> catch_up(api::ApiClient& api, cluster::Roster& roste
     if (cache != known) directory.store(*cache);
     roster.refresh();
     if (!roster.start_keys()) adopt_start_keys(roster, cache->definition);
-    roster.set_revision(study::digest_of(cache->definition));
+    // Otherwise another has announced one meanwhile, which may be later than this.
+    if (roster.revision() == announced) roster.set_revision(study::digest_of(cache->definition));
   });
   return cache;
 }

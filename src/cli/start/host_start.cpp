@@ -102,6 +102,12 @@ HostStart prepare_start(const study::StudyDirectory& directory, const Request& r
   HostStart start{cluster::local_host_config(known, request.host_config), decide(request, seen),
                   known, seen.origin, others_mark};
   if (!start.decision.why_idle.empty()) return start;
+  const auto holds_a_lock = [](const auto& host) { return host.second.holds_a_lock; };
+  if (std::ranges::any_of(seen.hosts, holds_a_lock) && directory.is_of_an_earlier_format()) {
+    throw UserError(
+        "the study's servers are of an earlier release of Quorra.\n  Nothing was changed. Stop "
+        "them with `quorra down`, and give this command again.");
+  }
   if (!request.group.empty())
     start.group = study::group_to_open_to(directory.path(), request.group);
   if (!start.host_config.data_dir.empty())

@@ -205,6 +205,10 @@ void StudyDirectory::migrate() const {
   }
 }
 
+bool StudyDirectory::is_of_an_earlier_format() const {
+  return identity_text().starts_with(kMigratedHeading);
+}
+
 std::vector<fs::path> StudyDirectory::mend() const {
   std::vector<fs::path> mended;
   for (const Entry entry : kSpared) {

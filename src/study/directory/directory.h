@@ -62,6 +62,8 @@ class StudyDirectory {
   // Raises the directory to today's format, which earlier releases refuse. Call it before writing
   // what they would take for damage, as any node may. If it is cut short, the next call finishes.
   void migrate() const;
+  // If so, any node that runs in it is of an earlier release.
+  bool is_of_an_earlier_format() const;
 
   // Reading falls back on the spares by itself: see spare.h. This also writes again each entry that
   // is lost or damaged, and returns their paths. It leaves alone what it cannot write.

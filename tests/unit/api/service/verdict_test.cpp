@@ -1,0 +1,41 @@
+#include "api/service/verdict.h"
+
+#include <gmock/gmock.h>
+
+#include "protocol/ledger/ledger.h"
+
+namespace quorra::api {
+namespace {
+
+TEST(Verdict, AStartWritesToTheLedgerOnlyIfItsFileAsksForSomethingNew) {
+  const protocol::Terms terms{{.run_count = 4, .concurrency = 2, .max_attempts = 5}, 0, {2}};
+  const auto pieces = protocol::cut_into_pieces("text");
+  const uint64_t digest = protocol::digest_of(pieces);
+  protocol::Ledger ledger(1);
+  const auto has = [&](uint64_t wanted, const protocol::Terms& asked) {
+    return is_recorded(Standing::of(ledger.appended()), wanted, asked);
+  };
+  ledger.append({1, {terms.settings}});
+  EXPECT_FALSE(has(digest, terms));
+  ledger.append({1, protocol::redefine({}, 4, pieces, {terms.settings})});
+  EXPECT_FALSE(has(digest, terms)) << "the first definition says nothing of replicas";
+  ledger.append({1, protocol::redefine(ledger.appended().revision(), 4, pieces, terms)});
+  EXPECT_TRUE(has(digest, terms));
+  EXPECT_FALSE(has(digest + 1, terms));
+
+  ledger.append({1, {protocol::Amend{.run_count = 6, .concurrency = 1}}});
+  EXPECT_TRUE(has(digest, terms)) << "what a command has changed stands";
+  for (const protocol::Settings& other : {protocol::Settings{7, 2, 5}, {4, 1, 5}, {4, 2, 6}})
+    EXPECT_FALSE(has(digest, {other, 0, {2}}));
+}
+
+TEST(Verdict, AFirstDefinitionMustBeginWithTheLedgersRows) {
+  const protocol::Rows rows = rows_of({{"q"}, {{"1"}, {"2"}, {"3"}}}, 2);
+  EXPECT_NO_THROW(check_rows({{"q"}, {{"1"}, {"2"}, {"30"}}}, rows));
+  EXPECT_THROW(check_rows({{"q"}, {{"1"}, {"20"}}}, rows), UserError);
+  EXPECT_THROW(check_rows({{"q"}, {{"1"}}}, rows), UserError);
+  EXPECT_THROW(check_rows({}, rows), UserError);
+}
+
+}  // namespace
+}  // namespace quorra::api
