@@ -30,6 +30,7 @@ by content, as is what editors and version control leave. An empty file is left 
 
 A tester who had not written it found that results gathered in `{home}/results` under such a template, and an exported `maps.nc`, were taken for another model, which
 would also have stopped a launcher that restarted. What the study file names as `{home}/...` is now left out, unless it has a parameter. Then it is refused, since the solver would read the unfilled original.
+`quorra up --no-wait` let a changed command into a study of 0.4.0, by storing the file unchecked. It now waits if the command has changed.
 
 ## Limits
 

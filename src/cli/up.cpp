@@ -3,12 +3,17 @@
 #include "cli/report/status.h"
 #include "cli/start/started_study.h"
 #include "cli/start_options.h"
+#include "study/config/resumed_study.h"
 #include "study/config/study_file.h"
 
 namespace quorra::cli {
 namespace {
 
 int up(const StartOptions& options, bool no_wait) {
+  if (no_wait) {  // but only the servers can accept another model
+    const study::Study study = study::read_study_to_start(options.study_file, *options.directory);
+    no_wait = !ModelCheck(study, *options.directory, true, false).is_a_change();
+  }
   StartedStudy started(options.study_file, *options.directory, options.host_options,
                        Request::Command::kUp);
   fmt::print(stderr, "{}", study::warnings_about(started.study()));

@@ -77,6 +77,8 @@ def test_a_study_that_recorded_no_model_is_held_to_its_command(make_cluster: Mak
 
     command = cluster.study["runs"]["command"]
     cluster.revise({"runs": {"command": [*command, "--turbulent"]}})
+    hasty = cluster.quorra("up", cluster.study_file, "--no-wait", check=False)
+    assert hasty.returncode == 2 and "runs.command was changed" in hasty.stderr
     for _ in range(2):
         refused = cluster.run(check=False)
         assert refused.returncode == 2 and "runs.command was changed" in refused.stderr

@@ -18,6 +18,8 @@ class ModelCheck {
   ModelCheck(const study::Study& study, const std::filesystem::path& directory, bool is_same,
              bool launches);
 
+  // Whether this start would replace the only record of the last command, unless it is settled.
+  bool is_a_change() const { return last_ && last_ != model_; }
   // Once the servers are ready.
   void settle(const study::StudyDirectory& directory) const;
 
