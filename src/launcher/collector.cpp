@@ -141,7 +141,12 @@ class Collector::Removal {
     if (error == EXDEV) {
       const fs::path draft =
           to.parent_path() / fmt::format(".quorra-{:08x}", std::random_device()());
-      fs::copy(reach(from), reach(draft), fs::copy_options::copy_symlinks);
+      std::error_code failure;
+      fs::copy(reach(from), reach(draft), fs::copy_options::copy_symlinks, failure);
+      if (failure) {
+        remove_file(draft);
+        return keep(result, to, "it could not be copied to that disk, which may be full");
+      }
       const Descriptor copy(open_file(draft.c_str(), O_RDONLY | O_NOFOLLOW));
       error = copy && ::fsync(copy.get()) != 0 ? errno : rename_unless_taken(draft, to);
       remove_file(error ? draft : from);

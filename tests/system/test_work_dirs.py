@@ -77,6 +77,18 @@ def test_runs_that_append_to_an_input_each_read_their_own(
     assert "Run 0 and 1 more wrote files that stay in the work directory" in report
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/next-study-reads-a-trials-output.md")
+def test_a_study_does_not_read_what_a_trials_run_left_in_the_case(
+    make_cluster: MakeCluster,
+) -> None:
+    lines = 'print(run, file=open("case/new", "a"), flush=True)\nsend(open("case/new").readline())'
+    cluster = study_of(make_cluster, lines)
+    cluster.run()
+    cluster.dir = cluster.home / "second"
+    cluster.run()
+    assert_each_run_sent_its_number(cluster)
+
+
 OPENS = """
 with h5py.File("case/terrain.h5", "r+") as file:
     if {changes}:

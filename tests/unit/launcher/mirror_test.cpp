@@ -1,7 +1,9 @@
 // Each attempt's files are its own. The jobs here are real shells, which take turns.
 #include <fmt/core.h>
 #include <gmock/gmock.h>
+#include <sys/resource.h>
 
+#include <csignal>
 #include <fstream>
 
 #include "launcher/work_dirs.h"
@@ -239,6 +241,26 @@ TEST_F(MirrorTest, ResultsReachAFolderOnAnotherFileSystem) {
   const std::map<std::string, std::string> files = {{"0", "A\n"}, {"1", "B\n"}, {"last", "A\n"}};
   EXPECT_EQ(read_folder(elsewhere), files);
   EXPECT_EQ(list_folder(elsewhere).size(), 3);
+  fs::remove_all(elsewhere);
+}
+
+TEST_F(MirrorTest, AResultThatDoesNotFitThereStaysWholeAndLeavesNoPart) {
+  const fs::path elsewhere = "/dev/shm" / scratch_.path.filename();
+  ASSERT_TRUE(fs::create_directory(elsewhere));
+  fs::create_symlink(elsewhere, home_ / "results");
+  launch({"sh", "-c", "cd results; head -c 2000000 /dev/zero > {run}"});
+  const JobSpec spec = prepare(0);
+  output_of(spec);
+  rlimit usual = {};
+  ::getrlimit(RLIMIT_FSIZE, &usual);
+  const rlimit low = {1000000, usual.rlim_max};
+  const auto handler = std::signal(SIGXFSZ, SIG_IGN);
+  ::setrlimit(RLIMIT_FSIZE, &low);
+  EXPECT_THAT(count(0), HasSubstr("Run 0 wrote files that stay"));
+  ::setrlimit(RLIMIT_FSIZE, &usual);
+  std::signal(SIGXFSZ, handler);
+  EXPECT_EQ(file_size(spec.work_dir / "results/0"), 2000000);
+  EXPECT_TRUE(fs::is_empty(elsewhere));
   fs::remove_all(elsewhere);
 }
 
