@@ -64,8 +64,9 @@ void Handshake::on_proof() {
     refuse("the peer has a different secret; use the one in this study's directory");
   }
   ciphers_ = AgreedCiphers::between(mine_.ciphers, theirs_.hello.ciphers);
+  // Not refuse(), which callers take to mean that no node of the study is there.
   if (!ciphers_) {
-    refuse(
+    throw HandshakeError(
         "the two machines' OpenSSL settings allow no TLS 1.3 suite in common; add "
         "TLS_AES_256_GCM_SHA384 to Ciphersuites in the openssl.cnf of both");
   }

@@ -7,6 +7,7 @@
 
 #include "platform/os/handshake.h"
 #include "platform/os/key_exchanges.h"
+#include "platform/os/os_network.h"
 
 namespace quorra::inline platform {
 namespace {
@@ -139,7 +140,9 @@ std::string refusal(uint8_t dialers, uint8_t listeners, std::byte kept = std::by
 
 TEST(CipherOffer, EndsWithNoSuiteInCommonSaySo) {
   EXPECT_EQ(refusal(kAll, k256), "");
-  EXPECT_NE(refusal(k128, k256).find("no TLS 1.3 suite in common"), std::string::npos);
+  const std::string why = refusal(k128, k256);
+  EXPECT_NE(why.find("no TLS 1.3 suite in common"), std::string::npos);
+  EXPECT_FALSE(why.starts_with(kHandshakeRefused)) << "a live host would be taken for dead";
 }
 
 TEST(CipherOffer, ARelayCannotChooseTheCipher) {
