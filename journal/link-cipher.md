@@ -1,7 +1,7 @@
 # The links' cipher
 
-**The problem.** Every value crosses a link once, and its code crosses another. Debian 12's OpenSSL 3.0 computes AES-GCM on 128-bit vectors, which made the
-cipher a sixth of a rank's time in `throughput`. Links also used AES-128-GCM whichever suites the site allowed.
+**The problem.** Every value crosses a link once, and its code crosses another. Debian 12's OpenSSL 3.0 computes AES-GCM on 128-bit vectors, which cost a rank
+a sixth of its time in `throughput`. Links also used AES-128-GCM whichever suites the site allowed.
 
 **The choice.** Links keep [their own records](crowds.md#resuming). With AVX-512, libipsec-mb computes the same GCM. Without it, they use OpenSSL's OCB, unless the
 site has named its suites. [Security](../docs/guide/security.md#ciphers) gives the rule.
@@ -21,3 +21,69 @@ These are for sealing, in the cache, on a Zen 5 that was very busy; medians of f
 | libgcrypt 1.10 | AES-128-GCM | 0.19 | 76 |
 
 We had hoped that one of these would make GCM fast on AVX2, so that links would need no second cipher. None does.
+
+OCB is in no TLS suite, so no site's list can name it. We therefore use it only where there is no list. **A site that names its suites gains nothing on AVX2,**
+and that includes every system with Red Hat's crypto policies, once Quorra reads them.
+
+## Whole studies
+
+[The variants](../experiments/link_cipher/README.md) ran at the same time, three times, on a machine with a load of 80 to 250 on 32 cores. Every answer was right.
+Figures are million values a CPU-second: the median, and in brackets the worst. `throughput` had 1,000 runs of 250,000 cells and 20 steps, on two ranks.
+`paced` had only 24,000 cells and its first 60 runs, so fixed costs hide most of the cipher's.
+
+| | `throughput`: servers | Its ranks alone, CPU-s | Its solvers' library | `paced`: servers |
+|---|---|---|---|---|
+| Records, OpenSSL 3.0's GCM (before) | 106 (104) | 40.1 | 247 (243) | 17.9 (17.6) |
+| **Records, libipsec-mb** | **124** (121) | 33.3 | **318** (308) | 18.5 (18.3) |
+| Records, OpenSSL 3.5 | 129 (126) | 33.9 | 340 (340) | 19.2 (18.5) |
+| Standard TLS, OpenSSL 3.5 | 120 (117) | 36.6 | 251 (244) | 17.6 (17.6) |
+| AVX2: OpenSSL 3.0's GCM (before) | 105 (104) | 40.2 | 250 (245) | 18.1 (17.6) |
+| **AVX2: OCB** | **117** (115) | 35.4 | **302** (302) | 18.4 (17.9) |
+
+The AVX2 rows are the same processor under `tools/avx2_only`. No real AVX2 machine was tried, and Intel's, whose GCM is less held back by its hash, may gain less.
+
+**Standard TLS on OpenSSL 3.5 is within 5% of our choice for the servers,** and with runs of half the size it was 3% ahead. We would have preferred it at that
+price. But it keeps up only because 3.5's P-384 is faster, which saves the coordinators 2.2 ms a run. On the same OpenSSL, TLS is 7% behind records.
+And it has other prices:
+
+- The solvers' library is 21% slower than with libipsec-mb.
+- Debian 12 has no such OpenSSL. A user's build would have to fetch one, and a libcurl to share it with, and Debian's security updates would reach neither.
+- conda-forge's reads the `openssl.cnf` in its own prefix, and not the site's.
+- OpenSSL 3.0 cannot resume without a key exchange, so Debian's users would lose what [crowds](crowds.md) need.
+
+Whoever builds against OpenSSL 3.1 or later gets its own wide GCM, and no libipsec-mb.
+
+Two more were not built. **A provider** that put libipsec-mb under OpenSSL 3.0's TLS could at best match the ranks of the TLS row, without its faster P-384.
+**Kernel TLS** is missing from the test machine's kernel, and a cluster's user cannot load it.
+
+libipsec-mb adds 1.1 MB to the solver's library. Its own call to prepare a key would link every variant of GCM, so we make that call's two steps ourselves.
+An idle link now takes 4 kB, and not TLS's 33: that is the growth of a process with 4,000 ends of links.
+
+## Copies and system calls
+
+We expected to find needless ones, and did not. A value is converted into the solver's kept copy, encrypted from there, copied by the kernel twice, and decrypted
+into staging. A run of 10 MB takes 36 large writes and 45 large reads. Only a record that straddles two reads is copied once more.
+
+Each of these was tried by itself, side by side, with `experiment-link-cost` and frames of 1 MB. They are medians of 15, in ns a byte. Two copies of the unchanged
+program differed by up to 3%, so none was kept.
+
+| Change | Receiver | Sender |
+|---|---|---|
+| None | 0.221 | 0.295 |
+| `MSG_MORE` while more follows, to spare a short last packet | 0.231 | 0.303 |
+| Writes of 512 KiB, not 256 | 0.218 | 0.281, and 0.287 in a second trial |
+| Reads of 512 KiB | 0.219 | 0.296 |
+| Reads of 128 KiB | 0.229 | 0.292 |
+| Waking for 1 MiB, not 512 KiB | 0.218 | 0.299 |
+| Prefetching a record's place in staging | 0.235 | 0.291 |
+
+## What is left
+
+These are from a profile of `throughput`, in ms for a run of 10 MB. The servers took 22 in all, and the library 11.
+
+| | Servers | Library | What could be done |
+|---|---|---|---|
+| The run's one key exchange, in P-384 | 2.8 | 2.4 | OpenSSL 3.5 saves most of the servers' part. A launcher could hand its solvers a resumption key, but that would put the key in their environment. |
+| The cipher | 1.5 | 1.2 | It is twice its cost in the cache, probably from waiting for memory. |
+| The kernel's TCP | 2.3 | 2.1 | Fewer bytes. |
+| Checking the study's directory | | 1.1 | A run makes about 190 `stat` calls through `/proc/self/fd`, since it checks the directory anew each time that it opens it. |
