@@ -5,7 +5,7 @@ One entry for each design decision: the problem, what was tried and measured, an
 two, and then whichever part you mean to change. Entries keep the words of their day, and the glossary
 [translates the older ones](tree-and-words.md#former-names).
 
-[bugs/](bugs/README.md) has a page for each bug that was mended in 0.4.0.
+[bugs/](bugs/README.md) has a page for each bug.
 
 ## The design
 
@@ -38,6 +38,10 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Failover](failover.md): where its seconds went, and why one rank received every lost copy.
 - [Shedding and spreading](shedding.md): one rule for a slow rank in place of five, and backups that stay spread.
 - [etcd's members](etcd-members.md): why one that restarts never votes under its old identity.
+- [`replicas` in the ledger](replicas-in-the-ledger.md): a figure for each voter set, and what the model and the seeds found.
+- [The definition in the ledger](definition-in-the-ledger.md): proposals, the cache, and what had to stay in the roster.
+- [A crowd never stalls a study](crowds.md): resuming links, and telling a busy leader from one that is cut off.
+- [The links' cipher](link-cipher.md): wide vectors on Debian 12, the site's suites, and why not standard TLS.
 - [Links](links.md): what receiving a byte costs, and whom to let in.
 - [The disk path](disk-path.md): why logs and checkpoints go round the page cache.
 - [Throughput](throughput.md): where the server's CPU time goes, and what bounds its disk.
@@ -60,6 +64,9 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Fields](fields.md): walls, nodes and derived fields without a change to the protocol, and what "never" is.
 - [OpenFOAM](openfoam.md): streaming from a real solver, through a function object.
 - [Solvers that only write files](feed.md): how `quorra feed` knows that a step is whole.
+- [Whose files the feed takes](feed-ownership.md): only those that are provably a run's own.
+- [The order of the feed's files](feed-order.md): the order of writing must bear their names out.
+- [The feed's mesh and times](feed-mesh-and-times.md): checked or refused, and why not by MDAL, GDAL or xugrid.
 - [Files for a GIS](gis-files.md): why `maps.nc` stays as it is, and GeoTIFF is written without a library.
 
 ## Running a study
@@ -73,6 +80,9 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Installing without root](installing.md): a library with no dependencies, and programs that carry their own.
 - [Starting a study](starting.md): when locks mislead a command, and what counts as progress.
 - [The design of experiments](design-of-experiments.md): parameters that outlast retries and extensions.
+- [Each attempt's files are its own](work-directories.md): mirrored inputs, one stand-in for each large file, and collecting results.
+- [Placeholders and tables](placeholders.md): what is filled, what is refused, and how tables are read.
+- [One model](one-model.md): why the ledger has digests of the command and the templates.
 - [The launcher's recovery](launcher-recovery.md): it keeps no state of its own, so it can be killed.
 - [Pacing](pacing.md): spacing out starts, so that runs do not all finish together.
 - [Overlap](overlap.md): starting the next run before the last is acknowledged.
@@ -89,6 +99,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Long lists](long-lists.md): how readers of the list of runs deposed a large study's leader.
 - [Rounding](rounding.md): making a float32 field's bound true of the doubles that were sent.
 - [What the maps were made from](current-maps.md): when `maps.nc` is current, and keeping strangers out of exports.
+- [Place and time](place-and-time.md): dates and reference systems in exports, and what the page may say.
 - [The live page](live-page.md): drawing 8 million cells without a GPU.
 
 ## Knowing that it works

@@ -234,7 +234,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Losing the larger of two hosts lost the study](larger-of-two-hosts-cannot-be-replaced.md)
 - [Lowering `etcd_members` stalled a study that was up](fewer-etcd-members-stall-running-study.md)
 - [Lowering `ranks` left them all on one host](fewer-ranks-are-all-on-one-host.md)
-- [Lowering `replicas` keeps the extra copies](lowering-replicas-keeps-the-extra-copies.md)
+- [Lowering `replicas` kept the extra copies](lowering-replicas-keeps-the-extra-copies.md)
 - [Lowering `server.ranks` does not begin a study that waits for its first ranks](lowering-ranks-does-not-begin-a-study.md)
 - [Many stops by `pkill` failed a healthy run](many-stops-fail-a-healthy-run.md)
 - [Mode 2750 was taken for consent](mode-2750-is-taken-for-opened-to-group.md)
@@ -294,6 +294,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The built program loaded libraries from the current folder](libraries-are-loaded-from-current-folder.md)
 - [The cluster's faults counted against Slurm jobs](faults-of-cluster-count-against-slurm-runs.md)
 - [The feed did not follow coordinates that lay beside an array](coordinates-beside-an-array-are-not-followed.md)
+- [The feed passed over meshes and times that it did not know](feed-passes-over-meshes-that-it-does-not-know.md)
 - [The feed read a stranger's piece, and a stranger's settings](feed-reads-a-strangers-piece.md)
 - [The feed refused a run's own temporary folder, and a loop with a pipe](feed-refuses-a-runs-own-temporary-folder.md)
 - [The feed refused a shell's jobs that each used `mktemp`, and a pool with one task](feed-refuses-jobs-that-each-use-mktemp.md)
@@ -307,6 +308,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The high-water mark could trail the growth of a study](trailing-mark-hides-that-study-grew.md)
 - [The high-water mark stopped silently, and a rollback went unnoticed](unwritten-mark-hides-rollback.md)
 - [The length of a vector of fill values counted as data](vector-of-fill-values-counts-as-data.md)
+- [The next study reads what a trial's run left in the case](next-study-reads-a-trials-output.md)
 - [The old process of a replaced rank voted as if it had missed nothing](replaced-rank-votes-as-caught-up.md)
 - [The page drew a chance as zero](page-draws-chance-as-zero.md)
 - [The page's *Change* said "never" where the water now arrives](change-says-never-where-water-now-arrives.md)
