@@ -15,7 +15,7 @@ import numpy, quorra
 
 def hold():
     pathlib.Path("holding").touch()
-    while not pathlib.Path(__file__).with_name("released").exists():
+    while not os.path.exists({released!r}):
         time.sleep(0.05)
 
 run, attempt = int(os.environ["QUORRA_RUN"]), int(os.environ["QUORRA_ATTEMPT"])
@@ -28,7 +28,8 @@ with quorra.attach(numpy.arange(1000)) as writer:
 
 
 def script_solver(cluster: Cluster, lines: str = "", *arguments: str) -> None:
-    (cluster.home / "solver.py").write_text(SOLVER.format(lines=lines))
+    released = str(cluster.home / "released")  # the script runs from a copy, not from beside it
+    (cluster.home / "solver.py").write_text(SOLVER.format(lines=lines, released=released))
     cluster.revise({"runs": {"command": [sys.executable, "solver.py", *arguments]}})
     cluster.environment["OPENBLAS_NUM_THREADS"] = "1"
 
