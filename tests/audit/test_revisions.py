@@ -9,7 +9,7 @@ import pytest
 import xarray
 
 from audit.rig.site import ECHO
-from support.cluster import wait_until
+from support.cluster import wait_until, within
 from support.studies import Ensemble, check_file, play, synthetic_study
 
 TRUE = {0: 1, 1: 2, 2: 30, 3: 40}
@@ -347,6 +347,26 @@ def test_a_host_that_missed_more_ranks_does_not_make_them_again(site):
     assert n01.counts(4, timeout=45), n01.status()["waiting_for"]
     assert n01.manifest() == [0, 1, 2, 3, 4]
     wait_until(lambda: before.items() <= hosts_of_ranks(n01).items(), "each rank on its host", 30)
+
+
+def test_a_stale_edit_that_is_refused_drains_no_rank(site):
+    n01, n02, n03 = site.three_apart()
+    stale = site.home / "stale.toml"
+    stale.write_text(site.file.read_text() + "# resumed\n")
+    n03.must("down", "--host", "n03")
+    site.revise(server={"ranks": 5})
+    n01.must("up", site.file)
+    before = hosts_of_ranks(n01)
+    n01.quorra("down")
+
+    n01.must("up", site.file, "--no-wait")
+    command = n03.start("quorra", "up", stale, "--dir", site.dir, "--host", "n03")
+    wait_until(n03.processes, "n03 to start, while there is no leader to ask")
+    n02.must("boot", "--host", "n02")
+    assert command.wait(90) == 2
+
+    n01.must("up", site.file)
+    assert not within(5, lambda: before.keys() - hosts_of_ranks(n01).keys())
 
 
 def test_a_host_that_missed_a_drain_leaves_no_rank_waiting_to_leave(site):

@@ -306,7 +306,7 @@ Assignment assign_nodes(const study::Study& study, const HostOptions& host_optio
 }
 
 study::Proposal store_study(study::StudyDirectory& directory, const cluster::Roster& roster,
-                            const study::Study& study) {
+                            const study::Study& study, bool is_unedited) {
   directory.revise(study);
   std::optional<study::Cache> cache = cluster::cached_definition(roster);
   const std::optional<study::Proposal> pending = study::read_proposal(directory.path());
@@ -320,6 +320,7 @@ study::Proposal store_study(study::StudyDirectory& directory, const cluster::Ros
   const bool is_an_edit = pending || !cache || cache->definition != file;
   study::Proposal proposal =
       study::proposal_for(std::move(file), study.runs.concurrency, cache, pending);
+  if (is_unedited) proposal.edits = {study::digest_of(study)};
   is_an_edit ? directory.store(proposal) : directory.renew_mesh_fingerprints();
   return proposal;
 }

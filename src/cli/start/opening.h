@@ -49,9 +49,9 @@ Assignment assign_nodes(const study::Study& study, const HostOptions& host_optio
                         Request::Command command, const HostStart& start);
 
 // What the study file asks of the ledger. This stores its meshes, and the proposal if it is an
-// edit.
+// edit. A file that `is_unedited` may replace no other.
 study::Proposal store_study(study::StudyDirectory& directory, const cluster::Roster& roster,
-                            const study::Study& study);
+                            const study::Study& study, bool is_unedited);
 
 // Refuses if the host, which is this machine, cannot hold its ranks and `more`. Warns if it has too
 // few descriptors for them.

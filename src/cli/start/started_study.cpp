@@ -15,6 +15,7 @@
 #include "launcher/templates.h"
 #include "platform/os/files.h"
 #include "study/config/resumed_study.h"
+#include "study/config/revision.h"
 #include "study/config/study_file.h"
 
 namespace quorra::cli {
@@ -167,7 +168,7 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   if (decision.was_up && !new_host_) new_host_.emplace(*directory_, roster, host_config_.host);
   if (!reading_) {
     if (heard_ && heard_ != study::read_cache(directory_->path())) directory_->store(*heard_);
-    proposal_ = store_study(*directory_, roster, study_);
+    proposal_ = store_study(*directory_, roster, study_, is_unedited_);
     is_an_edit_ = study::has_proposal(directory_->path());
   }
   roster.store(assignment.roster);
@@ -194,24 +195,31 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
 
 // An edit starts from what the ledger has now, if a leader can say. But a file that is as this
 // directory last had it, on a host that has been away, is no edit, and must not undo another's.
-// Returns whether the roster shows that there has been one.
+// Returns whether the roster shows that the ledger will refuse the file. Its keys must then wait
+// too, since a refusal brings back no rank that was drained.
 bool StartedStudy::look_for_edits(const HostStart& start) {
   const std::optional<study::Cache> cache = study::read_cache(directory_->path());
-  is_unedited_ = cache && cache->mark.entry > 0 && !study::has_proposal(directory_->path()) &&
-                 study::digest_of(cache->definition) == study::digest_of(study_) &&
+  const std::optional<study::Proposal> pending = study::read_proposal(directory_->path());
+  const auto proposal_after = [&](const std::optional<study::Cache>& seen) {
+    return study::proposal_for({study_.text, study_.table_text}, 0, seen, pending);
+  };
+  is_unedited_ = proposal_after(cache).edits == std::vector{study::digest_of(study_)} &&
                  !start.decision.running.contains(host_config_.host);
-  if (is_unedited_) {
-    const std::string revision = start.roster.revision();
-    return !revision.empty() && revision != study::digest_of(study_);
+  if (!is_unedited_ && !start.decision.running.empty()) {
+    try {
+      api::ApiClient api(api::api_access(*directory_), 0ms, [] { return true; });
+      heard_ = api::fetch_definition(api, cache);
+    } catch (const api::ApiError&) {
+      // The ledger tells later whether the edit was stale.
+    }
   }
-  if (start.decision.running.empty()) return false;
-  try {
-    api::ApiClient api(api::api_access(*directory_), 0ms, [] { return true; });
-    heard_ = api::fetch_definition(api, cache);
-  } catch (const api::ApiError&) {
-    // The ledger tells later whether the edit was stale.
-  }
-  return false;
+  const std::optional<study::Definition> unrecorded = start.roster.definition_of_format_7();
+  const std::string latest = unrecorded ? study::digest_of(*unrecorded) : start.roster.revision();
+  if (heard_ || latest.empty()) return false;
+  if (is_unedited_) return latest != study::digest_of(study_);
+  // Without the new etcd there might never be a ledger to ask.
+  return study::is_stale(proposal_after(cluster::cached_definition(start.roster)), latest) &&
+         study_.server.etcd == cluster::start_keys(start.roster).server.etcd;
 }
 
 void StartedStudy::take_run_lock(const cluster::Roster& roster) {
