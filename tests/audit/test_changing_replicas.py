@@ -2,6 +2,8 @@
 
 from support.cluster import wait_until, within
 
+HAVE_REPLICAS = "definition", "roster/start-keys"
+
 
 def copies_on_disk(site) -> int:
     found = set()
@@ -51,18 +53,17 @@ def test_a_coordinator_that_missed_a_rise_of_replicas_keeps_two_copies_after_a_p
     n02.must("server", "--invitation", "invitation", "--host", "n02", "--no-wait")
     stale.must("server", "--invitation", "invitation", "--host", "n03")
 
-    def leave_little_room_for_the_roster():
-        stale.shell(
-            f"cd {site.dir}; cp -a roster ../old; mount -t tmpfs -o size=400k,mode=700 x roster;"
-            "cp -a ../old/. roster; rm -r ../old"
-        )
+    files = [f"{spare}{name}" for spare in ("", "spare/") for name in HAVE_REPLICAS]
+
+    def keep_its_old_files():  # a mount point cannot be replaced
+        stale.shell(f"cd {site.dir}; for f in {' '.join(files)}; do mount --bind $f $f; done")
 
     stale.off()
     stale.on()
-    leave_little_room_for_the_roster()
+    keep_its_old_files()
+    before = [(stale.disk / "D" / file).read_bytes() for file in files]
     stale.must("boot", "--host", "n03")
     site.revise(server={"replicas": 2})
-    site.file.write_text(site.file.read_text() + "# too long for that roster\n" * 16_000)
     n01.must("up", site.file, "--no-wait")
     wait_until(lambda: n01.status().get("replicas") == 2, "the rise", 30)
     assert n01.is_replicated() and n01.counts(0)
@@ -71,7 +72,7 @@ def test_a_coordinator_that_missed_a_rise_of_replicas_keeps_two_copies_after_a_p
         machine.off()  # etcd begins again without its data
     for machine in n02, stale:  # n01 stays off
         machine.on()
-    leave_little_room_for_the_roster()
+    keep_its_old_files()
     stale.must("boot", "--host", "n03")
     stale.plug("down")  # until the other coordinator has been made slow
     n02.must("boot", "--host", "n02")
@@ -90,6 +91,7 @@ def test_a_coordinator_that_missed_a_rise_of_replicas_keeps_two_copies_after_a_p
     wait_until(lambda: stale.status().get("leader") == "coordinator-n03-0", "it to lead", 30)
     assert stale.counts(1) and serves_with(2)
     assert copies_on_disk(site) == 2 * sum(rank["primaries"] for rank in stale.nodes("rank"))
+    assert [(stale.disk / "D" / file).read_bytes() for file in files] == before
 
 
 def test_a_start_with_the_file_that_a_stopped_host_last_had_drops_no_copy(site):

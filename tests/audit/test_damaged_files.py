@@ -43,6 +43,7 @@ def test_one_hosts_damaged_roster_does_not_change_the_study(site):
     for name in "definition", "spare/definition":
         with open(n03.disk / "D" / name, "r+b") as file:
             damaged = file.read().replace(b'"max" = 2', b'"max" = 3')
+            assert b'"max" = 3' in damaged
             file.seek(0)
             file.write(damaged)
     time.sleep(15)
