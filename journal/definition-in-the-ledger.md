@@ -50,7 +50,22 @@ A table of a million rows and 48 MB, with 400,000 runs on three ranks of one bus
 | etcd's memory | 30 MB | 330 MB |
 | The directory | 236 MB | 511 MB |
 
+## What a tester who had not written it found
+
+On real processes, with hosts as namespaces and studies that 0.4.0 had made:
+
+- **A refused edit drained ranks.** A host that had missed `ranks` going from 3 to 5 was started with a new comment, before there was a leader. Its
+  file was refused, but the two ranks were gone, and the right file did not bring them back. Keys now wait if the roster shows that the file is stale.
+- **A stored study's host undid the edit that it had missed,** with its own unchanged file, since only a cache with a mark counted as unedited. That
+  lowered `replicas` too. A file is now unedited if all that it could replace is itself.
+
+These held: the leader's host switched off during edits with 100,000 to 300,000 rows; two edits at once; an edit on a leader that was cut off; edits under `quorra run`;
+ten changes of `replicas`, each followed by a power cut; a raise with a host off, full or rolled back; the first start killed at 17 moments; hosts upgraded one by
+one; old invitations and backups; restores from different stops; and 0.4.0 given the migrated study, which changed none of its data.
+
 ## Limits
 
 - A definition has at most 512 MiB. Every rank keeps every revision's new pieces, so an edit near the top of a large table costs that table again.
 - If the only hosts with a stored study's last edit are all off at its first start, the edit is not recorded, and must be given again.
+- An edit of `ranks` is acted on at once, so it stands even if the ledger then refuses the file for a reason that the host could not see.
+- A stored study's first start needs some room on the directory's disk. 0.4.0 could start with none.

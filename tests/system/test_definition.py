@@ -8,8 +8,9 @@ from pathlib import Path
 from typing import Any, Iterator
 
 import pytest
+import xarray
 
-from stored import missed_edit
+from stored import lost_table, missed_edit
 from support.cluster import ROOT, Cluster, MakeCluster, wait_until
 from support.viewer import Viewer
 
@@ -135,3 +136,37 @@ def test_a_stored_study_is_not_migrated_under_its_old_servers(hosts: list[Cluste
         refused = host.quorra("up", host.study_file, "--no-wait", check=False)
     assert "earlier release" in refused.stderr
     assert (host.dir / "identity").read_bytes() == identity
+
+
+@pytest.mark.parametrize("others", [1, 2], ids=["no-quorum", "quorum"])
+def test_a_stored_studys_unedited_file_does_not_undo_the_edit_that_its_host_missed(
+    hosts: list[Cluster], others: int
+) -> None:
+    missed_edit.edit(hosts[0])
+    hosts[0].up("--no-wait")
+    if others == 2:
+        hosts[1].quorra("boot", "--host", missed_edit.HOSTS[1])
+    hosts[2].up("--no-wait")
+    hosts[1].quorra("boot", "--host", missed_edit.HOSTS[1])
+    hosts[0].wait_until_healthy()
+    wait_until(lambda: not any((h.dir / "definition.proposed").exists() for h in hosts), "verdicts")
+    hosts[2].quorra("extend", 4)
+    assert inflow_of(hosts[2], 3) == 40
+
+
+def test_a_stored_study_is_not_served_with_a_table_that_its_ledger_lacks(tmp_path: Path) -> None:
+    archive = ROOT / "tests/stored/format-7/special/lost-table.tar.xz"
+    subprocess.run(["tar", "--no-same-owner", "-xf", archive, "-C", tmp_path], check=True)
+    with Cluster(tmp_path, lost_table.STUDY) as cluster:
+        cluster.environment["QUORRA_ORIGINAL"] = str(cluster.dir)
+        (cluster.home / "cases.csv").write_text(lost_table.EARLIER_TABLE)
+        cluster.up("--no-wait").wait_until_healthy()
+        assert "the right table" in cluster.quorra("export", check=False).stderr
+        assert b"the right table" in Viewer(cluster).request("/v1/runs")[1]
+        assert "parameters" in cluster.quorra("export", cluster.home / "bare.nc").stderr
+        with xarray.open_dataset(cluster.home / "bare.nc") as bare:
+            assert "depth" in bare and "parameter_inflow" not in bare
+
+        assert "the right table" in cluster.quorra("up", cluster.study_file, check=False).stderr
+        (cluster.home / "cases.csv").write_text(lost_table.TABLE)
+        assert inflow_of(cluster.up(), 3) == 40
