@@ -60,7 +60,7 @@ void HandoffFetcher::receive(const RankName& keeper, const wire::Handoff& handof
   const auto unpack = [&volume = context_.volume, id, segment, run] {
     SlabIndex slab = 0;
     for (const ByteView part : parse_handoff(volume, id, segment.view())) {
-      const wire::Values values{{id.shard, id.shard + 1}, slab, slab, {uint32_t(part.size())}};
+      const wire::Values values{{id.shard, id.shard + 1}, slab, {slab}, {uint32_t(part.size())}};
       run->receive(values, Buffer::copy_of(part));  // a copy is aligned
       ++slab;
     }

@@ -7,6 +7,25 @@
 #include "protocol/wire/sparse.h"
 
 namespace quorra::rank {
+namespace {
+
+bool fits(const wire::Values& values, size_t payload_bytes, const study::Layout& layout) {
+  const size_t shards = values.shards.end - values.shards.first;
+  if (values.shards.first >= values.shards.end || values.shards.end > layout.shards() ||
+      values.slabs.empty() || values.sequence + values.slabs.size() > layout.slabs() ||
+      std::ranges::max(values.slabs) >= layout.slabs() ||
+      values.sizes.size() != shards * values.slabs.size()) {
+    return false;
+  }
+  size_t end = 0;
+  for (std::span sizes(values.sizes); !sizes.empty(); sizes = sizes.subspan(shards)) {
+    const auto own = sizes.first(shards);
+    end = std::accumulate(own.begin(), own.end(), wire::Values::start_after(end));
+  }
+  return end == payload_bytes;
+}
+
+}  // namespace
 
 StagedRun::StagedRun(const study::Layout& layout, Token token, std::vector<ShardId> shards)
     : layout_(layout),
@@ -35,23 +54,27 @@ size_t StagedRun::place_of(ShardId shard) const {
 
 void StagedRun::receive(const wire::Values& values, const Buffer& payload) {
   const study::ShardRange range = values.shards;
-  if (range.first >= range.end || range.end > layout_.shards() || values.slab >= layout_.slabs() ||
-      values.sequence >= layout_.slabs() || values.sizes.size() != range.end - range.first ||
-      payload.size() != std::accumulate(values.sizes.begin(), values.sizes.end(), size_t{0})) {
-    throw CorruptData("values that do not fit the study");
-  }
-  ByteView rest = payload.view();
+  if (!fits(values, payload.size(), layout_)) throw CorruptData("values that do not fit the study");
+  const size_t first_place = place_of(range.first);
+  const uint32_t* size = values.sizes.data();
+  size_t offset = 0;
   bool kept = false;
-  for (ShardId shard = range.first; shard < range.end; ++shard) {
-    const ByteView part = rest.first(values.sizes[shard - range.first]);
-    rest = rest.subspan(part.size());
-    protocol::check_part(part, layout_.slab(shard, values.slab).cells,
-                         layout_.value_bytes_of(values.slab));
-    const size_t place = place_of(shard);
-    if (place == place_of(shard + 1) || held_[place] != values.sequence) continue;
-    if (this->part(place, values.slab).data()) throw CorruptData("a slab was sent twice");
-    if (!std::exchange(kept, true)) frames_.push_back({range, payload});
-    keep(place, values.slab, part);
+  for (uint32_t sequence = values.sequence; const SlabIndex slab : values.slabs) {
+    const uint32_t field = layout_.field_of(slab);
+    const size_t width = estimator::value_bytes(layout_.fields[field].precision);
+    offset = wire::Values::start_after(offset);
+    size_t next_place = first_place;
+    for (ShardId shard = range.first; shard < range.end; ++shard, offset += *size++) {
+      const ByteView part = payload.view().subspan(offset, *size);
+      protocol::check_part(part, layout_.place_of(field).cells_in({shard, shard + 1}), width);
+      if (next_place == shards_.size() || shards_[next_place] != shard) continue;
+      const size_t place = next_place++;
+      if (held_[place] != sequence) continue;
+      if (this->part(place, slab).data()) throw CorruptData("a slab was sent twice");
+      if (!std::exchange(kept, true)) frames_.push_back({range, payload});
+      keep(place, slab, part);
+    }
+    ++sequence;
   }
 }
 

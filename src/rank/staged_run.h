@@ -19,7 +19,7 @@ class StagedRun {
   // Keeps what `former` has of those shards.
   StagedRun(const StagedRun& former, std::vector<ShardId> shards);
 
-  // Keeps `payload` if it is the next slab of any shard. Throws CorruptData if it does not fit its
+  // Keeps `payload` if it has the next slab of any shard. Throws CorruptData if it does not fit its
   // description, or if that slab has arrived before.
   void receive(const wire::Values& values, const Buffer& payload);
 

@@ -32,34 +32,38 @@ void Census::overhear(const Node& from, const Address& to, const wire::Message& 
                       size_t payload) {
   const study::Layout& layout = study_.layout;
   const Time now = study_.world.now();
-  std::visit(
-      protocol::Overloaded{
-          [&](const wire::OpenStream& opening) {
-            if (opening.handoffs.empty()) return;
-            handing_off_.emplace(from.address(), to);
-            seen_.handoff_from_several_machines |= from.address().find("part") != Address::npos;
-          },
-          [&](const wire::Values& values) {
-            if (payload == layout.place_of(layout.field_of(values.slab)).cells_in(values.shards) *
-                               layout.value_bytes_of(values.slab))
-              return;
-            seen_.sparse_part = true;
-            seen_.sparse_handoff |= handing_off_.contains({from.address(), to});
-          },
-          [&](const wire::Handoff&) { seen_.handoff_fetched |= payload > 0; },
-          [&](const wire::Rest& rest) {
-            seen_.rest = true;
-            resting_until_ = now + rest.ms * 1ms;
-          },
-          [&](const wire::Lead& lead) {
-            if (std::exchange(term_, std::max(term_, lead.term)) >= lead.term) return;
-            seen_.new_leader_with_handoffs |= !study_.keepers().empty();
-            seen_.new_leader_with_rests |= now < resting_until_;
-          },
-          [&](const wire::Report& report) { seen_.record_refused |= report.refused != 0; },
-          [](const auto&) {},
-      },
-      message);
+  std::visit(protocol::Overloaded{
+                 [&](const wire::OpenStream& opening) {
+                   if (opening.handoffs.empty()) return;
+                   handing_off_.emplace(from.address(), to);
+                   seen_.handoff_from_several_machines |=
+                       from.address().find("part") != Address::npos;
+                 },
+                 [&](const wire::Values& values) {
+                   size_t dense = 0;
+                   for (const SlabIndex slab : values.slabs) {
+                     dense = wire::Values::start_after(dense) +
+                             layout.place_of(layout.field_of(slab)).cells_in(values.shards) *
+                                 layout.value_bytes_of(slab);
+                   }
+                   if (payload == dense) return;
+                   seen_.sparse_part = true;
+                   seen_.sparse_handoff |= handing_off_.contains({from.address(), to});
+                 },
+                 [&](const wire::Handoff&) { seen_.handoff_fetched |= payload > 0; },
+                 [&](const wire::Rest& rest) {
+                   seen_.rest = true;
+                   resting_until_ = now + rest.ms * 1ms;
+                 },
+                 [&](const wire::Lead& lead) {
+                   if (std::exchange(term_, std::max(term_, lead.term)) >= lead.term) return;
+                   seen_.new_leader_with_handoffs |= !study_.keepers().empty();
+                   seen_.new_leader_with_rests |= now < resting_until_;
+                 },
+                 [&](const wire::Report& report) { seen_.record_refused |= report.refused != 0; },
+                 [](const auto&) {},
+             },
+             message);
 }
 
 void Census::look() {

@@ -15,6 +15,11 @@ struct SlabValues {
 // One sender's block of each slab of a run, by sequence number, kept for sending and resending.
 class Retention {
  public:
+  struct Frame {
+    wire::Values head;
+    Buffer payload;
+  };
+
   // `layout` must outlive this object.
   Retention(const study::Layout& layout, study::ShardRange block)
       : layout_(layout), block_(block) {}
@@ -30,14 +35,22 @@ class Retention {
   uint32_t end() const { return first_ + static_cast<uint32_t>(kept_.size()); }
   uint64_t bytes() const { return bytes_; }
 
-  // A frame's head and its payload.
-  wire::Values describe(uint32_t sequence, study::ShardRange shards) const;
-  Buffer parts(uint32_t sequence, study::ShardRange shards) const;
+  // The size of one slab's parts.
+  size_t bytes_of(uint32_t sequence, study::ShardRange shards) const {
+    return extent(kept_[sequence - first_], shards).size();
+  }
+  // The slab `sequence`, and if it is small, the small ones that follow it.
+  Frame frame(uint32_t sequence, study::ShardRange shards) const;
 
  private:
   struct Kept : SlabValues {
-    std::vector<size_t> starts;  // of each shard's part, and the end of the last
+    uint32_t field;
+    // Of each shard's part, and the end of the last. Empty if all are dense.
+    std::vector<size_t> starts;
   };
+
+  size_t start_of(const Kept& kept, ShardId shard) const;
+  ByteView extent(const Kept& kept, study::ShardRange shards) const;
 
   const study::Layout& layout_;
   const study::ShardRange block_;

@@ -195,14 +195,17 @@ struct Grant {
   QUORRA_FIELDS(shards)
 };
 
-// The payload is one slab's values in the field's precision, as a part for each of `shards`
-// (sparse.h).
+// The payload is the values of each of `slabs` in its field's precision, as a part for each of
+// `shards` (sparse.h). Each slab's first part begins at the next multiple of 8 bytes.
 struct Values {
   study::ShardRange shards;
-  uint32_t sequence = 0;  // 0, 1, ...: the slabs in the order in which the solver sent them
-  SlabIndex slab = 0;
-  std::vector<uint32_t> sizes;  // of the parts
-  QUORRA_FIELDS(shards, sequence, slab, sizes)
+  uint32_t sequence = 0;  // of the first slab; a run's are numbered in the order that it sent them
+  std::vector<SlabIndex> slabs;
+  std::vector<uint32_t> sizes;  // of the parts, as [slab][shard]
+  QUORRA_FIELDS(shards, sequence, slabs, sizes)
+
+  // Where a slab begins, if the one before it ends at `end`.
+  static size_t start_after(size_t end) { return (end + 7) / 8 * 8; }
 };
 
 // A heartbeat. A rank sends it once a second to its senders, and to any other peer that has opened

@@ -11,7 +11,7 @@ class StagingTest : public testing::Test {
  protected:
   void send(Token token, uint32_t sequence, study::ShardRange shards = {0, 2}) {
     staging.receive(
-        token, {shards, sequence, sequence, std::vector<uint32_t>(shards.end - shards.first, 64)},
+        token, {shards, sequence, {sequence}, std::vector<uint32_t>(shards.end - shards.first, 64)},
         Buffer::allocate(4 * layout.places[0].cells_in(shards)));
   }
   std::vector<Token> with_slots() const {
@@ -39,7 +39,7 @@ TEST_F(StagingTest, ValuesOutliveAChangeOfPrimariesAndAFoldKeepsThemAfterEvictio
   for (uint32_t slab = 0; slab < 2; ++slab) {
     const Buffer payload = Buffer::allocate(4 * layout.places[0].cells);
     for (size_t i = 0; i < payload.size(); ++i) payload.data()[i] = std::byte(10 * slab + i / 64);
-    staging.receive(1, {{0, 4}, slab, slab, {64, 64, 64, 64}}, payload);
+    staging.receive(1, {{0, 4}, slab, {slab}, {64, 64, 64, 64}}, payload);
   }
   staging.allot({0, 2}, {.sealed = {1}});
   EXPECT_FALSE(staging.whole(1));
@@ -87,8 +87,31 @@ TEST_F(StagingTest, AnAttemptIsWholeOnlyWithEverySlabOfEveryPrimaryShard) {
 
 TEST_F(StagingTest, ValuesOfTheWrongSizeAreRefused) {
   staging.allot({0, 1}, {.streaming = {1}});
-  EXPECT_THROW(staging.receive(1, {{0, 2}, 0, 0, {64, 64}}, Buffer::allocate(4)), CorruptData);
-  EXPECT_THROW(staging.receive(1, {{0, 2}, 0, 0, {2, 2}}, Buffer::allocate(4)), CorruptData);
+  EXPECT_THROW(staging.receive(1, {{0, 2}, 0, {0}, {64, 64}}, Buffer::allocate(4)), CorruptData);
+  EXPECT_THROW(staging.receive(1, {{0, 2}, 0, {0}, {2, 2}}, Buffer::allocate(4)), CorruptData);
+}
+
+TEST_F(StagingTest, AFrameOfSlabsThatTheStudyCannotHaveIsRefused) {
+  staging.allot({0}, {.streaming = {1}});
+  const Buffer two = Buffer::allocate(128);
+  EXPECT_THROW(staging.receive(1, {{0, 1}, 0, {}, {}}, {}), CorruptData);
+  EXPECT_THROW(staging.receive(1, {{0, 1}, 0, {0, 2}, {64, 64}}, two), CorruptData);
+  EXPECT_THROW(staging.receive(1, {{0, 1}, 1, {0, 1}, {64, 64}}, two), CorruptData);
+  EXPECT_THROW(staging.receive(1, {{0, 1}, UINT32_MAX, {0, 1}, {64, 64}}, two), CorruptData);
+  EXPECT_THROW(staging.receive(1, {{0, 1}, 0, {0, 1}, {128}}, two), CorruptData);
+  EXPECT_THROW(staging.receive(1, {{0, 1}, 0, {1, 1}, {64, 64}}, two), CorruptData);
+}
+
+TEST_F(StagingTest, EachShardTakesFromAFrameTheSlabsThatItLacks) {
+  staging.allot({0, 1}, {.sealed = {1}});
+  send(1, 0, {0, 1});
+  const Buffer payload = Buffer::allocate(4 * 64);
+  for (size_t i = 0; i < payload.size(); ++i) payload.data()[i] = std::byte(i / 64);
+  EXPECT_TRUE(staging.receive(1, {{0, 2}, 0, {0, 1}, {64, 64, 64, 64}}, payload));
+  EXPECT_NE(staging.values(1, 0).part(0).data(), payload.data());
+  EXPECT_EQ(staging.values(1, 1).part(0)[0], std::byte{1});
+  EXPECT_EQ(staging.values(1, 0).part(1)[0], std::byte{2});
+  EXPECT_EQ(staging.values(1, 1).part(1)[63], std::byte{3});
 }
 
 TEST_F(StagingTest, OnlyUnbufferedAttemptsMayUseTheWholeBudget) {

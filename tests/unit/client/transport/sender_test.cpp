@@ -84,6 +84,32 @@ TEST_F(Sending, DryCellsHardlyTravelAndWetOnesArriveIntact) {
   EXPECT_EQ(std::memcmp(payload.data() + values.sizes[0], &depths[65536], kShardBytes), 0);
 }
 
+TEST_F(Sending, SmallSlabsShareAFrameInWhichDoublesAreAligned) {
+  layout.places.push_back({.cells = 33, .shard_cells = 16});  // one cell is in shard 2
+  layout.fields.push_back({.steps = 3}), layout.fields.push_back({.steps = 3});
+  layout.fields[1].place = layout.fields[2].place = 1;
+  layout.fields[1].first_slab = 9, layout.fields[2].first_slab = 12;
+  layout.fields[2].precision = estimator::Precision::kFloat64;
+  const auto only = [](auto value) { return Buffer::copy_of(std::as_bytes(std::span(&value, 1))); };
+  start();
+  sender->add({{9, only(1.f)}, {12, only(2.)}, {10, only(3.f)}});
+  add({0});
+  sender->add({{13, only(4.)}});
+  left.say(wire::Grant{{{2, 0}, {3, 0}}});
+  world.run_for(1s);
+  const auto sent = left.take<wire::Values>();
+  ASSERT_THAT(sent, SizeIs(3));
+  const auto& [values, payload] = sent[0];
+  EXPECT_THAT(values.slabs, ElementsAre(9, 12, 10));
+  EXPECT_THAT(values.sizes, ElementsAre(4, 0, 8, 0, 4, 0));
+  Bytes expected;
+  Encoder encoder(expected);
+  encoder.put(1.f), encoder.put(uint32_t{0}), encoder.put(2.), encoder.put(3.f);
+  EXPECT_TRUE(std::ranges::equal(payload.view(), expected));
+  EXPECT_THAT(sent[1].first.slabs, ElementsAre(0));
+  EXPECT_EQ(sent[2].first.sequence, 4);
+}
+
 TEST_F(Sending, ARunOfALargeStudyCallsNoRankUntilItIsDue) {
   start({}, 300);
   for (SlabIndex slab = 0; slab < 7; ++slab) {
