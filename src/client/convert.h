@@ -1,6 +1,10 @@
 // The one pass over a solver's values, which checks them and gives them their field's precision.
 #pragma once
 
+#ifdef __x86_64__
+#include <xmmintrin.h>
+#endif
+
 #include <cfenv>
 #include <cmath>
 #include <cstddef>
@@ -35,19 +39,30 @@ bool all_finite(const Value* values, size_t count);
 // trap on NaN or flush to zero, and should get an error message and the same bits all the same.
 class DefaultArithmetic {
  public:
+  DefaultArithmetic(const DefaultArithmetic&) = delete;
+#ifdef __x86_64__
+  // Only long double uses the x87 unit, whose state takes longer to swap than a small step to send.
+  DefaultArithmetic() : solvers_(_mm_getcsr()) { _mm_setcsr(_MM_MASK_MASK); }
+  ~DefaultArithmetic() { _mm_setcsr(solvers_); }
+
+  // Whether convert(), or any other arithmetic, has had to round since this was made. The processor
+  // keeps track of that anyway.
+  bool has_rounded() const { return _mm_getcsr() & _MM_EXCEPT_INEXACT; }
+
+ private:
+  unsigned solvers_;
+#else
   DefaultArithmetic() {
     std::fegetenv(&solvers_);
     std::fesetenv(FE_DFL_ENV);
   }
-  DefaultArithmetic(const DefaultArithmetic&) = delete;
   ~DefaultArithmetic() { std::fesetenv(&solvers_); }
 
-  // Whether convert(), or any other arithmetic, has had to round since this was made. The processor
-  // keeps track of that anyway.
   bool has_rounded() const { return std::fetestexcept(FE_INEXACT); }
 
  private:
   std::fenv_t solvers_;
+#endif
 };
 
 }  // namespace quorra::client

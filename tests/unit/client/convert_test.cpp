@@ -114,18 +114,23 @@ TEST(Convert, StreamsTheSameValuesToAnyAddress) {
 }
 
 TEST(Convert, IgnoresAndPreservesTheSolversArithmetic) {
-  const DefaultArithmetic restore_after_test;
   const std::vector<double> tenths(kCount, 0.1), huge(kCount, 1e300);
   std::vector<float> out(kCount);
   std::fesetround(FE_DOWNWARD);
   feenableexcept(FE_OVERFLOW | FE_INVALID);
+  std::feclearexcept(FE_ALL_EXCEPT);
+  std::fenv_t before{}, after{};
+  std::fegetenv(&before);
   {
     const DefaultArithmetic arithmetic;
     EXPECT_FALSE(convert(huge.data(), out.data(), kCount));
     EXPECT_TRUE(convert(tenths.data(), out.data(), kCount));
   }
-  EXPECT_EQ(out[0], 0.1f);
+  std::fegetenv(&after);
   EXPECT_EQ(std::fegetround(), FE_DOWNWARD);
+  std::fesetenv(FE_DFL_ENV);
+  EXPECT_EQ(out[0], 0.1f);
+  EXPECT_EQ(std::memcmp(&before, &after, sizeof before), 0);
 }
 
 }  // namespace
