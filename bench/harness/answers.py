@@ -20,6 +20,11 @@ from support.viewer import Viewer
 _VALUES_AT_ONCE = 20_000_000
 
 
+def field_name(field: int) -> str:
+    """Of the fields of a benchmark's study, in their order."""
+    return f"field{field:03}" if field else "depth"
+
+
 def check_manifest(manifest: Sequence[int], acknowledged: Collection[int]) -> None:
     listed, expected = Counter(manifest), Counter(acknowledged)
     if listed != expected or any(count > 1 for count in listed.values()):
@@ -36,10 +41,11 @@ def check_series(
     steps: Array,
     served: Array,
     estimator: Figures = {},
+    field: int = 0,
 ) -> Array:
     """`served` is [estimate/lower/upper, percentile, series]. Returns the rank errors.
     `estimator` is from estimator_of(), which a stated error needs."""
-    values = workload.ensemble.values(manifest, cells, steps)
+    values = workload.ensemble.values(manifest, cells, steps, field)
     study: Figures = {"estimator": workload.estimator, "precision": workload.precision, **estimator}
     expected = np.array(reference_maps(values, cells, steps, planned_runs=workload.runs, **study))
     bits = f"u{served.itemsize}"
@@ -87,12 +93,15 @@ def check_moments(api: Viewer, workload: Workload) -> None:
         raise WrongAnswer(f"{wrong} of {exact.size} moments are outside their bounds")
 
 
-def check_answers(api: Viewer, workload: Workload, acknowledged: Collection[int]) -> Figures:
+def check_answers(
+    api: Viewer, workload: Workload, acknowledged: Collection[int], field: int = 0
+) -> Figures:
     """Checks the manifest, and evenly spaced cells, which cover every shard, at several steps."""
     steps = np.unique(np.linspace(0, workload.steps - 1, 5).astype(int))
     stride = max(workload.cells * len(steps) // workload.checked_pairs - 1, 0) | 1
     first = (workload.cells - 1) % stride
     header, maps = api.maps(
+        field_name(field),
         planes="estimate,lower,upper",
         steps=",".join(map(str, steps)),
         cells=f"{first}:{workload.cells}:{stride}",
@@ -111,7 +120,9 @@ def check_answers(api: Viewer, workload: Workload, acknowledged: Collection[int]
     estimator = estimator_of(api.json("/v1/study"))
     errors = np.hstack(
         [
-            check_series(workload, manifest, all_cells[p], all_steps[p], served[..., p], estimator)
+            check_series(
+                workload, manifest, all_cells[p], all_steps[p], served[..., p], estimator, field
+            )
             for p in parts
         ]
     )

@@ -76,7 +76,10 @@ class Attempt {
     call.began = wall_clock();
     log_.status = quorra_call();
     call.seconds = wall_clock() - call.began;
-    log_.solver_cpu_s -= seconds_on(CLOCK_THREAD_CPUTIME_ID);
+    // The call's time has one reading of this clock in it, which is dearer than a small send.
+    const double returned = seconds_on(CLOCK_THREAD_CPUTIME_ID);
+    const double reading = seconds_on(CLOCK_THREAD_CPUTIME_ID) - returned;
+    log_.solver_cpu_s -= returned - reading;
     if (log_.status != QUORRA_OK) log_.error = quorra_error();
     return log_.status == QUORRA_OK;
   }
@@ -180,17 +183,20 @@ void AttemptLog::merge(const AttemptLog& other) {
   solver_cpu_s += other.solver_cpu_s;
 }
 
-void AttemptLog::append_to(int record) const {
+void AttemptLog::append_to(int record) {
+  solver_cpu_s -= seconds_on(CLOCK_THREAD_CPUTIME_ID);
   constexpr const char* kOutcomes[] = {"counted",   "bad-input", "refused",
                                        "abandoned", "unknown",   "failed"};
-  const nlohmann::json json = {{"run", run},           {"attempt", attempt},
-                               {"epoch", epoch},       {"outcome", kOutcomes[status]},
-                               {"error", error},       {"poisoned", poisoned},
-                               {"started", started},   {"attach", attach},
-                               {"sends", sends},       {"finish", finish},
-                               {"ended", wall_clock()}};
+  nlohmann::json json = {{"run", run},           {"attempt", attempt},
+                         {"epoch", epoch},       {"outcome", kOutcomes[status]},
+                         {"error", error},       {"poisoned", poisoned},
+                         {"started", started},   {"attach", attach},
+                         {"sends", sends},       {"finish", finish},
+                         {"ended", wall_clock()}};
   const std::string line = json.dump() + "\n";
   if (write(record, line.data(), line.size()) < 0) std::perror("the record");
+  json.clear();
+  solver_cpu_s += seconds_on(CLOCK_THREAD_CPUTIME_ID);
 }
 
 AttemptLog play_attempt(const Scenario& scenario, const quorra_options& options, const Rank& rank) {

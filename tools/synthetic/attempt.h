@@ -33,7 +33,7 @@ struct AttemptLog {
   // Takes in another rank's log, keeping the slower of each call.
   void merge(const AttemptLog& other);
   // One line of JSON, in one write, so that processes can share the file.
-  void append_to(int record) const;
+  void append_to(int record);  // which counts as the solver's work
 };
 
 struct Rank {

@@ -107,9 +107,9 @@ class Host {
     });
     AttemptLog log = std::move(logs.front());
     for (size_t rank = 1; rank < logs.size(); ++rank) log.merge(logs[rank]);
-    solver_cpu_s_ += log.solver_cpu_s;
     if (!log.error.empty()) std::cerr << "error: " + log.error + "\n";
     log.append_to(record_);
+    solver_cpu_s_ += log.solver_cpu_s;
     return log;
   }
 
