@@ -26,7 +26,9 @@ model from changing between the check and the run. That covers a launcher that r
 `quorra run` and `quorra up` make the same offer first, only to refuse sooner. Once a run has counted, a launcher asks every 5 s at most.
 
 `templates = ["."]` takes in the study file, its table and the batch job's log, all of which change in ordinary use. They are left out of the digest, by name or
-by content, as is what editors and version control leave. An empty file is left out too, because the output of `quorra run` begins as one.
+by content, as is what editors and version control leave. An empty file beside the study file is left out too, because the output of `quorra run` begins as one.
+Any other empty file, `*.log` or `log.*` counts if the command, the list of templates or another template names it, other than after `>` or `tee`. To count them all would refuse
+every trial by hand and every `touch case.foam`. A `bore.log` that a solver opens unasked is still missed, and a deck that names its own log makes a trial's log count.
 
 A tester who had not written it found that results gathered in `{home}/results` under such a template, and an exported `maps.nc`, were taken for another model, which
 would also have stopped a launcher that restarted. What the study file names as `{home}/...` is now left out, unless it has a parameter. Then it is refused, since the solver would read the unfilled original.

@@ -18,8 +18,8 @@ Whatever the command or `links` names is copied, so nothing needs to know what a
 | How many neighbours? | The files, and subfolders of up to 2,000 entries in all. Hidden and crowded folders are linked, as are three levels above. | The study file may lie in a repository or a home folder, and each attempt pays. |
 | `cd case; cat ../common/x` | `common` comes too, if the command, a script or a text in `case` has `../common`. | Through the old link, `..` was the user's folder. This is a guess, but a wrong one only leaves a file missing. |
 | Compiled programs | Run from where they are. | `$ORIGIN` must find their libraries. |
-| Results | A counted run's new files are renamed into the original folder, never over anything. | What it changed, or whose name is taken, stays in its work directory, even with `remove_work_dirs`. |
-| Do later runs get those results? | Never. Each path is logged before it is moved to. | A list taken at the launcher's start is not enough: after a restart, `>> case/params` or OpenFOAM's latest time would be another run's. |
+| Results | A counted run's new files are renamed into the original folder, over nothing but an earlier study's result. | What it changed, or whose name is taken, stays in its work directory, even with `remove_work_dirs`. |
+| Do later runs get those results? | Never. Each path is [listed](result-lists.md) before it is moved to. | A list taken at the launcher's start is not enough: after a restart, `>> case/params` or OpenFOAM's latest time would be another run's. |
 | A launcher that is killed | The next does the collection again, from `launcher/mirrors/RUN-ATTEMPT`. | Each step can be repeated, and none follows a link. |
 | `touch STOP` beside a script | Empty files in the study file's folder are passed on to running attempts. | It worked when scripts ran in place, and the tests' own solvers wait so. |
 
@@ -69,9 +69,9 @@ Some 25 studies of 24 short runs, three at a time, were run on 0.4.0 and on the 
 
 | Study | 0.4.0 | Mirror | Now | The rule |
 |---|---|---|---|---|
-| `hyd/{run}.csv`, of 10,000 | 4.7 s | 21.4 s | 5.3 s | In a numbered series of 256 or more, the other runs' members are no neighbours. |
+| `hyd/{run}.csv`, of 10,000 | 4.7 s | 21.4 s | 5.3 s | In a numbered series of 256 or more, the other runs' members were no neighbours. That hid inputs, so [such a folder is now linked](result-lists.md#numbered-series). |
 | `cases/{run}/in`, of 4,000 | 4.8 s | 15.6 s | 5.0 s | The same. |
-| 10,000 `slurm-N.out` beside the script | 4.7 s | 18.9 s | 5.2 s | Nor is such a series of batch logs. |
+| 10,000 `slurm-N.out` beside the script | 4.7 s | 18.9 s | 5.2 s | Such a series of batch logs is left out, and the report says so. |
 | A crowded `env`, and a script with `os.environ` | 3.8 s | 26.3 s | 4.0 s | A mention is a whole word. |
 | `$(dirname $0)/venv/bin/python` | 4.7 s | 31.5 s | 5.6 s | Environments are never copied. |
 | A link in the case to a solver with `$ORIGIN/../lib` | Works | Every run fails | Works | Such a program, and any that is linked from elsewhere, is not copied. |

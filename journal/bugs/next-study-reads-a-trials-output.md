@@ -1,6 +1,6 @@
 # The next study reads what a trial's run left in the case
 
-**Open.**
+**Mended.**
 
 **How it shows.** Runs append their parameter to a new file in `case`, or write OpenFOAM's time folders there. The first to count has its files moved to the
 original `case`. That study's runs never see them. A second study in another directory takes them for inputs, and its runs may count with the trial's values.
@@ -9,9 +9,6 @@ original `case`. That study's runs never see them. A second study in another dir
 
 **Cause.** The list of moved files is in the first study's directory. In 0.4.0 the runs wrote the folder itself, so the same files were left there.
 
-**Until it is mended.** List such a folder in `runs.templates`, from which nothing moves.
+**Mend.** The folder that a result is moved into [lists it](../result-lists.md), and a study with the same name, file or command is not given it.
 
-**Options, none tried.** To hide every moved file from all studies would break one that is meant to read another's results. To take back names that two runs both write
-would miss time folders that differ. A list beside the study file, for each command, would serve both, but that folder may be read-only or shared.
-
-**Test.** `test_a_study_does_not_read_what_a_trials_run_left_in_the_case`, in `tests/system/test_work_dirs.py`, is expected to fail.
+**Test.** `test_a_study_does_not_read_what_a_trials_run_left_in_the_case`, in `tests/system/test_work_dirs.py`.

@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <fstream>
 #include <random>
+#include <set>
+#include <sstream>
 #include <unordered_map>
 
 #include "platform/os/descriptor_limit.h"
@@ -20,8 +22,10 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kExpected[] = "mirrors";
-// A launcher's log there has lines that end with a zero byte. Each is an absolute path that a
-// result has gone to; or a letter for the kind of a remark, its run, a space and its text.
+// Each line of the Logs there has a letter for its kind, a run, a space and the text of a remark. Or
+// for a kChange: the original's size and time, the length of the copy's path, and the two paths.
+constexpr char kChange = 'c';
+constexpr char kKept = 'k';
 constexpr char kLogs[] = "collected";
 constexpr size_t kMostTasks = 8;
 
@@ -39,6 +43,10 @@ bool have_same_bytes(const fs::path& one, const fs::path& other) {
   return a.eof() && b.eof() && from_a == from_b;
 }
 
+fs::path new_draft_beside(const fs::path& path) {
+  return path.parent_path() / fmt::format("{}-{:08x}", kResultLists, std::random_device()());
+}
+
 // Returns errno, or 0. NFS can refuse to replace a file only in link().
 int rename_unless_taken(const fs::path& from, const fs::path& to) {
   const fs::path source = reach(from), target = reach(to);
@@ -46,6 +54,54 @@ int rename_unless_taken(const fs::path& from, const fs::path& to) {
     return 0;
   if (errno != EINVAL && errno != ENOSYS) return errno;
   return ::link(source.c_str(), target.c_str()) == 0 && ::unlink(source.c_str()) == 0 ? 0 : errno;
+}
+
+// Returns why it stays; or nothing, if it has gone or the same is there already.
+std::string move_unless_taken(const fs::path& from, const fs::path& to) {
+  int error = rename_unless_taken(from, to);
+  if (error == EXDEV && is_taken(to)) error = EEXIST;
+  if (error == EXDEV) {
+    const fs::path draft = new_draft_beside(to);
+    std::error_code failure;
+    fs::copy(reach_name(from), reach(draft), fs::copy_options::copy_symlinks, failure);
+    if (failure) {
+      remove_file(draft);
+      return "it could not be copied to that disk, which may be full";
+    }
+    const Descriptor copy(open_file(draft.c_str(), O_RDONLY | O_NOFOLLOW));
+    if (copy) fs::last_write_time(reach(draft), fs::last_write_time(reach(from)));
+    error = copy && ::fsync(copy.get()) != 0 ? errno : rename_unless_taken(draft, to);
+    remove_file(error ? draft : from);
+  }
+  if (error != EEXIST) return error ? error_text(error) : "";
+  if (!have_same_bytes(from, to)) return "that name is taken";
+  remove_file(from);
+  return "";
+}
+
+std::string remark_on_kept(const fs::path& file, const fs::path& original, const std::string& why) {
+  return fmt::format(
+      "wrote files that stay in the work directory, such as {}. It did not go to {}: {}. To have "
+      "the runs write one file together, name it as {{home}}/... in the command. To have each "
+      "keep its own copy of a folder, list that in runs.templates.",
+      file.string(), original.string(), why);
+}
+
+// The path with a zero byte for the run's number: for each that it has, and for all.
+std::set<std::string> series_of(const std::string& path, RunId run) {
+  constexpr char kDigits[] = "0123456789";
+  std::set<std::string> series;
+  std::string all = path;
+  for (size_t end = path.size(); end > 0 && (end = path.find_last_of(kDigits, end - 1) + 1) > 0;) {
+    const size_t start = path.find_last_not_of(kDigits, end - 1) + 1;
+    if (std::strtoull(&path[start], nullptr, 10) == run) {
+      series.insert(std::string(path).replace(start, end - start, 1, '\0'));
+      all.replace(start, end - start, 1, '\0');
+    }
+    end = start;
+  }
+  if (!series.empty()) series.insert(all);
+  return series;
 }
 
 }  // namespace
@@ -63,13 +119,9 @@ class Collector::Removal {
     if (const auto record = read_file(collector_.record_of(id_)); record && !record->empty())
       placed = decode<std::vector<Placed>>(bytes_of(*record));
     for (const Placed& one : placed) placed_[one.path] = &one;
-    if (is_there(work_dir_)) visit("", "");
-    std::string lines;
-    for (const auto& [from, to] : results_) {
-      if (!is_taken(to)) lines += to.string() + '\0';
-    }
-    collector_.append(lines);
-    for (const auto& [from, to] : results_) move(from, to);
+    if (is_there(work_dir_)) visit("", "", "");
+    collector_.append(changes_);
+    for (const auto& [listed_in, moves] : results_) move_all(listed_in, moves);
     for (const fs::path& folder : folders_) ::rmdir(reach(folder).c_str());
     if (collector_.removes_work_dirs_) {
       if (::rmdir(reach(work_dir_).c_str()) == 0) ::rmdir(reach(work_dir_.parent_path()).c_str());
@@ -80,11 +132,13 @@ class Collector::Removal {
           std::ignore = ::symlink(one.original.c_str(), reach(work_dir_ / one.path).c_str());
       }
     }
-    if (!kept_.empty()) collector_.remark(id_, 'k', kept_);
+    if (!kept_.empty()) collector_.remark(id_, kKept, kept_);
     collector_.forget(id_);
   }
 
  private:
+  using Moves = std::vector<std::pair<fs::path, fs::path>>;  // each folder before its contents
+
   // A folder at the top is reached through its descriptor. Another launcher may be doing this too,
   // and ends by putting a link to the original in that folder's place.
   fs::path inside(const fs::path& folder) {
@@ -98,7 +152,7 @@ class Collector::Removal {
   }
   fs::path at(const fs::path& path) { return inside(path.parent_path()) / path.filename(); }
 
-  void visit(const fs::path& folder, const fs::path& original) {
+  void visit(const fs::path& folder, const fs::path& original, const fs::path& listed_in) {
     for (const fs::path& path : list_folder(inside(folder))) {
       const fs::path name = path.filename();
       const fs::file_type type = fs::symlink_status(reach(path)).type();
@@ -108,7 +162,7 @@ class Collector::Removal {
       if (name == "__pycache__" && !original.empty()) {
         fs::remove_all(reach(path));
       } else if (type == fs::file_type::directory && was(Placed::Kind::kFolder)) {
-        visit(folder / name, placed->original);
+        visit(folder / name, placed->original, placed->original);
         folders_.push_back(path);
       } else if (type == fs::file_type::symlink
                      ? was(Placed::Kind::kLink)
@@ -116,69 +170,85 @@ class Collector::Removal {
                                                     have_same_bytes(path, placed->original))) {
         fs::remove(reach(path));
       } else if (placed && placed->keeps_changes) {
-        keep(folder / name, placed->original, "the original is not overwritten");
+        note_change(*placed, placed->original);
       } else if (original.empty()) {
         if (collector_.removes_work_dirs_) fs::remove_all(reach(path));
       } else if (placed) {
-        keep(folder / name, original / name, "the original is not overwritten");
+        note_change(*placed, original / name);
       } else {
-        results_.emplace_back(folder / name, original / name);
+        results_[listed_in].emplace_back(folder / name, original / name);
         if (type != fs::file_type::directory) continue;
-        visit(folder / name, original / name);
+        visit(folder / name, original / name, listed_in);
         folders_.push_back(path);
       }
     }
   }
 
-  void move(const fs::path& result, const fs::path& to) try {
-    const fs::path from = at(result);
-    if (fs::is_directory(fs::symlink_status(reach(from)))) {
-      fs::create_directory(reach(to));
-      return;
-    }
-    int error = rename_unless_taken(from, to);
-    if (error == EXDEV && is_taken(to)) error = EEXIST;
-    if (error == EXDEV) {
-      const fs::path draft =
-          to.parent_path() / fmt::format(".quorra-{:08x}", std::random_device()());
-      std::error_code failure;
-      fs::copy(reach(from), reach(draft), fs::copy_options::copy_symlinks, failure);
-      if (failure) {
-        remove_file(draft);
-        return keep(result, to, "it could not be copied to that disk, which may be full");
+  void note_change(const Placed& placed, const fs::path& original) {
+    const std::string copy = fmt::format("{}/{}/{}", id_.run, id_.attempt, placed.path);
+    changes_ += fmt::format("{}{} {} {} {} {}{}", kChange, id_.run, placed.state.size,
+                            placed.state.written_ns, copy.size(), copy, original.string());
+    changes_ += '\0';
+  }
+
+  bool is_replaceable(const fs::path& to, const fs::path& now_at) const {
+    return !fs::is_directory(fs::symlink_status(reach_name(now_at))) &&
+           collector_.results_.is_of_another_study({to, ResultLists::state_of(now_at)});
+  }
+
+  void move_all(const fs::path& listed_in, const Moves& moves) {
+    std::vector<ResultLists::Result> listed;
+    collector_.results_.refresh(listed_in);
+    for (const auto& [from, to] : moves) {
+      if (!is_taken(to) || is_replaceable(to, to)) {
+        listed.push_back({to, ResultLists::state_of(at(from))});
+      } else if (fs::is_directory(fs::symlink_status(reach_name(to)))) {
+        collector_.results_.refresh(to);
       }
-      const Descriptor copy(open_file(draft.c_str(), O_RDONLY | O_NOFOLLOW));
-      error = copy && ::fsync(copy.get()) != 0 ? errno : rename_unless_taken(draft, to);
-      remove_file(error ? draft : from);
     }
-    if (error == EEXIST && have_same_bytes(from, to)) return remove_file(from);
-    if (error) keep(result, to, error == EEXIST ? "that name is taken" : error_text(error));
+    try {
+      collector_.results_.add(listed_in, listed);
+    } catch (const std::runtime_error& error) {
+      return keep(moves.front().first, moves.front().second, with_ordinary_paths(error.what()));
+    }
+    for (const auto& [from, to] : moves) move(from, to);
+  }
+
+  void move(const fs::path& result, const fs::path& to) try {
+    if (is_taken(to) && is_replaceable(to, to)) {
+      // Another run may have just replaced it, so it is judged again where no other can reach it.
+      const fs::path old = new_draft_beside(to);
+      if (::rename(reach_name(to).c_str(), reach(old).c_str()) == 0)
+        is_replaceable(to, old) ? remove_file(old) : void(rename_unless_taken(old, to));
+    }
+    if (fs::is_directory(fs::symlink_status(reach(at(result))))) {
+      fs::create_directory(reach(to));
+    } else if (const std::string why = move_unless_taken(at(result), to); !why.empty()) {
+      keep(result, to, why);
+    }
   } catch (const fs::filesystem_error& error) {
     keep(result, to, error.code().message());
   }
 
   void keep(const fs::path& file, const fs::path& original, const std::string& why) {
-    if (!kept_.empty()) return;
-    kept_ = fmt::format(
-        "wrote files that stay in the work directory, such as {}. It did not go to {}: {}. To have "
-        "the runs write one file together, name it as {{home}}/... in the command. To have each "
-        "keep its own copy of a folder, list that in runs.templates.",
-        (work_dir_ / file).string(), original.string(), why);
+    if (kept_.empty()) kept_ = remark_on_kept(work_dir_ / file, original, why);
   }
 
   Collector& collector_;
   const JobId id_;
   const fs::path work_dir_;
   std::unordered_map<std::string, const Placed*> placed_;
-  std::vector<std::pair<fs::path, fs::path>> results_;  // each folder before its contents
-  std::vector<fs::path> folders_;                       // and here after them
+  std::map<fs::path, Moves> results_;  // by the original folder that is to list them
+  std::vector<fs::path> folders_;      // each after its contents
+  std::string changes_;
   std::map<fs::path, Descriptor> tops_;
   std::string kept_;
 };
 
-Collector::Collector(const fs::path& study_dir, bool removes_work_dirs)
+Collector::Collector(const fs::path& study_dir, ResultLists& results, bool removes_work_dirs)
     : runs_(study_dir / study::Entry::kRuns),
       records_(study_dir / study::Entry::kLauncher),
+      results_(results),
       removes_work_dirs_(removes_work_dirs) {}
 
 fs::path Collector::record_of(JobId id) const {
@@ -217,33 +287,58 @@ void Collector::forget(JobId id) const { ::unlink(reach(record_of(id)).c_str());
 
 void Collector::wait() { tasks_.clear(); }
 
-// After a failure the next lines go to a new log, so that none follows half a line.
 void Collector::append(const std::string& lines) {
   if (lines.empty()) return;
-  const std::scoped_lock lock(appending_);
-  if (log_.empty()) log_ = records_ / kLogs / fmt::format("{:08x}", std::random_device()());
-  make_folder(log_.parent_path());
-  const Descriptor log(open_file(log_.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644));
-  if (!log || ::write(log.get(), lines.data(), lines.size()) != std::ssize(lines) ||
-      ::fdatasync(log.get()) != 0)
-    throw FileError("write", std::exchange(log_, {}), errno);
+  make_folder(records_ / kLogs);
+  logs_.append(records_ / kLogs, lines);
 }
 
-const std::set<std::string>& Collector::collected() {
-  for (const fs::path& file : list_folder(records_ / kLogs)) {
-    size_t& read = read_bytes_[file];
-    std::ifstream log(reach(file));
-    log.seekg(static_cast<std::streamoff>(read));
-    for (std::string line; std::getline(log, line, '\0') && !log.eof(); read += line.size() + 1) {
-      if (line.starts_with('/')) {
-        collected_.insert(line);
-      } else if (const size_t space = line.find(' '); space != line.npos) {
-        remarks_[line[0]][std::strtoul(&line[1], nullptr, 10)] = line.substr(space + 1);
-      }
+void Collector::read_logs() {
+  for (const fs::path& log : list_folder(records_ / kLogs)) {
+    for (const std::string& line : logs_.news_in(log)) {
+      std::istringstream words(line);
+      char kind = 0;
+      Change change;
+      size_t length = 0;
+      std::string text;
+      words >> kind >> change.run;
+      if (kind == kChange) words >> change.before.size >> change.before.written_ns >> length;
+      if (!std::getline(words.ignore(), text, '\0') || length > text.size()) continue;
+      if (kind == kChange) changes_[text.substr(length)][text.substr(0, length)] = change;
+      if (kind != kChange) remarks_[kind][change.run] = text;
     }
-    if (!log.eof()) throw FileError("read", file, errno);
   }
-  return collected_;
+}
+
+// One run's number in one name may be chance, as in 0/U; and what two runs change is an input.
+void Collector::replace_own_files() {
+  read_logs();
+  std::map<std::string, size_t> members;
+  for (const auto& [original, copies] : changes_) {
+    if (copies.size() > 1) continue;
+    for (const std::string& series : series_of(original, copies.begin()->second.run))
+      ++members[series];
+  }
+  for (const auto& [original, copies] : changes_) {
+    const auto& [copy, change] = *copies.begin();
+    const auto has_others = [&](const std::string& series) { return members[series] > 1; };
+    if (copies.size() > 1 || std::ranges::none_of(series_of(original, change.run), has_others))
+      continue;
+    const fs::path from = runs_ / copy, to = original;
+    try {
+      if (!study::FileState::of(from) || is_same_file(from, to)) continue;
+      if (ResultLists::state_of(to) == change.before && change.before != study::FileState()) {
+        const fs::path before = make_lists_in(to.parent_path()) / "before";
+        fs::create_directory(reach(before));
+        fs::rename(reach(to), reach(before / to.filename()));
+      }
+      move_unless_taken(from, to);
+      for (fs::path up = from.parent_path(); up != runs_ && ::rmdir(reach(up).c_str()) == 0;)
+        up = up.parent_path();
+    } catch (const fs::filesystem_error& error) {
+      spdlog::warn("run {}: {}", change.run, with_ordinary_paths(error.what()));
+    }
+  }
 }
 
 void Collector::remark(JobId id, char kind, const std::string& text) try {
@@ -254,9 +349,18 @@ void Collector::remark(JobId id, char kind, const std::string& text) try {
 }
 
 std::vector<std::string> Collector::remarks() {
-  collected();
+  read_logs();
+  auto remarks = remarks_;
+  for (const auto& [original, copies] : changes_) {
+    for (const auto& [copy, change] : copies) {
+      if (remarks[kKept].contains(change.run) || !is_taken(runs_ / copy)) continue;
+      remarks[kKept][change.run] = remark_on_kept(
+          runs_ / copy, original, "that was there before the run, and may be an input");
+    }
+  }
   std::vector<std::string> sentences;
-  for (const auto& [kind, of_runs] : remarks_) {
+  for (const auto& [kind, of_runs] : remarks) {
+    if (of_runs.empty()) continue;
     const auto& [run, text] = *of_runs.begin();
     const std::string others = fmt::format(" and {} more", of_runs.size() - 1);
     sentences.push_back(fmt::format("Run {}{} {}", run, of_runs.size() > 1 ? others : "", text));

@@ -1,15 +1,14 @@
 // Takes a counted attempt's mirror apart. Its new files go to the original folders, what it has
-// changed stays, and the other copies are deleted. Nothing is overwritten, and whatever a launcher
-// was killed in can be done again.
+// changed stays, and the other copies are deleted. Whatever a launcher was killed in can be done
+// again.
 #pragma once
 
 #include <deque>
 #include <filesystem>
 #include <future>
 #include <map>
-#include <mutex>
-#include <set>
 
+#include "launcher/result_lists.h"
 #include "launcher/scheduler.h"
 #include "study/directory/shared_inputs.h"
 
@@ -30,7 +29,7 @@ struct Placed {
 // use it. Its calls throw FileError.
 class Collector {
  public:
-  Collector(const std::filesystem::path& study_dir, bool removes_work_dirs);
+  Collector(const std::filesystem::path& study_dir, ResultLists& results, bool removes_work_dirs);
 
   // Before the job starts.
   void expect(JobId id, const std::vector<Placed>& placed) const;
@@ -41,26 +40,31 @@ class Collector {
   // The attempt will never count, so its work directory stays as it is.
   void forget(JobId id) const;
   void wait();
+  // Once no attempt is open: where each run has changed a file that is numbered as that run is,
+  // those replace their originals, which go to kResultLists/before.
+  void replace_own_files();
 
-  // The paths, without links, that any launcher has begun to move a result to.
-  const std::set<std::string>& collected();
   // For the report, which has each kind of remark once, and says of how many runs it is true.
   void remark(JobId id, char kind, const std::string& text);
   std::vector<std::string> remarks();
 
  private:
   class Removal;
+  struct Change {
+    RunId run = 0;
+    study::FileState before;
+  };
+  void read_logs();
   std::filesystem::path record_of(JobId id) const;
   void append(const std::string& lines);
 
   std::filesystem::path runs_;
   std::filesystem::path records_;
+  ResultLists& results_;
   bool removes_work_dirs_;
-  std::map<std::filesystem::path, size_t> read_bytes_;  // of each launcher's log
-  std::set<std::string> collected_;
+  Logs logs_;
   std::map<char, std::map<RunId, std::string>> remarks_;
-  std::mutex appending_;
-  std::filesystem::path log_;
+  std::map<std::string, std::map<std::string, Change>> changes_;  // by original, and path in runs/
   std::deque<std::future<void>> tasks_;
 };
 

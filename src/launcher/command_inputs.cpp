@@ -89,7 +89,7 @@ class Bringer {
       } else if (!is_number(path.native()) && is_input(path) &&
                  (is_outside(path) || is_file(home_ / path))) {
         if (is_outside(path) || !mirror_.has(path))
-          arguments[command.size() - 1] = {path, argument.find("{run}") != argument.npos};
+          arguments[command.size() - 1] = {path, is_for_this_run(argument, filled)};
       } else {
         find_paths_in(argument);
       }
@@ -117,6 +117,31 @@ class Bringer {
     bool is_whole = true;
   };
 
+  bool is_for_this_run(const std::string& text, const std::string& word) const {
+    study::Placeholders of_next = values_;
+    of_next["run"] = std::to_string(std::stoull(values_.at("run")) + 1);
+    return study::fill(text, values_).find(word) != text.npos &&
+           study::fill(text, of_next).find(word) == text.npos;
+  }
+
+  // A folder that holds only the runs' own numbered inputs, such as hyd/{run}.csv, is linked. To
+  // copy it would make a study's cost grow as the square of its runs.
+  void link_series(const std::vector<Named>& paths, bool aside) {
+    for (const Named& named : paths) {
+      fs::path folder = named.is_whole ? named.path.parent_path() : named.path;
+      for (; named.is_for_this_run && folder.has_relative_path(); folder = folder.parent_path()) {
+        const fs::path original = normal(home_ / folder);
+        const auto needs_copy = [&](const Named& other) {
+          const fs::path path = normal(home_ / other.path);
+          return !other.is_for_this_run && (is_within(path, original) || is_within(original, path));
+        };
+        if (is_within(home_, original) || std::ranges::any_of(paths, needs_copy)) break;
+        if (lists_.list(original, Extent::kNeighbours, aside ? home_ : top_of(folder)).is_a_series)
+          mirror_.add_link(original, aside ? in_side_mirror(original) : folder);
+      }
+    }
+  }
+
   // What `quorra feed` is to read is each run's output, whatever a trial has left.
   bool is_input(const fs::path& path) {
     return !path.empty() && path.is_relative() && !fed_.contains(normal(path)) &&
@@ -130,7 +155,7 @@ class Bringer {
       mirror_.add_link(original, place);
       in_work_dir_[normal(home_ / path)] = place;
     } else {
-      bring_to(place, {path, link.find("{run}") != link.npos});
+      bring_to(place, {path, is_for_this_run(link, path)});
       mirror_.keep_changes_to(place);
     }
   }
@@ -181,9 +206,7 @@ class Bringer {
     for (const std::string& word :
          is_input(as_one) ? std::vector{as_one.string()} : words_in(whole)) {
       const std::string before = std::exchange(last_word_, word);
-      const bool is_for_this_run = argument.find("{run}") != argument.npos &&
-                                   argument.find(word) == argument.npos &&
-                                   word.find(values_.at("run")) != word.npos;
+      const bool is_own = is_for_this_run(argument, word);
       fs::path path = normal(word);
       if (const auto copy = path.is_absolute() ? copy_of(path) : std::nullopt) {
         throw UserError(fmt::format(
@@ -194,7 +217,7 @@ class Bringer {
       const bool is_lock = awaits_lock_ && !word.starts_with('-') && !is_number(word);
       awaits_lock_ = word == "flock" || (awaits_lock_ && !is_lock);
       // As in results/{run}.csv.
-      const bool is_result = is_for_this_run && !fed_.contains(path) && !is_input(path);
+      const bool is_result = is_own && !fed_.contains(path) && !is_input(path);
       if (is_result) path = path.parent_path();
       if (is_outside(path) || path == "." || path == "solver.log" || !is_input(path) ||
           (is_number(word) && std::ranges::count(kOptionsOfRanks, before) > 0))
@@ -204,7 +227,7 @@ class Bringer {
         words_.push_back({*environment});
         continue;
       }
-      if (!mirror_.has(*path.begin())) words_.push_back({path, is_for_this_run, !is_result});
+      if (!mirror_.has(*path.begin())) words_.push_back({path, is_own, !is_result});
     }
   }
 
@@ -217,6 +240,7 @@ class Bringer {
     };
     for (const auto& [at, named] : arguments) read(named);
     std::ranges::for_each(words_, read);
+    link_series(words_, false);
     for (Named word : words_) {
       // A link within its folder is made with the other neighbours.
       const fs::path real = fs::canonical(reach(home_ / word.path));
@@ -285,9 +309,12 @@ class Bringer {
     for (const auto& [original, place] : in_work_dir_) {
       if (!is_within(home_, original)) mirror_.add_link(place, in_side_mirror(original));
     }
+    std::vector<Named> paths;
+    for (const auto& [path, is_own] : aside_) paths.push_back({path, is_own});
+    link_series(paths, true);
     std::map<fs::path, Extent, std::greater<>> folders;  // each before those that it lies in
-    for (const auto& [path, is_for_this_run] : aside_) {
-      mirror_.add(lists_.list(path, Extent::kWhole, home_), in_side_mirror(path), is_for_this_run);
+    for (const auto& [path, is_own] : aside_) {
+      mirror_.add(lists_.list(path, Extent::kWhole, home_), in_side_mirror(path), is_own);
       int above = 0;
       for (fs::path up = path.parent_path(); above < kLevelsAbove && up.has_relative_path();
            up = up.parent_path()) {

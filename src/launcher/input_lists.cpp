@@ -1,5 +1,6 @@
 #include "launcher/input_lists.h"
 
+#include <fmt/core.h>
 #include <fnmatch.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -24,6 +25,11 @@ constexpr size_t kMostLinksAbove = 256;
 constexpr size_t kShortestSeries = 256;
 constexpr size_t kMostSearchedBytes = 32 << 10;
 constexpr size_t kMostBytesBeforeRunPath = 4 << 20;
+
+std::string without_digits(std::string name) {
+  std::erase_if(name, [](unsigned char letter) { return std::isdigit(letter); });
+  return name;
+}
 
 bool is_job_log(const std::string& name) {
   return ::fnmatch("slurm-*.out", name.c_str(), 0) == 0 ||
@@ -56,11 +62,6 @@ bool is_within(const fs::path& path, const fs::path& folder) {
   return (path / "").native().starts_with((folder / "").native());
 }
 
-std::string without_digits(std::string name) {
-  std::erase_if(name, [](unsigned char letter) { return std::isdigit(letter); });
-  return name;
-}
-
 bool is_environment(const fs::path& folder) {
   std::error_code error;
   return fs::exists(reach(folder / "pyvenv.cfg"), error) ||
@@ -83,23 +84,32 @@ struct InputLists::Walk {
   size_t unnamed_room = kMostUnnamed;
 };
 
-InputLists::InputLists(const fs::path& study_dir, Collector& collector,
+InputLists::InputLists(const fs::path& study_dir, ResultLists& results,
                        std::set<fs::path> meant_to_be_shared)
     : runs_(study_dir / study::Entry::kRuns),
       trust_(study_dir),
-      collector_(collector),
+      results_(results),
       meant_to_be_shared_(std::move(meant_to_be_shared)) {}
 
 // Any word of a command is tried as a path, so one that this user cannot follow is simply no path.
 bool InputLists::is_input(const fs::path& path) {
   std::error_code error;
-  fs::path real = fs::canonical(reach(path), error);
+  const fs::path real = fs::canonical(reach(path), error);
   if (error && may_pass(error.value())) throw fs::filesystem_error("cannot examine", path, error);
   if (error) return false;
   if (const auto known = inputs_.find(path); known != inputs_.end()) return known->second;
-  const std::set<std::string>& collected = collector_.collected();
-  while (real.has_relative_path() && !collected.contains(real)) real = real.parent_path();
-  return inputs_[path] = !real.has_relative_path();
+  std::vector<std::string> names = {real.filename()};
+  drop_results(real.parent_path(), names);
+  return inputs_[path] = !names.empty();
+}
+
+void InputLists::drop_results(const fs::path& folder, std::vector<std::string>& names) {
+  const fs::path earlier = results_.drop_results(folder, names);
+  if (earlier.empty()) return;
+  left_out_['e'] = fmt::format(
+      "and those after it were not given {}, nor anything else that is an earlier study's result. "
+      "To make an input of such a file, `touch` it.",
+      earlier.string());
 }
 
 bool InputLists::is_never_copied(const fs::path& path) const {
@@ -122,17 +132,23 @@ void InputLists::list_into(Input& folder, Walk& walk, size_t& room, bool are_nei
     names.push_back(entry.filename());
   }
   std::ranges::sort(names);
-  // Only now, since a result is recorded before it is moved.
-  std::erase_if(names, [&, &collected = collector_.collected()](const std::string& name) {
-    return collected.contains(folder.source / name) || trust_.may_be_planted(folder.source / name);
-  });
+  drop_results(folder.source, names);
+  std::erase_if(names, [&](const auto& name) { return trust_.may_be_planted(folder.source / name); });
   std::map<std::string, size_t> alike;
   for (const std::string& name : names) alike[without_digits(name)] += are_neighbours;
   const auto is_in_series = [&](const std::string& name) {
     const std::string letters = without_digits(name);
     return letters != name && alike.at(letters) >= kShortestSeries;
   };
-  std::erase_if(names, [&](const auto& name) { return is_job_log(name) && is_in_series(name); });
+  std::erase_if(names, [&](const std::string& name) {
+    if (!is_job_log(name) || !is_in_series(name)) return false;
+    left_out_['j'] = fmt::format(
+        "and those after it were not given {} and hundreds like it, which look like the logs of "
+        "batch jobs. If the runs read them, name them as {{home}}/... in the command.",
+        (folder.source / name).string());
+    return true;
+  });
+  folder.is_a_series = !names.empty() && std::ranges::all_of(names, is_in_series);
   std::ranges::stable_partition(names, std::not_fn(is_in_series));  // which would take all the room
   walk.above.push_back(folder.source);
   for (const std::string& name : names) {
@@ -172,7 +188,6 @@ void InputLists::list_into(Input& folder, Walk& walk, size_t& room, bool are_nei
             input.source.string());
       }
     }
-    input.is_in_series = is_in_series(name);
     folder.contents.push_back(std::move(input));
   }
   walk.above.pop_back();

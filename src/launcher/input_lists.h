@@ -1,13 +1,14 @@
-// What the user's folders hold. Each is listed once, and what the study's runs have added to it is
+// What the user's folders hold. Each is listed once, and what runs have added to it is
 // left out, so that no run's output becomes another's input.
 #pragma once
 
 #include <filesystem>
 #include <map>
 #include <set>
+#include <utility>
 #include <vector>
 
-#include "launcher/collector.h"
+#include "launcher/result_lists.h"
 #include "study/directory/trust.h"
 
 namespace quorra::launcher {
@@ -25,7 +26,7 @@ struct Input {
   std::filesystem::path source;  // without links; or what a kLink says
   std::vector<Input> contents;
   bool are_neighbours = false;  // its contents
-  bool is_in_series = false;    // of many neighbours whose names differ only in their digits
+  bool is_a_series = false;     // of those: all have numbers, in which alone hundreds differ
 };
 
 // Everything here throws std::filesystem::filesystem_error or FileError.
@@ -38,7 +39,7 @@ class InputLists {
   };
 
   // Neighbours that are among `meant_to_be_shared` are so.
-  InputLists(const std::filesystem::path& study_dir, Collector& collector,
+  InputLists(const std::filesystem::path& study_dir, ResultLists& results,
              std::set<std::filesystem::path> meant_to_be_shared);
 
   // Whether it is there, and is no run's result.
@@ -53,22 +54,24 @@ class InputLists {
                     const std::filesystem::path& top = {});
   // Each NAME of a ../NAME in the text of an input's small files.
   const std::set<std::string>& names_above(const Input& input);
+  // For Collector::remark(): what has been left out since the last call.
+  std::map<char, std::string> take_left_out() { return std::exchange(left_out_, {}); }
 
  private:
+  void drop_results(const std::filesystem::path& folder, std::vector<std::string>& names);
   struct Walk;
   void list_into(Input& folder, Walk& walk, size_t& room, bool are_neighbours);
   bool is_never_copied(const std::filesystem::path& path) const;
 
   std::filesystem::path runs_;
   study::Trust trust_;
-  Collector& collector_;
+  ResultLists& results_;
+  std::map<char, std::string> left_out_;
   std::set<std::filesystem::path> meant_to_be_shared_;
   std::map<std::filesystem::path, bool> inputs_;
   std::map<std::tuple<std::string, Extent, std::string>, Input> lists_;
   std::map<const Input*, std::set<std::string>> names_above_;
 };
-
-std::string without_digits(std::string name);
 
 // Whether it is a virtual environment of Python's, or conda's.
 bool is_environment(const std::filesystem::path& folder);

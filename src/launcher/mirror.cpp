@@ -90,40 +90,14 @@ void Mirror::place(const Input& input, const std::string& path, Budget& budget, 
     if (gone || !filled_.emplace(path, &input).second) return;
     if (!is_taken) make_folder_like(at, mode);
     placed_.push_back({path, input.source, Placed::Kind::kFolder});
-    for (const Input* inner : needed_of(input, path))
-      place(*inner, path + '/' + inner->name, budget, is_taken);
+    for (const Input& inner : input.contents)
+      place(inner, path + '/' + inner.name, budget, is_taken);
   } else if (!is_taken && input.kind == Input::Kind::kFile) {
     place_file(input.source, path, budget);
   } else if (!is_taken) {
     fs::create_symlink(input.source, reach(at));
     placed_.push_back({path, input.source, Placed::Kind::kLink});
   }
-}
-
-// If the command has named in/7.shp, then in/7.prj is its neighbour, but in/8.shp and in/8.prj are
-// another run's. With those, a study's cost would grow as the square of its runs.
-std::vector<const Input*> Mirror::needed_of(const Input& folder, const std::string& path) const {
-  const auto stem_of = [](const std::string& name) { return name.substr(0, name.find('.')); };
-  std::set<std::string> named, stems, series;
-  if (folder.are_neighbours) {
-    for (const Placed& one : placed_) {
-      if (one.path.starts_with(path) && one.path.rfind('/') == path.size())
-        named.insert(one.path.substr(path.size() + 1));
-    }
-  }
-  for (const Input& inner : folder.contents) {
-    if (!inner.is_in_series || !named.contains(inner.name)) continue;
-    stems.insert(stem_of(inner.name));
-    series.insert(without_digits(stem_of(inner.name)));
-  }
-  std::vector<const Input*> needed;
-  for (const Input& inner : folder.contents) {
-    const std::string stem = stem_of(inner.name);
-    const bool is_anothers =
-        inner.is_in_series && !stems.contains(stem) && series.contains(without_digits(stem));
-    if (!is_anothers) needed.push_back(&inner);
-  }
-  return needed;
 }
 
 // A copy is left to make_copies(), and has no state until then.

@@ -44,7 +44,6 @@ class Mirror {
   bool make_way_to(const std::filesystem::path& path);
   void place(const Input& input, const std::string& path, Budget& budget, bool may_be_taken);
   void place_file(const std::filesystem::path& source, const std::string& path, Budget& budget);
-  std::vector<const Input*> needed_of(const Input& folder, const std::string& path) const;
   void make_copies(size_t first);
 
   std::filesystem::path work_dir_;

@@ -9,6 +9,7 @@
 #include <regex>
 
 #include "launcher/command_inputs.h"
+#include "launcher/result_lists.h"
 #include "platform/base/text.h"
 #include "platform/base/utf8.h"
 #include "platform/os/files.h"
@@ -29,8 +30,10 @@ constexpr size_t kMostUnfilled = 1000;
 // What editors, version control and a trial by hand leave in a case's folder.
 const std::vector<const char*> kLitter = {
     "*~",    "#*#",   ".#*",       ".*.sw?",      ".~lock.*",
-    ".nfs*", ".git*", ".svn",      ".hg",         "*.log",
-    "log",   "log.*", ".DS_Store", "__pycache__", ".ipynb_checkpoints"};
+    ".nfs*", ".git*", ".svn",      ".hg",         
+    "log",   ".DS_Store", "__pycache__", ".ipynb_checkpoints"};
+const std::vector<const char*> kLogs = {"*.log", "log.*"};
+constexpr size_t kLongestNamingText = 1 << 20;
 // What batch systems and `quorra export` write beside the study file.
 const std::vector<const char*> kJobLogs = {"*.out", "*.err", "*.[oe][0-9]*", "logs", "maps.nc"};
 
@@ -47,9 +50,9 @@ bool is_study_file(const fs::path& path, std::string_view text) {
          has("runs") && has("count") && has("command");
 }
 
-// What `quorra run` prints may have been sent to any name. It is empty at first.
-bool may_be_our_output(std::string_view text) {
-  return text.empty() || text.substr(0, 4096).find("Watch it at http") != text.npos;
+// What `quorra run` prints may have been sent to any name. 
+bool is_our_output(std::string_view text) {
+  return text.substr(0, 4096).find("Watch it at http") != text.npos;
 }
 
 std::string read_whole(const fs::path& path) {
@@ -109,7 +112,7 @@ std::vector<fs::path> unfilled_inputs(const study::Study& study) {
   std::error_code error;
   size_t seen = 0;
   const auto add = [&](const fs::path& path) {
-    if (fs::file_size(path, error) <= kLargestUnfilled && !is_named_as(path, kLitter))
+    if (fs::file_size(path, error) <= kLargestUnfilled && !is_named_as(path, kLitter) && !is_named_as(path, kLogs))
       files.push_back(path);
   };
   for (const std::string& name : names) {
@@ -135,7 +138,36 @@ const std::vector<Templates::File>& Templates::files() const {
     read({fs::path(name).lexically_normal(), destination_of(name)},
          {fs::weakly_canonical(reach(study_dir_ / study::Entry::kRuns))}, files);
   }
+  judge_logs(files);
   return files_.emplace(std::move(files));
+}
+
+// A name that output is sent to does not count as a mention.
+void Templates::judge_logs(std::vector<File>& files) const {
+  if (std::ranges::none_of(files, &File::may_be_a_log)) return;
+  std::set<std::string> named;
+  const auto add_names_in = [&](const std::string& text) {
+    constexpr char kBetween[] = " \t\r\n\"'=,:;&|()<>[]";
+    bool is_output = false;
+    for (size_t at = 0, end = 0; (at = text.find_first_not_of(kBetween, end)) != text.npos;) {
+      const std::string_view gap = std::string_view(text).substr(end, at - end);
+      is_output |= gap.find('>') != gap.npos;
+      end = text.find_first_of(kBetween, at);
+      if (end != text.npos && text.compare(end, 2, "</") == 0) is_output = false;  // XML
+      const std::string word = text.substr(at, end - at);
+      if (!is_output) named.insert(word.substr(word.find_last_of("/\\") + 1));
+      is_output = word == "tee" || (is_output && word == "-a");
+    }
+  };
+  add_names_in(fmt::format("{} {}", fmt::join(study_.runs.command, " "),
+                           fmt::join(study_.runs.templates, " ")));
+  for (const File& file : files) {
+    if (!file.is_incidental && !file.may_be_a_log && file.bytes &&
+        file.bytes->size() <= kLongestNamingText)
+      add_names_in(text_in(*file.bytes).value_or(""));
+  }
+  for (File& file : files)
+    file.is_incidental |= file.may_be_a_log && !named.contains(file.name.filename());
 }
 
 // `above` has the folders that are being read or written, into which no link may lead back.
@@ -150,8 +182,12 @@ void Templates::read(File file, std::set<fs::path> above, std::vector<File>& fil
     file.checksum = checksum(platform::bytes_of(bytes));
     const std::optional<std::string> text = text_in(bytes);
     file.digest = text ? checksum(platform::bytes_of(as_plain_text(*text))) : file.checksum;
-    file.is_incidental |= is_study_file(path, bytes) || may_be_our_output(bytes) ||
+    file.is_incidental |= is_study_file(path, bytes) || is_our_output(bytes) ||
                           (!study_.design.file.empty() && is_same_file(path, study_.design.file));
+    // Our own output, beside the study file, is empty at first.
+    file.is_incidental |= bytes.empty() && is_same_file(path.parent_path(), study_.home) &&
+                          std::ranges::count(study_.runs.templates, file.name.string()) == 0;
+    file.may_be_a_log = bytes.empty() || is_named_as(path, kLogs);
     // The runs gather their results there.
     file.is_incidental |= is_shared(file.name, study_) && !has_parameter(text.value_or(""), study_);
     if (bytes_kept_ + bytes.size() <= kMostBytesKept) {
@@ -167,7 +203,7 @@ void Templates::read(File file, std::set<fs::path> above, std::vector<File>& fil
   for (const fs::path& found : fs::directory_iterator(reach(path))) names.insert(found.filename());
   const bool is_home = is_same_file(path, study_.home);
   for (const fs::path& name : names) {
-    if (belongs_to_a_study(path / name)) continue;
+    if (belongs_to_a_study(path / name) || name == kResultLists) continue;
     read({.name = (file.name / name).lexically_normal(),
           .place = (file.place / name).lexically_normal(),
           .is_incidental = file.is_incidental || is_named_as(name, kLitter) ||

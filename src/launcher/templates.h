@@ -35,6 +35,7 @@ class Templates {
     std::filesystem::path place;  // in a work directory
     bool is_folder = false;
     bool is_incidental = false;  // it lies among the inputs, but is none
+    bool may_be_a_log = false;   // and then it is an input only if another names it
     std::filesystem::perms mode = {};
     std::filesystem::file_time_type modified = {};
     uint64_t checksum = 0;
@@ -44,6 +45,7 @@ class Templates {
 
   const std::vector<File>& files() const;
   void read(File file, std::set<std::filesystem::path> above, std::vector<File>& files) const;
+  void judge_logs(std::vector<File>& files) const;
   std::string bytes_of(const File& file) const;
 
   study::Study study_;

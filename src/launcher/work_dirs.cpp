@@ -89,8 +89,9 @@ WorkDirs::WorkDirs(study::Study study, fs::path study_dir, Credentials credentia
       planned_runs_(planned_runs),
       guarded_(may_be_exchanged(study_dir_)),
       templates_(study_, study_dir_),
-      collector_(study_dir_, study_.runs.remove_work_dirs),
-      lists_(study_dir_, collector_, meant_to_be_shared(study_)),
+      results_(study_, study_dir_, credentials_),
+      collector_(study_dir_, results_, study_.runs.remove_work_dirs),
+      lists_(study_dir_, results_, meant_to_be_shared(study_)),
       large_(study_dir_ / study::Entry::kRuns) {
   own_program();  // before an upgrade can replace it
 }
@@ -129,6 +130,7 @@ JobSpec WorkDirs::prepare(JobId id) try {
   spec.environment["QUORRA_CLAIM"] = std::to_string(claim);
   study::note_shared_inputs(spec.work_dir, claim, mirror.shared());
   collector_.expect(id, mirror.placed());
+  for (const auto& [kind, text] : lists_.take_left_out()) collector_.remark(id, kind, text);
   pass_on(flags_, id);
   if (guarded_) spec.guarded_entry = guard(spec.work_dir, spec.environment["QUORRA_CLAIM"]);
   took_to_prepare_ = LauncherClock::now() - began;
@@ -227,9 +229,10 @@ void WorkDirs::note_exit_timeout(JobId id) {
 
 std::string WorkDirs::conclude(bool is_last) try {
   collector_.wait();
+  if (is_last) collector_.replace_own_files();
   if (is_last) large_.remove_stand_ins();
   return fmt::to_string(fmt::join(collector_.remarks(), "\n\n"));
-} catch (const FileError& error) {
+} catch (const std::runtime_error& error) {
   return error.what();
 }
 

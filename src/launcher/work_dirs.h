@@ -50,6 +50,7 @@ class WorkDirs : public Workspace {
   bool guarded_;
   Templates templates_;
   study::ParameterTable table_;
+  ResultLists results_;
   Collector collector_;
   InputLists lists_;
   LargeInputs large_;

@@ -1,9 +1,11 @@
 """Each attempt's files are its own, and a counted run's results reach the user's folders."""
 
+import contextlib
 import os
 import signal
 import socket
 import sys
+import time
 from typing import Any
 
 import h5py
@@ -72,12 +74,11 @@ def test_runs_that_append_to_an_input_each_read_their_own(
         cluster.environment["QUORRA_NODEFILE"] = str(nodes)
     report = cluster.run().stdout
     assert_each_run_sent_its_number(cluster)
-    found = {file.name: file.read_text() for file in (cluster.home / "case").iterdir()}
+    found = {file.name: file.read_text() for file in (cluster.home / "case").glob("[!.]*")}
     assert found == {"input": "9\n", "result-0": "0", "result-1": "1"}
     assert "Run 0 and 1 more wrote files that stay in the work directory" in report
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/next-study-reads-a-trials-output.md")
 def test_a_study_does_not_read_what_a_trials_run_left_in_the_case(
     make_cluster: MakeCluster,
 ) -> None:
@@ -110,10 +111,14 @@ def test_runs_may_open_a_large_file_for_writing(make_cluster: MakeCluster, chang
     assert changes or not list(cluster.dir.glob("runs/*/2/.mirror")), "the copies take no room"
 
 
-def stop_launcher(cluster: Cluster) -> int:
+def launcher_of(cluster: Cluster) -> int:
     (pid,) = [node["pid"] for node in cluster.status()["nodes"] if node["role"] == "launcher"]
-    os.kill(pid, signal.SIGSTOP)
     return int(pid)
+
+
+def stop_launcher(cluster: Cluster) -> int:
+    os.kill(pid := launcher_of(cluster), signal.SIGSTOP)
+    return pid
 
 
 WAITS = """
@@ -167,8 +172,38 @@ def test_the_next_launcher_collects_the_results_of_one_that_was_killed(
     wait_for_all(cluster, "done")
     os.kill(launcher, signal.SIGKILL)
     assert running.wait(120) == 0
-    assert sorted(os.listdir(cluster.home / "case")) == ["result-0", "result-1"]
+    assert sorted(os.listdir(cluster.home / "case")) == [".quorra-results", "result-0", "result-1"]
     assert os.listdir(cluster.dir / "runs") == []
+
+
+MANY = """
+for number in range(3000):
+    with open(f"case/{run}-{number}", "a") as file:
+        file.write(os.path.basename(os.environ["QUORRA_DIR"]))
+send(run)
+"""
+
+
+def test_a_repeated_study_replaces_all_results_though_its_launcher_is_killed_among_them(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = study_of(make_cluster, WAITS + MANY)
+    (cluster.home / "go").touch()
+    cluster.run()
+    for mark in "go", "ready-0", "ready-1":
+        (cluster.home / mark).unlink()
+    cluster.dir = cluster.home / "second"
+    running = cluster.start_run()
+    wait_for_all(cluster, "ready")
+    launcher = launcher_of(cluster)
+    (cluster.home / "go").touch()
+    watched = [cluster.home / f"case/0-{number}" for number in range(0, 3000, 100)]
+    while running.poll() is None and all(file.read_text() != "second" for file in watched):
+        time.sleep(0.001)
+    with contextlib.suppress(ProcessLookupError):  # on a busy machine it may have ended
+        os.kill(launcher, signal.SIGKILL)
+    assert running.wait(120) == 0
+    assert [file.read_text() for file in cluster.home.glob("case/[!.]*")] == ["second"] * 6000
 
 
 def test_the_log_and_the_report_say_when_exit_timeout_kills_a_solver(

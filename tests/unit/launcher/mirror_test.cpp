@@ -16,6 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 using ::testing::HasSubstr;
+using ::testing::Not;
 using Command = std::vector<std::string>;
 
 constexpr uintmax_t kLarge = 65 << 20;
@@ -42,7 +43,22 @@ class MirrorTest : public testing::Test {
   void launch(const Command& command) {
     study_.runs.command = command;
     launcher_.reset();
-    launcher_ = std::make_unique<WorkDirs>(study_, dir_, Credentials{.secret = "secret"}, 3);
+    launcher_ = std::make_unique<WorkDirs>(study_, dir_, Credentials{.secret = secret_}, 3);
+  }
+  // A new study, even though its directory has the old one's name.
+  void begin_study(const std::string& name, const Command& command) {
+    launcher_.reset();
+    fs::remove_all(dir_);
+    secret_ += '+';
+    study_.name = name;
+    launch(command);
+  }
+  std::string run_all() {
+    for (RunId run = 0; run < 3; ++run) {
+      output_of(prepare(run));
+      count(run);
+    }
+    return launcher_->conclude(true);
   }
   JobSpec prepare(RunId run) { return launcher_->prepare({run, ++attempts_[run]}); }
   static std::string output_of(const JobSpec& spec) {
@@ -56,8 +72,10 @@ class MirrorTest : public testing::Test {
   }
   std::map<fs::path, std::string> users_files() const {
     std::map<fs::path, std::string> files;
-    for (const auto& entry : fs::recursive_directory_iterator(home_.parent_path()))
-      files[entry] = entry.is_regular_file() ? *read_file(entry) : "";
+    for (const auto& entry : fs::recursive_directory_iterator(home_.parent_path())) {
+      if (entry.path().native().find("/.quorra-results") == std::string::npos)
+        files[entry] = entry.is_regular_file() ? *read_file(entry) : "";
+    }
     return files;
   }
   // Two runs print this with their own parameter for {}, and the user's files stay as they were.
@@ -75,6 +93,7 @@ class MirrorTest : public testing::Test {
   const fs::path home_ = scratch_.path / "project/home";
   const fs::path dir_ = scratch_.path / "study";
   study::Study study_;
+  std::string secret_ = "secret";
   std::unique_ptr<WorkDirs> launcher_;
   std::map<RunId, uint32_t> attempts_;
 };
@@ -200,6 +219,61 @@ TEST_F(MirrorTest, NoRunIsGivenAnothersResultEvenByALaterLauncher) {
   }
 }
 
+TEST_F(MirrorTest, NorIsARunOfAStudyWithTheSameNameFileOrCommand) {
+  const auto seen_by = [&](const std::string& name, const std::string& comment) {
+    begin_study(name, {"sh", "job.sh", "case", comment});
+    return output_of(prepare(0));
+  };
+  write("job.sh", "echo case/*/* case/n*; mkdir -p case/9; echo A | tee case/9/U > case/new");
+  write("study.toml", study_.text = "first");
+  seen_by("trial", "x");
+  count(0);
+  const std::string clean = "case/0/U case/n*\n", all = "case/0/U case/9/U case/new\n";
+  write("study.toml", study_.text = "second");
+  EXPECT_EQ(seen_by("other", "y"), clean);
+  write("other.toml", study_.text = "third");
+  EXPECT_EQ(seen_by("trial", "y"), clean);
+  EXPECT_EQ(seen_by("other", "x"), clean);
+  EXPECT_THAT(count(1), HasSubstr("an earlier study's result"));
+  EXPECT_EQ(seen_by("other", "y"), all);
+  write("case/new", "mine\n");
+  write("case/9/mine", "");
+  EXPECT_EQ(seen_by("trial", "x"), "case/0/U case/9/mine case/new\n");
+}
+
+TEST_F(MirrorTest, ALaterStudysResultsReplaceAnEarlierOnes) {
+  write("job.sh", "cd $1; mkdir -p out; echo $2 | tee -a out/$QUORRA_RUN >> $QUORRA_RUN.txt");
+  for (const std::string study : {"first", "second", "third"}) {
+    begin_study("trial", {"sh", "-c", "QUORRA_RUN={run} sh job.sh common " + study});
+    EXPECT_THAT(run_all(), Not(HasSubstr("stay")));
+    for (const char* name : {"common/0.txt", "common/2.txt", "common/out/1"})
+      EXPECT_EQ(read_file(home_ / name), study + '\n');
+  }
+}
+
+TEST_F(MirrorTest, AndFilesThatNoListHasIfEachRunRewritesItsOwn) {
+  study_.runs.remove_work_dirs = true;
+  for (const char* name : {"common/r00.txt", "common/r01.txt", "common/r02.txt"})
+    write(name, "old\n");
+  begin_study("trial", {"sh", "-c", "cd common; echo {q} > r0{run}.txt"});
+  EXPECT_EQ(run_all(), "");
+  EXPECT_EQ(read_file(home_ / "common/r00.txt"), "A\n");
+  EXPECT_EQ(read_file(home_ / "common/r02.txt"), "C\n");
+  EXPECT_EQ(read_file(home_ / "common/.quorra-results/before/r02.txt"), "old\n");
+  EXPECT_TRUE(fs::is_empty(dir_ / "runs"));
+}
+
+TEST_F(MirrorTest, ButNoInputThatOnlyHappensToHaveARunsNumber) {
+  for (const char* name : {"case/mesh0", "case/mesh1", "case/mesh2"}) write(name, "Q\n");
+  const auto before = users_files();
+  for (const char* line :
+       {"tee case/0/U case/mesh*", "tee case/mesh$(({run} % 2))", "tee case/mesh$((2 - {run}))"}) {
+    begin_study("trial", {"sh", "-c", std::string("test -d case; echo {q} | ") + line});
+    EXPECT_THAT(run_all(), HasSubstr("wrote files that stay"));
+    EXPECT_EQ(users_files(), before) << line;
+  }
+}
+
 TEST_F(MirrorTest, ACollectionThatIsDoneAgainTakesNothingOfTheUsers) {
   launch({"sh", "-c", "echo {q} > case/new-{run}; rm -r common; ln -s {home}/common .; cat deck"});
   const JobSpec spec = prepare(0);
@@ -238,7 +312,11 @@ TEST_F(MirrorTest, ResultsReachAFolderOnAnotherFileSystem) {
     output_of(prepare(run));
     count(run);
   }
-  const std::map<std::string, std::string> files = {{"0", "A\n"}, {"1", "B\n"}, {"last", "A\n"}};
+  const std::map<std::string, std::string> files = {{"0", "new\n"}, {"1", "B\n"}, {"last", "A\n"}};
+  begin_study("", {"sh", "-c", "cd results; echo *; echo new > 0"});
+  EXPECT_EQ(output_of(prepare(0)), "*\n");
+  count(0);
+  fs::remove_all(elsewhere / ".quorra-results");
   EXPECT_EQ(read_folder(elsewhere), files);
   EXPECT_EQ(list_folder(elsewhere).size(), 3);
   fs::remove_all(elsewhere);
@@ -260,6 +338,7 @@ TEST_F(MirrorTest, AResultThatDoesNotFitThereStaysWholeAndLeavesNoPart) {
   ::setrlimit(RLIMIT_FSIZE, &usual);
   std::signal(SIGXFSZ, handler);
   EXPECT_EQ(file_size(spec.work_dir / "results/0"), 2000000);
+  fs::remove_all(elsewhere / ".quorra-results");
   EXPECT_TRUE(fs::is_empty(elsewhere));
   fs::remove_all(elsewhere);
 }
@@ -316,22 +395,23 @@ TEST_F(MirrorTest, NorIsOneWhoseNameIsOnlyPartOfAWord) {
   EXPECT_EQ(output_of(prepare(0)), "common\n");
 }
 
-TEST_F(MirrorTest, OtherRunsInputsAndTheLogsOfBatchJobsAreNoNeighbours) {
+TEST_F(MirrorTest, ARunSeesAllOfASeriesOfWhichItIsGivenOneMember) {
+  for (const char* folder : {"cases", "rain"}) fs::create_directories(home_ / folder);
   for (int number = 0; number < 300; ++number) {
-    fs::create_directories(home_ / fmt::format("cases/{}", number));
-    for (const char* name :
-         {"cases/{}/deck", "common/q{}.shp", "common/q{}.prj", "slurm-{}.out", "common/tile{}"})
+    fs::create_directory(home_ / fmt::format("cases/{}", number));
+    for (const char* name : {"cases/{}/deck", "common/q{}", "rain/{:03d}.csv", "slurm-{}.out"})
       std::ofstream(home_ / fmt::format(fmt::runtime(name), number)) << "Q\n";
   }
-  write("cases/mesh", "Q\n");
-  write("job.sh", "export LC_ALL=C; cd ${0%/*}; echo * cases/* common/q*; ls common/t* | wc -l");
-  launch({"sh", "job.sh", "cases/{run}/deck", "common/q{run}.shp"});
-  EXPECT_EQ(output_of(prepare(1)),
-            "case cases common deck job.sh cases/1 cases/mesh common/q1.prj common/q1.shp\n300\n");
-  launch({"sh", "-c", "cat common/q{run}.shp; cd comm*; echo q*"});
-  EXPECT_EQ(output_of(prepare(2)), "Q\nq2.prj q2.shp\n");
-  launch({"sh", "-c", "cat common/q{run}.shp; ls common | wc -l"});
-  EXPECT_EQ(output_of(prepare(2)), "Q\n901\n");
+  write("job.sh", "cd ${0%/*}; cat cases/*/deck common/q* rain/* | wc -l; find * -prune -type l");
+  launch({"sh", "job.sh", "cases/{run}/deck", "common/q{run}", "rain/{run:03d}.csv"});
+  EXPECT_EQ(output_of(prepare(1)), "900\ncases\nrain\n");
+  EXPECT_THAT(count(1), HasSubstr("the logs of batch jobs"));
+  launch({"sh", "-c", "cat rain/{run:03d}.csv; test -L rai? && cd rai? && ls | wc -l"});
+  EXPECT_EQ(output_of(prepare(2)), "Q\n300\n");
+  // What several runs may write is still each one's own.
+  expect_own({"sh", "-c", "cat rain/{run:03d}.csv; echo {q} >> rain/007.csv; cat rain/007.csv"},
+             "Q\nQ\n{}\n");
+  expect_own({"sh", "-c", "cat common/q{run}; cd comm*; echo {q} >> deck; cat deck"}, "Q\nQ\n{}\n");
 }
 
 TEST_F(MirrorTest, InstalledProgramsRunFromWhereTheyAre) {
@@ -420,6 +500,27 @@ TEST_F(MirrorTest, ResultsThatAreGatheredAmongTheTemplatesAreNoChangeOfModel) {
   }
   write("common/deck", "{q}\n");
   EXPECT_NE(model(), before);
+}
+
+TEST_F(MirrorTest, ALogOrAnEmptyFileIsPartOfTheModelIfAnInputNamesIt) {
+  write("case/deck", "soil = 'bore.log'\nif exists no_tide\nsolver > run.log 2>err.log\n");
+  study_.runs.templates = {"case", "well.log"};
+  study_.runs.command = {"sh", "-c", "solver case/gauge.log | tee -a case/out.log"};
+  write("well.log", "");
+  const auto model = [&] { return Templates(study_, dir_).model(); };
+  auto before = model();
+  for (const char* name : {"case/run.log", "case/err.log", "case/out.log", "case/ore.log"}) {
+    write(name, "1\n");
+    write("case/case.foam", "");
+    EXPECT_EQ(model(), before) << name;
+  }
+  for (const auto& [name, text] : {std::pair("case/bore.log", "1\n"), {"case/bore.log", "2\n"},
+                                   {"case/gauge.log", "1\n"}, {"case/no_tide", ""},
+                                   {"well.log", "1\n"}}) {
+    write(name, text);
+    EXPECT_NE(model(), before) << name;
+    before = model();
+  }
 }
 
 }  // namespace
