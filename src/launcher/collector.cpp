@@ -22,8 +22,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kExpected[] = "mirrors";
-// Each line of the Logs there has a letter for its kind, a run, a space and the text of a remark. Or
-// for a kChange: the original's size and time, the length of the copy's path, and the two paths.
+// Each line of the Logs there has a letter for its kind, a run, a space and the text of a remark.
+// Or for a kChange: the original's size and time, the length of the copy's path, and the two paths.
 constexpr char kChange = 'c';
 constexpr char kKept = 'k';
 constexpr char kLogs[] = "collected";

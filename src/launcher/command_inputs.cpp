@@ -124,19 +124,22 @@ class Bringer {
            study::fill(text, of_next).find(word) == text.npos;
   }
 
-  // A folder that holds only the runs' own numbered inputs, such as hyd/{run}.csv, is linked. To
+  // A folder that is crowded with the runs' own numbered inputs, such as hyd/{run}.csv, is linked. To
   // copy it would make a study's cost grow as the square of its runs.
-  void link_series(const std::vector<Named>& paths, bool aside) {
+  void link_series(const std::vector<Named>& paths, const std::vector<Named>& all, bool aside) {
+    const auto is_mentioned = [&](const std::string& name) { return mirror_.mentions(name); };
     for (const Named& named : paths) {
       fs::path folder = named.is_whole ? named.path.parent_path() : named.path;
       for (; named.is_for_this_run && folder.has_relative_path(); folder = folder.parent_path()) {
         const fs::path original = normal(home_ / folder);
         const auto needs_copy = [&](const Named& other) {
-          const fs::path path = normal(home_ / other.path);
-          return !other.is_for_this_run && (is_within(path, original) || is_within(original, path));
+          const fs::path its = normal(home_ / other.path);
+          return !other.is_for_this_run && (is_within(its, original) || is_within(original, its));
         };
-        if (is_within(home_, original) || std::ranges::any_of(paths, needs_copy)) break;
-        if (lists_.list(original, Extent::kNeighbours, aside ? home_ : top_of(folder)).is_a_series)
+        if (is_within(home_, original) || std::ranges::any_of(all, needs_copy)) break;
+        const auto& others =
+            lists_.list(original, Extent::kNeighbours, aside ? home_ : top_of(folder)).besides_series;
+        if (others && std::ranges::none_of(*others, is_mentioned))
           mirror_.add_link(original, aside ? in_side_mirror(original) : folder);
       }
     }
@@ -240,7 +243,10 @@ class Bringer {
     };
     for (const auto& [at, named] : arguments) read(named);
     std::ranges::for_each(words_, read);
-    link_series(words_, false);
+    mirror_.add_mentions(scripts_);
+    std::vector<Named> all = words_;
+    for (const auto& [at, named] : arguments) all.push_back(named);
+    link_series(words_, all, false);
     for (Named word : words_) {
       // A link within its folder is made with the other neighbours.
       const fs::path real = fs::canonical(reach(home_ / word.path));
@@ -311,7 +317,7 @@ class Bringer {
     }
     std::vector<Named> paths;
     for (const auto& [path, is_own] : aside_) paths.push_back({path, is_own});
-    link_series(paths, true);
+    link_series(paths, paths, true);
     std::map<fs::path, Extent, std::greater<>> folders;  // each before those that it lies in
     for (const auto& [path, is_own] : aside_) {
       mirror_.add(lists_.list(path, Extent::kWhole, home_), in_side_mirror(path), is_own);

@@ -124,16 +124,19 @@ bool InputLists::is_never_copied(const fs::path& path) const {
   }
 }
 
-// It gives up when `room` is spent.
+// It gives up when `room` is spent, of which results take none.
 void InputLists::list_into(Input& folder, Walk& walk, size_t& room, bool are_neighbours) {
   std::vector<std::string> names;
   for (const fs::path& entry : fs::directory_iterator(reach(folder.source))) {
-    if (room == 0 || --room == 0) return;
+    if (names.size() == room && !is_there(folder.source / kResultLists)) break;
     names.push_back(entry.filename());
   }
   std::ranges::sort(names);
   drop_results(folder.source, names);
-  std::erase_if(names, [&](const auto& name) { return trust_.may_be_planted(folder.source / name); });
+  room -= std::min(room, names.size());
+  if (room == 0) return;
+  std::erase_if(names,
+                [&](const auto& name) { return trust_.may_be_planted(folder.source / name); });
   std::map<std::string, size_t> alike;
   for (const std::string& name : names) alike[without_digits(name)] += are_neighbours;
   const auto is_in_series = [&](const std::string& name) {
@@ -148,8 +151,10 @@ void InputLists::list_into(Input& folder, Walk& walk, size_t& room, bool are_nei
         (folder.source / name).string());
     return true;
   });
-  folder.is_a_series = !names.empty() && std::ranges::all_of(names, is_in_series);
-  std::ranges::stable_partition(names, std::not_fn(is_in_series));  // which would take all the room
+  // A series would take all the room.
+  const auto series = std::ranges::stable_partition(names, std::not_fn(is_in_series));
+  if (!series.empty() && (series.size() == names.size() || names.size() > kMostUnnamed))
+    folder.besides_series.emplace(names.begin(), series.begin());
   walk.above.push_back(folder.source);
   for (const std::string& name : names) {
     const fs::path path = folder.source / name;

@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <map>
+#include <optional>
 #include <set>
 #include <utility>
 #include <vector>
@@ -26,7 +27,8 @@ struct Input {
   std::filesystem::path source;  // without links; or what a kLink says
   std::vector<Input> contents;
   bool are_neighbours = false;  // its contents
-  bool is_a_series = false;     // of those: all have numbers, in which alone hundreds differ
+  // If they are crowded with series, whose names differ only in their digits: the other names.
+  std::optional<std::vector<std::string>> besides_series;
 };
 
 // Everything here throws std::filesystem::filesystem_error or FileError.

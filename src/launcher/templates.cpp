@@ -29,9 +29,8 @@ constexpr size_t kMostUnfilled = 1000;
 
 // What editors, version control and a trial by hand leave in a case's folder.
 const std::vector<const char*> kLitter = {
-    "*~",    "#*#",   ".#*",       ".*.sw?",      ".~lock.*",
-    ".nfs*", ".git*", ".svn",      ".hg",         
-    "log",   ".DS_Store", "__pycache__", ".ipynb_checkpoints"};
+    "*~",  "#*#", ".#*",       ".*.sw?",      ".~lock.*",          ".nfs*", ".git*", ".svn",
+    ".hg", "log", ".DS_Store", "__pycache__", ".ipynb_checkpoints"};
 const std::vector<const char*> kLogs = {"*.log", "log.*"};
 constexpr size_t kLongestNamingText = 1 << 20;
 // What batch systems and `quorra export` write beside the study file.
@@ -50,7 +49,7 @@ bool is_study_file(const fs::path& path, std::string_view text) {
          has("runs") && has("count") && has("command");
 }
 
-// What `quorra run` prints may have been sent to any name. 
+// What `quorra run` prints may have been sent to any name.
 bool is_our_output(std::string_view text) {
   return text.substr(0, 4096).find("Watch it at http") != text.npos;
 }
@@ -112,7 +111,8 @@ std::vector<fs::path> unfilled_inputs(const study::Study& study) {
   std::error_code error;
   size_t seen = 0;
   const auto add = [&](const fs::path& path) {
-    if (fs::file_size(path, error) <= kLargestUnfilled && !is_named_as(path, kLitter) && !is_named_as(path, kLogs))
+    if (fs::file_size(path, error) <= kLargestUnfilled && !is_named_as(path, kLitter) &&
+        !is_named_as(path, kLogs))
       files.push_back(path);
   };
   for (const std::string& name : names) {

@@ -251,6 +251,25 @@ TEST_F(MirrorTest, ALaterStudysResultsReplaceAnEarlierOnes) {
   }
 }
 
+TEST_F(MirrorTest, TwoLaunchersThatReplaceTheSameResultsLoseNone) {
+  const Command command = {"sh", "-c", "cd common; for n in $(seq 200); do echo {q} >> $n; done"};
+  begin_study("trial", command);
+  output_of(prepare(2));
+  count(2);
+  begin_study("trial", command);
+  WorkDirs other(study_, dir_, Credentials{.secret = secret_}, 3);
+  const JobSpec ours = prepare(0), theirs = other.prepare({1, 1});
+  for (const JobSpec& spec : {ours, theirs}) output_of(spec);
+  other.release({1, 1}, true);
+  count(0);
+  other.conclude(false);
+  for (int number = 1; number <= 200; ++number) {
+    const std::string name = fmt::format("common/{}", number), moved = *read_file(home_ / name);
+    EXPECT_EQ(read_file((moved == "A\n" ? theirs : ours).work_dir / name), moved == "A\n" ? "B\n" : "A\n");
+    EXPECT_NE(moved, "C\n");
+  }
+}
+
 TEST_F(MirrorTest, AndFilesThatNoListHasIfEachRunRewritesItsOwn) {
   study_.runs.remove_work_dirs = true;
   for (const char* name : {"common/r00.txt", "common/r01.txt", "common/r02.txt"})
@@ -411,6 +430,10 @@ TEST_F(MirrorTest, ARunSeesAllOfASeriesOfWhichItIsGivenOneMember) {
   // What several runs may write is still each one's own.
   expect_own({"sh", "-c", "cat rain/{run:03d}.csv; echo {q} >> rain/007.csv; cat rain/007.csv"},
              "Q\nQ\n{}\n");
+  expect_own({"sh", "-c", "cat rain/{run:03d}.csv; echo {q} >> $0; cat $0", "rain/007.csv"}, "Q\nQ\n{}\n");
+  for (int number = 300; number < 2001; ++number) std::ofstream(home_ / fmt::format("common/q{}", number));
+  launch({"sh", "-c", "cat common/q{run}; test -L comm* && ls comm* | wc -l"});
+  EXPECT_EQ(output_of(prepare(2)), "Q\n2002\n");
   expect_own({"sh", "-c", "cat common/q{run}; cd comm*; echo {q} >> deck; cat deck"}, "Q\nQ\n{}\n");
 }
 
@@ -514,8 +537,10 @@ TEST_F(MirrorTest, ALogOrAnEmptyFileIsPartOfTheModelIfAnInputNamesIt) {
     write("case/case.foam", "");
     EXPECT_EQ(model(), before) << name;
   }
-  for (const auto& [name, text] : {std::pair("case/bore.log", "1\n"), {"case/bore.log", "2\n"},
-                                   {"case/gauge.log", "1\n"}, {"case/no_tide", ""},
+  for (const auto& [name, text] : {std::pair("case/bore.log", "1\n"),
+                                   {"case/bore.log", "2\n"},
+                                   {"case/gauge.log", "1\n"},
+                                   {"case/no_tide", ""},
                                    {"well.log", "1\n"}}) {
     write(name, text);
     EXPECT_NE(model(), before) << name;
