@@ -124,8 +124,8 @@ class Bringer {
            study::fill(text, of_next).find(word) == text.npos;
   }
 
-  // A folder that is crowded with the runs' own numbered inputs, such as hyd/{run}.csv, is linked. To
-  // copy it would make a study's cost grow as the square of its runs.
+  // A folder that is crowded with the runs' own numbered inputs, such as hyd/{run}.csv, is linked.
+  // To copy it would make a study's cost grow as the square of its runs.
   void link_series(const std::vector<Named>& paths, const std::vector<Named>& all, bool aside) {
     const auto is_mentioned = [&](const std::string& name) { return mirror_.mentions(name); };
     for (const Named& named : paths) {
@@ -138,7 +138,8 @@ class Bringer {
         };
         if (is_within(home_, original) || std::ranges::any_of(all, needs_copy)) break;
         const auto& others =
-            lists_.list(original, Extent::kNeighbours, aside ? home_ : top_of(folder)).besides_series;
+            lists_.list(original, Extent::kNeighbours, aside ? home_ : top_of(folder))
+                .besides_series;
         if (others && std::ranges::none_of(*others, is_mentioned))
           mirror_.add_link(original, aside ? in_side_mirror(original) : folder);
       }

@@ -265,7 +265,8 @@ TEST_F(MirrorTest, TwoLaunchersThatReplaceTheSameResultsLoseNone) {
   other.conclude(false);
   for (int number = 1; number <= 200; ++number) {
     const std::string name = fmt::format("common/{}", number), moved = *read_file(home_ / name);
-    EXPECT_EQ(read_file((moved == "A\n" ? theirs : ours).work_dir / name), moved == "A\n" ? "B\n" : "A\n");
+    EXPECT_EQ(read_file((moved == "A\n" ? theirs : ours).work_dir / name),
+              moved == "A\n" ? "B\n" : "A\n");
     EXPECT_NE(moved, "C\n");
   }
 }
@@ -430,8 +431,10 @@ TEST_F(MirrorTest, ARunSeesAllOfASeriesOfWhichItIsGivenOneMember) {
   // What several runs may write is still each one's own.
   expect_own({"sh", "-c", "cat rain/{run:03d}.csv; echo {q} >> rain/007.csv; cat rain/007.csv"},
              "Q\nQ\n{}\n");
-  expect_own({"sh", "-c", "cat rain/{run:03d}.csv; echo {q} >> $0; cat $0", "rain/007.csv"}, "Q\nQ\n{}\n");
-  for (int number = 300; number < 2001; ++number) std::ofstream(home_ / fmt::format("common/q{}", number));
+  expect_own({"sh", "-c", "cat rain/{run:03d}.csv; echo {q} >> $0; cat $0", "rain/007.csv"},
+             "Q\nQ\n{}\n");
+  for (int number = 300; number < 2001; ++number)
+    std::ofstream(home_ / fmt::format("common/q{}", number));
   launch({"sh", "-c", "cat common/q{run}; test -L comm* && ls comm* | wc -l"});
   EXPECT_EQ(output_of(prepare(2)), "Q\n2002\n");
   expect_own({"sh", "-c", "cat common/q{run}; cd comm*; echo {q} >> deck; cat deck"}, "Q\nQ\n{}\n");
