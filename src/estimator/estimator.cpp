@@ -11,6 +11,7 @@
 #include "estimator/kept_series.h"
 #include "estimator/keys.h"
 #include "estimator/moments/moments.h"
+#include "estimator/packed/packed.h"
 #include "estimator/sketch.h"
 #include "estimator/stated/promise.h"
 
@@ -62,10 +63,11 @@ void check(const MapQuestion& question) {
 template <class Real>
 class SlabEstimator final : public Estimator {
  public:
-  SlabEstimator(const EstimatorSpec& spec, Precision precision)
+  SlabEstimator(const EstimatorSpec& spec, Precision precision,
+                std::unique_ptr<const Sketch<Real>> sketch)
       : spec_(spec),
-        sketch_(make_sketch<Real>(spec)),
-        kept_(spec, precision, sketch_->bytes_per_series()) {}
+        sketch_(std::move(sketch)),
+        kept_(spec, precision, sketch_->bytes_for_sampling()) {}
 
   uint32_t max_runs() const override { return sketch_->max_runs(); }
   uint32_t next_round(uint32_t step, uint32_t runs) const override {
@@ -93,8 +95,9 @@ class SlabEstimator final : public Estimator {
     if (should_settle(slab, state)) state = settle(slab, state);
     for (size_t run = 0; run < runs.folded();) {
       if (room_in(slab, state) == 0) state = settle(slab, state);
-      if (const uint32_t round = round_of(slab, state); round != foresight.round) {
-        foresight = {.round = round};
+      if (const uint32_t round = round_of(slab, state);
+          round != foresight.round || state.runs() != foresight.next) {
+        foresight = {.round = round, .next = state.runs()};
       }
       for (const size_t end = std::min(run + room_in(slab, state), runs.folded()); run < end;
            ++run) {
@@ -103,6 +106,7 @@ class SlabEstimator final : public Estimator {
         Buffer coded = confirmed(own, kept.size(), runs, run, foresight);
         codes.insert(codes.end(), coded.data(), coded.data() + coded.size());
         state = std::move(state).with(std::move(coded));
+        ++foresight.next;
       }
     }
     if (state.runs() <= warm_up(slab)) foresight.runs.clear();  // they are large
@@ -256,11 +260,11 @@ class SlabEstimator final : public Estimator {
   void classify(const SketchState& state, std::span<const uint32_t> kept, const RunSource& runs,
                 size_t first, Foresight& foresight) const {
     thread_local std::array<Bytes, kMostClassified> scratch, codes;
-    // Runs seldom finish in just the order foreseen, so of those it takes more than the round has
-    // room for.
     const size_t room = foresight.round - state.runs();
     const size_t sure = std::min(room, runs.folded() - first);
-    const size_t unsure = sure == room ? 0 : 2 * (room - sure) + 2;
+    const auto outlook = sketch_->outlook(room - sure);
+    const size_t unsure = sure == room ? 0 : outlook.runs;
+    if (outlook.afresh) foresight.runs.clear();
     const size_t end = first + (state.runs() < warm_up(state.slab) ? 1 : sure + unsure);
     std::vector<Foresight::Classified> known;
     std::vector<uint64_t> ids;
@@ -487,6 +491,15 @@ class SlabEstimator final : public Estimator {
   KeptCells kept_;
 };
 
+template <class Real>
+std::unique_ptr<const Estimator> estimator_with(const EstimatorSpec& spec,
+                                                std::unique_ptr<const Sketch<Real>> sketch) {
+  constexpr Precision kPrecision = sizeof(Real) == 8 ? Precision::kFloat64 : Precision::kFloat32;
+  auto percentiles = std::make_unique<SlabEstimator<Real>>(spec, kPrecision, std::move(sketch));
+  if (!spec.moments) return percentiles;
+  return supplemented(std::move(percentiles), moments::make_supplement(spec, kPrecision));
+}
+
 void prefetch(ByteView bytes) {
   for (size_t i = 0; i < bytes.size(); i += kCacheLine) __builtin_prefetch(&bytes[i], 0, 2);
 }
@@ -507,14 +520,16 @@ void Foresight::prefetch_codes(uint64_t id) const {
 }
 
 std::unique_ptr<const Estimator> make_estimator(const EstimatorSpec& spec, Precision precision) {
-  std::unique_ptr<const Estimator> percentiles;
-  if (precision == Precision::kFloat64) {
-    percentiles = std::make_unique<SlabEstimator<double>>(spec, precision);
-  } else {
-    percentiles = std::make_unique<SlabEstimator<float>>(spec, precision);
-  }
-  if (!spec.moments) return percentiles;
-  return supplemented(std::move(percentiles), moments::make_supplement(spec, precision));
+  return precision == Precision::kFloat64 ? estimator_with(spec, make_sketch<double>(spec))
+                                          : estimator_with(spec, make_sketch<float>(spec));
+}
+
+std::unique_ptr<const Estimator> make_packed_estimator(const EstimatorSpec& spec,
+                                                       Precision precision) {
+  QUORRA_CHECK(spec.kind == EstimatorKind::kStated);
+  return precision == Precision::kFloat64
+             ? estimator_with<double>(spec, packed::make_sketch<double>(spec))
+             : estimator_with<float>(spec, packed::make_sketch<float>(spec));
 }
 
 CellsAsked cells_asked(const MapQuestion& question, const Slab& slab) {

@@ -194,6 +194,7 @@ struct Foresight {
     Buffer coded;
   };
   uint32_t round = 0;  // the run count until which the rest holds
+  uint32_t next = 0;   // and that of the state for which it does
   std::vector<Classified> runs;
   std::any notes;  // see Sketch::classify()
 
@@ -263,6 +264,12 @@ class Estimator {
 };
 
 std::unique_ptr<const Estimator> make_estimator(const EstimatorSpec& spec, Precision precision);
+
+// For a spec that states an error: the same promise, in about two fifths of the memory. No study
+// uses it yet, since its states and records are a new format, which stored studies must first be
+// converted to. It is to replace the other once they are. See journal/packed-tiles.md.
+std::unique_ptr<const Estimator> make_packed_estimator(const EstimatorSpec& spec,
+                                                       Precision precision);
 
 // The state after these runs, for those who need no log.
 SlabState state_of(const Estimator& estimator, const Slab& slab,

@@ -61,6 +61,12 @@ class SketchReader {
                     std::span<const StatisticPlan<Real>> plans, TileReading<Real>* readings) = 0;
 };
 
+// How a sketch classifies ahead.
+struct Outlook {
+  size_t runs;  // to classify for the places that are uncertain
+  bool afresh;  // classifying voids all earlier codes that have not been confirmed
+};
+
 // Immutable. No series' bits may depend on where its slab begins or ends, on which runs were
 // classified together, or on when a backlog was settled.
 template <class Real>
@@ -73,11 +79,17 @@ class Sketch {
   virtual size_t bytes_per_series() const = 0;
   // The same, which may be more after more runs than were planned.
   virtual size_t bytes_per_series_after(uint32_t /*runs*/) const { return bytes_per_series(); }
+  // What the sample of kept series is sized by. A state can be converted only if this is the same.
+  virtual size_t bytes_for_sampling() const { return bytes_per_series(); }
   // Until the first round, codes hold whole values, and nothing is classified ahead. If all slabs
   // have that round at once, they settle on the way, so that no moment holds every value twice.
   virtual bool settles_in_warm_up() const = 0;
   // The first run count above `runs` that ends with a round, for the slabs of this step.
   virtual uint32_t next_round(uint32_t step, uint32_t runs) const = 0;
+
+  // So many places before the next round may go to any run. Runs seldom finish in just the order
+  // foreseen, so it takes more.
+  virtual Outlook outlook(size_t uncertain) const { return {2 * uncertain + 2, false}; }
 
   // Appends to codes[i] the codes of values[i]: slab.cells finite values, aligned only to a value.
   // They must hold for any run up to the next round, so they may depend only on settled.keys.

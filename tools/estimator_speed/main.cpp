@@ -8,6 +8,7 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 #include <numeric>
+#include <random>
 
 #include "estimator/estimator.h"
 #include "estimator/narrow.h"
@@ -22,6 +23,7 @@ struct Options {
   std::string target;
   std::string kind = "bracketed";
   double error = 0;
+  bool packed = false;
   bool float64 = false;
   bool moments = false;
   uint32_t inputs = 0;
@@ -29,6 +31,8 @@ struct Options {
   uint32_t until = UINT32_MAX;
   uint32_t batch = 1;
   uint32_t ahead = 23;
+  double disorder = 0;
+  uint32_t wet_percent = 100;
   uint32_t slab_cells = 10'496;  // as in Lockgate
   uint32_t slabs = 16;
   uint32_t copies = 8;
@@ -59,11 +63,12 @@ class Staged final : public estimator::RunSource {
  public:
   size_t folded() const override { return folding; }
   size_t size() const override { return runs.size(); }
-  uint64_t id(size_t run) const override { return first + run; }
+  uint64_t id(size_t run) const override { return ids[run]; }
   const std::byte* values(size_t run, Bytes&) const override { return runs[run].data(); }
 
   std::deque<Buffer> runs;
-  size_t first = 0, folding = 0;
+  std::deque<uint64_t> ids;
+  size_t folding = 0;
 };
 
 // Slabs from all over the mesh and all steps. Values take longer to draw than to fold, so each
@@ -74,7 +79,8 @@ class Trial {
       : options_(options),
         precision_(options.float64 ? estimator::Precision::kFloat64
                                    : estimator::Precision::kFloat32),
-        estimator_(estimator::make_estimator(spec_of(options), precision_)),
+        estimator_((options.packed ? estimator::make_packed_estimator : estimator::make_estimator)(
+            spec_of(options), precision_)),
         ensemble_{
             .family = synthetic::Family(std::ranges::find(synthetic::kFamilyNames, options.family) -
                                         synthetic::kFamilyNames.begin()),
@@ -91,11 +97,12 @@ class Trial {
   }
 
   nlohmann::ordered_json run() {
-    double fold = 0, settle = 0, replay = 0, code_bytes = 0;
+    double fold = 0, settle = 0, replay = 0, code_bytes = 0, peak_bytes = 0;
     const uint32_t played = std::min(options_.runs, options_.until);
     for (uint32_t done = 0, runs; done < played; done += runs) {
       runs = std::min(options_.batch, played - done);
       while (parts_[0].staged.runs.size() < runs + options_.ahead) stage_next_run();
+      for (uint32_t place = 0; place < runs; ++place) finish_a_run(place);
       fold += cpu_seconds([&] {
         for (Part& part : parts_) code_bytes += fold_part(part, runs);
       });
@@ -105,6 +112,7 @@ class Trial {
           part.state = estimator_->settle(part.slab, part.state);
         }
       });
+      peak_bytes = std::max(peak_bytes, held_bytes());
       if (done + runs == played || done + runs >= parts_[0].replayed.runs() + kReplayed) {
         replay += cpu_seconds([&] { replay_logs(); });
       }
@@ -118,6 +126,7 @@ class Trial {
             {"map_ns_per_cell", 1e9 * cpu_seconds([&] { read_maps(1); }) / series},
             {"overview_ns_per_cell", 1e9 * cpu_seconds([&] { read_maps(8); }) / series},
             {"state_bytes_per_series", check_replays() / series * options_.copies},
+            {"peak_held_bytes_per_series", peak_bytes / series},
             {"state_checksum", state_checksum_}};
   }
 
@@ -139,8 +148,11 @@ class Trial {
     std::vector<double> sent(ids.size());
     for (size_t i = 0; Part & part : originals()) {
       std::iota(ids.begin(), ids.end(), part.slab.first_cell);
-      ensemble_.generate(part.staged.first + part.staged.size(), 0, i * 7 % options_.steps, ids,
-                         sent.data());
+      ensemble_.generate(staged_runs_, 0, i * 7 % options_.steps, ids, sent.data());
+      for (size_t cell = 0; cell < ids.size() && options_.wet_percent < 100; ++cell) {
+        if ((ids[cell] * ids[cell] * 0x9e37'79b9'7f4a'7c15 >> 32) % 100 >= options_.wet_percent)
+          sent[cell] = 0;
+      }
       const Buffer values = Buffer::allocate(ids.size() * estimator::value_bytes(precision_));
       options_.float64 ? void(std::ranges::copy(sent, reinterpret_cast<double*>(values.data())))
                        : void(std::ranges::transform(sent, reinterpret_cast<float*>(values.data()),
@@ -149,9 +161,22 @@ class Trial {
         if (spare_.empty()) spare_.push_back(Buffer::allocate_pooled(values.size()));
         std::copy_n(values.data(), values.size(), spare_.back().data());
         parts_[copy].staged.runs.push_back(std::move(spare_.back()));
+        parts_[copy].staged.ids.push_back(staged_runs_);
         spare_.pop_back();
       }
     }
+    ++staged_runs_;
+  }
+
+  // Brings the run that really takes this place forward, past some that were foreseen before it.
+  void finish_a_run(size_t place) {
+    const size_t passed =
+        std::geometric_distribution<size_t>(1 / (1.000001 + options_.disorder))(random_);
+    const size_t run = std::min(place + passed, parts_[0].staged.size() - 1);
+    const auto bring = [&](auto& list) {
+      std::rotate(list.begin() + place, list.begin() + run, list.begin() + run + 1);
+    };
+    for (Part& part : parts_) bring(part.staged.runs), bring(part.staged.ids);
   }
 
   size_t fold_part(Part& part, uint32_t runs) {
@@ -160,9 +185,22 @@ class Trial {
     part.state = estimator_->fold(part.slab, part.state, part.staged, part.foresight, codes_);
     std::move(part.staged.runs.begin(), part.staged.runs.begin() + runs, back_inserter(spare_));
     part.staged.runs.erase(part.staged.runs.begin(), part.staged.runs.begin() + runs);
-    part.staged.first += runs;
+    part.staged.ids.erase(part.staged.ids.begin(), part.staged.ids.begin() + runs);
     if (part.slab.step < options_.slabs) part.log.push_back({runs, Buffer::copy_of(codes_)});
     return codes_.size();
+  }
+
+  // The states, their backlogs and the codes of runs that were classified ahead, but not the
+  // sketches' notes.
+  double held_bytes() const {
+    double bytes = 0;
+    for (const Part& part : parts_) {
+      const estimator::Settled& settled = part.state.settled();
+      bytes += settled.keys.size() + settled.counts.size() + settled.escapes.size() +
+               part.state.backlog_bytes();
+      for (const auto& run : part.foresight.runs) bytes += run.coded.size();
+    }
+    return bytes;
   }
 
   void replay_logs() {
@@ -205,6 +243,8 @@ class Trial {
   std::vector<Part> parts_;
   std::vector<Buffer> spare_;  // for values
   Bytes codes_;
+  uint64_t staged_runs_ = 0;
+  std::mt19937_64 random_;
   uint64_t state_checksum_ = 0;  // shows whether a change has kept the bits
 };
 
@@ -218,7 +258,9 @@ int main(int argc, char** argv) {
   app.add_option("--family", options.family)->check(CLI::IsMember(quorra::synthetic::kFamilyNames));
   app.add_option("--target", options.target, "AVX3, AVX2, ...; by default the best");
   app.add_option("--kind", options.kind)->check(CLI::IsMember({"bracketed", "compact"}));
-  app.add_option("--error", options.error, "a stated error, in place of --kind");
+  auto* const error =
+      app.add_option("--error", options.error, "a stated error, in place of --kind");
+  app.add_flag("--packed", options.packed, "keeps it in packed tiles")->needs(error);
   app.add_flag("--float64", options.float64);
   app.add_flag("--moments", options.moments);
   app.add_option("--inputs", options.inputs, "of the sensitivity");
@@ -226,6 +268,11 @@ int main(int argc, char** argv) {
   app.add_option("--until", options.until, "plays only the study's first runs");
   app.add_option("--batch", options.batch, "runs in each epoch");
   app.add_option("--ahead", options.ahead, "runs that are staged beyond the epoch's");
+  app.add_option("--disorder", options.disorder,
+                 "how many foreseen runs each overtakes, on average")
+      ->check(CLI::NonNegativeNumber);
+  app.add_option("--wet-percent", options.wet_percent,
+                 "the other cells, which are scattered, stay 0");
   app.add_option("--slab-cells", options.slab_cells);
   app.add_option("--slabs", options.slabs, "with values of their own");
   app.add_option("--copies", options.copies, "of each of those");

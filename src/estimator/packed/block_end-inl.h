@@ -1,0 +1,101 @@
+// Adds the records of a finished block to a slab, and holds the rounds that are due.
+#if defined(QUORRA_PACKED_BLOCK_END) == defined(HWY_TARGET_TOGGLE)
+#ifdef QUORRA_PACKED_BLOCK_END
+#undef QUORRA_PACKED_BLOCK_END
+#else
+#define QUORRA_PACKED_BLOCK_END
+#endif
+
+#include "estimator/packed/round-inl.h"
+#include "estimator/packed/slab-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace quorra::estimator::packed::HWY_NAMESPACE {
+
+template <class Real>
+class BlockEnd {
+ public:
+  using Key = KeyOf<Real>;
+
+  BlockEnd(const Model& model, std::span<const Key> thresholds, Groups<Real>& groups, bool for_all)
+      : groups_(groups),
+        due_from_(for_all ? 0 : tuning::kMostEscapes),
+        round_(model.moment(groups.runs()), thresholds, !for_all),
+        out_(groups.runs()) {}
+
+  // Returns the new Settled::keys.
+  Buffer finish(const Slab& slab) {
+    for (size_t group = 0; group < groups_in(slab.cells); ++group) {
+      groups_.seek(group);
+      begin_group();
+      for (size_t first = 0; first < awake_.size(); first += kTileCells) add_tile(first);
+    }
+    groups_.check_end();
+    return out_.finish();
+  }
+
+ private:
+  HWY_NOINLINE void begin_group() {
+    const auto& [cells, keys, count] = groups_.escapes();
+    awake_ = groups_.awake(), constants_.set.clear();
+    if (awake_.size() < groups_.cells()) wake();
+    waiting_cells_.resize(cells.size()), waiting_keys_.resize(cells.size());
+    uint8_t* __restrict const to_cells = waiting_cells_.data();
+    Key* __restrict const to_keys = waiting_keys_.data();
+    size_t waiting = 0;
+    for (size_t i = 0; i < cells.size(); ++i) {
+      to_cells[waiting] = cells[i], to_keys[waiting] = keys[i];
+      waiting += count[cells[i]] < due_from_;
+    }
+    out_.begin_group(awake_, constants_, {to_cells, waiting}, {to_keys, waiting});
+  }
+
+  void wake() {
+    const auto& count = groups_.escapes().count;
+    awake_.clear();
+    for (size_t cell = 0; cell < groups_.cells(); ++cell) {
+      Key constant = groups_.constants()[cell];
+      bool awake = groups_.slot(cell) != Groups<Real>::kAsleep;
+      if (!awake && count[cell] > 0 && count[cell] >= due_from_) {
+        const std::span<const Key> own = groups_.escapes_of(cell);
+        constant = own[0];
+        awake = size_t(std::ranges::count(own, constant)) != groups_.runs();
+      }
+      if (awake) {
+        awake_.add(cell);
+      } else if (constant != 0) {
+        constants_.add(cell, constant);
+      }
+    }
+  }
+
+  void add_tile(size_t first) {
+    const std::span cells =
+        awake_.cells().subspan(first, std::min<size_t>(kTileCells, awake_.size() - first));
+    const auto& count = groups_.escapes().count;
+    uint32_t due = 0;
+    for (size_t lane = 0; lane < cells.size(); ++lane)
+      due |= (count[cells[lane]] >= due_from_) << lane;
+    if (due == 0 && awake_.size() == groups_.awake().size()) {
+      groups_.count(first / kTileCells, tile_);
+      return out_.add(tile_, groups_.tile(first / kTileCells));
+    }
+    groups_.assemble(cells, tile_);
+    if (due != 0) groups_.admit(cells, due, tile_), round_.hold(tile_, due);
+    out_.add(tile_);
+  }
+
+  Groups<Real>& groups_;
+  const uint32_t due_from_;  // so many escapes give a series a round
+  Round<Real> round_;
+  SlabWriter<Real> out_;
+  CellSet awake_;
+  SomeKeys<Key> constants_;
+  std::vector<uint8_t> waiting_cells_;
+  std::vector<Key> waiting_keys_;
+  Tile<Key> tile_;
+};
+
+}  // namespace quorra::estimator::packed::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+#endif

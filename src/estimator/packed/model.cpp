@@ -1,0 +1,66 @@
+#include "estimator/packed/model.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace quorra::estimator::packed {
+
+Model::Model(const EstimatorSpec& spec) : promise(spec), run_counts_(spec.stated.run_counts) {
+  for (uint32_t phase = 0; phase < kPhases; ++phase) {
+    std::vector<uint32_t>& ends = ends_[phase];
+    ends = {tuning::kLongestWarmUp - phase * 7 % kPhases};
+    for (uint32_t length = 0; length < tuning::kLongestBlock;
+         ends.push_back(ends.back() + length)) {
+      length = std::clamp(ends.back() / tuning::kRunsPerBlockRun, tuning::kShortestBlock,
+                          tuning::kLongestBlock);
+    }
+  }
+  const auto& percentiles = spec.percentiles;
+  const auto& errors = spec.stated.errors;
+  for (size_t i = 0, j = errors.size() - 1; i < errors.size(); ++i, --j) {
+    mirrored_ &= std::abs(percentiles[i] + percentiles[j] - 100) < 1e-9 &&
+                 std::abs(errors[i] - errors[j]) < 1e-9;
+  }
+}
+
+uint32_t Model::block_end(uint32_t step, uint32_t runs) const {
+  const std::vector<uint32_t>& ends = ends_[step % kPhases];
+  if (runs < ends.front()) return ends.front();
+  const uint32_t end = runs < ends.back() ? *std::ranges::upper_bound(ends, runs)
+                                          : runs + tuning::kLongestBlock -
+                                                (runs - ends.back()) % tuning::kLongestBlock;
+  // A study that is over should leave no escapes waiting.
+  const auto planned = std::ranges::upper_bound(run_counts_, runs);
+  return planned != run_counts_.end() ? std::min(end, *planned) : end;
+}
+
+bool Model::has_round(uint32_t step, uint32_t start, uint32_t end) const {
+  if (start == 0 || std::ranges::binary_search(run_counts_, end)) return true;
+  uint32_t round = ends_[step % kPhases].front();
+  while (round <= start) round += round * tuning::kGrowthPercent / 100;
+  return round <= end;
+}
+
+Moment Model::moment(uint32_t runs) const {
+  const std::span<const stated::Claim> claims = promise.claims();
+  Moment now{.runs = runs, .mirrored = mirrored_};
+  for (size_t i = 0; i < (mirrored_ ? (claims.size() + 1) / 2 : claims.size()); ++i) {
+    stated::Claim claim = claims[i];
+    if (mirrored_) {  // the two may have been rounded apart
+      const stated::Claim& twin = claims[claims.size() - 1 - i];
+      claim.per_under = std::min(claim.per_under, twin.per_over);
+      claim.per_over = std::min(claim.per_over, twin.per_under);
+      claim.per_run = std::min(claim.per_run, twin.per_run);
+    }
+    const float spread = std::sqrt(claim.level * (1 - claim.level) * float(runs));
+    const float urgency = claim.level == 0.5f ? tuning::kUrgency : tuning::kTailUrgency;
+    if (i % 3 == 0) now.claims.emplace_back();
+    std::fill(
+        now.claims.back().begin() + i % 3, now.claims.back().end(),
+        Moment::Claim{claim.per_under, claim.per_over, claim.per_run * float(runs),
+                      claim.level * float(runs), urgency, urgency / (tuning::kReach * spread + 1)});
+  }
+  return now;
+}
+
+}  // namespace quorra::estimator::packed

@@ -1,0 +1,245 @@
+// Highway compiles this file once for each instruction set, and picks the best at run time. Every
+// one stores the same bytes.
+#include "estimator/packed/packed.h"
+#include "estimator/stated/series.h"
+
+// As in vector_sketch.cpp.
+#define HWY_DISABLED_TARGETS \
+  (HWY_SSSE3 | HWY_SSE4 | HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128 | HWY_RVV)
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "estimator/packed/sketch.cpp"
+#include <hwy/foreach_target.h>
+
+#include "estimator/packed/block_end-inl.h"
+#include "estimator/packed/classifier-inl.h"
+#include "estimator/packed/read-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace quorra::estimator::packed::HWY_NAMESPACE {
+namespace {
+
+// Runs seldom finish in just the order foreseen, so a pass takes more than the block has room for.
+constexpr size_t kSpareRuns = 3;
+
+// The estimator's rounds are this sketch's blocks: either ends what was classified ahead.
+template <class Real>
+class TiledSketch final : public PackedSketch<Real> {
+ public:
+  explicit TiledSketch(const EstimatorSpec& spec)
+      : model_(spec), thresholds_(stated::threshold_keys<Real>(spec)) {}
+
+  uint32_t max_runs() const override { return model_.promise.max_runs(); }
+  size_t bytes_per_series() const override { return bytes_per_series_after(0); }
+  size_t bytes_per_series_after(uint32_t runs) const override {
+    return std::max<size_t>(model_.promise.bytes_per_series(sizeof(Real), runs) / 2,
+                            (tuning::kLongestWarmUp - 1) * sizeof(Real));
+  }
+  size_t bytes_for_sampling() const override {
+    return model_.promise.bytes_per_series(sizeof(Real), 0);
+  }
+  bool settles_in_warm_up() const override { return false; }
+  uint32_t next_round(uint32_t step, uint32_t runs) const override {
+    return model_.block_end(step, runs);
+  }
+  Outlook outlook(size_t uncertain) const override {
+    return {.runs = uncertain + kSpareRuns, .afresh = true};
+  }
+
+  void classify(const SketchState& state, std::span<const std::byte* const> values,
+                std::span<Bytes> codes, std::any& notes) const override {
+    const Buffer room = notes.has_value() ? std::any_cast<Contests&>(notes).all_room : Buffer();
+    notes = Classifier<Real>(model_, state, values).classify(codes, room);
+  }
+
+  bool confirm(const SketchState& state, ByteView codes, const std::function<const std::byte*()>&,
+               std::any& notes, Bytes& amended) const override {
+    auto& contests = std::any_cast<Contests&>(notes);
+    QUORRA_CHECK(contests.runs == state.runs());
+    HWY_NAMESPACE::confirm<Key>(codes, contests, amended);
+    return true;
+  }
+
+  Settled settle(const SketchState& state) const override {
+    const std::vector<ByteView> backlog = state.backlog();
+    try {
+      return settled_with(state, backlog);
+    } catch (const CorruptData& error) {
+      size_t sound = 0;
+      while (sound + 1 < backlog.size() && is_sound(state, std::span(backlog).first(sound + 1)))
+        ++sound;
+      throw CorruptRun(sound, error.what());
+    }
+  }
+
+  void check(const Slab& slab, const Settled& settled) const override {
+    const uint32_t start = block_start(settled);
+    require(settled.counts.empty() && settled.keys.empty() == (start == 0) &&
+            start <= settled.runs && settled.runs < next_round(slab.step, start));
+    Groups<Real> groups(slab, settled, records_of(settled, {}));
+    require(groups.runs() == settled.runs);
+    check_all(slab, groups, /*with_markers=*/true);
+  }
+
+  std::unique_ptr<SketchReader<Real>> reader(const SketchState& state) const override {
+    return std::make_unique<SlabReader<Real>>(model_, thresholds_, state);
+  }
+
+  std::vector<PlainSeries> markers(const SketchState& state) const override {
+    SlabReader<Real> reader(model_, thresholds_, state);
+    std::vector<PlainSeries> all;
+    for (size_t first = 0; first < state.slab.cells; first += kTileCells) {
+      const size_t count = std::min<size_t>(kTileCells, state.slab.cells - first);
+      const Tile<Key>& tile = reader.admitted(first, 1, count);
+      for (size_t lane = 0; lane < count; ++lane) all.push_back(plain_series(tile, lane));
+    }
+    return all;
+  }
+
+  Settled adopt(const Slab& slab, uint32_t runs,
+                const std::function<PlainSeries(size_t)>& series) const override {
+    SlabWriter<Real> out(runs);
+    Round<Real> round(model_.moment(runs), thresholds_, /*early=*/false);
+    Tile<Key> tile;
+    for (size_t first = 0; first < slab.cells; first += kGroupCells) {
+      std::vector<PlainSeries> varying;
+      CellSet awake;
+      SomeKeys<Key> constants;
+      for (size_t cell = 0; cell < std::min(kGroupCells, slab.cells - first); ++cell) {
+        if (PlainSeries own = series(first + cell); own.size() > 1) {
+          awake.add(cell), varying.push_back(std::move(own));
+        } else if (own.at(0).key != 0) {
+          constants.add(cell, own[0].key);
+        }
+      }
+      out.begin_group(awake, constants, {}, {});
+      for (size_t done = 0; done < varying.size(); done += kTileCells) {
+        const size_t count = std::min<size_t>(kTileCells, varying.size() - done);
+        tile.clear();
+        for (size_t lane = 0; lane < count; ++lane) fill_series(tile, lane, varying[done + lane]);
+        round.hold(tile, (1 << count) - 1), out.add(tile);
+      }
+    }
+    return {.runs = runs, .keys = out.finish()};
+  }
+
+ private:
+  using Key = KeyOf<Real>;
+
+  static PlainSeries plain_series(const Tile<Key>& tile, size_t lane) {
+    PlainSeries series;
+    int64_t under = 0;
+    for (const Row<Key>* row = tile.rows(); row->key[lane] != kNoKey<Key>; ++row) {
+      series.push_back({row->key[lane], under + row->rise[lane], under + row->width[lane]});
+      under = series.back().up_to;
+    }
+    return series;
+  }
+
+  static void fill_series(Tile<Key>& tile, size_t lane, const PlainSeries& series) {
+    tile.extend(series.size());
+    Row<Key>* row = tile.rows();
+    for (int64_t under = 0; const auto [key, up_to, below] : series) {
+      QUORRA_CHECK(up_to >= under && below >= under);
+      row->key[lane] = key, row->rise[lane] = up_to - under, row->width[lane] = below - under;
+      under = up_to, ++row;
+    }
+  }
+
+  // Within a block, the records are only checked and kept.
+  Settled settled_with(const SketchState& state, std::span<const ByteView> backlog) const {
+    const std::vector<ByteView> records = records_of(state.settled, backlog);
+    Groups<Real> groups(state.slab, state.settled, records);
+    const uint32_t step = state.slab.step, start = block_start(state.settled);
+    if (groups.runs() == next_round(step, start)) {
+      const bool for_all = model_.has_round(step, start, groups.runs());
+      return {.keys = BlockEnd<Real>(model_, thresholds_, groups, for_all).finish(state.slab)};
+    }
+    check_all(state.slab, groups, /*with_markers=*/false);
+    Writer out;
+    for (const ByteView record : records)
+      out.put(uint32_t(record.size())), out.append(record.data(), record.size());
+    return {.keys = state.settled.keys, .escapes = Buffer::copy_of(out.view())};
+  }
+
+  bool is_sound(const SketchState& state, std::span<const ByteView> backlog) const {
+    try {
+      return settled_with(state, backlog), true;
+    } catch (const CorruptData&) {
+      return false;
+    }
+  }
+
+  static void check_all(const Slab& slab, Groups<Real>& groups, bool with_markers) {
+    Tile<Key> tile;
+    for (size_t group = 0; group < groups_in(slab.cells); ++group) {
+      groups.seek(group);
+      for (size_t cell = 0; cell < groups.cells(); ++cell)
+        require(groups.escapes().count[cell] <= groups.runs() &&
+                is_finite(groups.constants()[cell]));
+      for (size_t index = 0; index < groups.tiles(); ++index) {
+        require(!with_markers || groups.tile(index).is_sound());
+        groups.count(index, tile);
+        if (!with_markers) continue;
+        groups.tile(index).unpack_keys(tile);
+        check_markers(tile, groups.cells_of(index).size(), groups.runs());
+      }
+    }
+    groups.check_end();
+  }
+
+  static bool is_finite(Key key) { return key >= -kLargestKey<Real> && key <= kLargestKey<Real>; }
+
+  static void check_markers(const Tile<Key>& tile, size_t series, Key runs) {
+    using Keys = Pack<Key>;
+    for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
+      const auto live = Flags<Key>::from_bits(((1 << series) - 1) >> lane);
+      const auto first = tile.rows()->key.pack(lane) != kNoKey<Key>;
+      auto bad = (live & ~first) | (first & ~live);
+      Bounds<Keys> a{-kLargestKey<Real> - 1, 0, 0};
+      for (const Row<Key>& row : std::span(tile.rows(), tile.height())) {
+        const Bounds<Keys> b = after(a, row, lane);
+        const auto held = b.key != kNoKey<Key>;
+        bad = bad | (held & ((b.key <= a.key) | (b.key > kLargestKey<Real>))) |
+              (~held & ((b.up_to != a.up_to) | (b.below != a.up_to))) | (b.below < a.up_to) |
+              (b.up_to > runs) | (b.below > runs);
+        a = b;
+      }
+      require(!bad.any());
+    }
+  }
+
+  const Model model_;
+  const std::vector<Key> thresholds_;
+};
+
+template <class Real>
+using Made = std::unique_ptr<const PackedSketch<Real>>;
+
+[[maybe_unused]] Made<float> make_float32(const EstimatorSpec& spec) {
+  return std::make_unique<TiledSketch<float>>(spec);
+}
+[[maybe_unused]] Made<double> make_float64(const EstimatorSpec& spec) {
+  return std::make_unique<TiledSketch<double>>(spec);
+}
+
+}  // namespace
+}  // namespace quorra::estimator::packed::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace quorra::estimator::packed {
+HWY_EXPORT(make_float32);
+HWY_EXPORT(make_float64);
+
+template <>
+std::unique_ptr<const PackedSketch<float>> make_sketch(const EstimatorSpec& spec) {
+  return HWY_DYNAMIC_DISPATCH(make_float32)(spec);
+}
+
+template <>
+std::unique_ptr<const PackedSketch<double>> make_sketch(const EstimatorSpec& spec) {
+  return HWY_DYNAMIC_DISPATCH(make_float64)(spec);
+}
+
+}  // namespace quorra::estimator::packed
+#endif
