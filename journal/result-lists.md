@@ -29,6 +29,9 @@ All else stays behind and is reported, which includes names made from a paramete
 An attempt that was given `rain/7.csv` did not get `rain/8.csv`, so a script that read them all found one. Now such a folder is linked, like other crowded ones, if the command names only this run's members. It must hold nothing but
 series of 256 or more; or have over 2,000 entries, of which neither the command nor a script mentions any outside a series. Any other is copied whole. Linking only pure series was tried first, but one `README` then cost 0.7 s an attempt.
 
+A folder of over 256 entries above a script's was left empty too. It is now linked in full if the script spells a way up, such as `../`. To do so always would cost each attempt a link for every user of `/home`.
+A module that the script imports may still miss it.
+
 ## Figures
 
 Studies of 24 short runs, three at a time, alternating with 0.4.0, on 32 cores at a load of about 100.
@@ -37,7 +40,7 @@ Studies of 24 short runs, three at a time, alternating with 0.4.0, on 32 cores a
 |---|---|---|
 | `hyd/{run}.csv`, of 10,000 | 6.0, 5.9, 5.2 s | 7.7, 6.5, 4.3 s |
 | `cases/{run}/in`, of 4,000 | 4.8, 5.5, 5.2 s | 4.7, 4.4, 4.9 s |
-| The first with a `README`, copied whole | 6.1 s | 22.4 s |
+| The first with a `README` | 5.3 s | 4.8 s, or 22.4 s if copied whole |
 
 Twenty runs that left 100,000 results took 9 s, and 32 s when repeated, which replaced them all. The lists grow by 110 bytes a result each time, and nothing prunes them.
 

@@ -22,6 +22,8 @@ constexpr int kLevelsAbove = 3;
 constexpr size_t kLongestScript = 256 << 10;
 constexpr std::array<std::string_view, 12> kScriptSuffixes = {
     ".py", ".pyc", ".sh", ".bash", ".js", ".mjs", ".cjs", ".jl", ".R", ".m", ".pl", ".rb"};
+constexpr std::array<std::string_view, 7> kWaysUp = {
+    "../", "/..", "\"..\"", "'..'", "parent.parent", "parents[", "dirname(os.path.dirname"};
 // The number after these names no folder, though a trial may have left one for that time.
 constexpr std::array<std::string_view, 4> kOptionsOfRanks = {"-n", "-np", "--np", "--ntasks"};
 
@@ -319,6 +321,9 @@ class Bringer {
     std::vector<Named> paths;
     for (const auto& [path, is_own] : aside_) paths.push_back({path, is_own});
     link_series(paths, paths, true);
+    const auto is_in_scripts = [&](std::string_view way) { return scripts_.find(way) != way.npos; };
+    const Extent above_extent =
+        std::ranges::any_of(kWaysUp, is_in_scripts) ? Extent::kAllLinks : Extent::kLinks;
     std::map<fs::path, Extent, std::greater<>> folders;  // each before those that it lies in
     for (const auto& [path, is_own] : aside_) {
       mirror_.add(lists_.list(path, Extent::kWhole, home_), in_side_mirror(path), is_own);
@@ -328,7 +333,7 @@ class Bringer {
         const bool is_near = is_within(up, home_) || (up == path.parent_path() && is_file(path));
         above += !is_near;
         if (is_near || !folders.contains(up))
-          folders[up] = is_near ? Extent::kNeighbours : Extent::kLinks;
+          folders[up] = is_near ? Extent::kNeighbours : above_extent;
       }
     }
     for (const auto& [folder, extent] : folders)

@@ -155,20 +155,20 @@ void InputLists::list_into(Input& folder, Walk& walk, size_t& room, bool are_nei
   const auto series = std::ranges::stable_partition(names, std::not_fn(is_in_series));
   if (!series.empty() && (series.size() == names.size() || names.size() > kMostUnnamed))
     folder.besides_series.emplace(names.begin(), series.begin());
+  const bool only_links = walk.extent == Extent::kLinks || walk.extent == Extent::kAllLinks;
   walk.above.push_back(folder.source);
   for (const std::string& name : names) {
     const fs::path path = folder.source / name;
     Input input = {.name = name, .source = path};
     std::error_code error;
     const bool is_link = fs::is_symlink(reach_name(path), error);
-    if (is_link && walk.extent != Extent::kLinks)
-      input.source = fs::weakly_canonical(reach(path), error);
+    if (is_link && !only_links) input.source = fs::weakly_canonical(reach(path), error);
     if (error || !fs::exists(reach(input.source), error)) continue;
     const auto leads_back = [&](const fs::path& above) { return is_within(above, input.source); };
-    if (is_link && walk.extent != Extent::kLinks && is_within(input.source, walk.root) &&
+    if (is_link && !only_links && is_within(input.source, walk.root) &&
         is_within(folder.source, walk.root)) {
       input = {Kind::kLink, name, input.source.lexically_relative(folder.source)};
-    } else if (walk.extent == Extent::kLinks || is_never_copied(input.source) ||
+    } else if (only_links || is_never_copied(input.source) ||
                std::ranges::any_of(walk.above, leads_back) ||
                (walk.extent == Extent::kNeighbours && meant_to_be_shared_.contains(path))) {
       input.kind = Kind::kShared;

@@ -38,6 +38,7 @@ class InputLists {
     kWhole,
     kNeighbours,  // nothing names them, so crowded and hidden folders among them are shared
     kLinks,       // all are shared; and a crowded folder has none
+    kAllLinks,    // all are shared, however many
   };
 
   // Neighbours that are among `meant_to_be_shared` are so.

@@ -440,6 +440,14 @@ TEST_F(MirrorTest, ARunSeesAllOfASeriesOfWhichItIsGivenOneMember) {
   expect_own({"sh", "-c", "cat common/q{run}; cd comm*; echo {q} >> deck; cat deck"}, "Q\nQ\n{}\n");
 }
 
+TEST_F(MirrorTest, AScriptThatLooksAboveItsFolderSeesACrowdThere) {
+  for (int number = 0; number < 300; ++number)
+    std::ofstream(home_ / fmt::format("../rain{}", number));
+  write("job.sh", "cd ${0%/*}; echo ../rain* | wc -w");
+  launch({"sh", "job.sh"});
+  EXPECT_EQ(output_of(prepare(0)), "300\n");
+}
+
 TEST_F(MirrorTest, InstalledProgramsRunFromWhereTheyAre) {
   write("venv/pyvenv.cfg", "");
   write("common/conda/conda-meta/history", "");
