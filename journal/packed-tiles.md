@@ -47,10 +47,11 @@ needs several passes. So room is either at most 14 or enough for any block, and 
 |---|---|---|
 | Always 16 | 14.4 | 257, 271 |
 | A twentieth of the runs so far, from 16 to 64 | 10.8 | 257, 271 |
-| **A sixteenth** | as below | 267, 276 |
+| **A sixteenth** | 10.4, in a later run | 267, 276 |
 | A twelfth | 10.5 | 275, 279 |
 
-Those are single runs, side by side, on 512 series of each family, or 2,048 for a sixteenth. A twentieth is as good as what we chose, within the noise.
+Those are single runs, side by side, on 512 series of each family, or 2,048 for a sixteenth. A twenty-fourth, with early rounds at 10 escapes and not 14, peaked at 262 and 268 on the
+data below. But a rank held no less, since its peak is in the drafts just after the warm-up, and most cases took about a tenth longer beside `stated`. So we undid it.
 
 ## Measurements
 
@@ -89,6 +90,13 @@ a machine has about 4 GB for each core. With none foreseen it is slower than `st
 
 **It does not replace `bracketed`,** which took 1.4 to 1.7 ns. `error = 4` matches its memory at the end, with 133 bytes, but even `error = 6` takes 5.0 to 5.5 ns.
 
+## How it was checked
+
+`tests/unit/estimator/packed` judges answers and markers against the sorted values, and compares the tiles with the scalar definition, and every instruction set with the others.
+Six planted faults each failed it: a rank too much in the room or in the limit, a contest that never uses up its room, no threshold markers, no check of a record, and limits in a
+study that keeps every value. With the constants that we undid, 4,200 random studies found no fault. The tests of bits, damage and conversion pass under the address and undefined-behaviour
+sanitizers, without the check of alignment.
+
 ## Where the time goes
 
 The floor, for searching, counting and logging in cache, is 0.9 ns. The prototype's bare loop took 7.8 ns beside our 10.5. The profile is flat. Roughly, in ns a value:
@@ -113,7 +121,7 @@ None of these has been tried, and the gains are estimates.
 - **Counting by bit planes.** With 32 runs' codes as seven planes, a gap's hits are one logical operation and one population count, and the mask is its
   contest's runs. That needs Highway's `AVX3_DL`, and may save 1.3 ns. Logging those planes would also save an eighth of the log, or more for low tiles.
 - **Keeping the room that is left,** so that a pass counts only the records since the last. It matters when few runs are foreseen.
-- **Fitting `tuning.h` again.** It was fitted for blocks of 16, and the mean error and the peak are both at their bars of 0.27 and 260, or just beyond.
+- **Fitting `tuning.h` again.** It was fitted for blocks of 16, and the mean error and the peak are 0.270 and 278, where the bars are 0.27 and 260.
 - **A shorter warm-up for large errors.** Its 257 bytes are their peak.
 
 ## What the switch still needs
@@ -129,5 +137,5 @@ None of these has been tried, and the gains are estimates.
    Nothing overflows, so the report's count of overflowed series is always 0, and the `slots` setting has no effect on the state.
 5. **The rank.** `next_round()` now gives the ends of blocks, about 90 in a study, so check what else it paces. `RunSource::values()` is asked again for a run that a
    new pass takes. Checkpoints have not been measured on disk, nor `paced` beside Melissa.
-6. **Keeping every value.** A study that `keeps_every_value()` is exact only up to its stated error here, once the warm-up is over. Either keep that case as it is, or
-   let the warm-up last as long as the study.
+6. **Keeping every value.** A study that `keeps_every_value()` is exact here too, since its limits are 0 until its last planned run. But each value is then a marker,
+   of 5 bytes or more for 4, and every block has a round. That has not been timed.

@@ -52,6 +52,9 @@ Moment Model::moment(uint32_t runs) const {
       claim.per_over = std::min(claim.per_over, twin.per_under);
       claim.per_run = std::min(claim.per_run, twin.per_run);
     }
+    if (promise.keeps_every_value() && runs <= run_counts_.back()) {  // so every answer is exact
+      claim.per_under = claim.per_over = claim.per_run = 0;
+    }
     const float spread = std::sqrt(claim.level * (1 - claim.level) * float(runs));
     const float urgency = claim.level == 0.5f ? tuning::kUrgency : tuning::kTailUrgency;
     if (i % 3 == 0) now.claims.emplace_back();

@@ -1,4 +1,6 @@
 // The stated error holds for any values, in any order, after every run.
+#include <set>
+
 #include "unit/estimator/packed/packed_slab.h"
 
 namespace quorra::estimator::packed {
@@ -49,6 +51,48 @@ TYPED_TEST(PackedGuarantee, HoldsForAnyPercentilesAndErrors) {
   EstimatorSpec lopsided = spec_of(2, 1200, {10, 90});
   lopsided.stated.errors = {4, 0.5};
   expect_to_hold(lopsided, all, 7);
+}
+
+TYPED_TEST(PackedGuarantee, AStudyThatKeepsEveryValueIsExactUntilItIsExtended) {
+  const Runs<TypeParam> all = awkward_runs<TypeParam>(600, 65, 10);
+  const EstimatorSpec spec = spec_of(1, 150);
+  ASSERT_TRUE(keeps_every_value(spec));
+  PackedSlab<TypeParam> folded(spec, {0, 65, 1});
+  Judge<TypeParam> judge(all);
+  folded.spec = spec_of(0, 150);
+  while (folded.state.runs() < 150) {
+    folded.fold(all, 1, 20);
+    ASSERT_TRUE(judge.answers_hold(folded));
+  }
+  folded.spec = spec;
+  expect_to_hold(folded, all, 9);
+}
+
+// Series switch between shapes, orders and scales in mid-study. --gtest_repeat with --gtest_shuffle
+// tries other studies.
+TYPED_TEST(PackedGuarantee, HoldsInRandomStudies) {
+  const int seed = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
+  std::mt19937_64 random(seed);
+  for (int study = 0; study < 10; ++study) {
+    SCOPED_TRACE("study " + std::to_string(study) + " of seed " + std::to_string(seed));
+    std::set<double> percentiles;
+    for (size_t left = 1 + random() % 6; left > 0; --left)
+      percentiles.insert(0.5 * (1 + random() % 199));
+    EstimatorSpec spec = spec_of(0.5 * (1 + random() % 24), 1 + random() % 3000,
+                                 {percentiles.begin(), percentiles.end()});
+    if (random() % 2) spec.thresholds = {0, 1};
+    Runs<TypeParam> all;
+    for (size_t parts = 1 + random() % 5; parts > 0; --parts) {
+      const size_t shift = random() % 33;
+      const TypeParam scale = TypeParam(1) / (1 << random() % 8);
+      for (auto& run : awkward_runs<TypeParam>(1 + random() % 900, 33, random())) {
+        std::rotate(run.begin(), run.begin() + shift, run.end());
+        for (TypeParam& value : run) value *= scale;
+        all.push_back(run);
+      }
+    }
+    expect_to_hold(spec, all, 2 + random() % 20);
+  }
 }
 
 // Each cell has a band of its own.
