@@ -62,6 +62,7 @@ class Endpoint : public std::enable_shared_from_this<Endpoint> {
   Time last_arrival_;
   Time last_heard_;
   Link::Wait wait_ = Link::Wait::kNone;
+  Duration patience_ = kOpeningDeadline;
   bool in_line_ = false;
   bool paid_ = false;
   bool closed_;
@@ -83,6 +84,7 @@ class Endpoint::Handle final : public Link {
   size_t queued_bytes() const override { return end_->queued_bytes_; }
   Time last_heard() const override { return end_->last_heard_; }
   Wait wait() const override { return end_->wait_; }
+  void set_patience(Duration patience) override { end_->patience_ = patience; }
 
  private:
   std::shared_ptr<Endpoint> end_;
@@ -172,7 +174,7 @@ void Endpoint::begin_waiting() {
 
 void Endpoint::check_opening() {
   if (opened_ || closed_) return;
-  const Duration left = last_heard_ + kOpeningDeadline - node_.now();
+  const Duration left = last_heard_ + patience_ - node_.now();
   if (left <= 0s) return notify_closed("the peer did not answer in time");
   node_.after(left, [end = weak_from_this()] {
     if (const auto self = end.lock()) self->check_opening();

@@ -122,8 +122,7 @@ void Attempts::receive(protocol::ChannelId channel_id, const wire::Progress& pro
   const auto found = watches_.find(caller->second.token);
   if (found == watches_.end()) return;
   Watch& watch = found->second;
-  watch.channel_id = channel_id;
-  watch.last_heard = watch.silent_since = context_.now();
+  hear(watch, channel_id);
   if (progress.slabs_sent > watch.slabs_sent) {
     watch.slabs_sent = progress.slabs_sent;
     watch.complaints.reset();
@@ -145,6 +144,17 @@ void Attempts::receive(protocol::ChannelId channel_id, const wire::Progress& pro
     context_.changed();
   }
   offer_rest(found->first, watch);
+}
+
+// A crowd may be held up at its own end, or in the network, where the backlog does not show it. So
+// while solvers keep coming back from long silences, the others' silence is no sign of death. One
+// solver cannot come back often enough to hide the dead by itself.
+void Attempts::hear(Watch& watch, protocol::ChannelId channel_id) {
+  const Time now = context_.now();
+  const Duration timeout = context_.config.silence_timeout;
+  if (now - watch.silent_since > timeout / 2) stragglers_until_ = now + timeout / 4;
+  watch.channel_id = channel_id;
+  watch.last_heard = watch.silent_since = now;
 }
 
 // A run is wide awake long before it needs the leader, and before any timeout could fence it.
@@ -304,8 +314,7 @@ bool Attempts::serve(protocol::ChannelId channel_id, Caller& caller) {
     return false;
   }
   if (std::exchange(caller.request, std::nullopt)) {
-    watch->second.channel_id = channel_id;
-    watch->second.last_heard = watch->second.silent_since = context_.now();
+    hear(watch->second, channel_id);
     watch->second.order = {};
     watch->second.routes_version = context_.appended().placement_version();
     context_.inbound.send(channel_id, wire::Admitted{context_.appended().find(caller.token)->number,
@@ -445,7 +454,8 @@ Time Attempts::fence_if_overdue(Token token, const Watch& watch) {
   const Duration stall =
       std::max(config.step_timeout, watch.sealed_at ? 10 * config.silence_timeout : Duration{});
   const bool stalled = context_.now() - watch.last_progress > stall;
-  if (silence_of(watch) > config.silence_timeout) {
+  const Duration grace = context_.now() < stragglers_until_ ? study::kLongestBacklog : 0s;
+  if (silence_of(watch) > config.silence_timeout + grace) {
     fence_for_silence(token, watch);
   } else if (watch.sealed_at && stalled) {
     fence(token, {.reason = fmt::format(
@@ -467,8 +477,8 @@ Time Attempts::fence_if_overdue(Token token, const Watch& watch) {
                       "take that long, raise the step timeout",
                       seconds(stall), watch.slabs_sent, config.layout.sends())});
   }
-  return std::min(watch.silent_since + config.silence_timeout + sessions_.backlog() / 2,
-                  watch.last_progress + stall);
+  const Time silent_enough = watch.silent_since + config.silence_timeout + sessions_.backlog() / 2;
+  return std::min(std::max(silent_enough, stragglers_until_), watch.last_progress + stall);
 }
 
 void Attempts::hear_local_launcher(const std::string& process) {

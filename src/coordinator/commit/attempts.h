@@ -131,6 +131,7 @@ class Attempts {
   Duration silence_of(const Watch& watch) const {
     return sessions_.heard_until() - watch.silent_since;
   }
+  void hear(Watch& watch, protocol::ChannelId channel_id);
   void excuse_progress(Watch& watch, Duration span) const;
   void look_for_the_overdue();
   // Returns when it will be overdue, unless it is heard from.
@@ -165,6 +166,7 @@ class Attempts {
   Time in_order_since_ = began_;
   Time out_of_order_since_ = began_;  // the last time
   Time next_look_;                    // for attempts that are overdue
+  Time stragglers_until_;             // others of the silent may yet come back
   Time timers_saved_at_;
   Sequencer::Ticket timers_ticket_ = 0;
   std::optional<LinkRoom> link_room_;        // in this step

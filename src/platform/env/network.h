@@ -22,6 +22,8 @@ constexpr size_t kSpareDescriptors = 64;
 constexpr Duration kReassurancePeriod = 500ms;
 // A link that has not opened is closed when its peer has said nothing for this long.
 constexpr Duration kOpeningDeadline = 10s;
+// It is closed after this long in any case, since a relay can forge the notes that say to wait.
+constexpr Duration kLongestOpening = 1min;
 
 // An ordered, authenticated connection between two nodes of one study. It may break at any time,
 // or go silent without breaking. Destroying it closes it and drops what is unsent; no handler is
@@ -55,6 +57,8 @@ class Link {
   // When bytes last arrived, even part of a frame; at first, when the link was made.
   virtual Time last_heard() const = 0;
   virtual Wait wait() const = 0;
+  // Takes the place of kOpeningDeadline, once the peer's machine has taken the call.
+  virtual void set_patience(Duration patience) = 0;
 };
 
 class Network {

@@ -37,8 +37,9 @@ struct EtcdOptions {
   std::optional<ExternalEtcd> external;
 };
 
-// The real MetaStore. It connects when first used. No callback is called once it is destroyed,
-// which must be before the loop is. Throws UserError if the external etcd's files are unusable.
+// The real MetaStore. It connects when first used, on a thread of its own. No callback is called
+// once it is destroyed, which must be before the loop is. Throws UserError if the external etcd's
+// files are unusable.
 std::unique_ptr<MetaStore> make_etcd_store(OsLoop& loop, EtcdOptions options);
 
 }  // namespace quorra::inline platform

@@ -11,7 +11,8 @@ constexpr uint32_t kNamingsBeforeComplaint = 10;
 
 }  // namespace
 
-void LeaderFinder::dial(const std::function<std::vector<Address>()>& candidates) {
+void LeaderFinder::dial(const std::function<std::vector<Address>()>& candidates,
+                        Duration patience) {
   if (rounds_ >= next_listing_) {
     next_listing_ = rounds_ + kRoundsBetweenListings;
     std::erase_if(asked_, [this](const auto& entry) {
@@ -28,8 +29,10 @@ void LeaderFinder::dial(const std::function<std::vector<Address>()>& candidates)
   for (auto& [address, asked] : asked_) {
     // One that has just been elected hangs up on everybody, and is the very one to call again.
     if (asked.channel) continue;
+    std::unique_ptr<Link> link = network_.connect(address);
+    link->set_patience(patience);
     asked.channel.emplace(
-        network_.connect(address),
+        std::move(link),
         Channel::Handlers{
             [this, from = address](wire::Message& message, Buffer) { receive(from, message); },
             [&channel = asked.channel](const std::string&) { channel.reset(); }});

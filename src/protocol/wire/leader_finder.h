@@ -20,7 +20,7 @@ class LeaderFinder {
       : network_(network), on_named_(std::move(on_named)), is_patient_(is_patient) {}
 
   // Opens a link to each of `candidates` that lacks one, since any of them may be the next leader.
-  void dial(const std::function<std::vector<Address>()>& candidates);
+  void dial(const std::function<std::vector<Address>()>& candidates, Duration patience);
   // Call it a few times a second. With `complain`, it also tells them when they have long named a
   // leader that this node cannot reach.
   void ask(bool complain, const std::optional<wire::WhoLeads::Vote>& vote);

@@ -74,7 +74,7 @@ void LeaderLink::search() {
   };
   const bool votes =
       handlers_.vote && ticks_without_leader_ >= study::kVoteAfter / study::kLeaderLinkTick;
-  if (may_dial) finder_->dial(others);
+  if (may_dial) finder_->dial(others, patience_);
   finder_->ask(caller_ == Caller::kAttempt, votes ? handlers_.vote() : std::nullopt);
 }
 
@@ -107,7 +107,9 @@ void LeaderLink::dial() {
     if (known.empty()) return hang_up("none is listed in the study's directory");
     address_ = known[turn_++ % known.size()];
   }
-  channel_.emplace(network_.connect(address_),
+  std::unique_ptr<Link> link = network_.connect(address_);
+  link->set_patience(patience_);
+  channel_.emplace(std::move(link),
                    Channel::Handlers{[this](wire::Message& message, Buffer) { receive(message); },
                                      [this](const std::string& reason) { hang_up(reason); }});
   dialled_at_ = loop_.now();
@@ -120,6 +122,7 @@ void LeaderLink::receive(wire::Message& message) {
     return hang_up("it does not lead");
   }
   ticks_without_leader_ = 0;  // even one that is behind is no cause for complaint to the standbys
+  patience_ = kOpeningDeadline;
   finder_.reset();
   if (std::holds_alternative<wire::Behind>(message)) {
     return hang_up("it is behind what this run has seen, as if the study had been rolled back");
@@ -147,6 +150,11 @@ void LeaderLink::hang_up(const std::string& reason) {
   trouble_ = "coordinator " + address_ + ": " + reason;
   // A call that nobody took has cost nothing.
   const bool was_taken = channel_ && channel_->last_heard() > dialled_at_;
+  // If all gave up before their turn each time, the leader would greet only those who had gone.
+  if (channel_ && !was_taken && suggested_.empty() && loop_.now() - dialled_at_ >= patience_) {
+    patience_ = kLongestOpening;
+    suggested_ = address_;  // The search goes on, and will find any other leader.
+  }
   channel_.reset();
   resting_ = false;
   const Duration pause =

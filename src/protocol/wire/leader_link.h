@@ -65,6 +65,7 @@ class LeaderLink {
   Time excused_until_;  // the leader's silence, by a rest or by a delay here
   Time last_tick_ = loop_.now();
   uint32_t ticks_without_leader_ = 0;
+  Duration patience_ = kOpeningDeadline;  // in a coordinator's line
   std::optional<LeaderFinder> finder_;
   Time finder_may_dial_at_;
   std::vector<Address> learnt_;

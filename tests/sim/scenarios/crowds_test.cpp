@@ -13,6 +13,9 @@ constexpr RunId kRuns = 60;
 // Each of its solvers stands for hundreds, so a link is as many times dearer than a real one.
 class Crowds : public testing::Test {
  protected:
+  explicit Crowds(Duration silence_timeout = Shape().silence_timeout)
+      : study({.coordinators = 3, .runs = kRuns, .silence_timeout = silence_timeout}) {}
+
   void gather(uint32_t steps = 1) {
     for (RunId run = 0; run < kRuns; ++run)
       study.launch(run, {.senders = 1, .stop_after_steps = steps});
@@ -37,7 +40,7 @@ class Crowds : public testing::Test {
       terms.insert(leader->health().term);
   }
 
-  SimulatedStudy study{{.coordinators = 3, .runs = kRuns}};
+  SimulatedStudy study;
   std::set<Term> terms;
   Ticker watcher{study.add_node("watcher"), 20ms, [this] { note_term(); }};
 };
@@ -60,6 +63,42 @@ TEST_F(Crowds, ThatWaitInSilenceForANewLeaderLoseNoRunAndUnseatNobody) {
   study.fabric.greeting_price = 0s;
   finish_all();
   EXPECT_EQ(terms.size(), 2);
+}
+
+TEST_F(Crowds, ThatWaitForLongerThanALinkHasToOpenLoseNoRun) {
+  gather();
+  study.fabric.greeting_price = 100ms;
+  study.leader()->node().kill();
+  study.world.run_for(400s);
+  study.fabric.greeting_price = 0s;
+  finish_all();
+  EXPECT_EQ(terms.size(), 2);
+}
+
+// As on machines that are short of cores. The leader has no backlog.
+TEST_F(Crowds, ThatAreSlowToComeBackLoseNoRun) {
+  gather();
+  for (Solver& solver : study.solvers) solver.node().pause();
+  study.leader()->node().kill();
+  for (Solver& solver : study.solvers) {
+    study.world.run_for(500ms);
+    solver.node().resume();
+  }
+  finish_all();
+}
+
+TEST_F(Crowds, OneSolverThatComesAndGoesHidesNoOtherThatHasDied) {
+  gather();
+  const Duration timeout = study.shape.silence_timeout;
+  study.world.run_for(timeout);
+  study.solvers.front().kill();
+  for (int i = 0; i < 3; ++i) {
+    study.solvers.back().node().pause();
+    study.world.run_for(timeout / 2 + 100ms);
+    study.solvers.back().node().resume();
+    study.world.run_for(100ms);
+  }
+  EXPECT_NE(study.state_of(0), protocol::RunState::kRunning);
 }
 
 TEST_F(Crowds, DoNotHideASolverThatHasDied) {
