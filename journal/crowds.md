@@ -27,7 +27,9 @@ These were weighed on paper. Only the last was built.
 | A ticket for each solver, under a key that the servers share | Whoever has the secret can call as a node and be given that key. So it protects no more, and a solver could not bring the key to a new leader. |
 | **One random key, in the memory of every process** | Chosen. Forward secrecy becomes [the study's](../docs/guide/security.md#links). |
 
-The key is not changed while the study runs. That would need a message on open links, and would only hinder somebody who has the secret of a running study, and so can already run its commands.
+At first the key never changed, so the secret of a running study opened weeks of recorded links. A reviewer who had not written the links bounded that. Plain expiry would have left long runs
+without a key when their leader fails. Instead each holder replaces the key by its digest every hour, which needs no message. The review also found that a site's `AllowNoDHEKEX` let TLS offer to do without
+an ephemeral key, and that no fuzzer read the notes. It found no fault in the proofs, the nonces or the records.
 
 A resumed link has no TLS session, so links needed records of their own. They keep AES-128-GCM. This also left the key exchange with no socket to touch, which made it safe to hand to a thread.
 A dialer still does its own on its loop: it is the one that asks for them, and a solver should not get more threads.
@@ -43,8 +45,7 @@ Each sender of a multi-rank run therefore still pays for its first links.
 
 Timers do not simply pause while the leader is busy, or a study that is always busy would never find a dead run. They lag by the backlog instead.
 
-**What is left.** A leader that is always behind, and also cut off from some solvers, is not replaced on their complaints. A caller that is not even greeted within 10 s
-still calls again.
+A leader that was always behind, and also cut off from some solvers, was never replaced at first. Their complaints now say for how long its machine has taken no call, which being busy does not explain.
 
 ## What each change gains
 
@@ -85,5 +86,16 @@ After three kills of the leader of 240 idle ranks, none was declared down. The a
 | 2 | Without gathering | 2 | 0 | 79 s | 16 s |
 | 2 | The last, at a load of 130 | 4 or more | Over 2,700 | | |
 
-**Two cores are not mended.** There the leader competes with forty sending threads, and still loses its lease. Whether the last row is worse because of gathering, or of the other work on those cores, is not known.
-On four cores, passes over every attempt led its profile: `Attempts::serve`, `link_room`, `follow_ledger` and the status. The next steps are to visit only what has changed, and to renew the lease off the loop.
+On two cores the leader competed with forty sending threads, and lost its lease. Whether the last row is worse because of gathering, or of the other work on those cores, is not known.
+On four cores, passes over every attempt led its profile: `Attempts::serve`, `link_room`, `follow_ledger` and the status. The next step is to visit only what has changed.
+
+A tester who had not written it found three causes at a smaller scale. The first two had 1,400 runs, a kill of the leader, and processes that were stopped for all but 5 ms of every 300 or 400. Each figure is one trial, and
+the mends were measured together. **10,000 runs on two cores have not been tried again.**
+
+| Cause | Mend | Before | After |
+|---|---|---|---|
+| With slow coordinators, calls to etcd timed out, and leases lapsed | A thread for them | 6 elections | 2 |
+| With slow solvers too, they came back over longer than `silence_timeout` (8 s), and the leader had no backlog | Those who come back put off the fencing of the rest | 113 runs lost | 0 |
+| In the simulation, at 100 ms a greeting, callers left the line after 10 s and joined it again | They then wait a minute | 2 elections, 1 run lost | 1 and 0 |
+
+Doubling the callers' patience did not help at 330 ms. [A line of about a minute](bugs/a-minutes-line-costs-runs.md) still costs runs.

@@ -92,7 +92,7 @@ class CoordinatorNode : public Coordinator {
     const auto* question = std::get_if<wire::WhoLeads>(&message);
     if (leader_ && !question) return leader_->receive(channel_id, message);
     election_.hurry();
-    if (question) election_.hear_complaint(question->unreachable, channel_id);
+    if (question) election_.hear_complaint(*question, channel_id);
     if (question && question->vote) election_.hear_vote(*question->vote);
     const bool known = leader_ ? election_.leader().has_value() : other_leader();
     inbound_.send_if_idle(channel_id, wire::Redirect{known ? election_.leader()->address : ""});

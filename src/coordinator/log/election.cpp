@@ -17,6 +17,12 @@ struct Bid {
   QUORRA_FIELDS(card, nonce)
 };
 
+struct BusyNote {
+  uint32_t backlog_ms = 0;
+  uint64_t nonce = 0;
+  QUORRA_FIELDS(backlog_ms, nonce)
+};
+
 }  // namespace
 
 Election::Election(Loop& loop, MetaStore& store, protocol::NodeCard card, Task changed)
@@ -86,21 +92,29 @@ bool Election::should_make_way(Duration without_quorum) {
 void Election::note_backlog(Duration backlog) {
   if (!leadership_ || backlog < study::kBusyAfter || loop_.now() < next_busy_note_) return;
   next_busy_note_ = loop_.now() + study::kBusyNotePeriod;
+  const BusyNote note{whole_milliseconds(backlog), loop_.random()};
   store_.transact(
-      {.expect = {{keys::kLeader, leadership_}}, .puts = {{keys::kBusy, to_etcd(loop_.random())}}},
+      {.expect = {{keys::kLeader, leadership_}}, .puts = {{keys::kBusy, to_etcd(note)}}},
       [](const auto&) {});
 }
 
 // Its successor would have the same callers, who would all have lost their places in line.
-void Election::excuse_busy_leader() {
+void Election::excuse_busy_leader(Duration backlog) {
+  leaders_backlog_ = backlog;
   busy_until_ = loop_.now() + study::kBusyExcuse;
   complaints_ = {};
   unreachable_leader_.drop();
 }
 
-void Election::hear_complaint(const Address& leader, uint64_t solver) {
+void Election::hear_complaint(const wire::WhoLeads& complaint, uint64_t solver) {
+  const Address& leader = complaint.unreachable;
   if (!leader_ || leader_->address != leader) return;
   const Time now = loop_.now();
+  // However busy a process is, its machine takes calls until thousands wait, and that is backlog.
+  if (now < busy_until_ &&
+      complaint.untaken_ms * 1ms > study::kLoneComplaintsToDepose + 2 * leaders_backlog_) {
+    untaken_calls_.note(now);
+  }
   if (complaints_.about != leader || now - complaints_.last > study::kComplaintsForgotten) {
     complaints_ = {.about = leader, .first = now, .first_solver = solver};
   }
@@ -113,7 +127,7 @@ void Election::hear_complaint_of_client(const std::string& leader_url) {
 }
 
 bool Election::leader_is_cut_off() const {
-  if (unreachable_leader_.is_due(loop_.now())) return true;
+  if (unreachable_leader_.is_due(loop_.now()) || untaken_calls_.is_due(loop_.now())) return true;
   return leader_->address == complaints_.about &&
          loop_.now() - complaints_.last < study::kComplaintsForgotten &&
          complaints_.last - complaints_.first >= (complaints_.from_several
@@ -244,7 +258,8 @@ void Election::observe(const MetaStore::Result& result) {
     } else if (key == keys::kPublished) {
       published_ = std::max(published_, from_etcd<uint64_t>(value).value_or(0));
     } else if (key == keys::kBusy) {
-      if (std::exchange(busy_note_, value) != value) excuse_busy_leader();
+      if (std::exchange(busy_note_, value) != value)
+        excuse_busy_leader(from_etcd<BusyNote>(value).value_or(BusyNote()).backlog_ms * 1ms);
     } else if (key.starts_with(keys::kStranded)) {
       const auto names = from_etcd<std::vector<RankName>>(value).value_or(std::vector<RankName>{});
       stranded_.insert(names.begin(), names.end());
@@ -259,8 +274,10 @@ void Election::observe(const MetaStore::Result& result) {
     open_since_.reset();
     votes_.clear();
     unreadable_ranks_.drop();
-    if (unreachable_leader_.is_due(loop_.now())) unreachable_leader_.acted_on(loop_.now());
-    unreachable_leader_.drop();
+    for (Grievance* grievance : {&unreachable_leader_, &untaken_calls_}) {
+      if (grievance->is_due(loop_.now())) grievance->acted_on(loop_.now());
+      grievance->drop();
+    }
   }
   if (leadership_ && holder != leadership_) bid_.clear();
   set_leadership(holder == bid_ ? holder : std::nullopt);

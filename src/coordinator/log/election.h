@@ -24,8 +24,9 @@ inline const std::string kPublished = "cluster/published";
 
 // Picks the leader by a key in etcd, and keeps the list of coordinators. A standby bids for the key
 // when its lease ends, when most voters hear no leader, or when solvers or clients keep
-// complaining. The last two wait while the leader says that it is busy. The winner may only try to
-// lead: answers stay correct even if two coordinators believe that they have won.
+// complaining. The last two wait while the leader says that it is busy, if that could explain them.
+// The winner may only try to lead: answers stay correct even if two coordinators believe that they
+// have won.
 class Election {
  public:
   // `changed` is called whenever leadership() may have changed.
@@ -48,8 +49,9 @@ class Election {
   // The leader is so far behind with its callers. If that is far, it tells the standbys.
   void note_backlog(Duration backlog);
 
-  // A solver reaches this coordinator but not `leader`. If that goes on, this one takes its place.
-  void hear_complaint(const Address& leader, uint64_t solver);
+  // A solver reaches this coordinator but not the leader. If that goes on, this one takes its
+  // place.
+  void hear_complaint(const wire::WhoLeads& complaint, uint64_t solver);
   // Likewise a client of the API, such as the launcher.
   void hear_complaint_of_client(const std::string& leader_url);
   void hear_vote(const wire::WhoLeads::Vote& vote);
@@ -92,7 +94,7 @@ class Election {
   bool is_calm_standby() const;
   bool leader_is_cut_off() const;
   bool leader_is_voted_out() const;
-  void excuse_busy_leader();
+  void excuse_busy_leader(Duration backlog);
   std::vector<RankName> steady_voters() const;
   void keep_lease();
   void replace_lease();
@@ -123,10 +125,12 @@ class Election {
   uint64_t made_way_at_index_ = 0;
   std::optional<std::string> busy_note_;  // the last that was read
   Time busy_until_;                       // by that note
+  Duration leaders_backlog_{};            // likewise
   Time next_busy_note_;
   Complaints complaints_;
   Grievance unreadable_ranks_;
   Grievance unreachable_leader_;
+  Grievance untaken_calls_;              // to a leader that is busy
   std::map<RankName, HeardVote> votes_;  // against the holder
   std::set<RankName> stranded_;
   MetaStore::Lease registered_ = 0;

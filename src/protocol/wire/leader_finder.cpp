@@ -39,7 +39,8 @@ void LeaderFinder::dial(const std::function<std::vector<Address>()>& candidates,
   }
 }
 
-void LeaderFinder::ask(bool complain, const std::optional<wire::WhoLeads::Vote>& vote) {
+void LeaderFinder::ask(bool complain, Duration untaken,
+                       const std::optional<wire::WhoLeads::Vote>& vote) {
   ++rounds_;
   for (auto& [address, asked] : asked_) {
     if (!asked.channel) continue;
@@ -47,7 +48,8 @@ void LeaderFinder::ask(bool complain, const std::optional<wire::WhoLeads::Vote>&
     if (asked.channel->wait() != Link::Wait::kNone && asked.channel->queued_bytes() > 0) continue;
     ++asked.unanswered;
     const bool unreachable = complain && asked.times_named >= kNamingsBeforeComplaint;
-    asked.channel->send(wire::WhoLeads{unreachable ? asked.named : Address(), vote});
+    asked.channel->send(
+        wire::WhoLeads{unreachable ? asked.named : Address(), vote, whole_milliseconds(untaken)});
   }
 }
 

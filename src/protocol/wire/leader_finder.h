@@ -22,8 +22,8 @@ class LeaderFinder {
   // Opens a link to each of `candidates` that lacks one, since any of them may be the next leader.
   void dial(const std::function<std::vector<Address>()>& candidates, Duration patience);
   // Call it a few times a second. With `complain`, it also tells them when they have long named a
-  // leader that this node cannot reach.
-  void ask(bool complain, const std::optional<wire::WhoLeads::Vote>& vote);
+  // leader that this node cannot reach, and for how long no call to it has even been taken.
+  void ask(bool complain, Duration untaken, const std::optional<wire::WhoLeads::Vote>& vote);
 
  private:
   struct Asked {

@@ -40,6 +40,10 @@ void LeaderLink::watch() {
   const Link::Wait wait = channel_ ? channel_->wait() : Link::Wait::kNone;
   if (channel_ && wait == Link::Wait::kNone && silence() > study::kLeaderSilence + 3 * spread_)
     hang_up("no answer");
+  // A standby that answers at once does not count, nor the link on which the leader last spoke.
+  const bool is_kept_waiting = !trouble_.empty() && now - dialled_at_ > study::kLeaderLinkTick &&
+                               (is_in_line() || was_greeted());
+  ticks_untaken_ = is_kept_waiting ? 0 : ticks_untaken_ + 1;
   // A coordinator that says to wait is alive and within reach, and more calls would only slow it.
   if (wait == Link::Wait::kGreeted && caller_ != Caller::kRank &&
       silence() < study::kLeaderSearchAfter) {
@@ -59,6 +63,8 @@ bool LeaderLink::is_in_line() const {
          loop_.now() - dialled_at_ > study::kLeaderLinkTick;
 }
 
+bool LeaderLink::was_greeted() const { return channel_ && channel_->last_heard() > dialled_at_; }
+
 void LeaderLink::search() {
   const bool may_dial = loop_.now() >= finder_may_dial_at_;
   if (may_dial) finder_may_dial_at_ = loop_.now() + courtesy();
@@ -75,7 +81,8 @@ void LeaderLink::search() {
   const bool votes =
       handlers_.vote && ticks_without_leader_ >= study::kVoteAfter / study::kLeaderLinkTick;
   if (may_dial) finder_->dial(others, patience_);
-  finder_->ask(caller_ == Caller::kAttempt, votes ? handlers_.vote() : std::nullopt);
+  finder_->ask(caller_ == Caller::kAttempt, ticks_untaken_ * study::kLeaderLinkTick,
+               votes ? handlers_.vote() : std::nullopt);
 }
 
 // The least pause between two calls.
@@ -122,6 +129,7 @@ void LeaderLink::receive(wire::Message& message) {
     return hang_up("it does not lead");
   }
   ticks_without_leader_ = 0;  // even one that is behind is no cause for complaint to the standbys
+  ticks_untaken_ = 0;
   patience_ = kOpeningDeadline;
   finder_.reset();
   if (std::holds_alternative<wire::Behind>(message)) {
@@ -149,7 +157,7 @@ void LeaderLink::receive(wire::Message& message) {
 void LeaderLink::hang_up(const std::string& reason) {
   trouble_ = "coordinator " + address_ + ": " + reason;
   // A call that nobody took has cost nothing.
-  const bool was_taken = channel_ && channel_->last_heard() > dialled_at_;
+  const bool was_taken = was_greeted();
   // If all gave up before their turn each time, the leader would greet only those who had gone.
   if (channel_ && !was_taken && suggested_.empty() && loop_.now() - dialled_at_ >= patience_) {
     patience_ = kLongestOpening;

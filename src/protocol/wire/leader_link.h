@@ -42,6 +42,7 @@ class LeaderLink {
   void watch();
   Duration silence() const;
   bool is_in_line() const;
+  bool was_greeted() const;
   void search();
   void hear_of(const Address& leader, bool first_hand);
   void note(const Head& published);
@@ -65,6 +66,7 @@ class LeaderLink {
   Time excused_until_;  // the leader's silence, by a rest or by a delay here
   Time last_tick_ = loop_.now();
   uint32_t ticks_without_leader_ = 0;
+  uint32_t ticks_untaken_ = 0;  // since then, or since a call was last seen to wait its turn
   Duration patience_ = kOpeningDeadline;  // in a coordinator's line
   std::optional<LeaderFinder> finder_;
   Time finder_may_dial_at_;

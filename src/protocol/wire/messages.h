@@ -32,7 +32,8 @@ struct WhoLeads {
 
   Address unreachable;  // from a solver: a leader that it has been unable to reach for some seconds
   std::optional<Vote> vote;
-  QUORRA_FIELDS(unreachable, vote)
+  uint32_t untaken_ms = 0;  // for so long, that leader's machine has not even taken a call
+  QUORRA_FIELDS(unreachable, vote, untaken_ms)
 };
 
 // Sent by the leader to solvers and ranks, about once a second. The leader comes first.

@@ -3,6 +3,7 @@
 
 #include <ranges>
 
+#include "sim/known_issue.h"
 #include "sim/simulated_study.h"
 
 namespace quorra::simulated {
@@ -75,6 +76,17 @@ TEST_F(Crowds, ThatWaitForLongerThanALinkHasToOpenLoseNoRun) {
   EXPECT_EQ(terms.size(), 2);
 }
 
+TEST_F(Crowds, ThatWaitForAMinuteToBeGreetedLoseNoRun) {
+  known_issue("a line of about a minute at the leader's door can still cost runs", [&] {
+    gather();
+    study.fabric.greeting_price = 330ms;
+    study.leader()->node().kill();
+    study.world.run_for(400s);
+    study.fabric.greeting_price = 0s;
+    finish_all();
+  });
+}
+
 // As on machines that are short of cores. The leader has no backlog.
 TEST_F(Crowds, ThatAreSlowToComeBackLoseNoRun) {
   gather();
@@ -122,6 +134,30 @@ TEST_F(Crowds, ReplaceALeaderThatIsCutOffFromThemAsSoonAsEver) {
   study.await(
       "another leader", [&] { return study.leader() && study.leader() != first; }, 7s);
   finish_all();
+}
+
+class PatientCrowds : public Crowds {
+ protected:
+  PatientCrowds() : Crowds(study::kDefaultSilenceTimeout) {}
+};
+
+TEST_F(PatientCrowds, ReplaceALeaderThatIsAlwaysBehindAndAlsoCutOffFromSome) {
+  gather();
+  study.world.run_for(10s);
+  CoordinatorMachine* first = study.leader();
+  const Ticker others(study.add_node("others"), 100ms, [&] {
+    for (int i = 0; first->node().backlog() < 1s && i < 3; ++i)
+      first->node().door.greetings.join(study.world.now(), 50ms);
+  });
+  for (const Solver& solver : study.solvers | std::views::take(5)) {
+    study.fabric.cut(solver.node().address(), first->node().address());
+    study.fabric.cut(first->node().address(), solver.node().address());
+  }
+  study.await(
+      "another leader", [&] { return study.leader() && study.leader() != first; }, 15s);
+  study.world.run_for(60s);
+  finish_all();
+  EXPECT_EQ(terms.size(), 2);
 }
 
 TEST(NewLeader, WaitsForRanksThatAreStillArriving) {
