@@ -5,6 +5,7 @@ It needs root. The log of every study is kept, and the record of each that broke
 
 import argparse
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -86,7 +87,33 @@ STUDIES = {
         power:1:old extended_unawares:700""",
     "crowd": """16,16,16 seconds=30,cells=3000,concurrency=300,count=2400
         storm:20:y blackout leaders_lost:2 power:any:old one_rank_is_slow""",
+    "elections": """16,16,16 seconds=30,cells=3000,concurrency=300,count=1500
+        one_election one_election:cut one_election""",
+    "leader-cut-off": """2,2,2 seconds=3,count=300 cut:leader:client cut:leader:servers
+        cut:leader:all:in cut:leader:all:out leader_cannot_call leaders_api_is_shut
+        leader_wakes:whole""",
+    "replicas": """2,2,2 seconds=3,count=600,pin_lifetime="10s" replicas_changed_unseen:3
+        disks_lost replicas_changed:2+storm:10 copies_number disks_lost
+        replicas_changed:3+leaders_lost:4 replicas_changed_unseen:2 restored_across""",
+    "many-edits": """2,1,1 seconds=3,count=400,pin_lifetime="10s" edits_as_nodes_fail disks_lost
+        edits_as_nodes_fail:7 disks_lost""",
+    "edits": """2,1,1 seconds=3,count=300,project=1 table_edited model_edited storm:12
+        launcher_killed table_edited""",
 }
+# These begin on an earlier release, whose build is in $QUORRA_EARLIER_BUILD.
+UPGRADES = {
+    "upgrade": """2,2,2 seconds=3,count=400,earlier=1,pin_lifetime="10s" storm:10
+        back_to_the_earlier_release etcd_forgets replicas_changed_unseen:3 disks_lost""",
+    "upgrade-killed": """2,1,1 seconds=3,count=300,earlier=1,data_dir=1,pin_lifetime="10s"
+        replicas_changed:3 replicas_changed:2 upgraded:killed copies_number storm:12:y
+        blackout:old""",
+    "upgrade-restore": """2,1,1 seconds=3,count=300,earlier=1,pin_lifetime="10s"
+        restored_across:upgrade power:1:empty""",
+}
+
+
+if "QUORRA_EARLIER_BUILD" in os.environ:
+    STUDIES |= UPGRADES
 
 
 def play(folder: Path, name: str, text: str) -> dict[str, Any]:

@@ -48,12 +48,18 @@ def unframe(text):
     return head, np.frombuffer(text[end:], head["dtype"]).reshape(head["shape"])
 
 
+def inputs_seen(home: Path) -> list[tuple[int, int, int, list[float]]]:
+    """By solver.sh: the run, the attempt, the model's version, and the inflows in its files."""
+    rows = [line.split() for line in (home / "inputs.log").read_text().splitlines()]
+    return [(int(r[0]), int(r[1]), int(r[2]), [*map(float, r[3:])]) for r in rows if len(r) > 2]
+
+
 class Checker:
     def __init__(self, home):
         self.home, facts = home, json.loads((home / "facts.json").read_text())
         self.study, self.finished, self.file = facts["study"], facts["finished"], facts["maps"]
         self.frozen, self.pages = facts["frozen"], facts["pages"]
-        self.may_crash = facts["may_crash"]
+        self.may_crash, self.table = facts["may_crash"], facts["table"]
         lines = (home / "solvers.jsonl").read_text().split("\n")[:-1]
         self.events = [json.loads(line[line.rindex('{"kind"') :]) for line in lines]
         self.answers: list[Any] = []
@@ -131,6 +137,8 @@ class Checker:
             self.check_file(path)
         for page in self.pages:
             self.check_page(lengths, *page)
+        if self.table:
+            self.check_project()
         self.check_concurrency()
         self.check_logs()
         self.need(self.counts["maps"] or not self.finished, "B2 maps are shown", "none was checked")
@@ -160,6 +168,20 @@ class Checker:
         near = np.allclose([float(figure) for figure in figures[:5]], exact, 1e-4, 0)
         self.need(same and near, "D60 the page is of one epoch", (caption, listed, figures))
         self.counts["pages"] += 1
+
+    def check_project(self) -> None:
+        for run, attempt, _, inflows in inputs_seen(self.home):
+            what = f"attempt {attempt} at run {run} saw {inflows}"
+            self.need(len(inflows) == 2 and len({*inflows}) == 1, "D73 private inputs", what)
+            self.need(inflows[0] == self.table[run], "D72 the ledger's table", what)
+            self.counts["inputs"] += 1
+        project = self.home / "project"
+        self.need(not (project / "inputs/inflow.txt").read_text(), "D73 private inputs", "written")
+        results = {file.name for file in (project / "results").iterdir()}
+        counted = {f"{run}-{attempt}" for run, attempt in self.counted.items()}
+        if self.finished:
+            self.need(results <= counted, "D73 no lost attempt's results", results - counted)
+            self.need(counted <= results, "D73 results are gathered", counted - results)
 
     def check_logs(self):
         """A node that crashes is restarted, so its clients may never know."""
@@ -199,6 +221,7 @@ class Checker:
             "D2 counted once",
             "two attempts",
         )
+        self.counted = {run: a["attempt"] for run, a in counted.items()}
         self.epochs = {run: a["epoch"] for run, a in counted.items()}
         manifest = json.loads(self.good("snapshot")[-1][5])["manifest"]
         self.need(
@@ -236,6 +259,7 @@ class Checker:
                     meant = e["nonce"] in self.frozen or ended["reason"] == "it was cancelled"
                     fair = meant or not ended["counts"]
                     self.need(fair or not self.finished, "D52 a sound attempt was blamed", ended)
+        self.inflows = inflows
         twice = [attempt for attempt, solvers in admitted.items() if solvers > 1]
         self.need(not twice, "D5 one solver", twice)
         for e in outcomes.values():
@@ -387,6 +411,8 @@ class Checker:
             self.need(
                 list(file["run"][:]) == self.manifest[:runs], "D58 files", f"the runs of {path}"
             )
+            given = [self.inflows[run] for run in self.manifest[:runs]]
+            self.need(list(file["parameter_inflow"][:]) == given, "D72 the ledger's table", path)
             cells = np.arange(0, self.study["cells"], self.study["cells"] // 1000 + 1)
             for field, spec in self.study["fields"].items():
                 values = self.truth(field, runs, None, cells)

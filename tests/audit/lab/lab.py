@@ -110,7 +110,7 @@ class Host:
     def command(self, *arguments):
         return [
             *self.prefix,
-            str(BUILD / "bin/quorra"),
+            str(self.lab.home / "release/bin/quorra"),
             *map(str, arguments),
             "--dir",
             str(self.dir),
@@ -305,6 +305,8 @@ class Lab:
         launch=True,
         failing_calls=False,
         worn_disks=False,
+        project=False,
+        earlier=False,
     ):
         self.home, self.began, self.data_dir, self.disk = Path(home), now(), data_dir, disk
         self.shared = self.home / "h0" / "study" if shared else None
@@ -328,6 +330,7 @@ class Lab:
             os.environ["LD_PRELOAD"] = f"{os.environ.get('LD_PRELOAD', '')} {library}"
             os.environ["UNDER_QUOTA"] = str(self.home / "under-quota")
         self.pace(seconds, misbehaving)
+        self.install(Path(os.environ["QUORRA_EARLIER_BUILD"]) if earlier else BUILD)
         sh(
             "cc",
             "-O2",
@@ -336,7 +339,7 @@ class Lab:
             HERE / "solver.c",
             f"-I{ROOT}/include",
             f"-L{BUILD}/lib",
-            f"-Wl,-rpath,{BUILD}/lib",
+            f"-Wl,-rpath,{self.home}/release/lib",
             "-lquorra",
             "-lm",
             "-o",
@@ -347,6 +350,9 @@ class Lab:
         environment = {"CELLS": str(study["cells"]), "INFLOW": "{inflow}"}
         self.study, self.file = study, self.home / "study.toml"
         self.revise({"runs": {"command": command, "environment": environment}})
+        self.table: list[float] = []
+        if project:
+            self.make_project(command)
         self.client, self.count = Host(self, 0, disk), 0
         self.hosts: list[Host] = []
         first = self.new_host()
@@ -378,6 +384,32 @@ class Lab:
     def revise(self, changes):
         self.study = merged(self.study, changes)
         self.file.write_text(to_toml(self.study))
+
+    def install(self, build: Path) -> None:
+        (self.home / "release").unlink(missing_ok=True)
+        (self.home / "release").symlink_to(build)
+
+    def make_project(self, solver: list[str]) -> None:
+        """The study gets a table, a template, and a script that writes in its input folders."""
+        self.file = self.home / "project" / "study.toml"
+        for folder in "inputs", "results":
+            (self.file.parent / folder).mkdir(parents=True)
+        (self.file.parent / "inputs/inflow.txt").touch()
+        shutil.copy(HERE / "solver.sh", self.file.parent)
+        self.write_table([round(random.random(), 4) for _ in range(2000)])
+        self.write_model(1)
+        command = ["sh", "solver.sh", "{inflow}", str(self.home / "inputs.log"), *solver]
+        runs = {"command": command, "templates": ["model.txt"], "links": ["inputs", "results"]}
+        self.revise({"runs": runs, "parameters": None, "design": {"table": "cases.csv"}})
+        self.revise({"fields": {"peak": {"sensitivity": None}}})  # or no row could be edited
+
+    def write_table(self, inflows: list[float]) -> None:
+        self.table = inflows
+        (self.file.parent / "cases.csv").write_text("\n".join(map(str, ["inflow", *inflows, ""])))
+
+    def write_model(self, version: int) -> None:
+        self.model = version
+        (self.file.parent / "model.txt").write_text(f"{version} {{inflow}}\n")
 
     def learn_secret(self):
         self.secret = (self.client.dir / "secret").read_text().strip()
@@ -709,6 +741,7 @@ class Lab:
         finished = bool(self.launcher) and self.launcher.poll() == 0
         facts = {"study": self.study, "finished": finished, "maps": str(self.home / "maps.nc")}
         facts |= {"frozen": self.frozen, "pages": self.pages, "may_crash": self.may_crash}
+        facts["table"] = self.table
         sh("cp", self.client.dir / "maps.nc", self.home, check=False)
         (self.home / "facts.json").write_text(json.dumps(facts))
         for host in self.everyone:

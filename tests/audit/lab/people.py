@@ -100,8 +100,11 @@ def resumed_elsewhere(lab, count=3, how="stopped", kept=0):
     lab.launch()
 
 
-def restored(lab):
-    """As docs/guide/backups.md says. What followed the backup is checked, and then forgotten."""
+def restored(lab, change=lambda: None, undo=lambda: None):
+    """As docs/guide/backups.md says. What followed the backup is checked, and then forgotten.
+
+    That includes `change`, after which `undo` puts the study's file back.
+    """
     holders = [lab.client] if lab.shared else [*lab.hosts, lab.client]
     stop(lab)
     lab.stop_viewers()
@@ -114,6 +117,7 @@ def restored(lab):
     resume(lab)
     lab.start_viewers()
     lab.goes_on("the backup", 90)
+    change()
     lab.healthy()
     machines.leaders_lost(lab, 2)
     lab.goes_on("losing leaders")
@@ -123,6 +127,7 @@ def restored(lab):
     lab.read_everything()
     stop(lab)
     lab.check_and_forget_since(mark)
+    undo()
 
     for number, folder in enumerate(folders):
         shutil.rmtree(folder)
@@ -166,15 +171,17 @@ def steered_in_a_storm(lab, count=250):
     lab.client.quorra("resume")
 
 
+def apply_file(lab, host):
+    def applied():
+        return not host.quorra("up", lab.file, *host.options, check=False).returncode
+
+    lab.wait(applied, "quorra up", 180)
+
+
 def replicas_changed(lab, count=3):
     """By an edit of the file, while the study runs."""
     lab.revise({"server": {"replicas": int(count)}})
-    first = lab.hosts[0]
-
-    def applied():
-        return not first.quorra("up", lab.file, *first.options, check=False).returncode
-
-    lab.wait(applied, "quorra up", 180)
+    apply_file(lab, lab.hosts[0])
     lab.wait(lambda: lab.status().get("replicas") == int(count), "D55: the new number of replicas")
 
 

@@ -22,7 +22,7 @@ from typing import Any, Iterator
 
 import pytest
 
-from audit.lab import clients, faults, machines, people, probes, shortages, timings
+from audit.lab import clients, edits, faults, machines, people, probes, shortages, timings
 from audit.lab.check import check
 from audit.lab.lab import Broken, Lab, sh
 from audit.rig.rig import why_not_isolated
@@ -67,7 +67,7 @@ def make_lab(home: Path, ranks: str, options: str) -> Lab:
     def take(*keys: str) -> dict[str, Any]:
         return {key: server.pop(key) for key in keys if key in server}
 
-    own = take("shared", "data_dir", "seconds", "failing_calls", "worn_disks")
+    own = take("shared", "data_dir", "seconds", "failing_calls", "worn_disks", "project", "earlier")
     runs = take("client_memory", "concurrency", "count", "max_attempts")
     if "count" in runs:
         runs["stop_at"] = None
@@ -96,7 +96,7 @@ def make_lab(home: Path, ranks: str, options: str) -> Lab:
     return Lab(home, [int(count) for count in ranks.split(",")], changes, **own)
 
 
-MODULES = clients, faults, machines, people, probes, shortages, timings
+MODULES = clients, edits, faults, machines, people, probes, shortages, timings
 FAULTS = {name: value for module in MODULES for name, value in vars(module).items()}
 # Any three hosts with two replicas, and directories of their own, are promised to get over these.
 TOLERATED = """cut:any cut:leader:servers cut:any:all:in cut:any:all:out leaders_lost leader_wakes
