@@ -470,3 +470,22 @@ so the other had 18%, with a margin of 10%, where the truth is about 80%. That w
 
 The new checks were wrong in three more ways. A moment's margin also allows for rounding to float32, which can be over two steps of it. A pause does not end the claims of a
 launcher that was killed. And commits can go on with 4 MB free, probably because early checkpoints make room.
+
+## Edits, upgrades and crowds
+
+When `replicas`, the table and the model moved into the ledger, the lab had no study with a table, a template or an input, and none that another release began.
+`lab/edits.py` adds those. Its usual fault is the worst that the design claims to bear: after a change, all hosts lose power, and one whose disk is from before the change
+comes back first, with the only coordinator. [The list of promises](../docs/evidence/promises.md) has the results. No fault of Quorra's was found.
+
+As a control, 0.4.0 played the study with a script that appends to its input. Of its attempts, 42 saw another's line, and some ran with another's parameter.
+
+Three new checks were wrong at first, and each of their studies was played again:
+
+- One edited the spare rows of a table to which the study mapped a sensitivity. That is refused, as the guide says. Such studies now map none.
+- One allowed 90 s for the extra copies' files to go after `replicas` was lowered. The viewers pin epochs for ten minutes, and a former holder keeps what those need.
+  Such studies now pin for 10 s, and the files go within the same 90 s.
+- One took the difference of two terms for the number of elections, and got 4,507,951,606. The logs showed one. It now counts the logs' lines.
+
+The first form of `edits_as_nodes_fail` struck without a pause, so only three edits got through in 80 s. It now strikes once for each edit.
+
+Twice, six runs took 30 s where they usually take 4 s. The logs show etcd not answering, at a time when other work kept the machine waiting for its disk 70% of the time.

@@ -177,7 +177,7 @@ class Checker:
             self.counts["inputs"] += 1
         project = self.home / "project"
         self.need(not (project / "inputs/inflow.txt").read_text(), "D73 private inputs", "written")
-        results = {file.name for file in (project / "results").iterdir()}
+        results = {file.name for file in (project / "results").iterdir()} - {".quorra-results"}
         counted = {f"{run}-{attempt}" for run, attempt in self.counted.items()}
         if self.finished:
             self.need(results <= counted, "D73 no lost attempt's results", results - counted)
