@@ -41,7 +41,7 @@ What makes an unknown format safe is not a reader, but that failing to read is n
 - `signs.py` asks, if that fails, whether anything in the file tells of a mesh. If so, the run is refused. First, though, variables of unknown
   meaning are tried against the study's mesh, as the array is stored. To match it is proof, whatever their names.
 
-Times go the same way, in `timeline.py`. Units are refused only if both are known, of one kind and unlike, since a field's `units` are free text.
+Times go the same way, in `timeline.py`. Units are refused only if both are known and unlike, since a field's `units` are free text.
 They are not converted: to refuse costs one edit, and a wrong conversion would not be seen.
 
 **Not chosen: the first of all the readings that fits the study's mesh.** It would accept one area of HEC-RAS for another with as many cells, and a
@@ -75,9 +75,18 @@ hiding its time; times in HDF5 by other names, and SCHISM's without units; surve
 and north-up rasters whose lines have unknown names, which the study's grid now identifies. HEC-RAS's dates, a bare `cellsize`, and an origin that gives the study's cells were needlessly refused.
 On 412 arrays of MDAL's test data, only five verdicts changed: tables of time and flow, which are now refused as metres.
 
+A second tester took up what was left, and XDMF and SELAFIN (`tests/system/test_feed_contradictions.py`).
+
+- **Units of another kind** are refused, but only among the usual kinds: `m a.s.l.` parses as metres times years, seconds and litres. One of TUFLOW's XMDF files in MDAL's data labels a velocity `m`, and is read as m/s.
+- **Steps that all have one time** are refused. Not 0, which is what a writer that is given no times leaves, nor a scalar beside the array, which may be the run's start.
+- **A mesh that moved and was renumbered** passed in NetCDF, HDF5 and SELAFIN, which gave no corners, and in any format if it moved by more than its width. The centres are now compared about their means.
+- **XDMF** took the first mesh of a file, whichever a step included, and so could count values in the wrong cells. It passed over a dataset's units and a geometry's `Origin`, and refused `X_Y_Z`.
+- **SELAFIN** passed over each file's date, and could not be read with clandestine variables. Both precisions and byte orders, its origin and its seconds were right.
+- **One guess was deleted.** An array that names a mesh which its file lacks, as SCHISM's and xarray's subsets do, was refused. It says no more of its cells than a bare array does. Corners in one flat list are now read.
+
 ## What it cannot tell
 
-Units of different kinds, such as m/s for m, pass unless one is a time. So do times that are all the same, and another starting date than the study's.
+The guide lists the limits that users meet. Starting dates are not compared, because an ensemble of historical events rightly has one for each run.
 
 Coordinates whose names, attributes and units all say nothing of a mesh look like data, as `qx` and `qy` are. Nor does an attribute such as `ymin` say which way up a raster is. Times without units are compared only in
 proportion. A step that is late by less than its type's round-off passes.

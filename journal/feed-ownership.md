@@ -38,4 +38,7 @@ now count if none of the run's is new, and if no input has the same size and tim
 The price is 0.4.0's: a script that copies a trial's output from elsewhere, and whose solver writes nothing yet succeeds, sends that output, as it always has with a plain `cp`.
 A scratch disk's clock could also pass a dead attempt's files, or refuse new ones. It is now compared with the work directory's, by a temporary file on each.
 
+A second tester found that this let `cp -a {home}/case/. .` bring a trial's output, since only relative paths were searched for inputs. Walking every absolute path in the command
+would be slow, and would refuse `fetch.sh {home}/kept {run}`. So the feed looks only where a copy of such a path would have come from: for a file of the same name, size and time.
+
 **Tests.** `tests/system/test_feed_ownership.py`.

@@ -149,8 +149,7 @@ def test_an_unstructured_mesh_is_compared_with_the_studys(kind: str) -> None:
 UNREADABLE: dict[str, Callable[[], str]] = {
     "nodes without cells": lambda: by_corners("unheard_of", "n four", QUADS),
     "UGRID without its table": lambda: ugrid(QUADS[:5], "other corner"),
-    "a mesh in another file": lambda: listed("u", "v", {"mesh": "SCHISM_hgrid"}),
-    "cells in one list": lambda: in_groups({"points": CORNERS, "connectivity": QUADS.ravel()}),
+    "mixed cells in a list": lambda: in_groups({"points": CORNERS, "cells": QUADS.ravel()[1:]}),
     "CGNS": lambda: in_groups({f"Grid/Coordinate{it}/ data": np.ones(30) for it in "XY"}),
     "triangles alone": lambda: in_groups({"p": CORNERS, "tri": QUADS}),
     "records": lambda: in_groups({"cells": np.zeros(20, [("x", "f8"), ("y", "f8")])}),

@@ -123,6 +123,35 @@ def test_a_copy_of_an_input_is_no_output(
     assert is_sent(Afterwards(job, {}), made("out.h5"))
 
 
+@pytest.mark.parametrize("in_script", [False, True])
+@pytest.mark.parametrize(
+    "copy, file",
+    [
+        ("cp -a {home}/case/. .", "out/1.h5"),
+        ("rsync -a HOME/case/ own", "own/out/1.h5"),
+        ("cp -a {home}/case .", "case/out/1.h5"),
+        ("cp -p '{home}'/case/out/* .", "1.h5"),
+    ],
+)
+def test_a_trials_output_is_no_runs_whatever_path_brings_it(
+    job: Any, tmp_path: Path, copy: str, file: str, in_script: bool
+) -> None:
+    line = f"{copy.replace('HOME', str(tmp_path))}; ./solver; quorra feed --field depth={file}"
+    (script := tmp_path / "job.sh").write_text(line)
+    job["launch"] |= {"templates": [str(script)]} if in_script else {"command": ["sh", "-c", line]}
+    shutil.copy2(made(tmp_path / "case/out/1.h5", 60), made(file))
+    assert not is_sent(Afterwards(job, {}), Path(file))
+
+
+@pytest.mark.parametrize("fetch", ["cp -p {home}/kept/{run}/* .", "sh get.sh {home}/kept {run}"])
+def test_a_runs_own_results_may_lie_below_a_path_that_all_name(
+    job: Any, tmp_path: Path, fetch: str
+) -> None:
+    job["launch"]["command"] = ["sh", "-c", fetch]
+    kept = made(tmp_path / "kept/1/out.h5", 60)
+    assert is_sent(Afterwards(job, {}), Path(shutil.copy2(kept, "out.h5")))
+
+
 @pytest.mark.parametrize("age", [60, -3600], ids=["old", "from a disk whose clock is ahead"])
 def test_results_that_keep_their_times_count_unless_others_are_new(job: Any, age: float) -> None:
     ownership = Afterwards(job, {})

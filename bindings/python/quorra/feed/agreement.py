@@ -13,6 +13,8 @@ from quorra.feed.output import When
 
 # Of an interval. A solver that chooses its own time steps writes at the first after each time.
 _MOST_LATENESS = 0.5
+_READABLE = 'Give them as numbers, with an attribute such as units = "s".'
+_RISING = "Did the solver stall, or are these the pieces of one step?"
 
 
 def _distances(one: Any, other: Any) -> tuple[float, float, Any]:
@@ -33,8 +35,8 @@ def is_renumbered(first: Any, later: Any) -> bool:
 
 
 def are_ordered_unlike(one: Any, other: Any) -> bool:
-    """The same for two kinds of file, which may each have its own idea of a cell's centre."""
-    apart, sorted_apart, extent = _distances(one, other)
+    """The same for two kinds of file, with their own ideas of a centre, or a mesh that moves."""
+    apart, sorted_apart, extent = _distances(*(it - it.mean(0, float) for it in (one, other)))
     width = extent.max() / len(one) ** (1 / max(np.count_nonzero(extent), 1))
     return apart > max(width, 4 * sorted_apart)
 
@@ -53,6 +55,12 @@ def _in_units_of(one: When, other: When) -> When:
         return When(doubt=f'some are in "{other.units}", and some in "{one.units}"')
     time, round_off = (one.time * size + (start - its_start)) / its_size, one.round_off * size
     return one._replace(time=time, units=other.units, round_off=round_off / its_size)
+
+
+def _is_a_moment(when: When) -> bool:
+    """One that no other step may have. A writer that is given no times leaves them 0, or NaN."""
+    is_rough = when.round_off * (clock.seconds_in(clock.split_units(when.units)[0]) or 1) >= 1
+    return abs(when.time or 0) > 0 and not (when.is_beside or is_rough)
 
 
 class Times:
@@ -92,7 +100,9 @@ class Times:
         )
         found = f"{times[0]:g} to {times[-1]:g} {first.units}".strip()
         found += f", by '{first.name}'" * bool(first.name)
-        if len(np.unique(times)) < 2:  # the solver may give every file the same
+        if len(np.unique(times)) < 2:
+            if len(times) > 1 and not only_last and _is_a_moment(first):
+                raise self._unchecked(f"its steps are all at the time {times[0]:g}", _RISING)
             return f"{found}; not checked: there is only one"
         round_off = max(one.round_off for one in self._found.values())
         if only_last:
@@ -104,11 +114,10 @@ class Times:
             return f"{found}; they rise, and the study has none to compare"
         return f"{found}; {self._check_intervals(first, times, round_off)}"
 
-    def _unchecked(self, why: str) -> BadInput:
+    def _unchecked(self, why: str, remedy: str = _READABLE) -> BadInput:
         return BadInput(
-            f"the times of '{self._field}' in {self._files} cannot be checked: {why}.\n  Give them "
-            'as numbers, with an attribute such as units = "s". If the steps are the study\'s, and '
-            "in order, add --any-times."
+            f"the times of '{self._field}' in {self._files} cannot be checked: {why}.\n  {remedy} "
+            "If the steps are the study's, and in order, add --any-times."
         )
 
     def _check_rise(self, times: Any, may_repeat: bool) -> None:

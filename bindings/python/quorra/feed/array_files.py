@@ -94,15 +94,18 @@ class _ArrayFile(Output):
                 grid = self._grid(sizes, places, wanted)
                 centres = functools.cache(functools.partial(_first_centres, grid, cells))
                 placed_by = ", ".join(dict.fromkeys(one.name for one in places.found.values()))
-                blank = Step(
-                    np.empty(0), centres, directions=grid.directions(), placed_by=placed_by
-                )
+                facts: Any = {"directions": grid.directions(), "placed_by": placed_by}
+                blank = Step(np.empty(0), centres, corners=places.corners, **facts)
             index = ... if axis is None else (*[slice(None)] * axis, step)
             values = grid.turn(array.read(index, wanted.fill_value))[:cells]
             row, its_units = rows[step] if rows else ("", units)
             is_classes = quantities.holds_classes(array, values)
             yield blank._replace(
-                values=values, when=when, units=its_units, row=row, is_classes=is_classes
+                values=values,
+                when=when._replace(is_beside=not time),
+                units=its_units,
+                row=row,
+                is_classes=is_classes,
             )
 
     def _grid(self, sizes: list[Dimension], places: Places, wanted: Wanted) -> Grid:

@@ -95,6 +95,17 @@ class Places:
         ):
             self._settle_the_rest()
 
+    def corners(self) -> Any:
+        """The numbers in all its tables of those, which show a mesh that has been remade."""
+        time, tables = self._time and self._time.name, [np.arange(0)]
+        for one in (it for it in self._tables() if it.kind in "iu" and it.size > 1):
+            index = tuple(self._step if time and it == time else slice(None) for it in one.axes)
+            tables.append(np.ravel(one.stored[index]))
+        return np.concatenate(tables)
+
+    def _tables(self) -> list[Variable]:
+        return [one for one in self._around.closest_first() if names.lists_corners(one.name)]
+
     def _own(self) -> Found:
         found = {}
         for axis, one in enumerate(self._places):
@@ -127,8 +138,7 @@ class Places:
         every = self._around.closest_first()
         pairs = near + [one for one in self._pairs_among(every) if one[0].is_far]
         yield from self._fitted(pairs[len(near) :])
-        tables = [one for one in every if names.lists_corners(one.name)]
-        yield from self._by_corners(pairs, tables)
+        yield from self._by_corners(pairs, self._tables())
         yield from self._by_columns(pairs)
         yield {
             role: self._coordinate(one, axes)
@@ -287,13 +297,17 @@ class Places:
     ) -> Iterator[Found]:
         """Unless it is declared, a table must reach the last point, which shows how it counts."""
         for table, along in itertools.product(tables, (0, 1)):
-            shape = table.stored.shape or ()
+            shape: Any = table.stored.shape or ()
+            axes = table.axes
+            if len(shape) == len(self._sizes) == 1 and shape[0] % self._sizes[0] == along == 0:
+                shape, axes = (self._sizes[0], shape[0] // self._sizes[0]), ("", "")  # row by row
             if len(shape) != 2 or not (is_declared or table.kind in "iu"):
                 continue
-            axis = self._axis_like(table.axes[along], shape[along])
+            axis = self._axis_like(axes[along], shape[along])
             if axis is None or not 1 < shape[1 - along] <= _MOST_CORNERS:
                 continue
-            corners = np.moveaxis(np.nan_to_num(table.numbers(), nan=-1), along, 0).astype(int)
+            numbers = np.nan_to_num(table.numbers(), nan=-1).reshape(shape)
+            corners = np.moveaxis(numbers, along, 0).astype(int)
             for x, y in (one for one in pairs if one[0].values.shape == one[1].values.shape):
                 first = corners.max() + 1 - len(x.values)
                 if is_declared or "start_index" in table.attributes:

@@ -41,6 +41,7 @@ class When(NamedTuple):
     round_off: float = 0  # the distance to the next time that the file could have
     name: str = ""  # of what says so
     doubt: str = ""  # why the times that the file has cannot be read
+    is_beside: bool = False  # and not along an axis, so it may be the run's start or length
 
 
 class Step(NamedTuple):

@@ -46,6 +46,10 @@ def _files_below(path: Path, but: Path | None = None) -> Iterator[Path]:
         yield from (Path(at, name) for name in names)
 
 
+def _words(line: str) -> list[str]:
+    return re.split(r"[\s;&|<>()='\"]+", line)
+
+
 def _likeness(file: Path) -> tuple[int, int]:
     """What a copy keeps, on any disk."""
     status = file.stat()
@@ -118,14 +122,29 @@ class Afterwards(Ownership):
     def _was_brought(self, real: Path) -> bool:
         """Whether the attempt has put it in the work directory, and it is no copy of an input."""
         is_inside = self._work_dir and real.is_relative_to(self._work_dir) and self._is_own(real)
-        return bool(is_inside) and _likeness(real) not in self._inputs
+        return bool(is_inside) and _likeness(real) not in self._inputs | self._namesakes(real)
+
+    def _namesakes(self, real: Path) -> set[tuple[int, int]]:
+        """The likenesses of what a copy of a path that all runs name may have put there."""
+        assert self._launch and self._work_dir
+        text = re.sub("['\"]", "", " ".join([*self._launch["command"], *self._scripts]))
+        paths = (one.replace("{home}", glob.escape(self._launch["home"])) for one in _words(text))
+        fixed = {one for one in paths if one.startswith("/") and not _FILLED_IN.search(one)}
+        below = real.relative_to(self._work_dir).parts
+        files = (
+            Path(one, *below[at:])
+            for pattern in fixed
+            for one in glob.glob(pattern)
+            for at in range(len(below) + 1)
+        )
+        return {_likeness(one) for one in files if os.path.isfile(one) and not one.samefile(real)}
 
     @functools.cached_property
     def _inputs(self) -> set[tuple[int, int]]:
         """The likenesses of all that the launcher may have copied."""
         assert self._launch and self._work_dir
         home, mirror = self._launch["home"], self._work_dir / ".mirror"
-        words = re.split(r"[\s;&|<>()='\"]+", " ".join(self._launch["command"]))
+        words = _words(" ".join(self._launch["command"]))
         names = [one for one in words if re.match(r"(\.+/)*\w", one)]
         names += [*self._launch["links"], *self._launch["templates"]]
         patterns = [_FILLED_IN.sub("*", str(one).replace("{home}/", "")) for one in names]

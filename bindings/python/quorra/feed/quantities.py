@@ -42,20 +42,25 @@ _UNITS = {
     "degc|celsius": (2, (0, 0, 0, 1)),
     "degf|fahrenheit": (3, (0, 0, 0, 1)),
 }
+# Other powers are likelier to be of words that were misread, as in "m a.s.l.".
+_KINDS = {_TIME, (0, 0, 1, 0), (0, 0, 0, 1)} | {
+    (n, t, 0, 0) for n in (1, 2, 3) for t in (0, -1, -2)
+}
 _SPELLINGS = {
-    r" since .*": "",
+    r"^in +| since .*": "",
     r"\b(us|u\.s\.|international)[ _]+(survey[ _]+)?(?=f)": "",
     r"\b(cubic|cu) +([a-z]+)": r"\g<2>3",
     r"\b(square|sq) +([a-z]+)": r"\g<2>2",
     r"\b(c?m)s-1": r"\1 s-1",
     r"\blbf?/ft2": "psf",
 }
+_PLAIN_SIGNS = str.maketrans("¹²³⁻−", "123--", "^()[]{}")
 
 
 @functools.cache
 def _measure(units: str) -> tuple[float, tuple[int, ...]] | None:
     """Words that follow the units, as in "ft NAVD88", are passed over."""
-    text = units.lower().translate(str.maketrans("²³", "23", "^()[]")).replace(" per ", "/")
+    text = units.lower().translate(_PLAIN_SIGNS).replace(" per ", "/")
     text = re.sub(r"(°|deg(rees?)?)[ _]?([cf])[a-z]*", r"deg\3", text.replace("**", ""))
     for spelt, usual in _SPELLINGS.items():
         text = re.sub(spelt, usual, text)
@@ -88,11 +93,11 @@ def is_time(units: str) -> bool:
 
 
 def are_unlike(units: str, others: str) -> bool:
-    """Whether they are known, and are different units of one kind, or only one is of time."""
+    """Whether they are known, and differ in their size or in what they measure."""
     if not ((one := _measure(units)) and (other := _measure(others))):
         return False
     if one[1] != other[1]:
-        return _TIME in (one[1], other[1])
+        return {one[1], other[1]} <= _KINDS
     return not math.isclose(one[0], other[0])
 
 
@@ -101,6 +106,8 @@ def units_of(around: Surroundings) -> str:
     array = around.array
     words = (one for one in map(array.text, array.attributes) if one.isalpha() and len(one) > 2)
     named = array.units() or around.as_variable().text("DatasetUnits")
+    if not array.units() and is_length(named) and re.search("(?i)velocity[^/]*$", array.group):
+        named += "/s"  # some of TUFLOW's XMDF files give only the length
     return named or next(filter(_measure, words), "")
 
 

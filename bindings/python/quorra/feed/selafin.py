@@ -72,16 +72,18 @@ class Selafin(Output):
     def _read_header(self) -> None:
         self._file.seek(0)
         self._record()  # the title
-        variables = self._integers()[0]
+        variables = self._integers()[:2].sum()  # the second are TELEMAC's clandestine ones
         names = [self._noted_record() for _ in range(variables)]
         self._names = [name[:16].decode("latin-1").strip(" \0") for name in names]
         self._units = [name[16:].decode("latin-1").strip(" \0") for name in names]
         parameters = self._integers()
         self._origin = parameters[2:4]
+        self._time_units = "s"
         if parameters[9] == 1:
-            self._record()  # the date
+            self._time_units += " since {}-{}-{} {}:{}:{}".format(*self._integers(), *[0] * 6)
         self._nodes = int(self._integers()[1])
-        self._record(skip=True)  # the elements
+        self._elements = self._file.tell()
+        self._record(skip=True)
         self._record(skip=True)  # the boundary
         self._coordinates = self._file.tell()
         self._record(skip=True)
@@ -117,6 +119,11 @@ class Selafin(Output):
         axes = [self._reals_at(self._coordinates + axis * self._array_bytes) for axis in (0, 1)]
         return np.stack(axes, axis=1).astype(float) + self._origin
 
+    def _corners(self) -> Any:
+        with self.path.open("rb") as self._file:
+            self._file.seek(self._elements)
+            return self._integers()
+
     def steps(self, wanted: Wanted) -> Iterator[Step]:
         if wanted.name not in self._names:
             raise self.lacks(wanted, self._names)
@@ -127,5 +134,5 @@ class Selafin(Output):
         for frame in range(self._first, self.end):
             start = self._start + frame * self._frame_bytes
             time = self._reals_at(start)[0]
-            when = When(float(time), "s", round_off=clock.round_off(time, time.dtype))
-            yield Step(self._reals_at(start + within), centres, when, units=units)
+            when = When(float(time), self._time_units, round_off=clock.round_off(time, time.dtype))
+            yield Step(self._reals_at(start + within), centres, when, self._corners, units=units)

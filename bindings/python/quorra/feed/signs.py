@@ -68,10 +68,6 @@ class Signs:
                 is_top = names.plain(name) in tops
                 if is_numbers and (falls or is_top or _is_placing(name)):
                     yield f"the attribute {name}"
-        for link in ("mesh", "grid", "coordinates") if has_mesh and not read else ():
-            for name in around.array.text(link).split():
-                if not (around.find(name) or names.is_time(name)):
-                    yield f"'{name}', which it lacks"
 
     def _is_one(self, one: Variable) -> bool:
         role, axes = names.role_of(one.name, one), len(one.stored.shape or ())

@@ -3,7 +3,9 @@
 from __future__ import annotations
 
 import ast
+import contextlib
 import functools
+import re
 from pathlib import Path
 from typing import Any, Callable, Iterator
 from xml.etree import ElementTree
@@ -19,6 +21,8 @@ from quorra.feed.vtk_xml import with_plain_numbers
 SUFFIXES = (".xmf", ".xdmf")
 _KINDS = {"Float": "f", "Int": "i", "UInt": "u", "Char": "i", "UChar": "u"}
 _BYTE_ORDERS = {"Native": "=", "Big": ">", "Little": "<"}
+_INCLUDED_MESH = re.compile(r"xpointer\(/(?:Xdmf)?(.*)/(?:\*|Geometry)[^/]*\)")
+_CORNERS = {"triangle": 3, "quadrilateral": 4, "tetrahedron": 4, "wedge": 6, "hexahedron": 8}
 _OPERATORS = {
     ast.Add: np.ma.add,
     ast.Sub: np.ma.subtract,
@@ -88,8 +92,7 @@ class Xdmf(Output):
             arrays = self._arrays(grid, wanted.name)
             if not arrays:
                 raise self.lacks(wanted, (one.get("Name", "") for one in grid.findall("Attribute")))
-            # A step that has no mesh of its own includes the first.
-            meshes = (grid, *grids[:1], *self._root.iter("Grid"))
+            meshes = (grid, *self._included_by(grid), *grids[:1], *self._root.iter("Grid"))
             mesh = next((one for one in meshes if one.find("Geometry") is not None), grid)
             ids = dict(self._arrays(mesh, self.ids) + self._arrays(grid, self.ids))
             if not ids and mesh is not grid:  # which has the cells of the first step, and their ids
@@ -107,7 +110,32 @@ class Xdmf(Output):
             centres = functools.partial(_rows_of, self._cached_centres, mesh, place == "Cell", rows)
             when = When(next(iter(self._listed_times(grid) or listed[step:]), None))
             corners = functools.partial(self._cached_corners, mesh)
-            yield Step(values if wanted.vector else values.ravel(), centres, when, corners=corners)
+            values, units = values if wanted.vector else values.ravel(), self._units(arrays[0][1])
+            yield Step(values, centres, when, corners, units=units)
+
+    def _included_by(self, grid: Element) -> Iterator[Element]:
+        """The grid whose mesh it shares."""
+        for one in grid.iterfind("{*}include"):
+            if pointer := _INCLUDED_MESH.fullmatch(one.get("xpointer", "").strip()):
+                with contextlib.suppress(SyntaxError):  # ElementTree has only part of XPath
+                    yield from self._root.findall("." + "/" * ("(//" in pointer[0]) + pointer[1])
+
+    def _units(self, array: Element) -> str:
+        """Those of its dataset, if it is just that."""
+        if (item := self._followed(array.findall("DataItem")[0])).get("Format") != "HDF" or len(
+            item
+        ):
+            return ""
+        with self._dataset(item) as dataset:
+            return dataset.units()
+
+    @contextlib.contextmanager
+    def _dataset(self, item: Element) -> Iterator[Variable]:
+        import h5py
+
+        file, where = self._place_of(item)
+        with h5py.File(from_here(file), "r") as arrays:
+            yield Variable.of_hdf5(arrays[where])
 
     def _listed_times(self, grid: Element) -> list[float]:
         """Its own time, or those of the steps in it."""
@@ -160,12 +188,16 @@ class Xdmf(Output):
         geometry, topology = grid.find("Geometry"), grid.find("Topology")
         if geometry is not None and topology is not None:
             geometry, topology = self._followed(geometry), self._followed(topology)
-        if geometry is None or topology is None or _type_of(geometry, "XYZ") not in ("XY", "XYZ"):
+        axes = "" if geometry is None else _type_of(geometry, "XYZ").replace("_", "")
+        if geometry is None or topology is None or axes not in ("XY", "XYZ"):
             raise self._unread("its mesh is not a list of points and cells")
-        points = np.asarray(self._read(geometry)).reshape(-1, len(_type_of(geometry, "XYZ")))
+        lists = (self._item(self._followed(it), axes, None) for it in geometry.findall("DataItem"))
+        points = np.stack([*map(np.ravel, map(np.asarray, lists))], -1).reshape(-1, len(axes))
+        if origin := _words_in(geometry.get("Origin")):
+            points = points + np.array(origin, float)[: len(axes)]
         if not at_cells:
             return points
-        blocks = [np.asarray(self._read(topology))]
+        blocks = [np.asarray(self._read(topology), int)]
         if _type_of(topology) == "Mixed":
             from meshio import ReadError
             from meshio.xdmf.common import translate_mixed_cells
@@ -175,8 +207,11 @@ class Xdmf(Output):
             except (ReadError, KeyError):
                 raise self._unread("it mixes kinds of cell that meshio does not know") from None
         elif blocks[0].ndim == 1:
-            count = topology.get("NumberOfElements") or topology.get("Dimensions") or len(blocks[0])
-            blocks = [blocks[0].reshape(int(count), -1)]
+            count = topology.get("NumberOfElements") or topology.get("Dimensions") or "-1"
+            each: Any = topology.get("NodesPerElement") or _CORNERS.get(
+                _type_of(topology).lower(), 1
+            )
+            blocks = [blocks[0].reshape(int(count.split()[0]), int(each) if count == "-1" else -1)]
         first = int(topology.get("BaseOffset", 0))
         return np.concatenate([points[block - first].mean(axis=1) for block in blocks])
 
@@ -231,11 +266,8 @@ class Xdmf(Output):
 
     def _plain(self, item: Element, name: str, fill_value: float | None) -> Any:
         if item.get("Format") == "HDF":
-            import h5py
-
-            file, where = self._place_of(item)
-            with h5py.File(from_here(file), "r") as arrays:
-                return Variable.of_hdf5(arrays[where]).read(fill_value=fill_value)
+            with self._dataset(item) as dataset:
+                return dataset.read(fill_value=fill_value)
         kind = item.get("NumberType") or item.get("DataType") or "Float"
         size = 1 if "Char" in kind else item.get("Precision", 4)
         stored = np.dtype(f"{_BYTE_ORDERS[item.get('Endian', 'Native')]}{_KINDS[kind]}{size}")
