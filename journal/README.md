@@ -19,6 +19,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [The step size](step-size.md): Robbins-Monro gains, and the bracketed estimator that came of tuning them.
 - [Frozen keys](frozen-keys.md): a commit that only appends codes, against an undo log and longer epochs.
 - [A stated error](stated-error.md): choosing the error first, and letting memory give way.
+- [Packed tiles](packed-tiles.md): a stated error in 188 bytes a series, which no study uses yet, and what that still needs.
 - [Moments and sensitivity](moments.md): one more byte a value, against four bits within the gap.
 - [Sampling error](sampling-error.md): an interval for the true percentile, and why a study stops only at declared counts.
 - [Kept values](kept-values.md): archives, against copying them into every checkpoint.
@@ -81,6 +82,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Starting a study](starting.md): when locks mislead a command, and what counts as progress.
 - [The design of experiments](design-of-experiments.md): parameters that outlast retries and extensions.
 - [Each attempt's files are its own](work-directories.md): mirrored inputs, one stand-in for each large file, and collecting results.
+- [A folder lists its results](result-lists.md): keeping one study's results out of the next one's inputs.
 - [Placeholders and tables](placeholders.md): what is filled, what is refused, and how tables are read.
 - [One model](one-model.md): why the ledger has digests of the command and the templates.
 - [The launcher's recovery](launcher-recovery.md): it keeps no state of its own, so it can be killed.
@@ -112,6 +114,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Tests that failed now and then](flaky-tests.md): why load hides races, and stalls show them.
 - [The site and the checks](site-and-checks.md): what clang-tidy costs and found, and counting lines in killed processes.
 - [Where a paced study's time goes](paced-profile.md): the long tail after frozen keys, and why the lead over Melissa was not reached.
+- [Many steps and fields](many-steps.md): shared frames, what is paid for each slab, and bundles of steps.
 - [What is paid by the second](by-the-second.md): heartbeats, etcd and wake-ups, once the fold is cheap.
 - [One log for all of a rank's shards](shared-append.md): a saving of 5% that was built, and not taken.
 - [The load benchmarks](load-benchmarks.md): the stalls and costs that they exposed.

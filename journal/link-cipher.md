@@ -59,6 +59,21 @@ Two more were not built. **A provider** that put libipsec-mb under OpenSSL 3.0's
 libipsec-mb adds 1.1 MB to the solver's library. Its own call to prepare a key would link every variant of GCM, so we make that call's two steps ourselves.
 An idle link now takes 4 kB, and not TLS's 33: that is the growth of a process with 4,000 ends of links.
 
+## On an idle machine
+
+`scripts/bench throughput` at full size, three times each in turn, on 32 idle cores. `ec9a6f87` has resumption, this cipher, and [shared frames](many-steps.md), whose slabs are too
+large here to share. Its library's figure also leaves out the synthetic solver's own bookkeeping, which 0.4.0's counted. Every answer was right.
+
+| | 0.4.0 | `ec9a6f87` |
+|---|---|---|
+| Servers, million values a CPU-second | 70.7, 68.6, 69.3 | 110.8, 109.5, 116.0 |
+| The library | 95.7, 96.9, 98.9 | 183.3, 177.0, 187.2 |
+| The ranks' CPU-seconds | 261, 268, 266 | 158, 160, 150 |
+| The coordinators' | 20.6, 22.1, 21.7 | 21.7, 22.1, 21.1 |
+| The wait for an acknowledgment, p99, in seconds | 5.9, 5.1, 4.7 | 2.4, 3.0, 2.6 |
+
+The coordinators gained nothing: each run still makes one key exchange, with the leader.
+
 ## Copies and system calls
 
 We expected to find needless ones, and did not. A value is converted into the solver's kept copy, encrypted from there, copied by the kernel twice, and decrypted

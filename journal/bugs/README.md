@@ -81,6 +81,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A leader whose host dropped full-size packets led for ever](leader-that-drops-full-packets-leads-for-ever.md)
 - [A leader whose supervisor was silent could not be found by commands](leader-that-is-not-listed-takes-no-writes.md)
 - [A ledger with large entries could be written, but not read](ledger-with-large-entries-cannot-be-read.md)
+- [A line of about a minute at the leader's door can cost runs](a-minutes-line-costs-runs.md)
 - [A link that the solver made evaded the feed's reservation](link-evades-the-feeds-reservation.md)
 - [A linked folder of an opened study was open to another group](linked-folder-is-open-to-another-group.md)
 - [A longer table was refused on any host but the leader's](longer-table-is-refused-on-other-hosts.md)

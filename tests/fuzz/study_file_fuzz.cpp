@@ -15,7 +15,7 @@ constexpr uint32_t kMostRunsDrawn = 100;
 void read(ByteView input) {
   const auto [text, table] = http::cut(text_of(input), kSeparator);
   const study::Study study = study::parse_study(std::string(text), "study.toml", fresh_folder(),
-                                                study::plain_csv(table, "design.csv"));
+                                                study::plain_csv(table, "design.csv", {"model"}));
   QUORRA_CHECK(study.fresh_layout().shards() > 0);
   const uint32_t runs = std::min(study.runs.count, kMostRunsDrawn);
   study::draw_parameters(study.design, runs, runs).describe(0);

@@ -184,7 +184,7 @@ std::string readable_status(const json& status, const std::string& page) {
                             ? "copies are being made"
                             : "but a host's loss could stop it: " + shown(status["weakness"]),
                         page);
-    if (status["one_disk"] == true) {
+    if (status.value("one_disk", json()) == true) {
       text +=
           "  disks   results have all their copies on one disk or file system, and would be lost "
           "with it\n";
