@@ -479,9 +479,10 @@ comes back first, with the only coordinator. [The list of promises](../docs/evid
 
 As a control, 0.4.0 played the study with a script that appends to its input. Of its attempts, 42 saw another's line, and some ran with another's parameter.
 
-Three new checks were wrong at first, and each of their studies was played again:
+Four new checks were wrong at first, and each of their studies was played again:
 
 - One edited the spare rows of a table to which the study mapped a sensitivity. That is refused, as the guide says. Such studies now map none.
+- One gave `quorra up` in the directory that `quorra run` was using, and was rightly refused. It now gives it on a server's host.
 - One allowed 90 s for the extra copies' files to go after `replicas` was lowered. The viewers pin epochs for ten minutes, and a former holder keeps what those need.
   Such studies now pin for 10 s, and the files go within the same 90 s.
 - One took the difference of two terms for the number of elections, and got 4,507,951,606. The logs showed one. It now counts the logs' lines.
