@@ -69,3 +69,9 @@ one; old invitations and backups; restores from different stops; and 0.4.0 given
 - If the only hosts with a stored study's last edit are all off at its first start, the edit is not recorded, and must be given again.
 - An edit of `ranks` is acted on at once, so it stands even if the ledger then refuses the file for a reason that the host could not see.
 - A stored study's first start needs some room on the directory's disk. 0.4.0 could start with none.
+
+## A host that stops just after an edit
+
+`test_a_host_that_missed_a_drain_leaves_no_rank_waiting_to_leave` failed once. A host was stopped right after another's edit, before its supervisor had fetched that. Its own next
+edit was then refused as stale, though it had been up all along. `quorra down --host` now fetches the definition first, if a leader answers within about two seconds. A host that
+crashes in that moment still has its next edit refused once.

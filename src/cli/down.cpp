@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/command.h"
+#include "cli/operate/definition.h"
 #include "cli/operate/original.h"
 #include "cli/operate/stopping.h"
 #include "cluster/roster/assignment.h"
@@ -11,6 +12,16 @@
 
 namespace quorra::cli {
 namespace {
+
+// A host that was up for an edit has seen it, so its own next edit must not be refused as stale.
+// Its supervisor may not have fetched it yet.
+void fetch_last_edit(const study::StudyDirectory& directory) try {
+  cluster::Roster roster(directory);
+  api::ApiClient api(api::api_access(directory), std::chrono::milliseconds(0), [] { return true; });
+  catch_up(api, roster);
+} catch (const std::runtime_error&) {
+  // Nothing may keep a host from stopping. Such an edit is then refused once.
+}
 
 int stop_host(const study::StudyDirectory& directory, const std::string& name) {
   const cluster::Roster roster(directory);
@@ -26,6 +37,7 @@ int stop_host(const study::StudyDirectory& directory, const std::string& name) {
                "--hosts. Then drain the host, or stop that command first.\n",
                host);
   }
+  if (roster.is_running(cluster::supervisor_name(host))) fetch_last_edit(directory);
   stop_here(directory, host);
   if (may_be_running(directory, host)) {
     throw UserError(
