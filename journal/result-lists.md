@@ -20,9 +20,8 @@ result's size, time in nanoseconds and path, and a zero byte. Lines are synced b
 ## Files that no list has
 
 A run that rewrites `results/7.txt`, left by 0.4.0, looks just like one that edits the input `mesh7`. If an input were replaced at once, later runs would read that run's parameter.
-The run's number in the name is not enough (`0/U`), and the command seldom has the name. So the decision waits for the study's end. A changed file then replaces its original if only one run changed it, it has that run's number, and
-another run did likewise in the same series. The original goes to `.quorra-results/before`. The new file is not listed, since it may be an input that was edited in place, as on 0.4.0.
-All else stays behind and is reported, which includes names made from a parameter or from the run's number plus one.
+So a changed file stays in its work directory, and the report says so. For a while, files that each had their run's number replaced their originals when the study ended. A tester who had not
+written that showed it wrong: a second study, or the same one extended, counted with the first runs' parameters, and a second replacement overwrote the saved originals.
 
 ## Numbered series
 

@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <fstream>
 #include <random>
-#include <set>
 #include <sstream>
 #include <unordered_map>
 
@@ -85,23 +84,6 @@ std::string remark_on_kept(const fs::path& file, const fs::path& original, const
       "the runs write one file together, name it as {{home}}/... in the command. To have each "
       "keep its own copy of a folder, list that in runs.templates.",
       file.string(), original.string(), why);
-}
-
-// The path with a zero byte for the run's number: for each that it has, and for all.
-std::set<std::string> series_of(const std::string& path, RunId run) {
-  constexpr char kDigits[] = "0123456789";
-  std::set<std::string> series;
-  std::string all = path;
-  for (size_t end = path.size(); end > 0 && (end = path.find_last_of(kDigits, end - 1) + 1) > 0;) {
-    const size_t start = path.find_last_not_of(kDigits, end - 1) + 1;
-    if (std::strtoull(&path[start], nullptr, 10) == run) {
-      series.insert(std::string(path).replace(start, end - start, 1, '\0'));
-      all.replace(start, end - start, 1, '\0');
-    }
-    end = start;
-  }
-  if (!series.empty()) series.insert(all);
-  return series;
 }
 
 }  // namespace
@@ -306,37 +288,6 @@ void Collector::read_logs() {
       if (!std::getline(words.ignore(), text, '\0') || length > text.size()) continue;
       if (kind == kChange) changes_[text.substr(length)][text.substr(0, length)] = change;
       if (kind != kChange) remarks_[kind][change.run] = text;
-    }
-  }
-}
-
-// One run's number in one name may be chance, as in 0/U; and what two runs change is an input.
-void Collector::replace_own_files() {
-  read_logs();
-  std::map<std::string, size_t> members;
-  for (const auto& [original, copies] : changes_) {
-    if (copies.size() > 1) continue;
-    for (const std::string& series : series_of(original, copies.begin()->second.run))
-      ++members[series];
-  }
-  for (const auto& [original, copies] : changes_) {
-    const auto& [copy, change] = *copies.begin();
-    const auto has_others = [&](const std::string& series) { return members[series] > 1; };
-    if (copies.size() > 1 || std::ranges::none_of(series_of(original, change.run), has_others))
-      continue;
-    const fs::path from = runs_ / copy, to = original;
-    try {
-      if (!study::FileState::of(from) || is_same_file(from, to)) continue;
-      if (ResultLists::state_of(to) == change.before && change.before != study::FileState()) {
-        const fs::path before = make_lists_in(to.parent_path()) / "before";
-        fs::create_directory(reach(before));
-        fs::rename(reach(to), reach(before / to.filename()));
-      }
-      move_unless_taken(from, to);
-      for (fs::path up = from.parent_path(); up != runs_ && ::rmdir(reach(up).c_str()) == 0;)
-        up = up.parent_path();
-    } catch (const fs::filesystem_error& error) {
-      spdlog::warn("run {}: {}", change.run, with_ordinary_paths(error.what()));
     }
   }
 }

@@ -40,9 +40,6 @@ class Collector {
   // The attempt will never count, so its work directory stays as it is.
   void forget(JobId id) const;
   void wait();
-  // Once no attempt is open: where each run has changed a file that is numbered as that run is,
-  // those replace their originals, which go to kResultLists/before.
-  void replace_own_files();
 
   // For the report, which has each kind of remark once, and says of how many runs it is true.
   void remark(JobId id, char kind, const std::string& text);

@@ -229,7 +229,6 @@ void WorkDirs::note_exit_timeout(JobId id) {
 
 std::string WorkDirs::conclude(bool is_last) try {
   collector_.wait();
-  if (is_last) collector_.replace_own_files();
   if (is_last) large_.remove_stand_ins();
   return fmt::to_string(fmt::join(collector_.remarks(), "\n\n"));
 } catch (const std::runtime_error& error) {

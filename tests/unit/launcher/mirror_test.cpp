@@ -271,23 +271,11 @@ TEST_F(MirrorTest, TwoLaunchersThatReplaceTheSameResultsLoseNone) {
   }
 }
 
-TEST_F(MirrorTest, AndFilesThatNoListHasIfEachRunRewritesItsOwn) {
-  study_.runs.remove_work_dirs = true;
-  for (const char* name : {"common/r00.txt", "common/r01.txt", "common/r02.txt"})
-    write(name, "old\n");
-  begin_study("trial", {"sh", "-c", "cd common; echo {q} > r0{run}.txt"});
-  EXPECT_EQ(run_all(), "");
-  EXPECT_EQ(read_file(home_ / "common/r00.txt"), "A\n");
-  EXPECT_EQ(read_file(home_ / "common/r02.txt"), "C\n");
-  EXPECT_EQ(read_file(home_ / "common/.quorra-results/before/r02.txt"), "old\n");
-  EXPECT_TRUE(fs::is_empty(dir_ / "runs"));
-}
-
 TEST_F(MirrorTest, ButNoInputThatOnlyHappensToHaveARunsNumber) {
   for (const char* name : {"case/mesh0", "case/mesh1", "case/mesh2"}) write(name, "Q\n");
   const auto before = users_files();
-  for (const char* line :
-       {"tee case/0/U case/mesh*", "tee case/mesh$(({run} % 2))", "tee case/mesh$((2 - {run}))"}) {
+  for (const char* line : {"tee case/mesh{run}", "tee case/0/U case/mesh*",
+                           "tee case/mesh$(({run} % 2))", "tee case/mesh$((2 - {run}))"}) {
     begin_study("trial", {"sh", "-c", std::string("test -d case; echo {q} | ") + line});
     EXPECT_THAT(run_all(), HasSubstr("wrote files that stay"));
     EXPECT_EQ(users_files(), before) << line;
