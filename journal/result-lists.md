@@ -28,6 +28,9 @@ written that showed it wrong: a second study, or the same one extended, counted 
 An attempt that was given `rain/7.csv` did not get `rain/8.csv`, so a script that read them all found one. Now such a folder is linked, like other crowded ones, if the command names only this run's members. It must hold nothing but
 series of 256 or more; or have over 2,000 entries, of which neither the command nor a script mentions any outside a series. Any other is copied whole. Linking only pure series was tried first, but one `README` then cost 0.7 s an attempt.
 
+At first the folder itself was the link. A tester who had not written that had runs share a scratch file in it, and a retry read what a dead attempt had appended. So the folder and the run's
+own member are now the attempt's, and each other member is a link. The figures below are from before that.
+
 A folder of over 256 entries above a script's was left empty too. It is now linked in full if the script spells a way up, such as `../`. To do so always would cost each attempt a link for every user of `/home`.
 A module that the script imports may still miss it.
 

@@ -126,8 +126,8 @@ class Bringer {
            study::fill(text, of_next).find(word) == text.npos;
   }
 
-  // A folder that is crowded with the runs' own numbered inputs, such as hyd/{run}.csv, is linked.
-  // To copy it would make a study's cost grow as the square of its runs.
+  // In a folder that is crowded with the runs' own numbered inputs, such as hyd/{run}.csv, the
+  // other runs' are links. The folder itself is the attempt's, as is all that it creates there.
   void link_series(const std::vector<Named>& paths, const std::vector<Named>& all, bool aside) {
     const auto is_mentioned = [&](const std::string& name) { return mirror_.mentions(name); };
     for (const Named& named : paths) {
@@ -142,10 +142,13 @@ class Bringer {
         const auto& others =
             lists_.list(original, Extent::kNeighbours, aside ? home_ : top_of(folder))
                 .besides_series;
-        if (others && std::ranges::none_of(*others, is_mentioned))
-          mirror_.add_link(original, aside ? in_side_mirror(original) : folder);
+        if (others && std::ranges::none_of(*others, is_mentioned)) series_.insert(original);
       }
     }
+  }
+
+  Extent unless_series(const fs::path& folder, Extent extent) const {
+    return series_.contains(normal(folder)) ? Extent::kAllLinks : extent;
   }
 
   // What `quorra feed` is to read is each run's output, whatever a trial has left.
@@ -261,7 +264,8 @@ class Bringer {
         folders.insert(up);
     }
     for (auto folder = folders.rbegin(); folder != folders.rend(); ++folder) {
-      mirror_.add(lists_.list(home_ / *folder, Extent::kNeighbours, top_of(*folder)), *folder);
+      const Extent extent = unless_series(home_ / *folder, Extent::kNeighbours);
+      mirror_.add(lists_.list(home_ / *folder, extent, top_of(*folder)), *folder);
       in_work_dir_[home_ / *folder] = *folder;
     }
     for (const auto& [original, place] : std::map(in_work_dir_)) {
@@ -337,7 +341,8 @@ class Bringer {
       }
     }
     for (const auto& [folder, extent] : folders)
-      mirror_.add(lists_.list(folder, extent, home_), in_side_mirror(folder));
+      mirror_.add(lists_.list(folder, unless_series(folder, extent), home_),
+                  in_side_mirror(folder));
   }
 
   const study::Study& study_;
@@ -347,6 +352,7 @@ class Bringer {
   const fs::path home_;
   std::map<fs::path, fs::path> in_work_dir_;  // the place of each original
   std::set<fs::path> fed_;
+  std::set<fs::path> series_;
   std::vector<Named> words_;
   std::map<fs::path, bool> aside_;  // whether each is for this run
   std::string last_word_;
