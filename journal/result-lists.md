@@ -25,11 +25,12 @@ written that showed it wrong: a second study, or the same one extended, counted 
 
 ## Numbered series
 
-An attempt that was given `rain/7.csv` did not get `rain/8.csv`, so a script that read them all found one. Now such a folder is linked, like other crowded ones, if the command names only this run's members. It must hold nothing but
+An attempt that was given `rain/7.csv` did not get `rain/8.csv`, so a script that read them all found one. Now the other members are links, if the command names only this run's members. It must hold nothing but
 series of 256 or more; or have over 2,000 entries, of which neither the command nor a script mentions any outside a series. Any other is copied whole. Linking only pure series was tried first, but one `README` then cost 0.7 s an attempt.
 
 At first the folder itself was the link. A tester who had not written that had runs share a scratch file in it, and a retry read what a dead attempt had appended. So the folder and the run's
-own member are now the attempt's, and each other member is a link. The figures below are from before that.
+own member are now the attempt's, and each other member is a link. That costs time: 24 runs took 4.6 and 4.9 s with 1,000 members, against 4.3 and 4.7 s; and 13.2 and 15.8 s with 10,000, against 4.5 and 5.1 s.
+A script that writes to an existing member which the command does not name, such as `rain/7.prj`, still writes the original.
 
 A folder of over 256 entries above a script's was left empty too. It is now linked in full if the script spells a way up, such as `../`. To do so always would cost each attempt a link for every user of `/home`.
 A module that the script imports may still miss it.
@@ -38,7 +39,7 @@ A module that the script imports may still miss it.
 
 Studies of 24 short runs, three at a time, alternating with 0.4.0, on 32 cores at a load of about 100.
 
-| Study | 0.4.0 | Now |
+| Study | 0.4.0 | With the folder as one link |
 |---|---|---|
 | `hyd/{run}.csv`, of 10,000 | 6.0, 5.9, 5.2 s | 7.7, 6.5, 4.3 s |
 | `cases/{run}/in`, of 4,000 | 4.8, 5.5, 5.2 s | 4.7, 4.4, 4.9 s |

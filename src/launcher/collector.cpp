@@ -22,7 +22,7 @@ namespace fs = std::filesystem;
 
 constexpr char kExpected[] = "mirrors";
 // Each line of the Logs there has a letter for its kind, a run, a space and the text of a remark.
-// Or for a kChange: the original's size and time, the length of the copy's path, and the two paths.
+// Or for a kChange: the length of the copy's path, and the two paths.
 constexpr char kChange = 'c';
 constexpr char kKept = 'k';
 constexpr char kLogs[] = "collected";
@@ -168,8 +168,7 @@ class Collector::Removal {
 
   void note_change(const Placed& placed, const fs::path& original) {
     const std::string copy = fmt::format("{}/{}/{}", id_.run, id_.attempt, placed.path);
-    changes_ += fmt::format("{}{} {} {} {} {}{}", kChange, id_.run, placed.state.size,
-                            placed.state.written_ns, copy.size(), copy, original.string());
+    changes_ += fmt::format("{}{} {} {}{}", kChange, id_.run, copy.size(), copy, original.string());
     changes_ += '\0';
   }
 
@@ -280,14 +279,14 @@ void Collector::read_logs() {
     for (const std::string& line : logs_.news_in(log)) {
       std::istringstream words(line);
       char kind = 0;
-      Change change;
+      RunId run = 0;
       size_t length = 0;
       std::string text;
-      words >> kind >> change.run;
-      if (kind == kChange) words >> change.before.size >> change.before.written_ns >> length;
+      words >> kind >> run;
+      if (kind == kChange) words >> length;
       if (!std::getline(words.ignore(), text, '\0') || length > text.size()) continue;
-      if (kind == kChange) changes_[text.substr(length)][text.substr(0, length)] = change;
-      if (kind != kChange) remarks_[kind][change.run] = text;
+      if (kind == kChange) changes_[text.substr(length)][text.substr(0, length)] = run;
+      if (kind != kChange) remarks_[kind][run] = text;
     }
   }
 }
@@ -303,10 +302,10 @@ std::vector<std::string> Collector::remarks() {
   read_logs();
   auto remarks = remarks_;
   for (const auto& [original, copies] : changes_) {
-    for (const auto& [copy, change] : copies) {
-      if (remarks[kKept].contains(change.run) || !is_taken(runs_ / copy)) continue;
-      remarks[kKept][change.run] = remark_on_kept(
-          runs_ / copy, original, "that was there before the run, and may be an input");
+    for (const auto& [copy, run] : copies) {
+      if (remarks[kKept].contains(run) || !is_taken(runs_ / copy)) continue;
+      remarks[kKept][run] = remark_on_kept(runs_ / copy, original,
+                                           "that was there before the run, and may be an input");
     }
   }
   std::vector<std::string> sentences;

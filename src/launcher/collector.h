@@ -47,10 +47,6 @@ class Collector {
 
  private:
   class Removal;
-  struct Change {
-    RunId run = 0;
-    study::FileState before;
-  };
   void read_logs();
   std::filesystem::path record_of(JobId id) const;
   void append(const std::string& lines);
@@ -61,7 +57,7 @@ class Collector {
   bool removes_work_dirs_;
   Logs logs_;
   std::map<char, std::map<RunId, std::string>> remarks_;
-  std::map<std::string, std::map<std::string, Change>> changes_;  // by original, and path in runs/
+  std::map<std::string, std::map<std::string, RunId>> changes_;  // by original, and path in runs/
   std::deque<std::future<void>> tasks_;
 };
 

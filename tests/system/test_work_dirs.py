@@ -198,8 +198,9 @@ def test_a_repeated_study_replaces_all_results_though_its_launcher_is_killed_amo
     launcher = launcher_of(cluster)
     (cluster.home / "go").touch()
     watched = [cluster.home / f"case/0-{number}" for number in range(0, 3000, 100)]
-    while running.poll() is None and all(file.read_text() != "second" for file in watched):
-        time.sleep(0.001)
+    with contextlib.suppress(FileNotFoundError):  # that file is being replaced just now
+        while running.poll() is None and all(file.read_text() != "second" for file in watched):
+            time.sleep(0.001)
     with contextlib.suppress(ProcessLookupError):  # on a busy machine it may have ended
         os.kill(launcher, signal.SIGKILL)
     assert running.wait(120) == 0

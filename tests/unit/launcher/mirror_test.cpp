@@ -271,7 +271,20 @@ TEST_F(MirrorTest, TwoLaunchersThatReplaceTheSameResultsLoseNone) {
   }
 }
 
-TEST_F(MirrorTest, ButNoInputThatOnlyHappensToHaveARunsNumber) {
+TEST_F(MirrorTest, NoLaterRunOrStudyReadsWhatARunWroteToItsNumberedInput) {
+  for (const char* name : {"case/in0", "case/in1", "case/in2"}) write(name, "Q\n");
+  const auto before = users_files();
+  for (int study = 0; study < 2; ++study) {
+    begin_study("trial", {"sh", "-c", "cd case; echo {q} >> in{run}; cat in*"});
+    EXPECT_EQ(output_of(prepare(0)), "Q\nA\nQ\nQ\n");
+    EXPECT_THAT(run_all(), HasSubstr("wrote files that stay"));
+    launch(Command(study_.runs.command));  // as when it is extended
+    EXPECT_EQ(output_of(prepare(2)), "Q\nQ\nQ\nC\n");
+  }
+  EXPECT_EQ(users_files(), before);
+}
+
+TEST_F(MirrorTest, NoInputIsReplacedThatHappensToHaveARunsNumber) {
   for (const char* name : {"case/mesh0", "case/mesh1", "case/mesh2"}) write(name, "Q\n");
   const auto before = users_files();
   for (const char* line : {"tee case/mesh{run}", "tee case/0/U case/mesh*",
@@ -421,6 +434,8 @@ TEST_F(MirrorTest, ARunSeesAllOfASeriesOfWhichItIsGivenOneMember) {
   write("scratch.sh", "echo $2 >> $1; cat $1 >> ${1%/*}/now; cat ${1%/*}/now");
   expect_own({"sh", "scratch.sh", "rain/{run:03d}.csv", "{q}"}, "Q\n{}\n");
   expect_own({"sh", "-c", "cd cases/{run}; echo {q} >> deck; cat deck"}, "Q\n{}\n");
+  output_of(prepare(1));  // an attempt that dies
+  EXPECT_EQ(output_of(prepare(1)), "Q\nB\n");
   // What several runs may write is still each one's own.
   expect_own({"sh", "-c", "cat rain/{run:03d}.csv; echo {q} >> rain/007.csv; cat rain/007.csv"},
              "Q\nQ\n{}\n");
