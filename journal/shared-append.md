@@ -77,7 +77,7 @@ everybody's records without bound, and a file that could not be read at a restar
 - New unit tests try every flipped bit, every bad block, and a crash at every step of a move. Two new planted bugs, a missing sync and a move that copies nothing, are caught by the seeds.
 - **A wrong guess:** the first scenario for a slow shard passed with the bound on waste taken out, because its shards grew too much alike. The present one has a shard that is all zeros, and fails without the bound.
 - With real processes, these passed: 14 of the 15 stored studies, `test_changing_replicas.py`, five cases of `test_damaged_files.py`, and seven of `test_short_disks.py`. The other stored study,
-  `format-7/compact-stopped`, could not start, because another copy of it was running on the machine.
+  `format-7/compact-stopped`, could not start, because another copy of it was running on the machine. Later it opened and served the same maps, but new runs sent nothing, and it timed out. The client library was then older than the server, which may be why. **Run it again on one clean build.**
 - Two older helpers, both named `copies_on_disk`, counted copies by the files' names. They now read the shared logs too.
 
 ## What is left before it is applied
