@@ -116,7 +116,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Where a paced study's time goes](paced-profile.md): the long tail after frozen keys, and why the lead over Melissa was not reached.
 - [Many steps and fields](many-steps.md): shared frames, what is paid for each slab, and bundles of steps.
 - [What is paid by the second](by-the-second.md): heartbeats, etcd and wake-ups, once the fold is cheap.
-- [One log for all of a rank's shards](shared-append.md): built and measured, and kept as a patch until it has been tested by others.
+- [One log for all of a rank's shards](shared-append.md): a patch that saves 9 to 16 ms a run for 1.7 times the disk, and what is left before it is applied.
 - [The load benchmarks](load-benchmarks.md): the stalls and costs that they exposed.
 - [Overload](overload.md): bounding a rank's memory, and why small staging left the ranks idle.
 - [Ten times as many ranks](ten-times.md): what stalled the leader, how flows are kept few, reading from the ranks, and what broke on forty machines.

@@ -79,6 +79,25 @@ def test_runs_that_append_to_an_input_each_read_their_own(
     assert "Run 0 and 1 more wrote files that stay in the work directory" in report
 
 
+BESIDE_THE_SCRIPT = """
+scratch = pathlib.Path(__file__).with_name(".scratch") / "input"
+scratch.write_text(str(run))
+meet()
+send(scratch.read_text())
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hidden neighbour is only linked")
+def test_runs_that_write_an_input_in_a_hidden_folder_each_read_their_own(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = study_of(make_cluster, BESIDE_THE_SCRIPT)
+    (cluster.home / ".scratch").mkdir()
+    (cluster.home / ".scratch/input").write_text("9")
+    cluster.run()
+    assert_each_run_sent_its_number(cluster)
+
+
 def test_a_study_does_not_read_what_a_trials_run_left_in_the_case(
     make_cluster: MakeCluster,
 ) -> None:
