@@ -475,7 +475,7 @@ launcher that was killed. And commits can go on with 4 MB free, probably because
 
 When `replicas`, the table and the model moved into the ledger, the lab had no study with a table, a template or an input, and none that another release began.
 `lab/edits.py` adds those. Its usual fault is the worst that the design claims to bear: after a change, all hosts lose power, and one whose disk is from before the change
-comes back first, with the only coordinator. [The list of promises](../docs/evidence/promises.md) has the results. No fault of Quorra's was found.
+comes back first, with the only coordinator. [The list of promises](../docs/evidence/promises.md) has the results. These studies found no fault of Quorra's.
 
 As a control, 0.4.0 played the study with a script that appends to its input. Of its attempts, 42 saw another's line, and some ran with another's parameter.
 
