@@ -6,6 +6,7 @@
 #include <ctime>
 #include <deque>
 #include <iostream>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <numeric>
 #include <random>
@@ -98,6 +99,7 @@ class Trial {
 
   nlohmann::ordered_json run() {
     double fold = 0, settle = 0, replay = 0, code_bytes = 0, peak_bytes = 0;
+    std::map<uint32_t, double> spent;  // by the first so many runs
     const uint32_t played = std::min(options_.runs, options_.until);
     for (uint32_t done = 0, runs; done < played; done += runs) {
       runs = std::min(options_.batch, played - done);
@@ -112,22 +114,29 @@ class Trial {
           part.state = estimator_->settle(part.slab, part.state);
         }
       });
+      spent[done + runs] = fold + settle;
       peak_bytes = std::max(peak_bytes, held_bytes());
       if (done + runs == played || done + runs >= parts_[0].replayed.runs() + kReplayed) {
+        for (const Part& part : originals()) {
+          for (const auto& [count, codes] : part.log) log_checksum_ += checksum(codes.view());
+        }
         replay += cpu_seconds([&] { replay_logs(); });
       }
     }
     const double series = double(parts_.size()) * options_.slab_cells;
     const double values = series * played;
+    const auto [early_runs, early] = *spent.lower_bound(std::min(played, 100u));
     return {{"fold_ns_per_value", 1e9 * (fold + settle) / values},
             {"of_which_settling", 1e9 * settle / values},
+            {"in_first_100_runs", 1e9 * early / (series * early_runs)},
             {"replay_ns_per_value", 1e9 * replay / values * options_.copies},
             {"code_bytes_per_value", code_bytes / values},
             {"map_ns_per_cell", 1e9 * cpu_seconds([&] { read_maps(1); }) / series},
             {"overview_ns_per_cell", 1e9 * cpu_seconds([&] { read_maps(8); }) / series},
             {"state_bytes_per_series", check_replays() / series * options_.copies},
             {"peak_held_bytes_per_series", peak_bytes / series},
-            {"state_checksum", state_checksum_}};
+            {"state_checksum", state_checksum_},
+            {"log_checksum", log_checksum_}};
   }
 
  private:
@@ -245,7 +254,7 @@ class Trial {
   Bytes codes_;
   uint64_t staged_runs_ = 0;
   std::mt19937_64 random_;
-  uint64_t state_checksum_ = 0;  // shows whether a change has kept the bits
+  uint64_t state_checksum_ = 0, log_checksum_ = 0;  // show whether a change has kept the bits
 };
 
 }  // namespace
