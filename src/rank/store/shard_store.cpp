@@ -92,9 +92,10 @@ bool Volume::fits(const SegmentHeader& header, ShardId shard) const {
   if (header.label.shard != shard) return false;
   switch (header.label.kind) {
     case SegmentKind::kRecord:
-      return header.sections >= slabs && header.sections - slabs <= (keeps ? header.label.runs : 0);
+      return header.sections >= bundles &&
+             header.sections - bundles <= (keeps ? header.label.runs : 0);
     case SegmentKind::kCheckpoint:
-      return header.sections == slabs;
+      return header.sections == bundles;
     case SegmentKind::kArchive:
       return keeps && header.sections <= header.label.runs;
     case SegmentKind::kHandoff:

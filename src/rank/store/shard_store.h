@@ -20,6 +20,7 @@ struct Volume {
   uint64_t study_id = 0;
   uint32_t slabs = 0;
   ShardId keeping_shards = 0;           // the first so many have kept values
+  uint32_t bundles = slabs;             // the sections of a checkpoint; a handoff has its slabs
   std::atomic<uint64_t> next_file = 0;  // file names are never reused
   std::atomic<uint64_t> bytes_written = 0;
   std::atomic<uint64_t> damage_found = 0;
