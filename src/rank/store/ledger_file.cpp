@@ -12,12 +12,12 @@ namespace {
 constexpr char kReadingTestName[] = "reading-test";
 const std::string kDraftName = "marks.new";
 
-// 0.4.0 cuts a ledger at the first operation that it does not know, but leaves another study's
+// A release cuts a ledger at the first operation that it does not know, but leaves another study's
 // alone. A rank's folder may meet it apart from the study's `identity`, as beside an old backup.
-constexpr uint64_t kFormat8 = 8;
+constexpr uint64_t kFormat8 = 8, kFormat9 = 900;
 
 struct Owner {
-  uint64_t study_id = 0;  // plus kFormat8, unless 0.4.0 wrote it
+  uint64_t study_id = 0;  // plus one of those, unless 0.4.0 wrote it
   RankName rank;
   QUORRA_FIELDS(study_id, rank)
 };
@@ -46,7 +46,8 @@ Bytes next_frame(Decoder& decoder) {
 
 void skip_owner(Decoder& decoder, uint64_t study_id, const RankName& rank) {
   const auto owner = decode<Owner>(next_frame(decoder));
-  const bool is_ours = owner.study_id == study_id || owner.study_id == study_id + kFormat8;
+  const bool is_ours = owner.study_id == study_id || owner.study_id == study_id + kFormat8 ||
+                       owner.study_id == study_id + kFormat9;
   if (is_ours && owner.rank == rank) return;
   throw UserError(
       fmt::format("the directory of {} belongs to {} of {} study, so it was left untouched.\n"
@@ -122,7 +123,7 @@ LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
   const std::optional<Bytes> contents = contents_of(disk, kName);
   const ByteView found = contents ? ByteView(*contents) : ByteView();
   const size_t used = replay(found, study_id, rank, ledger, recovered_promises_);
-  append_frame(to_rewrite_, Owner{study_id + kFormat8, rank});
+  append_frame(to_rewrite_, Owner{study_id + kFormat9, rank});
   const bool whole = used > 0 && text_of(found).starts_with(text_of(to_rewrite_)) &&
                      std::ranges::equal(found.subspan(used), filler(used, found.size()));
   const auto names = disk.list();

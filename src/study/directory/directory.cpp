@@ -24,14 +24,17 @@ namespace fs = std::filesystem;
 
 // Raise the number with any change to the files or to the estimators' bits. Otherwise ranks would
 // take an older study's files for damaged ones.
-constexpr std::string_view kIdentityHeading = "quorra identity, format 8\n";
-// Of 0.4.0. Its files are all still read, so to migrate is only to keep that release out.
-constexpr std::string_view kMigratedHeading = "quorra identity, format 7\n";
-static_assert(kMigratedHeading.size() == kIdentityHeading.size());
+constexpr std::string_view kIdentityHeading = "quorra identity, format 9\n";
 constexpr size_t kShortestSecret = 32;
 constexpr Entry kSpared[] = {Entry::kSecret,     Entry::kIdentity,    Entry::kEarlierTimelines,
                              Entry::kDefinition, Entry::kFingerprint, Entry::kGroup,
                              Entry::kOrigin};
+
+// Their files are all still read, so to migrate is only to keep their releases out.
+bool needs_migration(std::string_view identity) {
+  return identity.starts_with("quorra identity, format 7\n") ||
+         identity.starts_with("quorra identity, format 8\n");
+}
 
 template <class T>
 T unguessable() {
@@ -79,7 +82,7 @@ HeldStudy hold_study(const fs::path& path) {
 
 Identity read_identity(const fs::path& path) {
   const std::string contents = must_read(path, Entry::kIdentity);
-  if ((contents.starts_with(kIdentityHeading) || contents.starts_with(kMigratedHeading)) &&
+  if ((contents.starts_with(kIdentityHeading) || needs_migration(contents)) &&
       contents.size() > kIdentityHeading.size() + sizeof(uint64_t)) {
     const ByteView bytes = bytes_of(contents).subspan(kIdentityHeading.size());
     const ByteView body = bytes.first(bytes.size() - sizeof(uint64_t));
@@ -200,14 +203,12 @@ std::string StudyDirectory::identity_text() const { return must_read(path_, Entr
 // Either copy may be the one that is believed, once the other is damaged.
 void StudyDirectory::migrate() const {
   for (const fs::path& file : {spare_of(path_, Entry::kIdentity), path_ / Entry::kIdentity}) {
-    if (try_read_file(file).value_or("").starts_with(kMigratedHeading))
+    if (needs_migration(try_read_file(file).value_or("")))
       return write_identity(path_, read_identity(path_));
   }
 }
 
-bool StudyDirectory::is_of_an_earlier_format() const {
-  return identity_text().starts_with(kMigratedHeading);
-}
+bool StudyDirectory::is_of_an_earlier_format() const { return needs_migration(identity_text()); }
 
 std::vector<fs::path> StudyDirectory::mend() const {
   std::vector<fs::path> mended;

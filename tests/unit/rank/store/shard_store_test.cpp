@@ -192,7 +192,7 @@ TEST_F(ShardStoreTest, ALedgerOfFormat7IsKeptUnderAnOwnerWhichThatFormatRefuses)
     EXPECT_EQ(recovered.head(), ledger.head());
     Bytes first(owner.size());
     disk.open(LedgerFile::kName)->read(0, first);
-    EXPECT_EQ(first, frame_of(uint64_t{kStudy + 8}, rank));
+    EXPECT_EQ(first, frame_of(uint64_t{kStudy + 900}, rank));
   }
 }
 

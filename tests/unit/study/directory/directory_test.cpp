@@ -106,11 +106,13 @@ TEST_F(Directory, RefusesAStudyOfAnEarlierFormatAndSaysWhy) {
   }
 }
 
-TEST_F(Directory, IsMigratedFromFormat7WhereverThatWasCutShort) {
+TEST_F(Directory, IsMigratedFromFormats7And8WhereverThatWasCutShort) {
   const std::string now = *read_file(path_ / "identity");
-  const std::string old = "quorra identity, format 7" + now.substr(now.find('\n'));
-  ASSERT_NE(old, now);
-  for (const std::string& spare : {old, now}) {
+  const std::string seventh = "quorra identity, format 7" + now.substr(now.find('\n'));
+  const std::string eighth = "quorra identity, format 8" + now.substr(now.find('\n'));
+  for (const auto& [old, spare] :
+       {std::pair{seventh, seventh}, {seventh, now}, {eighth, eighth}, {eighth, now}}) {
+    ASSERT_NE(old, now);
     store_with_spare(path_, Entry::kIdentity, spare);
     replace_file(path_ / "identity", old);
     const StudyDirectory opened(path_);
