@@ -30,7 +30,6 @@ series of 256 or more; or have over 2,000 entries, of which neither the command 
 
 At first the folder itself was the link. A tester who had not written that had runs share a scratch file in it, and a retry read what a dead attempt had appended. So the folder and the run's
 own member are now the attempt's, and each other member is a link. That costs time: 24 runs took 4.6 and 4.9 s with 1,000 members, against 4.3 and 4.7 s; and 13.2 and 15.8 s with 10,000, against 4.5 and 5.1 s.
-A script that writes to an existing member which the command does not name, such as `rain/7.prj`, still writes the original.
 
 A folder of over 256 entries above a script's was left empty too. It is now linked in full if the script spells a way up, such as `../`. To do so always would cost each attempt a link for every user of `/home`.
 A module that the script imports may still miss it.

@@ -80,7 +80,19 @@ Some 25 studies of 24 short runs, three at a time, were run on 0.4.0 and on the 
 Reading the code also showed that `remove_work_dirs` silently deleted what a run had appended to a file in `links`. Running a script in place whenever its folder is
 crowded was rejected: a study would lose its protection as logs piled up. Any other crowd of files beside a script is still copied for each attempt.
 
+## What a script names is its own
+
+Three kinds of place were linked to save time: hidden and crowded neighbours, the folders above, and other members of a series. Runs that wrote an input there took each other's. Now one rule covers them:
+such a place is copied if its name stands in the command, a script, or a module that a script mentions, and that code can reach it. Members with the run's own number are copied too.
+
+| Option | Verdict, by argument |
+|---|---|
+| Leave out whatever is not copied | A script that lists such a folder finds too few inputs, and says nothing. |
+| Refuse a run if anything changed below a link | The walk has no bound, other work in those folders would refuse sound runs, and the original is harmed already. |
+| Landlock | It needs Linux 5.13, does not follow `srun`, and cannot tell a link from `{home}/`. |
+| Copy it all | The folders above may be all of `/home`. |
+
 ## What stays shared
 
-Absolute paths and `{home}/`; the linked neighbours above; and what a compiled program finds beside itself. A run that writes a large file, and puts back both its contents and
+Absolute paths and `{home}/`; a linked place whose name a run works out, or reads from a file; and what a compiled program finds beside itself. The launcher sees none of those paths. A run that writes a large file, and puts back both its contents and
 its time between two of the launcher's looks, is not noticed.

@@ -6,6 +6,7 @@
 #include <array>
 #include <charconv>
 #include <iterator>
+#include <span>
 #include <sstream>
 
 #include "launcher/templates.h"
@@ -22,8 +23,14 @@ constexpr int kLevelsAbove = 3;
 constexpr size_t kLongestScript = 256 << 10;
 constexpr std::array<std::string_view, 12> kScriptSuffixes = {
     ".py", ".pyc", ".sh", ".bash", ".js", ".mjs", ".cjs", ".jl", ".R", ".m", ".pl", ".rb"};
-constexpr std::array<std::string_view, 7> kWaysUp = {
-    "../", "/..", "\"..\"", "'..'", "parent.parent", "parents[", "dirname(os.path.dirname"};
+constexpr std::array<std::string_view, 9> kWaysUp = {
+    "../",           "/..",      "\"..\"",
+    "'..'",          "cd ..",    "pardir",
+    "parent.parent", "parents[", "dirname(os.path.dirname"};
+// How a script finds its own folder.
+constexpr std::array<std::string_view, 12> kWaysToItself = {
+    "$0",    "${0",         "BASH_SOURCE", "__file__",  "argv[0]", "path[0]",
+    "__dir", "import.meta", "__DIR__",     "mfilename", "FindBin", "commandArgs"};
 // The number after these names no folder, though a trial may have left one for that time.
 constexpr std::array<std::string_view, 4> kOptionsOfRanks = {"-n", "-np", "--np", "--ntasks"};
 
@@ -38,6 +45,11 @@ bool is_number(std::string_view word) {
   return !word.empty() && std::from_chars(word.begin(), word.end(), number).ptr == word.end();
 }
 
+std::string digits_of(std::string name) {
+  std::erase_if(name, [](unsigned char letter) { return !std::isdigit(letter); });
+  return name;
+}
+
 fs::path normal(const fs::path& path) {
   const fs::path result = path.lexically_normal();
   return result.has_filename() ? result : result.parent_path();
@@ -49,9 +61,11 @@ bool is_outside(const fs::path& path) {
 
 bool is_file(const fs::path& path) { return fs::is_regular_file(reach(path)); }
 bool is_compiled(const fs::path& path) { return is_file(path) && start_of(path, 4) == "\177ELF"; }
+bool has_script_suffix(const fs::path& path) {
+  return std::ranges::count(kScriptSuffixes, path.extension().string()) > 0;
+}
 bool is_script(const fs::path& path) {
-  return is_file(path) && (start_of(path, 2) == "#!" ||
-                           std::ranges::count(kScriptSuffixes, path.extension().string()) > 0);
+  return is_file(path) && (start_of(path, 2) == "#!" || has_script_suffix(path));
 }
 
 fs::path in_side_mirror(const fs::path& original) { return kSideMirror / original.relative_path(); }
@@ -71,11 +85,14 @@ class Bringer {
         study::fill(fmt::to_string(fmt::join(study.runs.command, " ")), values);
     const std::vector<std::string> words = words_in(line);
     mirror_.add_mentions(line);
+    mirror_.copy_for = std::bind_front(&Bringer::copy_for, this);
     for (auto word = std::ranges::find(words, "feed"); words.end() - word > 2 && *word != "--";
          ++word) {
       if (*word == "--field") fed_.insert(normal(word[2].substr(0, word[2].find_first_of(":@"))));
     }
   }
+
+  ~Bringer() { mirror_.copy_for = nullptr; }
 
   std::vector<std::string> bring(const fs::path& way_to_work_dir) {
     for (const std::string& link : study_.runs.links) bring_link(link);
@@ -142,13 +159,16 @@ class Bringer {
         const auto& others =
             lists_.list(original, Extent::kNeighbours, aside ? home_ : top_of(folder))
                 .besides_series;
-        if (others && std::ranges::none_of(*others, is_mentioned)) series_.insert(original);
+        if (others && std::ranges::none_of(*others, is_mentioned)) {
+          const fs::path member = *normal(home_ / named.path).lexically_relative(original).begin();
+          series_[fs::canonical(reach(original))].insert(digits_of(member.stem()));
+        }
       }
     }
   }
 
   Extent unless_series(const fs::path& folder, Extent extent) const {
-    return series_.contains(normal(folder)) ? Extent::kAllLinks : extent;
+    return series_.contains(fs::canonical(reach(folder))) ? Extent::kAllLinks : extent;
   }
 
   // What `quorra feed` is to read is each run's output, whatever a trial has left.
@@ -186,8 +206,10 @@ class Bringer {
     const fs::path original = normal(home_ / named.path);
     if (is_compiled(original)) return mirror_.add_compiled_program(original, place);
     // An interpreter follows the link, and finds the script's modules.
-    if (is_script(original) && !place.has_parent_path())
+    if (is_script(original) && !place.has_parent_path()) {
+      read_with_modules(fs::canonical(reach(original)));
       return mirror_.add_link(bring_aside(named), place);
+    }
     mirror_.add(lists_.list(original, Extent::kWhole, top), place, named.is_for_this_run);
     in_work_dir_[original] = place;
   }
@@ -246,10 +268,10 @@ class Bringer {
     const auto read = [&](const Named& named) {
       if (!is_script(home_ / named.path)) return;
       scripts_ += start_of(home_ / named.path, kLongestScript);
+      read_with_modules(fs::canonical(reach(home_ / named.path)));
     };
     for (const auto& [at, named] : arguments) read(named);
     std::ranges::for_each(words_, read);
-    mirror_.add_mentions(scripts_);
     std::vector<Named> all = words_;
     for (const auto& [at, named] : arguments) all.push_back(named);
     link_series(words_, all, false);
@@ -298,21 +320,52 @@ class Bringer {
       aside_[real] = named.is_for_this_run;
       mirror_.add_link(in_side_mirror(real), in_side_mirror(original));
     }
-    if (is_script(original)) bring_folders_named_by(original);
     return in_side_mirror(original);
   }
 
-  // However crowded they are, if the script can find its own folder.
-  void bring_folders_named_by(const fs::path& script) {
-    const std::string text = start_of(script, kLongestScript);
-    const auto has = [&](const std::string& word) { return text.find(word) != text.npos; };
+  // Its modules are the scripts beside it whose names, and whose folders' names, it mentions.
+  void read_with_modules(const fs::path& script) {
+    if (environment_around(script) || !read_.insert(script).second) return;
+    const std::string text = start_of(script, kLongestScript) + "\n__init__\n";
+    code_ += text;
     mirror_.add_mentions(text);
-    if (!has("$0") && !has("${0") && !has("BASH_SOURCE") && !has("__file__")) return;
-    for (const Input& beside :
-         lists_.list(script.parent_path(), Extent::kNeighbours, home_).contents) {
-      if (beside.kind == Input::Kind::kCrowded && mirror_.mentions(beside.name))
-        aside_.emplace(script.parent_path() / beside.name, false);
+    std::vector folders = {&lists_.list(script.parent_path(), Extent::kNeighbours, home_)};
+    for (size_t next = 0; next < folders.size(); ++next) {
+      for (const Input& one : folders[next]->contents) {
+        const fs::path name = one.name;
+        if (one.kind == Input::Kind::kFolder && is_mentioned_in(text, one.name))
+          folders.push_back(&one);
+        if (one.kind == Input::Kind::kFile && has_script_suffix(name) &&
+            is_mentioned_in(text, name.stem().native()))
+          read_with_modules(one.source);
+      }
     }
+  }
+
+  bool code_has(std::span<const std::string_view> ways) const {
+    return std::ranges::any_of(ways,
+                               [&](std::string_view way) { return code_.find(way) != way.npos; });
+  }
+
+  // Whatever the attempt's code names, and can reach, is the attempt's own.
+  const Input* copy_for(const Input& input, const std::string& place) {
+    const auto series = series_.find(mirror_.list_at(fs::path(place).parent_path())->source);
+    const bool is_member = series != series_.end();
+    const bool is_above = input.kind == Input::Kind::kAfar && !is_member;
+    const bool is_own =
+        is_member && series->second.contains(digits_of(fs::path(input.name).stem()));
+    const auto can_reach = [&] {
+      return is_member || !is_within(place, kSideMirror) ||
+             (code_has(kWaysToItself) && (!is_above || code_has(kWaysUp)));
+    };
+    if (!is_own && !(mirror_.mentions(input.name) && can_reach())) return nullptr;
+    if (is_within(home_, input.source)) return nullptr;
+    if (const auto [first, is_new] = copied_.emplace(input.source, place); !is_new) {
+      const fs::path way = first->second.lexically_relative(fs::path(place).parent_path());
+      return &(link_to_copy_ = {Input::Kind::kLink, input.name, way});
+    }
+    return &lists_.list(input.source, is_above ? Extent::kNeighbours : Extent::kWhole,
+                        is_within(place, kSideMirror) ? home_ : "");
   }
 
   // Scripts and files that are whole arguments come with their neighbours. So they have a mirror of
@@ -325,9 +378,7 @@ class Bringer {
     std::vector<Named> paths;
     for (const auto& [path, is_own] : aside_) paths.push_back({path, is_own});
     link_series(paths, paths, true);
-    const auto is_in_scripts = [&](std::string_view way) { return scripts_.find(way) != way.npos; };
-    const Extent above_extent =
-        std::ranges::any_of(kWaysUp, is_in_scripts) ? Extent::kAllLinks : Extent::kLinks;
+    const Extent above_extent = code_has(kWaysUp) ? Extent::kAllLinks : Extent::kLinks;
     std::map<fs::path, Extent, std::greater<>> folders;  // each before those that it lies in
     for (const auto& [path, is_own] : aside_) {
       mirror_.add(lists_.list(path, Extent::kWhole, home_), in_side_mirror(path), is_own);
@@ -352,12 +403,16 @@ class Bringer {
   const fs::path home_;
   std::map<fs::path, fs::path> in_work_dir_;  // the place of each original
   std::set<fs::path> fed_;
-  std::set<fs::path> series_;
+  std::map<fs::path, std::set<std::string>> series_;  // the digits of this run's members of each
+  std::map<fs::path, fs::path> copied_;               // the place of each that copy_for() has given
+  Input link_to_copy_;
   std::vector<Named> words_;
   std::map<fs::path, bool> aside_;  // whether each is for this run
   std::string last_word_;
   bool awaits_lock_ = false;
   std::string scripts_;  // their text
+  std::set<fs::path> read_;
+  std::string code_;  // with that of their modules
 };
 
 }  // namespace

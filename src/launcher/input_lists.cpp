@@ -162,22 +162,26 @@ void InputLists::list_into(Input& folder, Walk& walk, size_t& room, bool are_nei
     Input input = {.name = name, .source = path};
     std::error_code error;
     const bool is_link = fs::is_symlink(reach_name(path), error);
-    if (is_link && !only_links) input.source = fs::weakly_canonical(reach(path), error);
+    if (is_link) input.source = fs::weakly_canonical(reach(path), error);
     if (error || !fs::exists(reach(input.source), error)) continue;
     const auto leads_back = [&](const fs::path& above) { return is_within(above, input.source); };
     if (is_link && !only_links && is_within(input.source, walk.root) &&
         is_within(folder.source, walk.root)) {
       input = {Kind::kLink, name, input.source.lexically_relative(folder.source)};
-    } else if (only_links || is_never_copied(input.source) ||
-               std::ranges::any_of(walk.above, leads_back) ||
-               (walk.extent == Extent::kNeighbours && meant_to_be_shared_.contains(path))) {
+    } else if (is_never_copied(input.source) || std::ranges::any_of(walk.above, leads_back) ||
+               (walk.extent != Extent::kWhole && meant_to_be_shared_.contains(path)) ||
+               must_run_in_place(input.source, is_link)) {
       input.kind = Kind::kShared;
+    } else if (only_links) {
+      input.kind = Kind::kAfar;
     } else if (!fs::is_directory(reach(input.source))) {
-      input.kind = must_run_in_place(input.source, is_link) ? Kind::kShared : Kind::kFile;
+      input.kind = Kind::kFile;
     } else if (!are_neighbours && !is_link) {
       input.kind = Kind::kFolder;
       list_into(input, walk, room, false);
-    } else if (!(are_neighbours && name.starts_with('.'))) {
+    } else if (are_neighbours && name.starts_with('.')) {
+      input.kind = Kind::kCrowded;
+    } else {
       size_t left = walk.unnamed_room;
       list_into(input, walk, left, false);
       if (left > 0) {

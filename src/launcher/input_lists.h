@@ -20,7 +20,8 @@ struct Input {
     kFolder,
     kLink,     // to another input of its list
     kShared,   // there can be no copy of it
-    kCrowded,  // a folder that is shared, since nothing names it and it is large
+    kCrowded,  // a large or hidden folder, which is linked unless the attempt's code names it
+    kAfar,     // so is anything in a list of links
   };
   Kind kind = Kind::kShared;
   std::string name;
@@ -36,9 +37,9 @@ class InputLists {
  public:
   enum class Extent : uint8_t {
     kWhole,
-    kNeighbours,  // nothing names them, so crowded and hidden folders among them are shared
-    kLinks,       // all are shared; and a crowded folder has none
-    kAllLinks,    // all are shared, however many
+    kNeighbours,  // nothing names them, so folders among them may be kCrowded
+    kLinks,       // all are kAfar; and a crowded folder has none
+    kAllLinks,    // all are kAfar, however many
   };
 
   // Neighbours that are among `meant_to_be_shared` are so.

@@ -38,10 +38,12 @@ void Mirror::keep_changes_to(const fs::path& path) {
     one.keeps_changes |= one.kind == Placed::Kind::kFile && one.path == path.native();
 }
 
-bool Mirror::mentions(std::string_view name) const {
-  for (size_t at = 0; (at = mentions_.find(name, at + 1)) != mentions_.npos;) {
-    if (!study::is_in_names(mentions_[at - 1]) && !study::is_in_names(mentions_[at + name.size()]))
-      return true;
+bool is_mentioned_in(std::string_view text, std::string_view name) {
+  const auto is_letter = [&](size_t at) {
+    return at < text.size() && study::is_in_names(text[at]);
+  };
+  for (size_t at = 0; (at = text.find(name, at)) != text.npos; ++at) {
+    if (!is_letter(at - 1) && !is_letter(at + name.size())) return true;
   }
   return false;
 }
@@ -83,7 +85,10 @@ void Mirror::add_link(const fs::path& target, const fs::path& path) {
 void Mirror::place(const Input& input, const std::string& path, Budget& budget, bool may_be_taken) {
   const fs::path at = work_dir_ / path;
   const bool is_taken = may_be_taken && has(path);
-  if (input.kind == Input::Kind::kFolder) {
+  const bool is_unnamed = input.kind == Input::Kind::kCrowded || input.kind == Input::Kind::kAfar;
+  if (const Input* const copy = is_unnamed && !is_taken ? copy_for(input, path) : nullptr) {
+    place(*copy, path, input.kind == Input::Kind::kCrowded ? named_ : budget, false);
+  } else if (input.kind == Input::Kind::kFolder) {
     if (is_taken && !fs::is_directory(fs::symlink_status(reach(at)))) return;
     std::error_code gone;
     const fs::perms mode = fs::status(reach(input.source), gone).permissions();

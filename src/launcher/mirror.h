@@ -2,16 +2,24 @@
 // whatever LargeInputs gives. Nothing that is in the work directory already is replaced.
 #pragma once
 
+#include <functional>
+
 #include "launcher/collector.h"
 #include "launcher/input_lists.h"
 #include "launcher/large_inputs.h"
 
 namespace quorra::launcher {
 
+// Whether it stands there as a whole word.
+bool is_mentioned_in(std::string_view text, std::string_view name);
+
 // Its calls throw as those of LargeInputs do. `path` is relative to the work directory.
 class Mirror {
  public:
   Mirror(std::filesystem::path work_dir, LargeInputs& large);
+
+  // Gives what to copy in place of a kCrowded or kAfar input, or null if a link will do.
+  std::function<const Input*(const Input&, const std::string& path)> copy_for;
 
   // If only this run has that original, nothing would be gained by sharing its large files.
   void add(const Input& list, const std::filesystem::path& path, bool is_for_this_run = false);
@@ -24,7 +32,7 @@ class Mirror {
   void keep_changes_to(const std::filesystem::path& path);
   // The text of the attempt's command and scripts, which may mention their neighbours.
   void add_mentions(const std::string& text) { mentions_ += text + '\n'; }
-  bool mentions(std::string_view name) const;
+  bool mentions(std::string_view name) const { return is_mentioned_in(mentions_, name); }
   bool has(const std::filesystem::path& path) const;
   // What a folder was filled from, or null.
   const Input* list_at(const std::filesystem::path& folder) const {
@@ -50,7 +58,7 @@ class Mirror {
   LargeInputs& large_;
   Budget named_ = {64 << 20, 64 << 20, 16ULL << 30};
   Budget neighbours_ = {1 << 20, 8 << 20, 1 << 30};
-  std::string mentions_ = "\n";
+  std::string mentions_;
   std::vector<Placed> placed_;
   std::map<std::string, const Input*> filled_;
   std::vector<study::SharedInput> shared_;

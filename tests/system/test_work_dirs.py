@@ -79,23 +79,53 @@ def test_runs_that_append_to_an_input_each_read_their_own(
     assert "Run 0 and 1 more wrote files that stay in the work directory" in report
 
 
-BESIDE_THE_SCRIPT = """
-scratch = pathlib.Path(__file__).with_name(".scratch") / "input"
-scratch.write_text(str(run))
-meet()
-send(scratch.read_text())
+WRITES = """
+import pathlib
+def through_file(value, meet):
+    scratch = pathlib.Path(__file__).parent / "{path}"
+    scratch.write_text(str(value))
+    meet()
+    return scratch.read_text()
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hidden neighbour is only linked")
-def test_runs_that_write_an_input_in_a_hidden_folder_each_read_their_own(
-    make_cluster: MakeCluster,
+@pytest.mark.parametrize("in_module", [False, True])
+@pytest.mark.parametrize("path", [".scratch/input", "../input", "../../inputs/.deep/input"])
+def test_runs_that_write_an_input_that_only_their_script_names_each_read_their_own(
+    make_cluster: MakeCluster, path: str, in_module: bool
 ) -> None:
-    cluster = study_of(make_cluster, BESIDE_THE_SCRIPT)
-    (cluster.home / ".scratch").mkdir()
-    (cluster.home / ".scratch/input").write_text("9")
+    code = WRITES.format(path=path)
+    lines = "from tools import through_file" if in_module else code
+    command = [sys.executable, "../far/away/bin/solver.py", "{home}"]
+    cluster = study_of(make_cluster, lines + "\nsend(through_file(run, meet))", command=command)
+    (folder := cluster.home / "../far/away/bin").mkdir(parents=True)
+    (cluster.home / "solver.py").rename(folder / "solver.py")
+    (folder / "tools.py").write_text(code if in_module else "")
+    (folder / path).parent.mkdir(parents=True, exist_ok=True)
+    (folder / path).write_text("9")
     cluster.run()
     assert_each_run_sent_its_number(cluster)
+    assert (folder / path).read_text() == "9"
+
+
+BESIDE_ITS_MEMBER = """
+scratch = pathlib.Path(sys.argv[2]).with_suffix(".prj")
+print(run, file=scratch.open("a"), flush=True)
+send(scratch.read_text().split()[1])
+"""
+
+
+def test_a_run_owns_all_the_members_of_a_series_that_have_its_number(
+    make_cluster: MakeCluster,
+) -> None:
+    command = [sys.executable, "solver.py", "{home}", "case/{run}.csv"]
+    cluster = study_of(make_cluster, BESIDE_ITS_MEMBER, command=command)
+    for number in range(300):
+        for suffix in ("csv", "prj"):
+            (cluster.home / f"case/{number}.{suffix}").write_text("9\n")
+    cluster.run()
+    assert_each_run_sent_its_number(cluster)
+    assert {file.read_text() for file in (cluster.home / "case").glob("*.prj")} == {"9\n"}
 
 
 def test_a_study_does_not_read_what_a_trials_run_left_in_the_case(

@@ -429,7 +429,7 @@ TEST_F(MirrorTest, ARunSeesAllOfASeriesOfWhichItIsGivenOneMember) {
   launch({"sh", "job.sh", "cases/{run}/deck", "common/q{run}", "rain/{run:03d}.csv"});
   EXPECT_EQ(output_of(prepare(1)), "900\ncases/2\nrain/002.csv\n");
   EXPECT_THAT(count(1), HasSubstr("the logs of batch jobs"));
-  launch({"sh", "-c", "cat rain/{run:03d}.csv; test -L rai?/001.csv && cd rai? && ls | wc -l"});
+  launch({"sh", "-c", "cat rain/{run:03d}.csv; test -L rai?/001.cs? && cd rai? && ls | wc -l"});
   EXPECT_EQ(output_of(prepare(2)), "Q\n300\n");
   write("scratch.sh", "echo $2 >> $1; cat $1 >> ${1%/*}/now; cat ${1%/*}/now");
   expect_own({"sh", "scratch.sh", "rain/{run:03d}.csv", "{q}"}, "Q\n{}\n");
@@ -443,7 +443,7 @@ TEST_F(MirrorTest, ARunSeesAllOfASeriesOfWhichItIsGivenOneMember) {
              "Q\nQ\n{}\n");
   for (int number = 300; number < 2001; ++number)
     std::ofstream(home_ / fmt::format("common/q{}", number));
-  launch({"sh", "-c", "cat common/q{run}; test -L comm*/q1 && ls comm* | wc -l"});
+  launch({"sh", "-c", "cat common/q{run}; test -L comm*/?1 && ls comm* | wc -l"});
   EXPECT_EQ(output_of(prepare(2)), "Q\n2002\n");
   expect_own({"sh", "-c", "cat common/q{run}; cd comm*; echo {q} >> deck; cat deck"}, "Q\nQ\n{}\n");
 }
