@@ -4,15 +4,22 @@
 #include <cmath>
 
 namespace quorra::estimator::packed {
+namespace {
+
+constexpr float kAlmostExact = 0.01f;  // ranks of error for each value beyond a percentile
+
+}  // namespace
 
 Model::Model(const EstimatorSpec& spec) : promise(spec), run_counts_(spec.stated.run_counts) {
+  const uint32_t slots = spec.stated.slots;
+  const uint32_t shortest =
+      slots ? std::min(slots, tuning::kShortestBlock) : tuning::kShortestBlock;
   for (uint32_t phase = 0; phase < kPhases; ++phase) {
     std::vector<uint32_t>& ends = ends_[phase];
-    ends = {tuning::kLongestWarmUp - phase * 7 % kPhases};
+    ends = {(tuning::kLongestWarmUp - phase * 7 % kPhases) * shortest / tuning::kShortestBlock};
     for (uint32_t length = 0; length < tuning::kLongestBlock;
          ends.push_back(ends.back() + length)) {
-      length = std::clamp(ends.back() / tuning::kRunsPerBlockRun, tuning::kShortestBlock,
-                          tuning::kLongestBlock);
+      length = std::clamp(ends.back() / tuning::kRunsPerBlockRun, shortest, tuning::kLongestBlock);
     }
   }
   const auto& percentiles = spec.percentiles;
@@ -37,7 +44,7 @@ uint32_t Model::block_end(uint32_t step, uint32_t runs) const {
 bool Model::has_round(uint32_t step, uint32_t start, uint32_t end) const {
   if (start == 0 || std::ranges::binary_search(run_counts_, end)) return true;
   uint32_t round = ends_[step % kPhases].front();
-  while (round <= start) round += round * tuning::kGrowthPercent / 100;
+  while (round <= start) round += std::max(round * tuning::kGrowthPercent / 100, 1u);
   return round <= end;
 }
 
@@ -51,9 +58,14 @@ Moment Model::moment(uint32_t runs) const {
       claim.per_under = std::min(claim.per_under, twin.per_over);
       claim.per_over = std::min(claim.per_over, twin.per_under);
       claim.per_run = std::min(claim.per_run, twin.per_run);
+      claim.under = std::max(claim.under, twin.over), claim.over = std::max(claim.over, twin.under);
     }
     if (promise.keeps_every_value() && runs <= run_counts_.back()) {  // so every answer is exact
       claim.per_under = claim.per_over = claim.per_run = 0;
+    } else if (std::max(claim.per_under, claim.per_over) < kAlmostExact &&
+               std::min(claim.under, claim.over) < float(runs)) {
+      now.exact_tails.push_back(claim);
+      claim.per_run = stated::Claim::kAnyRanks;
     }
     const float spread = std::sqrt(claim.level * (1 - claim.level) * float(runs));
     const float urgency = claim.level == 0.5f ? tuning::kUrgency : tuning::kTailUrgency;

@@ -24,6 +24,9 @@ struct Moment {
   bool mirrored = false;
   // In threes, which the last is repeated to fill, since the usual three then need no loop.
   std::vector<std::array<Claim, 3>> claims;
+  // Those that allow almost no error, near an end. They ask nothing of a gap that is too far from
+  // that end ever to hold the answer, and `claims` has only their urgency.
+  std::vector<stated::Claim> exact_tails;
 };
 
 // Immutable. The manifest is cut into blocks, of which the first is the warm-up. Keys and each

@@ -72,6 +72,11 @@ struct Rules {
         for (const Moment::Claim& claim : three)
           ranks = min(ranks, max(max(under * claim.per_under, over * claim.per_over), claim.least));
       }
+      for (const stated::Claim& claim : now.exact_tails) [[unlikely]] {
+          const F own = max(max(under * claim.per_under, over * claim.per_over),
+                            claim.per_run * float(now.runs));
+          ranks = pick((under < claim.under) & (over < claim.over), min(ranks, own), ranks);
+        }
       limit = truncate(ranks) << 1;
       spare = max(limit - max(max(a.below - a.up_to, b.below - b.up_to), 0), 0);
     }

@@ -22,6 +22,12 @@ class Series {
   Series(const Model& model, std::span<const Key> thresholds, uint32_t step)
       : model_(model), thresholds_(thresholds), step_(step) {}
 
+  // As PackedSketch::adopt(), before any value has been added.
+  void adopt(uint32_t runs, std::vector<Marker> markers) {
+    runs_ = runs, markers_ = std::move(markers);
+    end_block();
+  }
+
   void add(Key x) {
     const size_t gap = first_from(markers_, x);
     const bool tie = gap < markers_.size() && markers_[gap].key == x;

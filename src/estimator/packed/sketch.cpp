@@ -31,12 +31,9 @@ class TiledSketch final : public PackedSketch<Real> {
   uint32_t max_runs() const override { return model_.promise.max_runs(); }
   size_t bytes_per_series() const override { return bytes_per_series_after(0); }
   size_t bytes_per_series_after(uint32_t runs) const override {
-    return std::max<size_t>(model_.promise.bytes_per_series(sizeof(Real), runs) / 2,
-                            (tuning::kLongestWarmUp - 1) * sizeof(Real));
+    return model_.promise.peak_bytes(sizeof(Real), runs);
   }
-  size_t bytes_for_sampling() const override {
-    return model_.promise.bytes_per_series(sizeof(Real), 0);
-  }
+  size_t bytes_for_sampling() const override { return model_.promise.slotted_bytes(sizeof(Real)); }
   bool settles_in_warm_up() const override { return false; }
   uint32_t next_round(uint32_t step, uint32_t runs) const override {
     return model_.block_end(step, runs);

@@ -113,6 +113,15 @@ struct Markers {
   MarkerView<Real, Word> view() const { return {key.data(), word.data(), size()}; }
   void push(Key new_key, Word new_word) { key.push_back(new_key), word.push_back(new_word); }
 
+  // Each one's key, `up_to` and `below`. Only its guessed rank is lost.
+  template <class Marker>
+  std::vector<Marker> bounds() const {
+    std::vector<Marker> all(size());
+    for (size_t i = 0; i < size(); ++i)
+      all[i] = {key[i], Counts<Word>::up_to(word[i]), Counts<Word>::below(word[i])};
+    return all;
+  }
+
   // With a marker at each of the `escapes`, which ascend, and without the copies. No escape equals
   // a marker, since a tie is counted.
   Markers admitting(std::span<const Key> escapes) const {

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "estimator/accuracy.h"
+#include "estimator/packed/tuning.h"
 #include "estimator/stated/tuning.h"
 
 namespace quorra::estimator {
@@ -43,7 +44,7 @@ Promise::Promise(const EstimatorSpec& spec)
     : percentiles_(spec.percentiles),
       errors_(spec.stated.errors),
       run_counts_(spec.stated.run_counts),
-      wide_counts_(has_wide_counts(spec.stated)),
+      wide_counts_(stated::has_wide_counts(spec.stated)),
       chooses_slots_(spec.stated.slots == 0),
       thresholds_(spec.thresholds.size()),
       max_runs_(wide_counts_ ? 1 << 22 : (1 << 14) - 1) {
@@ -102,6 +103,23 @@ size_t Promise::overflow_per_series(size_t value_bytes, uint32_t runs) const {
   const size_t possible = most_markers(runs) - std::min(slots, most_markers(runs));
   return std::min(markers, possible) * marker_bytes(value_bytes) +
          (longest_round() + 2) * value_bytes;
+}
+
+// Both are fitted to measurements (journal/stated-error-plan.md), and size_test.cpp holds them
+// true.
+size_t Promise::peak_bytes(size_t value_bytes, uint32_t runs) const {
+  const double value = value_bytes, all = most_markers(runs) * (value + 1.35) + 8;
+  if (keeps_every_value() && runs < warm_up_) return all;
+  const double warm_up = packed::tuning::kLongestWarmUp * (value + 0.5);
+  const double markers = 50 + slots_after(runs) * (2.15 + value / 2);
+  return std::min(all, std::max(warm_up, markers));
+}
+
+size_t Promise::retry_bytes(size_t value_bytes, uint32_t runs) const {
+  if (keeps_every_value() && runs < warm_up_) return 0;
+  const double value = value_bytes, retried = most_markers(runs) / 5.0;
+  const double block = std::min<double>(retried, packed::tuning::kLongestBlock);
+  return std::min(retried * (value + 2), block * value + 4.0 * slots_after(runs));
 }
 
 uint32_t Promise::longest_round() const {

@@ -98,6 +98,13 @@ class Promise {
   uint32_t longest_warm_up() const { return warm_up_; }
   bool keeps_every_value() const { return warm_up_ > run_counts_.back(); }
   uint32_t max_runs() const { return max_runs_; }
+  bool has_wide_counts() const { return wide_counts_; }
+  size_t slotted_bytes(size_t value_bytes) const { return bytes_per_series(value_bytes, 0); }
+  // The most that a packed series of such values takes, with the records of its unfinished block,
+  // up to so many runs or the planned count. This is for runs that finish in an ordinary order.
+  size_t peak_bytes(size_t value_bytes, uint32_t runs) const;
+  // What it takes beyond that if a fifth of the runs, with like values, are retried at the end.
+  size_t retry_bytes(size_t value_bytes, uint32_t runs) const;
   // Without overflow or escapes, for values of this size.
   size_t bytes_per_series(size_t value_bytes, uint32_t runs) const;
   // What it takes beyond that if many like values come late: its reserve, and a round's escapes.

@@ -1,5 +1,4 @@
-// The stated error for one series, a value at a time. This defines the estimator: sketch.cpp must
-// reproduce its every bit.
+// One series in slots, a value at a time. Stored studies depend on its every bit.
 #pragma once
 
 #include "estimator/stated/reading.h"
@@ -41,53 +40,69 @@ class Series {
     std::vector<Key> thresholds;
   };
 
-  // The model outlives it.
-  Series(const Model& model, uint32_t step)
-      : promise_(model.promise),
-        thresholds_(model.thresholds),
-        step_(step),
-        round_(promise_.next_round(step, 0)) {}
+  // The model outlives it. After any `runs`, the caller fills in what the series holds.
+  Series(const Model& model, uint32_t step, uint32_t runs = 0)
+      : model_(model), step_(step), runs_(runs), round_(model.promise.next_round(step, runs)) {}
 
-  void add(Key x) {
-    const std::vector<Key>& keys = markers_.key;
+  // Returns its code: twice the number of keys below it, plus 1 for a tie, or 0 for an escape. In
+  // the warm-up a zero is a tie.
+  uint32_t add(Key x) {
+    const std::vector<Key>& keys = markers.key;
     const size_t gap = std::ranges::lower_bound(keys, x) - keys.begin();
-    const bool tie = gap < keys.size() && keys[gap] == x;
-    if (!tie && (is_watched<Key>(keys, gap) || full(gap))) {
-      escapes_.insert(std::ranges::upper_bound(escapes_, x), x);
-    } else {
-      for (size_t i = gap; i < keys.size(); ++i) {
-        markers_.word[i] += Words::kUpTo + (tie && i == gap ? 0 : Words::kBelow);
-      }
+    const bool tie = keys.empty() ? x == 0 : gap < keys.size() && keys[gap] == x;
+    const uint32_t code = !tie && (is_watched<Key>(keys, gap) || full(gap)) ? 0 : 2 * gap + tie;
+    take(code, x);
+    return code;
+  }
+
+  // The same from a code. Only an escape needs its value.
+  void take(uint32_t code, Key x) {
+    if (code == 0) {
+      escapes.push_back(x);
+    } else if (markers.size() > 0) {
+      for (uint64_t& word : std::span(markers.word).subspan(code / 2))
+        word += Words::kUpTo + Words::kBelow;
+      markers.word[code / 2] -= code % 2 * Words::kBelow;
     }
     if (++runs_ < round_) return;
-    markers_ = Round<Real>::hold({promise_, thresholds_, runs_}, markers_, escapes_);
-    escapes_.clear();
-    round_ = promise_.next_round(step_, runs_);
+    markers =
+        Round<Real>::hold({model_.promise, model_.thresholds, runs_}, markers, sorted_escapes());
+    escapes.clear();
+    round_ = model_.promise.next_round(step_, runs_);
   }
+
+  Markers<Real> admitted() const { return markers.admitting(sorted_escapes()); }
 
   // After at least one value.
   Reading<Real> read(const StatisticPlan<Real>& plan) const {
-    Reader<Real> reader(promise_, thresholds_, runs_);
-    const Markers<Real> admitted = markers_.admitting(escapes_);
-    reader.open(admitted.view());
+    Reader<Real> reader(model_.promise, model_.thresholds, runs_);
+    const Markers<Real> all = admitted();
+    reader.open(all.view());
     return reader.read(plan);
   }
+
+  Markers<Real> markers;     // none in the warm-up
+  std::vector<Key> escapes;  // since the last round, in the manifest's order; no word counts them
 
  private:
   using Words = Counts<uint64_t>;
 
   bool full(size_t gap) const {
-    const std::vector<uint64_t>& words = markers_.word;
-    return room_in(promise_.claims(), Words::up_to(words[gap - 1]), Words::below(words[gap]),
+    const std::vector<uint64_t>& words = markers.word;
+    return room_in(model_.promise.claims(), Words::up_to(words[gap - 1]), Words::below(words[gap]),
                    Words::up_to(words.back()), runs_) < 1;
   }
 
-  const Promise& promise_;
-  std::span<const Key> thresholds_;
-  uint32_t step_, round_;
-  uint32_t runs_ = 0;
-  Markers<Real> markers_;
-  std::vector<Key> escapes_;  // since the last round, ascending; no word has counted them
+  // With the warm-up's zeros.
+  std::vector<Key> sorted_escapes() const {
+    std::vector<Key> sorted = escapes;
+    if (markers.size() == 0) sorted.resize(runs_);
+    std::ranges::sort(sorted);
+    return sorted;
+  }
+
+  const Model& model_;
+  uint32_t step_, runs_, round_;
 };
 
 }  // namespace quorra::estimator::stated

@@ -136,7 +136,7 @@ class Judge {
         const auto [first, end] = std::ranges::equal_range(values, Key(series[i].key));
         holds &=
             series[i].up_to <= end - values.begin() && series[i].below >= first - values.begin();
-        holds &= i == 0 || is_within_limit(folded.spec, series[i - 1], series[i], runs);
+        holds &= i == 0 || is_within_limit(folded, series[i - 1], series[i], runs);
       }
       if (!holds) return testing::AssertionFailure() << "cell " << cell - 1 << " after " << runs;
     }
@@ -146,10 +146,15 @@ class Judge {
  private:
   using Key = KeyOf<Real>;
 
-  static bool is_within_limit(const EstimatorSpec& spec, PlainMarker a, PlainMarker b,
+  static bool is_within_limit(const PackedSlab<Real>& folded, PlainMarker a, PlainMarker b,
                               double runs) {
+    const EstimatorSpec& spec = folded.spec;
+    const int64_t most = folded.estimator->max_runs();
     bool within = a.key < b.key;
     for (size_t i = 0; i < spec.percentiles.size(); ++i) {
+      const int64_t last = target_rank(spec.percentiles[i], most);
+      if (a.up_to >= last || runs - b.below > most - last)
+        continue;  // it can never hold the answer
       const double level = spec.percentiles[i] / 100;
       const double soonest = std::max({runs, a.up_to / level, (runs - b.below) / (1 - level)});
       within &= b.below - a.up_to <= 2 * std::floor(spec.stated.errors[i] / 100 * soonest + 1e-9);
