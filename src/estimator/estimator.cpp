@@ -199,22 +199,30 @@ class SlabEstimator final : public Estimator {
     return SlabState(std::move(settled));
   }
 
-  void answer(const Slab& slab, const SlabState& given, std::span<const Question> questions,
-              Bytes& out) const override {
+  std::vector<size_t> answer(const Slab& slab, const SlabState& given,
+                             std::span<const Question> questions, Bytes& out) const override {
     const SlabState state = given.runs() == round_of(slab, given) ? settle(slab, given) : given;
     const std::vector<uint32_t> kept = kept_.in(slab);
     const auto reader =
         state.runs() > 0 ? sketch_->reader({slab, state, prefix_bytes(kept.size())}) : nullptr;
-    const State whole{slab, state.runs(), state, kept, reader.get()};
-    for (const Question& question : questions) {
-      std::visit([&](const auto& asked) { answer(whole, asked, out); }, question);
-    }
+    const auto answer_one = [&](const auto& asked) {
+      QUORRA_CHECK(asked.layer < slab.layers());
+      answer({slab, slab.layer(asked.layer), slab.start_of(asked.layer), state.runs(), state, kept,
+              reader.get()},
+             asked, out);
+      return out.size();
+    };
+    std::vector<size_t> ends;
+    for (const Question& question : questions) ends.push_back(std::visit(answer_one, question));
+    return ends;
   }
 
  private:
   // While it answers.
   struct State {
-    Slab slab;
+    const Slab& bundle;
+    Slab slab;       // the layer that is asked about
+    uint32_t start;  // and where that is in the bundle
     uint32_t runs;
     const SlabState& whole;
     std::span<const uint32_t> kept;
@@ -330,7 +338,8 @@ class SlabEstimator final : public Estimator {
   static void read(const State& state, size_t first, size_t stride, size_t count,
                    std::span<const StatisticPlan<Real>> plans,
                    std::span<TileReading<Real>> readings) {
-    if (state.reader) return state.reader->read(first, stride, count, plans, readings.data());
+    if (state.reader)
+      return state.reader->read(state.start + first, stride, count, plans, readings.data());
     for (TileReading<Real>& reading : readings) {
       for (auto& plane : reading) plane.fill(std::numeric_limits<Real>::quiet_NaN());
     }
@@ -339,7 +348,7 @@ class SlabEstimator final : public Estimator {
   void answer(const State& state, const MapQuestion& question, Bytes& out) const {
     check(question);
     const uint64_t stride = question.stride;
-    const auto [first, count] = cells_asked(question, state.slab);
+    const auto [in_bundle, count] = cells_asked(question, state.bundle);
     if (count == 0) return;
     const size_t start = out.size();
     out.resize(start + question.statistics.size() * question.planes.size() * count * sizeof(Real));
@@ -347,7 +356,7 @@ class SlabEstimator final : public Estimator {
     const auto plans = plans_for(question.statistics, state.runs, question.rounded);
     std::vector<TileReading<Real>> readings(plans.size());
     for (size_t done = 0, taken; done < count; done += taken) {
-      const size_t cell = first + done * stride;
+      const size_t cell = in_bundle - state.start + done * stride;
       const size_t lane = stride > 1 ? 0 : cell % kTileCells;
       taken = std::min(count - done, kTileCells - lane);
       read(state, cell - lane, stride, lane + taken, plans, readings);
@@ -381,7 +390,8 @@ class SlabEstimator final : public Estimator {
       const auto plans = plans_for(statistics, state.runs, question.rounded);
       tally_bounds(state, plans, question.stride, summary);
       tally_measured(state, plans, summary);
-      summary.overflowed_series = sketch_->overflowed_series(state.slab, state.whole.settled());
+      summary.overflowed_series =
+          sketch_->overflowed_series(state.bundle, question.layer, state.whole.settled());
     }
     Encoder(out).put(summary);
   }
@@ -471,15 +481,22 @@ class SlabEstimator final : public Estimator {
 
   std::vector<KeptSeries> kept_series(const State& state, uint64_t first, uint64_t end) const {
     const std::span<const uint32_t> kept = state.kept;
-    const Buffer values = kept_values(state.whole, kept.size());
+    const Settled& settled = state.whole.settled();
+    std::vector<ByteView> backlog;
     std::vector<KeptSeries> found;
-    for (size_t i = 0; i < kept.size(); ++i) {
-      const uint64_t cell = state.slab.first_cell + kept[i];
+    for (size_t i = std::ranges::lower_bound(kept, state.start) - kept.begin();
+         i < kept.size() && kept[i] < state.start + state.slab.cells; ++i) {
+      const uint64_t cell = state.slab.first_cell + kept[i] - state.start;
       if (cell < first || cell >= end) continue;
+      if (found.empty()) backlog = state.whole.backlog();
       KeptSeries& series = found.emplace_back(KeptSeries{.cell = cell});
       for (size_t run = 0; run < state.runs; ++run) {
         Real value;
-        std::memcpy(&value, values.data() + (run * kept.size() + i) * sizeof(Real), sizeof value);
+        std::memcpy(&value,
+                    run < settled.runs
+                        ? settled.kept.data() + (run * kept.size() + i) * sizeof(Real)
+                        : backlog[run - settled.runs].data() + prefix_bytes(i),
+                    sizeof value);
         series.values.push_back(value);
       }
     }
@@ -535,11 +552,11 @@ std::unique_ptr<const Estimator> make_packed_estimator(const EstimatorSpec& spec
 CellsAsked cells_asked(const MapQuestion& question, const Slab& slab) {
   const uint64_t stride = question.stride;
   const uint64_t origin = slab.first_cell;
-  const uint64_t end = std::min(question.end_cell, origin + slab.cells);
+  const uint64_t end = std::min(question.end_cell, origin + slab.layer(question.layer).cells);
   uint64_t first = question.first_cell;
   if (first < origin) first += (origin - first + stride - 1) / stride * stride;
   if (first >= end) return {};
-  return {first - origin, (end - first + stride - 1) / stride};
+  return {slab.start_of(question.layer) + first - origin, (end - first + stride - 1) / stride};
 }
 
 SlabState state_of(const Estimator& estimator, const Slab& slab,

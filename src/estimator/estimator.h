@@ -75,14 +75,34 @@ struct EstimatorSpec {
   uint64_t longest_period = UINT64_MAX;  // the sample has at least one series in so many
 };
 
+constexpr uint32_t kTileCells = 16;
+
 // Consecutive cells of one field at one step. Each cell is one series of values, one for each run.
 // `first_cell` is a multiple of kTileCells. No answer depends on how a mesh is cut into slabs.
+//
+// A bundle is given as one slab, in which the same cells lie once for each of its layers. Each
+// layer begins a tile, and any cells between two layers have the value 0.
 struct Slab {
   uint64_t first_cell = 0;
   uint32_t cells = 0;
-  uint32_t step = 0;
+  uint32_t step = 0;                      // which decides its rounds
+  std::span<const uint32_t> layer_steps;  // empty, unless it is a bundle
+
+  // So many of this one as there are `steps`, which must outlive the result.
+  Slab layered(std::span<const uint32_t> steps) const {
+    return {first_cell, start_of(steps.size() - 1) + cells, step, steps};
+  }
+  uint32_t layers() const { return layer_steps.empty() ? 1 : layer_steps.size(); }
+  // Counted from the slab's first cell.
+  uint32_t start_of(uint32_t layer) const {
+    return layer == 0 ? 0 : (cells + kTileCells - 1) / kTileCells / layers() * kTileCells * layer;
+  }
+  // As it would be by itself.
+  Slab layer(uint32_t index) const {
+    if (layer_steps.empty()) return *this;
+    return {first_cell, cells - start_of(layers() - 1), layer_steps[index]};
+  }
 };
-constexpr uint32_t kTileCells = 16;
 
 // The four figures that can be read for any statistic: its estimate, the interval that holds the
 // exact value, and a bound on the rank error, or for moments and sensitivity the margin. An
@@ -109,6 +129,7 @@ struct MapQuestion {
   bool rounded = false;   // narrow() has changed some of the field's values
   Regression regression;  // of the state's runs, if a statistic needs sensitivity
   QUORRA_FIELDS(statistics, planes, first_cell, end_cell, stride, rounded, regression)
+  uint32_t layer = 0;  // every kind of question is about one layer of a bundle
 };
 
 // Those of one slab. The stride is not 0.
@@ -124,6 +145,7 @@ struct AccuracyQuestion {
   uint32_t stride = 1;
   bool rounded = false;  // as in MapQuestion
   QUORRA_FIELDS(stride, rounded)
+  uint32_t layer = 0;
 };
 
 // Answered with an encoded std::vector<KeptSeries>, of those in [first_cell, end_cell).
@@ -131,6 +153,7 @@ struct KeptQuestion {
   uint64_t first_cell = 0;
   uint64_t end_cell = 0;
   QUORRA_FIELDS(first_cell, end_cell)
+  uint32_t layer = 0;
 };
 struct KeptSeries {
   uint64_t cell = 0;
@@ -144,6 +167,7 @@ struct ConfidenceQuestion {
   std::vector<ConfidenceRanks> ranks;  // for each percentile
   bool rounded = false;                // as in MapQuestion
   QUORRA_FIELDS(ranks, rounded)
+  uint32_t layer = 0;
 };
 struct Confidence {
   double lower = 0;     // the value of that rank, or infinite
@@ -257,10 +281,10 @@ class Estimator {
   virtual void save(const Slab& slab, const SlabState& state, Bytes& out) const = 0;
   virtual SlabState load(const Slab& slab, uint32_t runs, ByteView saved) const = 0;
 
-  // Appends the answers to `out`. Throws UserError if a question makes no sense. Asking several at
-  // once saves adding up the backlog for each.
-  virtual void answer(const Slab& slab, const SlabState& state, std::span<const Question> questions,
-                      Bytes& out) const = 0;
+  // Appends the answers to `out`, and returns where each ends. Throws UserError if a question makes
+  // no sense. Asking several at once saves adding up the backlog for each.
+  virtual std::vector<size_t> answer(const Slab& slab, const SlabState& state,
+                                     std::span<const Question> questions, Bytes& out) const = 0;
 };
 
 std::unique_ptr<const Estimator> make_estimator(const EstimatorSpec& spec, Precision precision);

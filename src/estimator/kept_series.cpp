@@ -33,15 +33,20 @@ bool KeptCells::is_sampled(uint64_t cell, uint32_t step) const {
 }
 
 std::vector<uint32_t> KeptCells::in(const Slab& slab) const {
-  const uint64_t end = slab.first_cell + slab.cells;
+  const uint64_t first = slab.first_cell, end = first + slab.layer(0).cells;
+  const uint64_t first_block = first / period_;
+  const uint32_t pitch = slab.start_of(1);
+  const std::span gauges(std::ranges::lower_bound(gauges_, first),
+                         std::ranges::lower_bound(gauges_, end));
   std::vector<uint32_t> cells;
-  for (uint64_t block = slab.first_cell / period_; block * period_ < end; ++block) {
-    const uint64_t cell = sampled_in(block, slab.step);
-    if (cell >= slab.first_cell && cell < end) cells.push_back(cell - slab.first_cell);
-  }
-  for (auto gauge = std::ranges::lower_bound(gauges_, slab.first_cell);
-       gauge != gauges_.end() && *gauge < end; ++gauge) {
-    cells.push_back(*gauge - slab.first_cell);
+  for (uint32_t start = 0; const uint32_t step :
+                           slab.layer_steps.empty() ? std::span(&slab.step, 1) : slab.layer_steps) {
+    for (uint64_t block = first_block; block * period_ < end; ++block) {
+      const uint64_t cell = sampled_in(block, step);
+      if (cell >= first && cell < end) cells.push_back(start + cell - first);
+    }
+    for (const uint64_t gauge : gauges) cells.push_back(start + gauge - first);
+    start += pitch;
   }
   std::ranges::sort(cells);
   cells.erase(std::unique(cells.begin(), cells.end()), cells.end());

@@ -113,8 +113,9 @@ class Sketch {
   // Throws CorruptData unless this, from a checkpoint, is safe to settle and to read.
   virtual void check(const Slab& slab, const Settled& settled) const = 0;
 
-  // How many series have outgrown bytes_per_series().
-  virtual uint64_t overflowed_series(const Slab& /*slab*/, const Settled& /*settled*/) const {
+  // How many series of that layer have outgrown bytes_per_series().
+  virtual uint64_t overflowed_series(const Slab& /*slab*/, uint32_t /*layer*/,
+                                     const Settled& /*settled*/) const {
     return 0;
   }
 

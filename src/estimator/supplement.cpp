@@ -104,17 +104,22 @@ class Supplemented final : public Estimator {
     return percentiles_->load(slab, runs, saved).with_supplement(own);
   }
 
-  void answer(const Slab& slab, const SlabState& state, std::span<const Question> questions,
-              Bytes& out) const override {
+  std::vector<size_t> answer(const Slab& slab, const SlabState& state,
+                             std::span<const Question> questions, Bytes& out) const override {
     std::vector<Question> theirs;  // put off, since asking them together is cheaper
+    std::vector<size_t> whose;     // the question of which each of those is a part
+    std::vector<size_t> ends(questions.size());
     const auto ask_theirs = [&] {
-      if (!theirs.empty()) percentiles_->answer(slab, state, std::exchange(theirs, {}), out);
+      if (theirs.empty()) return;
+      for (size_t i = 0; const size_t end : percentiles_->answer(slab, state, theirs, out))
+        ends[whose[i++]] = end;
+      theirs.clear(), whose.clear();
     };
     const auto gives = [this](const Statistic& one) { return supplement_->gives(one); };
-    for (const Question& question : questions) {
-      const auto* map = std::get_if<MapQuestion>(&question);
+    for (size_t index = 0; index < questions.size(); ++index) {
+      const auto* map = std::get_if<MapQuestion>(&questions[index]);
       if (!map || std::ranges::none_of(map->statistics, gives)) {
-        theirs.push_back(question);
+        theirs.push_back(questions[index]), whose.push_back(index);
         continue;
       }
       // An answer is laid out by statistic, so those to a question's parts follow each other.
@@ -127,12 +132,14 @@ class Supplemented final : public Estimator {
         if (own) {
           ask_theirs();
           supplement_->answer(slab, state.supplement(), part, out);
+          ends[index] = out.size();
         } else {
-          theirs.emplace_back(std::move(part));
+          theirs.emplace_back(std::move(part)), whose.push_back(index);
         }
       }
     }
     ask_theirs();
+    return ends;
   }
 
  private:

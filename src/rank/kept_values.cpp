@@ -38,14 +38,14 @@ size_t kept_slab_bytes(const study::Layout& layout, ShardId shard, const study::
 
 // Calls `visit` with each place in the manifest from `first` to `end` that the segment has, and
 // with that run's section.
-void for_each_run(const study::Layout& layout, const StoredSegment& segment, uint32_t first,
+void for_each_run(const ShardArithmetic& arithmetic, const StoredSegment& segment, uint32_t first,
                   uint32_t end,
                   const std::function<void(uint32_t, const Section&, const Buffer&)>& visit) {
   const SegmentLabel& label = segment.label();
-  const size_t run_bytes = layout.kept_bytes({label.shard, label.shard + 1});
+  const size_t run_bytes = arithmetic.layout().kept_bytes({label.shard, label.shard + 1});
   const std::vector<StoredSegment::Extent> extents = segment.extents();
-  const auto own =
-      std::span(extents).subspan(label.kind == SegmentKind::kRecord ? layout.slabs() : 0);
+  const auto own = std::span(extents).subspan(
+      label.kind == SegmentKind::kRecord ? arithmetic.bundles().size() : 0);
   const auto earlier = static_cast<uint32_t>(label.runs - own.size());
   end = std::min(end, label.runs);
   try {
@@ -91,13 +91,14 @@ std::vector<Buffer> kept_sections(const study::Layout& layout, ShardId shard,
   return sections.finish();
 }
 
-void archive_kept_values(const study::Layout& layout, uint64_t study_id,
+void archive_kept_values(const ShardArithmetic& arithmetic, uint64_t study_id,
                          std::span<const SegmentPtr> records, ShardStore& store) {
   std::vector<Section> table;
   std::vector<Buffer> pieces(1);  // the first is for the preface
   for (const SegmentPtr& record : records) {
     SegmentLabel label = record->label();
-    for_each_run(layout, *record, label.runs - (record->sections() - layout.slabs()), label.runs,
+    for_each_run(arithmetic, *record,
+                 label.runs - (record->sections() - arithmetic.bundles().size()), label.runs,
                  [&](uint32_t, const Section& section, const Buffer& values) {
                    table.push_back({section.bytes, section.checksum});
                    pieces.push_back(values);
@@ -142,8 +143,9 @@ std::optional<std::vector<SegmentPtr>> find_kept_values(const ShardStore& store,
   return found;
 }
 
-Buffer select_kept_values(const study::Layout& layout, const wire::Read& read,
+Buffer select_kept_values(const ShardArithmetic& arithmetic, const wire::Read& read,
                           std::span<const SegmentPtr> segments) {
+  const study::Layout& layout = arithmetic.layout();
   const wire::KeptRange& range = read.values.value();
   const study::Field& field = layout.fields[read.field];
   const size_t width = value_bytes(field.precision), row = range.cells * width;
@@ -164,7 +166,7 @@ Buffer select_kept_values(const study::Layout& layout, const wire::Read& read,
     }
   };
   for (uint32_t next = range.first_run; const SegmentPtr& segment : segments) {
-    for_each_run(layout, *segment, std::exchange(next, segment->label().runs),
+    for_each_run(arithmetic, *segment, std::exchange(next, segment->label().runs),
                  range.first_run + range.runs, pick);
   }
   return answer;

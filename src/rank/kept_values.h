@@ -1,5 +1,5 @@
 // The values of the fields that have `keep_values`. They are never in a shard's state, only in its
-// files. After its slabs' sections, a record has one more for each run of its epoch. Before a
+// files. After its bundles' sections, a record has one more for each run of its epoch. Before a
 // checkpoint lets those records go, their values are copied to archives, which stay for good. So
 // each value is written twice, however long the study (journal/kept-values.md).
 //
@@ -7,8 +7,7 @@
 // segment as damaged.
 #pragma once
 
-#include "rank/staged_run.h"
-#include "rank/store/shard_store.h"
+#include "rank/shard_arithmetic.h"
 
 namespace quorra::rank {
 
@@ -17,7 +16,7 @@ std::vector<Buffer> kept_sections(const study::Layout& layout, ShardId shard,
                                   std::span<const RunValues> runs, std::span<Section> rows);
 
 // Copies the values of consecutive records to new archives.
-void archive_kept_values(const study::Layout& layout, uint64_t study_id,
+void archive_kept_values(const ShardArithmetic& arithmetic, uint64_t study_id,
                          std::span<const SegmentPtr> records, ShardStore& store);
 
 // A record for which the disk has no room, to be read like any other.
@@ -31,7 +30,7 @@ std::optional<std::vector<SegmentPtr>> find_kept_values(const ShardStore& store,
                                                         const wire::KeptRange& range);
 
 // The answer to `read` from the segments that were found for it, as [step][run][cell].
-Buffer select_kept_values(const study::Layout& layout, const wire::Read& read,
+Buffer select_kept_values(const ShardArithmetic& arithmetic, const wire::Read& read,
                           std::span<const SegmentPtr> segments);
 
 }  // namespace quorra::rank

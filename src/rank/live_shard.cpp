@@ -60,7 +60,7 @@ void LiveShard::load(Recipe recipe, Label target, bool urgent, RankContext::Done
   loading_ = std::make_shared<Loading>();
   const ShardArithmetic& arithmetic = context_.arithmetic;
   const auto state = std::make_shared<ShardState>(ShardState{target});
-  state->slabs.resize(arithmetic.layout().slabs());
+  state->slabs.resize(arithmetic.bundles().size());
   const std::vector<SlabGroup> groups =
       room < 0 ? arithmetic.small_groups(id_) : arithmetic.groups(id_, kRunsOfWork);
   const auto rebuild = [&arithmetic, id = id_, base, recipe, state, groups, room,
@@ -94,7 +94,7 @@ uint64_t LiveShard::overflow_bytes() const {
   if (!last_) return 0;
   if (on_disk()) return last_->overflow_on_disk;
   if (overflow_.of.lock() != last_) {
-    const SlabGroup all{0, SlabIndex(last_->slabs.size())};
+    const SlabGroup all{0, BundleIndex(last_->slabs.size())};
     overflow_ = {last_, context_.arithmetic.overflow_bytes(id_, all, *last_)};
   }
   return overflow_.bytes;
@@ -126,18 +126,18 @@ void LiveShard::fold(Label next, const std::vector<RunValues>& runs, uint64_t mo
   const study::Layout& layout = arithmetic.layout();
   const uint64_t values = runs.size() * layout.run_values({id_, id_ + 1});
   const auto after = std::make_shared<ShardState>(ShardState{next});
-  after->slabs.resize(layout.slabs());
+  after->slabs.resize(arithmetic.bundles().size());
   const std::vector<SlabGroup> groups =
       on_disk() ? arithmetic.small_groups(id_)
                 : arithmetic.groups(id_, std::max<size_t>(runs.size(), 1));
   const size_t kept = layout.kept_bytes({id_, id_ + 1}) > 0 ? runs.size() : 0;
   const size_t parts = groups.size() + (kept > 0);
-  const auto codes = std::make_shared<Codes>(layout.slabs() + kept, parts);
+  const auto codes = std::make_shared<Codes>(after->slabs.size() + kept, parts);
 
   std::function<std::vector<Buffer>(SlabGroup)> fold_group;
   if (on_disk()) {
     const auto before = std::make_shared<ShardState>(ShardState{last_->label, after->slabs});
-    const auto foresight = std::make_shared<std::vector<estimator::Foresight>>(layout.slabs());
+    const auto foresight = std::make_shared<std::vector<estimator::Foresight>>(after->slabs.size());
     fold_group = [&arithmetic, id = id_, before, after, runs, foresight, codes,
                   recipe](SlabGroup group) {
       SlabRebuilder(arithmetic, id, nullptr, recipe).rebuild(group, *before);
@@ -198,9 +198,9 @@ void LiveShard::published(Label label) {
   undoable_ = false;
   if (std::exchange(settled_, true)) return;
   const ShardArithmetic& arithmetic = context_.arithmetic;
-  std::vector<SlabIndex> due;
-  for (SlabIndex index = 0; index < last_->slabs.size(); ++index) {
-    const estimator::Slab slab = arithmetic.layout().slab(id_, index);
+  std::vector<BundleIndex> due;
+  for (BundleIndex index = 0; index < last_->slabs.size(); ++index) {
+    const estimator::Slab slab = arithmetic.bundles().joined(id_, index);
     if (slab.cells > 0 && arithmetic.estimator(index).should_settle(slab, last_->slabs[index]))
       due.push_back(index);
   }
@@ -214,9 +214,9 @@ void LiveShard::published(Label label) {
   const size_t share = (last_->slabs.size() + groups - 1) / groups;
   const auto settle = [&arithmetic, id = id_, after, due, share](size_t part) {
     for (size_t i = part * share; i < std::min((part + 1) * share, due.size()); ++i) {
-      const SlabIndex index = due[i];
+      const BundleIndex index = due[i];
       estimator::SlabState& slab = after->slabs[index];
-      slab = arithmetic.estimator(index).settle(arithmetic.layout().slab(id, index), slab);
+      slab = arithmetic.estimator(index).settle(arithmetic.bundles().joined(id, index), slab);
     }
   };
   const auto finish = [this, after, room](bool sound) {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 
 #include "rank/kept_values.h"
 
@@ -14,60 +15,106 @@ using Status = wire::Answer::Status;
 // A reader with this much unread is not reading.
 constexpr size_t kMostQueuedBytes = 512 << 20;
 
-constexpr uint32_t kRowsAtOnce = 32;
+constexpr size_t kQuestionsAtOnce = 32;
 // Small slabs are rebuilt together, since each rebuilding reads the table of every record.
 constexpr uint32_t kCellsAtOnce = 32 << 10;
-constexpr uint32_t kFewestCells = 128;
+constexpr uint64_t kFewestCells = 128;
 
 struct Reply {
   wire::Answer answer;
   Buffer payload;
 };
 
-std::vector<estimator::Question> questions_from(const wire::Read& read, uint64_t row) {
-  std::vector questions(std::min<size_t>(kRowsAtOnce, read.rows - row), read.question);
-  for (estimator::Question& question : questions) {
-    if (auto* map = std::get_if<estimator::MapQuestion>(&question)) {
-      map->first_cell += row * read.row_pitch;
-      map->end_cell += row * read.row_pitch;
-    }
-    ++row;
+// Asks each bundle about all the steps that are wanted of it, and then puts those back in order.
+class Answers {
+ public:
+  Answers(const ShardArithmetic& arithmetic, const wire::Read& read, Bytes& scratch)
+      : arithmetic_(arithmetic), read_(read), out_(scratch), extents_(read.steps.size()) {
+    out_.clear();
+    for (size_t i = 0; i < read.steps.size(); ++i) wanted_[position_of(i).bundle].push_back(i);
   }
-  return questions;
-}
+
+  // Ascending.
+  std::vector<BundleIndex> bundles() const {
+    std::vector<BundleIndex> indices;
+    for (const auto& [index, steps] : wanted_) indices.push_back(index);
+    return indices;
+  }
+
+  void ask(BundleIndex index, const estimator::SlabState& state) {
+    const std::vector<size_t>& steps = wanted_.at(index);
+    const estimator::Slab bundle = arithmetic_.bundles().joined(read_.shard, index);
+    for (size_t done = 0, all = steps.size() * read_.rows; done < all;) {
+      const size_t count = std::min(all - done, kQuestionsAtOnce);
+      questions_.resize(std::max(questions_.size(), count), read_.question);
+      for (size_t i = 0; i < count; ++i)
+        aim(questions_[i], steps[(done + i) / read_.rows], (done + i) % read_.rows);
+      size_t start = out_.size();
+      for (const size_t end : arithmetic_.estimator(index).answer(
+               bundle, state, std::span(questions_).first(count), out_)) {
+        Extent& extent = extents_[steps[done++ / read_.rows]];
+        extent = {end, extent.size + end - std::exchange(start, end)};
+      }
+      if (out_.size() > kMostQueuedBytes) throw UserError("the answer is too large; ask for less");
+    }
+  }
+
+  void finish(Reply& reply) const {
+    reply.payload = Buffer::allocate(out_.size());
+    for (std::byte* next = reply.payload.data(); const auto [end, size] : extents_) {
+      next = std::copy_n(out_.data() + end - size, size, next);
+      reply.answer.sizes.push_back(static_cast<uint32_t>(size));
+    }
+  }
+
+ private:
+  struct Extent {
+    size_t end = 0, size = 0;  // in out_
+  };
+
+  study::Bundles::Position position_of(size_t step) const {
+    return arithmetic_.bundles().position_of(
+        arithmetic_.layout().slab_index(read_.field, read_.steps[step]));
+  }
+
+  void aim(estimator::Question& question, size_t step, uint64_t row) const {
+    std::visit([&](auto& asked) { asked.layer = position_of(step).layer; }, question);
+    if (auto* map = std::get_if<estimator::MapQuestion>(&question)) {
+      const auto& first_row = std::get<estimator::MapQuestion>(read_.question);
+      map->first_cell = first_row.first_cell + row * read_.row_pitch;
+      map->end_cell = first_row.end_cell + row * read_.row_pitch;
+    }
+  }
+
+  const ShardArithmetic& arithmetic_;
+  const wire::Read& read_;
+  Bytes& out_;
+  // A step is named here by its place in read_.steps.
+  std::map<BundleIndex, std::vector<size_t>> wanted_;
+  std::vector<Extent> extents_;
+  std::vector<estimator::Question> questions_;
+};
 
 // `state` is null if the slabs must be rebuilt from the recipe.
 void compute(const ShardArithmetic& arithmetic, const wire::Read& read, const StatePtr& state,
-             const Recipe& recipe, Reply& reply) {
-  const study::Layout& layout = arithmetic.layout();
-  const SlabRebuilder slabs(arithmetic, read.shard, state, recipe);
-  thread_local Bytes out;  // keeps its pages from one answer to the next
-  out.clear();
-  try {
-    const uint32_t cells = layout.slab(read.shard, layout.slab_index(read.field, 0)).cells;
-    const size_t at_once = std::max<size_t>(kCellsAtOnce / std::max(cells, kFewestCells), 1);
-    std::vector<estimator::SlabState> rebuilt(at_once);
-    for (size_t i = 0; i < read.steps.size(); ++i) {
-      if (cells > 0 && i % at_once == 0) {
-        std::vector<SlabIndex> next;
-        for (size_t j = i; j < std::min(i + at_once, read.steps.size()); ++j)
-          next.push_back(layout.slab_index(read.field, read.steps[j]));
-        rebuilt = slabs.rebuild(next);
-      }
-      const SlabIndex index = layout.slab_index(read.field, read.steps[i]);
-      const size_t start = out.size();
-      const estimator::SlabState& slab = rebuilt[i % at_once];
-      for (uint32_t row = 0; row < read.rows; row += kRowsAtOnce) {
-        arithmetic.estimator(index).answer(layout.slab(read.shard, index), slab,
-                                           questions_from(read, row), out);
-        if (out.size() > kMostQueuedBytes) throw UserError("the answer is too large; ask for less");
-      }
-      reply.answer.sizes.push_back(static_cast<uint32_t>(out.size() - start));
-    }
-    reply.payload = Buffer::copy_of(out);
-  } catch (const UserError& error) {
-    reply.answer = {read.id, Status::kBadQuestion, error.what()};
+             const Recipe& recipe, Reply& reply) try {
+  const SlabRebuilder rebuilder(arithmetic, read.shard, state, recipe);
+  thread_local Bytes scratch;  // keeps its pages from one answer to the next
+  Answers answers(arithmetic, read, scratch);
+  const study::Place& place = arithmetic.layout().place_of(read.field);
+  const uint64_t cells =
+      place.cells_in({read.shard, read.shard + 1}) * arithmetic.layout().bundling.layers(place);
+  const size_t at_once = std::max<size_t>(kCellsAtOnce / std::max(cells, kFewestCells), 1);
+  const std::vector<BundleIndex> bundles = answers.bundles();
+  for (size_t first = 0; first < bundles.size(); first += at_once) {
+    const auto some = std::span(bundles).subspan(first, std::min(at_once, bundles.size() - first));
+    const auto states =
+        cells > 0 ? rebuilder.rebuild(some) : std::vector<estimator::SlabState>(some.size());
+    for (size_t i = 0; i < some.size(); ++i) answers.ask(some[i], states[i]);
   }
+  answers.finish(reply);
+} catch (const UserError& error) {
+  reply.answer = {read.id, Status::kBadQuestion, error.what()};
 }
 
 bool asks_for_kept_values(const wire::Read& read, const study::Layout& layout, uint32_t runs) {
@@ -80,9 +127,9 @@ bool asks_for_kept_values(const wire::Read& read, const study::Layout& layout, u
          1.0 * read.steps.size() * count * cells * sizeof(double) <= kMostQueuedBytes;
 }
 
-void read_kept_values(const study::Layout& layout, const wire::Read& read,
+void read_kept_values(const ShardArithmetic& arithmetic, const wire::Read& read,
                       std::span<const SegmentPtr> segments, Reply& reply) {
-  reply.payload = select_kept_values(layout, read, segments);
+  reply.payload = select_kept_values(arithmetic, read, segments);
   for (size_t step = 0; step < read.steps.size(); ++step) {
     reply.answer.sizes.push_back(static_cast<uint32_t>(reply.payload.size() / read.steps.size()));
   }
@@ -119,8 +166,8 @@ void answer_read(RankContext& context, protocol::InboundChannels& inbound, const
     }
     const auto segments = find_kept_values(*shard.store(), shard.unlogged(), ledger, *read.values);
     if (!segments) return refuse(Status::kUnavailable, "its copy is still catching up");
-    work = [&layout, read = std::move(read), segments, reply] {
-      read_kept_values(layout, read, *segments, *reply);
+    work = [&arithmetic = context.arithmetic, read = std::move(read), segments, reply] {
+      read_kept_values(arithmetic, read, *segments, *reply);
     };
   } else {
     const StatePtr state = shard.in_memory(read.epoch, read.proposal);

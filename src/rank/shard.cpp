@@ -272,9 +272,9 @@ void Shard::write_checkpoint(Task done) {
                       records = unarchived(label.epoch), &arithmetic = context_.arithmetic,
                       &volume = context_.volume, study_id = context_.config.study_id] {
     if (!records || !recipe) return;  // one has just been found damaged
-    archive_kept_values(arithmetic.layout(), study_id, *records, *store);
+    archive_kept_values(arithmetic, study_id, *records, *store);
     const auto [epoch, proposal, runs] = state->label;
-    std::vector<Section> table(arithmetic.layout().slabs());
+    std::vector<Section> table(arithmetic.bundles().size());
     const auto preface =
         [&, label = SegmentLabel{SegmentKind::kCheckpoint, id, epoch, proposal, runs}] {
           return segment_preface(study_id, label, table);

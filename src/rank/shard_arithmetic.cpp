@@ -20,15 +20,27 @@ constexpr size_t kRunsOfSmallGroup = 256;
 
 class SlabRuns final : public estimator::RunSource {
  public:
-  SlabRuns(std::span<const RunValues> runs, std::span<const RunValues> ahead, SlabIndex slab)
-      : runs_(runs), ahead_(ahead), slab_(slab) {}
+  SlabRuns(std::span<const RunValues> runs, std::span<const RunValues> ahead,
+           const estimator::Slab& bundle, std::span<const SlabIndex> layers, size_t width)
+      : runs_(runs), ahead_(ahead), bundle_(bundle), layers_(layers), width_(width) {}
 
   size_t folded() const override { return runs_.size(); }
   size_t size() const override { return runs_.size() + ahead_.size(); }
   uint64_t id(size_t run) const override { return at(run).token(); }
   uint32_t run_id(size_t run) const override { return runs_[run].id; }
   const std::byte* values(size_t run, Bytes& scratch) const override {
-    return at(run).of(slab_, scratch);
+    const RunValues& one = at(run);
+    if (layers_.size() == 1) return one.of(layers_[0], scratch);
+    thread_local Bytes expanded;
+    const size_t pitch = bundle_.start_of(1) * width_, bytes = bundle_.layer(0).cells * width_;
+    scratch.resize(std::max(scratch.size(), layers_.size() * pitch));
+    if (bytes < pitch) std::fill_n(scratch.begin(), layers_.size() * pitch, std::byte{});
+    for (size_t layer = layers_.size(); layer-- > 0;) {  // the last is the likeliest to be missing
+      const std::byte* const values = one.of(layers_[layer], expanded);
+      if (!values) return nullptr;
+      std::copy_n(values, bytes, &scratch[layer * pitch]);
+    }
+    return scratch.data();
   }
 
  private:
@@ -37,7 +49,9 @@ class SlabRuns final : public estimator::RunSource {
   }
 
   std::span<const RunValues> runs_, ahead_;
-  SlabIndex slab_;
+  const estimator::Slab& bundle_;
+  std::span<const SlabIndex> layers_;
+  size_t width_;  // of a value
 };
 
 Bytes& section_scratch() {
@@ -55,16 +69,16 @@ ShardArithmetic::ShardArithmetic(const study::Layout& layout) : layout_(layout) 
 
 uint64_t ShardArithmetic::state_bytes(ShardId shard, uint32_t runs) const {
   uint64_t bytes = 0;
-  for (SlabIndex index = 0; index < layout_.slabs(); ++index) {
-    bytes += estimator(index).state_bytes(layout_.slab(shard, index), runs);
+  for (BundleIndex index = 0; index < bundles_.size(); ++index) {
+    bytes += estimator(index).state_bytes(bundles_.joined(shard, index), runs);
   }
   return bytes;
 }
 
 std::vector<SlabGroup> ShardArithmetic::groups(ShardId shard, size_t runs) const {
   std::vector<SlabGroup> groups{{}};
-  for (uint64_t values = 0; groups.back().end < layout_.slabs(); ++groups.back().end) {
-    const uint32_t cells = layout_.slab(shard, groups.back().end).cells;
+  for (uint64_t values = 0; groups.back().end < bundles_.size(); ++groups.back().end) {
+    const uint32_t cells = bundles_.joined(shard, groups.back().end).cells;
     const uint64_t more = cells == 0 ? 0 : runs * std::max(cells, kCellsWorthASlab);
     if (values > 0 && values + more > kValuesPerGroup) {
       groups.push_back({groups.back().end, groups.back().end});
@@ -83,8 +97,8 @@ uint64_t ShardArithmetic::overflow_bytes(ShardId shard, SlabGroup group,
                                          const ShardState& state) const {
   if (layout_.estimator.kind != estimator::EstimatorKind::kStated) return 0;
   uint64_t bytes = 0;
-  for (SlabIndex index = group.first; index < group.end; ++index)
-    bytes += estimator(index).overflow_bytes(layout_.slab(shard, index), state.slabs[index]);
+  for (BundleIndex index = group.first; index < group.end; ++index)
+    bytes += estimator(index).overflow_bytes(bundles_.joined(shard, index), state.slabs[index]);
   return bytes;
 }
 
@@ -95,7 +109,7 @@ std::vector<Buffer> ShardArithmetic::fold(ShardId shard, SlabGroup group,
                                           const ShardState& before, ShardState& after,
                                           std::span<Section> table) const {
   SectionWriter codes(table.subspan(group.first, group.end - group.first), section_scratch());
-  for (SlabIndex index = group.first; index < group.end; ++index) {
+  for (BundleIndex index = group.first; index < group.end; ++index) {
     if (!has_cells(shard, index)) {
       codes.end_section();
       continue;
@@ -106,11 +120,15 @@ std::vector<Buffer> ShardArithmetic::fold(ShardId shard, SlabGroup group,
       before.slabs[index + 1].prefetch();
     }
     if (index + 1 < group.end && runs.size() > 1) {
-      for (const RunValues& run : runs) run.run->prefetch(run.place, index + 1);
+      for (const RunValues& run : runs)
+        run.run->prefetch(run.place, bundles_.slabs(index + 1).back());
     }
     estimator::SlabState& slab = after.slabs[index];
-    slab = estimator(index).fold(layout_.slab(shard, index), before.slabs[index],
-                                 SlabRuns(runs, ahead, index), foresight[index], codes.out());
+    const estimator::Slab bundle = bundles_.joined(shard, index);
+    const size_t width = value_bytes(layout_.fields[bundles_.field_of(index)].precision);
+    slab = estimator(index).fold(bundle, before.slabs[index],
+                                 SlabRuns(runs, ahead, bundle, bundles_.slabs(index), width),
+                                 foresight[index], codes.out());
     QUORRA_CHECK(slab.runs() == after.label.runs);
     codes.end_section();
     if (runs.size() >= kLongEpoch) settle_unless_round(shard, index, slab);
@@ -118,9 +136,9 @@ std::vector<Buffer> ShardArithmetic::fold(ShardId shard, SlabGroup group,
   return codes.finish();
 }
 
-void ShardArithmetic::settle_unless_round(ShardId shard, SlabIndex index,
+void ShardArithmetic::settle_unless_round(ShardId shard, BundleIndex index,
                                           estimator::SlabState& state) const {
-  const estimator::Slab slab = layout_.slab(shard, index);
+  const estimator::Slab slab = bundles_.joined(shard, index);
   if (estimator(index).next_round(slab.step, state.runs() - 1) > state.runs() &&
       estimator(index).should_settle(slab, state)) {
     state = estimator(index).settle(slab, state);
@@ -130,15 +148,15 @@ void ShardArithmetic::settle_unless_round(ShardId shard, SlabIndex index,
 void ShardArithmetic::save(ShardId shard, const ShardState& state, std::span<Section> table,
                            const std::function<void(std::span<const Buffer>)>& write,
                            const Recipe& recipe) const {
-  SectionWriter sections(table.first(layout_.slabs()), section_scratch());
+  SectionWriter sections(table.first(bundles_.size()), section_scratch());
   const SlabRebuilder rebuilder(*this, shard, nullptr, recipe);
-  ShardState rebuilt{state.label, std::vector<estimator::SlabState>(layout_.slabs())};
+  ShardState rebuilt{state.label, std::vector<estimator::SlabState>(bundles_.size())};
   for (const SlabGroup group : small_groups(shard)) {
     if (state.on_disk()) rebuilder.rebuild(group, rebuilt);
-    for (SlabIndex index = group.first; index < group.end; ++index) {
+    for (BundleIndex index = group.first; index < group.end; ++index) {
       const estimator::SlabState& slab = (state.on_disk() ? rebuilt : state).slabs[index];
       QUORRA_CHECK(slab.runs() == (has_cells(shard, index) ? state.label.runs : 0));
-      estimator(index).save(layout_.slab(shard, index), slab, sections.out());
+      estimator(index).save(bundles_.joined(shard, index), slab, sections.out());
       sections.end_section();
       if (const auto pieces = sections.take(kSavedAtOnce); !pieces.empty()) write(pieces);
     }
@@ -153,9 +171,9 @@ SlabRebuilder::SlabRebuilder(const ShardArithmetic& arithmetic, ShardId shard, S
   if (recipe_.checkpoint) checkpoint_extents_ = recipe_.checkpoint->extents();
 }
 
-std::vector<estimator::SlabState> SlabRebuilder::rebuild(std::span<const SlabIndex> slabs) const {
+std::vector<estimator::SlabState> SlabRebuilder::rebuild(std::span<const BundleIndex> slabs) const {
   std::vector<estimator::SlabState> states;
-  for (const SlabIndex index : slabs) states.push_back(start(index));
+  for (const BundleIndex index : slabs) states.push_back(start(index));
   if (slabs.empty()) return states;
   for (size_t next = 0; next < recipe_.records.size();) {
     const size_t first = next;
@@ -174,7 +192,7 @@ std::vector<estimator::SlabState> SlabRebuilder::rebuild(std::span<const SlabInd
     }
     for (size_t i = 0; i < slabs.size(); ++i) try {
         states[i] = arithmetic_.estimator(slabs[i]).replay(
-            arithmetic_.layout().slab(shard_, slabs[i]), std::move(states[i]), batches[i]);
+            arithmetic_.bundles().joined(shard_, slabs[i]), std::move(states[i]), batches[i]);
       } catch (const estimator::CorruptBatch& error) {
         recipe_.records[first + error.index]->set_damaged();
         throw;
@@ -184,8 +202,8 @@ std::vector<estimator::SlabState> SlabRebuilder::rebuild(std::span<const SlabInd
 }
 
 void SlabRebuilder::rebuild(SlabGroup group, ShardState& state) const {
-  std::vector<SlabIndex> slabs;
-  for (SlabIndex index = group.first; index < group.end; ++index) {
+  std::vector<BundleIndex> slabs;
+  for (BundleIndex index = group.first; index < group.end; ++index) {
     if (arithmetic_.has_cells(shard_, index)) slabs.push_back(index);
   }
   for (size_t i = 0; auto& slab : rebuild(slabs)) {
@@ -194,12 +212,12 @@ void SlabRebuilder::rebuild(SlabGroup group, ShardState& state) const {
   }
 }
 
-estimator::SlabState SlabRebuilder::start(SlabIndex index) const {
+estimator::SlabState SlabRebuilder::start(BundleIndex index) const {
   if (base_) return base_->slabs[index];
   if (!recipe_.checkpoint) return {};
   const Buffer saved = recipe_.checkpoint->read(checkpoint_extents_[index]);
   try {
-    return arithmetic_.estimator(index).load(arithmetic_.layout().slab(shard_, index),
+    return arithmetic_.estimator(index).load(arithmetic_.bundles().joined(shard_, index),
                                              recipe_.checkpoint->label().runs, saved.view());
   } catch (const CorruptData&) {
     recipe_.checkpoint->set_damaged();

@@ -7,7 +7,7 @@
 
 #include "rank/staged_run.h"
 #include "rank/store/shard_store.h"
-#include "study/layout.h"
+#include "study/bundles.h"
 
 namespace quorra::rank {
 
@@ -23,7 +23,7 @@ struct Label {
 // nearly all of its memory with the states before and after it.
 struct ShardState {
   Label label;
-  std::vector<estimator::SlabState> slabs;
+  std::vector<estimator::SlabState> slabs;  // by bundle
   uint64_t overflow_on_disk = 0;  // what the slabs would take beyond their plan, if on_disk()
 
   // There was no memory for its slabs, so whoever needs them rebuilds them from the files.
@@ -31,28 +31,30 @@ struct ShardState {
 };
 using StatePtr = std::shared_ptr<const ShardState>;
 
-// Consecutive slabs that make a good job for one core.
+// Consecutive bundles that make a good job for one core.
 struct SlabGroup {
-  SlabIndex first = 0;
-  SlabIndex end = 0;
+  BundleIndex first = 0;
+  BundleIndex end = 0;
 };
 
 inline void forget(SlabGroup group, ShardState& state) {
-  for (SlabIndex index = group.first; index < group.end; ++index) state.slabs[index] = {};
+  for (BundleIndex index = group.first; index < group.end; ++index) state.slabs[index] = {};
 }
 
-// Applies the estimators to whole shards. Immutable; its methods run on any thread.
+// Applies the estimators to whole shards. Immutable; its methods run on any thread. The estimators
+// take each bundle for one slab, and so does all that deals with states.
 class ShardArithmetic {
  public:
   explicit ShardArithmetic(const study::Layout& layout);
 
   const study::Layout& layout() const { return layout_; }
-  const estimator::Estimator& estimator(SlabIndex slab) const {
-    return *estimators_[layout_.field_of(slab)];
+  const study::Bundles& bundles() const { return bundles_; }
+  const estimator::Estimator& estimator(BundleIndex index) const {
+    return *estimators_[bundles_.field_of(index)];
   }
   // A slab without cells keeps the state of no runs for ever, and its sections are empty.
-  bool has_cells(ShardId shard, SlabIndex slab) const {
-    return layout_.slab(shard, slab).cells > 0;
+  bool has_cells(ShardId shard, BundleIndex index) const {
+    return bundles_.joined(shard, index).cells > 0;
   }
   // About what a checkpoint takes, if no cell is constant.
   uint64_t state_bytes(ShardId shard, uint32_t runs) const;
@@ -77,9 +79,10 @@ class ShardArithmetic {
             const Recipe& recipe = {}) const;
 
  private:
-  void settle_unless_round(ShardId shard, SlabIndex index, estimator::SlabState& state) const;
+  void settle_unless_round(ShardId shard, BundleIndex index, estimator::SlabState& state) const;
 
   study::Layout layout_;
+  study::Bundles bundles_{layout_};
   std::vector<std::unique_ptr<const estimator::Estimator>> estimators_;
 };
 
@@ -91,11 +94,11 @@ class SlabRebuilder {
   SlabRebuilder(const ShardArithmetic& arithmetic, ShardId shard, StatePtr base, Recipe recipe);
   // It reads each record once for all of these slabs, which have cells. They should be no more than
   // a group.
-  std::vector<estimator::SlabState> rebuild(std::span<const SlabIndex> slabs) const;
+  std::vector<estimator::SlabState> rebuild(std::span<const BundleIndex> slabs) const;
   void rebuild(SlabGroup group, ShardState& state) const;
 
  private:
-  estimator::SlabState start(SlabIndex index) const;
+  estimator::SlabState start(BundleIndex index) const;
 
   const ShardArithmetic& arithmetic_;
   ShardId shard_;

@@ -38,6 +38,15 @@ struct Place {
   ShardId shard_of(uint64_t cell) const { return static_cast<ShardId>(cell / shard_cells); }
 };
 
+// See bundles.h. Studies that began before format 9 have these values, and one slab in each bundle.
+struct Bundling {
+  uint32_t phases = UINT32_MAX;  // a step has the rounds of step % phases
+  uint32_t cells = 0;            // the most in a bundle of several slabs
+  QUORRA_FIELDS(phases, cells)
+
+  uint32_t layers(const Place& place) const { return std::max(cells / place.shard_cells, 1u); }
+};
+
 struct Layout {
   std::vector<Place> places;  // the first is the study's own
   std::vector<Field> fields;
@@ -46,6 +55,7 @@ struct Layout {
   uint32_t shard_count = 0;
   uint32_t home_ranks = 0;  // the number of ranks when the study began
   QUORRA_FIELDS(places, fields, sources, estimator, shard_count, home_ranks)
+  Bundling bundling;  // solvers need none; it is stored after the rest of the Identity
 
   // Either of these completes a layout whose first four members are set.
   void cut_into_shards(uint32_t ranks, uint64_t fewest_shards = 1);

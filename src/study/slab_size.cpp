@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "platform/base/readable.h"
+#include "study/bundles.h"
 #include "study/study.h"
 
 namespace quorra::study {
@@ -39,6 +40,7 @@ Layout Study::fresh_layout() const {
       .fields = {fields.begin(), fields.end()}, .sources = sources, .estimator = estimator};
   for (const PlaceSpec& place : places) layout.places.push_back({place.name, place.cells});
   layout.cut_into_shards(server.ranks, fewest_shards(layout));
+  layout.bundling = fresh_bundling(estimator);
   return layout;
 }
 

@@ -53,10 +53,14 @@ size_t EpochCap::runs_until_too_much_doubles(uint32_t runs) const {
     // The sums of its moments are replaced at times of their own.
     const size_t each = estimator::moments::bytes_per_series(own.precision, own.inputs.size());
     const double sums = own.moments ? shards * slab.cells * double(each) : 0;
-    for (uint32_t step = 0; step < own.steps; ++step, state += bytes) {
-      rounds.emplace_back(estimator->next_round(step, runs), bytes - sums);
-      if (own.moments) rounds.emplace_back(estimator::moments::next_settling(step, runs), sums);
+    const uint32_t phases = std::min(own.steps, layout_.bundling.phases);
+    for (uint32_t step = 0; step < phases; ++step) {
+      const uint32_t alike = (own.steps - step + phases - 1) / phases;
+      rounds.emplace_back(estimator->next_round(step, runs), alike * (bytes - sums));
+      if (own.moments)
+        rounds.emplace_back(estimator::moments::next_settling(step, runs), alike * sums);
     }
+    state += own.steps * bytes;
   }
   std::ranges::sort(rounds);
   // A round after an epoch's last run doubles nothing, since it waits for the publication.

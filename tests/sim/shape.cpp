@@ -15,6 +15,7 @@ study::Layout Shape::layout() const {
   for (study::Field& field : layout.fields) field.keep_values = keep_values;
   if (fields_swapped) std::ranges::reverse(layout.fields);
   layout.cut(shard_cells, ranks);
+  layout.bundling = bundling;
   // So few slots that even a short study has rounds, full gaps and overflow.
   layout.estimator.stated = {.errors = {5, 10, 5}, .run_counts = {runs}, .slots = 3};
   if (estimator == estimator::EstimatorKind::kStated) layout.estimator.thresholds = {kThreshold};

@@ -31,6 +31,7 @@ struct Shape {
   uint32_t second_cells = 0;
   uint32_t second_steps = 0;
   bool fields_swapped = false;  // so that a shard's first slabs are the ones that may be empty
+  study::Bundling bundling;
   estimator::EstimatorKind estimator = estimator::EstimatorKind::kBracketed;
   bool dry = false;          // most cells are 0 in most runs, and some in all
   bool rising = false;       // each run's values are above the last one's, so that series overflow

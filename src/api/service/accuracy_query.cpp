@@ -85,7 +85,7 @@ class AccuracyQuery final : public Query {
     std::vector<wire::Read> parts;
     for (ShardId shard = 0; shard < layout_.shards(); ++shard) {
       for (SlabIndex slab = 0; slab < layout_.slabs(); ++slab) {
-        const auto [first_cell, cells, step] = layout_.slab(shard, slab);
+        const auto [first_cell, cells, step, layers] = layout_.slab(shard, slab);
         if (cells == 0) continue;
         const uint64_t series = cells / stride_ + estimator::kTileCells;
         if (step == 0 || parts.back().steps.size() * series >= kSeriesInPart) {

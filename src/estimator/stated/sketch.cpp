@@ -182,10 +182,14 @@ class StatedSketch final : public Sketch<Real> {
     require(first == keys && escapes.empty());
   }
 
-  uint64_t overflowed_series(const Slab& slab, const Settled& settled) const override {
+  uint64_t overflowed_series(const Slab& slab, uint32_t layer,
+                             const Settled& settled) const override {
+    const Stored stored(slab.cells, settled);
+    if (stored.is_warming_up()) return 0;
     const uint32_t slots = promise_.slots_after(settled.runs);
-    return std::ranges::count_if(Stored(slab.cells, settled).sizes,
-                                 [&](Size size) { return size > slots; });
+    return std::ranges::count_if(
+        stored.sizes.subspan(slab.start_of(layer), slab.layer(layer).cells),
+        [&](Size size) { return size > slots; });
   }
 
   std::unique_ptr<SketchReader<Real>> reader(const SketchState& state) const override {

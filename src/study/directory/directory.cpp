@@ -65,6 +65,7 @@ void write_lineage(const fs::path& path, const Lineage& lineage) {
 
 void write_identity(const fs::path& path, const Identity& identity) {
   Bytes bytes = encode(identity);
+  Encoder(bytes).put(identity.layout.bundling);
   Encoder(bytes).put(checksum(bytes));
   store_with_spare(path, Entry::kIdentity, fmt::format("{}{}", kIdentityHeading, text_of(bytes)));
 }
@@ -87,7 +88,10 @@ Identity read_identity(const fs::path& path) {
     const ByteView bytes = bytes_of(contents).subspan(kIdentityHeading.size());
     const ByteView body = bytes.first(bytes.size() - sizeof(uint64_t));
     if (checksum(body) == decode<uint64_t>(bytes.last(sizeof(uint64_t)))) {
-      return decode<Identity>(body);
+      Decoder decoder(body);
+      auto identity = decoder.next<Identity>();
+      if (!decoder.rest().empty()) identity.layout.bundling = decode<Bundling>(decoder.rest());
+      return identity;
     }
   }
   if (contents.starts_with("quorra study, format ") ||

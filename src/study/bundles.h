@@ -1,0 +1,48 @@
+// Small slabs are folded and stored together, so that many steps and fields cost no more than few.
+// Only a rank's states, records and checkpoints know of it. See journal/many-steps.md.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "study/layout.h"
+
+namespace quorra::study {
+
+// For a study that begins now.
+Bundling fresh_bundling(const estimator::EstimatorSpec& spec);
+
+// A bundle's layers are slabs of one shard that have the same estimator, and their rounds at the
+// same run counts. Every shard has the same bundles. Which slab goes where is part of the format.
+class Bundles {
+ public:
+  struct Position {
+    BundleIndex bundle;
+    uint32_t layer;
+  };
+
+  explicit Bundles(const Layout& layout);
+
+  uint32_t size() const { return static_cast<uint32_t>(bundles_.size()); }
+  Position position_of(SlabIndex slab) const { return positions_[slab]; }
+  // By layer.
+  std::span<const SlabIndex> slabs(BundleIndex index) const { return bundles_[index].slabs; }
+  // One whose estimator serves all of the layers.
+  uint32_t field_of(BundleIndex index) const { return bundles_[index].field; }
+  // As that estimator is given it. It must not outlive this object.
+  estimator::Slab joined(ShardId shard, BundleIndex index) const;
+
+ private:
+  struct Bundle {
+    uint32_t field, place;
+    uint32_t phase;  // the step whose rounds it has
+    std::vector<SlabIndex> slabs;
+    std::vector<uint32_t> steps;
+  };
+
+  std::vector<Place> places_;
+  std::vector<Bundle> bundles_;
+  std::vector<Position> positions_;
+};
+
+}  // namespace quorra::study
