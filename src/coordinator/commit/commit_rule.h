@@ -75,7 +75,7 @@ class CommitRule {
   std::vector<Copy> copies_;
   std::vector<size_t> starts_;  // by shard, in copies_
   Counted primaries_;
-  size_t working_hosts_ = 0;
+  std::set<std::string_view> working_hosts_;
   bool sound_ = true;
 };
 
