@@ -1,4 +1,4 @@
-"""Hosts with one rank each, in network namespaces, and the faults of `scripts/bench tail`."""
+"""Hosts in network namespaces, and the faults of `scripts/bench tail`."""
 
 import contextlib
 import fcntl
@@ -45,12 +45,20 @@ class Testbed:
     """Use it in a `with`, which starts the study. Needs root.
 
     Each host has `cores_each` cores to itself, if that is not 0, and the clients have the rest.
+    With one rank each, the last also has a file system of its own.
     """
 
-    def __init__(self, home: Path, study: Mapping[str, Any], cores_each: int, share: float) -> None:
+    def __init__(
+        self,
+        home: Path,
+        study: Mapping[str, Any],
+        cores_each: int = 0,
+        share: float = 1,
+        ranks_each: int = 1,
+    ) -> None:
         self.home, self.records, self.share = home, home / "records", share
         self.hosts: list[Host] = []
-        self._study, self._cores_each = study, cores_each
+        self._study, self._cores_each, self._ranks_each = study, cores_each, ranks_each
         self._cores = sorted(os.sched_getaffinity(0))
         self._cleanup = contextlib.ExitStack()
         self._network = Network()
@@ -59,9 +67,9 @@ class Testbed:
     def __enter__(self) -> "Testbed":
         with self._cleanup:
             self._cleanup.callback(self._network.close)
-            ranks = self._study["server"]["ranks"]
-            self.clients = self._machine("clients", self._cores[(ranks + 1) * self._cores_each :])
-            for _ in range(ranks):
+            hosts = self._study["server"]["ranks"] // self._ranks_each
+            self.clients = self._machine("clients", self._cores[(hosts + 1) * self._cores_each :])
+            for _ in range(hosts):
                 self.add_host()
             self._join(self.clients, "--ranks", 0, "--coordinators", 0, "--etcd", 0)
             wait_until(self.healthy, "the study to start")
@@ -79,9 +87,9 @@ class Testbed:
             self._cleanup.enter_context(_own_file_system(host))
         if self.hosts:
             heads = int(number < _HEADS)
-            self._join(host, "--ranks", 1, "--coordinators", heads, "--etcd", heads)
+            self._join(host, "--ranks", self._ranks_each, "--coordinators", heads, "--etcd", heads)
         else:
-            host.up(*host.host_options, "--ranks", 1, "--no-wait")
+            host.up(*host.host_options, "--ranks", self._ranks_each, "--no-wait")
         self.hosts.append(host)
         return host
 
