@@ -87,6 +87,7 @@ void Leader::receive(protocol::ChannelId channel_id, wire::Message& message) {
             context_.inbound.send(channel_id, protocol::routes_of(context_.appended()));
           },
           [&](const wire::Hello& hello) { sessions_.receive(channel_id, hello); },
+          [&](const wire::Starting& starting) { sessions_.receive(channel_id, starting); },
           [&](wire::Report& report) {
             if (!report.heartbeat) context_.changed();
             rivals_.note(sessions_.receive(channel_id, report), context_.ledger);
@@ -182,7 +183,7 @@ void Leader::step_after_takeover() {
       return resign("a solver has seen entries published that this ledger lacks");
     }
     epochs_.step();
-    placement_.step(!attempts_.sealed().empty());
+    placement_.step(!attempts_.sealed().empty(), epochs_.held_up());
     voters_.step();
     record_silent_ranks();
     if (context_.serving() && witness_.problem().empty()) epochs_.propose_if_ready();
@@ -271,14 +272,15 @@ void Leader::yield_if_isolated() {
     last_in_company_ = context_.now();  // a part of the ledger names old voters
   const auto hears_half = [this](const protocol::VoterSet& voter_set) {
     const auto heard = [this](const RankName& voter) {
-      return sessions_.at(voter).channel_id != 0;
+      return sessions_.at(voter).channel_id != 0 || sessions_.is_starting(sessions_.at(voter));
     };
     return 2 * std::ranges::count_if(voter_set.voters, heard) >= std::ssize(voter_set.voters);
   };
   if (std::ranges::all_of(context_.ledger.voter_sets(), hears_half) ||
       election_.coordinators().size() < 2) {
     last_in_company_ = context_.now();
-  } else if (sessions_.heard_until() - last_in_company_ > study::kIsolationTimeout) {
+  } else if (sessions_.heard_until() - std::max(last_in_company_, sessions_.last_arrival()) >
+             study::kIsolationTimeout) {
     resign("most ranks cannot be heard from here", study::kAbstention);
   }
 }

@@ -142,10 +142,17 @@ constexpr Duration kLatenessWindow = 5s;
 // The longest that a new leader awaits a rank's first word. At least half of the rank's time is
 // taken to have passed in the election, or under earlier leaders.
 constexpr Duration first_word_within(Duration rank_timeout) { return rank_timeout / 2; }
-// But it waits on for as long as other ranks keep arriving, with no longer gap than this.
-constexpr Duration gap_in_arrivals(Duration rank_timeout) {
-  return std::min<Duration>(rank_timeout / 3, 1s);
+// But it waits on for as long as other ranks keep arriving, with no longer gap than this. The time
+// that they have taken `so_far` shows how short of processors they are.
+constexpr Duration gap_in_arrivals(Duration rank_timeout, Duration so_far) {
+  const Duration longest = std::min(rank_timeout, kDefaultRankTimeout);
+  return std::clamp(so_far, longest / 3, longest);
 }
+// After the last arrival, it waits this long for a rank that keeps saying that it is starting.
+constexpr Duration kStartAwaited = 30s;
+// A host that falls silent loses its primaries as any rank does, but stays among the holders of its
+// shards for this long, if the study can go on meanwhile.
+constexpr Duration kHostAwaited = 30s;
 
 static_assert(kRecentReport < kLatenessWindow / 2,
               "The last report of a rank that is cut off must not be enough to shed another.");

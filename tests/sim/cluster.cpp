@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "rank/herald.h"
 #include "rank/rank.h"
 
 namespace quorra::simulated {
@@ -72,6 +73,19 @@ uint32_t RankMachine::most_loaded(uint32_t ranks_on_host) const {
     meant_for += shape.host_of_rank(index) == host_;
   const uint32_t of_host = *shape.loaded_shards * (meant_for ? meant_for : shape.ranks_per_host);
   return std::max(of_host / ranks_on_host, 1u);
+}
+
+void RankMachine::start_slowly(Duration reading) {
+  retired_ = destroyed_ = false;
+  node_->start([this] {
+    disk_.reopen();
+    return std::make_shared<rank::Herald>(*node_, *node_, cluster_.contacts, name_);
+  });
+  node_->after(reading, [this] {
+    cluster_.world.after({}, [this, reader = std::pair(node_, node_->process())] {
+      if (reader == std::pair(node_, node_->process())) start();
+    });
+  });
 }
 
 void RankMachine::start_elsewhere() {

@@ -223,6 +223,12 @@ struct Hello {
   QUORRA_FIELDS(rank)
 };
 
+// Sent in place of Hello, again and again, while the rank reads its files. The leader echoes it.
+struct Starting {
+  RankName rank;
+  QUORRA_FIELDS(rank)
+};
+
 // Asks the rank to sync a promise to follow no lower term. Answered by a Report.
 struct Lead {
   Term term = 0;
@@ -541,7 +547,7 @@ using Message =
                  Abandon, Outcome, GetRoutes, OpenStream, Grant, Values, Alive, Hello, Lead,
                  GetEntries, Entries, Directive, Report, Record, GetRecord, GetCheckpoint,
                  CheckpointPart, NotHeld, Read, Answer, SpeedTest, WhoLeads, Behind, StepTimer,
-                 HandOff, GetHandoff, Handoff, GetArchives, Archives>;
+                 HandOff, GetHandoff, Handoff, GetArchives, Archives, Starting>;
 
 }  // namespace quorra::protocol::wire
 

@@ -55,7 +55,9 @@ TEST(Voters, SpareIsNotDismissedInFavourOfAHolderThatHasFallenSilent) {
   const Address away = std::ranges::find(study.ranks, spare, &RankMachine::name)->node().address();
   study.fabric.isolate(away);
   study.world.run_for(2s);
-  std::ranges::find(study.ranks, backup, &RankMachine::name)->destroy();
+  RankMachine& lost = *std::ranges::find(study.ranks, backup, &RankMachine::name);
+  study.checker.harm(lost);
+  lost.destroy();
   study.world.run_for(10s);
 
   study.fabric.rejoin(away);

@@ -1,0 +1,178 @@
+// A rank that is only slow to arrive, or whose host is soon back, keeps its shards.
+#include <gmock/gmock.h>
+
+#include <ranges>
+
+#include "sim/autopsy.h"
+#include "sim/workload.h"
+#include "study/timeouts.h"
+
+namespace quorra::simulated {
+namespace {
+
+using Placements = std::vector<std::vector<RankName>>;
+
+constexpr Shape kSixHosts{
+    .ranks = 18, .ranks_per_host = 3, .coordinators = 3, .runs = 60, .shards = 72, .steps = 1};
+
+Placements placements(SimulatedStudy& study) {
+  Placements all;
+  study.submit({}, [&](const protocol::LedgerState& ledger) {
+    for (ShardId shard = 0; shard < ledger.shards(); ++shard) all.push_back(ledger.holders(shard));
+  });
+  return all;
+}
+
+// Counts the Place operations that ranks are sent from now on.
+class MoveWatch {
+ public:
+  explicit MoveWatch(SimulatedStudy& study) {
+    study.fabric.on_send = [moves = moves_, next = study.fabric.on_send](
+                               const Node& from, const std::string& to, ByteView head,
+                               const Buffer& payload) {
+      const auto message = decode<wire::Message>(head);
+      if (const auto* sent = std::get_if<wire::Entries>(&message)) {
+        uint64_t index = sent->excerpt.after.index;
+        for (const protocol::Entry& entry : sent->excerpt.entries) {
+          (*moves)[++index] = std::ranges::count_if(entry.operations, [](const auto& operation) {
+            return std::holds_alternative<protocol::Place>(operation);
+          });
+        }
+      }
+      next(from, to, head, payload);
+    };
+    study.submit({}, [this](const protocol::LedgerState& ledger) { after_ = ledger.index(); });
+  }
+
+  size_t count() const {
+    size_t sum = 0;
+    for (const auto& [index, moves] : *moves_) sum += index > after_ ? moves : 0;
+    return sum;
+  }
+
+ private:
+  using ByEntry = std::map<uint64_t, size_t>;
+  std::shared_ptr<ByEntry> moves_ = std::make_shared<ByEntry>();
+  uint64_t after_ = 0;
+};
+
+// These scenarios count moves, and a rank that stalls for seconds rightly causes some.
+void settle(SimulatedStudy& study) {
+  study.world.stall_chance = 0;
+  for (RankMachine& rank : study.ranks) rank.node().work_stalls = false;
+  study.complete_runs(0, 2);
+  study.world.run_for(10s);
+  study.await_rest();
+}
+
+auto first_host(SimulatedStudy& study) {
+  return study.ranks | std::views::take(study.shape.ranks_per_host);
+}
+
+bool holds_any(SimulatedStudy& study, const RankName& rank) {
+  return std::ranges::any_of(placements(study), [&](const auto& holders) {
+    return std::ranges::count(holders, rank) > 0;
+  });
+}
+
+TEST(Absences, HostThatIsSoonBackCostsTwoMovesForEachPrimary) {
+  for (const bool killed : {false, true}) {
+    SimulatedStudy study(kSixHosts);
+    settle(study);
+    const Placements before = placements(study);
+    const MoveWatch moves(study);
+    for (RankMachine& rank : first_host(study)) killed ? rank.kill() : rank.node().pause();
+    for (RunId run = 2; run < 10; ++run) {
+      study.complete_runs(run, run + 1);
+      study.world.run_for(1500ms);
+    }
+    for (RankMachine& rank : first_host(study)) {
+      killed ? rank.start() : rank.node().resume();
+      study.world.run_for(700ms);
+    }
+    study.complete_runs(10, 14);
+    study.world.run_for(20s);
+    study.await_rest();
+    EXPECT_EQ(placements(study), before);
+    EXPECT_EQ(moves.count(), 2 * 12);
+  }
+}
+
+TEST(Absences, ShardsOfAnAwaitedHostAreCopiedAtOnce) {
+  SimulatedStudy study(kSixHosts);
+  settle(study);
+  for (RankMachine& rank : first_host(study)) {
+    study.checker.harm(rank);
+    rank.destroy();
+  }
+  study.complete_runs(2, 4);
+  study.world.run_for(5s);
+  EXPECT_TRUE(holds_any(study, "rank-0"));
+  EXPECT_EQ(copies_on_disk(study), 2 * study.shape.shards);
+}
+
+TEST(Absences, HostIsNotAwaitedForLongerBecauseLeadersKeepFailing) {
+  SimulatedStudy study(kSixHosts);
+  settle(study);
+  for (RankMachine& rank : first_host(study)) rank.cut_power();
+  for (int leader = 0; leader < 4; ++leader) {
+    study.world.run_for(study::kHostAwaited / 2);
+    study.leader()->start();
+  }
+  EXPECT_FALSE(holds_any(study, "rank-0"));
+}
+
+TEST(Absences, RunThatCannotBeHandedOffDoesNotWaitForAHost) {
+  SimulatedStudy study(kSixHosts);
+  settle(study);
+  for (RankMachine& rank : first_host(study)) rank.cut_power();
+  study.world.run_for(5s);
+  const Time began = study.world.now();
+  study.finish(study.launch(2, {.unbuffered = true}));
+  EXPECT_LT(study.world.now() - began, 5s);
+  EXPECT_EQ(study.state_of(2), protocol::RunState::kCommitted);
+}
+
+TEST(Absences, ResumingMovesNoShardThoughRanksTakeUnequalTimesToReadTheirFiles) {
+  SimulatedStudy study({.ranks = 4, .shards = 16});
+  settle(study);
+  const MoveWatch moves(study);
+  study.cut_all_power();
+  Duration reading{};
+  for (RankMachine& rank : study.ranks) rank.start_slowly(reading += 20s);
+  study.start_all();
+  study.world.run_for(reading + 10s);
+  study.complete_runs(2, 4);
+  EXPECT_EQ(moves.count(), 0);
+}
+
+TEST(Absences, RankThatNeverFinishesStartingLosesItsShards) {
+  SimulatedStudy study({.ranks = 4, .shards = 16});
+  settle(study);
+  study.cut_all_power();
+  study.ranks[0].start_slowly(1h);
+  study.start_all();
+  study.complete_runs(2, 4);
+  EXPECT_TRUE(holds_any(study, "rank-0")) << "runs need not wait for it";
+  study.world.run_for(study::kStartAwaited + 5s);
+  EXPECT_FALSE(holds_any(study, "rank-0"));
+}
+
+// As on busy cores. The gaps are longer than a leader allows when ranks arrive promptly.
+TEST(Absences, NewLeaderWaitsLongerWhenRanksAreSlowToFindIt) {
+  SimulatedStudy study({.ranks = 6, .shards = 12});
+  settle(study);
+  const MoveWatch moves(study);
+  for (RankMachine& rank : study.ranks) rank.node().pause();
+  study.leader()->node().kill();
+  study.await("a new leader", [&] { return study.leader() != nullptr; });
+  for (RankMachine& rank : study.ranks) {
+    study.world.run_for(2s);
+    rank.node().resume();
+  }
+  study.complete_runs(2, 4);
+  EXPECT_EQ(moves.count(), 0);
+}
+
+}  // namespace
+}  // namespace quorra::simulated
