@@ -27,6 +27,12 @@ std::string variable(const char* name) {
   return value ? value : "";
 }
 
+// The elements of an array job of Grid Engine or LSF share its id. Empty in any other job.
+std::string array_element() {
+  const std::string element = variable("SGE_TASK_ID") + variable("LSB_JOBINDEX");
+  return element == "undefined" || element == "0" ? "" : element;
+}
+
 // The first group of `pattern` in what the tool prints; or empty.
 std::string ask(const std::vector<std::string>& command, const char* pattern) {
   const ToolResult result = run_tool(command, own_environment(), kToolLimit);
@@ -192,10 +198,8 @@ Allocation present_allocation() {
   const std::string id = variable(system->id_variable);
   Allocation allocation = {.system = system, .nodes = system->nodes(value), .end = stated_end()};
   allocation.name = fmt::format("{}-{}", system->name, id.empty() ? host_name() : id);
-  // The tasks of an array job of Grid Engine share its id.
-  if (const std::string task = variable("SGE_TASK_ID"); !task.empty() && task != "undefined") {
-    allocation.name += "." + task;
-  }
+  if (const std::string element = array_element(); !element.empty())
+    allocation.name += "." + element;
   allocation.name = std::regex_replace(allocation.name, std::regex(R"([^\w.-])"), "_");
   allocation.this_node = this_node_among(allocation.nodes);
   if (!allocation.end) allocation.end = system->end(value, id);

@@ -100,6 +100,9 @@ void LocalScheduler::start(JobId id, const JobSpec& spec) {
   process.environment["QUORRA_JOB"] = fmt::format("{}{}:{}", tag_prefix_, id.run, id.attempt);
   // Each mpirun believes that it has the machine, and would bind its ranks to the same first cores.
   process.environment.emplace("OMPI_MCA_hwloc_base_binding_policy", "none");
+  process.environment.emplace("PRTE_MCA_hwloc_default_binding_policy", "none");  // Open MPI 5
+  process.environment.emplace("I_MPI_PIN", "off");
+  process.environment.emplace("MV2_ENABLE_AFFINITY", "0");
   try {
     const Descriptor log(open_file(spec.log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644));
     if (!log) throw std::system_error(errno, std::generic_category(), spec.command.front());

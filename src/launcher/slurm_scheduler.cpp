@@ -19,7 +19,7 @@ using State = JobStatus::State;
 
 constexpr char kColumns[] =
     "--Format=JobID:24,State:24,exit_code:12,Comment:48,TimeUsed:16,PreemptTime:|,NodeList:|,"
-    "Reason:|";
+    "Reason:|,Cluster:|";
 constexpr char kSuspended[] = "suspended";
 constexpr size_t kMostDoubtfulExcuses = 3;  // for each run
 constexpr auto kToolLimit = 60s;
@@ -30,7 +30,8 @@ Environment environment_for_jobs() {
   Environment environment = own_environment();
   if (!environment.contains("SLURM_JOB_ID")) return environment;
   std::erase_if(environment, [](const auto& variable) {
-    static const std::regex kOfTheAllocation("(SLURM_(?!CONF|JWT)|SLURMD_|SRUN_|PMIX?_).*");
+    static const std::regex kOfTheAllocation(
+        "(SLURM_(?!CONF|JWT|CLUSTERS$)|SLURMD_|SRUN_|PMIX?_).*");
     return std::regex_match(variable.first, kOfTheAllocation);
   });
   return environment;
@@ -40,8 +41,13 @@ Environment environment_for_jobs() {
 bool is_lasting(const std::string& complaint) {
   static const std::regex kMistake(
       "cannot run s(batch|queue)|invalid "
-      "(partition|account|qos|feature|generic|numeric|--)|unrecognized "
-      "option|configuration is not available|can ?not be satisfied|time limit is invalid",
+      "(partition|account|qos|feature|generic|numeric|license|wckey|node "
+      "name|gres|trackable|time|preferred|--)|"
+      "(unrecognized|invalid) option|requires an argument|configuration is not available|can ?not "
+      "be satisfied|"
+      "(specification|is) invalid|denied to requested reservation|not permitted to use|not in this "
+      "partition|"
+      "requested than permitted|no partition specified|specification required|mutually exclusive",
       std::regex::icase);
   return std::regex_search(complaint, kMistake);
 }
@@ -62,17 +68,22 @@ bool may_never_start(const std::string& reason) {
 
 bool is_a_time(const std::string& text) { return !text.empty() && std::isdigit(text.front()); }
 
-// The nodes that the user's options exclude, since only the last such option counts.
-std::string excluded_by(const std::vector<std::string>& options) {
-  std::string nodes;
+// Of the last of the user's options that has one of these names, since only that counts.
+std::string value_of(const std::vector<std::string>& options, const std::string& letter,
+                     const std::string& name) {
+  const std::regex option(fmt::format("-{}(.*)|--{}(?:=(.*))?", letter, name));
+  std::string value;
   for (auto word = options.begin(); word != options.end(); ++word) {
-    if ((*word == "-x" || *word == "--exclude") && word + 1 != options.end()) {
-      nodes = word[1];
-    } else if (word->starts_with("--exclude=") || word->starts_with("-x")) {
-      nodes = word->substr(word->starts_with("-x") ? 2 : word->find('=') + 1);
-    }
+    std::smatch match;
+    if (!std::regex_match(*word, match, option)) continue;
+    value = match.str(1) + match.str(2);
+    if (value.empty() && word + 1 != options.end()) value = word[1];
   }
-  return nodes;
+  return value;
+}
+
+std::string excluded_by(const std::vector<std::string>& options) {
+  return value_of(options, "x", "exclude");
 }
 
 // Only Slurm can tell, when it is given the job.
@@ -99,7 +110,7 @@ std::vector<ListedJob> read_squeue(const std::string& output) {
     std::istringstream words(line);
     words >> job.slurm_id >> job.state >> job.wait_status >> comment >> time_used >> std::ws;
     std::string preempt_time;
-    for (std::string* field : {&preempt_time, &job.nodes, &job.reason})
+    for (std::string* field : {&preempt_time, &job.nodes, &job.reason, &job.cluster})
       std::getline(words, *field, '|');
     job.preempted = is_a_time(preempt_time);
     job.ran_for = read_duration(time_used).value_or(0s);
@@ -146,6 +157,18 @@ SlurmScheduler::SlurmScheduler(const std::string& timeline, study::SlurmSpec spe
   std::erase_if(environment_, [](const auto& variable) {
     return variable.first.starts_with("SQUEUE_") || variable.first.starts_with("SCANCEL_");
   });
+  clusters_ = value_of(spec_.options, "M", "clusters?");
+  for (const char* name : {"SBATCH_CLUSTERS", "SLURM_CLUSTERS"}) {
+    if (clusters_.empty() && environment_.contains(name)) clusters_ = environment_.at(name);
+  }
+}
+
+// Slurm's tools see only their own cluster, unless they are told of another.
+ToolResult SlurmScheduler::ask(const std::vector<std::string>& command, const std::string& cluster,
+                               std::chrono::seconds limit) const {
+  Environment environment = environment_;
+  if (!clusters_.empty()) environment["SLURM_CLUSTERS"] = cluster.empty() ? clusters_ : cluster;
+  return run_tool(command, environment, limit);
 }
 
 size_t SlurmScheduler::room() const { return LauncherClock::now() >= next_submission_; }
@@ -187,13 +210,14 @@ void SlurmScheduler::start(JobId id, const JobSpec& spec) {
     result = submit(id, spec, {});
   }
 
-  static const std::regex kJobId(R"((?:^|\n)(\d+)(;\S+)?(\n|$))");
+  static const std::regex kJobId(R"((?:^|\n)(\d+)(?:;(\S+))?(\n|$))");
   std::smatch match;
   if (!result.succeeded || !std::regex_search(result.output, match, kJobId)) {
     // If Slurm took it after all, it will be listed, and cancelled as the job of an ended attempt.
     throw StartRefused("Slurm refused the job: " + result.output, is_lasting(result.output));
   }
   slurm_ids_[id] = match[1];
+  cluster_of_[id] = match[2];
   jobs_[id] = {State::kQueued};
 }
 
@@ -212,8 +236,8 @@ bool SlurmScheduler::look_into(JobId id) {
   JobStatus& status = jobs_.at(id);
   if (status.blameless || nodes_[id].empty()) return true;
   const ToolResult states =
-      run_tool({"sinfo", "--noheader", "--all", "--format=%T", "--nodes=" + nodes_[id]},
-               environment_, kToolLimit);
+      ask({"sinfo", "--noheader", "--all", "--format=%T", "--nodes=" + nodes_[id]}, cluster_of_[id],
+          kToolLimit);
   static const std::regex kDead(R"(down|fail|\*)");
   if (states.succeeded && std::regex_search(states.output, kDead)) {
     status.how = fmt::format("lost its node (Slurm job {})", slurm_ids_[id]);
@@ -248,6 +272,7 @@ void SlurmScheduler::forget(JobId id) {
   unwanted_.erase(id);
   cancelled_.erase(id);
   nodes_.erase(id);
+  cluster_of_.erase(id);
   excuses_.erase(id);
   avoiding_.erase(id);
 }
@@ -256,7 +281,7 @@ bool SlurmScheduler::cancel_all() {
   const auto deadline = LauncherClock::now() + kTimeToEndAll;
   const std::vector<std::string> command = {"scancel", "--me", "--name=" + job_name_};
   ToolResult result;
-  while (!(result = run_tool(command, environment_, kTimeToEndAll)).succeeded) {
+  while (!(result = ask(command, "", kTimeToEndAll)).succeeded) {
     if (LauncherClock::now() > deadline) {
       spdlog::error("jobs may be left behind: {}. Run: {}", result.output, fmt::join(command, " "));
       return false;
@@ -267,13 +292,15 @@ bool SlurmScheduler::cancel_all() {
 }
 
 void SlurmScheduler::send_cancellations() {
-  std::vector<std::string> command = {"scancel", "--quiet"};
+  std::map<std::string, std::vector<std::string>> commands;  // each cluster has its own numbers
   for (JobId id : unwanted_) {
     if (jobs_.at(id).state == State::kEnded) continue;
+    std::vector<std::string>& command = commands[cluster_of_[id]];
+    if (command.empty()) command = {"scancel", "--quiet"};
     command.push_back(slurm_ids_.at(id));
     cancelled_.insert(id);
   }
-  if (command.size() > 2) run_tool(command, environment_, kToolLimit);
+  for (const auto& [cluster, command] : commands) ask(command, cluster, kToolLimit);
 }
 
 void SlurmScheduler::examine_wait(JobId id, const std::string& slurm_id,
@@ -283,9 +310,8 @@ void SlurmScheduler::examine_wait(JobId id, const std::string& slurm_id,
                            may_never_start(reason);
   if (lacks_nodes && avoiding_.contains(id) &&
       std::exchange(avoiding_[id], false)) {  // a doubtful node is better than none
-    run_tool(
-        {"scontrol", "update", "JobId=" + slurm_id, "ExcNodeList=" + excluded_by(spec_.options)},
-        environment_, kToolLimit);
+    ask({"scontrol", "update", "JobId=" + slurm_id, "ExcNodeList=" + excluded_by(spec_.options)},
+        cluster_of_[id], kToolLimit);
   } else if (can_never_start(reason) && !avoiding_.contains(id)) {
     obstacle_.emplace(fmt::format("Slurm will never start job {}, which is beyond a limit ({}).\n  "
                                   "Check runs.slurm.options",
@@ -310,9 +336,9 @@ void SlurmScheduler::doubt_suspension(JobId id) {
 }
 
 void SlurmScheduler::list_jobs() {
-  const ToolResult result = run_tool(
+  const ToolResult result = ask(
       {"squeue", "--me", "--all", "--noheader", "--states=all", "--name=" + job_name_, kColumns},
-      environment_, kToolLimit);
+      "", kToolLimit);
   if (!result.succeeded) {
     spdlog::warn("cannot list the jobs, and will ask again: {}", result.output);
     obstacle_.emplace("Slurm's jobs cannot be listed: " + result.output, is_lasting(result.output));
@@ -321,7 +347,7 @@ void SlurmScheduler::list_jobs() {
   obstacle_.reset();
   const bool is_first_list = !std::exchange(listed_, true);
   std::set<JobId> seen;
-  for (const auto& [id, slurm_id, state, wait_status, ran_for, preempted, nodes, reason] :
+  for (const auto& [id, slurm_id, state, wait_status, ran_for, preempted, nodes, reason, cluster] :
        read_squeue(result.output)) {
     JobStatus status = slurm_job_status(slurm_id, state, wait_status);
     status.ran_for = ran_for;
@@ -340,6 +366,7 @@ void SlurmScheduler::list_jobs() {
       status.cancelled = false;
     }
     if (status.state == State::kEnded && jobs_.at(id).state == State::kEnded) status = jobs_.at(id);
+    cluster_of_[id] = cluster;
     if (state == "PENDING") examine_wait(id, slurm_id, reason);
     if (!nodes.empty()) nodes_[id] = nodes;
     seen.insert(id);

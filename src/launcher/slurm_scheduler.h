@@ -30,6 +30,9 @@ class SlurmScheduler : public Scheduler {
 
  private:
   ToolResult submit(JobId id, const JobSpec& spec, const NodeRecord::Names& avoided) const;
+  // Without a `cluster`, it asks all that the jobs may go to.
+  ToolResult ask(const std::vector<std::string>& command, const std::string& cluster,
+                 std::chrono::seconds limit) const;
   void send_cancellations();
   void examine_wait(JobId id, const std::string& slurm_id, const std::string& reason);
   void doubt_suspension(JobId id);
@@ -38,6 +41,8 @@ class SlurmScheduler : public Scheduler {
   study::SlurmSpec spec_;
   std::string job_name_;
   Environment environment_;
+  std::string clusters_;  // if the user has named any
+  std::map<JobId, std::string> cluster_of_;
   std::map<JobId, JobStatus> jobs_;
   std::map<JobId, std::string> slurm_ids_;
   std::set<JobId> unwanted_;
@@ -64,6 +69,7 @@ struct ListedJob {
   bool preempted = false;  // though its grace time may not be over
   std::string nodes;
   std::string reason;  // for which it is pending
+  std::string cluster;
 };
 
 // Leaves out the lines that are not of one of our jobs, such as warnings.

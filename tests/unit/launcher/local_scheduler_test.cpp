@@ -57,6 +57,12 @@ TEST_F(LocalJobs, AJobEndsOnlyWhenAllThatItStartedIsGone) {
   EXPECT_EQ(survivors(), 0);
 }
 
+TEST_F(LocalJobs, NoVersionOfOpenMpiBindsEveryJobToTheFirstCores) {
+  start("echo $OMPI_MCA_hwloc_base_binding_policy $PRTE_MCA_hwloc_default_binding_policy");
+  await_end(scheduler_);
+  EXPECT_EQ(read_file(folder_ / "log"), "none none\n");
+}
+
 TEST_F(LocalJobs, AnotherLauncherOfTheSameStudyAdoptsAJobAndCanEndIt) {
   start(std::string(kUnrulyTree) + "; wait");
   ASSERT_EQ(survivors(), 3);

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <fstream>
 #include <list>
 #include <random>
 
@@ -20,6 +21,20 @@ TEST(Allocation, ReadsEachBatchSystemsListOfNodes) {
   EXPECT_THAT(read_node_file("a.lab 8 all.q@a.lab UNDEFINED\n# spare\nb slots=4\na.lab 2 x.q\n"),
               ElementsAre(NodeCores{"a.lab", 10}, NodeCores{"b", 4}));
   EXPECT_THAT(read_slurm_counts("72(x2),36"), ElementsAre(72, 72, 36));
+}
+
+TEST(Allocation, TheElementsOfAnArrayJobHaveNamesOfTheirOwn) {
+  const ScratchDirectory scratch;
+  std::ofstream(scratch.path / "hosts") << "a\n";
+  for (const auto& [index, name] : {std::pair("0", "LSF-501"), std::pair("2", "LSF-501.2")}) {
+    const Environment job = {{"LSB_DJOB_HOSTFILE", scratch.path / "hosts"},
+                             {"LSB_JOBID", "501"},
+                             {"LSB_JOBINDEX", index},
+                             {kEndVariable, "2000000000"}};
+    for (const auto& [variable, value] : job) ::setenv(variable.c_str(), value.c_str(), 1);
+    EXPECT_EQ(present_allocation().name, name);
+    for (const auto& [variable, value] : job) ::unsetenv(variable.c_str());
+  }
 }
 
 TEST(Allocation, ReadsDurations) {

@@ -4,25 +4,76 @@
 
 #include <fstream>
 
+#include "platform/os/files.h"
 #include "unit/scratch.h"
 
 namespace quorra::launcher {
 namespace {
 
-TEST(SlurmJobs, ThoseThatWereStruckDownWhileThereWasNoLauncherAreFoundBlameless) {
-  const ScratchDirectory tools;
-  std::ofstream(tools.path / "squeue")
-      << "#!/bin/sh\n"
-         "echo '11 PREEMPTED 15 run:1:attempt:1 0:05 N/A|a|None|'\n"
-         "echo '12 FAILED 256 run:2:attempt:1 0:05 2027-01-01T00:00:00|a|None|'\n"
-         "echo '13 NODE_FAIL 256 run:3:attempt:1 0:05 N/A|b|None|'\n"
-         "echo '14 FAILED 256 run:4:attempt:1 0:05 N/A|a|None|'\n";
-  std::filesystem::permissions(tools.path / "squeue", std::filesystem::perms::owner_all);
-  const std::string path = std::getenv("PATH");
-  ::setenv("PATH", (tools.path.string() + ":" + path).c_str(), 1);
+class SlurmJobs : public testing::Test {
+ protected:
+  SlurmJobs() { ::setenv("PATH", (tools_.path.string() + ":" + path_).c_str(), 1); }
+  ~SlurmJobs() override { ::setenv("PATH", path_.c_str(), 1); }
+
+  void add_tool(const std::string& name, const std::string& lines) const {
+    std::ofstream(tools_.path / name) << "#!/bin/sh\n" << lines;
+    std::filesystem::permissions(tools_.path / name, std::filesystem::perms::owner_all);
+  }
+  void start(SlurmScheduler& scheduler, JobId id) const {
+    scheduler.start(id, {.command = {"/bin/true"}, .work_dir = tools_.path});
+  }
+
+  const ScratchDirectory tools_;
+  const std::string path_ = std::getenv("PATH");
+};
+
+TEST_F(SlurmJobs, EachIsFollowedAndCancelledOnTheClusterThatTookIt) {
+  add_tool("sbatch", "echo '11;west'");
+  add_tool("squeue",
+           "[ $SLURM_CLUSTERS = east,west ] && echo '11 RUNNING 0 run:1:attempt:1 0:05 "
+           "N/A|a|None|west|'");
+  add_tool("scancel", "echo $SLURM_CLUSTERS $* > $0.said");
+  using Options = std::vector<std::string>;
+  for (const Options& options : {Options{"--clusters=east,west"}, Options{"-Meast,west"},
+                                 Options{"--cluster-constraint=a", "--cluster", "east,west"}}) {
+    SlurmScheduler scheduler("timeline", {.options = options});
+    start(scheduler, {1, 1});
+    scheduler.cancel({1, 1});
+    ASSERT_TRUE(scheduler.poll());
+    EXPECT_EQ(scheduler.poll()->at({1, 1}).state, JobStatus::State::kRunning);
+    EXPECT_EQ(read_file(tools_.path / "scancel.said"), "west --quiet 11\n");
+    remove_file(tools_.path / "scancel.said");
+  }
+}
+
+TEST_F(SlurmJobs, OnlyAMistakeIsALastingRefusal) {
+  const std::map<std::string, bool> refusals = {
+      {"Requested reservation is invalid", true},
+      {"Access denied to requested reservation", true},
+      {"Node count specification invalid", true},
+      {"Invalid license specification", true},
+      {"Time limit specification required, but not provided", true},
+      {"Requested reservation not usable now", false},
+      {"Unable to create job record, try again", false},
+      {"Invalid authentication credential", false},
+      {"Socket timed out on send/recv operation", false}};
+  for (const auto& [words, is_lasting] : refusals) {
+    add_tool("sbatch", "echo 'sbatch: error: " + words + "'; exit 1");
+    SlurmScheduler scheduler("timeline", {});
+    EXPECT_THAT([&] { start(scheduler, JobId(1, 1)); },
+                testing::Throws<StartRefused>(testing::Field(&StartRefused::lasting, is_lasting)))
+        << words;
+  }
+}
+
+TEST_F(SlurmJobs, ThoseThatWereStruckDownWhileThereWasNoLauncherAreFoundBlameless) {
+  add_tool("squeue",
+           "echo '11 PREEMPTED 15 run:1:attempt:1 0:05 N/A|a|None|'\n"
+           "echo '12 FAILED 256 run:2:attempt:1 0:05 2027-01-01T00:00:00|a|None|'\n"
+           "echo '13 NODE_FAIL 256 run:3:attempt:1 0:05 N/A|b|None|'\n"
+           "echo '14 FAILED 256 run:4:attempt:1 0:05 N/A|a|None|'\n");
   SlurmScheduler scheduler("timeline", {});
   const std::map<JobId, JobStatus>* jobs = scheduler.poll();
-  ::setenv("PATH", path.c_str(), 1);
 
   ASSERT_TRUE(jobs);
   std::vector<RunId> blameless;
