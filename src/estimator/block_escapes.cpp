@@ -47,8 +47,7 @@ void BlockEscapes<Key>::load(ByteView saved, size_t blocks, size_t block) {
         value_at<Entry>(saved, std::exchange(next, next + sizeof(Entry)));
     Tile& tile = tiles_[index];
     if (row < kEscapeKinds) {
-      mark(index, lane, row);
-      tile.count[row][lane] = count;
+      add_to(index, 1 << lane, row).count[row][lane] = count;
       if (row >= kKeyedEscapes) continue;
       keyed = row;
       tile.key[keyed][lane] = next_key();

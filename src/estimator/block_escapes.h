@@ -18,20 +18,17 @@ class BlockEscapes {
   // For each block in turn, starting with nothing in `saved`.
   void save(size_t blocks, size_t block, Bytes& saved) const;
 
-  void add(size_t tile, size_t lane, Escape kind, Key x, uint32_t half_way) {
-    tiles_[tile].add(lane, kind, x, half_way);
-    mark(tile, lane, kind);
+  // For the caller to count an escape of this kind in each of `lanes`, which has a bit for each.
+  Tile& add_to(size_t tile, uint16_t lanes, size_t kind) {
+    marked_tiles_ |= uint64_t{1} << tile;
+    marks_[tile][kind / 4] |= uint64_t{lanes} << kind % 4 * kTileCells;
+    return tiles_[tile];
   }
 
   // Null if nothing has escaped there.
   const Tile* of(size_t tile) const { return marked_tiles_ >> tile & 1 ? &tiles_[tile] : nullptr; }
 
  private:
-  void mark(size_t tile, size_t lane, size_t kind) {
-    marked_tiles_ |= uint64_t{1} << tile;
-    marks_[tile][kind / 4] |= uint64_t{1} << (kind % 4 * kTileCells + lane);
-  }
-
   alignas(kCacheLine) std::array<Tile, kBlockTiles> tiles_ = {};
   // A bit for each count that is not 0, so that no work is spent on the others.
   std::array<std::array<uint64_t, 2>, kBlockTiles> marks_ = {};

@@ -46,6 +46,8 @@ CodeReader::CodeReader(size_t tiles, size_t nibbles, ByteView coded)
   __builtin_prefetch(coded.data());
 }
 
+void CodeReader::cut_short() { throw CorruptData("the codes are cut short"); }
+
 size_t CodeReader::size_of(size_t block) const {
   ByteView size = coded_.subspan(std::min(coded_.size(), block * sizeof(BlockSize)));
   return take<BlockSize>(size);

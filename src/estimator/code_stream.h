@@ -8,6 +8,7 @@
 #include <cmath>
 #include <cstring>
 #include <span>
+#include <utility>
 
 #include "estimator/escapes.h"
 #include "estimator/estimator.h"
@@ -77,10 +78,10 @@ class CodeReader {
  public:
   CodeReader(size_t tiles, size_t nibbles, ByteView coded);
 
-  // Calls escape(tile in the block, lane, kind, value) for each escape, and fills `words` unless
-  // that is null. It is quickest for ascending blocks.
+  // Calls escapes(header, values) for each group of them, and fills `words` unless that is null. It
+  // is quickest for ascending blocks. The caller must refuse values that are not finite.
   template <class Real>
-  void read(size_t block, auto escape, BlockWords* words) {
+  [[gnu::always_inline]] void read(size_t block, auto&& escapes, BlockWords* words) {
     ByteView rest = seek(block);
     const size_t tiles = std::min(kBlockTiles, tiles_ - block * kBlockTiles);
     while (!rest.empty() && uint8_t(rest[0]) != EscapeHeader::kNoMore) {
@@ -88,25 +89,24 @@ class CodeReader {
       if (header.tile >= tiles || header.kind >= kEscapeKinds) {
         throw CorruptData("an escape is of no known tile or kind");
       }
-      for (uint32_t lanes = header.lanes; lanes != 0; lanes &= lanes - 1) {
-        const Real value = take<Real>(rest);
-        if (!std::isfinite(value)) throw CorruptData("an escape is not finite");
-        escape(header.tile, std::countr_zero(lanes), header.kind, value);
-      }
+      escapes(header, take(rest, std::popcount(header.lanes) * sizeof(Real)));
     }
     take<uint8_t>(rest);
     if (words) unpack(rest, tiles, *words);
   }
 
  private:
+  static const std::byte* take(ByteView& bytes, size_t size) {
+    if (bytes.size() < size) cut_short();
+    return std::exchange(bytes, bytes.subspan(size)).data();
+  }
   template <class T>
   static T take(ByteView& bytes) {
-    if (bytes.size() < sizeof(T)) throw CorruptData("the codes are cut short");
     T value;
-    std::memcpy(&value, bytes.data(), sizeof value);
-    bytes = bytes.subspan(sizeof value);
+    std::memcpy(&value, take(bytes, sizeof value), sizeof value);
     return value;
   }
+  [[noreturn]] static void cut_short();
 
   size_t size_of(size_t block) const;
   ByteView seek(size_t block);

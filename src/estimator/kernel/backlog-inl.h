@@ -8,6 +8,7 @@
 
 #include "estimator/block_escapes.h"
 #include "estimator/kernel/count-inl.h"
+#include "estimator/kernel/escapes-inl.h"
 #include "estimator/sketch.h"
 #include "estimator/tile_store.h"
 
@@ -109,7 +110,6 @@ class Backlog {
  private:
   using TileEscapes = Escapes<Key, kTileCells>;
   static constexpr size_t kLineBytes = kTileCells * sizeof(Key);
-  static constexpr size_t kBlockCells = kBlockTiles * kTileCells;
 
   // Of the open block.
   const TileEscapes* escapes_of(size_t index) const { return escapes_->of(index % kBlockTiles); }
@@ -147,7 +147,7 @@ class Backlog {
       }
     }
     if (warm_) {
-      kernel_.warm(plan_, values_.data() + index % kBlockTiles * kTileCells, kBlockCells, now);
+      kernel_.warm(plan_, values_.data() + index % kBlockTiles * runs_.size() * kTileCells, now);
     }
     return now;
   }
@@ -176,30 +176,43 @@ class Backlog {
     if (block != block_) warm_ ? gather_values(block_ = block) : add_up(block_ = block);
   }
 
-  void read(size_t run, size_t block, auto escape, BlockWords* words) {
+  // Calls escapes(header, lane, where, keys) for each vector in which any cell has one.
+  HWY_INLINE void read(size_t run, size_t block, auto escapes, BlockWords* words) {
+    Pack<Key> largest = 0;
+    const auto spread = [&](EscapeHeader header, const std::byte* values) HWY_ATTR {
+      for_vectors_of<Real>(header.lanes, values,
+                           [&](size_t lane, Flags<Key> where, Pack<Key> keys) HWY_ATTR {
+                             largest = max(largest, abs(keys));
+                             escapes(header, lane, where, keys);
+                           });
+    };
     try {
-      runs_[run].template read<Real>(block, escape, words);
+      runs_[run].template read<Real>(block, spread, words);
     } catch (const CorruptData& error) {
       throw CorruptRun(run, error.what());
     }
+    if ((largest > kLargestKey<Real>).any()) throw CorruptRun(run, "an escape is not finite");
   }
 
-  HWY_NOINLINE void gather_values(size_t block) {
-    values_.assign(runs_.size() * kBlockCells, 0);
+  HWY_NOINLINE HWY_FLATTEN void gather_values(size_t block) {
+    const size_t pitch = runs_.size() * kTileCells;
+    values_.resize(std::min(shape_.tiles, kBlockTiles) * pitch);
+    std::ranges::fill(std::as_writable_bytes(std::span(values_)), std::byte{0});
     for (size_t run = 0; run < runs_.size(); ++run) {
-      const auto keep = [keys = &values_[run * kBlockCells]](size_t tile, size_t lane, Escape,
-                                                             Real value) {
-        keys[tile * kTileCells + lane] = quorra::estimator::to_key(value);
-      };
+      Key* const own = &values_[run * kTileCells];
+      const auto keep = [=](EscapeHeader header, size_t lane, Flags<Key>, Pack<Key> keys)
+                            HWY_ATTR { keys.store(own + header.tile * pitch + lane); };
       read(run, block, keep, nullptr);
     }
   }
 
-  HWY_NOINLINE void add_up(size_t block) {
+  HWY_NOINLINE HWY_FLATTEN void add_up(size_t block) {
     escapes_->load(settled_.escapes.view(), blocks_of(shape_.tiles), block);
-    const auto note = [&escapes = *escapes_, half_way = plan_.half_way](size_t tile, size_t lane,
-                                                                        Escape kind, Real value) {
-      escapes.add(tile, lane, kind, quorra::estimator::to_key(value), half_way);
+    const auto note = [&escapes = *escapes_, half_way = plan_.half_way](
+                          EscapeHeader header, size_t lane, Flags<Key> where, Pack<Key> keys)
+                          HWY_ATTR {
+      add_escapes(escapes.add_to(header.tile, header.lanes, header.kind), lane, header.kind, where,
+                  keys, half_way);
     };
     bool has_counts = false;
     for (size_t tile = block * kBlockTiles;

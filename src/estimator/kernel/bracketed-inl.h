@@ -79,8 +79,7 @@ class BracketedKernel {
   }
 
   // The tile holds the values so far, sorted, and then copies of the highest.
-  static HWY_NOINLINE void warm(const Plan& plan, const Key* values, size_t run_pitch,
-                                std::byte* tile) {
+  static HWY_NOINLINE void warm(const Plan& plan, const Key* values, std::byte* tile) {
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
       State series;
       series.load(tile + lane * sizeof(Key));
@@ -88,7 +87,7 @@ class BracketedKernel {
       std::copy_n(series.state, State::kWords, sorted);
       for (uint32_t kept = plan.settled_runs; kept < plan.runs; ++kept) {
         // Each place takes the middle one of x, its own value and the one below.
-        const Keys x = Keys::load(values + (kept - plan.settled_runs) * run_pitch + lane);
+        const Keys x = Keys::load(values + (kept - plan.settled_runs) * kTileCells + lane);
         Keys carried = x;
 #pragma GCC unroll 4
         for (uint32_t i = 0; i < kept; ++i) {

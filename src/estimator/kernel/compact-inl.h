@@ -225,7 +225,7 @@ class CompactKernel {
     }
   }
 
-  void warm(const Plan&, const Key* values, size_t /*run_pitch*/, std::byte* tile) const {
+  void warm(const Plan&, const Key* values, std::byte* tile) const {
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
       Vector(rules_, Keys::load(values + lane), Keys(1)).store(tile + lane * sizeof(Key));
     }
