@@ -9,6 +9,7 @@
 #include "estimator/kernel/count-inl.h"
 #include "estimator/kernel/marker_editor-inl.h"
 #include "estimator/kernel/read-inl.h"
+#include "estimator/kernel/sort-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::HWY_NAMESPACE {
@@ -81,22 +82,16 @@ class BracketedKernel {
   // The tile holds the values so far, sorted, and then copies of the highest.
   static HWY_NOINLINE void warm(const Plan& plan, const Key* values, std::byte* tile) {
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
-      State series;
-      series.load(tile + lane * sizeof(Key));
+      const Lines<Key> earlier{tile + lane * sizeof(Key)};
       Keys sorted[kWarmUp];
-      std::copy_n(series.state, State::kWords, sorted);
-      for (uint32_t kept = plan.settled_runs; kept < plan.runs; ++kept) {
-        // Each place takes the middle one of x, its own value and the one below.
-        const Keys x = Keys::load(values + (kept - plan.settled_runs) * kTileCells + lane);
-        Keys carried = x;
-#pragma GCC unroll 4
-        for (uint32_t i = 0; i < kept; ++i) {
-          const Keys own = sorted[i].v;
-          sorted[i] = min(carried, own);
-          carried = max(x, own);
-        }
-        sorted[kept] = carried;
+      uint32_t run = 0;
+      for (; run < plan.settled_runs; ++run) sorted[run] = earlier[run];
+      for (; run < plan.runs; ++run) {
+        sorted[run] = Keys::load(values + (run - plan.settled_runs) * kTileCells + lane);
       }
+      for (; run < kWarmUp; ++run) sorted[run] = std::numeric_limits<Key>::max();
+      sort(sorted);
+      State series;
       if (plan.runs == kWarmUp) {
         end_warm_up(sorted, series);
       } else {
@@ -156,14 +151,14 @@ class BracketedKernel {
 
   static HWY_INLINE void end_warm_up(const Keys (&sorted)[kWarmUp], State& series) {
     series.min() = sorted[0], series.max() = sorted[kWarmUp - 1];
-    for (size_t i = 1; i <= kMarkers; ++i) {
-      const Keys value = sorted[2 * i];
-      const Keys key = minus(value, (value == sorted[2 * i + 2]) & (value != sorted[2 * i - 2]));
-      Keys count = kWarmUp;
-#pragma GCC unroll 11
-      for (const Keys& kept : sorted) count = minus(count, kept > key);
-      series.key(i) = key;
-      series.word(i) = count;
+    Keys up_to = kWarmUp;  // how many do not exceed `value`
+    for (size_t i = kMarkers; i > 0; --i) {
+      const Keys value = sorted[2 * i], next = sorted[2 * i + 1];
+      const auto repeats = value == sorted[2 * i + 2];
+      up_to = pick(repeats, up_to, plus(Keys(2 * i + 1), value == next));
+      const auto isolates = repeats & (value != sorted[2 * i - 2]);
+      series.key(i) = minus(value, isolates);
+      series.word(i) = pick(isolates, minus(Keys(2 * i), value == sorted[2 * i - 1]), up_to);
     }
   }
 
