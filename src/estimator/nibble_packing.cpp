@@ -1,3 +1,4 @@
+// Highway compiles this file once for each instruction set, and picks the best at run time.
 #include "estimator/nibble_packing.h"
 
 #include <algorithm>
@@ -8,8 +9,19 @@
 
 #include "platform/base/errors.h"
 
-namespace quorra::estimator {
+// As in vector_sketch.cpp.
+#define HWY_DISABLED_TARGETS \
+  (HWY_SSSE3 | HWY_SSE4 | HWY_SVE | HWY_SVE2 | HWY_SVE_256 | HWY_SVE2_128 | HWY_RVV)
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "estimator/nibble_packing.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace quorra::estimator::HWY_NAMESPACE {
 namespace {
+
+namespace hn = hwy::HWY_NAMESPACE;
 
 // Each block of words starts with its form. Two words of a block choose it, so noise, which no
 // form would shrink, costs next to no time.
@@ -20,56 +32,73 @@ enum class Form : uint8_t { kPlain, kZeros, kFramed };
 // code in its low half, and in its high half how many planes follow. Each plane is one bit of the
 // sixteen codes' excess over the smallest. The tags come first so that no word waits for the last.
 constexpr size_t kPlaneBytes = 2;
-constexpr uint64_t kEachNibble = 0x1111'1111'1111'1111;
 
-// Two words at a time, which every 64-bit processor can do.
-using Pair [[gnu::vector_size(16)]] = uint64_t;
+// A block's words, and zeros up to a whole vector.
+using Padded = std::array<uint64_t, kBlockWords + 8>;
+constexpr hn::CappedTag<uint64_t, 8> kTag;
+constexpr size_t kLanes = hn::MaxLanes(kTag);
+using Words = hn::Vec<decltype(kTag)>;
 
-// Between nibbles and planes, either way.
-template <class Words>
-Words transposed(Words words) {
-  const auto swap = [&words](int distance, uint64_t bits) {
-    const Words change = (words ^ words >> distance) & bits;
-    words ^= change | change << distance;
-  };
-  swap(30, 0x0000'0000'cccc'cccc), swap(15, 0x0000'aaaa'0000'aaaa);
-  return words;
+HWY_INLINE Words all(uint64_t word) { return hn::Set(kTag, word); }
+
+template <int kDistance>
+HWY_INLINE Words swapped(Words words, uint64_t bits) {
+  const Words change = (words ^ hn::ShiftRight<kDistance>(words)) & all(bits);
+  return words ^ (change | hn::ShiftLeft<kDistance>(change));
 }
 
-struct Frames {
-  Pair smallest;
-  Pair planes;
-};
+// Between nibbles and planes, either way.
+HWY_INLINE Words transposed(Words words) {
+  return swapped<15>(swapped<30>(words, 0x0000'0000'cccc'cccc), 0x0000'aaaa'0000'aaaa);
+}
 
-Frames frames_of(Pair words) {
-  using Octets [[gnu::vector_size(16)]] = uint8_t;
-  const auto smaller = [](Pair a, Pair b) {
-    const auto first = std::bit_cast<Octets>(a), second = std::bit_cast<Octets>(b);
-    return std::bit_cast<Pair>(first < second ? first : second);
-  };
-  Pair smallest = smaller(words & 0x0f0f'0f0f'0f0f'0f0f, words >> 4 & 0x0f0f'0f0f'0f0f'0f0f);
-  smallest = smaller(smallest, smallest >> 32);
-  smallest = smaller(smallest, smallest >> 16);
-  smallest = smaller(smallest, smallest >> 8);
-  Pair each = smallest | smallest << 4;
-  each |= each << 8, each |= each << 16, each |= each << 32;
-  return {smallest, transposed(words - each)};
+HWY_INLINE Words in_each_nibble(Words code) {
+  code = code | hn::ShiftLeft<4>(code);
+  code = code | hn::ShiftLeft<8>(code);
+  code = code | hn::ShiftLeft<16>(code);
+  return code | hn::ShiftLeft<32>(code);
+}
+
+// Byte by byte, of bytes under 16.
+HWY_INLINE Words smaller(Words a, Words b) {
+#if HWY_TARGET == HWY_SCALAR
+  const Words larger = ((a | all(0x1010'1010'1010'1010)) - b) & all(0x1010'1010'1010'1010);
+  return a ^ ((a ^ b) & (larger - hn::ShiftRight<4>(larger)));
+#else
+  const hn::Repartition<uint8_t, decltype(kTag)> bytes;
+  return hn::BitCast(kTag, hn::Min(hn::BitCast(bytes, a), hn::BitCast(bytes, b)));
+#endif
+}
+
+// Each word's tag, and its planes.
+HWY_INLINE void frame(const Padded& block, size_t count, Padded& tags, Padded& planes) {
+  for (size_t i = 0; i < count; i += kLanes) {
+    const Words words = hn::LoadU(kTag, &block[i]), low = all(0x0f0f'0f0f'0f0f'0f0f);
+    Words code = smaller(words & low, hn::ShiftRight<4>(words) & low);
+    code = smaller(code, hn::ShiftRight<32>(code));
+    code = smaller(code, hn::ShiftRight<16>(code));
+    code = smaller(code, hn::ShiftRight<8>(code));
+    const Words own = transposed(words - in_each_nibble(code));
+#pragma GCC unroll 4
+    for (int plane = 0; plane < 4; ++plane) {
+      code = code + hn::IfThenZeroElse((own & all(UINT64_MAX << 16 * plane)) == all(0), all(16));
+    }
+    hn::StoreU(code, kTag, &tags[i]), hn::StoreU(own, kTag, &planes[i]);
+  }
 }
 
 // May write 8 bytes beyond the end that it returns.
 std::byte* put_framed(std::span<const uint64_t> block, std::byte* out) {
+  Padded words, tags, planes;
+  std::memmove(words.data(), block.data(), block.size_bytes());
+  hn::StoreU(all(0), kTag, &words[block.size()]);
+  frame(words, block.size(), tags, planes);
   std::byte* next = out + block.size();
-  const auto put = [&](size_t i, uint64_t smallest, uint64_t planes) {
-    const size_t count = (std::bit_width(planes | 1) + 15) / 16 - (planes == 0);
-    out[i] = std::byte(smallest | count << 4);
-    std::memcpy(next, &planes, sizeof planes);
-    next += count * kPlaneBytes;
-  };
-  for (size_t i = 0; i < block.size(); i += 2) {
-    const auto [smallest, planes] =
-        frames_of(Pair{block[i], block[std::min(i + 1, block.size() - 1)]});
-    put(i, smallest[0], planes[0]);
-    if (i + 1 < block.size()) put(i + 1, smallest[1], planes[1]);
+#pragma GCC unroll 4
+  for (size_t i = 0; i < block.size(); ++i) {
+    out[i] = std::byte(tags[i]);
+    std::memcpy(next, &planes[i], sizeof planes[i]);
+    next += (tags[i] >> 4) * kPlaneBytes;
   }
   return next;
 }
@@ -80,33 +109,49 @@ ByteView take(ByteView& bytes, size_t size) {
 }
 
 void take_framed(ByteView& bytes, std::span<uint64_t> block) {
-  static constexpr std::array<uint64_t, 16> kPresent = {0, 0xffff, 0xffff'ffff, 0xffff'ffff'ffff,
-                                                        UINT64_MAX};
   const ByteView tags = take(bytes, block.size());
   // With room to read a whole word anywhere, whatever the tags say.
   std::array<std::byte, kBlockWords * 16 * kPlaneBytes> payload;
   std::copy_n(bytes.data(), std::min(bytes.size(), block.size_bytes()), payload.data());
-  size_t next = 0, most = 0;
+  Padded words, wide_tags;
+  hn::StoreU(all(0), kTag, &words[block.size()]),
+      hn::StoreU(all(0), kTag, &wide_tags[block.size()]);
+  size_t next = 0, highest = 0;
+#pragma GCC unroll 4
   for (size_t i = 0; i < block.size(); ++i) {
-    const size_t count = size_t(tags[i]) >> 4;
-    uint64_t planes;
-    std::memcpy(&planes, &payload[next], sizeof planes);
-    block[i] = transposed(planes & kPresent[count]) + (size_t(tags[i]) & 15) * kEachNibble;
-    next += count * kPlaneBytes, most = std::max(most, count);
+    const auto tag = size_t(tags[i]);
+    std::memcpy(&words[i], &payload[next * kPlaneBytes], sizeof words[i]);
+    wide_tags[i] = tag, next += tag >> 4, highest = std::max(highest, tag);
   }
-  if (most > 4) throw CorruptData("a frame of codes has too many planes");
-  take(bytes, next);
+  if (highest >> 4 > 4) throw CorruptData("a frame of codes has too many planes");
+  take(bytes, next * kPlaneBytes);
+  for (size_t i = 0; i < block.size(); i += kLanes) {
+    const Words tag = hn::LoadU(kTag, &wide_tags[i]);
+    const Words half = hn::ShiftRight<1>(tag & all(0xf0));  // of the planes' bits, which may be 64
+    const Words planes = hn::AndNot(all(UINT64_MAX) << half << half, hn::LoadU(kTag, &words[i]));
+    hn::StoreU(transposed(planes) + in_each_nibble(tag & all(15)), kTag, &words[i]);
+  }
+  std::memmove(block.data(), words.data(), block.size_bytes());
 }
 
 Form form_of(std::span<const uint64_t> block) {
   if (std::ranges::all_of(block, [](uint64_t word) { return word == 0; })) return Form::kZeros;
-  const Pair planes = frames_of(Pair{block[block.size() / 4], block[3 * block.size() / 4]}).planes;
-  return std::min(planes[0], planes[1]) >> 32 == 0 ? Form::kFramed : Form::kPlain;
+  // Whether no code is 4 or more above another. In noise, the first few already show that one is.
+  const auto is_narrow = [](uint64_t word) HWY_ATTR {
+    uint32_t codes = 0;
+#pragma GCC unroll 16
+    for (int i = 1; i <= 16; ++i, word >>= 4) {
+      codes |= 1 << (word & 15);
+      if (i % 8 == 0 && codes >> std::countr_zero(codes) >= 16) return false;
+    }
+    return true;
+  };
+  return is_narrow(block[block.size() / 4]) || is_narrow(block[3 * block.size() / 4])
+             ? Form::kFramed
+             : Form::kPlain;
 }
 
-}  // namespace
-
-void pack_nibbles(std::span<const uint64_t> words, Bytes& out) {
+[[maybe_unused]] void pack(std::span<const uint64_t> words, Bytes& out) {
   std::array<std::byte, (kBlockWords + 1) * (1 + sizeof(uint64_t))> framed;
   for (size_t first = 0; first < words.size(); first += kBlockWords) {
     const auto block = words.subspan(first, std::min(kBlockWords, words.size() - first));
@@ -121,7 +166,7 @@ void pack_nibbles(std::span<const uint64_t> words, Bytes& out) {
   }
 }
 
-ByteView unpack_nibbles(ByteView bytes, std::span<uint64_t> words) {
+[[maybe_unused]] ByteView unpack(ByteView bytes, std::span<uint64_t> words) {
   for (size_t first = 0; first < words.size(); first += kBlockWords) {
     const auto block = words.subspan(first, std::min(kBlockWords, words.size() - first));
     const auto form = Form(take(bytes, 1)[0]);
@@ -139,4 +184,23 @@ ByteView unpack_nibbles(ByteView bytes, std::span<uint64_t> words) {
   return bytes;
 }
 
+}  // namespace
+}  // namespace quorra::estimator::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace quorra::estimator {
+
+HWY_EXPORT(pack);
+HWY_EXPORT(unpack);
+
+void pack_nibbles(std::span<const uint64_t> words, Bytes& out) {
+  HWY_DYNAMIC_DISPATCH(pack)(words, out);
+}
+
+ByteView unpack_nibbles(ByteView bytes, std::span<uint64_t> words) {
+  return HWY_DYNAMIC_DISPATCH(unpack)(bytes, words);
+}
+
 }  // namespace quorra::estimator
+#endif
