@@ -32,7 +32,11 @@ template <class Key>
 void BlockEscapes<Key>::load(ByteView saved, size_t blocks, size_t block) {
   for (; marked_tiles_ != 0; marked_tiles_ &= marked_tiles_ - 1) {
     const size_t tile = std::countr_zero(marked_tiles_);
-    std::memset(tiles_[tile].count, 0, sizeof tiles_[tile].count);
+    // By the line, or GCC would use a string instruction that is slow to start.
+#pragma GCC unroll 10
+    for (size_t byte = 0; byte < sizeof(Tile::count); byte += kCacheLine) {
+      std::memset(reinterpret_cast<std::byte*>(tiles_[tile].count) + byte, 0, kCacheLine);
+    }
     marks_[tile] = {};
   }
   if (saved.empty()) return;
@@ -45,6 +49,7 @@ void BlockEscapes<Key>::load(ByteView saved, size_t blocks, size_t block) {
   for (size_t keyed = 0; next < end;) {
     const auto [lane, row, index, count] =
         value_at<Entry>(saved, std::exchange(next, next + sizeof(Entry)));
+    __builtin_prefetch(saved.data() + next + 16 * kCacheLine);
     Tile& tile = tiles_[index];
     if (row < kEscapeKinds) {
       add_to(index, 1 << lane, row).count[row][lane] = count;

@@ -61,10 +61,9 @@ ByteView CodeReader::seek(size_t block) {
     throw CorruptData("the blocks of codes do not add up to their run");
   }
   // A backlog has more runs than the processor can follow by itself.
-  constexpr int kIntoSecondCache = 2;
   for (size_t next = end; next < std::min(end + size + kCacheLine, coded_.size());
        next += kCacheLine) {
-    __builtin_prefetch(&coded_[next], 0, kIntoSecondCache);
+    __builtin_prefetch(&coded_[next]);
   }
   return coded_.subspan(offset_, size);
 }

@@ -16,6 +16,7 @@
 namespace quorra::estimator {
 
 constexpr size_t kBlockTiles = 64;
+constexpr size_t kStripTiles = 16;  // are written at a time
 constexpr size_t blocks_of(size_t tiles) { return (tiles + kBlockTiles - 1) / kBlockTiles; }
 
 // One run's codes for one tile.
@@ -50,17 +51,17 @@ class CodeWriter {
   // Appends to `out`. In the warm-up there are no `nibbles`.
   CodeWriter(size_t tiles, size_t nibbles, Bytes& out);
 
-  // For each block in turn: its escapes, and then its codes. `put` writes one tile's escapes, and
+  // For each block in turn: its escapes, and then its codes. `put` writes one strip's escapes, and
   // returns where they end. It may spoil a tile's worth of bytes beyond that.
-  void add_escapes(auto put) {
-    if (gathered_bytes_ + kRoomForTile >= gathered_.size()) flush();
+  [[gnu::always_inline]] void add_escapes(auto put) {
+    if (gathered_bytes_ + kRoomForStrip >= gathered_.size()) flush();
     gathered_bytes_ = put(gathered_.data() + gathered_bytes_) - gathered_.data();
   }
   void end_block(const BlockWords& words);
 
  private:
-  static constexpr size_t kRoomForTile =
-      kEscapeKinds * sizeof(EscapeHeader) + 2 * sizeof(double) * kTileCells;
+  static constexpr size_t kRoomForStrip =
+      (kStripTiles + 1) * (kEscapeKinds * sizeof(EscapeHeader) + sizeof(double) * kTileCells);
 
   void flush();
 
@@ -70,7 +71,8 @@ class CodeWriter {
   size_t next_size_;  // where this block's size goes
   size_t block_start_;
   size_t gathered_bytes_ = 0;
-  std::array<std::byte, 640> gathered_;  // escapes, which are too small to append one by one
+  // Escapes, which are too small to append one by one.
+  std::array<std::byte, kRoomForStrip + 512> gathered_;
 };
 
 // Throws CorruptData on bytes that no CodeWriter can have written.

@@ -49,7 +49,7 @@ class Backlog {
       }
       if (store_.place(tile).constant()) continue;
       const size_t offset = store_.counts_offset(tile);
-      prefetch(settled_.counts.data() + offset + 2 * shape_.count_bytes(), count_bytes());
+      prefetch_lines(settled_.counts.data() + offset + 4 * shape_.count_bytes(), count_bytes());
       count(tile, tile_.data());
       stream(tile_.data(), count_bytes(), counts.data() + offset);
     }
@@ -135,13 +135,13 @@ class Backlog {
     } else {
       if (const size_t next = index + ahead;
           next < shape_.tiles && !store_.place(next).constant()) {
-        prefetch(store_.keys(next), key_bytes());
-        prefetch(settled_.counts.data() + store_.counts_offset(next), count_bytes());
+        prefetch_lines(store_.keys(next), key_bytes());
+        prefetch_lines(settled_.counts.data() + store_.counts_offset(next), count_bytes());
       }
-      std::memcpy(now, store_.keys(index), key_bytes());
+      copy(store_.keys(index), key_bytes(), now);
       if (warm_) {
-        std::memcpy(now + key_bytes(), settled_.counts.data() + store_.counts_offset(index),
-                    count_bytes());
+        copy(settled_.counts.data() + store_.counts_offset(index), count_bytes(),
+             now + key_bytes());
       } else {
         count(index, now + key_bytes());
       }
@@ -155,9 +155,12 @@ class Backlog {
   size_t key_bytes() const { return kernel_.key_lines() * kLineBytes; }
   size_t count_bytes() const { return kernel_.count_lines() * kLineBytes; }
 
-  static HWY_INLINE void prefetch(const std::byte* first, size_t bytes) {
-#pragma GCC unroll 32
-    for (size_t byte = 0; byte < bytes; byte += kCacheLine) __builtin_prefetch(first + byte, 0, 2);
+  // Not memcpy(), which GCC would turn into a string instruction that is slow to start.
+  static HWY_INLINE void copy(const std::byte* from, size_t bytes, std::byte* to) {
+#pragma GCC unroll 17
+    for (size_t byte = 0; byte < bytes; byte += sizeof(Pack<Key>)) {
+      Pack<Key>::load(from + byte).store(to + byte);
+    }
   }
 
   // A settled state is not read again before it has left the cache, so it bypasses it.
@@ -173,7 +176,7 @@ class Backlog {
   }
 
   HWY_INLINE void open(size_t block) {
-    if (block != block_) warm_ ? gather_values(block_ = block) : add_up(block_ = block);
+    if (std::exchange(block_, block) != block) warm_ ? gather_values(block) : add_up(block);
   }
 
   // Calls escapes(header, lane, where, keys) for each vector in which any cell has one.
@@ -206,26 +209,36 @@ class Backlog {
     }
   }
 
+  ByteView counts_of(size_t block) const {
+    size_t first = block * kBlockTiles, end = std::min(first + kBlockTiles, shape_.tiles);
+    while (first < end && store_.place(first).constant()) ++first;
+    while (first < end && store_.place(end - 1).constant()) --end;
+    if (first == end) return {};
+    return settled_.counts.view()
+        .first(store_.counts_offset(end - 1) + count_bytes())
+        .subspan(store_.counts_offset(first));
+  }
+
   HWY_NOINLINE HWY_FLATTEN void add_up(size_t block) {
+    prefetch_lines(
+        reinterpret_cast<const std::byte*>(&store_.place(block * kBlockTiles) + kBlockTiles),
+        kBlockTiles * sizeof(TilePlace));
     escapes_->load(settled_.escapes.view(), blocks_of(shape_.tiles), block);
     const auto note = [&escapes = *escapes_, half_way = plan_.half_way](
                           EscapeHeader header, size_t lane, Flags<Key> where, Pack<Key> keys)
                           HWY_ATTR {
-      add_escapes(escapes.add_to(header.tile, header.lanes, header.kind), lane, header.kind, where,
-                  keys, half_way);
-    };
-    bool has_counts = false;
-    for (size_t tile = block * kBlockTiles;
-         tile < std::min((block + 1) * kBlockTiles, shape_.tiles) && !has_counts; ++tile) {
-      has_counts = !store_.place(tile).constant();
-    }
+                            add_escapes(escapes.add_to(header.tile, header.lanes, header.kind),
+                                        lane, header.kind, where, keys, half_way);
+                          };
+    ByteView counts = counts_of(block);
+    const bool has_counts = !counts.empty();
     tally_.clear();
     for (size_t first = 0; first < runs_.size(); first += Tally::kGroup) {
       const size_t count = std::min(Tally::kGroup, runs_.size() - first);
       for (size_t i = 0; i < count; ++i) {
         read(first + i, block, note, has_counts ? &group_[i] : nullptr);
       }
-      if (has_counts) tally_.add(std::span(group_).first(count));
+      if (has_counts) tally_.add(std::span(group_).first(count), counts);
     }
   }
 
@@ -240,7 +253,7 @@ class Backlog {
   // Of that block.
   Tally tally_;
   const std::unique_ptr<BlockEscapes<Key>> escapes_ = std::make_unique<BlockEscapes<Key>>();
-  std::vector<Key> values_;  // in the warm-up, as [run][cell]
+  std::vector<Key> values_;  // in the warm-up, as [tile][run][cell]
   std::array<BlockWords, Tally::kGroup> group_ = {};
   const Buffer tile_;
   Buffer gathered_;

@@ -13,8 +13,6 @@
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::HWY_NAMESPACE {
 
-constexpr int kIntoSecondCache = 2;
-
 // A run's values, a tile at a time. Cells beyond the end of the slab see zero.
 template <class Real>
 class TiledValues {
@@ -49,21 +47,27 @@ HWY_INLINE Pack<KeyOf<Real>> keys_of(const std::byte* values, size_t lane) {
 template <class Real>
 HWY_INLINE std::byte* put_escapes(EscapeHeader header, const std::byte* values, std::byte* next) {
   using Key = KeyOf<Real>;
-  std::memcpy(next, &header, sizeof header);
+  const uint32_t bytes = header.tile | header.kind << 8 | uint32_t{header.lanes} << 16;
+  std::memcpy(next, &bytes, sizeof header);
   next += header.lanes != 0 ? sizeof header : 0;
 #if HWY_TARGET <= HWY_AVX3
-  if constexpr (kLanes<Key> == kTileCells) {
-    const Pack<Key> chosen =
-        hn::Compress(Pack<Key>::load(values).v, Flags<Key>::from_bits(header.lanes).mask);
-    chosen.store(next);
-    return next + std::popcount(header.lanes) * sizeof(Key);
+  if constexpr (sizeof(Key) == 4) {
+    _mm512_storeu_si512(next,
+                        _mm512_maskz_compress_epi32(header.lanes, _mm512_loadu_si512(values)));
+  } else {
+    const uint8_t first = header.lanes, second = header.lanes >> 8;
+    _mm512_storeu_si512(next, _mm512_maskz_compress_epi64(first, _mm512_loadu_si512(values)));
+    _mm512_storeu_si512(next + std::popcount(first) * sizeof(Key),
+                        _mm512_maskz_compress_epi64(second, _mm512_loadu_si512(values + 64)));
   }
-#endif
+  return next + std::popcount(header.lanes) * sizeof(Key);
+#else
   if (header.lanes == UINT16_MAX) return std::copy_n(values, kTileCells * sizeof(Key), next);
   for (uint32_t lanes = header.lanes; lanes != 0; lanes &= lanes - 1) {
     next = std::copy_n(values + std::countr_zero(lanes) * sizeof(Key), sizeof(Key), next);
   }
   return next;
+#endif
 }
 
 // In the warm-up there are no codes, and every value but zero is written as an escape.
@@ -72,15 +76,20 @@ void write_whole(const Slab& slab, const std::byte* values, Bytes& out) {
   const TiledValues<Real> tiles(slab, values);
   const size_t count = tiles_in(slab);
   CodeWriter writer(count, 0, out);
-  for (size_t tile = 0; tile < count; ++tile) {
-    __builtin_prefetch(tiles.unchecked(tile + 32), 0, kIntoSecondCache);
-    EscapeHeader header{.tile = uint8_t(tile % kBlockTiles)};
-    for (size_t lane = 0; lane < kTileCells; lane += kLanes<Real>) {
-      header.lanes |= (keys_of<Real>(tiles.of(tile), lane) != 0).bits() << lane;
-    }
-    writer.add_escapes([&](std::byte* next)
-                           HWY_ATTR { return put_escapes<Real>(header, tiles.of(tile), next); });
-    if (header.tile + 1 == kBlockTiles || tile + 1 == count) writer.end_block({});
+  for (size_t first = 0; first < count; first += kStripTiles) {
+    const size_t end = std::min(first + kStripTiles, count);
+    writer.add_escapes([&](std::byte* next) HWY_ATTR {
+      for (size_t tile = first; tile < end; ++tile) {
+        prefetch_lines(tiles.unchecked(tile + 32), tiles.kLineBytes);
+        EscapeHeader header{.tile = uint8_t(tile % kBlockTiles)};
+        for (size_t lane = 0; lane < kTileCells; lane += kLanes<Real>) {
+          header.lanes |= (keys_of<Real>(tiles.of(tile), lane) != 0).bits() << lane;
+        }
+        next = put_escapes<Real>(header, tiles.of(tile), next);
+      }
+      return next;
+    });
+    if (end % kBlockTiles == 0 || end == count) writer.end_block({});
   }
 }
 
@@ -103,7 +112,7 @@ class Classifier {
       runs_.emplace_back(TiledValues<Real>(state.slab, values[run]), tiles_, nibbles(), codes[run]);
       ragged_[run] = runs_[run].values.of(whole_tiles_);
       for (size_t i = 0; i < kStrip; ++i) {
-        __builtin_prefetch(values[run] + i * kLineBytes, 0, kIntoSecondCache);
+        __builtin_prefetch(values[run] + i * kLineBytes);
         next_strip_[run * kStrip + i] = values[run] + (kStrip + i) * kLineBytes;
       }
     }
@@ -112,8 +121,12 @@ class Classifier {
   HWY_NOINLINE void run() {
     for (size_t first = 0; first < tiles_; first += kStrip) {
       const size_t end = std::min(first + kStrip, tiles_);
-      for (size_t tile = first; tile < end; ++tile) classify(tile);
-      for (size_t run = 0; run < runs_.size(); ++run) write_strip(run, first, end);
+      for (size_t tile = first; tile < end; ++tile) {
+        __builtin_prefetch(&store_.place(tile) + 4 * kStrip);
+        watched_gaps_[tile - first] = row_of(store_.place(tile).watched);
+        classify(tile);
+      }
+      write_strip(first, end);
     }
   }
 
@@ -121,8 +134,9 @@ class Classifier {
   using Key = KeyOf<Real>;
   using Keys = Pack<Key>;
   static constexpr size_t kLineBytes = TiledValues<Real>::kLineBytes;
-  static constexpr size_t kStrip = 16;
-  static constexpr size_t kKeysAhead = 4;  // tiles
+  static constexpr size_t kStrip = kStripTiles;
+  static constexpr size_t kKeysAhead = 6;           // tiles
+  using StripCells = std::array<uint16_t, kStrip>;  // a bit for each
 
   struct Run {
     Run(const TiledValues<Real>& own, size_t tiles, size_t nibbles, Bytes& codes)
@@ -149,69 +163,84 @@ class Classifier {
     const size_t offset = tile < whole_tiles_ ? tile * kLineBytes : 0;
     const std::byte* const* const next_rows = &next_strip_[i * runs];
     const size_t next_offset = (tile - i) * kLineBytes;
-    if (store_.place(tile).constant() && stays_constant(tile, rows, offset)) return;
+    if (store_.place(tile).constant()) {
+      for (size_t run = 0; run < runs; ++run)
+        prefetch_lines(next_rows[run] + next_offset, kLineBytes);
+      if (stays_constant(tile, rows, offset)) return;
+    }
 
     // The keys are fetched a line with each row too, as far as there are rows.
     const std::byte* const next_keys = store_.keys(std::min(tile + kKeysAhead, tiles_ - 1));
-    const size_t key_bytes = kernel_.key_lines() * kLineBytes;
-    for (size_t byte = runs * kLineBytes; byte < key_bytes; byte += kCacheLine) {
-      __builtin_prefetch(next_keys + byte, 0, kIntoSecondCache);
+    for (size_t line = runs; line < kernel_.key_lines(); ++line) {
+      prefetch_lines(next_keys + line * kLineBytes, kLineBytes);
     }
     const std::byte* const lines = keys_of_tile(tile);
-    const CodeRow gaps = row_of(store_.place(tile).watched);
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
       const Lines<Key> own{lines + lane * sizeof(Key)};
       const auto code_of = kernel_.coder(own);
       // Shifted, so that the values below the floor wrap round to above the ceiling.
       const auto [floor, top] = kernel_.plain_range(own);
       const Keys shift = Keys(std::numeric_limits<Key>::min()) - floor, ceiling = top + shift;
-      const Keys gap = load_bytes<Key>(&gaps[lane]), watched = minus(gap, gap == 0);
       const size_t byte = lane * sizeof(Key);
 #pragma GCC unroll 2
       for (size_t run = 0; run < runs; ++run) {
         if (sizeof(Keys) == kCacheLine || byte % kCacheLine == 0) {
-          __builtin_prefetch(next_rows[run] + (next_offset + byte), 0, kIntoSecondCache);
-          __builtin_prefetch(next_keys + (run * kLineBytes + byte), 0, kIntoSecondCache);
+          __builtin_prefetch(next_rows[run] + (next_offset + byte));
+          __builtin_prefetch(next_keys + (run * kLineBytes + byte));
         }
         const Keys x = keys_of<Real>(rows[run] + offset, lane);
-        const Keys code = code_of(x);
-        store_bytes(code, &rows_[run][i][lane]);
-        const uint32_t lanes = ((x + shift > ceiling) | (code == watched)).bits();
-        escaped_[run][i] = lane == 0 ? lanes : escaped_[run][i] | lanes << lane;
+        store_bytes(code_of(x), &rows_[run][i][lane]);
+        const uint32_t lanes = (x + shift > ceiling).bits();
+        outside_[run][i] = lane == 0 ? lanes : outside_[run][i] | lanes << lane;
       }
     }
   }
 
   // If so, it has given the tile its codes.
   HWY_INLINE bool stays_constant(size_t tile, const std::byte* const* rows, size_t offset) {
-    auto changes = Flags<Key>::all(false);
-    for (size_t run = 0; run < runs_.size(); ++run) {
+    const std::byte* const line = store_.keys(tile);
+    Keys changes = 0;
+    for (size_t run = 0, runs = runs_.size(); run < runs; ++run) {
       for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
-        const Keys value = Keys::load(store_.keys(tile) + lane * sizeof(Key));
-        changes = changes | (keys_of<Real>(rows[run] + offset, lane) != value);
+        const Keys value = Keys::load(line + lane * sizeof(Key));
+        changes = changes | (keys_of<Real>(rows[run] + offset, lane) ^ value);
       }
       rows_[run][tile % kStrip] = {};
-      escaped_[run][tile % kStrip] = 0;
+      outside_[run][tile % kStrip] = 0;
     }
-    return !changes.any();
+    return !(changes != 0).any();
   }
 
-  HWY_INLINE void write_strip(size_t run, size_t first, size_t end) {
-    for (size_t nibble = 0; nibble < nibbles(); ++nibble) {
-      pack_rows(rows_[run], nibble, &words_[run][nibble][first % kBlockTiles]);
+  // In two passes, since a wide load must wait for the narrow stores just before it.
+  HWY_NOINLINE HWY_FLATTEN void write_strip(size_t first, size_t end) {
+    const size_t runs = runs_.size();
+    StripCells watched[kMostClassified];
+    for (size_t run = 0; run < runs; ++run) {
+      find_watched(rows_[run], watched[run]);
+      for (size_t nibble = 0; nibble < nibbles(); ++nibble) {
+        pack_rows(rows_[run], nibble, &words_[run][nibble][first % kBlockTiles]);
+      }
     }
+    for (size_t run = 0; run < runs; ++run) write_strip(run, first, end, watched[run]);
+  }
+
+  HWY_INLINE void write_strip(size_t run, size_t first, size_t end, const StripCells& watched) {
     const hn::CappedTag<uint16_t, kStrip> tag;
     uint32_t tiles = 0;
     for (size_t i = 0; i < kStrip; i += hn::Lanes(tag)) {
       uint64_t bits = 0;
-      hn::StoreMaskBits(tag, hn::Ne(hn::LoadU(tag, &escaped_[run][i]), hn::Zero(tag)),
-                        reinterpret_cast<uint8_t*>(&bits));
+      const auto cells = hn::LoadU(tag, &outside_[run][i]) | hn::LoadU(tag, &watched[i]);
+      hn::StoreMaskBits(tag, cells != hn::Zero(tag), reinterpret_cast<uint8_t*>(&bits));
       tiles |= bits << i;
     }
-    for (tiles &= (1 << (end - first)) - 1; tiles != 0; tiles &= tiles - 1) {
-      const size_t i = std::countr_zero(tiles);
-      write_escapes(runs_[run], first + i, escaped_[run][i]);
-    }
+    runs_[run].writer.add_escapes([&](std::byte* next) HWY_ATTR {
+      for (tiles &= (1 << (end - first)) - 1; tiles != 0; tiles &= tiles - 1) {
+        const size_t i = std::countr_zero(tiles);
+        next = write_escapes(first + i, runs_[run].values.of(first + i), outside_[run][i],
+                             watched[i], next);
+      }
+      return next;
+    });
     if (end % kBlockTiles == 0 || end == tiles_) runs_[run].writer.end_block(words_[run]);
   }
 
@@ -233,32 +262,41 @@ class Classifier {
 #endif
   }
 
-  HWY_NOINLINE void write_escapes(Run& run, size_t tile, uint32_t escaped) {
-    const std::byte* const row = run.values.of(tile);
-    const std::byte* const lines = keys_of_tile(tile);
-    uint32_t below = 0, above = 0, under_floor = 0, over_ceiling = 0;
-    for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
-      const Lines<Key> keys{lines + lane * sizeof(Key)};
-      const auto [floor, ceiling] = kernel_.plain_range(keys);
-      const Keys x = keys_of<Real>(row, lane);
-      below |= (x < keys[0]).bits() << lane, above |= (x > keys[1]).bits() << lane;
-      under_floor |= (x < floor).bits() << lane, over_ceiling |= (x > ceiling).bits() << lane;
+  HWY_INLINE void find_watched(const CodeRow* rows, StripCells& cells) const {
+    cells = {};
+    const hn::CappedTag<uint8_t, 64> tag;
+#pragma GCC unroll 4
+    for (size_t cell = 0; cell < kStrip * kTileCells; cell += hn::Lanes(tag)) {
+      const auto codes = hn::LoadU(tag, reinterpret_cast<const uint8_t*>(rows) + cell);
+      const auto gaps = hn::LoadU(tag, reinterpret_cast<const uint8_t*>(watched_gaps_) + cell);
+      const auto found = hn::AndNot(gaps == hn::Zero(tag), codes == gaps);
+#if HWY_TARGET == HWY_SCALAR
+      cells[cell / kTileCells] |= hn::CountTrue(tag, found) << cell % kTileCells;
+#else
+      hn::StoreMaskBits(tag, found, reinterpret_cast<uint8_t*>(&cells[cell / kTileCells]));
+#endif
     }
-    const std::array<uint32_t, kEscapeKinds> lanes = {below, above,
-                                                      escaped & ~(under_floor | over_ceiling),
-                                                      under_floor & ~below, over_ceiling & ~above};
-    uint32_t kinds = 0;
-#pragma GCC unroll 5
-    for (size_t kind = 0; kind < kEscapeKinds; ++kind) kinds |= uint32_t{lanes[kind] != 0} << kind;
-    if constexpr (kLanes<Key> == kTileCells) kinds |= (1 << kKeyedEscapes) - 1;  // a steady count
-    run.writer.add_escapes([&](std::byte* next) HWY_ATTR {
-      for (; kinds != 0; kinds &= kinds - 1) {
-        const auto kind = Escape(std::countr_zero(kinds));
-        next = put_escapes<Real>({uint8_t(tile % kBlockTiles), kind, uint16_t(lanes[kind])}, row,
-                                 next);
-      }
-      return next;
-    });
+  }
+
+  // `outside` has a bit for each value that is not in the plain range.
+  HWY_INLINE std::byte* write_escapes(size_t tile, const std::byte* row, uint32_t outside,
+                                      uint32_t watched, std::byte* next) const {
+    const size_t line_of_max = !store_.place(tile).constant();
+    uint32_t below = 0, above = 0, at_min = 0;
+    for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
+      const Lines<Key> keys{store_.keys(tile) + lane * sizeof(Key)};
+      const Keys x = keys_of<Real>(row, lane);
+      below |= (x < keys[0]).bits() << lane, above |= (x > keys[line_of_max]).bits() << lane;
+      at_min |= (x == keys[0]).bits() << lane;
+    }
+    const auto put = [&](Escape kind, uint16_t lanes) HWY_ATTR {
+      next = put_escapes<Real>({uint8_t(tile % kBlockTiles), kind, lanes}, row, next);
+    };
+    put(kBelowMin, below), put(kAboveMax, above), put(kWatched, watched & ~outside);
+    if (const uint32_t ties = outside & ~(below | above); ties != 0) {
+      put(kAtMin, ties & at_min), put(kAtMax, ties & ~at_min);
+    }
+    return next;
   }
 
   const Kernel& kernel_;
@@ -269,9 +307,10 @@ class Classifier {
   const std::byte* ragged_[kMostClassified];  // each run's last tile, if the slab ends within it
   const std::byte* next_strip_[kMostClassified * kStrip];  // what to fetch during the first strip
   Bytes spread_;
+  alignas(kCacheLine) CodeRow watched_gaps_[kStrip] = {};
   // By run.
   alignas(kCacheLine) CodeRow rows_[kMostClassified][kStrip] = {};
-  uint16_t escaped_[kMostClassified][kStrip] = {};
+  StripCells outside_[kMostClassified] = {};
   BlockWords words_[kMostClassified];
 };
 

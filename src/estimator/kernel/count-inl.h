@@ -12,6 +12,14 @@
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::HWY_NAMESPACE {
 
+// A Zen 5 drops the requests that its queue has no room for. That holds about 32 for the first
+// cache, and fewer for the second (journal/default-estimator.md). So callers ask for a few at a
+// time.
+HWY_INLINE void prefetch_lines(const std::byte* first, size_t bytes) {
+#pragma GCC unroll 34
+  for (size_t byte = 0; byte < bytes; byte += kCacheLine) __builtin_prefetch(first + byte);
+}
+
 // One vector's share of consecutive lines of a tile.
 template <class Key>
 struct Lines {
@@ -73,11 +81,13 @@ class Tally {
 
   void clear() { std::fill_n(sums_.data(), sums_.size(), std::byte{0}); }
 
-  HWY_NOINLINE void add(std::span<const BlockWords> group) {
+  // This takes no time from memory, so meanwhile it fetches some lines from `wanted` on, which it
+  // advances.
+  HWY_NOINLINE void add(std::span<const BlockWords> group, ByteView& wanted) {
     for (size_t page = 0; page < pages_; ++page) {
       for (size_t byte = 0; byte < kHalfBytes; byte += hn::Lanes(kBytes)) {
-        wide_ ? add<0, true>(group, page, byte) : add<0, false>(group, page, byte);
-        wide_ ? add<1, true>(group, page, byte) : add<1, false>(group, page, byte);
+        wide_ ? add<0, true>(group, page, byte, wanted) : add<0, false>(group, page, byte, wanted);
+        wide_ ? add<1, true>(group, page, byte, wanted) : add<1, false>(group, page, byte, wanted);
       }
     }
   }
@@ -132,11 +142,15 @@ class Tally {
   }
 
   template <int kHalf, bool kWide>
-  HWY_INLINE void add(std::span<const BlockWords> group, size_t page, size_t byte) {
+  HWY_INLINE void add(std::span<const BlockWords> group, size_t page, size_t byte,
+                      ByteView& wanted) {
+    const std::byte* line = wanted.empty() ? sums_.data() : wanted.data();
+    wanted = wanted.subspan(std::min(wanted.size(), group.size() * kCacheLine));
     Octets pairs[8];
 #pragma GCC unroll 8
     for (Octets& pair : pairs) pair = hn::Zero(kBytes);
     for (const BlockWords& words : group) {
+      __builtin_prefetch(line), line += kCacheLine;
       const auto part = [&](size_t nibble) HWY_ATTR {
         return nibbles<kHalf>(
             hn::LoadU(kBytes, reinterpret_cast<const uint8_t*>(&words[nibble]) + byte));

@@ -15,7 +15,8 @@
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::HWY_NAMESPACE {
 
-// Consecutive values, in the lanes that have a bit, and 0 in the others. It reads no more than those.
+// Consecutive values, in the lanes that have a bit, and 0 in the others. It reads no more than
+// those.
 template <class Real>
 HWY_INLINE Pack<Real> expand(uint32_t lanes, const std::byte* values) {
 #if HWY_TARGET <= HWY_AVX3
@@ -38,7 +39,8 @@ HWY_INLINE Pack<Real> expand(uint32_t lanes, const std::byte* values) {
     return sources;
   }();
   const auto present = hn::FirstN(kTag<int32_t>, std::popcount(lanes) * kWords);
-  const auto words = hn::MaskedLoad(present, kTag<int32_t>, reinterpret_cast<const int32_t*>(values));
+  const auto words =
+      hn::MaskedLoad(present, kTag<int32_t>, reinterpret_cast<const int32_t*>(values));
   const auto sources = load_bytes<int32_t>(kSources[lanes].data()).v;
   return hn::BitCast(kTag<Real>,
                      hn::TableLookupLanes(words, hn::IndicesFromVec(kTag<int32_t>, sources)));

@@ -207,6 +207,8 @@ HWY_INLINE Pack<KeyOf<Real>> to_key(Pack<Real> value) {
   const Keys negated = Keys(std::numeric_limits<KeyOf<Real>>::min()) - bits;
   return reinterpret<KeyOf<Real>>(
       Pack<Real>(hn::IfNegativeThenElse(value.v, reinterpret<Real>(negated).v, value.v)));
+#elif HWY_TARGET <= HWY_AVX3
+  return abs(bits) ^ (bits & std::numeric_limits<KeyOf<Real>>::min());
 #else
   const Keys sign = sign_of(value);
   return (bits ^ (sign & std::numeric_limits<KeyOf<Real>>::max())) - sign;
