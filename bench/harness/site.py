@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import re
 import shutil
+import signal
 import tempfile
 import time
 from dataclasses import dataclass
@@ -84,7 +85,7 @@ class Site:
             time.sleep(_QUIET_S)
             return self._events() == before and self.bed.healthy()
 
-        wait_until(at_rest, "every rank to be well, and no shard to move", 300)
+        wait_until(at_rest, "every rank to be well, and no shard to move")
 
     def attempts(self) -> Attempts:
         return Attempts.read(*self.bed.records.glob("attempts-*.jsonl"))
@@ -116,7 +117,11 @@ def site(workload: SiteWorkload) -> Iterator[Site]:
     study = merged(_study_file(workload), {"server": {"coordinators": 1}})
     try:
         with Testbed(home, study, ranks_each=workload.ranks_each) as bed:
-            yield Site(bed, workload)
+            try:
+                yield Site(bed, workload)
+            finally:
+                for host in bed.hosts:  # or the leader would repair each loss in turn
+                    host.signal_all(signal.SIGSTOP)
     finally:
         for data in home.glob("*/data"):
             shutil.rmtree(data, ignore_errors=True)

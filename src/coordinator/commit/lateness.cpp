@@ -34,12 +34,20 @@ void Lateness::step(Time now, const CommitRule& rule, const protocol::Commit* pr
   close_accounts(rule, runs);
   std::erase_if(remembered_until_, [now](const auto& rank) { return rank.second < now; });
   if (runs.empty()) return;
+  RankNames silent;
+  for (const auto& [name, rank] : rule.ranks()) {
+    if (rank.fell_silent) silent.insert(name);
+  }
   const std::vector<Wait> shared = waits_of_all(rule, proposal);
   std::map<RankNames, Verdict> verdicts;  // on those, by the ranks that are late already
   for (const Run& run : runs) {
     Account& account =
         accounts_.try_emplace(run.token, Account{now, now - run.sealed_at}).first->second;
     let_time_pass(account, elapsed);
+    for (const RankName& name : silent) {
+      account.debts[name].late = true;
+      account.debts[name].last_awaited = now;
+    }
     // A rank also calls a run whole if it needs none of it, or has folded it from handoffs.
     if (!proposal || std::ranges::count(proposal->tokens, run.token) == 0) {
       for (auto& [name, debt] : account.debts) {

@@ -11,7 +11,8 @@ namespace quorra::coordinator {
 //
 // A copy is late if its rank is not up, or if it lacks an epoch that is a hedge old. A rank is late
 // for a run once the run has waited a hedge for it and few others. While a run waits for many
-// ranks, the study is merely busy; the longer runs do so, or queue, the longer the hedge.
+// ranks, the study is merely busy; the longer runs do so, or queue, the longer the hedge. Being
+// busy does not stop a rank's reports, so one that has fallen silent is late for every run at once.
 //
 // A late copy that is working through its epochs, but not gaining, gets a hedge from each run. In a
 // saturated study it could otherwise never catch up, being no quicker than those that are on time.

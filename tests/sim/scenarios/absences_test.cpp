@@ -98,6 +98,20 @@ TEST(Absences, HostThatIsSoonBackCostsTwoMovesForEachPrimary) {
   }
 }
 
+// The hedge is long, as it becomes in a busy study.
+TEST(Absences, RunDoesNotWaitAHedgeForAHostThatHasFallenSilent) {
+  Shape shape = kSixHosts;
+  shape.least_hedge = 10s;
+  shape.rank_timeout = 30s;
+  SimulatedStudy study(shape);
+  settle(study);
+  for (RankMachine& rank : first_host(study)) rank.node().pause();
+  const Time began = study.world.now();
+  study.complete_runs(2, 3);
+  EXPECT_LT(study.world.now() - began, 1200ms);
+  EXPECT_FALSE(study.status().fully_replicated);
+}
+
 TEST(Absences, ShardsOfAnAwaitedHostAreCopiedAtOnce) {
   SimulatedStudy study(kSixHosts);
   settle(study);
