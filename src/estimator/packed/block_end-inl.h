@@ -7,7 +7,7 @@
 #endif
 
 #include "estimator/packed/round-inl.h"
-#include "estimator/packed/slab-inl.h"
+#include "estimator/packed/slab_writer-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::packed::HWY_NAMESPACE {
@@ -21,24 +21,32 @@ class BlockEnd {
       : groups_(groups),
         due_from_(for_all ? 0 : tuning::kMostEscapes),
         round_(model.moment(groups.runs()), thresholds, !for_all),
-        out_(groups.runs()) {}
+        out_(model, groups.runs()) {}
 
-  // Returns the new Settled::keys.
-  Buffer finish(const Slab& slab) {
+  Settled finish(const Slab& slab, const Buffer& old_keys) {
     for (size_t group = 0; group < groups_in(slab.cells); ++group) {
       groups_.seek(group);
       begin_group();
       for (size_t first = 0; first < awake_.size(); first += kTileCells) add_tile(first);
     }
     groups_.check_end();
-    return out_.finish();
+    return out_.finish(old_keys);
   }
 
  private:
-  HWY_NOINLINE void begin_group() {
-    const auto& [cells, keys, count] = groups_.escapes();
-    awake_ = groups_.awake(), constants_.set.clear();
-    if (awake_.size() < groups_.cells()) wake();
+  const KeyGroups<Real>& old() const { return groups_.keys(); }
+
+  void begin_group() {
+    const auto& [cells, keys, count, most] = groups_.escapes();
+    awake_ = old().awake(), constants_.set.clear();
+    if (most < due_from_) return out_.add_escapes(cells, keys), out_.keep_keys(old());
+    due_from_ == 0 ? out_.add_escapes({}, {}) : add_waiting_escapes();
+    if (old().has_sleepers()) wake();
+    out_.begin_keys(awake_, constants_);
+  }
+
+  HWY_NOINLINE void add_waiting_escapes() {
+    const auto& [cells, keys, count, most] = groups_.escapes();
     waiting_cells_.resize(cells.size()), waiting_keys_.resize(cells.size());
     uint8_t* __restrict const to_cells = waiting_cells_.data();
     Key* __restrict const to_keys = waiting_keys_.data();
@@ -47,14 +55,14 @@ class BlockEnd {
       to_cells[waiting] = cells[i], to_keys[waiting] = keys[i];
       waiting += count[cells[i]] < due_from_;
     }
-    out_.begin_group(awake_, constants_, {to_cells, waiting}, {to_keys, waiting});
+    out_.add_escapes({to_cells, waiting}, {to_keys, waiting});
   }
 
   void wake() {
     const auto& count = groups_.escapes().count;
     awake_.clear();
-    for (size_t cell = 0; cell < groups_.cells(); ++cell) {
-      Key constant = groups_.constants()[cell];
+    for (size_t cell = 0; cell < old().cells(); ++cell) {
+      Key constant = old().constants()[cell];
       bool awake = groups_.slot(cell) != Groups<Real>::kAsleep;
       if (!awake && count[cell] > 0 && count[cell] >= due_from_) {
         const std::span<const Key> own = groups_.escapes_of(cell);
@@ -76,10 +84,8 @@ class BlockEnd {
     uint32_t due = 0;
     for (size_t lane = 0; lane < cells.size(); ++lane)
       due |= (count[cells[lane]] >= due_from_) << lane;
-    if (due == 0 && awake_.size() == groups_.awake().size()) {
-      groups_.count(first / kTileCells, tile_);
-      return out_.add(tile_, groups_.tile(first / kTileCells));
-    }
+    if (const size_t index = first / kTileCells; due == 0 && awake_.size() == old().awake().size())
+      return out_.add(old().tile(index), groups_.counts(index), groups_.hits(index));
     groups_.assemble(cells, tile_);
     if (due != 0) groups_.admit(cells, due, tile_), round_.hold(tile_, due);
     out_.add(tile_);

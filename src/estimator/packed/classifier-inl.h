@@ -1,11 +1,5 @@
-// Turns values into records, for runs whose place in the manifest is not yet known.
-//
-// A value escapes if earlier runs of its block have used up the room of its gap. So one pass counts
-// all the foreseen runs against that room. Nearly every gap could take them all, and then neither
-// their order nor which of them count can matter. Any other gap is *contested*, and only its room
-// is remembered. A run gets a *draft* of its record, with its values in such gaps. When its turn
-// comes, confirm() gives each of them room or lets it escape, without looking at a tile. A block
-// that needs several passes keeps each gap's room in four bits, so only its first unpacks counts.
+// One *pass* over a slab's keys, which makes a draft for each of the runs that are foreseen. A
+// block's first pass works out the room of every gap, so that the others need no counts.
 #if defined(QUORRA_PACKED_CLASSIFIER) == defined(HWY_TARGET_TOGGLE)
 #ifdef QUORRA_PACKED_CLASSIFIER
 #undef QUORRA_PACKED_CLASSIFIER
@@ -13,60 +7,12 @@
 #define QUORRA_PACKED_CLASSIFIER
 #endif
 
+#include "estimator/packed/draft-inl.h"
+#include "estimator/packed/search-inl.h"
 #include "estimator/packed/slab-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::packed::HWY_NAMESPACE {
-
-// What is remembered of a block's last pass. The drafts of an earlier one are void.
-struct Contests {
-  static constexpr uint32_t kAsleep = 0, kFull = 1;  // these two never have room
-
-  uint32_t runs = 0;                   // that have been confirmed
-  std::vector<uint8_t> room = {0, 0};  // that each has left
-  // What all gaps had when the block began, if another pass is expected. Each tile has a Line for
-  // each two gaps, from the lowest: the first of them is in the low halves of its bytes.
-  Buffer all_room;
-};
-
-// A draft has, for each group: this, the codes, and the claimants by ascending cell.
-struct DraftHeader {
-  uint16_t tiles, code_bytes, claimants;
-};
-template <class Key>
-struct [[gnu::packed]] Claimant {
-  Key key;
-  uint32_t contest;
-  uint8_t cell, slot;
-};
-
-// Appends the record of the run that is next in the manifest.
-template <class Key>
-void confirm(ByteView draft, Contests& contests, Bytes& record) {
-  thread_local Writer out;
-  out.clear();
-  SomeKeys<Key> escapes;
-  for (Cursor in{draft}; !in.rest.empty();) {
-    const auto [tiles, code_bytes, claimants] = in.take<DraftHeader>();
-    const size_t bytes = size_t{tiles} * kTileCells * code_bytes;
-    std::byte* const codes = out.room(bytes);
-    out.append(in.skip(bytes), bytes);
-    escapes.set.clear();
-    for (size_t i = 0; i < claimants; ++i) {
-      const auto claimant = in.take<Claimant<Key>>();
-      if (uint8_t& room = contests.room[claimant.contest]; room > 0) {
-        --room;
-        continue;
-      }
-      escapes.add(claimant.cell, claimant.key);
-      if (claimant.contest == Contests::kAsleep) continue;
-      std::fill_n(codes + size_t{claimant.slot} * code_bytes, code_bytes, std::byte{0});
-    }
-    escapes.write(out);
-  }
-  record.insert(record.end(), out.view().begin(), out.view().end());
-  ++contests.runs;
-}
 
 template <class Real>
 class Classifier {
@@ -74,270 +20,266 @@ class Classifier {
   using Key = KeyOf<Real>;
 
   Classifier(const Model& model, const SketchState& state, std::span<const std::byte* const> values)
-      : groups_(state.slab, state.settled, records_of(state.settled, state.backlog())),
-        first_run_(model.moment(block_start(state.settled) + 1)),
-        block_end_(model.block_end(state.slab.step, state.runs())),
-        slab_cells_(state.slab.cells),
-        runs_(values.size()),
-        drafts_(scratch().data()) {
-    QUORRA_CHECK(runs_ <= kMostClassified);
-    for (size_t run = 0; run < runs_; ++run) drafts_[run].values = values[run];
+      : model_(model),
+        state_(state),
+        groups_(state.slab, state.settled.keys.view()),
+        records_(records_of(state.settled, state.backlog())),
+        drafts_(scratch().drafts.data(), values.size()) {
+    QUORRA_CHECK(values.size() <= kMostClassified);
+    for (size_t run = 0; run < values.size(); ++run) drafts_[run].values = values[run];
   }
 
-  // Appends a draft for each run. `all_room` is that of the last pass.
-  Contests classify(std::span<Bytes> out, const Buffer& all_room) {
-    contests_.runs = groups_.runs();
-    const bool keeps_room = groups_.runs() + runs_ < block_end_;
-    thread_local Writer measured;
-    measured.clear();
-    const std::byte* next_room = all_room.data();
-    for (size_t group = 0; group < groups_in(slab_cells_); ++group) {
-      groups_.seek(group);
-      for (Draft& draft : std::span(drafts_, runs_)) draft.claims = {};
-      if (groups_.awake().size() < groups_.cells()) check_sleepers();
-      for (size_t index = 0; index < groups_.tiles(); ++index) {
-        const PackedTile<Real>& packed = groups_.tile(index);
-        load_values(index);
-        packed.unpack_keys(tile_);
-        const size_t bytes = (packed.height() / 2 + 1) * kTileCells;
-        if (all_room.empty()) {
-          next_room = measure_room(packed, measured.room(bytes));
-          if (keeps_room) measured.advance(bytes);
-        }
-        search(index), count(index), find_contests(index, next_room);
-        next_room += bytes;
+  // Appends a draft for each run. `room` is that of the last pass.
+  Pass classify(std::span<Bytes> out, Buffer room) {
+    if (room.empty()) room = measure_room();
+    room_ = reinterpret_cast<const RoomLine*>(room.data());
+    for (size_t run = 0; Draft & draft : drafts_) begin(draft, out[run++]);
+    for (size_t group = 0; group < groups_in(state_.slab.cells); ++group) {
+      groups_.open_next();
+      if (groups_.awake().size() < kGroupCells) sort_out_sleepers();
+      if (groups_.tiles() > 0) {
+        with_code_type(groups_.code_bytes(), [this]<class Code>(Code) HWY_ATTR {
+          search_group<Code>(), claim_in_group<Code>();
+        });
       }
-      for (size_t run = 0; run < runs_; ++run) write(drafts_[run], out[run]);
+      for (Draft& draft : drafts_) draft.searched = draft.values += groups_.cells() * sizeof(Real);
     }
-    contests_.all_room = all_room.empty() ? Buffer::copy_of(measured.view()) : all_room;
-    return std::move(contests_);
+    for (size_t run = 0; run < drafts_.size(); ++run) end(run, out[run]);
+    const bool is_last =
+        state_.runs() + drafts_.size() >= model_.block_end(state_.slab.step, state_.runs());
+    return {.runs = state_.runs(), .room = is_last ? Buffer() : room};
   }
 
  private:
   using Keys = Pack<Key>;
 
-  static constexpr int kAmple = 15;  // stands for room that no block can use up
-  static_assert(tuning::kMostRoom < kAmple);
-
-  // One run in the current group.
   struct Draft {
-    Line<Key> keys;           // of the current tile
-    const std::byte* values;  // from the group's first cell
-    std::array<uint64_t, kGroupCells / 64> claims;
-    std::array<std::byte, kGroupCells * sizeof(uint32_t)> codes;
-    std::array<uint32_t, kGroupCells> contest;  // of the cells that claim, and are awake
+    const std::byte* values;    // from the current group's first cell
+    const std::byte* searched;  // the same, or `awake`
+    std::byte* codes;           // of the whole slab
+    Writer woken, claims;       // likewise
+    alignas(kCacheLine) std::array<std::byte, kGroupCells * sizeof(uint32_t)> room;  // a Code each
+    std::array<Real, kGroupCells + kTileCells> awake;
   };
-  static std::vector<Draft>& scratch() {
-    thread_local std::vector<Draft> drafts(kMostClassified);
-    return drafts;
+  struct Scratch {
+    std::vector<Draft> drafts{kMostClassified};
+    Tile<Key> tile;
+  };
+  static Scratch& scratch() {
+    thread_local Scratch all;
+    return all;
   }
 
-  static HWY_INLINE Keys keys_at(const std::byte* values, size_t cell) {
-    return to_key(Pack<Real>::load(values + cell * sizeof(Real)));
+  HWY_NOINLINE Buffer measure_room() const {
+    std::vector<PackedCounts> tiles;
+    KeyGroups<Real> keys = groups_;
+    CountGroups<Real> counts(state_.settled);
+    size_t lines = 0;
+    for (size_t group = 0; group < groups_in(state_.slab.cells); ++group) {
+      keys.open_next(), counts.open_next(keys);
+      for (size_t i = 0; i < keys.tiles(); ++i)
+        tiles.push_back(counts.tile(i)), lines += room_lines(tiles.back().height);
+    }
+    const Buffer room = Buffer::allocate(lines * sizeof(RoomLine));
+    const Moment first_run = model_.moment(block_start(state_.settled) + 1);
+    counts_codec<Key>(model_).measure_room(tiles, first_run,
+                                           reinterpret_cast<RoomLine*>(room.data()));
+    return room;
   }
+
+  void begin(Draft& draft, Bytes& out) const {
+    const size_t start = out.size();
+    out.resize(start + groups_.all_code_bytes());
+    draft.codes = out.data() + start, draft.searched = draft.values;
+    draft.woken.clear(), draft.claims.clear();
+  }
+
+  void end(size_t run, Bytes& out) const {
+    const auto append = [&out](ByteView more) { out.insert(out.end(), more.begin(), more.end()); };
+    Draft& draft = drafts_[run];
+    const uint32_t woken = draft.woken.size();
+    draft.claims.put(
+        DraftTrailer{uint32_t(groups_.all_code_bytes() + sizeof woken + woken), uint32_t(run)});
+    append(std::as_bytes(std::span(&woken, 1))), append(draft.woken.view()),
+        append(draft.claims.view());
+  }
+
   // There are more streams of values than the processor can follow.
   static HWY_INLINE void fetch_next_group(const std::byte* values, size_t cell) {
     for (size_t byte = 0; byte < sizeof(Line<Real>); byte += kCacheLine)
-      __builtin_prefetch(values + (kGroupCells + cell) * sizeof(Real) + byte, 0, 2);
+      __builtin_prefetch(values + (kGroupCells + cell) * sizeof(Real) + byte);
   }
 
-  HWY_NOINLINE void check_sleepers() {
-    std::array<uint64_t, kGroupCells / 64> awake{};
-    for (const uint8_t cell : groups_.awake().cells()) awake[cell / 64] |= uint64_t{1} << cell % 64;
-    const Key* const constants = groups_.constants().data();
-    const size_t cells = groups_.cells(), whole = cells / kTileCells * kTileCells;
-    for (Draft& draft : std::span(drafts_, runs_)) {
-      const auto note = [&](size_t cell, uint64_t differ) {
-        draft.claims[cell / 64] |= differ << cell % 64 & ~awake[cell / 64];
-      };
-      for (size_t cell = 0; cell < whole; cell += kLanes<Key>) {
+  // Lines up the values of the series that are awake. A sleeper's escapes unless it is its
+  // constant.
+  HWY_NOINLINE void sort_out_sleepers() {
+    const CellSet::Bits awake = groups_.awake().bits();
+    const size_t cells = groups_.cells();
+    std::array<Real, kGroupCells> padded;
+    std::array<Key, kGroupCells + kTileCells> escapes;
+    for (Draft& draft : drafts_) {
+      const void* values = draft.values;
+      if (cells % kTileCells != 0)
+        padded.fill(0), values = std::memcpy(&padded, values, cells * sizeof(Real));
+      CellSet::Bits woken{};
+      Real* next_value = draft.awake.data();
+      Key* next_escape = escapes.data();
+      for (size_t cell = 0; cell < cells; cell += kLanes<Key>) {
         if (cell % kTileCells == 0) fetch_next_group(draft.values, cell);
-        note(cell, (keys_at(draft.values, cell) != Keys::load(constants + cell)).bits());
+        const Keys bits = Keys::load(static_cast<const Real*>(values) + cell);
+        const Keys keys = to_key(reinterpret<Real>(bits));
+        const auto is_awake = Flags<Key>::from_bits(awake[cell / 64] >> cell % 64);
+        const auto differs = ~is_awake & (keys != Keys::load(&groups_.constants()[cell]));
+        if (is_awake.any()) next_value += compress(is_awake, bits, next_value);
+        if (!differs.any()) continue;
+        next_escape += compress(differs, keys, next_escape);
+        woken[cell / 64] |= uint64_t{differs.bits()} << cell % 64;
       }
-      for (size_t cell = whole; cell < cells; ++cell)
-        note(cell, to_key(load<Real>(draft.values, cell)) != constants[cell]);
+      std::fill_n(next_value, kTileCells, 0);
+      draft.searched = reinterpret_cast<const std::byte*>(draft.awake.data());
+      if (!groups_.has_sleepers()) continue;
+      CellSet::write(woken, draft.woken);
+      draft.woken.append(std::as_bytes(std::span(escapes.data(), next_escape)));
     }
   }
 
-  HWY_NOINLINE void load_values(size_t index) {
-    const std::span<const uint8_t> cells = groups_.cells_of(index);
-    const size_t first = cells.front();
-    const bool in_a_row = cells.size() == kTileCells && cells.back() == first + kTileCells - 1;
-    for (Draft& draft : std::span(drafts_, runs_)) {
-      if (in_a_row) {
-        fetch_next_group(draft.values, first);
-        for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>)
-          draft.keys.set(lane, keys_at(draft.values, first + lane));
-      } else {
-        draft.keys = {};
-        for (size_t lane = 0; lane < cells.size(); ++lane)
-          draft.keys[lane] = to_key(load<Real>(draft.values, cells[lane]));
-      }
+  template <class Code>
+  HWY_NOINLINE void search_group() {
+    constexpr size_t kAtOnce = HWY_TARGET <= HWY_AVX3 ? 2 : 1;  // as the registers allow
+    for (size_t index = 0; index < groups_.tiles(); ++index) {
+      const std::span room(room_, room_lines(groups_.tile(index).height()));
+      groups_.tile(index).unpack(tile_);
+      for (size_t i = index % 4; i < records_.size(); i += 4)
+        __builtin_prefetch(records_[i].data() + groups_.codes_of(index) + kGroupCells);
+      fetch_ahead(room_);
+      size_t run = 0;
+      for (; run + kAtOnce <= drafts_.size(); run += kAtOnce)
+        search<Code, kAtOnce>(index, room, &drafts_[run]);
+      if (run < drafts_.size()) search<Code, 1>(index, room, &drafts_[run]);
+      room_ += room.size();
     }
   }
 
-  // Picks each series' eight rows, and then halves those.
-  static HWY_INLINE Keys code_of(Keys x, const Row<Key>* rows, const Row<Key>* last, size_t lane) {
-    static_assert(kSpareRows == 8);
-    const auto key = [&](int row) HWY_ATTR { return rows[row].key.pack(lane); };
-    Keys code = 0, a = key(0), b = key(1), c = key(2), d = key(3), e = key(4), f = key(5),
-         g = key(6), h = key(7);
-    for (rows += 8; rows <= last; rows += 8) {
-      const auto beyond = x > key(-1);
-      code = pick(beyond, code + 16, code);
-      a = pick(beyond, key(0), a), b = pick(beyond, key(1), b), c = pick(beyond, key(2), c);
-      d = pick(beyond, key(3), d), e = pick(beyond, key(4), e), f = pick(beyond, key(5), f);
-      g = pick(beyond, key(6), g), h = pick(beyond, key(7), h);
-    }
-    auto beyond = x > d;
-    code = pick(beyond, code + 8, code), a = pick(beyond, e, a), b = pick(beyond, f, b);
-    c = pick(beyond, g, c), d = pick(beyond, h, d);
-    beyond = x > b;
-    code = pick(beyond, code + 4, code), a = pick(beyond, c, a), b = pick(beyond, d, b);
-    beyond = x > a;
-    return plus(pick(beyond, code + 2, code), x == pick(beyond, b, a));
-  }
-
-  HWY_NOINLINE void search(size_t index) {
-    const Row<Key>*const rows = tile_.rows(), *const last = rows + tile_.height();
-    const size_t code_bytes = groups_.code_bytes();
+  template <class Code, size_t kRuns>
+  HWY_INLINE void search(size_t index, std::span<const RoomLine> room, Draft* drafts) const {
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
-      const size_t offset = (index * kTileCells + lane) * code_bytes;
-      for (Draft& draft : std::span(drafts_, runs_))
-        store_codes(code_of(draft.keys.pack(lane), rows, last, lane), code_bytes,
-                    &draft.codes[offset]);
-    }
-  }
-
-  static HWY_INLINE void store_codes(Keys codes, size_t code_bytes, std::byte* to) {
-    if (code_bytes == 1) [[likely]]
-      return store_bytes(codes, reinterpret_cast<uint8_t*>(to));
-    Line<Key> line;
-    line.set(0, codes);
-    for (size_t i = 0; i < kLanes<Key> * code_bytes; ++i)
-      to[i] = std::byte(line[i >> code_bytes / 2] >> 8 * (i & (code_bytes - 1)));
-  }
-
-  HWY_NOINLINE void count(size_t index) {
-    const size_t code_bytes = groups_.code_bytes();
-    hits_.clear(tile_.height());
-    groups_.add_records(index, hits_), hits_.forget_escapes();
-    for (const Draft& draft : std::span(drafts_, runs_))
-      hits_.add(&draft.codes[index * kTileCells * code_bytes], code_bytes);
-  }
-
-  // Returns `to`.
-  HWY_NOINLINE const std::byte* measure_room(const PackedTile<Real>& packed, std::byte* to) {
-    const Line<Key> counted = packed.unpack_counts(tile_);
-    const Row<Key>* const rows = tile_.rows();
-    for (size_t lane = 0, height = tile_.height(); lane < kTileCells; lane += kLanes<Key>) {
-      Bounds<Keys> a = after({0, 0, 0}, rows[0], lane);
-      const Keys total = counted.pack(lane);
-      const auto room_below = [&](const Row<Key>& row) HWY_ATTR {
-        const Bounds<Keys> b = after(a, row, lane);
-        const typename Rules<Real, Keys>::Gap gap(std::exchange(a, b), b, total, first_run_);
-        return pick(b.key == kNoKey<Key>, Keys(0), min(gap.room(), kAmple));
+      const size_t slot = index * kTileCells + lane;
+      const Row<Key>* rows = tile_.rows();
+      const auto start = [&](const Draft& draft) HWY_ATTR {
+        if (lane == 0) fetch_next_group(draft.values, slot);
+        return Search<Real>(to_key(Pack<Real>::load(draft.searched + slot * sizeof(Real))), rows,
+                            room[0], lane);
       };
-      for (size_t gap = 0; gap <= height; gap += 2) {
-        const Keys even = gap == 0 ? 0 : room_below(rows[gap]);
-        store_bytes(room_below(rows[gap + 1]) << 4 | even,
-                    reinterpret_cast<uint8_t*>(to) + gap / 2 * kTileCells + lane);
-      }
-    }
-    return to;
-  }
-
-  HWY_NOINLINE void find_contests(size_t index, const std::byte* all_room) {
-    constexpr auto kBytes = kTag<uint8_t>;
-    const Line<uint8_t>* const hits = hits_.lines();
-    const auto* const room = reinterpret_cast<const uint8_t*>(all_room);
-    const uint32_t live = (1 << groups_.cells_of(index).size()) - 1;
-    const size_t pairs = tile_.height() / 2 + 1;
-    if (short_.size() <= pairs) short_.resize(2 * pairs);
-    for (size_t lane = 0; lane < kTileCells; lane += kLanes<uint8_t>) {
-      Short* next = short_.data();
-      for (size_t pair = 0; pair < pairs; ++pair) {
-        __builtin_prefetch(room + (pair + 2 * pairs) * kTileCells);
-        const auto lacking = [&](size_t gap, auto own) HWY_ATTR {
-          const auto too_many = hn::Lt(own, hn::LoadU(kBytes, &hits[2 * gap][lane]));
-          uint64_t lanes = 0;
-          hn::StoreMaskBits(kBytes, hn::And(too_many, hn::Lt(own, hn::Set(kBytes, kAmple))),
-                            reinterpret_cast<uint8_t*>(&lanes));
-          return uint32_t(lanes) << lane & live;
-        };
-        const auto both = hn::LoadU(kBytes, room + pair * kTileCells + lane);
-        const uint32_t lanes = lacking(2 * pair, hn::And(both, hn::Set(kBytes, kAmple))) |
-                               lacking(2 * pair + 1, hn::ShiftRight<4>(both)) << kTileCells;
-        *next = {uint32_t(pair), lanes}, next += lanes != 0;
-      }
-      for (auto [pair, lanes] : std::span(short_.data(), next)) {
-        for (; lanes != 0; lanes &= lanes - 1) {
-          const size_t bit = std::countr_zero(lanes), own = bit % kTileCells,
-                       odd = bit / kTileCells;
-          const size_t gap = 2 * size_t{pair} + odd;
-          const int had = room[pair * kTileCells + own] >> 4 * odd & kAmple;
-          contest(index * kTileCells + own, gap, hits[2 * gap][own] - had);
-        }
-      }
+      Search<Real> first = start(drafts[0]), last = start(drafts[kRuns - 1]);
+      for (const RoomLine& line : room.subspan(1))
+        fetch_ahead(&line), rows += kSpareRows, Search<Real>::go_on(rows, line, lane, first, last);
+      first.finish(codes<Code>(drafts[0]) + slot, rooms<Code>(drafts[0]) + slot);
+      if (kRuns > 1) last.finish(codes<Code>(drafts[1]) + slot, rooms<Code>(drafts[1]) + slot);
     }
   }
 
-  // The records and the drafts together have `excess` more values in this gap than it had room for.
-  HWY_INLINE void contest(size_t slot, size_t gap, Key excess) {
-    const size_t code_bytes = groups_.code_bytes(), cell = groups_.awake().cells()[slot];
-    uint32_t runs = 0;
-    if (code_bytes == 1) [[likely]] {
-      const uint8_t code = 2 * gap;
+  // Of the current group.
+  template <class Code>
+  Code* codes(const Draft& draft) const {
+    return reinterpret_cast<Code*>(draft.codes + groups_.codes_of(0));
+  }
+  template <class Code>
+  static Code* rooms(Draft& draft) {
+    return reinterpret_cast<Code*>(draft.room.data());
+  }
+
+  template <class Code>
+  HWY_NOINLINE void claim_in_group() {
+    constexpr hn::ScalableTag<Code> kWidest;
+    constexpr size_t kMostBytes = sizeof(ClaimsHeader) + kGroupCells * sizeof(Claimant<Key>);
+    std::array<std::byte*, kMostClassified> starts;
+    for (size_t run = 0; run < drafts_.size(); ++run) {
+      starts[run] = drafts_[run].claims.room(kMostBytes);
+      next_claimant_[run] = starts[run] + sizeof(ClaimsHeader);
+    }
+    const size_t slots = groups_.tiles() * kTileCells;
+    size_t slot = 0;
+    for (; slot + hn::Lanes(kWidest) <= slots; slot += hn::Lanes(kWidest))
+      find_claimants(kWidest, slot);
+    for (; slot < slots; slot += kLanes<Code>) find_claimants(kTag<Code>, slot);
+    for (size_t run = 0; run < drafts_.size(); ++run) {
+      const size_t bytes = next_claimant_[run] - starts[run];
+      const ClaimsHeader header{uint16_t(bytes / sizeof(Claimant<Key>)), uint8_t(groups_.tiles()),
+                                sizeof(Code)};
+      std::memcpy(starts[run], &header, sizeof header), drafts_[run].claims.advance(bytes);
+    }
+  }
+
+  // Values share a gap if their codes are equal. So comparing a draft's codes with those of the
+  // block's records and of the other drafts, a vector of series at a time, takes no table of gaps.
+  template <class Tag, class Code = hn::TFromD<Tag>>
+  HWY_INLINE void find_claimants(Tag tag, size_t slot) {
+    using Vector = hn::Vec<Tag>;
+    constexpr size_t kAtOnce = 4, kSize = hn::MaxLanes(Tag());
+    alignas(kCacheLine) Code all[kMostClassified + kAtOnce][kSize], left[kSize];
+    const size_t runs = drafts_.size(), offset = groups_.codes_of(0) + slot * sizeof(Code);
+    for (size_t run = 0; run < runs + kAtOnce - 1; ++run)
+      hn::Store(run < runs ? hn::LoadU(tag, codes<Code>(drafts_[run]) + slot) : hn::Zero(tag), tag,
+                all[run]);
+    for (size_t first = 0; first < runs; first += kAtOnce) {
+      Vector own[kAtOnce], equal[kAtOnce], earlier[kAtOnce];
+      const auto each = [](auto work) HWY_ATTR { work(0), work(1), work(2), work(3); };
+      const auto compare = [&](const void* codes) HWY_ATTR {
+        const Vector other = hn::LoadU(tag, static_cast<const Code*>(codes));
+        each([&](size_t i) HWY_ATTR { equal[i] = plus_one(tag, equal[i], hn::Eq(own[i], other)); });
+      };
+      each([&](size_t i)
+               HWY_ATTR { own[i] = hn::Load(tag, all[first + i]), equal[i] = hn::Zero(tag); });
+      for (const ByteView record : records_) compare(record.data() + offset);
+      each([&](size_t i) HWY_ATTR { earlier[i] = equal[i]; });
+      for (size_t run = 0; run < runs; ++run) compare(all[run]);
 #pragma GCC unroll 4
-      for (const Draft* draft = drafts_ + runs_; draft != drafts_; --draft)
-        runs += runs + (uint8_t(draft[-1].codes[slot]) == code);
-    } else {
-      for (size_t run = runs_; run-- > 0;)
-        runs += runs + (Hits::code_at(drafts_[run].codes.data(), slot, code_bytes) == 2 * gap);
-    }
-    const Key room = std::popcount(runs) - excess;
-    const uint32_t which = room > 0 ? contests_.room.size() : Contests::kFull;
-    if (room > 0) contests_.room.push_back(room);
-    for (; runs != 0; runs &= runs - 1) {
-      Draft& draft = drafts_[std::countr_zero(runs)];
-      draft.claims[cell / 64] |= uint64_t{1} << cell % 64, draft.contest[cell] = which;
-    }
-  }
-
-  HWY_NOINLINE void write(Draft& draft, Bytes& out) {
-    std::array<Claimant<Key>, kGroupCells> claimants;
-    DraftHeader header{uint16_t(groups_.tiles()), uint16_t(groups_.code_bytes()), 0};
-    for (size_t word = 0; word < draft.claims.size(); ++word) {
-      for (uint64_t bits = draft.claims[word]; bits != 0; bits &= bits - 1) {
-        const size_t cell = 64 * word + std::countr_zero(bits), slot = groups_.slot(cell);
-        claimants[header.claimants++] = {
-            to_key(load<Real>(draft.values, cell)),
-            slot == Groups<Real>::kAsleep ? Contests::kAsleep : draft.contest[cell], uint8_t(cell),
-            uint8_t(slot)};
+      for (size_t i = 0; i < kAtOnce; ++i) {
+        const size_t run = first + i;
+        if (run == runs) break;
+        const Vector ample = hn::Set(tag, kAmple), one = hn::Set(tag, 1);
+        const Vector room = hn::And(hn::LoadU(tag, rooms<Code>(drafts_[run]) + slot), ample);
+        const auto is_free = hn::Or(hn::Eq(room, ample), hn::TestBit(own[i], one));
+        uint64_t lanes = 0;
+        hn::StoreMaskBits(tag, hn::AndNot(is_free, hn::Lt(room, equal[i])),
+                          reinterpret_cast<uint8_t*>(&lanes));
+        if (lanes == 0) continue;
+        hn::Store(hn::Sub(hn::Max(room, earlier[i]), earlier[i]), tag, left);
+        add_claimants(run, slot, lanes, all, left);
       }
     }
-    const auto append = [&out](ByteView bytes) {
-      out.insert(out.end(), bytes.begin(), bytes.end());
-    };
-    append(std::as_bytes(std::span(&header, 1)));
-    append(std::span(draft.codes).first(groups_.tiles() * kTileCells * header.code_bytes));
-    append(std::as_bytes(std::span(claimants).first(header.claimants)));
-    draft.values += groups_.cells() * sizeof(Real);
   }
 
-  // Two gaps, and for each in turn a bit for every series in which it has too little room.
-  struct Short {
-    uint32_t pair, lanes;
-  };
+  template <class Code, size_t kSize>
+  HWY_NOINLINE void add_claimants(size_t run, size_t first_slot, uint64_t lanes,
+                                  const Code (*codes)[kSize], const Code* left) {
+    const std::span<const uint8_t> cells = groups_.awake().cells();
+    const std::byte* const values = drafts_[run].values;
+    std::byte* next = next_claimant_[run];
+    for (const size_t runs = drafts_.size(); lanes != 0; lanes &= lanes - 1) {
+      const size_t lane = std::countr_zero(lanes), slot = first_slot + lane;
+      if (slot >= cells.size()) break;
+      uint32_t rivals = 0;
+      for (size_t first = 0; first < runs; first += 4) {
+        const auto is_rival = [&](size_t i) { return codes[first + i][lane] == codes[run][lane]; };
+        rivals |= uint32_t(is_rival(0) + 2 * is_rival(1) + 4 * is_rival(2) + 8 * is_rival(3))
+                  << first;
+      }
+      new (next) Claimant<Key>{to_key(load<Real>(values, cells[slot])), rivals, uint8_t(left[lane]),
+                               cells[slot], uint8_t(slot)};
+      next += sizeof(Claimant<Key>);
+    }
+    next_claimant_[run] = next;
+  }
 
-  Groups<Real> groups_;
-  const Moment first_run_;  // of the block
-  const size_t block_end_, slab_cells_, runs_;
-  Draft* const drafts_;
-  Contests contests_;
-  Tile<Key> tile_;
-  Hits hits_;
-  std::vector<Short> short_;
+  const Model& model_;
+  const SketchState& state_;
+  KeyGroups<Real> groups_;
+  const std::vector<ByteView> records_;  // of the block so far
+  const std::span<Draft> drafts_;
+  Tile<Key>& tile_ = scratch().tile;
+  const RoomLine* room_ = nullptr;  // of the next tile
+  std::array<std::byte*, kMostClassified> next_claimant_;
 };
 
 }  // namespace quorra::estimator::packed::HWY_NAMESPACE

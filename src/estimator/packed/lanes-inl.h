@@ -8,7 +8,6 @@
 #endif
 
 #include <bit>
-#include <concepts>
 #include "estimator/kernel/pack-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -37,7 +36,11 @@ template <Number T>
 HWY_INLINE T max(T a, std::type_identity_t<T> b) {
   return std::max(a, b);
 }
-using std::sqrt;
+using std::abs, std::floor, std::sqrt;
+template <class Real>
+HWY_INLINE Pack<Real> floor(Pack<Real> value) {
+  return hn::Floor(value.v);
+}
 template <class To>
 HWY_INLINE To convert(Number auto value) {
   return static_cast<To>(value);
@@ -46,9 +49,10 @@ template <class To>
 HWY_INLINE To reinterpret(Number auto value) {
   return std::bit_cast<To>(value);
 }
-template <std::floating_point Real>
-HWY_INLINE KeyOf<Real> truncate(Real small) {
-  return static_cast<KeyOf<Real>>(small);
+HWY_INLINE bool negated(bool flag) { return !flag; }
+template <class Key>
+HWY_INLINE Flags<Key> negated(Flags<Key> flags) {
+  return ~flags;
 }
 HWY_INLINE bool any(bool flag) { return flag; }
 template <class Key>
@@ -68,6 +72,63 @@ struct alignas(kTileCells * sizeof(T)) Line : std::array<T, kTileCells> {
   }
 };
 
+// Keeps GCC from loading it again for each use.
+template <class T>
+HWY_INLINE Pack<T> in_register(Pack<T> value) {
+#if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
+  asm("" : "+v"(value.v.raw));
+#endif
+  return value;
+}
+
+// 0 in the lanes of `where`.
+template <class Key>
+HWY_INLINE Pack<Key> unless(Flags<Key> where, Pack<Key> value) {
+  return hn::IfThenZeroElse(where.mask, value.v);
+}
+
+// value + where, in one instruction, for vectors of any width.
+template <class Tag>
+HWY_INLINE hn::Vec<Tag> plus_one(Tag tag, hn::Vec<Tag> value, hn::Mask<Tag> where) {
+  if constexpr (HWY_TARGET > HWY_AVX3) return hn::Sub(value, hn::VecFromMask(tag, where));
+  return hn::IfThenElse(where, hn::Add(value, hn::Set(tag, 1)), value);
+}
+
+// From integers of the same size or a smaller one.
+template <class T, class Small>
+HWY_INLINE Pack<T> load_narrow(const Small* from) {
+  using Tag = std::remove_const_t<decltype(kTag<T>)>;
+  using Middle = std::conditional_t<std::is_signed_v<Small>, int32_t, uint32_t>;
+  using Wide = std::conditional_t<std::is_signed_v<Small>, T, std::make_unsigned_t<T>>;
+  const auto small = hn::LoadU(hn::Rebind<Small, Tag>(), from);
+  if constexpr (sizeof(Small) == sizeof(T)) {
+    return hn::BitCast(Tag(), small);
+  } else if constexpr (sizeof(T) == 8 && sizeof(Small) < 4) {
+    return hn::BitCast(Tag(),
+                       hn::PromoteTo(kTag<Wide>, hn::PromoteTo(hn::Rebind<Middle, Tag>(), small)));
+  } else {
+    return hn::BitCast(Tag(), hn::PromoteTo(kTag<Wide>, small));
+  }
+}
+
+// Keeps the lowest bits.
+template <class Key, class Small>
+HWY_INLINE void store_narrow(Pack<Key> value, Small* to) {
+  if constexpr (sizeof(Small) == sizeof(Key)) {
+    value.store(to);
+  } else if constexpr (sizeof(Small) == 1) {
+    store_bytes(value, to);
+  } else {
+    const hn::Rebind<Small, std::remove_const_t<decltype(kTag<Key>)>> small;
+    hn::StoreU(hn::TruncateTo(small, reinterpret<std::make_unsigned_t<Key>>(value).v), small, to);
+  }
+}
+
+// Keeps the sign.
+template <int kBits, class Key>
+HWY_INLINE Pack<Key> shift_down(Pack<Key> value) {
+  return hn::ShiftRight<kBits>(value.v);
+}
 // Brings in zeros.
 template <class Key>
 HWY_INLINE Pack<Key> shift_down(Pack<Key> value, Like<Key> bits) {
@@ -76,28 +137,53 @@ HWY_INLINE Pack<Key> shift_down(Pack<Key> value, Like<Key> bits) {
       Pack<Bits>(hn::Shr(reinterpret<Bits>(value).v, reinterpret<Bits>(bits).v)));
 }
 
-// For each set of lanes, how many of them come before each lane.
 template <class Key>
-constexpr auto kLanesBefore = [] {
-  std::array<std::array<Key, 8>, 256> table{};
-  for (unsigned set = 0; set < table.size(); ++set) {
-    for (int lane = 0; lane < 8; ++lane) table[set][lane] = std::popcount(set & ((1 << lane) - 1));
+HWY_INLINE uint32_t bits_of(Flags<Key> flags) {
+  uint32_t bits = flags.bits();
+  asm("" : "+r"(bits));  // or GCC counts them with slow 16-bit instructions
+  return bits;
+}
+
+// For each set of up to eight lanes: how many of them come before each lane, and which they are.
+template <class Key>
+struct LaneSets {
+  constexpr LaneSets() {
+    for (size_t set = 0; set < before.size(); ++set) {
+      for (int lane = 0, count = 0; lane < 8; count += set >> lane++ & 1)
+        before[set][lane] = count, members[set][count] = lane % kLanes<Key>;
+    }
   }
-  return table;
-}();
+  alignas(kCacheLine) std::array<std::array<Key, 8>, 256> before{}, members{};
+};
+template <class Key>
+constexpr LaneSets<Key> kLaneSets;
+
+// Stores the lanes of `where`, and returns their number. It writes a whole vector.
+template <class Key>
+HWY_INLINE size_t compress(Flags<Key> where, Pack<Key> value, void* to) {
+  const uint32_t set = bits_of(where);
+  if constexpr (HWY_TARGET == HWY_AVX2) {  // Highway's own copies its table at every call
+    const auto places = hn::SetTableIndices(kTag<Key>, kLaneSets<Key>.members[set].data());
+    Pack<Key>(hn::TableLookupLanes(value.v, places)).store(to);
+  } else {
+    Pack<Key>(hn::Compress(value.v, where.mask)).store(to);
+  }
+  return std::popcount(set);
+}
 
 // The lanes of `where` take the next keys at `from`, which moves on. It reads a whole vector.
 template <class Key>
 HWY_INLINE Pack<Key> expand(Flags<Key> where, const std::byte*& from, Pack<Key> others) {
-  const uint32_t set = where.bits();
+  const uint32_t set = bits_of(where);
   const Pack<Key> next = Pack<Key>::load(from);
   from += sizeof(Key) * std::popcount(set);
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
   if constexpr (kLanes < Key >> 8) {  // Highway lacks this
-    return typename Pack<Key>::Vector{_mm512_mask_expand_epi32(others.v.raw, set, next.v.raw)};
+    return typename Pack<Key>::Vector{
+        _mm512_mask_expand_epi32(others.v.raw, where.mask.raw, next.v.raw)};
   }
 #endif
-  const auto places = hn::SetTableIndices(kTag<Key>, kLanesBefore<Key>[set].data());
+  const auto places = hn::SetTableIndices(kTag<Key>, kLaneSets<Key>.before[set].data());
   return pick(where, Pack<Key>(hn::TableLookupLanes(next.v, places)), others);
 }
 

@@ -19,7 +19,10 @@ Model::Model(const EstimatorSpec& spec) : promise(spec), run_counts_(spec.stated
     ends = {(tuning::kLongestWarmUp - phase * 7 % kPhases) * shortest / tuning::kShortestBlock};
     for (uint32_t length = 0; length < tuning::kLongestBlock;
          ends.push_back(ends.back() + length)) {
-      length = std::clamp(ends.back() / tuning::kRunsPerBlockRun, shortest, tuning::kLongestBlock);
+      const uint32_t beyond =
+          std::max(ends.back(), tuning::kBlocksGrowFrom) - tuning::kBlocksGrowFrom;
+      length = std::min(shortest + beyond / tuning::kRunsPerBlockPass * tuning::kUsualPass,
+                        tuning::kLongestBlock);
     }
   }
   const auto& percentiles = spec.percentiles;
@@ -30,12 +33,15 @@ Model::Model(const EstimatorSpec& spec) : promise(spec), run_counts_(spec.stated
   }
 }
 
-uint32_t Model::block_end(uint32_t step, uint32_t runs) const {
+uint32_t Model::usual_end(uint32_t step, uint32_t runs) const {
   const std::vector<uint32_t>& ends = ends_[step % kPhases];
-  if (runs < ends.front()) return ends.front();
-  const uint32_t end = runs < ends.back() ? *std::ranges::upper_bound(ends, runs)
-                                          : runs + tuning::kLongestBlock -
-                                                (runs - ends.back()) % tuning::kLongestBlock;
+  if (runs < ends.back()) return *std::ranges::upper_bound(ends, runs);
+  return runs + tuning::kLongestBlock - (runs - ends.back()) % tuning::kLongestBlock;
+}
+
+uint32_t Model::block_end(uint32_t step, uint32_t runs) const {
+  const uint32_t end = usual_end(step, runs);
+  if (end == ends_[step % kPhases].front()) return end;
   // A study that is over should leave no escapes waiting.
   const auto planned = std::ranges::upper_bound(run_counts_, runs);
   return planned != run_counts_.end() ? std::min(end, *planned) : end;
@@ -43,8 +49,12 @@ uint32_t Model::block_end(uint32_t step, uint32_t runs) const {
 
 bool Model::has_round(uint32_t step, uint32_t start, uint32_t end) const {
   if (start == 0 || std::ranges::binary_search(run_counts_, end)) return true;
-  uint32_t round = ends_[step % kPhases].front();
-  while (round <= start) round += std::max(round * tuning::kGrowthPercent / 100, 1u);
+  uint32_t round = usual_end(step, 0);
+  for (uint32_t held = 0; round <= start; ++held) {
+    const uint32_t percent =
+        std::min(tuning::kFirstGrowth + held * tuning::kMoreGrowth, tuning::kMostGrowth);
+    round = usual_end(step, round + round * percent / 100);
+  }
   return round <= end;
 }
 

@@ -46,6 +46,9 @@ class Model {
  private:
   static constexpr uint32_t kPhases = 16;
 
+  // As block_end(), whatever counts are planned.
+  uint32_t usual_end(uint32_t step, uint32_t runs) const;
+
   std::array<std::vector<uint32_t>, kPhases> ends_;  // of the blocks, until they stop growing
   std::vector<uint32_t> run_counts_;
   bool mirrored_ = true;

@@ -83,11 +83,10 @@ class MarkerReader {
   HWY_NOINLINE void open(const Tile<Key>& tile, size_t lane) {
     lane_ = lane, near_ = 0;
     if (rows_.size() < tile.height() + kSpareRows) rows_.resize(2 * tile.height() + kSpareRows);
-    Marker x{0, 0, 0};
     Keys size = 0;
     Columns* to = rows_.data();
     for (const Row<Key>& row : std::span(tile.rows(), tile.height() + kSpareRows)) {
-      x = after(x, row, lane);
+      const Marker x = row.marker(lane);
       const auto held = x.key != kNoKey<Key>;
       *to++ = {x.key, pick(held, x.up_to, x.key), pick(held, x.below, x.key),
                pick(held, twice_last_rank(x), x.key)};
@@ -234,7 +233,7 @@ class SlabReader final : public SketchReader<Real> {
   using Key = KeyOf<Real>;
 
   SlabReader(const Model& model, std::span<const Key> thresholds, const SketchState& state)
-      : groups_(state.slab, state.settled, records_of(state.settled, state.backlog())),
+      : groups_(model, state.slab, state.settled, records_of(state.settled, state.backlog())),
         reader_(model, thresholds, state.runs()) {}
 
   void read(size_t first, size_t stride, size_t count, std::span<const StatisticPlan<Real>> plans,

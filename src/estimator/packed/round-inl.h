@@ -6,6 +6,8 @@
 #define QUORRA_PACKED_ROUND
 #endif
 
+#include "estimator/packed/step-inl.h"
+#include "estimator/packed/thinning-inl.h"
 #include "estimator/packed/tile-inl.h"
 
 HWY_BEFORE_NAMESPACE();
@@ -18,19 +20,18 @@ class Round {
   using Key = KeyOf<Real>;
 
   Round(Moment now, std::span<const Key> thresholds, bool early)
-      : now_(std::move(now)), thresholds_(thresholds), early_(early) {}
+      : thresholds_(thresholds), thinning_(std::move(now), thresholds, early) {}
 
   // `due` has a bit for each series that takes part. Those have admitted their escapes.
   void hold(Tile<Key>& tile, uint32_t due) {
     for (const Key threshold : thresholds_) pin(tile, due, threshold);
-    scratch_.resize(std::max(scratch_.size(), tile.height() + 1));
-    steps_.clear();
+    falls_.resize(std::max(falls_.size(), tile.height() + 1)), splits_.resize(falls_.size());
+    gaps_.clear();
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
       const Bools own = Bools::from_bits(due >> lane);
-      if (!own.any()) continue;
-      close_up(tile, lane, thin(tile, lane, own));
-      find_steps(tile, lane, own);
+      if (own.any()) close_up(tile, lane, thin(tile, lane, own));
     }
+    find_steps(tile);
     tile.trim();
     tile.insert(steps_.lines());
   }
@@ -38,7 +39,6 @@ class Round {
  private:
   using Keys = Pack<Key>;
   using Bools = Flags<Key>;
-  using Many = Rules<Real, Keys>;
   using Marker = Bounds<Keys>;
 
   static void pin(Tile<Key>& tile, uint32_t due, Key threshold) {
@@ -58,84 +58,74 @@ class Round {
     if (wanted) tile.insert({&layer, 1});
   }
 
-  // Ends the rows of the markers that are dropped, and notes in the scratch how far down each other
-  // must move. Returns the most that one series dropped.
+  // Notes how far down each marker that stays must move, and the gaps that are to be split. Returns
+  // the most that one series dropped.
   HWY_NOINLINE size_t thin(Tile<Key>& tile, size_t lane, Bools due) {
     Row<Key>* const rows = tile.rows();
-    Line<Key>* const falls = scratch_.data();
-    Marker before = after({0, 0, 0}, rows[0], lane), last = before;
-    Marker found = after(before, rows[1], lane);
+    Line<Key>* const falls = falls_.data();
+    auto* next_split = splits_.data();
     Keys dropped = 0;
     falls[0].set(lane, 0);
-    for (size_t i = 1, height = tile.height(); i < height; ++i) {
-      const Marker next = after(found, rows[i + 1], lane);
-      Bools free = due & (next.key != kNoKey<Key>);
-      for (const Key threshold : thresholds_) free = free & (found.key != threshold);
-      Marker x = found;
-      const Bools stays = Many::stays(last, before, x, next, free, early_, now_);
-      rows[i].key.set(lane, pick(stays, x.key, kNoKey<Key>));
-      rows[i].rise.set(lane, pick(stays, x.up_to - last.up_to, 0));
-      rows[i].width.set(lane, pick(stays, x.below - last.up_to, 0));
-      falls[i].set(lane, pick(stays, dropped, 0));
-      dropped = plus(dropped, ~stays);
-      last = {pick(stays, x.key, last.key), pick(stays, x.up_to, last.up_to),
-              pick(stays, x.below, last.below)};
-      before = found, found = next;
+    const auto marker_at = [rows, lane](size_t i) HWY_ATTR { return rows[i].marker(lane); };
+    thinning_.judge(
+        tile.height(), marker_at, [&](size_t i, Marker x, Bools stays, Bools splits) HWY_ATTR {
+          x = pick(due, x, marker_at(i)), stays = stays | ~due;
+          rows[i].key.set(lane, x.key), rows[i].up_to.set(lane, x.up_to);
+          falls[i].set(lane, pick(stays, dropped, 0));
+          dropped = plus(dropped, ~stays);
+          *next_split = {i, bits_of(splits & due) << lane}, next_split += (splits & due).any();
+        });
+    falls[tile.height()].set(lane, dropped);
+    for (auto [row, lanes] : std::span(splits_.data(), next_split)) {
+      for (; lanes != 0; lanes &= lanes - 1)
+        gaps_.emplace_back(row - falls[row][std::countr_zero(lanes)], std::countr_zero(lanes));
     }
     return hn::GetLane(hn::MaxOfLanes(kTag<Key>, dropped.v));
   }
 
   // Markers fall by each bit of their distance in turn. From the lowest bit up, no two ever meet.
+  // The first row that has ended stands for as many as it takes.
   HWY_NOINLINE void close_up(Tile<Key>& tile, size_t lane, size_t farthest) {
     Row<Key>* const rows = tile.rows();
-    Line<Key>* const falls = scratch_.data();
+    Line<Key>* const falls = falls_.data();
     const size_t height = tile.height();
-    falls[height].set(lane, 0);
     for (size_t bit = 1; bit <= farthest; bit *= 2) {
-      for (size_t i = 0; i < height; ++i) {
-        const size_t above = std::min(i + bit, height);
-        const Bools leaves = falls[i].pack(lane).has(bit), comes = falls[above].pack(lane).has(bit);
-        const auto move = [&](Line<Key>& to, const Line<Key>& from, Key empty) HWY_ATTR {
-          to.set(lane, pick(comes, from.pack(lane), pick(leaves, Keys(empty), to.pack(lane))));
-        };
-        move(rows[i].key, rows[above].key, kNoKey<Key>), move(rows[i].rise, rows[above].rise, 0);
-        move(rows[i].width, rows[above].width, 0), move(falls[i], falls[above], 0);
-      }
+      const auto fall = [&](size_t above, size_t i) HWY_ATTR {
+        const Keys own = falls[i].pack(lane), coming = falls[above].pack(lane);
+        const Bools comes = coming.has(bit);
+        rows[i].set(lane, pick(comes, rows[above].marker(lane), rows[i].marker(lane)));
+        falls[i].set(lane, pick(comes, coming, unless(own.has(bit), own)));
+      };
+      for (size_t i = 0; i + bit < height; ++i) fall(i + bit, i);
+      for (size_t i = height - bit; i < height; ++i) fall(height, i);
     }
   }
 
-  // Few gaps are split, so each step is taken by itself.
-  HWY_NOINLINE void find_steps(const Tile<Key>& tile, size_t lane, Bools due) {
+  // Few gaps are split, so they are gathered into lanes, whichever series they are of.
+  HWY_NOINLINE void find_steps(const Tile<Key>& tile) {
     const Row<Key>* const rows = tile.rows();
-    Line<Key>* const under = scratch_.data();  // the `up_to` of the row before
-    splits_.clear();
-    Marker a = after({0, 0, 0}, rows[0], lane);
-    under[0].set(lane, 0);
-    for (size_t i = 1, height = tile.height(); i < height; ++i) {
-      const Marker b = after(a, rows[i], lane);
-      const Bools splits = due & (b.key != kNoKey<Key>)&Many::wants_split(a, b, now_);
-      if (splits.any()) splits_.emplace_back(i, splits.bits() << lane);
-      under[i].set(lane, a.up_to), a = b;
-    }
-    for (auto [gap, lanes] : splits_) {
-      for (; lanes != 0; lanes &= lanes - 1) {
-        const size_t own = std::countr_zero(lanes);
-        const auto marker = [&](size_t i) {
-          return Bounds<Key>{rows[i].key[own], under[i][own] + rows[i].rise[own],
-                             under[i][own] + rows[i].width[own]};
-        };
-        const size_t beyond = gap + (rows[gap + 1].key[own] != kNoKey<Key>);
-        steps_.add(own, step_into<Real>(marker(gap > 1 ? gap - 2 : 0), marker(gap - 1), marker(gap),
-                                        marker(beyond)));
+    steps_.clear();
+    for (size_t first = 0; first < gaps_.size(); first += kLanes<Key>) {
+      const auto gaps =
+          std::span(gaps_).subspan(first, std::min(kLanes<Key>, gaps_.size() - first));
+      auto& [before, a, b, after] = windows_;
+      for (size_t i = 0; const auto& [gap, lane] : gaps) {
+        before.set_one(i, rows[gap > 1 ? gap - 2 : 0][lane]), a.set_one(i, rows[gap - 1][lane]);
+        b.set_one(i, rows[gap][lane]);
+        after.set_one(i++, rows[gap + (rows[gap + 1].key[lane] != kNoKey<Key>)][lane]);
       }
+      Line<Key> keys;
+      keys.set(0, step_into<Real>(before.marker(0), a.marker(0), b.marker(0), after.marker(0)));
+      for (size_t i = 0; i < gaps.size(); ++i) steps_.add(gaps[i].second, {&keys[i], 1});
     }
   }
 
-  const Moment now_;
   const std::span<const Key> thresholds_;
-  const bool early_;
-  std::vector<Line<Key>> scratch_;                   // a line for each row
-  std::vector<std::pair<size_t, uint32_t>> splits_;  // a gap, and the series in which it is split
+  Thinning<Real, Keys> thinning_;
+  std::vector<Line<Key>> falls_;                       // a line for each row
+  std::vector<std::pair<uint32_t, uint32_t>> splits_;  // a row, and the series that split below it
+  std::vector<std::pair<uint32_t, uint32_t>> gaps_;    // its new row, and one of those series
+  std::array<Row<Key>, 4> windows_{};
   Layers<Key> steps_;
 };
 

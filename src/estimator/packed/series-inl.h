@@ -7,7 +7,8 @@
 #define QUORRA_PACKED_SERIES
 #endif
 
-#include "estimator/packed/rules-inl.h"
+#include "estimator/packed/step-inl.h"
+#include "estimator/packed/thinning-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::packed::HWY_NAMESPACE {
@@ -47,8 +48,6 @@ class Series {
   }
 
  private:
-  using One = Rules<Real>;
-
   static size_t first_from(const std::vector<Marker>& list, Key x) {
     return std::ranges::lower_bound(list, x, {}, &Marker::key) - list.begin();
   }
@@ -67,11 +66,13 @@ class Series {
   void end_block() {
     const bool for_all = model_.has_round(step_, std::exchange(start_, runs_), runs_);
     if (for_all || escapes_.size() >= tuning::kMostEscapes) hold_round(!for_all);
-    const Moment next = model_.moment(runs_ + 1);
+    const Limits<uint32_t> limits(model_.moment(runs_ + 1));
     room_.assign(markers_.size() + 1, 0);
-    for (size_t i = 1; i < markers_.size(); ++i)
-      room_[i] =
-          typename One::Gap(markers_[i - 1], markers_[i], markers_.back().up_to, next).room();
+    for (size_t i = 1; i < markers_.size(); ++i) {
+      const Key under = markers_[i - 1].up_to;
+      room_[i] = limits.room(under, markers_[i].below - under, markers_.back().up_to);
+      if (room_[i] == kAmple) room_[i] = tuning::kLongestBlock;
+    }
   }
 
   void hold_round(bool early) {
@@ -83,17 +84,16 @@ class Series {
       if (list.front().key < threshold && threshold < list.back().key) place(list, threshold);
     }
     std::vector<Marker> kept{list[0]};
-    for (size_t i = 1; i < list.size(); ++i) {
-      Marker x = list[i];
-      const bool free = !std::ranges::binary_search(thresholds_, x.key);
-      if (i + 1 == list.size() ||
-          One::stays(kept.back(), list[i - 1], x, list[i + 1], free, early, now)) {
-        kept.push_back(x);
-      }
-    }
+    std::vector<size_t> split;
+    list.push_back({kNoKey<Key>, Key(runs_), Key(runs_)});
+    const auto marker_at = [&](size_t i) { return list[i]; };
+    Thinning<Real>(now, thresholds_, early)
+        .judge(list.size() - 1, marker_at, [&](size_t, Marker x, bool stays, bool splits) {
+          if (splits) split.push_back(kept.size());
+          if (stays) kept.push_back(x);
+        });
     markers_ = kept;
-    for (size_t i = 1; i < kept.size(); ++i) {
-      if (!One::wants_split(kept[i - 1], kept[i], now)) continue;
+    for (const size_t i : split) {
       place(markers_, step_into<Real>(kept[i > 1 ? i - 2 : 0], kept[i - 1], kept[i],
                                       kept[std::min(i + 1, kept.size() - 1)]));
     }

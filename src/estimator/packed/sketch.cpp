@@ -11,6 +11,7 @@
 #include <hwy/foreach_target.h>
 
 #include "estimator/packed/block_end-inl.h"
+#include "estimator/packed/check-inl.h"
 #include "estimator/packed/classifier-inl.h"
 #include "estimator/packed/read-inl.h"
 
@@ -44,15 +45,15 @@ class TiledSketch final : public PackedSketch<Real> {
 
   void classify(const SketchState& state, std::span<const std::byte* const> values,
                 std::span<Bytes> codes, std::any& notes) const override {
-    const Buffer room = notes.has_value() ? std::any_cast<Contests&>(notes).all_room : Buffer();
+    const Buffer room = notes.has_value() ? std::any_cast<Pass&>(notes).room : Buffer();
     notes = Classifier<Real>(model_, state, values).classify(codes, room);
   }
 
   bool confirm(const SketchState& state, ByteView codes, const std::function<const std::byte*()>&,
                std::any& notes, Bytes& amended) const override {
-    auto& contests = std::any_cast<Contests&>(notes);
-    QUORRA_CHECK(contests.runs == state.runs());
-    HWY_NAMESPACE::confirm<Key>(codes, contests, amended);
+    auto& pass = std::any_cast<Pass&>(notes);
+    QUORRA_CHECK(pass.runs == state.runs());
+    HWY_NAMESPACE::confirm<Key>(codes, pass, amended);
     return true;
   }
 
@@ -70,9 +71,9 @@ class TiledSketch final : public PackedSketch<Real> {
 
   void check(const Slab& slab, const Settled& settled) const override {
     const uint32_t start = block_start(settled);
-    require(settled.counts.empty() && settled.keys.empty() == (start == 0) &&
+    require(settled.counts.empty() == (start == 0) && settled.keys.empty() == (start == 0) &&
             start <= settled.runs && settled.runs < next_round(slab.step, start));
-    Groups<Real> groups(slab, settled, records_of(settled, {}));
+    Groups<Real> groups(model_, slab, settled, records_of(settled, {}));
     require(groups.runs() == settled.runs);
     check_all(slab, groups, /*with_markers=*/true);
   }
@@ -94,7 +95,7 @@ class TiledSketch final : public PackedSketch<Real> {
 
   Settled adopt(const Slab& slab, uint32_t runs,
                 const std::function<PlainSeries(size_t)>& series) const override {
-    SlabWriter<Real> out(runs);
+    SlabWriter<Real> out(model_, runs);
     Round<Real> round(model_.moment(runs), thresholds_, /*early=*/false);
     Tile<Key> tile;
     for (size_t first = 0; first < slab.cells; first += kGroupCells) {
@@ -108,7 +109,7 @@ class TiledSketch final : public PackedSketch<Real> {
           constants.add(cell, own[0].key);
         }
       }
-      out.begin_group(awake, constants, {}, {});
+      out.add_escapes({}, {}), out.begin_keys(awake, constants);
       for (size_t done = 0; done < varying.size(); done += kTileCells) {
         const size_t count = std::min<size_t>(kTileCells, varying.size() - done);
         tile.clear();
@@ -116,7 +117,9 @@ class TiledSketch final : public PackedSketch<Real> {
         round.hold(tile, (1 << count) - 1), out.add(tile);
       }
     }
-    return {.runs = runs, .keys = out.finish()};
+    Settled settled = out.finish();
+    settled.runs = runs;
+    return settled;
   }
 
  private:
@@ -124,38 +127,37 @@ class TiledSketch final : public PackedSketch<Real> {
 
   static PlainSeries plain_series(const Tile<Key>& tile, size_t lane) {
     PlainSeries series;
-    int64_t under = 0;
-    for (const Row<Key>* row = tile.rows(); row->key[lane] != kNoKey<Key>; ++row) {
-      series.push_back({row->key[lane], under + row->rise[lane], under + row->width[lane]});
-      under = series.back().up_to;
-    }
+    for (const Row<Key>* row = tile.rows(); row->key[lane] != kNoKey<Key>; ++row)
+      series.push_back({row->key[lane], row->up_to[lane], row->below[lane]});
     return series;
   }
 
   static void fill_series(Tile<Key>& tile, size_t lane, const PlainSeries& series) {
-    tile.extend(series.size());
-    Row<Key>* row = tile.rows();
+    std::vector<Bounds<Key>> markers;
     for (int64_t under = 0; const auto [key, up_to, below] : series) {
       QUORRA_CHECK(up_to >= under && below >= under);
-      row->key[lane] = key, row->rise[lane] = up_to - under, row->width[lane] = below - under;
-      under = up_to, ++row;
+      markers.push_back({Key(key), Key(up_to), Key(below)}), under = up_to;
     }
+    tile.set_series(lane, markers);
   }
 
   // Within a block, the records are only checked and kept.
   Settled settled_with(const SketchState& state, std::span<const ByteView> backlog) const {
     const std::vector<ByteView> records = records_of(state.settled, backlog);
-    Groups<Real> groups(state.slab, state.settled, records);
+    Groups<Real> groups(model_, state.slab, state.settled, records);
     const uint32_t step = state.slab.step, start = block_start(state.settled);
     if (groups.runs() == next_round(step, start)) {
       const bool for_all = model_.has_round(step, start, groups.runs());
-      return {.keys = BlockEnd<Real>(model_, thresholds_, groups, for_all).finish(state.slab)};
+      return BlockEnd<Real>(model_, thresholds_, groups, for_all)
+          .finish(state.slab, state.settled.keys);
     }
     check_all(state.slab, groups, /*with_markers=*/false);
     Writer out;
     for (const ByteView record : records)
       out.put(uint32_t(record.size())), out.append(record.data(), record.size());
-    return {.keys = state.settled.keys, .escapes = Buffer::copy_of(out.view())};
+    return {.keys = state.settled.keys,
+            .counts = state.settled.counts,
+            .escapes = Buffer::copy_of(out.view())};
   }
 
   bool is_sound(const SketchState& state, std::span<const ByteView> backlog) const {
@@ -166,43 +168,15 @@ class TiledSketch final : public PackedSketch<Real> {
     }
   }
 
-  static void check_all(const Slab& slab, Groups<Real>& groups, bool with_markers) {
+  void check_all(const Slab& slab, Groups<Real>& groups, bool with_markers) const {
     Tile<Key> tile;
     for (size_t group = 0; group < groups_in(slab.cells); ++group) {
       groups.seek(group);
-      for (size_t cell = 0; cell < groups.cells(); ++cell)
-        require(groups.escapes().count[cell] <= groups.runs() &&
-                is_finite(groups.constants()[cell]));
-      for (size_t index = 0; index < groups.tiles(); ++index) {
-        require(!with_markers || groups.tile(index).is_sound());
-        groups.count(index, tile);
-        if (!with_markers) continue;
-        groups.tile(index).unpack_keys(tile);
-        check_markers(tile, groups.cells_of(index).size(), groups.runs());
-      }
+      if (with_markers) check_group(model_, groups, tile);
+      for (size_t index = 0; !with_markers && index < groups.keys().tiles(); ++index)
+        groups.hits(index);
     }
     groups.check_end();
-  }
-
-  static bool is_finite(Key key) { return key >= -kLargestKey<Real> && key <= kLargestKey<Real>; }
-
-  static void check_markers(const Tile<Key>& tile, size_t series, Key runs) {
-    using Keys = Pack<Key>;
-    for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
-      const auto live = Flags<Key>::from_bits(((1 << series) - 1) >> lane);
-      const auto first = tile.rows()->key.pack(lane) != kNoKey<Key>;
-      auto bad = (live & ~first) | (first & ~live);
-      Bounds<Keys> a{-kLargestKey<Real> - 1, 0, 0};
-      for (const Row<Key>& row : std::span(tile.rows(), tile.height())) {
-        const Bounds<Keys> b = after(a, row, lane);
-        const auto held = b.key != kNoKey<Key>;
-        bad = bad | (held & ((b.key <= a.key) | (b.key > kLargestKey<Real>))) |
-              (~held & ((b.up_to != a.up_to) | (b.below != a.up_to))) | (b.below < a.up_to) |
-              (b.up_to > runs) | (b.below > runs);
-        a = b;
-      }
-      require(!bad.any());
-    }
   }
 
   const Model model_;

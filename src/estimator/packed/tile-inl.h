@@ -11,15 +11,24 @@
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::packed::HWY_NAMESPACE {
 
-// Counts are differences, so a value or a new marker changes one row and no other.
+// Beyond a series' end, the key is kNoKey, and both counts are those of all its values.
 template <class Key>
 struct Row {
-  Line<Key> key;    // kNoKey beyond a series' end, where the others are 0
-  Line<Key> rise;   // its `up_to`, less that of the marker before
-  Line<Key> width;  // its `below`, less the same
+  HWY_INLINE Bounds<Pack<Key>> marker(size_t lane) const {
+    return {key.pack(lane), up_to.pack(lane), below.pack(lane)};
+  }
+  HWY_INLINE void set(size_t lane, const Bounds<Pack<Key>>& x) {
+    key.set(lane, x.key), up_to.set(lane, x.up_to), below.set(lane, x.below);
+  }
+  Bounds<Key> operator[](size_t lane) const { return {key[lane], up_to[lane], below[lane]}; }
+  void set_one(size_t lane, const Bounds<Key>& x) {
+    key[lane] = x.key, up_to[lane] = x.up_to, below[lane] = x.below;
+  }
+
+  Line<Key> key, up_to, below;
 };
 
-// So many rows beyond the last have ended, once a tile has its keys.
+// So many rows beyond the last have ended.
 constexpr size_t kSpareRows = 8;
 
 // A new key for each series, or kNoKey, and how many values equal it.
@@ -33,9 +42,10 @@ template <class Key>
 class Layers {
  public:
   void clear() { lines_.clear(), taken_ = {}; }
-  HWY_INLINE void add(size_t lane, Key key) {
-    if (taken_[lane] == lines_.size()) lines_.emplace_back();
-    lines_[taken_[lane]++].key[lane] = key;
+  HWY_INLINE void add(size_t lane, std::span<const Key> keys) {
+    const size_t first = std::exchange(taken_[lane], taken_[lane] + keys.size());
+    if (taken_[lane] > lines_.size()) lines_.resize(taken_[lane]);
+    for (Layer<Key>* layer = lines_.data() + first; const Key key : keys) layer++->key[lane] = key;
   }
 
   // Each key then stands for one value. Ties are joined, and leave kNoKey in their place.
@@ -43,11 +53,11 @@ class Layers {
     const std::span layers(lines_);
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
       for (size_t i = 0; i < layers.size(); ++i) {
-        const Pack<Key> x = layers[i].key.pack(lane);
-        const auto held = x != kNoKey<Key>;
+        const auto held = layers[i].key.pack(lane) != kNoKey<Key>;
+        const Pack<Key> x = pick(held, layers[i].key.pack(lane), -kNoKey<Key>);
         Pack<Key> values = pick(held, Pack<Key>(1), 0);
         for (Layer<Key>& later : layers.subspan(i + 1)) {
-          const auto tie = held & (later.key.pack(lane) == x);
+          const auto tie = later.key.pack(lane) == x;
           values = plus(values, tie);
           later.key.set(lane, pick(tie, Pack<Key>(kNoKey<Key>), later.key.pack(lane)));
         }
@@ -71,74 +81,92 @@ class Tile {
   Row<Key>* rows() { return rows_.data(); }
   const Row<Key>* rows() const { return rows_.data(); }
 
-  // The caller fills any new rows.
+  // The caller fills any new rows, and the spare ones.
   HWY_INLINE void resize(size_t height) {
     if (rows_.size() < height + kSpareRows) rows_.resize(2 * height + kSpareRows);
     height_ = height;
   }
-  HWY_INLINE void end_rows(size_t first) {
-    for (Row<Key>& row : std::span(rows(), height_ + kSpareRows).subspan(first)) {
-      for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>)
-        row.key.set(lane, kNoKey<Key>), row.rise.set(lane, 0), row.width.set(lane, 0);
-    }
-  }
   // Every series is then empty.
-  void clear() { resize(0), end_rows(0); }
+  void clear() {
+    resize(0), std::fill_n(rows(), kSpareRows, Row<Key>{Line<Key>::of(kNoKey<Key>), {}, {}});
+  }
   // Makes it at least so tall, with rows that have ended.
-  void extend(size_t height) {
+  HWY_INLINE void extend(size_t height) {
     const size_t old = height_;
-    if (height > old) resize(height), end_rows(old + kSpareRows);
+    if (height <= old) return;
+    resize(height);
+    for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
+      const Bounds<Keys> ended = rows()[old].marker(lane);
+      for (Row<Key>& row : std::span(rows() + old + kSpareRows, height - old)) row.set(lane, ended);
+    }
   }
   // Until its last row holds a marker.
   HWY_INLINE void trim() {
     while (height_ > 0 && !has_key(rows_[height_ - 1])) --height_;
   }
 
-  // Into a series that is empty.
+  // Each of these two fills a series that is empty.
+  void set_series(size_t lane, std::span<const Bounds<Key>> markers) {
+    extend(markers.size());
+    for (Row<Key>* row = rows(); const Bounds<Key>& x : markers) row++->set_one(lane, x);
+    end_series(lane, markers.size(), markers.back().up_to);
+  }
   void copy_series(size_t lane, const Tile& from, size_t from_lane) {
     size_t size = from.height_;
     while (size > 0 && from.rows_[size - 1].key[from_lane] == kNoKey<Key>) --size;
     extend(size);
     const Row<Key>* source = from.rows();
-    for (Row<Key>& row : std::span(rows(), size)) {
-      row.key[lane] = source->key[from_lane], row.rise[lane] = source->rise[from_lane];
-      row.width[lane] = source++->width[from_lane];
-    }
+    for (Row<Key>& row : std::span(rows(), size)) row.set_one(lane, (*source++)[from_lane]);
+    end_series(lane, size, source->up_to[from_lane]);
   }
 
   // Gives a marker to each key, which its series does not have yet. Both sides of a new marker are
   // as wide as its gap was.
   HWY_INLINE void insert(std::span<const Layer<Key>> layers) {
-    constexpr size_t kAtOnce = HWY_TARGET <= HWY_AVX3 ? 3 : 1;  // as the registers allow
-    for (; layers.size() >= kAtOnce; layers = layers.subspan(kAtOnce)) pass<kAtOnce>(layers.data());
-    for (const Layer<Key>& layer : layers) pass<1>(&layer);
+    insert<HWY_TARGET <= HWY_AVX3 ? 4 : 2>(layers);  // as the registers allow
   }
 
  private:
+  template <size_t kAtOnce>
+  HWY_INLINE void insert(std::span<const Layer<Key>> layers) {
+    for (; layers.size() >= kAtOnce; layers = layers.subspan(kAtOnce))
+      sweep<kAtOnce>(layers.data());
+    if constexpr (kAtOnce > 1) insert<kAtOnce - 1>(layers);
+  }
+
   template <size_t kLayers>
-  HWY_NOINLINE void pass(const Layer<Key>* layers) {
+  HWY_NOINLINE void sweep(const Layer<Key>* layers) {
     extend(height_ + kLayers);
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
-      // Each layer carries its own key, and from that key's place on, the row that it displaced.
-      Keys keys[kLayers], rises[kLayers], widths[kLayers];
+      // Each layer remembers the last row that it was given, and whether that was below its key.
+      Bounds<Keys> last[kLayers];
+      Flags<Key> was_below[kLayers];
 #pragma GCC unroll 4
       for (size_t i = 0; i < kLayers; ++i)
-        keys[i] = layers[i].key.pack(lane), rises[i] = layers[i].values.pack(lane), widths[i] = -1;
-      for (Row<Key>& row : std::span(rows(), height_)) {
-        Keys key = row.key.pack(lane), rise = row.rise.pack(lane), width = row.width.pack(lane);
+        last[i] = {-kNoKey<Key>, 0, 0}, was_below[i] = Flags<Key>::all(true);
+      Bounds<Keys> x{0, 0, 0};
+#pragma GCC unroll 2
+      for (Row<Key>& row : std::span(rows(), height_ + 1)) {
+        x = row.marker(lane);
 #pragma GCC unroll 4
         for (size_t i = 0; i < kLayers; ++i) {
-          const auto swaps = keys[i] < key;
-          const Keys own_key = min(keys[i], key), own_rise = pick(swaps, rises[i], rise);
-          const Keys own_width = pick(widths[i] < 0, width, widths[i]);
-          keys[i] = max(keys[i], key), rises[i] = pick(swaps, rise, rises[i]);
-          widths[i] = pick(swaps, width, Keys(-1));
-          key = own_key, rise = own_rise, width = own_width;
+          const Keys key = layers[i].key.pack(lane), values = layers[i].values.pack(lane);
+          const auto is_below = x.key < key;
+          const Bounds<Keys> own{min(x.key, max(last[i].key, key)),
+                                 pick(is_below, x.up_to, last[i].up_to + values),
+                                 pick(was_below[i], x.below, last[i].below + values)};
+          last[i] = x, was_below[i] = is_below, x = own;
         }
-        row.key.set(lane, key), row.rise.set(lane, rise), row.width.set(lane, width);
+        row.set(lane, x);
       }
+      for (Row<Key>& row : std::span(rows() + height_, kSpareRows)) row.set(lane, x);
     }
     trim();
+  }
+
+  void end_series(size_t lane, size_t size, Key counted) {
+    for (Row<Key>& row : std::span(rows(), height_ + kSpareRows).subspan(size))
+      row.up_to[lane] = row.below[lane] = counted;
   }
 
   static HWY_INLINE bool has_key(const Row<Key>& row) {
@@ -151,14 +179,6 @@ class Tile {
   std::vector<Row<Key>> rows_;
   size_t height_ = 0;
 };
-
-// The marker of `row`, given the one before.
-template <class Key>
-HWY_INLINE Bounds<Pack<Key>> after(const Bounds<Pack<Key>>& before, const Row<Key>& row,
-                                   size_t lane) {
-  return {row.key.pack(lane), before.up_to + row.rise.pack(lane),
-          before.up_to + row.width.pack(lane)};
-}
 
 }  // namespace quorra::estimator::packed::HWY_NAMESPACE
 HWY_AFTER_NAMESPACE();

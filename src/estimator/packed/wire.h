@@ -19,8 +19,22 @@ namespace quorra::estimator::packed {
 constexpr size_t kGroupCells = 256;
 constexpr size_t groups_in(size_t cells) { return (cells + kGroupCells - 1) / kGroupCells; }
 
+// Reading a tile touches so many bytes beyond it.
+constexpr size_t kOverrun = 256;
+
+// For a group whose tallest tile has so many rows.
+constexpr size_t code_bytes_for(size_t rows) {
+  return rows <= UINT8_MAX / 2 ? 1 : rows <= UINT16_MAX / 2 ? 2 : 4;
+}
+[[gnu::always_inline]] inline void with_code_type(size_t code_bytes, auto work) {
+  code_bytes == 1 ? work(uint8_t()) : code_bytes == 2 ? work(uint16_t()) : work(uint32_t());
+}
+
+[[noreturn, gnu::noinline]] inline void refuse() {
+  throw CorruptData("a slab's markers, codes or escapes do not fit together");
+}
 inline void require(bool holds) {
-  if (!holds) throw CorruptData("a slab's markers, codes or escapes do not fit together");
+  if (!holds) refuse();
 }
 
 template <class T>
@@ -30,12 +44,21 @@ T load(const std::byte* from, size_t index = 0) {
   return value;
 }
 
+// For a reader that goes straight on. A processor may not foresee even that across pages.
+[[gnu::always_inline]] inline void fetch_ahead(const void* place) {
+  __builtin_prefetch(static_cast<const std::byte*>(place) + 3072);
+}
+
 // Keeps its memory from one use to the next, and does not clear it.
 class Writer {
  public:
   void clear() { size_ = 0; }
   size_t size() const { return size_; }
   ByteView view() const { return {bytes_.data(), size_}; }
+  template <class T>
+  std::span<const T> as() const {
+    return {reinterpret_cast<const T*>(bytes_.data()), size_ / sizeof(T)};
+  }
 
   // Where the next bytes go. It lasts until room is asked for again.
   std::byte* room(size_t most) {
@@ -46,6 +69,9 @@ class Writer {
   void append(const void* from, size_t bytes) {
     if (bytes > 0) std::memcpy(room(bytes), from, bytes), size_ += bytes;
   }
+  void append(ByteView bytes) { append(bytes.data(), bytes.size()); }
+  // For overwrite(). Returns their offset.
+  size_t leave(size_t bytes) { return room(bytes), std::exchange(size_, size_ + bytes); }
   void put(const auto& value) { append(&value, sizeof value); }
   void overwrite(size_t offset, const auto& value) {
     std::memcpy(bytes_.data() + offset, &value, sizeof value);
@@ -62,6 +88,7 @@ struct Cursor {
     require(bytes <= rest.size());
     return std::exchange(rest, rest.subspan(bytes)).data();
   }
+  ByteView view(size_t bytes) { return {skip(bytes), bytes}; }
   template <class T>
   T take() {
     return load<T>(skip(sizeof(T)));
@@ -74,49 +101,70 @@ struct Cursor {
 // byte for each, or a bit for every cell. If they are all 256, the number is enough.
 class CellSet {
  public:
+  using Bits = std::array<uint64_t, kGroupCells / 64>;
+
   std::span<const uint8_t> cells() const { return {cells_.data(), size_}; }
   size_t size() const { return size_; }
   void clear() { size_ = 0; }
   void add(size_t cell) { cells_[size_++] = cell; }
+  // For those who fill it themselves.
+  uint8_t* data() { return cells_.data(); }
+  void resize(size_t size) { size_ = size; }
 
-  void write(Writer& out) const {
-    out.put(uint16_t(size_));
-    if (size_ <= sizeof(Bits)) return out.append(cells_.data(), size_);
-    if (size_ == kGroupCells) return;
+  Bits bits() const {
     Bits bits{};
     for (const uint8_t cell : cells()) bits[cell / 64] |= uint64_t{1} << cell % 64;
-    out.put(bits);
+    return bits;
   }
 
-  // Returns the number of its cells.
-  static size_t skip(Cursor& in) {
+  void write(Writer& out) const {
+    std::byte* const to = out.room(sizeof(uint16_t) + sizeof(Bits));
+    const uint16_t size = size_;
+    const Bits body =
+        size <= sizeof(Bits) ? load<Bits>(std::as_bytes(std::span(cells_)).data()) : bits();
+    std::memcpy(to, &size, sizeof size), std::memcpy(to + sizeof size, &body, sizeof body);
+    out.advance(sizeof size + body_bytes(size));
+  }
+  static void write(const Bits& bits, Writer& out) {
+    size_t size = 0;
+    for (const uint64_t word : bits) size += std::popcount(word);
+    if (size > sizeof bits) return out.put(uint16_t(size)), out.append(&bits, body_bytes(size));
+    CellSet few;
+    few.add_all(bits), few.write(out);
+  }
+
+  // The cells of a stored set, unchecked. They may be put in `scratch`.
+  static ByteView take(Cursor& in, CellSet& scratch) {
     const size_t size = in.take<uint16_t>();
-    return in.skip(size == kGroupCells ? 0 : std::min(size, sizeof(Bits))), size;
+    if (size <= sizeof(Bits)) return in.view(size);
+    scratch.clear();
+    if (size == kGroupCells) {
+      std::iota(scratch.cells_.begin(), scratch.cells_.end(), uint8_t{0}), scratch.size_ = size;
+    } else {
+      scratch.add_all(in.take<Bits>());
+    }
+    return require(scratch.size_ == size), std::as_bytes(scratch.cells());
   }
 
   // Of a group that has so many cells.
   void read(Cursor& in, size_t group_cells) {
-    const size_t size = in.take<uint16_t>();
-    size_ = 0;
-    if (size <= sizeof(Bits)) {
-      const std::byte* const cells = in.skip(size);
-      std::memcpy(cells_.data(), cells, size), size_ = size;
-      bool ascends = true;
-      for (size_t i = 1; i < size; ++i) ascends &= cells[i - 1] < cells[i];
-      require(ascends);
-    } else if (size == kGroupCells) {
-      std::iota(cells_.begin(), cells_.end(), 0), size_ = size;
-    } else {
-      for (size_t first = 0; first < kGroupCells; first += 64) {
-        for (auto bits = in.take<uint64_t>(); bits != 0; bits &= bits - 1)
-          add(first + std::countr_zero(bits));
-      }
+    if (const ByteView cells = take(in, *this); cells.size() <= sizeof(Bits)) {
+      std::memcpy(cells_.data(), cells.data(), size_ = cells.size());
+      require(std::ranges::adjacent_find(cells, std::greater_equal()) == cells.end());
     }
-    require(size_ == size && (size == 0 || cells_[size - 1] < group_cells));
+    require(size_ == 0 || cells_[size_ - 1] < group_cells);
   }
 
  private:
-  using Bits = std::array<uint64_t, kGroupCells / 64>;
+  static size_t body_bytes(size_t size) { return std::min(size % kGroupCells, sizeof(Bits)); }
+  void add_all(const Bits& bits) {
+    size_t size = size_;
+    for (size_t word = 0; word < bits.size(); ++word) {
+      for (uint64_t left = bits[word]; left != 0; left &= left - 1)
+        cells_[size++] = 64 * word + std::countr_zero(left);
+    }
+    size_ = size;
+  }
 
   std::array<uint8_t, kGroupCells> cells_;
   size_t size_ = 0;
@@ -129,7 +177,6 @@ struct SomeKeys {
   void write(Writer& out) const {
     set.write(out), out.append(keys.data(), set.size() * sizeof(Key));
   }
-  static void skip(Cursor& in) { in.skip(CellSet::skip(in) * sizeof(Key)); }
   void read(Cursor& in, size_t group_cells) {
     set.read(in, group_cells);
     std::memcpy(keys.data(), in.skip(set.size() * sizeof(Key)), set.size() * sizeof(Key));

@@ -1,0 +1,79 @@
+// A run's record, before its place in the manifest is known.
+//
+// A value escapes if earlier runs of its block have used up the room of its gap. Nearly every gap
+// could take all the runs of a pass, and then neither their order nor which of them count can
+// matter. A value in any other gap is a *claimant*. When its run's turn comes, confirm() gives it
+// room or lets it escape, without a look at any tile.
+//
+// A draft has its record up to the escapes of the series that are awake. Then, for each group that
+// has tiles, come a ClaimsHeader and the claimants by ascending cell. It ends with a DraftTrailer.
+#if defined(QUORRA_PACKED_DRAFT) == defined(HWY_TARGET_TOGGLE)
+#ifdef QUORRA_PACKED_DRAFT
+#undef QUORRA_PACKED_DRAFT
+#else
+#define QUORRA_PACKED_DRAFT
+#endif
+
+#include "estimator/packed/lanes-inl.h"
+#include "estimator/packed/wire.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace quorra::estimator::packed::HWY_NAMESPACE {
+
+// What is remembered of a block's last pass. The drafts of an earlier one are void.
+struct Pass {
+  uint32_t runs = 0;       // in the state, with those that have been confirmed
+  uint32_t confirmed = 0;  // a bit for each of the pass's runs
+  Buffer room;             // every tile's RoomLines, if another pass is expected
+};
+
+struct ClaimsHeader {
+  uint16_t claimants;
+  uint8_t tiles, code_bytes;
+};
+template <class Key>
+struct [[gnu::packed]] Claimant {
+  Key key;
+  uint32_t rivals;  // a bit for each run of the pass whose value is in the same gap
+  uint8_t room;     // that is left for them
+  uint8_t cell, slot;
+};
+struct DraftTrailer {
+  uint32_t record_bytes, run;
+};
+
+// Appends the record of the run that is next in the manifest.
+template <class Key>
+void confirm(ByteView draft, Pass& pass, Bytes& record) {
+  const auto [record_bytes, run] = load<DraftTrailer>(draft.last(sizeof(DraftTrailer)).data());
+  record.insert(record.end(), draft.begin(), draft.begin() + record_bytes);
+  std::byte* codes = record.data() + record.size() - record_bytes;
+  thread_local Writer scratch;
+  Writer& out = scratch;
+  out.clear();
+  SomeKeys<Key> escapes;
+  for (Cursor in{draft.subspan(record_bytes)}; in.rest.size() > sizeof(DraftTrailer);) {
+    const auto header = in.take<ClaimsHeader>();
+    const std::byte* const claimants = in.skip(header.claimants * sizeof(Claimant<Key>));
+    with_code_type(header.code_bytes, [&, confirmed = pass.confirmed]<class Code>(Code) {
+      size_t count = 0;
+      for (size_t i = 0; i < header.claimants; ++i) {  // no branch could be foreseen
+        const auto claimant = load<Claimant<Key>>(claimants, i);
+        const bool is_full = std::popcount(claimant.rivals & confirmed) >= claimant.room;
+        escapes.keys[count] = claimant.key, escapes.set.data()[count] = claimant.cell;
+        const Code code = load<Code>(codes, claimant.slot) & (is_full - 1);
+        std::memcpy(codes + claimant.slot * sizeof code, &code, sizeof code);
+        count += is_full;
+      }
+      escapes.set.resize(count);
+    });
+    escapes.write(out);
+    codes += size_t{header.tiles} * kTileCells * header.code_bytes;
+  }
+  record.insert(record.end(), out.view().begin(), out.view().end());
+  ++pass.runs, pass.confirmed |= 1u << run;
+}
+
+}  // namespace quorra::estimator::packed::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+#endif
