@@ -36,36 +36,22 @@ class BlockEnd {
  private:
   const KeyGroups<Real>& old() const { return groups_.keys(); }
 
+  bool is_due(size_t cell) const { return groups_.escapes().of(cell).size() >= due_from_; }
+
   void begin_group() {
-    const auto& [cells, keys, count, most] = groups_.escapes();
+    groups_.escapes().write(due_from_, out_.escapes());
     awake_ = old().awake(), constants_.set.clear();
-    if (most < due_from_) return out_.add_escapes(cells, keys), out_.keep_keys(old());
-    due_from_ == 0 ? out_.add_escapes({}, {}) : add_waiting_escapes();
+    if (groups_.escapes().most() < due_from_) return out_.keep_keys(old());
     if (old().has_sleepers()) wake();
     out_.begin_keys(awake_, constants_);
   }
 
-  HWY_NOINLINE void add_waiting_escapes() {
-    const auto& [cells, keys, count, most] = groups_.escapes();
-    waiting_cells_.resize(cells.size()), waiting_keys_.resize(cells.size());
-    uint8_t* __restrict const to_cells = waiting_cells_.data();
-    Key* __restrict const to_keys = waiting_keys_.data();
-    size_t waiting = 0;
-    for (size_t i = 0; i < cells.size(); ++i) {
-      to_cells[waiting] = cells[i], to_keys[waiting] = keys[i];
-      waiting += count[cells[i]] < due_from_;
-    }
-    out_.add_escapes({to_cells, waiting}, {to_keys, waiting});
-  }
-
   void wake() {
-    const auto& count = groups_.escapes().count;
     awake_.clear();
     for (size_t cell = 0; cell < old().cells(); ++cell) {
       Key constant = old().constants()[cell];
       bool awake = groups_.slot(cell) != Groups<Real>::kAsleep;
-      if (!awake && count[cell] > 0 && count[cell] >= due_from_) {
-        const std::span<const Key> own = groups_.escapes_of(cell);
+      if (const auto own = groups_.escapes().of(cell); !awake && !own.empty() && is_due(cell)) {
         constant = own[0];
         awake = size_t(std::ranges::count(own, constant)) != groups_.runs();
       }
@@ -80,10 +66,9 @@ class BlockEnd {
   void add_tile(size_t first) {
     const std::span cells =
         awake_.cells().subspan(first, std::min<size_t>(kTileCells, awake_.size() - first));
-    const auto& count = groups_.escapes().count;
     uint32_t due = 0;
-    for (size_t lane = 0; lane < cells.size(); ++lane)
-      due |= (count[cells[lane]] >= due_from_) << lane;
+    for (size_t lane = 0; lane < cells.size() && groups_.escapes().most() >= due_from_; ++lane)
+      due |= is_due(cells[lane]) << lane;
     if (const size_t index = first / kTileCells; due == 0 && awake_.size() == old().awake().size())
       return out_.add(old().tile(index), groups_.counts(index), groups_.hits(index));
     groups_.assemble(cells, tile_);
@@ -97,8 +82,6 @@ class BlockEnd {
   SlabWriter<Real> out_;
   CellSet awake_;
   SomeKeys<Key> constants_;
-  std::vector<uint8_t> waiting_cells_;
-  std::vector<Key> waiting_keys_;
   Tile<Key> tile_;
 };
 

@@ -42,7 +42,7 @@ void check_group(const Model& model, Groups<Real>& groups, Tile<Key>& tile) {
     require(keys.tile(index).is_sound() && counts_codec<Key>(model).is_sound(groups.counts(index)));
     Line<Key> counted{};
     for (size_t lane = 0; const uint8_t cell : keys.cells_of(index))
-      require((counted[lane++] = groups.runs() - groups.escapes().count[cell]) > 0);
+      require((counted[lane++] = groups.runs() - groups.escapes().of(cell).size()) > 0);
     groups.assemble(keys.cells_of(index), tile);
     check_markers<Real>(tile, counted);
   }

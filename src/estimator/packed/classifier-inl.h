@@ -73,7 +73,7 @@ class Classifier {
   HWY_NOINLINE Buffer measure_room() const {
     std::vector<PackedCounts> tiles;
     KeyGroups<Real> keys = groups_;
-    CountGroups<Real> counts(state_.settled);
+    CountGroups<Real> counts(model_, state_.settled);
     size_t lines = 0;
     for (size_t group = 0; group < groups_in(state_.slab.cells); ++group) {
       keys.open_next(), counts.open_next(keys);
@@ -240,9 +240,7 @@ class Classifier {
         const Vector ample = hn::Set(tag, kAmple), one = hn::Set(tag, 1);
         const Vector room = hn::And(hn::LoadU(tag, rooms<Code>(drafts_[run]) + slot), ample);
         const auto is_free = hn::Or(hn::Eq(room, ample), hn::TestBit(own[i], one));
-        uint64_t lanes = 0;
-        hn::StoreMaskBits(tag, hn::AndNot(is_free, hn::Lt(room, equal[i])),
-                          reinterpret_cast<uint8_t*>(&lanes));
+        const uint64_t lanes = bits_of(tag, hn::AndNot(is_free, hn::Lt(room, equal[i])));
         if (lanes == 0) continue;
         hn::Store(hn::Sub(hn::Max(room, earlier[i]), earlier[i]), tag, left);
         add_claimants(run, slot, lanes, all, left);
@@ -266,7 +264,7 @@ class Classifier {
                   << first;
       }
       new (next) Claimant<Key>{to_key(load<Real>(values, cells[slot])), rivals, uint8_t(left[lane]),
-                               cells[slot], uint8_t(slot)};
+                               uint8_t(slot)};
       next += sizeof(Claimant<Key>);
     }
     next_claimant_[run] = next;

@@ -7,6 +7,7 @@
 #define QUORRA_PACKED_COLUMN
 #endif
 
+#include "estimator/packed/tally-inl.h"
 #include "estimator/packed/tile-inl.h"
 #include "estimator/packed/wire.h"
 
@@ -31,19 +32,19 @@ class Column {
       Vector(0).store(row(height) + i);
   }
 
-  // Whether unpacking stays within it.
-  static bool is_sound(ByteView stored, size_t height) {
-    if (stored.size() < size_bytes(height)) return false;
-    size_t bits = 0;
-    for (size_t pair = 0; 2 * pair < height; ++pair) bits += bits_of(stored.data(), pair);
-    return stored.size() == bytes(height, bits);
+  // Stored, it is `sizes`, with half a byte for each pair, and a stretch of the tile's `words`.
+  static size_t size_bytes(size_t height) { return (height + 3) / 4; }
+  static size_t word_bytes(size_t bits) { return (bits + kBits - 1) / kBits * sizeof(Pair); }
+  static size_t bits_in(ByteView sizes) {
+    size_t units = 0;
+    for (const std::byte two : sizes) units += (size_t(two) & 15) + (size_t(two) >> 4);
+    return units * kUnit;
   }
 
-  HWY_NOINLINE void unpack(ByteView stored, size_t height) {
+  HWY_NOINLINE void unpack(size_t height, const std::byte* sizes, const std::byte* words,
+                           size_t bit) {
     resize(height);
-    const std::byte* const words = stored.data() + size_bytes(height);
     Count* to = row(0);
-    size_t bit = 0;
     const auto take = [&](size_t bits) HWY_ATTR {
       const std::byte* word = words + bit / kBits * sizeof(Pair);
 #pragma GCC unroll 4
@@ -55,26 +56,25 @@ class Column {
       }
       bit += bits;
     };
-    for (const std::byte two : stored.first(size_bytes(height))) {
+    for (const std::byte two : std::span(sizes, size_bytes(height))) {
       fetch_ahead(words + bit / kBits * sizeof(Pair));
       take((size_t(two) & 15) * kUnit), take((size_t(two) >> 4) * kUnit);
     }
-    fetch_ahead(&stored.back());
-    resize(height);
+    fetch_ahead(sizes);
   }
 
-  // Returns its size.
-  HWY_NOINLINE uint32_t pack(Writer& out) {
+  // Returns the bit at which it ends. It may write two words beyond that.
+  HWY_NOINLINE uint32_t pack(std::byte* sizes, std::byte* words, size_t bit) {
     const size_t height = height_;
-    std::byte* const sizes = out.room((height / 2 + 3) * (sizeof(Pair) + 1));
-    std::byte* const words = sizes + size_bytes(height);
     const Count* from = row(0);
     for (size_t i = 0; i < size_bytes(height); ++i)
       sizes[i] = std::byte(units_for(from + 2 * i * kPairCells) |
                            units_for(from + (2 * i + 1) * kPairCells) << 4);
     std::array<Vector, kParts> open;
-    open.fill(0);
-    size_t bit = 0;
+    for (size_t part = 0; part < kParts; ++part) {
+      open[part] = Vector::load(words + bit / kBits * sizeof(Pair) + part * sizeof(Vector)) &
+                   Vector::repeat(kOnes[bit % kBits]);
+    }
     const auto put = [&](size_t bits) HWY_ATTR {
       std::byte* to = words + bit / kBits * sizeof(Pair);
       const size_t used = bit % kBits;
@@ -90,7 +90,7 @@ class Column {
     for (const std::byte two : std::span(sizes, size_bytes(height)))
       put((size_t(two) & 15) * kUnit), put((size_t(two) >> 4) * kUnit);
     put(0);
-    return out.advance(bytes(height, bit)), bytes(height, bit);
+    return bit;
   }
 
  private:
@@ -110,14 +110,6 @@ class Column {
   static constexpr auto kOnes =
       table_of([](size_t i) { return ((1u << i % kBits) - 1) * (kBits == 16 ? 0x10001 : 1); });
   static constexpr auto kUnlessFull = table_of([](size_t i) { return i < kBits ? UINT32_MAX : 0; });
-
-  static size_t size_bytes(size_t height) { return (height + 3) / 4; }
-  static size_t bytes(size_t height, size_t bits) {
-    return size_bytes(height) + (bits + kBits - 1) / kBits * sizeof(Pair);
-  }
-  static size_t bits_of(const std::byte* sizes, size_t pair) {
-    return (size_t(sizes[pair / 2]) >> pair % 2 * 4 & 15) * kUnit;
-  }
 
   static HWY_INLINE size_t units_for(const Count* pair) {
     constexpr hn::CappedTag<uint64_t, 2> kTwo;

@@ -16,12 +16,15 @@
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::packed::HWY_NAMESPACE {
 
-struct CountsHeader {
-  uint32_t inside, ties, doubt;  // the bytes of each column
-};
+// Three columns, end to end. Those that change most often come last.
+enum ColumnIndex : size_t { kDoubt, kTies, kInside, kColumns };
+using CountsHeader = std::array<uint32_t, kColumns>;  // the bit at which each ends
 struct PackedCounts {
+  size_t start_of(size_t column) const { return column > 0 ? ends[column - 1] : 0; }
+
   size_t height;
-  ByteView inside, ties, doubt;
+  CountsHeader ends;
+  const std::byte* body;
 };
 
 // What each series may count in each of eight gaps, in the block that is beginning. Gap g has the
@@ -35,6 +38,8 @@ class CountsCodec {
  public:
   virtual ~CountsCodec() = default;
 
+  virtual size_t bytes(size_t height, size_t bits) const = 0;
+  // Whether unpacking stays within them.
   virtual bool is_sound(const PackedCounts& counts) const = 0;
   // `next` is the moment of the block's first run.
   virtual void measure_room(std::span<const PackedCounts> tiles, const Moment& next,
@@ -48,10 +53,15 @@ class CountsCodec {
 template <class Key, class Count>
 class CountsCodecOf final : public CountsCodec<Key> {
  public:
+  size_t bytes(size_t height, size_t bits) const override {
+    return sizes_at(height, kColumns) + Column<Count>::word_bytes(bits);
+  }
+
   bool is_sound(const PackedCounts& counts) const override {
-    return std::ranges::all_of(
-        std::array{counts.inside, counts.ties, counts.doubt},
-        [&](ByteView one) { return Column<Count>::is_sound(one, counts.height); });
+    return std::ranges::all_of(std::array{kDoubt, kTies, kInside}, [&](size_t column) {
+      return counts.ends[column] ==
+             Column<Count>::bits_in({counts.body, sizes_at(counts.height, column + 1)});
+    });
   }
 
   void measure_room(std::span<const PackedCounts> tiles, const Moment& next,
@@ -63,11 +73,8 @@ class CountsCodecOf final : public CountsCodec<Key> {
   }
 
   void unpack(const PackedCounts& counts, const Hits& hits, Tile<Key>& tile) override {
-    unpack_all(counts);
-    add(hits.inside(), counts.height, inside_);
-    if (hits.ties()) add(hits.ties(), counts.height, ties_);
-    const Count *const inside = inside_.row(0), *const ties = ties_.row(0),
-                       *const doubt = doubt_.row(0);
+    unpack_columns(counts, kDoubt), add(hits, counts.height);
+    const auto [doubt, ties, inside] = first_rows();
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
       Pack<Key> up_to = 0;
       for (size_t i = lane; Row<Key> & row : std::span(tile.rows(), counts.height + kSpareRows)) {
@@ -80,21 +87,17 @@ class CountsCodecOf final : public CountsCodec<Key> {
   }
 
   CountsHeader repack(const PackedCounts& counts, const Hits& hits, Writer& out) override {
-    const auto copy = [&](ByteView stored) {
-      for (size_t i = 0; i < stored.size(); i += kCacheLine) fetch_ahead(&stored[i]);
-      return out.append(stored), uint32_t(stored.size());
-    };
-    const auto with = [&](ByteView stored, const uint8_t* more) HWY_ATTR {
-      inside_.unpack(stored, counts.height), add(more, counts.height, inside_);
-      return inside_.pack(out);
-    };
-    return {with(counts.inside, hits.inside()),
-            hits.ties() ? with(counts.ties, hits.ties()) : copy(counts.ties), copy(counts.doubt)};
+    const size_t first = hits.ties() ? kTies : kInside;
+    const size_t unchanged = bytes(counts.height, counts.start_of(first));
+    for (size_t i = 0; i < unchanged; i += kCacheLine) fetch_ahead(counts.body + i);
+    std::memcpy(room_for(counts.height, out), counts.body, unchanged);
+    unpack_columns(counts, first), add(hits, counts.height);
+    return pack_columns(counts, first, out);
   }
 
   CountsHeader pack(const Tile<Key>& tile, Writer& out) override {
-    for (Column<Count>* column : {&inside_, &ties_, &doubt_}) column->resize(tile.height());
-    Count *const inside = inside_.row(0), *const ties = ties_.row(0), *const doubt = doubt_.row(0);
+    for (Column<Count>& column : columns_) column.resize(tile.height());
+    const auto [doubt, ties, inside] = first_rows();
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
       Pack<Key> under = 0;
       for (size_t i = lane; const Row<Key>& row : std::span(tile.rows(), tile.height())) {
@@ -105,7 +108,7 @@ class CountsCodecOf final : public CountsCodec<Key> {
         under = up_to, i += kTileCells;
       }
     }
-    return {inside_.pack(out), ties_.pack(out), doubt_.pack(out)};
+    return pack_columns({.height = tile.height()}, kDoubt, out);
   }
 
  private:
@@ -113,10 +116,9 @@ class CountsCodecOf final : public CountsCodec<Key> {
 
   HWY_NOINLINE void measure(const PackedCounts& counts, const Limits<Count, Vector>& limits,
                             RoomLine* room) {
-    unpack_all(counts);
+    unpack_columns(counts, kDoubt);
     const size_t rows = room_lines(counts.height) * kSpareRows;
-    const Count *const inside = inside_.row(0), *const doubt = doubt_.row(0);
-    Count* const under = ties_.row(0);
+    const auto [doubt, under, inside] = first_rows();  // `under` takes the place of the ties
     std::array<Count, kPairCells> counted, four;
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Count>) {
       Pack<Count> sum = 0;
@@ -145,11 +147,37 @@ class CountsCodecOf final : public CountsCodec<Key> {
     }
   }
 
-  HWY_INLINE void unpack_all(const PackedCounts& counts) {
-    inside_.unpack(counts.inside, counts.height), ties_.unpack(counts.ties, counts.height);
-    doubt_.unpack(counts.doubt, counts.height);
+  static size_t sizes_at(size_t height, size_t column) {
+    return column * Column<Count>::size_bytes(height);
+  }
+  std::array<Count*, kColumns> first_rows() {
+    return {columns_[kDoubt].row(0), columns_[kTies].row(0), columns_[kInside].row(0)};
   }
 
+  // From the column `first` on.
+  HWY_INLINE void unpack_columns(const PackedCounts& counts, size_t first) {
+    const auto [height, ends, body] = counts;
+    for (size_t i = first; i < kColumns; ++i)
+      columns_[i].unpack(height, body + sizes_at(height, i), body + sizes_at(height, kColumns),
+                         counts.start_of(i));
+  }
+  // Any before `first` are in place, as they were in `counts`.
+  HWY_INLINE CountsHeader pack_columns(PackedCounts counts, size_t first, Writer& out) {
+    const size_t height = counts.height;
+    std::byte* const body = room_for(height, out);
+    for (size_t i = first; i < kColumns; ++i)
+      counts.ends[i] = columns_[i].pack(body + sizes_at(height, i),
+                                        body + sizes_at(height, kColumns), counts.start_of(i));
+    return out.advance(bytes(height, counts.ends.back())), counts.ends;
+  }
+  static std::byte* room_for(size_t height, Writer& out) {
+    return out.room((height + kSpareRows) * kColumns * (sizeof(Line<Count>) + 1));
+  }
+
+  HWY_INLINE void add(const Hits& hits, size_t height) {
+    add(hits.inside(), height, columns_[kInside]);
+    if (hits.ties()) add(hits.ties(), height, columns_[kTies]);
+  }
   static HWY_INLINE void add(const uint8_t* hits, size_t height, Column<Count>& column) {
     Count* const counts = column.row(0);
 #pragma GCC unroll 2
@@ -157,7 +185,7 @@ class CountsCodecOf final : public CountsCodec<Key> {
       (Vector::load(counts + i) + Vector::load_bytes(hits + i)).store(counts + i);
   }
 
-  Column<Count> inside_, ties_, doubt_;
+  std::array<Column<Count>, kColumns> columns_;
 };
 
 // This thread's.

@@ -36,7 +36,7 @@ struct [[gnu::packed]] Claimant {
   Key key;
   uint32_t rivals;  // a bit for each run of the pass whose value is in the same gap
   uint8_t room;     // that is left for them
-  uint8_t cell, slot;
+  uint8_t slot;
 };
 struct DraftTrailer {
   uint32_t record_bytes, run;
@@ -51,23 +51,22 @@ void confirm(ByteView draft, Pass& pass, Bytes& record) {
   thread_local Writer scratch;
   Writer& out = scratch;
   out.clear();
-  SomeKeys<Key> escapes;
   for (Cursor in{draft.subspan(record_bytes)}; in.rest.size() > sizeof(DraftTrailer);) {
     const auto header = in.take<ClaimsHeader>();
     const std::byte* const claimants = in.skip(header.claimants * sizeof(Claimant<Key>));
-    with_code_type(header.code_bytes, [&, confirmed = pass.confirmed]<class Code>(Code) {
-      size_t count = 0;
-      for (size_t i = 0; i < header.claimants; ++i) {  // no branch could be foreseen
-        const auto claimant = load<Claimant<Key>>(claimants, i);
-        const bool is_full = std::popcount(claimant.rivals & confirmed) >= claimant.room;
-        escapes.keys[count] = claimant.key, escapes.set.data()[count] = claimant.cell;
-        const Code code = load<Code>(codes, claimant.slot) & (is_full - 1);
-        std::memcpy(codes + claimant.slot * sizeof code, &code, sizeof code);
-        count += is_full;
-      }
-      escapes.set.resize(count);
-    });
-    escapes.write(out);
+    with_code_type(
+        header.code_bytes, [&, header, codes, confirmed = pass.confirmed]<class Code>(Code) {
+          uint16_t count = 0;
+          std::byte* const to = out.room(sizeof count + header.claimants * sizeof(Key));
+          for (size_t i = 0; i < header.claimants; ++i) {  // no branch could be foreseen
+            const auto claimant = load<Claimant<Key>>(claimants, i);
+            const bool is_full = std::popcount(claimant.rivals & confirmed) >= claimant.room;
+            store(claimant.key, to + sizeof count, count);
+            store<Code>(load<Code>(codes, claimant.slot) & (is_full - 1), codes, claimant.slot);
+            count += is_full;
+          }
+          store(count, to), out.advance(sizeof count + count * sizeof(Key));
+        });
     codes += size_t{header.tiles} * kTileCells * header.code_bytes;
   }
   record.insert(record.end(), out.view().begin(), out.view().end());

@@ -31,10 +31,9 @@ class Hits {
         increment<Code>(records, offset, sizes);
       }
     });
-    escapes_ = std::exchange(inside_[0], {});
+    inside_[0] = {};  // those escaped
   }
 
-  const Line<uint8_t>& escapes() const { return escapes_; }
   // As [row][series], with a row of zeros after the last. Null if there are no ties.
   const uint8_t* inside() const { return inside_[0].data(); }
   const uint8_t* ties() const { return has_ties_ ? ties_[0].data() : nullptr; }
@@ -55,7 +54,7 @@ class Hits {
     Line<uint8_t>* const lines[] = {inside_.data(), ties_.data()};
     uint32_t all = 0;
     for (const ByteView record : records) {
-      __builtin_prefetch(record.data() + offset + 2 * kCacheLine);
+      __builtin_prefetch(record.data() + offset + kGroupCells * sizeof(Code) + kCacheLine);
       const auto codes = load<std::array<Code, kTileCells>>(record.data() + offset);
 #pragma GCC unroll 16
       for (size_t lane = 0; lane < kTileCells; ++lane) {
@@ -73,7 +72,7 @@ class Hits {
     Vector highest = hn::Zero(kBytes), all = highest;
     for (Codes* next = codes_.data(); const ByteView record : records) {
       const auto* const from = reinterpret_cast<const uint8_t*>(record.data()) + offset;
-      __builtin_prefetch(from + 2 * kCacheLine + (next - codes_.data()) % 4 * kTileCells);
+      __builtin_prefetch(from + kGroupCells + (next - codes_.data()) % 4 * kTileCells + kCacheLine);
       const Vector codes = hn::LoadDup128(kBytes, from);
       highest = hn::Max(highest, codes), all = hn::Or(all, codes);
       *next++ = {hn::AndNot(upper, codes),
@@ -134,7 +133,6 @@ class Hits {
 
   std::array<Codes, kMostRecords> codes_;
   std::vector<Line<uint8_t>> inside_, ties_;
-  Line<uint8_t> escapes_;
   size_t height_ = 0;
   bool has_ties_ = false;
 };

@@ -137,11 +137,16 @@ HWY_INLINE Pack<Key> shift_down(Pack<Key> value, Like<Key> bits) {
       Pack<Bits>(hn::Shr(reinterpret<Bits>(value).v, reinterpret<Bits>(bits).v)));
 }
 
-template <class Key>
-HWY_INLINE uint32_t bits_of(Flags<Key> flags) {
-  uint32_t bits = flags.bits();
+template <class Tag>
+HWY_INLINE uint64_t bits_of(Tag tag, hn::Mask<Tag> mask) {
+  uint64_t bits = 0;
+  hn::StoreMaskBits(tag, mask, reinterpret_cast<uint8_t*>(&bits));
   asm("" : "+r"(bits));  // or GCC counts them with slow 16-bit instructions
   return bits;
+}
+template <class Key>
+HWY_INLINE uint64_t bits_of(Flags<Key> flags) {
+  return bits_of(kTag<Key>, flags.mask);
 }
 
 // For each set of up to eight lanes: how many of them come before each lane, and which they are.
@@ -161,7 +166,7 @@ constexpr LaneSets<Key> kLaneSets;
 // Stores the lanes of `where`, and returns their number. It writes a whole vector.
 template <class Key>
 HWY_INLINE size_t compress(Flags<Key> where, Pack<Key> value, void* to) {
-  const uint32_t set = bits_of(where);
+  const uint64_t set = bits_of(where);
   if constexpr (HWY_TARGET == HWY_AVX2) {  // Highway's own copies its table at every call
     const auto places = hn::SetTableIndices(kTag<Key>, kLaneSets<Key>.members[set].data());
     Pack<Key>(hn::TableLookupLanes(value.v, places)).store(to);
@@ -174,7 +179,7 @@ HWY_INLINE size_t compress(Flags<Key> where, Pack<Key> value, void* to) {
 // The lanes of `where` take the next keys at `from`, which moves on. It reads a whole vector.
 template <class Key>
 HWY_INLINE Pack<Key> expand(Flags<Key> where, const std::byte*& from, Pack<Key> others) {
-  const uint32_t set = bits_of(where);
+  const uint64_t set = bits_of(where);
   const Pack<Key> next = Pack<Key>::load(from);
   from += sizeof(Key) * std::popcount(set);
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3

@@ -109,7 +109,7 @@ class TiledSketch final : public PackedSketch<Real> {
           constants.add(cell, own[0].key);
         }
       }
-      out.add_escapes({}, {}), out.begin_keys(awake, constants);
+      Escapes<Real>().write(0, out.escapes()), out.begin_keys(awake, constants);
       for (size_t done = 0; done < varying.size(); done += kTileCells) {
         const size_t count = std::min<size_t>(kTileCells, varying.size() - done);
         tile.clear();

@@ -21,11 +21,8 @@ class SlabWriter {
     keys_.clear(), keys_.put(all_code_bytes_), counts_.clear(), counts_.put(runs);
   }
 
-  // A group begins with the escapes that go on waiting, and then one of the next two calls.
-  void add_escapes(std::span<const uint8_t> cells, std::span<const Key> keys) {
-    counts_.put(uint32_t(cells.size()));
-    counts_.append(std::as_bytes(cells)), counts_.append(std::as_bytes(keys));
-  }
+  // A group begins with Escapes::write() to this, and then one of the next two calls.
+  Writer& escapes() { return counts_; }
   void begin_keys(const CellSet& awake, const SomeKeys<Key>& constants) {
     begin_tiles(tiles_for(awake.size()));
     keys_.append(std::exchange(kept_, {})), awake.write(keys_), constants.write(keys_);

@@ -44,6 +44,11 @@ T load(const std::byte* from, size_t index = 0) {
   return value;
 }
 
+template <class T>
+void store(T value, std::byte* to, size_t index = 0) {
+  std::memcpy(to + index * sizeof value, &value, sizeof value);
+}
+
 // For a reader that goes straight on. A processor may not foresee even that across pages.
 [[gnu::always_inline]] inline void fetch_ahead(const void* place) {
   __builtin_prefetch(static_cast<const std::byte*>(place) + 3072);
@@ -107,9 +112,6 @@ class CellSet {
   size_t size() const { return size_; }
   void clear() { size_ = 0; }
   void add(size_t cell) { cells_[size_++] = cell; }
-  // For those who fill it themselves.
-  uint8_t* data() { return cells_.data(); }
-  void resize(size_t size) { size_ = size; }
 
   Bits bits() const {
     Bits bits{};
@@ -117,21 +119,16 @@ class CellSet {
     return bits;
   }
 
-  void write(Writer& out) const {
-    std::byte* const to = out.room(sizeof(uint16_t) + sizeof(Bits));
-    const uint16_t size = size_;
-    const Bits body =
-        size <= sizeof(Bits) ? load<Bits>(std::as_bytes(std::span(cells_)).data()) : bits();
-    std::memcpy(to, &size, sizeof size), std::memcpy(to + sizeof size, &body, sizeof body);
-    out.advance(sizeof size + body_bytes(size));
-  }
   static void write(const Bits& bits, Writer& out) {
     size_t size = 0;
     for (const uint64_t word : bits) size += std::popcount(word);
-    if (size > sizeof bits) return out.put(uint16_t(size)), out.append(&bits, body_bytes(size));
+    out.put(uint16_t(size));
+    if (size == kGroupCells) return;
+    if (size > sizeof bits) return out.put(bits);
     CellSet few;
-    few.add_all(bits), few.write(out);
+    few.add_all(bits), out.append(std::as_bytes(few.cells()));
   }
+  void write(Writer& out) const { write(bits(), out); }
 
   // The cells of a stored set, unchecked. They may be put in `scratch`.
   static ByteView take(Cursor& in, CellSet& scratch) {
@@ -156,7 +153,6 @@ class CellSet {
   }
 
  private:
-  static size_t body_bytes(size_t size) { return std::min(size % kGroupCells, sizeof(Bits)); }
   void add_all(const Bits& bits) {
     size_t size = size_;
     for (size_t word = 0; word < bits.size(); ++word) {
