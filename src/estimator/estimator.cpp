@@ -13,7 +13,9 @@
 #include "estimator/moments/moments.h"
 #include "estimator/packed/packed.h"
 #include "estimator/sketch.h"
+#include "estimator/stated/converting.h"
 #include "estimator/stated/promise.h"
+#include "estimator/stated/slotted.h"
 
 namespace quorra::estimator {
 namespace {
@@ -171,7 +173,7 @@ class SlabEstimator final : public Estimator {
   // The sizes of the parts, and then the parts.
   void save(const Slab& slab, const SlabState& state, Bytes& out) const override {
     const SlabState whole = settle(slab, state);
-    const auto& [runs, keys, counts, escapes, kept] = whole.settled();
+    const auto& [runs, keys, counts, escapes, kept, slotted] = whole.settled();
     if (runs == 0) return;
     for (const Buffer* part : {&keys, &counts, &escapes}) Encoder(out).put(uint64_t{part->size()});
     for (const Buffer* part : {&keys, &counts, &escapes, &kept}) {
@@ -391,7 +393,7 @@ class SlabEstimator final : public Estimator {
       tally_bounds(state, plans, question.stride, summary);
       tally_measured(state, plans, summary);
       summary.overflowed_series =
-          sketch_->overflowed_series(state.bundle, question.layer, state.whole.settled());
+          overflow_bytes(state.bundle, state.whole) > 0 ? state.slab.cells : 0;
     }
     Encoder(out).put(summary);
   }
@@ -508,13 +510,33 @@ class SlabEstimator final : public Estimator {
   KeptCells kept_;
 };
 
-template <class Real>
-std::unique_ptr<const Estimator> estimator_with(const EstimatorSpec& spec,
-                                                std::unique_ptr<const Sketch<Real>> sketch) {
-  constexpr Precision kPrecision = sizeof(Real) == 8 ? Precision::kFloat64 : Precision::kFloat32;
-  auto percentiles = std::make_unique<SlabEstimator<Real>>(spec, kPrecision, std::move(sketch));
+// From whichever of the two functions makes the sketch for that precision.
+std::unique_ptr<const Estimator> estimator_with(const EstimatorSpec& spec, Precision precision,
+                                                auto for_float32, auto for_float64) {
+  if (precision == Precision::kFloat64)
+    return std::make_unique<SlabEstimator<double>>(spec, precision, for_float64(spec));
+  return std::make_unique<SlabEstimator<float>>(spec, precision, for_float32(spec));
+}
+
+std::unique_ptr<const Estimator> with_moments(const EstimatorSpec& spec, Precision precision,
+                                              std::unique_ptr<const Estimator> percentiles) {
   if (!spec.moments) return percentiles;
-  return supplemented(std::move(percentiles), moments::make_supplement(spec, kPrecision));
+  return supplemented(std::move(percentiles), moments::make_supplement(spec, precision));
+}
+
+std::unique_ptr<const Estimator> packed_percentiles(const EstimatorSpec& spec,
+                                                    Precision precision) {
+  QUORRA_CHECK(spec.kind == EstimatorKind::kStated);
+  return estimator_with(spec, precision, packed::make_sketch<float>, packed::make_sketch<double>);
+}
+
+std::unique_ptr<const Estimator> percentiles_of(const EstimatorSpec& spec, Precision precision) {
+  if (spec.kind != EstimatorKind::kStated)
+    return estimator_with(spec, precision, make_tiled_sketch<float>, make_tiled_sketch<double>);
+  return stated::converting(spec, precision,
+                            estimator_with(spec, precision, stated::make_slotted_sketch<float>,
+                                           stated::make_slotted_sketch<double>),
+                            packed_percentiles(spec, precision));
 }
 
 void prefetch(ByteView bytes) {
@@ -537,16 +559,12 @@ void Foresight::prefetch_codes(uint64_t id) const {
 }
 
 std::unique_ptr<const Estimator> make_estimator(const EstimatorSpec& spec, Precision precision) {
-  return precision == Precision::kFloat64 ? estimator_with(spec, make_sketch<double>(spec))
-                                          : estimator_with(spec, make_sketch<float>(spec));
+  return with_moments(spec, precision, percentiles_of(spec, precision));
 }
 
 std::unique_ptr<const Estimator> make_packed_estimator(const EstimatorSpec& spec,
                                                        Precision precision) {
-  QUORRA_CHECK(spec.kind == EstimatorKind::kStated);
-  return precision == Precision::kFloat64
-             ? estimator_with<double>(spec, packed::make_sketch<double>(spec))
-             : estimator_with<float>(spec, packed::make_sketch<float>(spec));
+  return with_moments(spec, precision, packed_percentiles(spec, precision));
 }
 
 CellsAsked cells_asked(const MapQuestion& question, const Slab& slab) {

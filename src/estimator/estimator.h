@@ -41,7 +41,7 @@ constexpr const char* name_of(EstimatorKind kind) {
 struct StatedError {
   std::vector<double> errors;        // in percentile points, one for each percentile
   std::vector<uint32_t> run_counts;  // ascending: those that are planned. It holds at any other.
-  uint32_t slots = 0;  // markers for each series before it overflows; 0: as many as it should need
+  uint32_t slots = 0;  // for tests: so few markers are planned, and rounds come that much sooner
   QUORRA_FIELDS(errors, run_counts, slots)
 };
 
@@ -50,11 +50,11 @@ using QuantileOfRun = std::function<Quantile(uint32_t run_id)>;
 // All that shapes a field's state, apart from its precision. Fixed for the life of a study.
 struct EstimatorSpec {
   // kStated, which `error` turns on, fixes every cell's error in advance; without it Lockgate's
-  // worst bound was 25 points, in 0.1.0. Off because a float32 series takes 482 bytes for 128, with
-  // error = 2 and 4,000 runs. Turn it on if a bound is needed beforehand, and `quorra plan` shows
-  // that it fits. See journal/stated-error.md.
-  // kCompact takes 40 bytes for 128. Off because it guarantees nothing, and its mean error was up
-  // to 2.8 points, against 0.19. Choose it only if nothing else fits. See journal/step-size.md.
+  // worst bound was 25 points, in 0.1.0. Off because a float32 series takes up to 290 bytes for
+  // 128, with error = 2 and 4,000 runs. Turn it on if a bound is needed beforehand, and `quorra
+  // plan` shows that it fits. See journal/stated-error.md. kCompact takes 40 bytes for 128. Off
+  // because it guarantees nothing, and its mean error was up to 2.8 points, against 0.19. Choose it
+  // only if nothing else fits. See journal/step-size.md.
   EstimatorKind kind = EstimatorKind::kBracketed;
   std::vector<double> percentiles = {1, 5, 50, 95, 99};  // ascending, each in (0, 100)
   uint32_t planned_runs = 0;                             // the run count when the study began
@@ -73,6 +73,11 @@ struct EstimatorSpec {
   bool moments = false;
   std::vector<QuantileOfRun> inputs;
   uint64_t longest_period = UINT64_MAX;  // the sample has at least one series in so many
+  // Makes a stated error behave as format 8 did, so that tests have studies to convert. It gains
+  // nothing, and no study should have it. See journal/converting-to-packed.md.
+  bool stays_slotted = false;
+
+  bool packs() const { return kind == EstimatorKind::kStated && !stays_slotted; }
 };
 
 constexpr uint32_t kTileCells = 16;
@@ -189,6 +194,9 @@ class RunSource {
   virtual uint64_t id(size_t run) const = 0;
   // The study's number for a run that is folded, which all attempts at it share.
   virtual uint32_t run_id(size_t run) const { return static_cast<uint32_t>(id(run)); }
+  // Whether format 7 or 8 committed the folded runs, as it may have without a late shard. Another
+  // copy may then have their record in that form.
+  virtual bool is_slotted() const { return false; }
   // The slab's finite values, in the field's precision and aligned only to a value. They may be put
   // in `scratch`. Null only for a run that is not folded, if they have not arrived.
   virtual const std::byte* values(size_t run, Bytes& scratch) const = 0;
@@ -289,9 +297,7 @@ class Estimator {
 
 std::unique_ptr<const Estimator> make_estimator(const EstimatorSpec& spec, Precision precision);
 
-// For a spec that states an error: the same promise, in about two fifths of the memory. No study
-// uses it yet, since its states and records are a new format, which stored studies must first be
-// converted to. It is to replace the other once they are. See journal/packed-tiles.md.
+// For tests of packed tiles: make_estimator()'s for a stated error, without stated/converting.h.
 std::unique_ptr<const Estimator> make_packed_estimator(const EstimatorSpec& spec,
                                                        Precision precision);
 

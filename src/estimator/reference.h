@@ -7,22 +7,28 @@
 
 #include "estimator/compact_series.h"
 #include "estimator/series.h"
-#include "estimator/stated/series.h"
+#include "estimator/stated/definition.h"
 
 namespace quorra::estimator {
 
 template <class Real>
 class Reference {
  public:
-  explicit Reference(const EstimatorSpec& spec) : model_(model_of(spec)) {}
+  // `slotted_runs` is as in stated/definition.h.
+  explicit Reference(const EstimatorSpec& spec, uint32_t slotted_runs = 0)
+      : model_(model_of(spec)), slotted_runs_(slotted_runs) {}
 
   // What a study must serve for a cell at `step`, bit for bit, given its values in manifest order.
   // One reading for each statistic. `rounded` is as in MapQuestion.
   std::vector<Reading<Real>> read(uint32_t step, std::span<const Real> values,
                                   std::span<const Statistic> statistics,
                                   bool rounded = false) const {
-    return std::visit(
-        [&](const auto& model) { return read(*model, step, values, statistics, rounded); }, model_);
+    constexpr Real kNone = std::numeric_limits<Real>::quiet_NaN();
+    if (values.empty()) return {statistics.size(), Reading<Real>{kNone, kNone, kNone, kNone}};
+    std::vector<StatisticPlan<Real>> plans;
+    for (const Statistic& statistic : statistics)
+      plans.emplace_back(statistic, values.size(), rounded);
+    return std::visit([&](const auto& model) { return read(*model, step, values, plans); }, model_);
   }
 
  private:
@@ -33,7 +39,7 @@ class Reference {
   template <class Series>
   using Owned = std::unique_ptr<const ModelOf<Series>>;
   using Model = std::variant<Owned<BracketedSeries<Real>>, Owned<CompactSeries<Real>>,
-                             Owned<stated::Series<Real>>>;
+                             std::unique_ptr<const stated::Definition<Real>>>;
 
   static Model model_of(const EstimatorSpec& spec) {
     switch (spec.kind) {
@@ -42,7 +48,7 @@ class Reference {
       case EstimatorKind::kCompact:
         return make<CompactSeries<Real>>(spec);
       case EstimatorKind::kStated:
-        return make<stated::Series<Real>>(spec);
+        return std::make_unique<const stated::Definition<Real>>(spec);
     }
     __builtin_unreachable();
   }
@@ -54,20 +60,21 @@ class Reference {
   template <class Series>
   static std::vector<Reading<Real>> read(const ModelOf<Series>& model, uint32_t step,
                                          std::span<const Real> values,
-                                         std::span<const Statistic> statistics, bool rounded) {
+                                         std::span<const StatisticPlan<Real>> plans) {
     Series series(model, step);
     for (const Real value : values) series.add(to_key(value));
-    const auto runs = static_cast<uint32_t>(values.size());
-    constexpr Real kNone = std::numeric_limits<Real>::quiet_NaN();
     std::vector<Reading<Real>> readings;
-    for (const Statistic& statistic : statistics) {
-      readings.push_back(runs == 0 ? Reading<Real>{kNone, kNone, kNone, kNone}
-                                   : series.read({statistic, runs, rounded}));
-    }
+    for (const StatisticPlan<Real>& plan : plans) readings.push_back(series.read(plan));
     return readings;
+  }
+  std::vector<Reading<Real>> read(const stated::Definition<Real>& definition, uint32_t step,
+                                  std::span<const Real> values,
+                                  std::span<const StatisticPlan<Real>> plans) const {
+    return definition.read(step, values, plans, slotted_runs_);
   }
 
   Model model_;
+  uint32_t slotted_runs_;
 };
 
 }  // namespace quorra::estimator

@@ -126,13 +126,5 @@ class Sketch {
 // Each uses the processor's widest vectors, and gives the bits of reference.h.
 template <class Real>
 std::unique_ptr<const Sketch<Real>> make_tiled_sketch(const EstimatorSpec& spec);
-template <class Real>
-std::unique_ptr<const Sketch<Real>> make_stated_sketch(const EstimatorSpec& spec);
-
-template <class Real>
-std::unique_ptr<const Sketch<Real>> make_sketch(const EstimatorSpec& spec) {
-  return spec.kind == EstimatorKind::kStated ? make_stated_sketch<Real>(spec)
-                                             : make_tiled_sketch<Real>(spec);
-}
 
 }  // namespace quorra::estimator

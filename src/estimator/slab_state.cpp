@@ -63,7 +63,7 @@ SlabState SlabState::with_supplement(SlabState supplement) const {
 size_t SlabState::bytes_apart_from(const SlabState& later) const {
   const size_t beside = supplement_ ? supplement_->bytes_apart_from(later.supplement()) : 0;
   if (settled_ == later.settled_) return beside;
-  const auto& [runs, keys, counts, escapes, kept] = settled();
+  const auto& [runs, keys, counts, escapes, kept, slotted] = settled();
   return (keys.data() == later.settled().keys.data() ? 0 : keys.size()) + counts.size() +
          escapes.size() + kept.size() + backlog_bytes_ + beside;
 }

@@ -14,10 +14,11 @@ namespace quorra::estimator {
 // and their order. Each part may have any size, and all are empty before the first run.
 struct Settled {
   uint32_t runs = 0;
-  Buffer keys;     // all that classifying reads; after the warm-up, only a round changes them
-  Buffer counts;   // what the codes add up to
-  Buffer escapes;  // what the escapes since the last round come to
-  Buffer kept;     // the values of the series that keep them, as [run][kept cell]
+  Buffer keys;           // all that classifying reads; after the warm-up, only a round changes them
+  Buffer counts;         // what the codes add up to
+  Buffer escapes;        // what the escapes since the last round come to
+  Buffer kept;           // the values of the series that keep them, as [run][kept cell]
+  bool slotted = false;  // see stated/converting.h
 };
 
 // Immutable, and cheap to copy: any thread may read one while later ones are made from it.

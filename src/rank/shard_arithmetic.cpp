@@ -28,6 +28,7 @@ class SlabRuns final : public estimator::RunSource {
   size_t size() const override { return runs_.size() + ahead_.size(); }
   uint64_t id(size_t run) const override { return at(run).token(); }
   uint32_t run_id(size_t run) const override { return runs_[run].id; }
+  bool is_slotted() const override { return !runs_.empty() && runs_.front().slotted; }
   const std::byte* values(size_t run, Bytes& scratch) const override {
     const RunValues& one = at(run);
     if (layers_.size() == 1) return one.of(layers_[0], scratch);

@@ -37,7 +37,7 @@ std::string error_statement(const estimator::EstimatorSpec& spec) {
   if (!estimator::keeps_every_value(fewest_markers)) return text;
   return text + fmt::format(
                     " Up to {} runs every percentile of every cell and step is exact, but for that "
-                    "rounding. A study this small keeps its values, since that takes less memory.",
+                    "rounding. A study this small keeps its values, since that costs little.",
                     stated.run_counts.back());
 }
 

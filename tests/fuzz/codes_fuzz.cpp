@@ -35,8 +35,11 @@ estimator::SlabState fold_noise(Case& batch) {
 std::vector<Case> make_cases() {
   using enum estimator::EstimatorKind;
   std::vector<Case> cases;
-  for (const auto& [kind, moments] :
-       {std::pair{kBracketed, false}, {kCompact, false}, {kStated, false}, {kCompact, true}}) {
+  for (const auto& [kind, moments, slotted] : {std::tuple{kBracketed, false, false},
+                                               {kCompact, false, false},
+                                               {kStated, false, false},
+                                               {kCompact, true, false},
+                                               {kStated, false, true}}) {
     for (const auto precision : {estimator::Precision::kFloat32, estimator::Precision::kFloat64}) {
       Case next{estimator::make_estimator(
           {.kind = kind,
@@ -44,7 +47,8 @@ std::vector<Case> make_cases() {
            .gauges = {1},
            .stated = {{1, 2, 4, 2, 1}, {200}, 16},
            .moments = moments,
-           .inputs = {[](uint32_t run) { return estimator::Quantile(run); }}},
+           .inputs = {[](uint32_t run) { return estimator::Quantile(run); }},
+           .stays_slotted = slotted},
           precision)};
       for (uint32_t runs : {1, 29, 5, 27, 4, 30, 3}) {
         next.runs = runs;

@@ -17,6 +17,7 @@ struct Request {
   uint64_t statistic_count;
   uint64_t run_count_count;
   uint64_t threshold_count;
+  uint64_t slotted_runs;
   const double* percentiles;
   const double* errors;  // one for each percentile
   const uint32_t* run_counts;
@@ -53,7 +54,7 @@ std::vector<estimator::Statistic> statistics_of(const Request& request) {
 
 template <class Real>
 void read_each_series(const Request& request) {
-  const estimator::Reference<Real> reference(spec_of(request));
+  const estimator::Reference<Real> reference(spec_of(request), request.slotted_runs);
   const std::vector<estimator::Statistic> statistics = statistics_of(request);
   auto* out = static_cast<estimator::Reading<Real>*>(request.readings);
   std::vector<Real> values(request.runs);

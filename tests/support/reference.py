@@ -27,7 +27,7 @@ class _Request(ctypes.Structure):
             (name, ctypes.c_uint64)
             for name in ("seed", "rounded", "series", "percentiles", "statistics")
         ),
-        *((name, ctypes.c_uint64) for name in ("run_counts", "thresholds")),
+        *((name, ctypes.c_uint64) for name in ("run_counts", "thresholds", "slotted_runs")),
         ("arrays", ctypes.c_void_p * 10),
     ]
 
@@ -52,6 +52,7 @@ def reference_readings(
     rounded: Optional[bool] = None,
     stated_error: Optional[Mapping[str, Any]] = None,
     thresholds: Sequence[float] = (),
+    slotted_runs: int = 0,
 ) -> Array:
     """Returns [plane, statistic, series]: estimate, lower, upper and rank error bound.
 
@@ -59,7 +60,8 @@ def reference_readings(
     each series, and broadcast. A statistic is a name from STATISTICS and its argument. The other
     arguments are the study's; `planned_runs` defaults to the number of runs given. `rounded` says
     whether any value of the whole field was not a float; by default, whether any of these is not.
-    `stated_error` is as /v1/study gives it, and goes with the estimator "stated".
+    `stated_error` is as /v1/study gives it, and goes with the estimator "stated". `slotted_runs`
+    are those that a study had counted when format 7 or 8 stored it.
     """
     stated = stated_error or {"points": [0] * len(percentiles), "run_counts": []}
     table = np.asarray(values)
@@ -95,6 +97,7 @@ def reference_readings(
             len(statistics),
             len(stated["run_counts"]),
             len(thresholds),
+            slotted_runs,
             tuple(array.ctypes.data for array in arrays),
         )
         _library().quorra_reference(ctypes.byref(request))

@@ -83,6 +83,7 @@ def test_a_stored_study_opens_whole_and_goes_on_to_its_end(
             cells,
             steps,
             precision=field.get("precision", "float32"),
+            slotted_runs=STORED_RUNS,
             **estimator_of(Viewer(first).json("/v1/study")),
         ),
     )

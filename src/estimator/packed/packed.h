@@ -1,5 +1,5 @@
-// The stated error in packed tiles. It makes the promise of stated/, in about two fifths of the
-// memory. To learn it, begin with series-inl.h, and then classifier-inl.h.
+// The stated error in packed tiles. It keeps the promise of stated/promise.h. To learn it, begin
+// with series-inl.h, and then classifier-inl.h.
 #pragma once
 
 #include "estimator/sketch.h"
@@ -29,11 +29,5 @@ class PackedSketch : public Sketch<Real> {
 // The spec states an error. It uses the processor's widest vectors.
 template <class Real>
 std::unique_ptr<const PackedSketch<Real>> make_sketch(const EstimatorSpec& spec);
-
-// What make_packed_estimator() can go on from, given a state that make_estimator() has settled or
-// loaded. It needs no values, and the promise carries on. Later answers depend on the run count at
-// which this was done.
-SlabState convert(const EstimatorSpec& spec, Precision precision, const Slab& slab,
-                  const SlabState& stated);
 
 }  // namespace quorra::estimator::packed

@@ -110,7 +110,7 @@ size_t Promise::overflow_per_series(size_t value_bytes, uint32_t runs) const {
 size_t Promise::peak_bytes(size_t value_bytes, uint32_t runs) const {
   const double value = value_bytes, all = most_markers(runs) * (value + 1.35) + 8;
   if (keeps_every_value() && runs < warm_up_) return all;
-  const double warm_up = packed::tuning::kLongestWarmUp * (value + 0.5);
+  const double warm_up = chooses_slots_ ? packed::tuning::kLongestWarmUp * (value + 0.5) : 0;
   const double markers = 50 + slots_after(runs) * (2.15 + value / 2);
   return std::min(all, std::max(warm_up, markers));
 }

@@ -51,12 +51,25 @@ auto scalar_readings(const EstimatorSpec& spec, const Runs<Real>& all) {
 }
 
 template <class Real>
+auto defined_readings(const EstimatorSpec& spec, const Runs<Real>& all) {
+  const Reference<Real> reference(spec);
+  std::vector<std::vector<std::vector<Reading<Real>>>> readings;
+  for (uint32_t runs = 0; runs < kRuns;) {
+    runs = std::min(runs + batch_after(runs), kRuns);
+    auto& batch = readings.emplace_back();
+    for (size_t cell = 0; cell < kSlab.cells; ++cell)
+      batch.push_back(reference.read(kSlab.step, series_of<Real>(all, cell, runs), kStatistics));
+  }
+  return readings;
+}
+
+template <class Real>
 void expect_scalar_bits_from_every_target(const EstimatorSpec& spec) {
   const Runs<Real> all = test_runs<Real>(spec.planned_runs);
   const auto expected = spec.kind == EstimatorKind::kCompact
                             ? scalar_readings<Real, CompactSeries<Real>>(spec, all)
                         : spec.kind == EstimatorKind::kStated
-                            ? scalar_readings<Real, stated::Series<Real>>(spec, all)
+                            ? defined_readings(spec, all)
                             : scalar_readings<Real, BracketedSeries<Real>>(spec, all);
   std::vector<std::pair<uint64_t, uint64_t>> first_checksums;  // of each batch's state and codes
   for (const int64_t target : hwy::SupportedAndGeneratedTargets()) {
