@@ -8,7 +8,6 @@
 #include "client/failure.h"
 #include "platform/os/credentials.h"
 #include "study/directory/claim.h"
-#include "study/directory/directory.h"
 #include "study/finish_notice.h"
 
 namespace quorra::client {
@@ -26,14 +25,6 @@ std::optional<Number> number_from_environment(const char* name) {
   if (error == std::errc() && end == text.end() && !text.starts_with('-')) return number;
   throw UserError(fmt::format("{} is \"{}\". Set it to a {}number, from 0", name, text,
                               std::is_integral_v<Number> ? "whole " : ""));
-}
-
-std::string choose_dir(const quorra_options& options) {
-  const char* dir = options.dir ? options.dir : std::getenv("QUORRA_DIR");
-  if (dir && *dir) return dir;
-  throw UserError(
-      "no study directory was given. Start the solver with `quorra run`, or set QUORRA_DIR to the "
-      "directory given to `quorra up`");
 }
 
 // Launchers that were written for 0.2 give the attempt's bare number, and name the timeline apart.
@@ -116,8 +107,15 @@ RunId choose_run(const quorra_options& options) {
   throw UserError("no run id was given. Start the solver with `quorra run`, or set QUORRA_RUN");
 }
 
-AttachConfig make_attach_config(const quorra_options& options, RunId run, int ranks) {
-  const study::StudyDirectory directory(choose_dir(options));
+std::string choose_dir(const quorra_options& options) {
+  const char* dir = options.dir ? options.dir : std::getenv("QUORRA_DIR");
+  if (dir && *dir) return dir;
+  throw UserError(
+      "no study directory was given. Start the solver with `quorra run`, or set QUORRA_DIR to the "
+      "directory given to `quorra up`");
+}
+
+AttachConfig make_attach_config(const quorra_options& options, const study::StudyDirectory& directory, RunId run, int ranks) {
   AttachConfig config{.dir = directory.path(),
                       .layout = directory.layout(),
                       .patience_s = options.patience_s,

@@ -4,7 +4,7 @@
 
 #include "platform/env/loop.h"
 #include "protocol/ledger/entry.h"
-#include "study/layout.h"
+#include "study/directory/directory.h"
 
 namespace quorra::client {
 
@@ -26,6 +26,7 @@ quorra_options complete_options(const quorra_options* options);
 
 // These throw UserError.
 RunId choose_run(const quorra_options& options);
-AttachConfig make_attach_config(const quorra_options& options, RunId run, int ranks);
+std::string choose_dir(const quorra_options& options);
+AttachConfig make_attach_config(const quorra_options& options, const study::StudyDirectory& directory, RunId run, int ranks);
 
 }  // namespace quorra::client

@@ -97,7 +97,7 @@ RunWriter::Result RunWriter::attach(const int64_t* cell_ids, size_t count) {
     for (const study::Source& source : layout().sources)
       uses_.push_back({layout().kept_as(source)});
     group_.agree(failure_of([&] {
-      if (sends()) transport_.emplace(study::StudyDirectory(config_.dir));
+      if (sends()) transport_.emplace(directory());
       if (!cell_ids && count > 0) throw UserError(kNoIds);
     }));
     // The ledger compares it with the other runs' meshes, at admission.
@@ -110,11 +110,16 @@ void RunWriter::agree_on_config() {
   const Result failure = failure_of([this] {
     if (!first()) return;
     run_ = choose_run(options_);
-    config_ = make_attach_config(options_, static_cast<RunId>(run_), group_.size());
+    directory_.emplace(choose_dir(options_));
+    config_ = make_attach_config(options_, *directory_, static_cast<RunId>(run_), group_.size());
   });
   group_.broadcast(run_);
   group_.agree(failure);
   group_.broadcast(config_);
+}
+
+const study::StudyDirectory& RunWriter::directory() {
+  return directory_ ? *directory_ : directory_.emplace(config_.dir);
 }
 
 std::optional<study::MeshFingerprint> RunWriter::plan_shuffle(uint32_t place,
@@ -123,7 +128,7 @@ std::optional<study::MeshFingerprint> RunWriter::plan_shuffle(uint32_t place,
   shuffles_.try_emplace(place, group_, layout(), place, *blocks_, cell_ids);
   const auto mesh = fingerprint_centres(group_, options, cell_ids, layout().places[place].cells);
   group_.agree(failure_of([&] {
-    if (mesh) check_against_study(*mesh, place, study::StudyDirectory(config_.dir));
+    if (mesh) check_against_study(*mesh, place, directory());
   }));
   return mesh;
 }
@@ -461,7 +466,7 @@ void RunWriter::give_up(std::string_view reason) {
 void RunWriter::report(const std::string& reason, bool bad_input) {
   if (config_.dir.empty()) return;
   failure_of([&] {
-    if (!transport_) transport_.emplace(study::StudyDirectory(config_.dir));
+    if (!transport_) transport_.emplace(directory());
     if (first()) transport_->attach({config_.attempt, layout().senders(group_.size())});
     transport_->abandon({.token = config_.attempt.token, .reason = reason, .bad_input = bad_input});
     transport_->wait(kReportTimeout,
@@ -472,6 +477,7 @@ void RunWriter::report(const std::string& reason, bool bad_input) {
 void RunWriter::end(const Failure& failure) {
   ended_ = failure;
   transport_.reset();
+  directory_.reset();
   shuffles_.clear();
   uses_.clear();
   filled_ = std::vector<double>();

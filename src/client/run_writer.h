@@ -66,6 +66,8 @@ class RunWriter {
   void end_if_it_fails(Call call);
   void give_up(std::string_view reason);
   void agree_on_config();
+  // It is checked once, and then held. A rank that has no use for it never opens it.
+  const study::StudyDirectory& directory();
   // Returns the fingerprint of the centres in `options`, if any, on the first rank.
   std::optional<study::MeshFingerprint> plan_shuffle(uint32_t place,
                                                      std::span<const int64_t> cell_ids,
@@ -100,6 +102,7 @@ class RunWriter {
   SolverGroup group_;
   int64_t run_ = -1;
   AttachConfig config_;
+  std::optional<study::StudyDirectory> directory_;
   uint32_t attempt_ = 0;
   Epoch epoch_ = 0;
   uint32_t slabs_sent_ = 0;
