@@ -98,7 +98,9 @@ void AsyncTransport::note_unkept_send() {
 }
 
 std::optional<Directions> AsyncTransport::take_directions() {
+  if (!has_directions_) return std::nullopt;
   const std::lock_guard lock(mutex_);
+  has_directions_ = false;
   return std::exchange(news_.directions, std::nullopt);
 }
 
@@ -161,6 +163,8 @@ bool AsyncTransport::wait(Duration timeout, const std::function<bool(const News&
 void AsyncTransport::update_news(const std::function<void(News&)>& change) {
   const std::lock_guard lock(mutex_);
   change(news_);
+  has_outcome_ = news_.outcome.has_value();
+  has_directions_ = news_.directions.has_value();
   changed_.notify_all();
 }
 

@@ -43,6 +43,8 @@ class AsyncTransport {
   // For any MPI rank. The leader's answer arrives as News::outcome.
   void abandon(const wire::Abandon& abandon);
 
+  // There is an outcome, or the background thread has failed. It takes no lock.
+  bool is_over() const { return has_outcome_ || io_thread_->faulted(); }
   // Returns whether `wanted` came true within `timeout`. It is called under a lock, and may copy
   // what it needs. Throws Failure if the background thread has.
   bool wait(Duration timeout, const std::function<bool(const News&)>& wanted);
@@ -61,6 +63,7 @@ class AsyncTransport {
   std::mutex mutex_;
   std::condition_variable changed_;
   News news_;
+  std::atomic<bool> has_outcome_ = false, has_directions_ = false;  // as news_ has
   bool closed_ = false;
 };
 

@@ -22,6 +22,7 @@ void Outbox::put(SlabValues slab, bool urgent) {
 void Outbox::empty_out() {
   std::unique_lock lock(mutex_);
   std::vector<SlabValues> slabs = std::exchange(waiting_, {});
+  waiting_.reserve(slabs.size());
   waiting_bytes_ = 0;
   lock.unlock();
   if (!slabs.empty()) deliver_(std::move(slabs));

@@ -37,7 +37,7 @@ class Turn {
   explicit Turn(std::atomic<bool>& flag) : flag_(flag), taken_(!flag.exchange(true)) {}
   Turn(const Turn&) = delete;
   ~Turn() {
-    if (taken_) flag_ = false;
+    if (taken_) flag_.store(false, std::memory_order_release);
   }
   explicit operator bool() const { return taken_; }
 
@@ -52,13 +52,13 @@ int64_t call_of(Send send) { return int64_t{send.source} << 32 | send.step; }
 
 template <class Call>
 RunWriter::Result RunWriter::guarded(Call call) {
-  if (inherited()) return Failure{QUORRA_BAD_INPUT, kInherited};
+  if (!process_.has_current_memory()) return Failure{QUORRA_BAD_INPUT, kInherited};
   const Turn turn(in_call_);
   if (!turn) return Failure{QUORRA_BAD_INPUT, kNested};
   if (asked_to_abandon_) give_up(kAskedInACall);  // just as the last call returned
   if (ended_) return ended_;
   end_if_it_fails(call);
-  if (inherited()) return Failure{QUORRA_BAD_INPUT, kInherited};  // forked by a signal handler
+  if (!process_.has_current_memory()) return Failure{QUORRA_BAD_INPUT, kInherited};  // forked by a signal handler
   if (asked_to_abandon_) give_up(kAskedInACall);
   return epoch_ != 0 ? std::nullopt : ended_;
 }
@@ -66,6 +66,7 @@ RunWriter::Result RunWriter::guarded(Call call) {
 template <class Call>
 void RunWriter::end_if_it_fails(Call call) {
   try {
+    if (attempt_ != 0 && config_.notify.empty()) return call();
     const Time called = Clock::now();
     call();
     in_calls_ += Clock::now() - called;
@@ -244,7 +245,7 @@ RunWriter::Result RunWriter::send(const char* field, int64_t step, const Value* 
     Send send;
     std::optional<Packed> packed;
     Result failure = failure_of([&] {
-      if (transport_) check_not_refused(*transport_);
+      if (transport_ && transport_->is_over()) check_not_refused(*transport_);
       send = step_order_->check_next(field ? field : "", step);
       check_length(send, values, count);
       const study::Source& source = layout().sources[send.source];
@@ -281,10 +282,10 @@ std::optional<RunWriter::Packed> RunWriter::take(Send send, const Value* values)
 void RunWriter::hand_over(const Result& failure, int64_t call, std::optional<Packed> packed) {
   const bool rounded = !agree_on_call(failure, call, !packed || !packed->newly_rounded);
   if (!packed) return first() ? transport_->note_unkept_send() : void();
-  const uint32_t field = layout().field_of(packed->slab);
-  if (rounded) rounded_fields_.push_back(field);
-  Shuffle& shuffle = shuffles_.at(layout().fields[field].place);
-  layout().value_bytes_of(packed->slab) == sizeof(float)
+  if (rounded) rounded_fields_.push_back(packed->field);
+  const study::Field& field = layout().fields[packed->field];
+  Shuffle& shuffle = shuffles_.at(field.place);
+  estimator::value_bytes(field.precision) == sizeof(float)
       ? shuffle.complete(values_in<float>(packed->values))
       : shuffle.complete(values_in<double>(packed->values));
   // An unbuffered attempt has room for more only when this has been sent.
@@ -349,7 +350,7 @@ RunWriter::Packed RunWriter::pack(uint32_t field, uint32_t step, const Value* va
   const auto bad = width == sizeof(float) ? shuffle.pack(values, values_in<float>(block))
                                           : shuffle.pack(values, values_in<double>(block));
   if (bad) refuse_value(fmt::format("step {} of \"{}\"", step, kept.name), *bad);
-  return {{layout().slab_index(field, step), std::move(block)},
+  return {{layout().slab_index(field, step), std::move(block)}, field,
           shuffle.rounded() && !std::ranges::count(rounded_fields_, field)};
 }
 

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <unistd.h>
 #include <atomic>
 
 #include "client/derived.h"
+#include "client/own_process.h"
 #include "client/shuffle.h"
 #include "client/slab_store.h"
 #include "client/step_order.h"
@@ -36,7 +36,7 @@ class RunWriter {
   bool in_call() const { return in_call_; }
   // This is a forked child's copy. Its calls do nothing, and it must never be destroyed: its thread
   // and its group are the parent's.
-  bool inherited() const { return getpid() != process_; }
+  bool inherited() const { return !process_.is_current(); }
   // Negative until it is known.
   int64_t run() const { return run_; }
   uint32_t attempt() const { return attempt_; }
@@ -49,6 +49,7 @@ class RunWriter {
 
   // A slab whose values have yet to be exchanged.
   struct Packed : SlabValues {
+    uint32_t field = 0;
     bool newly_rounded = false;  // of its field's values, these are the first that were
   };
   // What becomes of one of the layout's sources.
@@ -95,9 +96,9 @@ class RunWriter {
   void report(const std::string& reason, bool bad_input = false);
   void end(const Failure& failure);
 
-  const pid_t process_ = getpid();
+  const OwnProcess process_;
   const Time began_ = Clock::now();
-  Duration in_calls_{};           // those that have returned
+  Duration in_calls_{};           // those that have returned, if a launcher is to be told
   const quorra_options options_;  // its strings and centres last only as long as attach()
   SolverGroup group_;
   int64_t run_ = -1;

@@ -5,7 +5,8 @@
 namespace quorra::client {
 
 Send StepOrder::check_next(std::string_view field, int64_t step) const {
-  const auto found = std::ranges::find(layout_.sources, field, &study::Source::name);
+  auto found = layout_.sources.begin() + follower_[last_];
+  if (found->name != field) found = std::ranges::find(layout_.sources, field, &study::Source::name);
   if (found == layout_.sources.end()) {
     if (std::ranges::count(layout_.fields, field, &study::Field::name) > 0) {
       throw UserError(

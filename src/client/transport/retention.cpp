@@ -36,7 +36,7 @@ void Retention::add(SlabValues slab) {
     }
   }
   bytes_ += slab.values.size();
-  kept_.push_back({std::move(slab), field, std::move(starts)});
+  kept_.push_back({std::move(slab), layout_.place_of(field).shard_cells * width, std::move(starts)});
 }
 
 size_t Retention::drop_oldest() {
@@ -45,12 +45,6 @@ size_t Retention::drop_oldest() {
   kept_.pop_front();
   ++first_;
   return freed;
-}
-
-size_t Retention::start_of(const Kept& kept, ShardId shard) const {
-  if (!kept.starts.empty()) return kept.starts[shard - block_.first];
-  return layout_.place_of(kept.field).cells_in({block_.first, shard}) *
-         estimator::value_bytes(layout_.fields[kept.field].precision);
 }
 
 ByteView Retention::extent(const Kept& kept, study::ShardRange shards) const {

@@ -44,12 +44,15 @@ class Retention {
 
  private:
   struct Kept : SlabValues {
-    uint32_t field;
+    size_t shard_bytes;  // of a dense part, unless the place ends in it or before it
     // Of each shard's part, and the end of the last. Empty if all are dense.
     std::vector<size_t> starts;
   };
 
-  size_t start_of(const Kept& kept, ShardId shard) const;
+  size_t start_of(const Kept& kept, ShardId shard) const {
+    const size_t index = shard - block_.first;
+    return kept.starts.empty() ? std::min(index * kept.shard_bytes, kept.values.size()) : kept.starts[index];
+  }
   ByteView extent(const Kept& kept, study::ShardRange shards) const;
 
   const study::Layout& layout_;
