@@ -20,10 +20,10 @@ class SlabStore {
   Buffer take(size_t size);
 
  private:
-  uint64_t still_to_come_;
   uint64_t taken_ = 0;
   std::optional<uint64_t> keep_bytes_;
-  Buffer spare_;  // the rest of the last buffer that slabs share
+  Buffer run_;  // that all slabs share, unless there is a budget
+  size_t run_bytes_ = 0, filled_ = 0;  // of run_
 };
 
 }  // namespace quorra::client
