@@ -17,6 +17,14 @@ HWY_BEFORE_NAMESPACE();
 namespace quorra::client::HWY_NAMESPACE {
 namespace hn = hwy::HWY_NAMESPACE;
 
+constexpr size_t kStreamedFrom = 4096;  // fewer values do not repay the wait at the end
+constexpr size_t kReadAheadBytes = 4096;  // the processor's own prefetching stops at each page
+
+template <class T>
+size_t before_next_line(const T* values) {
+  return -reinterpret_cast<uintptr_t>(values) % kCacheLine / sizeof(T);
+}
+
 template <class From, class To>
 bool convert_each(const From* in, To* out, size_t count) {
   for (size_t i = 0; i < count; ++i) {
@@ -45,6 +53,7 @@ bool convert_vectors(Source source, Target target, const From* in, To* out, size
   const auto largest = hn::Set(source, std::numeric_limits<Narrower>::max());
   auto ordinary = hn::Eq(zero, zero);
   for (size_t i = 0; i < count; i += hn::Lanes(source)) {
+    hwy::Prefetch(in + i + kReadAheadBytes / sizeof(From));
     auto values = hn::LoadU(source, in + i);
     const auto sizes = hn::Abs(values);
     ordinary = hn::And(ordinary, hn::Le(sizes, largest));
@@ -81,16 +90,42 @@ bool convert_batches(const From* in, To* out, size_t count) {
 
 template <class From, class To>
 bool convert_all(const From* in, To* out, size_t count, Stores stores) {
-  constexpr size_t kStreamedFrom = 4096;  // fewer do not repay the wait at the end
   if (stores == Stores::kCached || count < kStreamedFrom) {
     return convert_batches<Stores::kCached>(in, out, count);
   }
-  const size_t unaligned = -reinterpret_cast<uintptr_t>(out) % kCacheLine / sizeof(To);
+  const size_t unaligned = before_next_line(out);
   const bool fit =
       convert_each(in, out, unaligned) &&
       convert_batches<Stores::kStreamed>(in + unaligned, out + unaligned, count - unaligned);
   hwy::FlushStream();
   return fit;
+}
+
+// Single loads are quicker than the processor's own gathers.
+template <class T>
+void gather_all(const T* in, const uint32_t* sources, T* out, size_t count, Stores stores) {
+  size_t i = 0;
+  if (stores == Stores::kStreamed && count >= kStreamedFrom) {
+    const hn::CappedTag<T, 16 / sizeof(T)> tag;
+    constexpr size_t kLanes = hn::MaxLanes(decltype(tag)());
+    for (; i < before_next_line(out); ++i) out[i] = in[sources[i]];
+    for (; i + kLanes <= count; i += kLanes) {
+      T lanes[kLanes];
+#pragma GCC unroll 4
+      for (size_t lane = 0; lane < kLanes; ++lane) lanes[lane] = in[sources[i + lane]];
+      store<Stores::kStreamed>(hn::LoadU(tag, lanes), tag, out + i);
+    }
+    hwy::FlushStream();
+  }
+#pragma GCC unroll 4
+  for (; i < count; ++i) out[i] = in[sources[i]];
+}
+
+void gather_f32(const float* in, const uint32_t* sources, float* out, size_t n, Stores stores) {
+  gather_all(in, sources, out, n, stores);
+}
+void gather_f64(const double* in, const uint32_t* sources, double* out, size_t n, Stores stores) {
+  gather_all(in, sources, out, n, stores);
 }
 
 bool f64_to_f32(const double* in, float* out, size_t n, Stores stores) {
@@ -116,6 +151,15 @@ HWY_EXPORT(f64_to_f32);
 HWY_EXPORT(f32_to_f32);
 HWY_EXPORT(f64_to_f64);
 HWY_EXPORT(f32_to_f64);
+HWY_EXPORT(gather_f32);
+HWY_EXPORT(gather_f64);
+
+void gather(const float* in, const uint32_t* sources, float* out, size_t count, Stores stores) {
+  HWY_DYNAMIC_DISPATCH(gather_f32)(in, sources, out, count, stores);
+}
+void gather(const double* in, const uint32_t* sources, double* out, size_t count, Stores stores) {
+  HWY_DYNAMIC_DISPATCH(gather_f64)(in, sources, out, count, stores);
+}
 
 bool convert(const double* in, float* out, size_t count, Stores stores) {
   return HWY_DYNAMIC_DISPATCH(f64_to_f32)(in, out, count, stores);

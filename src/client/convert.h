@@ -31,6 +31,10 @@ bool convert(const float* in, float* out, size_t count, Stores stores = Stores::
 bool convert(const double* in, double* out, size_t count, Stores stores = Stores::kCached);
 bool convert(const float* in, double* out, size_t count, Stores stores = Stores::kCached);
 
+// Sets each out[i] to in[sources[i]].
+void gather(const float* in, const uint32_t* sources, float* out, size_t count, Stores stores);
+void gather(const double* in, const uint32_t* sources, double* out, size_t count, Stores stores);
+
 // Call this, too, under a DefaultArithmetic.
 template <class Value>
 bool all_finite(const Value* values, size_t count);

@@ -29,7 +29,7 @@ class CopyPlan {
     const auto first = sources_.begin();
     const auto is_set = [](uint32_t source) { return source != kNoSource; };
     for (auto row = first; (row = std::find_if(row, sources_.end(), is_set)) != sources_.end();) {
-      const auto end = std::find(row, row + std::min(kLongestRow, sources_.end() - row), kNoSource);
+      const auto end = std::find(row, sources_.end(), kNoSource);
       rows_.push_back({static_cast<uint32_t>(row - first), static_cast<uint32_t>(end - row)});
       row = end;
     }
@@ -44,24 +44,27 @@ class CopyPlan {
     for (const Span& span : spans_) {
       if (!convert(in + span.from, out + span.to, span.count, stores)) return false;
     }
-    std::array<From, kLongestRow> gathered;
+    std::array<From, kBatch> gathered;
     for (const Row& row : rows_) {
-      gather(row, in, gathered.data());
-      if (!convert(gathered.data(), out + row.to, row.count)) return false;
+      for (uint32_t to = row.to; to < row.to + row.count; to += kBatch) {
+        const uint32_t count = std::min(kBatch, row.to + row.count - to);
+        gather(in, &sources_[to], gathered.data(), count, Stores::kCached);
+        if (!convert(gathered.data(), out + to, count)) return false;
+      }
     }
     return true;
   }
 
   // The same for values that have been converted already.
   template <class T>
-  void copy(const T* in, T* out) const {
+  void copy(const T* in, T* out, Stores stores = Stores::kCached) const {
     for (const Span& span : spans_) std::copy_n(in + span.from, span.count, out + span.to);
-    for (const Row& row : rows_) gather(row, in, out + row.to);
+    for (const Row& row : rows_) gather(in, &sources_[row.to], out + row.to, row.count, stores);
   }
 
  private:
   static constexpr uint32_t kShortestSpan = 32;
-  static constexpr ptrdiff_t kLongestRow = 1024;
+  static constexpr uint32_t kBatch = 1024;
   static constexpr uint32_t kNoSource = UINT32_MAX;
 
   struct Span {
@@ -71,12 +74,6 @@ class CopyPlan {
   struct Row {
     uint32_t to, count;
   };
-
-  template <class T>
-  void gather(Row row, const T* in, T* out) const {
-    const uint32_t* sources = sources_.data() + row.to;
-    for (uint32_t i = 0; i < row.count; ++i) out[i] = in[sources[i]];
-  }
 
   size_t places_;
   size_t scattered_ = 0;

@@ -34,10 +34,11 @@ class Shuffle {
   std::optional<BadValue> pack(const From* values, To* block) {
     const DefaultArithmetic arithmetic;
     To* const own = in_place_ ? block : values_in<To>(in_) + in_extents_[group_.rank()].offset;
+    const Stores stores = in_place_ ? Stores::kStreamed : Stores::kCached;
     if (convert_in_order<To>(values)) {
-      own_.copy(values_in<To>(converted_), own);
+      own_.copy(values_in<To>(converted_), own, stores);
       outgoing_.copy(values_in<To>(converted_), values_in<To>(out_));
-    } else if (!own_.apply(values, own, in_place_ ? Stores::kStreamed : Stores::kCached) ||
+    } else if (!own_.apply(values, own, stores) ||
                !outgoing_.apply(values, values_in<To>(out_))) {
       return find_bad<To>(values);
     }
@@ -64,7 +65,7 @@ class Shuffle {
   void complete(T* block) {
     if (!exchanges_) return;
     exchange(sizeof(T), in_place_ ? block : values_in<T>(in_));
-    incoming_.copy(values_in<T>(in_), block);
+    incoming_.copy(values_in<T>(in_), block, Stores::kStreamed);
   }
 
  private:

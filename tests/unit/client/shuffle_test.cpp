@@ -76,6 +76,21 @@ TEST(Shuffle, AnyPartitionBecomesBlocksInCellOrder) {
   }
 }
 
+TEST(Shuffle, SoDoesOneOfBlocksThatAreWrittenPastTheCache) {
+  std::mt19937 random(1);
+  const study::Layout layout = layout_of(50'003, 2);
+  for (const int ranks : {1, 2, 5}) {
+    for (const uint64_t longest : {1, 20, 32})
+      expect_shuffled(layout, random_partition(random, 50'003, ranks, longest), true);
+  }
+  for (const int ordered : {33, 34, 35}) {  // the scattered ones then begin within a vector
+    std::vector<int64_t> ids(50'003);
+    std::iota(ids.begin(), ids.end(), 0);
+    std::shuffle(ids.begin() + ordered, ids.end(), random);
+    expect_shuffled(layout, {ids}, false);
+  }
+}
+
 TEST(Shuffle, RanksThatHoldTheirBlocksExchangeNothing) {
   const study::Layout layout = layout_of(5000, 2);
   Partition partition(4);
