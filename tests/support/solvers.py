@@ -54,14 +54,14 @@ def mpirun(cluster: Cluster, ranks: int, *command: Argument, **environment: str)
     )
 
 
-def compile_solver(source: str, folder: Path) -> Path:
-    """Builds one of SOLVERS, in C++ or Fortran, against this build's library."""
+def compile_solver(source: str, folder: Path, *flags: str) -> Path:
+    """Builds one of SOLVERS, in C, C++ or Fortran, against this build's library."""
     binding = ROOT / "bindings" / "fortran"
-    command: list[Argument] = ["mpicxx"]
+    command: list[Argument] = ["mpicc" if source.endswith(".c") else "mpicxx"]
     if source.endswith(".f90"):
         command = ["mpif90", binding / "quorra_fortran.c", binding / "quorra.f90"]
     command += [SOLVERS / source, f"-I{ROOT}/include", f"-L{BUILD}/lib", "-lquorra"]
-    command += [f"-Wl,-rpath,{BUILD}/lib", "-o", "solver"]
+    command += [f"-Wl,-rpath,{BUILD}/lib", *flags, "-o", "solver"]
     subprocess.run(list(map(str, command)), cwd=folder, check=True)
     return folder / "solver"
 
