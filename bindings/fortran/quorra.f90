@@ -254,6 +254,15 @@ contains
     field_cells = c_field_cells(self%handle, trim(field)//c_null_char)
   end function
 
+  ! `first` if `second` follows it directly, and otherwise null. Addresses are compared because
+  ! gfortran takes some arrays for contiguous that are not.
+  type(c_ptr) function if_adjacent(first, second, bits)
+    type(c_ptr), intent(in) :: first, second
+    integer, intent(in) :: bits
+    if_adjacent = c_null_ptr
+    if (transfer(second, 0_c_intptr_t) - transfer(first, 0_c_intptr_t) == bits/8) if_adjacent = first
+  end function
+
   ! `values` has one dimension. If it were declared so, gfortran would lose the stride of some
   ! arguments: see journal/bugs/fortran-row-is-sent-with-its-neighbours.md.
   subroutine send_64(self, field, step, values, status)
@@ -265,6 +274,7 @@ contains
     real(c_double), pointer :: row(:)
     real(c_double), allocatable, target :: copy(:)
     real(c_double), target :: nothing(0)
+    type(c_ptr) :: address
 
     if (is_empty(rank(values), size(values))) then
       row => nothing
@@ -276,10 +286,16 @@ contains
         error stop "quorra: send takes an array of one dimension"
       end select
     end if
-    allocate (copy(max(size(row), 1)))
-    copy(:size(row)) = row
+    address = c_null_ptr
+    if (size(row) > 1) address = if_adjacent(c_loc(row(lbound(row, 1))), &
+                                             c_loc(row(lbound(row, 1) + 1)), storage_size(row))
+    if (.not. c_associated(address)) then
+      allocate (copy(max(size(row), 1)))
+      copy(:size(row)) = row
+      address = c_loc(copy)
+    end if
     call settle(c_send_64(self%handle, trim(field)//c_null_char, int(step, c_int64_t), &
-                          c_loc(copy), size(row, kind=c_size_t)), status)
+                          address, size(row, kind=c_size_t)), status)
   end subroutine
 
   subroutine send_32(self, field, step, values, status)
@@ -291,6 +307,7 @@ contains
     real(c_float), pointer :: row(:)
     real(c_float), allocatable, target :: copy(:)
     real(c_float), target :: nothing(0)
+    type(c_ptr) :: address
 
     if (is_empty(rank(values), size(values))) then
       row => nothing
@@ -302,10 +319,16 @@ contains
         error stop "quorra: send takes an array of one dimension"
       end select
     end if
-    allocate (copy(max(size(row), 1)))
-    copy(:size(row)) = row
+    address = c_null_ptr
+    if (size(row) > 1) address = if_adjacent(c_loc(row(lbound(row, 1))), &
+                                             c_loc(row(lbound(row, 1) + 1)), storage_size(row))
+    if (.not. c_associated(address)) then
+      allocate (copy(max(size(row), 1)))
+      copy(:size(row)) = row
+      address = c_loc(copy)
+    end if
     call settle(c_send_32(self%handle, trim(field)//c_null_char, int(step, c_int64_t), &
-                          c_loc(copy), size(row, kind=c_size_t)), status)
+                          address, size(row, kind=c_size_t)), status)
   end subroutine
 
   subroutine finish(self, status)
