@@ -184,6 +184,8 @@ QUORRA_API int64_t quorra_run_id(const quorra_run* run);
 QUORRA_API int64_t quorra_attempt(const quorra_run* run);
 /* The epoch in which the run was counted; 0 until quorra_finish has succeeded. */
 QUORRA_API int64_t quorra_epoch(const quorra_run* run);
+/* 1 if the run needs more than memory_bytes, so that its sends may wait, and poll `interrupted`. */
+QUORRA_API int quorra_sends_may_wait(const quorra_run* run);
 /* How many cells the study's own place has, over all ranks. */
 QUORRA_API int64_t quorra_cell_count(const quorra_run* run);
 /* How many steps of each field a run must send; if the fields differ, the most. */

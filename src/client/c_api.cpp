@@ -150,6 +150,7 @@ const char* quorra_version(void) { return QUORRA_VERSION; }
 int64_t quorra_run_id(const quorra_run* run) { return run->run(); }
 int64_t quorra_attempt(const quorra_run* run) { return run->attempt(); }
 int64_t quorra_epoch(const quorra_run* run) { return run->epoch(); }
+int quorra_sends_may_wait(const quorra_run* run) { return run->unbuffered(); }
 int64_t quorra_cell_count(const quorra_run* run) { return run->layout().places[0].cells; }
 
 int64_t quorra_step_count(const quorra_run* run) {

@@ -40,6 +40,7 @@ class RunWriter {
   // Negative until it is known.
   int64_t run() const { return run_; }
   uint32_t attempt() const { return attempt_; }
+  bool unbuffered() const { return config_.attempt.unbuffered; }
   Epoch epoch() const { return epoch_; }
   const std::string& study_path() const { return config_.dir; }
   const study::Layout& layout() const { return config_.layout; }

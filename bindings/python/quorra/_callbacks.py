@@ -1,24 +1,24 @@
 """Carries exceptions from Python code that libquorra calls back, which cannot raise through it."""
 
-import contextlib
 import ctypes
-import functools
 import signal
 import threading
-from typing import Any, Callable, Iterator
+from typing import Any, Callable
 
-# signal.getsignal makes an enum of each answer, which would cost every send 0.1 ms.
-_handler_of = getattr(signal, "_signal", signal).getsignal
+# The public functions make an enum of each answer, which would cost a send 0.1 ms.
+_plain = getattr(signal, "_signal", signal)
+_handler_of = _plain.getsignal
 _SIGNALS = sorted(map(int, signal.valid_signals()))
 _sigaction = ctypes.CDLL(None).sigaction
+_Action = ctypes.c_char * 256  # more than any struct sigaction
 
 
 def _swap(number: int, handler: Any) -> None:
     """Changes Python's own table only. The kernel may have compiled code's handler, or flags."""
-    action = ctypes.create_string_buffer(256)  # more than any struct sigaction
+    action = _Action()
     _sigaction(number, None, action)
     try:
-        signal.signal(number, handler)
+        _plain.signal(number, handler)
     finally:
         _sigaction(number, action, None)
 
@@ -38,7 +38,6 @@ class Relay:
     def catching(self, callback: Callable[..., object]) -> Callable[..., int]:
         """Makes `callback` return 0, or 1 if it raises."""
 
-        @functools.wraps(callback)
         def caught(*arguments: object) -> int:
             try:
                 callback(*arguments)
@@ -49,26 +48,26 @@ class Relay:
 
         return caught
 
-    @contextlib.contextmanager
-    def call(self) -> Iterator[None]:
-        """Surrounds a call into libquorra, and then raises what its callbacks did.
+    def call(self, function: Callable[..., Any], *arguments: object, calls_back: bool) -> Any:
+        """Makes a call into libquorra, and then raises what its callbacks did.
 
         Signal handlers run on entry to a callback, where nothing else could catch their exceptions.
+        Wrapping them costs many times as much as a small send.
         """
-        handlers: dict[int, Any] = {}
-        if threading.current_thread() is threading.main_thread():
-            handlers = {n: h for n in _SIGNALS if callable(h := _handler_of(n))}
-        wrapped = {number: self.catching(handler) for number, handler in handlers.items()}
+        handlers: list[tuple[int, Any, Any]] = []
+        if calls_back and threading.current_thread() is threading.main_thread():
+            handlers = [(n, h, self.catching(h)) for n in _SIGNALS if callable(h := _handler_of(n))]
         try:
-            for number, handler in wrapped.items():
-                _swap(number, handler)
+            for number, _, wrapped in handlers:
+                _swap(number, wrapped)
             self.in_call = True
-            yield
+            result = function(*arguments)
         finally:
             self.in_call = False
-            for number, handler in handlers.items():
-                if _handler_of(number) is wrapped[number]:  # unless it has replaced itself
+            for number, handler, wrapped in handlers:
+                if _handler_of(number) is wrapped:  # unless it has replaced itself
                     _swap(number, handler)
-        raised, self._raised = self._raised, None
+            raised, self._raised = self._raised, None
         if raised:
             raise raised
+        return result

@@ -1,5 +1,7 @@
 """A run's collectives on mpi4py, so that libquorra works with whichever MPI that was built for."""
 
+import ctypes
+import functools
 import time
 from typing import Any
 
@@ -30,6 +32,13 @@ def _memory(address: int | None, size: int) -> Any:
     return MPI.memory.fromaddress(address, size) if address else bytearray()
 
 
+@functools.lru_cache(maxsize=64)
+def _in_words(extents: bytes) -> tuple[int, tuple[list[int], list[int]]]:
+    """Where they end, their sizes and their offsets. Every step of a field has the same."""
+    offsets, sizes = np.frombuffer(extents, np.int64).reshape(-1, 2).T // 4
+    return int((offsets + sizes).max()), (sizes.tolist(), offsets.tolist())
+
+
 class MpiGroup:
     """Talks on a duplicate of `comm`, so that its messages never meet the solver's."""
 
@@ -53,9 +62,9 @@ class MpiGroup:
                 "MPI has been finalized, so this attempt cannot go on, and does not count.\n"
                 "  Call the run's finish() before MPI is finalized."
             )
-        values = np.frombuffer(_memory(address, 8 * count), np.int64)
-        reduced = values.copy()
-        request = self._comm.Iallreduce(MPI.IN_PLACE, reduced, MPI.MIN)
+        values = _memory(address, 8 * count)
+        reduced = bytearray(values)
+        request = self._comm.Iallreduce(MPI.IN_PLACE, [reduced, MPI.INT64_T], MPI.MIN)
         if _wait(request, timeout_s):
             values[:] = reduced
         else:
@@ -69,10 +78,8 @@ class MpiGroup:
         self._comm.Alltoallv(self._message(out, out_parts), self._message(into, in_parts))
 
     def _message(self, address: int, extents_address: int) -> list[Any]:
-        extents = np.frombuffer(_memory(extents_address, 16 * self._comm.Get_size()), np.int64)
-        offsets, sizes = extents.reshape(-1, 2).T // 4
-        memory = _memory(address, 4 * int((offsets + sizes).max()))
-        return [memory, (sizes.tolist(), offsets.tolist()), MPI.UINT32_T]
+        end, parts = _in_words(ctypes.string_at(extents_address, 16 * self._comm.Get_size()))
+        return [_memory(address, 4 * end), parts, MPI.UINT32_T]
 
     def _release(self, _context: None) -> None:
         if not self._given_up and not MPI.Is_finalized():

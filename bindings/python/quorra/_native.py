@@ -82,6 +82,7 @@ _SIGNATURES: dict[str, tuple[type | None, list]] = {
     "run_id": (c_int64, [c_void_p]),
     "attempt": (c_int64, [c_void_p]),
     "epoch": (c_int64, [c_void_p]),
+    "sends_may_wait": (c_int, [c_void_p]),
     "cell_count": (c_int64, [c_void_p]),
     "step_count": (c_int64, [c_void_p]),
     "field_name": (c_char_p, [c_void_p, c_size_t]),

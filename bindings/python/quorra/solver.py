@@ -93,6 +93,9 @@ class Run:
         names = (library.quorra_field_name(handle, index) for index in itertools.count())
         self.fields: list[str] = [name.decode() for name in itertools.takewhile(bool, names)]
         self.epoch: int | None = None
+        self._sends_call_back = bool(library.quorra_sends_may_wait(handle)) or (
+            comm is not None and comm.Get_size() > 1
+        )
         self._sources = {name: _Source(handle, name.encode()) for name in self.fields}
 
     def attach_place(
@@ -131,9 +134,10 @@ class Run:
             reason = f'step {step} of "{field}", on rank {self._rank}, {mistake}'
             reason = reason.replace("\0", "\\0")
             return self._call(self._library.quorra_refuse_send, handle, reason.encode())
-        single = array.dtype == np.float32
+        single = array.itemsize == 4
         send = self._library.quorra_send_f32 if single else self._library.quorra_send_f64
-        self._call(send, handle, field.encode(), step, array.ctypes.data, array.size)
+        arguments = handle, field.encode(), step, array.ctypes.data, array.size
+        self._call(send, *arguments, calls_back=self._sends_call_back)
 
     def finish(self) -> int:
         """Waits for the acknowledgment, and returns the epoch from which the run counts."""
@@ -160,9 +164,12 @@ class Run:
                 self._library.quorra_abandon(self._handle, reason.encode(errors="replace"))
                 failure = OutcomeUnknown
             return self._relay.interrupt(failure(f"the solver gave its run up: {reason}"))
-        with self._relay.call():
+
+        def give_up() -> None:
             self._library.quorra_abandon(self._handle, reason.encode(errors="replace"))
             self._detach()
+
+        self._relay.call(give_up, calls_back=True)
 
     def __enter__(self) -> "Run":
         return self
@@ -215,12 +222,16 @@ class Run:
             raise BadInput(f"run {self.id} has detached, so it can do no more. Attach anew.")
         return self._handle
 
-    def _call(self, function: Callable[..., int], *arguments: object) -> None:
+    def _call(
+        self, function: Callable[..., int], *arguments: object, calls_back: bool = True
+    ) -> None:
+        def unless_detached() -> int:
+            if not self._detach.alive:  # by a signal handler, just now
+                self._live_handle()
+            return function(*arguments)
+
         try:
-            with self._relay.call():
-                if not self._detach.alive:  # by a signal handler, just now
-                    self._live_handle()
-                status = function(*arguments)
+            status = self._relay.call(unless_detached, calls_back=calls_back)
         finally:
             reason, self._deferred_reason = self._deferred_reason, None
             if reason is not None:
