@@ -115,7 +115,8 @@ std::string choose_dir(const quorra_options& options) {
       "directory given to `quorra up`");
 }
 
-AttachConfig make_attach_config(const quorra_options& options, const study::StudyDirectory& directory, RunId run, int ranks) {
+AttachConfig make_attach_config(const quorra_options& options,
+                                const study::StudyDirectory& directory, RunId run, int ranks) {
   AttachConfig config{.dir = directory.path(),
                       .layout = directory.layout(),
                       .patience_s = options.patience_s,

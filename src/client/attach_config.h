@@ -27,6 +27,7 @@ quorra_options complete_options(const quorra_options* options);
 // These throw UserError.
 RunId choose_run(const quorra_options& options);
 std::string choose_dir(const quorra_options& options);
-AttachConfig make_attach_config(const quorra_options& options, const study::StudyDirectory& directory, RunId run, int ranks);
+AttachConfig make_attach_config(const quorra_options& options,
+                                const study::StudyDirectory& directory, RunId run, int ranks);
 
 }  // namespace quorra::client

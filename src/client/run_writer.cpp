@@ -58,7 +58,8 @@ RunWriter::Result RunWriter::guarded(Call call) {
   if (asked_to_abandon_) give_up(kAskedInACall);  // just as the last call returned
   if (ended_) return ended_;
   end_if_it_fails(call);
-  if (!process_.has_current_memory()) return Failure{QUORRA_BAD_INPUT, kInherited};  // forked by a signal handler
+  if (!process_.has_current_memory())
+    return Failure{QUORRA_BAD_INPUT, kInherited};  // forked by a signal handler
   if (asked_to_abandon_) give_up(kAskedInACall);
   return epoch_ != 0 ? std::nullopt : ended_;
 }
@@ -350,7 +351,8 @@ RunWriter::Packed RunWriter::pack(uint32_t field, uint32_t step, const Value* va
   const auto bad = width == sizeof(float) ? shuffle.pack(values, values_in<float>(block))
                                           : shuffle.pack(values, values_in<double>(block));
   if (bad) refuse_value(fmt::format("step {} of \"{}\"", step, kept.name), *bad);
-  return {{layout().slab_index(field, step), std::move(block)}, field,
+  return {{layout().slab_index(field, step), std::move(block)},
+          field,
           shuffle.rounded() && !std::ranges::count(rounded_fields_, field)};
 }
 

@@ -38,8 +38,7 @@ class Shuffle {
     if (convert_in_order<To>(values)) {
       own_.copy(values_in<To>(converted_), own, stores);
       outgoing_.copy(values_in<To>(converted_), values_in<To>(out_));
-    } else if (!own_.apply(values, own, stores) ||
-               !outgoing_.apply(values, values_in<To>(out_))) {
+    } else if (!own_.apply(values, own, stores) || !outgoing_.apply(values, values_in<To>(out_))) {
       return find_bad<To>(values);
     }
     rounded_ = arithmetic.has_rounded();

@@ -15,7 +15,8 @@ SlabStore::SlabStore(const study::Layout& layout, study::ShardRange block,
                      std::optional<uint64_t> budget) {
   uint64_t largest = 0;
   for (const study::Field& field : layout.fields) {
-    const uint64_t size = layout.places[field.place].cells_in(block) * estimator::value_bytes(field.precision);
+    const uint64_t size =
+        layout.places[field.place].cells_in(block) * estimator::value_bytes(field.precision);
     largest = std::max(largest, size);
     run_bytes_ += round_up(size, kCacheLine) * field.steps;
   }
@@ -28,7 +29,8 @@ Buffer SlabStore::take(size_t size) {
   taken_ += size;
   if (keep_bytes_ || size == 0) return Buffer::allocate(size);
   if (run_.empty())
-    run_ = Buffer::allocate(run_bytes_ < kHugePage / 2 ? run_bytes_ : round_up(run_bytes_, kHugePage));
+    run_ =
+        Buffer::allocate(run_bytes_ < kHugePage / 2 ? run_bytes_ : round_up(run_bytes_, kHugePage));
   return run_.slice(std::exchange(filled_, filled_ + round_up(size, kCacheLine)), size);
 }
 

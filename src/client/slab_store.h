@@ -22,7 +22,7 @@ class SlabStore {
  private:
   uint64_t taken_ = 0;
   std::optional<uint64_t> keep_bytes_;
-  Buffer run_;  // that all slabs share, unless there is a budget
+  Buffer run_;                         // that all slabs share, unless there is a budget
   size_t run_bytes_ = 0, filled_ = 0;  // of run_
 };
 

@@ -22,7 +22,10 @@ class StepOrder {
 
   // Throws UserError unless this is the next step of a source of the study.
   Send check_next(std::string_view field, int64_t step) const;
-  void note_sent(Send send) { ++next_step_[send.source]; follower_[std::exchange(last_, send.source)] = send.source; }
+  void note_sent(Send send) {
+    ++next_step_[send.source];
+    follower_[std::exchange(last_, send.source)] = send.source;
+  }
   // Throws UserError unless every step has been sent.
   void check_complete() const;
 

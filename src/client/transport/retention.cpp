@@ -36,7 +36,8 @@ void Retention::add(SlabValues slab) {
     }
   }
   bytes_ += slab.values.size();
-  kept_.push_back({std::move(slab), layout_.place_of(field).shard_cells * width, std::move(starts)});
+  kept_.push_back(
+      {std::move(slab), layout_.place_of(field).shard_cells * width, std::move(starts)});
 }
 
 size_t Retention::drop_oldest() {

@@ -51,7 +51,8 @@ class Retention {
 
   size_t start_of(const Kept& kept, ShardId shard) const {
     const size_t index = shard - block_.first;
-    return kept.starts.empty() ? std::min(index * kept.shard_bytes, kept.values.size()) : kept.starts[index];
+    return kept.starts.empty() ? std::min(index * kept.shard_bytes, kept.values.size())
+                               : kept.starts[index];
   }
   ByteView extent(const Kept& kept, study::ShardRange shards) const;
 
