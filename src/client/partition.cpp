@@ -8,6 +8,7 @@ namespace quorra::client {
 namespace {
 
 constexpr uint64_t kMostCellsPerRank = std::numeric_limits<int32_t>::max();
+constexpr size_t kStretchesToJudge = 4096;
 
 // The first two claims on a cell, as "ranks 3 and 4 both claim" or "rank 3 twice claims".
 std::string claimants(uint32_t offset, std::span<const std::span<const Piece>> pieces_by_rank) {
@@ -54,6 +55,8 @@ std::vector<Stretch> cut_into_stretches(const study::Place& place, const Blocks&
                                 kMostCellsPerRank));
   }
   std::vector<Stretch> stretches;
+  int sender = 0;
+  uint64_t first = 0, end = 0;  // that sender's cells
   for (size_t index = 0; index < cell_ids.size();) {
     const int64_t id = cell_ids[index];
     if (id < 0) {
@@ -66,12 +69,18 @@ std::vector<Stretch> cut_into_stretches(const study::Place& place, const Blocks&
                       "{}. Count ids from 0, and check `cells` in the study file",
                       rank, id, place.cells - 1));
     }
-    const int sender = blocks.rank_for(place.shard_of(id));
-    const study::ShardRange block = blocks.of(sender);
-    const size_t longest = std::min(cell_ids.size() - index, place.first_cell(block.end) - id);
+    if (id - first >= end - first) {
+      sender = blocks.rank_for(place.shard_of(id));
+      first = place.first_cell(blocks.of(sender).first);
+      end = place.first_cell(blocks.of(sender).end);
+    }
+    const size_t longest = std::min(cell_ids.size() - index, end - id);
     uint32_t count = 1;
     while (count < longest && cell_ids[index + count] == id + count) ++count;
-    const auto offset = static_cast<uint32_t>(id - place.first_cell(block.first));
+    const auto offset = static_cast<uint32_t>(id - first);
+    // If the ids are scattered, to double the list again and again would touch twice its memory.
+    if (stretches.size() == kStretchesToJudge)
+      stretches.reserve(cell_ids.size() * kStretchesToJudge / index * 9 / 8);
     stretches.push_back({static_cast<uint32_t>(index), sender, {offset, count}});
     index += count;
   }
