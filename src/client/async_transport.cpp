@@ -98,7 +98,6 @@ void AsyncTransport::note_unkept_send() {
 }
 
 std::optional<Directions> AsyncTransport::take_directions() {
-  if (!has_directions_) return std::nullopt;
   const std::lock_guard lock(mutex_);
   has_directions_ = false;
   return std::exchange(news_.directions, std::nullopt);

@@ -33,6 +33,7 @@ class AsyncTransport {
   void note_unkept_send();
   // What the leader has said since the last call, which every sender must be told to follow.
   std::optional<Directions> take_directions();
+  bool has_directions() const { return has_directions_; }
 
   // For senders. See Sender and Outbox. Unless the attempt is unbuffered, the kernel may read the
   // values even after this object has gone: they must come from a SlabStore that outlives it.

@@ -305,10 +305,10 @@ RunWriter::Result RunWriter::refuse_send(std::string_view reason) {
 }
 
 SolverGroup::Agreement RunWriter::agree(const Result& failure, int64_t call, bool ready) {
-  std::optional<Directions> directions = first() ? transport_->take_directions() : std::nullopt;
   const SolverGroup::Agreement agreement =
-      group_.agree(failure, call, ready, directions.has_value());
+      group_.agree(failure, call, ready, first() && transport_->has_directions());
   if (agreement.news) {
+    std::optional<Directions> directions = first() ? transport_->take_directions() : std::nullopt;
     group_.broadcast(directions);
     if (sends()) transport_->follow(std::move(directions).value());
   }

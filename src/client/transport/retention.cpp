@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "protocol/wire/sparse.h"
 
@@ -12,6 +13,8 @@ namespace {
 constexpr size_t kOwnFrameFrom = 8 << 10;
 // A frame of small slabs ends once its payload and its head have about this size.
 constexpr size_t kGatheredBytes = 128 << 10;
+// A run's slabs lie one after another, and another core wrote them.
+constexpr size_t kSlabsAhead = 8;
 
 }  // namespace
 
@@ -48,39 +51,37 @@ size_t Retention::drop_oldest() {
   return freed;
 }
 
-ByteView Retention::extent(const Kept& kept, study::ShardRange shards) const {
-  const size_t start = start_of(kept, shards.first);
-  return kept.values.view().subspan(start, start_of(kept, shards.end) - start);
-}
-
 Retention::Frame Retention::frame(uint32_t sequence, study::ShardRange shards) const {
   wire::Values head{shards, sequence};
-  const auto first = kept_.begin() + (sequence - first_);
-  auto end = first;
-  size_t bytes = 0;
-  while (end != kept_.end() && bytes + head.sizes.size() * sizeof(uint32_t) < kGatheredBytes) {
-    const size_t size = extent(*end, shards).size();
-    if (size >= kOwnFrameFrom && end != first) break;
-    head.slabs.push_back(end->slab);
-    for (ShardId shard = shards.first; shard < shards.end; ++shard)
-      head.sizes.push_back(static_cast<uint32_t>(extent(*end, {shard, shard + 1}).size()));
-    bytes = wire::Values::start_after(bytes) + size;
-    ++end;
-    if (size >= kOwnFrameFrom) break;
+  const auto list = [&](const Kept& kept) {
+    head.slabs.push_back(kept.slab);
+    size_t start = start_of(kept, shards.first);
+    for (ShardId shard = shards.first; shard < shards.end; ++shard) {
+      const size_t end = start_of(kept, shard + 1);
+      head.sizes.push_back(static_cast<uint32_t>(end - std::exchange(start, end)));
+    }
+  };
+  auto kept = kept_.begin() + (sequence - first_);
+  if (const size_t size = extent(*kept, shards).size();
+      size >= kOwnFrameFrom || kept + 1 == kept_.end()) {
+    list(*kept);
+    return {std::move(head), kept->values.slice(start_of(*kept, shards.first), size)};
   }
-  if (head.slabs.size() == 1)
-    return {std::move(head), first->values.slice(start_of(*first, shards.first), bytes)};
 
-  Buffer payload = Buffer::allocate(bytes);
+  thread_local Bytes room(kGatheredBytes + kOwnFrameFrom);
+  std::byte* const out = room.data();
   size_t filled = 0;
-  for (auto kept = first; kept != end; ++kept) {
-    const size_t start = wire::Values::start_after(filled);
+  for (; kept != kept_.end() && filled + head.sizes.size() * sizeof(uint32_t) < kGatheredBytes; ++kept) {
     const ByteView parts = extent(*kept, shards);
-    std::fill(payload.data() + filled, payload.data() + start, std::byte{});
-    std::copy_n(parts.data(), parts.size(), payload.data() + start);
+    if (parts.size() >= kOwnFrameFrom) break;
+    list(*kept);
+    const size_t start = wire::Values::start_after(filled);
+    std::fill(out + filled, out + start, std::byte{});
+    __builtin_prefetch(parts.data() + kSlabsAhead * kept->values.size());
+    std::copy_n(parts.data(), parts.size(), out + start);
     filled = start + parts.size();
   }
-  return {std::move(head), std::move(payload)};
+  return {std::move(head), Buffer::copy_of({out, filled})};
 }
 
 }  // namespace quorra::client

@@ -54,7 +54,10 @@ class Retention {
     return kept.starts.empty() ? std::min(index * kept.shard_bytes, kept.values.size())
                                : kept.starts[index];
   }
-  ByteView extent(const Kept& kept, study::ShardRange shards) const;
+  ByteView extent(const Kept& kept, study::ShardRange shards) const {
+    const size_t start = start_of(kept, shards.first);
+    return kept.values.view().subspan(start, start_of(kept, shards.end) - start);
+  }
 
   const study::Layout& layout_;
   const study::ShardRange block_;
