@@ -9,6 +9,6 @@ the stride of another kind of argument, a pointer to `cells%h` that was itself a
 
 **Fix.** The argument has an assumed rank, for which gfortran keeps both strides, and the module packs the copy itself.
 
-**Cost.** The module needs Fortran 2018, as in gfortran 10. Each step is copied once more. An array of two dimensions stops the program, where it did not compile.
+**Cost.** The module needs Fortran 2018, as in gfortran 10. A step is copied once more if its values lie apart. An array of two dimensions stops the program, where it did not compile.
 
 **Test.** `test_a_fortran_array_is_sent_as_it_is_however_it_lies_in_memory`, in `tests/system/test_fields.py`.

@@ -193,10 +193,10 @@ def test_a_fortran_array_is_sent_as_it_is_however_it_lies_in_memory(
     make_cluster: MakeCluster, tmp_path: Path, words: list[str]
 ) -> None:
     command = [str(compile_solver("strided.f90", tmp_path)), *words]
-    cluster = make_cluster({"cells": 6, "steps": 10, "runs": {"count": 1, "command": command}})
+    cluster = make_cluster({"cells": 6, "steps": 14, "runs": {"count": 1, "command": command}})
     cluster.run()
     with quorra.open(cluster.dir) as maps:
-        assert maps.depth_max.values.tolist() == [[1, 2, 3, 4, 5, 6]] * 10
+        assert maps.depth_max.values.tolist() == [[1, 2, 3, 4, 5, 6]] * 14
 
 
 IN_THE_CALLER = pytest.mark.xfail(reason="gfortran 12 follows the absent argument in the caller")

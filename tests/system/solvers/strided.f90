@@ -11,6 +11,7 @@ program strided
   type(quorra_run) :: run
   real(8), target :: state(3, 6)
   real(4) :: single(3, 6)
+  real(8) :: shifted(-2:3)
   real(8), pointer :: depths(:)
   integer, pointer :: ids(:)
   integer :: i
@@ -39,6 +40,12 @@ program strided
     call run%send("depth", 8, c)
   end associate
   call send_pointer(depths)
+  shifted = state(1, :)
+  call run%send("depth", 10, shifted)
+  call run%send("depth", 11, 7 - shifted(3:-2:-1))
+  call run%send("depth", 12, real(shifted))
+  shifted = state(3, :)
+  call run%send("depth", 13, shifted(3:-2:-1))
   call run%finish()
 contains
   subroutine attach_pointer(cell_ids)
