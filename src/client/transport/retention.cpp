@@ -71,7 +71,8 @@ Retention::Frame Retention::frame(uint32_t sequence, study::ShardRange shards) c
   thread_local Bytes room(kGatheredBytes + kOwnFrameFrom);
   std::byte* const out = room.data();
   size_t filled = 0;
-  for (; kept != kept_.end() && filled + head.sizes.size() * sizeof(uint32_t) < kGatheredBytes; ++kept) {
+  for (; kept != kept_.end() && filled + head.sizes.size() * sizeof(uint32_t) < kGatheredBytes;
+       ++kept) {
     const ByteView parts = extent(*kept, shards);
     if (parts.size() >= kOwnFrameFrom) break;
     list(*kept);

@@ -6,6 +6,8 @@ namespace quorra::inline platform {
 namespace {
 
 constexpr char kOutOfTurn[] = "the peer spoke out of turn";
+// The node that a first exchange is with may have stopped, and must not hold up links to others.
+constexpr Duration kLongestWaitForKeys = 500ms;
 
 }  // namespace
 
@@ -60,7 +62,28 @@ void LinkOpening::greet() {
   }
   last_heard_ = loop_.now();
   handlers_.on_proved();
-  is_dialer() ? offer() : read_note();
+  if (!is_dialer()) return read_note();
+  end_.key.is_node || end_.resumption->preferred() ? offer() : await_first_exchange();
+}
+
+void LinkOpening::await_first_exchange() {
+  const std::shared_ptr<FirstExchange> first = end_.first_exchange->lock();
+  if (!first) {
+    *end_.first_exchange = first_exchange_ = std::make_shared<FirstExchange>();
+    return offer();
+  }
+  say(handshake_.take_output());
+  awaits_first_exchange_ = owes_answer_ = true;
+  first->waiting.emplace_back(
+      lifetime_.guard([this] { loop_.after({}, task(&LinkOpening::stop_awaiting)); }));
+  loop_.after(kLongestWaitForKeys, task(&LinkOpening::stop_awaiting));
+}
+
+void LinkOpening::stop_awaiting() {
+  if (!std::exchange(awaits_first_exchange_, false)) return;
+  owes_answer_ = false;
+  last_heard_ = loop_.now();
+  offer();
 }
 
 void LinkOpening::offer() {

@@ -8,10 +8,21 @@
 
 namespace quorra::inline platform {
 
+// A client's link that is expected to bring the first resumption keys. Its other links wait until
+// this is destroyed, so that one key exchange serves them all.
+struct FirstExchange {
+  ~FirstExchange() {
+    for (const Task& wake : waiting) wake();
+  }
+  std::vector<Task> waiting;
+};
+
 // What a process brings to each of its links.
 struct LinkEnd {
   LinkKey key;
   std::shared_ptr<ResumptionKeys> resumption = std::make_shared<ResumptionKeys>();
+  std::shared_ptr<std::weak_ptr<FirstExchange>> first_exchange =
+      std::make_shared<std::weak_ptr<FirstExchange>>();
 };
 
 // Takes a new connection as far as a secret that only its two ends know: the handshake, and then a
@@ -33,6 +44,8 @@ class LinkOpening {
   // When the peer last said something, once it has proved itself. Its silence does not count while
   // it is waiting for this side.
   std::optional<Time> last_heard() const { return owes_answer_ ? loop_.now() : last_heard_; }
+  // Keep it until the peer has told its keys, or the link has closed. It may be null.
+  std::shared_ptr<FirstExchange> first_exchange() const { return first_exchange_; }
 
  private:
   // After the handshake the two sides speak in notes. Each is its kind in one byte, the size of its
@@ -53,6 +66,8 @@ class LinkOpening {
   void say(ByteView bytes);
   void say(Note note, ByteView body = {});
   void greet();
+  void await_first_exchange();
+  void stop_awaiting();
   void offer();
   void read_note();
   void hear_as_dialer(Note note, ByteView body);
@@ -81,7 +96,9 @@ class LinkOpening {
   Handshake handshake_;
   Bytes note_ = Bytes(kNoteHeadBytes);
   size_t note_filled_ = 0;
-  std::optional<ResumptionKeys::Key> offered_;  // if this is the dialer
+  std::optional<ResumptionKeys::Key> offered_;     // if this is the dialer
+  std::shared_ptr<FirstExchange> first_exchange_;  // if this is that link
+  bool awaits_first_exchange_ = false;
   bool dialer_has_keys_ = false;
   bool has_answered_ = false;  // the first part of the key exchange
   bool owes_answer_ = false;
