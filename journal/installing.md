@@ -36,3 +36,9 @@ older glibc. One thing had to change in Quorra: it started its nodes through `/p
 `ps` still shows etcd under the loader's name.
 
 The wheel holds the same programs, so there is one way of gathering them.
+
+## The conda package
+
+It is the bundle again, in `opt/quorra`, with two links in `bin`. It is marked `noarch: python` although it is built for one processor, so that one file serves every
+Python. A recipe that compiled against conda-forge's libraries would be smaller, but would be a second build to keep right, and we did not try it. The Spack and
+Apptainer recipes, which neither program had ever read, were deleted.

@@ -1,6 +1,7 @@
 """Builds Quorra from the surrounding clone, and puts the library and the program in the package."""
 
 import os
+import platform
 import re
 import shutil
 import subprocess
@@ -20,7 +21,7 @@ def built() -> Path:
     if "QUORRA_BUILD" in os.environ:
         return Path(os.environ["QUORRA_BUILD"])
     if not (CLONE / "build" / "build.ninja").exists():
-        subprocess.run(["cmake", "--preset", "release"], cwd=CLONE, check=True)
+        subprocess.run(["cmake", "--preset", "release", "--fresh"], cwd=CLONE, check=True)
     jobs = str(min(8, os.cpu_count() or 1))  # the largest files take 1 GB each to compile
     targets = "quorra_program", "quorra_python", "quorra-synthetic-host"
     subprocess.run(["ninja", "-C", CLONE / "build", "-j", jobs, *targets], check=True)
@@ -47,14 +48,29 @@ class BuildBundle(build_ext):
 
 class WheelForAnyPython(bdist_wheel):
     def get_tag(self) -> tuple[str, str, str]:
-        return (
-            "py3",
-            "none",
-            super().get_tag()[2],
-        )  # the library is loaded through ctypes
+        # The library is loaded through ctypes, and needs only glibc.
+        return "py3", "none", f"manylinux_2_34_{platform.machine()}"
 
 
 setup(
+    name="quorra",
+    description="Per-cell percentile maps of simulation ensembles, without storing the runs",
+    python_requires=">=3.10",
+    install_requires=["numpy"],
+    extras_require={
+        "feed": ["h5py", "meshio", "netCDF4", "vtk"],
+        "mpi": ["mpi4py"],
+        "read": ["netCDF4", "xarray"],
+    },
+    entry_points={
+        "console_scripts": [
+            "quorra = quorra._command:main",
+            "quorra-synthetic-host = quorra._command:synthetic_host",
+        ]
+    },
+    packages=["quorra", "quorra.feed"],
+    package_dir={"quorra": os.path.relpath(CLONE / "bindings" / "python" / "quorra")},
+    package_data={"quorra": ["py.typed"]},
     version=".".join(re.findall(r"#define QUORRA_VERSION_\w+ (\d+)", HEADER)),
     ext_modules=[Extension("quorra.libquorra", sources=[])],
     cmdclass={"build_ext": BuildBundle, "bdist_wheel": WheelForAnyPython},

@@ -2,7 +2,7 @@
 # Runs the bundle's program of this name with the bundle's libraries. It changes no variable, so the
 # solvers that Quorra starts keep their own. It needs no program but the shell.
 self=$0
-[ -L "$self" ] && self=$(readlink -f "$self")
+[ -L "$self" ] && self=$(command -p readlink -f "$self")
 case $self in */*) ;; *) self=./$self ;; esac
 name=${self##*/}
 top=$(CDPATH='' cd -P "${self%/*}/.." && pwd) || exit

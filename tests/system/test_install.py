@@ -24,6 +24,30 @@ def run(*command: Argument, **options: Any) -> None:
     subprocess.run(list(map(str, command)), check=True, **options)
 
 
+def clone(folder: Path) -> Path:
+    """A repository of what pip needs, as it is now, committed or not."""
+    (top := folder / "clone").mkdir()
+    parts = (
+        "setup.py",
+        "pyproject.toml",
+        "LICENSE",
+        "bindings/python/quorra",
+        "bindings/python/setup.py",
+        "cmake",
+        "examples/bundle",
+        "include",
+        "scripts",
+    )
+    run("cp", "-a", "--parents", *parts, top, cwd=ROOT)
+    run(
+        "sh",
+        "-c",
+        "git init -q && git add . && git -c user.name=- -c user.email=- commit -qm -",
+        cwd=top,
+    )
+    return top
+
+
 def assert_trial_is_whole(directory: Path) -> None:
     with xr.open_dataset(directory / "maps.nc") as maps:
         assert sorted(maps.run.values) == list(range(50))
@@ -61,12 +85,15 @@ def test_an_ordinary_user_runs_a_study_from_the_bundle_where_there_is_only_a_she
         assert_trial_is_whole(home / "trial")
 
 
-def test_pip_installs_a_command_that_runs_a_study_and_a_package_that_reads_it(tmp_path: Path):
+@pytest.mark.parametrize("through_git", [False, True])
+def test_pip_installs_a_command_that_runs_a_study_and_a_package_that_reads_it(
+    tmp_path: Path, through_git: bool
+) -> None:
     venv = tmp_path / "venv"
     run(sys.executable, "-m", "venv", "--system-site-packages", "--without-pip", venv)
     python = venv / "bin" / "python"
     offline = "--no-index", "--no-build-isolation", "--no-cache-dir"
-    package = ROOT / "bindings" / "python"
+    package = f"git+file://{clone(tmp_path)}" if through_git else f"{ROOT}/bindings/python"
     built = os.environ | {"QUORRA_BUILD": str(BUILD), "PYTHONPATH": ""}
     run(python, "-m", "pip", "install", *offline, package, env=built)
 
@@ -76,6 +103,62 @@ def test_pip_installs_a_command_that_runs_a_study_and_a_package_that_reads_it(tm
     assert_trial_is_whole(tmp_path / "trial")
     read = "import quorra; assert quorra.open('trial').run.size == 50"
     run(python, "-c", read, cwd=tmp_path, env={"PATH": "/nowhere"})
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can become another user")
+@pytest.mark.skipif(not shutil.which("micromamba"), reason="it makes the fresh environments")
+@pytest.mark.parametrize("kind, python", [("wheel", "3.10"), ("conda", "3.13")])
+def test_an_ordinary_user_runs_the_trial_from_a_package_in_a_fresh_environment(
+    tmp_path: Path, kind: str, python: str
+) -> None:
+    with tempfile.TemporaryDirectory() as folder:  # tmp_path is closed to other users
+        home, prefix = Path(folder), Path(folder, "env")
+        os.chown(home, USER, USER)
+        create = (
+            "micromamba",
+            "create",
+            "-qy",
+            "-r",
+            home / "mamba",
+            "-p",
+            prefix,
+            "-c",
+            "conda-forge",
+        )
+        if kind == "conda":
+            run(ROOT / "scripts" / "conda-package", tmp_path / "channel", BUILD)
+            run(*create, "-c", tmp_path / "channel", "quorra", f"python={python}")
+            linked = f"-I{prefix}/include", f"-L{prefix}/lib", "-lquorra"
+            run("mpicc", ROOT / "examples/solvers/solver.c", *linked, "-o", tmp_path / "solver")
+        else:
+            wheel = "pip", "wheel", "--no-deps", "--no-build-isolation", clone(tmp_path)
+            run(
+                sys.executable,
+                "-m",
+                *wheel,
+                cwd=tmp_path,
+                env=os.environ | {"QUORRA_BUILD": str(BUILD)},
+            )
+            run(*create, f"python={python}", "numpy", "pip")
+            run(
+                prefix / "bin/pip",
+                "install",
+                "--no-index",
+                *tmp_path.glob("*.whl"),
+                env={"HOME": folder},
+            )
+
+        as_user = {
+            "user": USER,
+            "group": USER,
+            "extra_groups": [],
+            "cwd": home,
+            "env": {"PATH": str(prefix / "bin"), "HOME": folder},
+        }
+        run("quorra", "run", min(prefix.rglob(TRIAL)), "--dir=trial", **as_user)
+        assert_trial_is_whole(home / "trial")
+        run("python", "-c", "import quorra; assert quorra.__version__", **as_user)
 
 
 @pytest.mark.timeout(900)  # it compiles 70 files

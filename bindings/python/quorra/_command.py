@@ -24,3 +24,8 @@ def main() -> None:
     )  # Python ignores it, and solvers would inherit that
     os.environ.setdefault("QUORRA_PYTHON", sys.executable)  # for `quorra feed`
     os.execv(_FROM_PIP, [str(_FROM_PIP), *sys.argv[1:]])
+
+
+def synthetic_host() -> None:
+    program = _FROM_PIP.with_name("quorra-synthetic-host")
+    os.execv(program, [str(program), *sys.argv[1:]])
