@@ -120,7 +120,10 @@ void LiveShard::fold(Label next, const std::vector<RunValues>& runs, uint64_t mo
   QUORRA_CHECK(!busy_ && last_ && next.epoch == last_->label.epoch + 1);
   QUORRA_CHECK(next.runs == last_->label.runs + runs.size());
   undoable_ = false;
-  forget_states_beyond(former_room_);
+  // They share most of their links with the present state. So whoever frees them just before it
+  // folds has only fetched those a little sooner.
+  const auto forgotten = std::make_shared<std::vector<StatePtr>>(
+      forget_states_beyond(former_room_, kMostFormerStates));
   busy_ = true;
   const ShardArithmetic& arithmetic = context_.arithmetic;
   const study::Layout& layout = arithmetic.layout();
@@ -153,7 +156,8 @@ void LiveShard::fold(Label next, const std::vector<RunValues>& runs, uint64_t mo
     };
   }
   auto fold = [&layout, id = id_, fold_group = std::move(fold_group), runs, groups, codes,
-               most_bytes](size_t part) {
+               most_bytes, forgotten](size_t part) {
+    if (part == 0) forgotten->clear();
     auto pieces = part < groups.size()
                       ? fold_group(groups[part])
                       : kept_sections(layout, id, runs, std::span(codes->table).last(runs.size()));
@@ -206,7 +210,10 @@ void LiveShard::published(Label label) {
   }
   // Until the next fold, the room that it may need can serve readers who are an epoch behind.
   const double room = former_room_ + doubling_room_;
-  if (due.empty()) return forget_states_beyond(room);
+  if (due.empty()) {
+    forget_states_beyond(room, former_.size());
+    return;
+  }
 
   // Readers keep the state that they have, so none of them sees a slab change.
   const auto after = std::make_shared<ShardState>(*last_);
@@ -224,24 +231,26 @@ void LiveShard::published(Label label) {
     busy_ = false;
     if (!last_) return;
     last_ = after;
-    forget_states_beyond(room);
+    forget_states_beyond(room, former_.size());
   };
   busy_ = true;
   context_.run_parts(Lane::kCompute, (due.size() + share - 1) / share, settle,
                      lifetime_.guard(finish));
 }
 
-void LiveShard::forget_states_beyond(double room) {
+std::vector<StatePtr> LiveShard::forget_states_beyond(double room, size_t most) {
   QUORRA_CHECK(!undoable_);
   size_t kept = 0, bytes = 0;
-  for (const ShardState* later = last_.get(); kept < std::min(former_.size(), kMostFormerStates);
+  for (const ShardState* later = last_.get(); kept < std::min(former_.size(), most);
        later = former_[kept++].get()) {
     for (size_t slab = 0; slab < later->slabs.size(); ++slab) {
       bytes += former_[kept]->slabs[slab].bytes_apart_from(later->slabs[slab]);
     }
     if (double(bytes) > room) break;
   }
+  std::vector<StatePtr> forgotten(former_.begin() + ptrdiff_t(kept), former_.end());
   former_.resize(kept);
+  return forgotten;
 }
 
 void LiveShard::foresee(const std::vector<RunValues>& staged) {

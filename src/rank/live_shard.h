@@ -78,7 +78,8 @@ class LiveShard {
   };
 
   std::vector<RunValues> ahead_of(std::span<const RunValues> runs) const;
-  void forget_states_beyond(double room);
+  // Returns those that it no longer keeps.
+  std::vector<StatePtr> forget_states_beyond(double room, size_t most);
 
   RankContext& context_;
   const ShardId id_;
