@@ -9,6 +9,7 @@ namespace quorra::rank {
 void Intake::receive(protocol::ChannelId channel_id, const wire::OpenStream& opening) {
   const auto [sender, is_new] = senders_.try_emplace(channel_id, Sender{opening});
   sender->second.finishes_at = context_.loop.now() + opening.finishes_in_ms * 1ms;
+  basis_.reset();
   if (is_new) context_.changed();
 }
 
@@ -21,7 +22,9 @@ void Intake::receive(protocol::ChannelId channel_id, const wire::Values& values,
 }
 
 void Intake::forget(protocol::ChannelId channel_id) {
-  if (senders_.erase(channel_id) > 0) context_.changed();
+  if (senders_.erase(channel_id) == 0) return;
+  basis_.reset();
+  context_.changed();
 }
 
 void Intake::follow_ledger() {
@@ -101,6 +104,17 @@ void Intake::reconcile(bool folded, std::vector<ShardId> loading, size_t most_se
   loading_version_ += loading != loading_ || context_.without_memory != without_memory_;
   without_memory_ = context_.without_memory;
   loading_ = std::move(loading);
+  const protocol::Commit* proposal = context_.proposal();
+  Basis basis{.head = context_.ledger.head(),
+              .proposal = proposal ? proposal->proposal : 0,
+              .folded = folded,
+              .sealed = context_.directive.sealed,
+              .loading_version = loading_version_,
+              .most_senders = most_senders,
+              .budget = context_.memory.staging,
+              .buffered_budget = context_.memory.buffered_staging};
+  if (basis == basis_) return;
+  basis_ = std::move(basis);
   const auto primaries = context_.appended().primary_shards(context_.name());
   follow_ledger();
   shed_senders(most_senders);

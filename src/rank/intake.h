@@ -34,6 +34,16 @@ class Intake {
     std::vector<ShardId> granted;
   };
 
+  // All that decides the slots and the grants, apart from the senders themselves.
+  struct Basis {
+    protocol::Head head;
+    ProposalId proposal;
+    bool folded;
+    std::vector<Token> sealed;
+    uint64_t loading_version, most_senders, budget, buffered_budget;
+    bool operator==(const Basis&) const = default;
+  };
+
   void follow_ledger();
   Staging::Demand demand(bool folded) const;
   void shed_senders(size_t most);
@@ -49,6 +59,7 @@ class Intake {
   std::vector<ShardId> loading_;
   std::vector<ShardId> without_memory_;
   uint64_t loading_version_ = 0;
+  std::optional<Basis> basis_;  // of the last reconcile(), unless a sender has had news since
 };
 
 }  // namespace quorra::rank
