@@ -2,7 +2,9 @@
 
 **The problem.** A river model has few cells, and many steps and fields. With the same 1.28 million series, 1,000 steps of 20 fields cost the
 ranks 4 to 6 times as much as 50 steps of one, and the solver 11 to 13 times. The bar is 2. The ranks' ratio had been 7 to 16 in 0.4.0,
-before the links had records of their own. **The bar is still missed, at about 4 and 3.** A prototype, [bundles](#bundles), takes the ranks to 1.1.
+before the links had records of their own.
+
+**[Bundles](#bundles) take the ranks to 1.0 to 1.4,** for every estimator.
 
 `scripts/bench many-steps` times runs 80 to 120 of four shapes, on four ranks, and checks the answers. The figures here are ns a value, as the
 median and range of three runs. Variants ran side by side, on a machine with AVX-512 whose load average was 90 to 240 on 32 cores. A rank's figure
@@ -32,7 +34,7 @@ clock, which is a system call. That was about 20 ns a value in the last shape. E
 
 ## What is paid for what
 
-**In the last shape,** a rank pays about 1.5 µs for each run of each slab, beyond its arithmetic. Three quarters of its time is in the fold, and over a third
+**In the last shape, before bundles,** a rank pays about 1.5 µs for each run of each slab, beyond its arithmetic. Three quarters of its time is in the fold, and over a third
 in the C library, nearly all of that the heap. A slab of one tile has its own state, backlog, foresight, scratch vectors and row in the record. No one of them stands out.
 
 **In `paced`,** shortened to 96,000 cells and 60 runs in flight, both ranks took 121 ms a run at run 300. These shares are from one profile of 20 s,
@@ -48,45 +50,57 @@ sorted by hand. They leave out a sixth that we did not place.
 | Wake-up of the loop | The kernel's switch | 9% |
 | Second | Background work. Idle ranks took 9 ms a second in all | 4% |
 
-So **visiting only the shards and senders that changed can gain an eighth at most, and we did not build it.** Few of those samples are the senders'. An epoch
+So **visiting only the shards and senders that changed can gain an eighth at most.** Few of those samples are the senders'. An epoch
 changes every shard anyway, so what can go is the repeated passes within one. The dearest questions were `ShardStore::truncate` and `ShardStore::checkpoint`, at 0.8% each.
 
 ## Bundles
 
-A **bundle** is several consecutive steps of one field in one shard, folded and stored as one slab. The estimator needs no change: it is shown a
-second layout, `Layout::bundled()`, in which those steps lie side by side as if they were more cells. States, records, checkpoints and replay use that layout.
-Frames, staging, handoffs and questions keep the first, so solvers and the HTTP service know nothing of it. The fold copies a run's parts together, and a
-read moves its question to the step's cells. [The patch](../experiments/many_steps/README.md) does this for bundles of up to 1,024 cells. We tried no other width.
+A **bundle** is several small slabs of one shard, folded and stored as one. Each is a **layer** of it. States, records and checkpoints are by bundle.
+Frames, staging, handoffs and questions are still by slab, so solvers and the HTTP service know nothing of it. The fold copies a run's parts side by side.
 
-| Ranks, with the same program | 25,600 x 50 x 1 | 2,560 x 500 x 1 | 256 x 5,000 x 1 | 64 x 1,000 x 20 | Ratio |
-|---|---|---|---|---|---|
-| Without bundles | 32 (31-33) | 65 (58-66) | 134 (131-148) | 126 (116-133) | 4.1-4.6 |
-| **With bundles** | 30 (29-35) | 30 (27-32) | 26 (25-28) | 25 (21-26) | **1.0-1.1** |
-| `--error 2`, once: without, with | 127, 109 | | | 552, 135 | 4.4, **1.2** |
-| `--moments`, once: without, with | 42, 40 | | | 241, 35 | 5.8, **0.9** |
+**The first prototype joined consecutive steps,** up to 1,024 cells, and took the ranks' ratio from 4.1-4.6 to 1.0-1.1. It is `experiments/many_steps/bundles.patch` in commit `c6ab6ab4`. But a slab's rounds fall
+by its step, and a bundle can have only one series of rounds. So estimates would have changed, and with the width. Either they would have depended on the number of ranks, or the width could not have
+followed the shards' size. Fewer phases would also have doubled more of the state at once. And it did nothing for many fields of few steps.
 
-In the last shape a rank's memory fell from 310 to 177 MB, or from 791 to 452 with a stated error. The answers had the scalar estimator's bits and held the exact percentiles,
-also after every server was killed and restarted. **Reads are dearer.** With 256 cells, one step's map took 9.6 ms for 5.4, and one cell at all 5,000 steps 17 for 5.7, in one trial. The patch
-asks the bundle once for each step, where once for all would do. It has not been through the simulation, whose checker does not know bundles.
+**We join the steps whose rounds fall together anyway.** The phases repeat after 128 steps, or 16 with a stated error. So steps 3, 131 and 259 can share a bundle, and no percentile changes by a bit.
+That alone would give 1,000 steps only eight layers. But fields of one place, precision and options have the same estimator, so they share bundles too. We had dismissed that, since fields *may* differ.
+The scalar reference and the accuracy trials needed no change, and the sample of kept series is the same series. Only the moments' sums, whose cycle is 24 steps, now settle at the times of the bundle's phase.
 
-We chose this over two others, which we did not build:
+A study's identity records both numbers, the phases and the width. A stored study has neither, and keeps one slab in each bundle, so none of its files is rewritten, and it gains nothing.
 
-- *Fewer shards* need no new format. But the last shape already has one for each rank, and a failed rank's work would be spread less well.
-- *Bundles across fields* would serve many fields of few steps. But fields differ in precision, place and options, and each has its own estimator.
+These are ns a value on the ranks, side by side at a load average of 10 to 100. The default estimator ran three times, and the others once.
 
-### To finish it
+| | 25,600 x 50 x 1 | 2,560 x 500 x 1 | 256 x 5,000 x 1 | 64 x 1,000 x 20 | 64 x 100 x 200 | Ratio |
+|---|---|---|---|---|---|---|
+| Without bundles | 40 (35-44) | 82 (77-90) | 160 (144-169) | 136 (118-151) | 128 (119-145) | 3.8-4.1 |
+| **With bundles** | 43 (37-43) | 46 (45-54) | 38 (37-43) | 34 (32-39) | 32 (28-32) | **1.0-1.3** |
+| `--error 2`, before packed tiles: without, with | 141, 141 | 274, 153 | | 503, 169 | | 3.6, **1.2** |
+| `--moments` | 52, 52 | 150, 67 | | 242, 46 | | 4.7, **1.3** |
+| `--estimator compact` | 40, 39 | 108, 56 | | 170, 37 | | 4.3, **1.4** |
 
-1. **Store the width.** Give `Field` a `steps_in_bundle`, set in `Layout::cut`. A stored study gets 1, for good, and then `bundled()` changes nothing, so none of its files is rewritten.
-   It cannot be converted: a slab's rounds fall by its step (`phase_of`), and a bundle has one phase for all its steps. So **estimates change, though no guarantee does.**
-2. **Decide what the width depends on.** In the patch it follows the shards' size, so the bits would depend on the number of ranks, as they never have. Take it from the place's cells and the field's steps alone,
-   and tell the scalar reference. Keep enough bundles in a shard that their rounds still fall apart, or more of the state doubles at once: `EpochCap` and `sizing/memory.cpp` must use the bundled layout.
-3. **Name series by their true cell and step.** `KeptCells` must repeat each gauge for every step of a bundle, and must not sample the padding. The patch pads the last shard and the
-   last bundle with zeros. It is simplest to give `estimator::Slab` a count of steps and a pitch, and to do the moving of questions there.
-4. **Answer the other questions:** accuracy, confidence and kept series, which the patch refuses. Ask a bundle once for all the steps that are wanted of it.
-5. **Kept values** are still cut by `ShardArithmetic::layout()` in `live_shard.cpp` and `shard.cpp`. They need `as_sent()`, with their rows after the bundles' in a record's table.
-6. Let the simulation draw a width, and run `accuracy` with shared phases. In one trial of 110 runs the mean error was 0.85 points against 0.84, but the worst was 14.5 against 9.1.
+The worst shape is now one field of a few hundred steps, whose bundles have only four layers. In the fourth shape a rank's memory fell from 329 to 202 MB, or from 769 to 490 with a stated error.
 
-With bundles the profile is the estimator's again. Copying, `StagedRun::receive` and `StagedRun::part` are an eighth, so staging needs no bundles of its own yet.
+### Reads
+
+A read asks each bundle once, for all the steps that it wants of it. The prototype asked once for each step, which made one cell's history three times as dear as before.
+These are ms of the ranks' time for each question, after 200 runs, in one trial.
+
+| Without, with | One step | 20 steps | One cell, all steps | The whole field | A gauge | Accuracy |
+|---|---|---|---|---|---|---|
+| 25,600 x 50 x 1 | 8.2, 8.3 | 76, 81 | 2.4, 2.3 | 196, 194 | 2.1, 2.9 | 191, 199 |
+| 256 x 5,000 x 1 | 3.0, 2.8 | **4.5, 7.4** | 38, 16 | 530, 261 | 31, 17 | 663, 358 |
+| 64 x 1,000 x 20 | 2.2, 2.3 | **2.3, 3.5** | 8.4, 5.1 | 35, 20 | 7.2, 5.5 | 802, 581 |
+
+**A few dozen consecutive steps are dearer,** by 10 to 15 µs for each step and shard. Each is in another bundle, and the reader adds up the backlog of all that bundle's cells.
+That is why a bundle has at most 512 cells, and not the prototype's 1,024. We measured no other width. A reader that added up single tiles would remove the cost.
+
+### What went wrong
+
+- We first counted a bundle's overflowed series at its first layer, since only sums are shown. But those sums are by field, and a bundle has several. They are now counted by layer.
+- That count then read the sizes of series that were still warming up, and had none, so `/v1/accuracy` killed the ranks. The unit test and 2,000 simulated studies had passed.
+  [The test on real processes](../tests/system/test_many_steps.py) found it.
+
+*Fewer shards* would have needed no new format. But the fourth shape already has one for each rank, and a failed rank's work would be spread less well.
 
 ## What is left in the solver
 
