@@ -19,7 +19,7 @@ class BlockEnd {
 
   BlockEnd(const Model& model, std::span<const Key> thresholds, Groups<Real>& groups, bool for_all)
       : groups_(groups),
-        due_from_(for_all ? 0 : tuning::kMostEscapes),
+        due_from_(for_all ? 0 : model.most_escapes),
         round_(model.moment(groups.runs()), thresholds, !for_all),
         out_(model, groups.runs()) {}
 

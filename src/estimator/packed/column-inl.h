@@ -57,6 +57,11 @@ class Column {
       bit += bits;
     };
     for (const std::byte two : std::span(sizes, size_bytes(height))) {
+      if (two == std::byte{0}) {  // as most ties are
+#pragma GCC unroll 8
+        for (size_t part = 0; part < 2 * kParts; ++part, to += Vector::kSize) Vector(0).store(to);
+        continue;
+      }
       fetch_ahead(words + bit / kBits * sizeof(Pair));
       take((size_t(two) & 15) * kUnit), take((size_t(two) >> 4) * kUnit);
     }

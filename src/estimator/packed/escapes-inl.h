@@ -142,10 +142,12 @@ class Escapes {
     for (size_t first = 0; first < awake.size(); first += 64) {
       const size_t slots = std::min<size_t>(64, awake.size() - first);
       uint64_t zeros = 0;
-      for (size_t slot = 0; slot < slots; slot += kLanes<Code>)
-        zeros |= bits_of(kTag<Code>,
-                         hn::Eq(hn::LoadU(kTag<Code>, codes + first + slot), hn::Zero(kTag<Code>)))
-                 << slot;
+      const auto find = [&](auto tag) HWY_ATTR {
+        for (size_t slot = 0; slot < slots; slot += hn::Lanes(tag))
+          zeros |= bits_of(tag, hn::Eq(hn::LoadU(tag, codes + first + slot), hn::Zero(tag)))
+                   << slot;
+      };
+      slots == 64 ? find(hn::ScalableTag<Code>()) : find(kTag<Code>);
       for (zeros &= UINT64_MAX >> (64 - slots); zeros != 0; zeros &= zeros - 1)
         cells[count++] = std::byte(awake[first + std::countr_zero(zeros)]);
     }

@@ -10,18 +10,24 @@ constexpr float kAlmostExact = 0.01f;  // ranks of error for each value beyond a
 
 }  // namespace
 
-Model::Model(const EstimatorSpec& spec) : promise(spec), run_counts_(spec.stated.run_counts) {
+Model::Model(const EstimatorSpec& spec)
+    : promise(spec),
+      most_escapes(std::clamp(promise.slots() / tuning::kSlotsPerEscape, tuning::kMostEscapes,
+                              tuning::kLongestBlock)),
+      run_counts_(spec.stated.run_counts) {
+  // Fewer values than there will be markers are best kept as they are.
+  const uint32_t worth_keeping =
+      std::min({promise.slots() * 3 / 4, run_counts_.front() / 2, 2 * tuning::kLongestBlock});
+  const uint32_t warm_up = std::max(tuning::kLongestWarmUp, worth_keeping);
   const uint32_t slots = spec.stated.slots;
   const uint32_t shortest =
       slots ? std::min(slots, tuning::kShortestBlock) : tuning::kShortestBlock;
   for (uint32_t phase = 0; phase < kPhases; ++phase) {
     std::vector<uint32_t>& ends = ends_[phase];
-    ends = {(tuning::kLongestWarmUp - phase * 7 % kPhases) * shortest / tuning::kShortestBlock};
+    ends = {(warm_up - phase * 7 % kPhases) * shortest / tuning::kShortestBlock};
     for (uint32_t length = 0; length < tuning::kLongestBlock;
          ends.push_back(ends.back() + length)) {
-      const uint32_t beyond =
-          std::max(ends.back(), tuning::kBlocksGrowFrom) - tuning::kBlocksGrowFrom;
-      length = std::min(shortest + beyond / tuning::kRunsPerBlockPass * tuning::kUsualPass,
+      length = std::min(shortest + ends.back() / tuning::kRunsPerBlockPass * tuning::kUsualPass,
                         tuning::kLongestBlock);
     }
   }
@@ -50,11 +56,7 @@ uint32_t Model::block_end(uint32_t step, uint32_t runs) const {
 bool Model::has_round(uint32_t step, uint32_t start, uint32_t end) const {
   if (start == 0 || std::ranges::binary_search(run_counts_, end)) return true;
   uint32_t round = usual_end(step, 0);
-  for (uint32_t held = 0; round <= start; ++held) {
-    const uint32_t percent =
-        std::min(tuning::kFirstGrowth + held * tuning::kMoreGrowth, tuning::kMostGrowth);
-    round = usual_end(step, round + round * percent / 100);
-  }
+  while (round <= start) round = usual_end(step, round + round * tuning::kGrowthPercent / 100);
   return round <= end;
 }
 

@@ -42,6 +42,7 @@ class Model {
   Moment moment(uint32_t runs) const;
 
   const stated::Promise promise;
+  const uint32_t most_escapes;  // a series with so many has a round early
 
  private:
   static constexpr uint32_t kPhases = 16;

@@ -1,4 +1,4 @@
-// What can be read from a slab, for 16 series at a time.
+// What can be read from a tile.
 #if defined(QUORRA_PACKED_READ) == defined(HWY_TARGET_TOGGLE)
 #ifdef QUORRA_PACKED_READ
 #undef QUORRA_PACKED_READ
@@ -8,7 +8,8 @@
 
 #include "estimator/kernel/curve-inl.h"
 #include "estimator/markers.h"
-#include "estimator/packed/slab-inl.h"
+#include "estimator/packed/tile-inl.h"
+#include "estimator/sketch.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::packed::HWY_NAMESPACE {
@@ -36,7 +37,7 @@ class MarkerReader {
         if (!std::exchange(has_ranges, true)) find_ranges();
         percentile(plan, out);
       } else {
-        const Line<Key> keys = line(at(plan.kind == Statistic::Kind::kMinimum ? 0 : last_).key);
+        const Line<Key> keys = line((plan.kind == Statistic::Kind::kMinimum ? first_ : last_)->key);
         fill(out, [&](size_t i) { return exact_reading<Real>(keys[i]); });
       }
     }
@@ -49,10 +50,7 @@ class MarkerReader {
   using Marker = Bounds<Keys>;
   using Step = estimator::HWY_NAMESPACE::Curve<Real>;
 
-  // All are kNoKey beyond a series' end.
-  struct alignas(kCacheLine) Columns {
-    Keys key, up_to, below, twice_last_rank;
-  };
+  struct alignas(sizeof(Keys)) Entry : Marker {};
   struct alignas(kCacheLine) Range {
     Keys lowest, highest;
   };
@@ -80,63 +78,66 @@ class MarkerReader {
     }
   }
 
+  // Each series' extremes are repeated beyond its ends, so that every marker has neighbours.
   HWY_NOINLINE void open(const Tile<Key>& tile, size_t lane) {
-    lane_ = lane, near_ = 0;
-    if (rows_.size() < tile.height() + kSpareRows) rows_.resize(2 * tile.height() + kSpareRows);
-    Keys size = 0;
-    Columns* to = rows_.data();
-    for (const Row<Key>& row : std::span(tile.rows(), tile.height() + kSpareRows)) {
-      const Marker x = row.marker(lane);
-      const auto held = x.key != kNoKey<Key>;
-      *to++ = {x.key, pick(held, x.up_to, x.key), pick(held, x.below, x.key),
-               pick(held, twice_last_rank(x), x.key)};
-      size = plus(size, held);
-    }
-    last_ = max(size - 1, 0);
+    if (entries_.size() < tile.height() + kSpareRows)
+      entries_.resize(2 * tile.height() + kSpareRows);
+    Entry* to = &entries_[2];
+    lane_ = lane, first_ = to, last_ = to + tile.height() - 1;
+    Marker x{0, 0, 0};  // an empty series is read as a single 0
+    for (const Row<Key>& row : std::span(tile.rows(), tile.height() + 2))
+      x = pick(row.key.pack(lane) != kNoKey<Key>, row.marker(lane), x), set(*to++, x);
+    set(entries_[0], *first_), set(entries_[1], *first_);
+    is_held_ = first_->up_to > 0;
+  }
+  static HWY_INLINE void set(Marker& to, const Marker& x) {
+    to.key = x.key, to.up_to = x.up_to, to.below = x.below;
   }
 
-  // How many markers have less than `limit` in a column, which ascends. One search is mostly near
-  // the last.
-  HWY_INLINE Keys fewer(Keys Columns::*column, Keys limit) {
-    constexpr size_t kStride = kSpareRows / 2;
-    const Columns* row = rows_.data() + near_;
-    while (row > rows_.data() && (row[-1].*column >= limit).any()) row -= kStride;
-    while (!(row[kStride - 1].*column >= limit).any()) row += kStride;
-    Keys count = near_ = row - rows_.data();
-    do {
-#pragma GCC unroll 4
-      for (size_t i = 0; i < kStride; ++i) count = plus(count, row++->*column < limit);
-    } while ((row->*column < limit).any());
-    return count;
+  // In every series, the first of these is below the rank `low`, or is the minimum. The last is
+  // above the rank `high`, or is the maximum. Neighbours' markers lie in few rows, so going through
+  // those beats a gather.
+  HWY_INLINE std::span<const Entry> around(Key low, Key high) const {
+    constexpr ptrdiff_t kStride = 3;
+    const Entry* from = first_;
+    while (last_ - from > kStride &&
+           !(max(from[kStride].up_to, from[kStride].below + 1) > low - 1).any())
+      from += kStride;
+    const Entry* to = from;
+    while (to < last_ && (is_held_ & (min(to->up_to, to->below) < high)).any()) to += kStride;
+    return {from, std::min(to, last_) + 1};
   }
-  // Each series' marker, or its nearest. Neighbours' lie in few rows, so this beats a gather.
-  HWY_INLINE Marker at(Keys index) const {
-    index = clamp(index, 0, last_);
-    const Key first = hn::GetLane(hn::MinOfLanes(kTag<Key>, index.v));
-    const Columns* row = &rows_[first];
-    Marker x{row->key, row->up_to, row->below};
-    for (Keys passed = first; (index > passed).any(); passed = passed + 1) {
-      const auto later = index > passed;
-      ++row;
-      x = {pick(later, row->key, x.key), pick(later, row->up_to, x.up_to),
-           pick(later, row->below, x.below)};
+  // Of the first marker that is surely at or above the value of this rank, and the last at or
+  // below.
+  static HWY_INLINE Range sure_keys(std::span<const Entry> near, Key reached, Key within) {
+    Keys lowest = near[0].key, highest = lowest;
+    for (const Entry& x : near) {
+      lowest = pick(x.up_to < reached, (&x)[1].key, lowest);
+      highest = pick(x.below < within, x.key, highest);
     }
-    // An empty series is read as a single 0.
-    const auto held = x.key != kNoKey<Key>;
-    return {pick(held, x.key, 0), pick(held, x.up_to, 0), pick(held, x.below, 0)};
+    return {lowest, highest};
   }
-  // The first marker that is surely at or above the value of this rank, and the last at or below.
-  HWY_INLINE Keys first_reaching(Key rank) { return min(fewer(&Columns::up_to, rank), last_); }
-  HWY_INLINE Keys last_within(Key rank) { return max(fewer(&Columns::below, rank) - 1, 0); }
 
-  HWY_INLINE Keys fewest_up_to(Keys key) {
-    const Keys count = fewer(&Columns::key, key + 1);
-    return pick(count > 0, at(count - 1).up_to, 0);
+  // The fewest values at or below the key `low`, and the most below the key `high`.
+  static HWY_INLINE Range counts_at(std::span<const Entry> near, Keys low, Keys high) {
+    Keys fewest = 0, most = near[0].below;
+    for (const Entry& x : near)
+      fewest = pick(x.key > low, fewest, x.up_to), most = pick(x.key < high, (&x)[1].below, most);
+    return {fewest, pick(near.back().key < high, near.back().up_to, most)};
   }
-  HWY_INLINE Keys most_below(Keys key) {
-    const Keys count = fewer(&Columns::key, key);
-    const Marker x = at(count);
-    return pick(count > last_, x.up_to, x.below);
+
+  // The gap above the last marker that is `passed`, and the markers next to it.
+  struct Gap {
+    Marker before, a, b, beyond;
+  };
+  static HWY_INLINE Gap gap_after(std::span<const Entry> near, auto passed) {
+    Marker before = near.data()[-2], a = near.data()[-1], b = near[0], beyond = near.data()[1];
+    for (const Entry& x : near) {
+      const auto on = passed(x);
+      const auto take = [&](const Marker& from, Marker& to) HWY_ATTR { to = pick(on, from, to); };
+      take((&x)[-1], before), take(x, a), take((&x)[1], b), take((&x)[2], beyond);
+    }
+    return {before, a, b, beyond};
   }
 
   // The keys that are certain to be within each allowed error. It keeps a rank in hand where it
@@ -144,21 +145,21 @@ class MarkerReader {
   HWY_NOINLINE void find_ranges() {
     for (size_t i = 0; i < targets_.size(); ++i) {
       const Key rank = targets_[i].rank, allowed = targets_[i].allowed, less = max(allowed - 1, 0);
-      Keys first = first_reaching(rank - less), last = last_within(rank + less);
-      if (const auto crossed = first > last; crossed.any()) {
-        first = pick(crossed, first_reaching(rank - allowed), first);
-        last = pick(crossed, last_within(rank + allowed), last);
-      }
+      const std::span near = around(rank - allowed, rank + allowed);
+      const Range safe = sure_keys(near, rank - less, rank + less);
+      const auto crossed = safe.lowest > safe.highest;
+      const Range widest = crossed.any() ? sure_keys(near, rank - allowed, rank + allowed) : safe;
+      const Keys highest = pick(crossed, widest.highest, safe.highest);
       // Only a state that was forged has a gap that spans them all.
-      ranges_[i] = {at(min(first, last)).key, at(last).key};
+      ranges_[i] = {min(pick(crossed, widest.lowest, safe.lowest), highest), highest};
     }
   }
 
   // Across the gap from `a` to `b`, whose own values are ranked from 0.
-  HWY_INLINE Step curve(Keys gap, const Marker& a, const Marker& b) const {
-    const Marker before = at(gap - 2), beyond = at(gap + 1);
-    const Reals left = pick(gap > 1, Many::mass(before, a), 0), own = Many::mass(a, b);
-    const Reals right = pick(gap < last_, Many::mass(b, beyond), 0);
+  static HWY_INLINE Step curve(const Gap& gap) {
+    const auto& [before, a, b, beyond] = gap;
+    const Reals left = pick(before.key < a.key, Many::mass(before, a), 0), own = Many::mass(a, b);
+    const Reals right = pick(b.key < beyond.key, Many::mass(b, beyond), 0);
     return Step({{before.key, 0, -left, 0},
                  {a.key, 0, 0, 0},
                  {b.key, 0, own, 0},
@@ -166,18 +167,20 @@ class MarkerReader {
   }
 
   // The Robbins-Monro step.
-  HWY_INLINE Keys step_to(Key rank) {
-    const Keys gap = min(fewer(&Columns::twice_last_rank, 2 * rank), last_);
-    const Marker a = at(gap - 1), b = at(gap);
+  static HWY_INLINE Keys step_to(std::span<const Entry> near, Key rank) {
+    const Gap gap =
+        gap_after(near, [rank](const Marker& x) HWY_ATTR { return twice_last_rank(x) < 2 * rank; });
+    const Marker &a = gap.a, &b = gap.b;
     const auto inside = (b.key > a.key + 1) & (twice_first_rank(b) > 2 * rank);
     if (!inside.any()) return b.key;
-    return pick(inside, curve(gap, a, b).key_at(Reals(rank) - last_rank(a)), b.key);
+    return pick(inside, curve(gap).key_at(Reals(rank) - last_rank(a)), b.key);
   }
 
   HWY_NOINLINE void percentile(const StatisticPlan<Real>& plan, TileReading<Real>& out) {
     const Key rank = plan.target;
-    const Keys lower = at(last_within(rank)).key, upper = at(first_reaching(rank)).key;
-    Keys estimate = step_to(rank);
+    const std::span near = around(rank, rank);
+    const auto [upper, lower] = sure_keys(near, rank, rank);
+    Keys estimate = step_to(near, rank);
     // Every percentile keeps to the listed ones' ranges, so that none can cross another.
     for (size_t i = 0; i < targets_.size(); ++i) {
       if (targets_[i].rank <= plan.target) estimate = max(estimate, ranges_[i].lowest);
@@ -187,7 +190,7 @@ class MarkerReader {
     }
     estimate = clamp(estimate, lower, upper);
     // As interval_reading() and StatisticPlan::bound(), which take a quarter of the time by lanes.
-    const Keys fewest = fewest_up_to(estimate), most = most_below(estimate);
+    const auto [fewest, most] = counts_at(near, estimate, estimate);
     const auto shared = Flags<Key>::all(plan.rounded) & (estimate != 0) & (fewest > most + 1);
     const Reals ranks = Many::real(max(Keys(rank) - fewest, most + 1 - rank));
     const auto widened = [](Keys key)
@@ -200,13 +203,15 @@ class MarkerReader {
   }
 
   HWY_NOINLINE void exceedance(const StatisticPlan<Real>& plan, TileReading<Real>& out) {
-    const Keys threshold = plan.threshold, gap = fewer(&Columns::key, threshold);
-    const Marker a = at(gap - 1), b = at(gap);
-    const auto inside = (gap > 0) & (threshold < b.key), tie = b.key == threshold;
+    const std::span<const Entry> all(first_, last_ + 1);
+    const Keys threshold = plan.threshold;
+    const Gap gap = gap_after(all, [&](const Marker& x) HWY_ATTR { return x.key < threshold; });
+    const Marker &a = gap.a, &b = gap.b;
+    const auto inside = (a.key < threshold) & (threshold < b.key), tie = b.key == threshold;
     Reals guess = pick(inside, last_rank(a), pick(threshold < b.key, Reals(0), last_rank(b)));
     if (const auto curved = inside & (Many::mass(a, b) > 1); curved.any())
-      guess = pick(curved, guess + curve(gap, a, b).rank_at(clamp(threshold, a.key, b.key)), guess);
-    Keys fewest = fewest_up_to(plan.surely_not_above), most = most_below(threshold + 1);
+      guess = pick(curved, guess + curve(gap).rank_at(clamp(threshold, a.key, b.key)), guess);
+    auto [fewest, most] = counts_at(all, plan.surely_not_above, threshold + 1);
     if (std::ranges::binary_search(thresholds_, plan.threshold)) {  // its marker's counts are exact
       fewest = pick(tie, plan.surely_not_above < plan.threshold ? b.below : b.up_to, fewest);
       most = pick(tie, b.up_to, most), guess = pick(tie, Many::real(b.up_to), guess);
@@ -221,51 +226,10 @@ class MarkerReader {
   const std::vector<stated::Promise::Target> targets_;
   std::vector<Range> ranges_;
   const std::span<const Key> thresholds_;
-  std::vector<Columns> rows_;
-  alignas(kCacheLine) Keys last_;  // each series' last row
+  std::vector<Entry> entries_;
+  const Entry *first_ = nullptr, *last_ = nullptr;  // of the tile's rows
+  alignas(kCacheLine) Flags<Key> is_held_;
   size_t lane_ = 0;
-  size_t near_ = 0;  // where the last search began to count
-};
-
-template <class Real>
-class SlabReader final : public SketchReader<Real> {
- public:
-  using Key = KeyOf<Real>;
-
-  SlabReader(const Model& model, std::span<const Key> thresholds, const SketchState& state)
-      : groups_(model, state.slab, state.settled, records_of(state.settled, state.backlog())),
-        reader_(model, thresholds, state.runs()) {}
-
-  void read(size_t first, size_t stride, size_t count, std::span<const StatisticPlan<Real>> plans,
-            TileReading<Real>* readings) override {
-    const Tile<Key>& tile = admitted(first, stride, count);
-    for (size_t lane = 0; lane < count; lane += kLanes<Key>)
-      reader_.read(tile, lane, plans, readings);
-  }
-
-  // The series of those cells, with a marker at each escape. It lasts until the next call.
-  const Tile<Key>& admitted(size_t first, size_t stride, size_t count) {
-    for (size_t done = 0, taken; done < count; done += taken) {
-      const size_t group = (first + done * stride) / kGroupCells;
-      std::array<uint8_t, kTileCells> cells;
-      for (taken = 0; done + taken < count; ++taken) {
-        const size_t cell = first + (done + taken) * stride;
-        if (cell / kGroupCells != group) break;
-        cells[taken] = cell % kGroupCells;
-      }
-      Tile<Key>& to = done == 0 ? tile_ : part_;
-      groups_.seek(group);
-      groups_.assemble({cells.data(), taken}, to);
-      groups_.admit({cells.data(), taken}, UINT32_MAX, to);
-      for (size_t i = 0; done > 0 && i < taken; ++i) tile_.copy_series(done + i, part_, i);
-    }
-    return tile_;
-  }
-
- private:
-  Groups<Real> groups_;
-  MarkerReader<Real> reader_;
-  Tile<Key> tile_, part_;
 };
 
 }  // namespace quorra::estimator::packed::HWY_NAMESPACE

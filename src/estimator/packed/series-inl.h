@@ -65,7 +65,7 @@ class Series {
 
   void end_block() {
     const bool for_all = model_.has_round(step_, std::exchange(start_, runs_), runs_);
-    if (for_all || escapes_.size() >= tuning::kMostEscapes) hold_round(!for_all);
+    if (for_all || escapes_.size() >= model_.most_escapes) hold_round(!for_all);
     const Limits<uint32_t> limits(model_.moment(runs_ + 1));
     room_.assign(markers_.size() + 1, 0);
     for (size_t i = 1; i < markers_.size(); ++i) {

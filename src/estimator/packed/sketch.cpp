@@ -13,7 +13,7 @@
 #include "estimator/packed/block_end-inl.h"
 #include "estimator/packed/check-inl.h"
 #include "estimator/packed/classifier-inl.h"
-#include "estimator/packed/read-inl.h"
+#include "estimator/packed/slab_reader-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::packed::HWY_NAMESPACE {

@@ -138,15 +138,19 @@ class Tile {
   HWY_NOINLINE void sweep(const Layer<Key>* layers) {
     extend(height_ + kLayers);
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
+      Keys lowest = kNoKey<Key>;
+      for (size_t i = 0; i < kLayers; ++i) lowest = min(lowest, layers[i].key.pack(lane));
+      size_t first = 0;  // no row below this changes
+      while (first + 4 <= height_ && !(rows()[first + 3].key.pack(lane) > lowest).any()) first += 4;
+      Bounds<Keys> x{-kNoKey<Key>, 0, 0};
+      if (first > 0) x = rows()[first - 1].marker(lane);
       // Each layer remembers the last row that it was given, and whether that was below its key.
       Bounds<Keys> last[kLayers];
       Flags<Key> was_below[kLayers];
 #pragma GCC unroll 4
-      for (size_t i = 0; i < kLayers; ++i)
-        last[i] = {-kNoKey<Key>, 0, 0}, was_below[i] = Flags<Key>::all(true);
-      Bounds<Keys> x{0, 0, 0};
+      for (size_t i = 0; i < kLayers; ++i) last[i] = x, was_below[i] = Flags<Key>::all(true);
 #pragma GCC unroll 2
-      for (Row<Key>& row : std::span(rows(), height_ + 1)) {
+      for (Row<Key>& row : std::span(rows(), height_ + 1).subspan(first)) {
         x = row.marker(lane);
 #pragma GCC unroll 4
         for (size_t i = 0; i < kLayers; ++i) {
