@@ -4,6 +4,18 @@
 Nobody had timed the bindings, or a solver in its own process, so we added `scripts/bench library`.
 All figures are CPU time on a Zen 5 with a load of 10 to 220 on 32 cores. Only those taken side by side compare.
 
+## The result
+
+**The bar is missed: the library is 2.1 times as fast as 0.4.0's.** These are million values a CPU-second, from three pairs of
+`throughput --runs 800 --concurrency 60 --staging-mb 600 --threads 2`. Both had today's synthetic host as their meter, and every answer was right.
+The full size was not run again. Most of that gain is [the cipher's](link-cipher.md) and resumption's; the changes here add about a tenth.
+
+| 0.4.0 | Now | Ratio |
+|---|---|---|
+| 154, 161, 151 | 321, 330, 330 | 2.08, 2.05, 2.19 |
+
+`many-steps`, with its first and last shapes, had a `solver_ratio` of 1.75, 1.91 and **2.13,** against a bar of 2. It was 3.
+
 ## Where a run's time goes
 
 A run of `throughput` is 20 MB. These are ms, from profiles before the changes below. The whole was 19.
