@@ -5,9 +5,30 @@
 namespace quorra::coordinator {
 
 std::optional<Epoch> Copies::stored(const RankView& rank, ShardId shard) const {
-  const wire::Holding* holding = rank.up() ? rank.holding(shard) : nullptr;
-  if (!holding || holding->stored > ledger_.epoch()) return std::nullopt;
+  return stored_in(rank, rank.holding(shard));
+}
+
+std::optional<Epoch> Copies::stored_in(const RankView& rank, const wire::Holding* holding) const {
+  if (!rank.up() || !holding || holding->stored > ledger_.epoch()) return std::nullopt;
   return holding->stored + ledger_.appended(holding->stored + 1, holding->prepared);
+}
+
+std::vector<ShardId> Copies::troubled(uint32_t replicas) const {
+  std::vector<uint32_t> sound(ledger_.shards());
+  for (const auto& [name, load] : ledger_.loads()) {
+    const RankView& rank = ranks_.at(name);
+    if (rank.shed || rank.report.head.index < ledger_.placement_version()) continue;
+    for_each_held(rank, [&](ShardId shard, bool is_primary, const wire::Holding* holding) {
+      sound[shard] += stored_in(rank, holding) == ledger_.epoch() &&
+                      (!is_primary || holding->loaded >= holding->stored);
+    });
+  }
+  std::vector<ShardId> shards;
+  for (ShardId shard = 0; shard < ledger_.shards(); ++shard) {
+    if (sound[shard] < std::max<size_t>(replicas, ledger_.holders(shard).size()))
+      shards.push_back(shard);
+  }
+  return shards;
 }
 
 bool Copies::kept_after(Epoch epoch, ShardId shard) const {
@@ -42,8 +63,9 @@ bool Copies::is_ahead_of_a_holder(const RankView& rank, ShardId shard) const {
 
 Epoch Copies::replicated(Epoch published, uint32_t replicas) const {
   Epoch least = published;
-  for (ShardId shard = 0; shard < ledger_.shards() && least > 0; ++shard)
-    least = replicated_of(shard, least, replicas);
+  for (const ShardId shard : troubled(replicas)) {
+    if (least > 0) least = replicated_of(shard, least, replicas);
+  }
   return least;
 }
 

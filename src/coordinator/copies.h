@@ -17,6 +17,27 @@ class Copies {
   // The epoch up to which the rank's files rebuild the shard, counting a prepared record that has
   // been committed since. Nothing unless the rank is up, and has a copy.
   std::optional<Epoch> stored(const RankView& rank, ShardId shard) const;
+  // The same, of one that has been looked up already, or found to be missing.
+  std::optional<Epoch> stored_in(const RankView& rank, const wire::Holding* holding) const;
+  // Calls visit(shard, is_primary, holding) for each shard that is placed on the rank. The holding
+  // is null if it reports none. This reads each list once, and so is far quicker than to look up
+  // each holder of each shard.
+  void for_each_held(const RankView& rank, const auto& visit) const {
+    const std::span<const ShardId> primaries = ledger_.primary_shards(rank.name());
+    const std::vector<wire::Holding>& holdings = rank.report.holdings;
+    auto primary = primaries.begin();
+    auto next = holdings.begin();
+    for (const ShardId shard : ledger_.held_shards(rank.name())) {
+      while (next != holdings.end() && next->shard < shard) ++next;
+      const bool is_primary = primary != primaries.end() && *primary == shard;
+      primary += is_primary;
+      visit(shard, is_primary, next != holdings.end() && next->shard == shard ? &*next : nullptr);
+    }
+  }
+  // The only shards that a step needs to look at, ascending. Each of the rest has `replicas`
+  // holders, which are up, not shed, know the placement and have the newest epoch; the primary in
+  // memory too.
+  std::vector<ShardId> troubled(uint32_t replicas) const;
   // Whether the rank's copy, and then handoffs, reach the newest epoch.
   bool sufficient(const RankView& rank, ShardId shard) const;
   // Whether any rank's copy is sufficient.
