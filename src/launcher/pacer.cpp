@@ -15,12 +15,17 @@ constexpr double kStatedValuesPerCoreSecond = 10e6;
 constexpr unsigned kUsualCores = 4;  // beyond these, the rank's disk or its link is the limit
 // A study's first runs bring the most new extremes, and cost far more to fold than later ones.
 constexpr size_t kCostlyRuns = 64;
+// The servers time only their quickest recent commit. That leaves out receiving and classifying the
+// values beforehand, and settling and checkpoints afterwards, which together take longer.
+constexpr double kSustainedShare = 1.0 / 3;
 
 }  // namespace
 
 size_t Pacer::allowance(LauncherClock::time_point now, double measured_capacity) {
   const double guess = started_ < kCostlyRuns ? expected_ / 2 : expected_;
-  const double rate = measured_capacity > 0 ? measured_capacity : guess;
+  const double rate = measured_capacity > 0 ? std::clamp(guess, kSustainedShare * measured_capacity,
+                                                         measured_capacity)
+                                            : guess;
   spent_ = std::max(0.0, spent_ - rate * seconds(now - refilled_));
   refilled_ = now;
   // A small study's commits are all fixed cost, so its measured rate understates a burst's.

@@ -386,6 +386,10 @@ TEST(Pacing, RunsOfEqualLengthDoNotFinishInAWave) {
   EXPECT_LT(longest_wait(2), 3);
 }
 
+TEST(Pacing, OneQuickCommitDoesNotStartAWave) {
+  EXPECT_LE(Pacer(2.5).allowance(LauncherClock::now(), 15), 10);
+}
+
 TEST(Pacing, ASmallStudyIsNotSlowedByItsLowMeasuredRate) {
   study::Layout layout = {.places = {{.cells = 10'000}}, .fields = {{.steps = 10}}};
   layout.cut_into_shards(2);
