@@ -54,9 +54,10 @@ void compare_samplings() {
 // The rule that lost: stop when ten runs use up their attempts with no success between them.
 bool ten_failures_ended_in_a_row(const protocol::LedgerState& ledger) {
   int streak = 0;
-  for (const auto& [run, attempt] : ledger.ended()) {
-    if (attempt != ledger.attempts_at(run).size()) continue;
-    streak = ledger.state_of(run) == protocol::RunState::kFailed ? streak + 1 : 0;
+  for (size_t place = 0; place < ledger.attempts_ended(); ++place) {
+    const protocol::Attempt attempt = ledger.ended(place);
+    if (attempt.number != ledger.attempts_at(attempt.run).size()) continue;
+    streak = ledger.state_of(attempt.run) == protocol::RunState::kFailed ? streak + 1 : 0;
     if (streak == 10) return true;
   }
   return false;

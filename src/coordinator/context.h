@@ -26,7 +26,7 @@ struct LeaderContext {
   Time now() const { return loop.now(); }
   const protocol::LedgerState& appended() const { return ledger.appended(); }
   const protocol::LedgerState& published() const { return ledger.published(); }
-  const protocol::Head& published_head() const { return ledger.head_at(published().index()); }
+  protocol::Head published_head() const { return ledger.head_at(published().index()); }
   // A leader serves once an entry of its own term is published, because that also publishes
   // everything that earlier leaders may have shown.
   bool serving() const { return term != 0 && published_head().term == term; }

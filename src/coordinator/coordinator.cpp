@@ -114,7 +114,7 @@ class CoordinatorNode : public Coordinator {
     if (!witnessed) return election_.resign(1s);
     leader_.emplace(loop_, inbound_, store_, election_, config_, witness_, std::move(*witnessed),
                     rivals_, std::move(*preview_).take());
-    preview_.emplace(store_, config_.layout.shards());
+    preview_.emplace(store_, config_.layout.shards(), config_.ledger_log_bytes);
   }
 
   void read_ahead() {
@@ -150,12 +150,13 @@ class CoordinatorNode : public Coordinator {
   Election election_;
   std::optional<std::string> leadership_;
   std::optional<Leader> leader_;
-  std::optional<LedgerPreview> preview_{std::in_place, store_, config_.layout.shards()};
+  std::optional<LedgerPreview> preview_{std::in_place, store_, config_.layout.shards(),
+                                        config_.ledger_log_bytes};
   Time may_make_way_at_;
   Duration way_pause_{};
   Deferred follow_election_{loop_, [this] { follow_election(); }};
   Ticker high_water_mark_ticker_{loop_, 1s, [this] { keep_high_water_mark(); }};
-  Ticker preview_ticker_{loop_, 5s, [this] { read_ahead(); }};
+  Ticker preview_ticker_{loop_, 1s, [this] { read_ahead(); }};
 };
 
 }  // namespace

@@ -36,6 +36,7 @@ struct CoordinatorConfig {
   // If not empty, the attempts of this owner run on its own machine, and may die with it.
   std::string local_launcher;
   size_t descriptor_limit = SIZE_MAX;
+  uint64_t ledger_log_bytes = protocol::kUsualLogBytes;
   uint32_t earlier_timelines = 0;  // how many times the study has been restored
   // If set, it says what room this host lacks, if any. That may be why etcd does not answer.
   std::function<std::string()> missing_room;

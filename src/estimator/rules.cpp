@@ -12,7 +12,8 @@ namespace {
 WordLayout layout_for(uint32_t planned_runs) {
   if (planned_runs <= 12'000) return {14, 7, 24, 16'383};
   if (planned_runs <= 120'000) return {17, 4, 25, 131'071};
-  return {19, 3, 26, 490'000};
+  if (planned_runs <= 490'000) return {19, 3, 26, 490'000};
+  return {20, 4, 28, 1'015'000};
 }
 
 double rise(double z) { return z / std::sqrt(1 + z * z); }

@@ -45,7 +45,7 @@ void DiskSpace::note_refusal() {
 void DiskSpace::renew_spare() {
   const std::lock_guard lock(spare_mutex_);
   const uint64_t wanted = config_.disk_spare > 0 ? config_.disk_spare + ledger_bytes_ : 0;
-  const bool is_due = spare_bytes_ + config_.disk_spare / 2 < wanted;
+  const bool is_due = spare_bytes_ + config_.disk_spare / 2 < wanted || spare_bytes_ > wanted;
   const double trial =
       refused_ ? std::clamp<double>(reserve_, kLeastTrialBytes, kMostTrialBytes) : 0;
   if (free() < double(is_due ? wanted : 0) + trial) return;

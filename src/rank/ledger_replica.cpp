@@ -22,11 +22,16 @@ Bytes with_checksum(const Synced& synced) {
   return bytes;
 }
 
+protocol::Ledger& emptied_ledger(RankContext& context) {
+  const RankConfig& config = context.config;
+  return context.ledger = protocol::Ledger(config.layout.shards(), config.ledger_log_bytes);
+}
+
 }  // namespace
 
 LedgerReplica::LedgerReplica(RankContext& context)
     : context_(context),
-      file_(context.volume.disk, context.config.study_id, context.name(), context.ledger,
+      file_(context.volume.disk, context.config.study_id, context.name(), emptied_ledger(context),
             context.config.ledger_room, std::bind_front(&DiskSpace::take_spare, &context.space)),
       promised_(std::max(file_.recovered_promise(), context.ledger.head().term)),
       synced_promise_(promised_),
@@ -72,7 +77,7 @@ void LedgerReplica::promise(Term term) {
 
 void LedgerReplica::receive(const protocol::Excerpt& excerpt) {
   if (context_.ledger.merge(excerpt)) return write_if_behind();
-  if (!context_.ledger.extends(excerpt.after)) {
+  if (!excerpt.snapshot && !context_.ledger.extends(excerpt.after)) {
     throw CorruptData("the leader's entries do not fit this rank's ledger");
   }
   protocol::Ledger leaders(context_.config.layout.shards());
@@ -120,10 +125,15 @@ void LedgerReplica::write_if_behind() {
   if (busy_ || (promised_ == synced_promise_ && head == persisted_)) return;
   busy_ = true;
   checks_missed_ = 0;
+  const protocol::Ledger& ledger = context_.ledger;
+  std::optional<LedgerFile::Update> whole;
+  if (ledger.is_worth_condensing(file_.bytes() - file_.growth(), file_.growth()))
+    whole = {promised_, ledger.condensed()};
   context_.run(
       Lane::kCommitDisk,
-      [this, update = LedgerFile::Update{promised_, context_.ledger.excerpt_after(persisted_)}] {
-        file_.write(update);
+      [this, whole = std::move(whole),
+       update = LedgerFile::Update{promised_, ledger.excerpt_after(persisted_)}] {
+        if (!whole || !file_.replace_all(*whole)) file_.write(update);
         context_.space.note_ledger_bytes(file_.bytes());
       },
       [this, head, promised = promised_, started = context_.loop.now()](bool sound) {

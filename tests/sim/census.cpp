@@ -21,7 +21,8 @@ Census::Census(SimulatedStudy& study, Workload& workload)
   study.fabric.on_send = [this, next = study.fabric.on_send](const Node& from, const Address& to,
                                                              ByteView head, const Buffer& payload) {
     next(from, to, head, payload);
-    if (is_one_of<wire::OpenStream, wire::Values, wire::Handoff, wire::Rest, wire::Lead>(head) ||
+    if (is_one_of<wire::OpenStream, wire::Values, wire::Handoff, wire::Rest, wire::Lead,
+                  wire::Entries>(head) ||
         (study_.shape.record_bytes != Shape().record_bytes && is_one_of<wire::Report>(head))) {
       overhear(from, to, decode<wire::Message>(head), payload.size());
     }
@@ -59,6 +60,12 @@ void Census::overhear(const Node& from, const Address& to, const wire::Message& 
                    if (std::exchange(term_, std::max(term_, lead.term)) >= lead.term) return;
                    seen_.new_leader_with_handoffs |= !study_.keepers().empty();
                    seen_.new_leader_with_rests |= now < resting_until_;
+                   seen_.snapshot_in_etcd |= !study_.etcd.peek_under("ledger/snapshot").empty();
+                 },
+                 [&](const wire::Entries& entries) {
+                   const bool from_a_rank = from.address().starts_with("rank");
+                   (from_a_rank ? seen_.snapshot_to_a_leader : seen_.snapshot_to_a_rank) |=
+                       entries.excerpt.snapshot.has_value();
                  },
                  [&](const wire::Report& report) { seen_.record_refused |= report.refused != 0; },
                  [](const auto&) {},
@@ -131,6 +138,9 @@ Tally Census::tally() const {
   note("whose leader changed with handoffs outstanding", seen_.new_leader_with_handoffs);
   note("that lost a host as soon as all was said to be well", seen_.host_lost);
   note("that lost one of uneven hosts", seen_.host_lost && shape.ranks_on_first_host > 0);
+  note("in which a rank caught up from a snapshot", seen_.snapshot_to_a_rank);
+  note("in which a new leader fetched a rank's snapshot", seen_.snapshot_to_a_leader);
+  note("whose leader changed with a snapshot in etcd", seen_.snapshot_in_etcd);
   note("that shed a rank", seen_.shed);
   note("in which a late primary woke during its replacement", seen_.primary_woke);
   note("in which a run too big to keep met a late shard", seen_.unbuffered_waited);

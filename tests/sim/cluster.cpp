@@ -55,6 +55,7 @@ void RankMachine::start() {
            .disk_reserve = disk_reserve.value_or(cluster_.shape.disk_reserve),
            .disk_spare = cluster_.shape.disk_spare,
            .ledger_room = cluster_.shape.disk_spare,
+           .ledger_log_bytes = cluster_.shape.ledger_log_bytes,
            .descriptor_limit = cluster_.shape.rank_descriptors,
            .keepsake = *keepsake_,
            .on_exit = [this, in_use = keepsake_](const std::string& failure) { stop(failure); }});
@@ -149,7 +150,8 @@ void CoordinatorMachine::start() {
          .least_hedge = shape.least_hedge,
          .silence_timeout = shape.silence_timeout,
          .step_timeout = shape.step_timeout,
-         .descriptor_limit = shape.coordinator_descriptors});
+         .descriptor_limit = shape.coordinator_descriptors,
+         .ledger_log_bytes = shape.ledger_log_bytes});
     coordinator_ = coordinator.get();
     return coordinator;
   });

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "platform/env/loop.h"
+#include "protocol/ledger/entry.h"
 #include "study/layout.h"
 
 namespace quorra::simulated {
@@ -46,6 +47,7 @@ struct Shape {
   uint64_t handoff_bytes = 1 << 30;      // likewise
   uint64_t disk_reserve = 0;
   uint64_t disk_spare = 0;
+  uint64_t ledger_log_bytes = protocol::kUsualLogBytes;
   double checkpoint_log_ratio = 0.5;
   bool high_water_mark_rises =
       true;  // or else the high-water mark knows only that the study has begun

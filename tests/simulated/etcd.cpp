@@ -116,6 +116,14 @@ std::vector<std::string> Etcd::peek_under(const std::string& prefix) const {
   return values;
 }
 
+std::map<std::string, std::string> Etcd::peek_at(const std::vector<std::string>& prefixes) const {
+  std::map<std::string, std::string> values;
+  for (const std::string& prefix : prefixes) {
+    for (const auto& key : keys_under(prefix)) values[key] = values_.at(key).bytes;
+  }
+  return values;
+}
+
 void Etcd::flip_bit(const std::string& prefix) {
   const std::vector<std::string> keys = keys_under(prefix);
   std::string& bytes = values_.at(world_.pick(keys)).bytes;

@@ -27,6 +27,7 @@ class Etcd {
   void set_available(bool available);
   // For a checker: it takes no time, and works while etcd is unavailable.
   std::vector<std::string> peek_under(const std::string& prefix) const;
+  std::map<std::string, std::string> peek_at(const std::vector<std::string>& prefixes) const;
   size_t changes() const { return history_.size(); }
   // Undoes the last `changes` transactions or expiries, like a quorum that lacks them.
   void forget(size_t changes);

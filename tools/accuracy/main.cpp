@@ -52,6 +52,7 @@ class Trial {
       }
       for (const auto& [kind, estimator] : estimators_) {
         if (kind != estimator::EstimatorKind::kBracketed && !with_others) continue;
+        if (drawn.front().size() > estimator->max_runs()) continue;
         const estimator::SlabState state = estimator::state_of(*estimator, slab, table.rows());
         for (size_t cell = 0; const Answers& answers : read_answers(*estimator, slab, state)) {
           judge(estimator::name_of(kind), cell++, answers);

@@ -33,14 +33,10 @@ Json attempt_json(const protocol::Attempt& attempt, const coordinator::Health& h
 }
 
 void RunTally::follow(const protocol::LedgerState& ledger) {
-  for (; cursor_ < ledger.ended().size(); ++cursor_) {
-    const auto [run, number] = ledger.ended()[cursor_];
-    if (ledger.attempts_at(run)[number - 1].state == protocol::Attempt::State::kFenced) {
-      troubled_.insert(run);
-    } else {
-      troubled_.erase(run);
-      retries_of_committed_ += number - 1;
-    }
+  for (; cursor_ < ledger.attempts_ended(); ++cursor_) {
+    const protocol::Attempt attempt = ledger.ended(cursor_);
+    if (attempt.counts || attempt.final) troubled_.insert(attempt.run);
+    if (attempt.state == protocol::Attempt::State::kCommitted) troubled_.erase(attempt.run);
   }
 }
 
@@ -54,13 +50,9 @@ std::vector<RunId> RunTally::failed(const protocol::LedgerState& ledger) {
 }
 
 Json RunTally::count(const protocol::LedgerState& ledger, const coordinator::Health& health) {
-  follow(ledger);
-  uint64_t failed = 0;
-  uint64_t resubmitted = retries_of_committed_;
-  for (const RunId run : troubled_) {
-    failed += ledger.state_of(run) == protocol::RunState::kFailed;
-    resubmitted += ledger.attempts_at(run).size() - 1;
-  }
+  const uint64_t failed = this->failed(ledger).size();
+  const uint64_t resubmitted =
+      ledger.attempts_ended() + ledger.running().size() - ledger.runs_tried();
   const uint64_t total = ledger.settings().run_count;
   const uint64_t committed = ledger.at(ledger.epoch()).runs;
   return {{"total", total},

@@ -25,8 +25,7 @@ class RunTally {
   void follow(const protocol::LedgerState& ledger);
 
   size_t cursor_ = 0;
-  std::set<RunId> troubled_;  // not committed, and has lost an attempt
-  uint64_t retries_of_committed_ = 0;
+  std::set<RunId> troubled_;  // not committed, and has had an attempt that counted against it
 };
 
 }  // namespace quorra::api

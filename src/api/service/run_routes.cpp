@@ -22,8 +22,7 @@ struct RunRecord {
 };
 
 RunRecord record_of(RunId run, const protocol::LedgerState& ledger) {
-  const std::span<const protocol::Attempt> attempts = ledger.attempts_at(run);
-  return {run, ledger.state_of(run), {attempts.begin(), attempts.end()}};
+  return {run, ledger.state_of(run), ledger.attempts_at(run).all()};
 }
 
 Json run_json(const RunRecord& record, const StudyInfo& study_info, const Call& call,
@@ -51,10 +50,9 @@ class RunFilter {
   }
 
   bool passes(RunId run, const protocol::LedgerState& ledger) const {
-    const std::span<const protocol::Attempt> attempts = ledger.attempts_at(run);
-    const bool lost_one =
-        !attempts.empty() && attempts[0].state == protocol::Attempt::State::kFenced;
-    return wanted_[static_cast<size_t>(ledger.state_of(run))] || (wanted_.back() && lost_one);
+    if (wanted_[static_cast<size_t>(ledger.state_of(run))]) return true;
+    const auto first = wanted_.back() ? ledger.attempt(run, 1) : std::nullopt;
+    return first && first->state == protocol::Attempt::State::kFenced;
   }
 
  private:
@@ -111,7 +109,7 @@ void show_runs(RouteContext& context, const CallPtr& call, const protocol::Ledge
   const auto records = std::make_shared<std::vector<RunRecord>>();
   for (const RunId run : chosen.runs) records->push_back(record_of(run, ledger));
   const Json page = {{"epoch", ledger.epoch()},
-                     {"cursor", ledger.ended().size()},
+                     {"cursor", ledger.attempts_ended()},
                      {"next", chosen.next < count ? Json(chosen.next) : Json()},
                      {"settings", settings_json(ledger.settings())}};
   context.offload(call, [&study_info = context.study_info, call, count, records, page] {
@@ -135,18 +133,19 @@ void show_attempts(RouteContext& context, const CallPtr& call, const protocol::L
                    size_t cursor) {
   using Ended = std::pair<protocol::Attempt, protocol::RunState>;
   const auto ended = std::make_shared<std::vector<Ended>>();
-  for (const auto& [run, number] : std::span(ledger.ended()).subspan(cursor)) {
-    ended->emplace_back(ledger.attempts_at(run)[number - 1], ledger.state_of(run));
+  for (size_t place = cursor; place < ledger.attempts_ended(); ++place) {
+    const protocol::Attempt attempt = ledger.ended(place);
+    ended->emplace_back(attempt, ledger.state_of(attempt.run));
   }
   std::vector<protocol::Attempt> open;
   std::map<RunId, double> renewed_s_ago;
   for (const RunId run : ledger.running()) {
-    open.push_back(ledger.attempts_at(run).back());
+    open.push_back(ledger.open_attempt(run));
     const auto renewal = context.claim_renewals.find(run);
     if (open.back().token == 0 && renewal != context.claim_renewals.end())
       renewed_s_ago[run] = seconds(std::chrono::steady_clock::now() - renewal->second);
   }
-  Json page = {{"cursor", ledger.ended().size()},
+  Json page = {{"cursor", ledger.attempts_ended()},
                {"bookmark", context.bookmark(ledger)},
                {"epoch", ledger.epoch()},
                {"commit_capacity", call->health.commit_capacity},
@@ -193,14 +192,14 @@ bool may_wait(RouteContext& context, const CallPtr& call) {
 
 void follow_attempts(RouteContext& context, const CallPtr& call, Time deadline) {
   context.read(call, [=, &context](const protocol::LedgerState& ledger) {
-    const size_t cursor = call->number("cursor", ledger.ended().size()).value_or(0);
-    if (ledger.ended().size() - cursor > kShortList) {
+    const size_t cursor = call->number("cursor", ledger.attempts_ended()).value_or(0);
+    if (ledger.attempts_ended() - cursor > kShortList) {
       return context.long_lists.await_turn(
           call, [&context, cursor](const CallPtr& turn, const protocol::LedgerState& later) {
             show_attempts(context, turn, later, cursor);
           });
     }
-    if (cursor < ledger.ended().size() || std::chrono::steady_clock::now() >= deadline) {
+    if (cursor < ledger.attempts_ended() || std::chrono::steady_clock::now() >= deadline) {
       return show_attempts(context, call, ledger, cursor);
     }
     when_ledger_grows(context, call, ledger.index(), deadline,

@@ -38,15 +38,9 @@ std::string owner_in(const Json& object) {
   return owner;
 }
 
-const protocol::Attempt* find_attempt(const protocol::LedgerState& ledger, RunId run,
-                                      uint32_t number) {
-  const std::span<const protocol::Attempt> attempts = ledger.attempts_at(run);
-  return number >= 1 && number <= attempts.size() ? &attempts[number - 1] : nullptr;
-}
-
 std::string why_refused(const protocol::Claim& claim, const protocol::LedgerState& ledger) {
   if (claim.run >= ledger.settings().run_count) return "the study has no such run";
-  if (const protocol::Attempt* attempt = find_attempt(ledger, claim.run, claim.attempt)) {
+  if (const auto attempt = ledger.attempt(claim.run, claim.attempt)) {
     return attempt->open() ? "another has that attempt" : "that attempt has ended";
   }
   if (const protocol::RunState state = ledger.state_of(claim.run);
@@ -61,13 +55,17 @@ void submit_claims(RouteContext& context, const CallPtr& call,
                    const std::vector<protocol::Claim>& claims) {
   context.submit(
       call, {claims.begin(), claims.end()}, [=, &context](const protocol::LedgerState& ledger) {
+        if (context.claim_renewals.size() > 2 * ledger.running().size()) {
+          std::erase_if(context.claim_renewals,
+                        [&](const auto& run) { return !ledger.running().contains(run.first); });
+        }
         const StudyInfo& study_info = context.study_info;
         Json answer = {{"timeline", context.credentials.study_id},
                        {"bookmark", context.bookmark(ledger)},
                        {"granted", Json::array()},
                        {"refused", Json::array()}};
         for (const protocol::Claim& claim : claims) {
-          const protocol::Attempt* attempt = find_attempt(ledger, claim.run, claim.attempt);
+          const auto attempt = ledger.attempt(claim.run, claim.attempt);
           if (attempt && attempt->open() && attempt->owner == claim.owner) {
             context.claim_renewals[claim.run] = call->arrived;
             answer["granted"].push_back(
@@ -137,8 +135,7 @@ void post_claims(RouteContext& context, const CallPtr& call) {
     const auto choose = [&context, call, count = whole_member(body, "count"),
                          owner = owner_in(body)](const protocol::LedgerState& ledger) {
       for (const RunId run : ledger.running()) {
-        if (ledger.attempts_at(run).back().owner == owner)
-          context.claim_renewals[run] = call->arrived;
+        if (ledger.open_attempt(run).owner == owner) context.claim_renewals[run] = call->arrived;
       }
       submit_claims(context, call, choose_claims(ledger, context.study_info, count, owner));
     };
@@ -171,7 +168,7 @@ void post_fences(RouteContext& context, const CallPtr& call) {
   context.submit(call, operations, [=, &context](const protocol::LedgerState& ledger) {
     Json attempts = Json::array();
     for (const protocol::Fence& fence : fences) {
-      const protocol::Attempt* attempt = find_attempt(ledger, fence.run, fence.attempt);
+      const auto attempt = ledger.attempt(fence.run, fence.attempt);
       if (!attempt) {
         throw http::Error(404, fmt::format("run {} has had no attempt {}. The others were ended.",
                                            fence.run, fence.attempt));

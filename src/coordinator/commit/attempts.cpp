@@ -62,7 +62,7 @@ bool Attempts::has_descriptor_for(protocol::ChannelId channel_id, Token token) {
   // Counting takes a pass over every attempt, so a crowd of newcomers shares one.
   if (!descriptors_taken_ || !context_.serving()) {
     const size_t live = std::ranges::count_if(
-        ledger.running(), [&](RunId run) { return ledger.attempts_at(run).back().token != 0; });
+        ledger.running(), [&](RunId run) { return ledger.open_attempt(run).token != 0; });
     const size_t waiting = std::ranges::count_if(
         callers_, [&](const auto& caller) { return !ledger.find(caller.second.token); });
     descriptors_taken_ = live + waiting;
@@ -239,7 +239,7 @@ void Attempts::follow_ledger() {
   const Time now = context_.now();
   unbuffered_.clear();
   for (RunId run : ledger.running()) {
-    const protocol::Attempt& attempt = ledger.attempts_at(run).back();
+    const protocol::Attempt& attempt = ledger.open_attempt(run);
     if (attempt.unbuffered) unbuffered_.push_back(attempt.token);
     if (attempt.token == 0 || watches_.contains(attempt.token)) continue;
     const protocol::AttemptTimer timer = ledger.timer_of(attempt.token);
@@ -384,7 +384,7 @@ void Attempts::fit_unbuffered_to_staging() {
 std::string Attempts::why_wait(const Caller& caller) {
   const protocol::Admit& request = *caller.request;
   const protocol::LedgerState& ledger = context_.appended();
-  const std::span<const protocol::Attempt> earlier = ledger.attempts_at(request.run);
+  const protocol::RunAttempts earlier = ledger.attempts_at(request.run);
   const auto rival = earlier.empty() ? watches_.end() : watches_.find(earlier.back().token);
   // This is a duplicate only if its rival shows a sign of life. If the rival has died, it is a
   // retry.

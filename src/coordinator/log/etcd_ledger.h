@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <string>
 
@@ -7,6 +8,8 @@
 #include "protocol/ledger/ledger.h"
 
 namespace quorra::coordinator {
+
+using EtcdValues = std::map<std::string, std::string>;
 
 // The ledger's copy in etcd, as one leader sees it. Every request is conditional on the leader key
 // still being this leader's, and is repeated until it is answered. If that key, or the ledger's
@@ -29,18 +32,23 @@ class EtcdLedger {
   // Makes etcd's copy equal to `ledger`, which must not change meanwhile.
   void rewrite(const protocol::Ledger& ledger, Task done);
   void append(const protocol::Entry& entry, Task done);
+  // Stores a snapshot if one is due, and erases the entries that the last one stood for. This goes
+  // on beside other writes. An entry from append() must have been published.
+  void condense_if_due(const protocol::Ledger& ledger);
   // Checks that the leadership held at some moment after this call.
   void confirm(Task done);
 
  private:
-  using Values = std::map<std::string, std::string>;
-
   void read_rest(protocol::Ledger& ledger, Task done);
   void transact_until_answered(MetaStore::Transaction transaction,
-                               std::function<void(bool, const Values&)> done);
+                               std::function<void(bool, const EtcdValues&)> done);
   // Moves the head key from its present value to `head`, along with the rest of the transaction.
   void advance(MetaStore::Transaction transaction, const protocol::Head& head, Task done);
   void write(const protocol::Excerpt& excerpt, Task done);
+  // Writes the parts of a snapshot. `commit` is given a transaction that puts it in force.
+  void write_snapshot(const protocol::Ledger& ledger,
+                      std::function<void(MetaStore::Transaction, Task done)> commit, Task done);
+  void write_parts(std::shared_ptr<std::deque<MetaStore::Put>> parts, Task done);
 
   Loop& loop_;
   MetaStore& store_;
@@ -48,14 +56,25 @@ class EtcdLedger {
   std::function<void(const std::string&)> deposed_;
   std::optional<std::string> head_value_;
   std::optional<protocol::Head> head_;  // nothing, if etcd's entries do not add up to its head key
+  std::optional<std::string> snapshot_value_;
+  bool condensing_ = false;
   Lifetime lifetime_;
 };
+
+// Reads some prefixes. It need not call back.
+using ReadEtcd = std::function<void(std::vector<std::string> prefixes,
+                                    std::function<void(const EtcdValues&)> done)>;
+
+// Brings `ledger` on by the next page of etcd's entries, or else by its snapshot. `done` is told
+// whether there may be more.
+void read_on(protocol::Ledger& ledger, const ReadEtcd& read, const std::function<void(bool)>& done);
 
 // A standby's advance reading of the ledger, so that a takeover reads only the last page or two,
 // however long the study. What it has read may be out of date: EtcdLedger::load() checks it.
 class LedgerPreview {
  public:
-  LedgerPreview(MetaStore& store, uint32_t shards) : store_(store), ledger_(shards) {}
+  LedgerPreview(MetaStore& store, uint32_t shards, uint64_t log_bytes)
+      : store_(store), ledger_(shards, log_bytes) {}
 
   // Call now and then. It reads each page once, when that has been published whole.
   void catch_up(uint64_t published);

@@ -206,7 +206,7 @@ struct SilenceTimer {
   QUORRA_FIELDS(rank, silent_ms)
 };
 
-// Some of the bytes of the study's definition. Every copy of an entry or a state shares them.
+// Some of the bytes of the study's definition, or of a snapshot. Every copy shares them.
 using Piece = SharedText;
 
 // Adds a piece to the draft of the next revision, which may be far larger than an entry.
@@ -292,11 +292,24 @@ struct History {
   QUORRA_FIELDS(published, last_commit, runs, spans_hosts)
 };
 
+// So much of a ledger's entries is not yet worth a snapshot.
+constexpr uint64_t kUsualLogBytes = 512 << 10;
+
+// Stands for the published entries at the start of a ledger: what they add up to, and their heads.
+struct Snapshot {
+  uint64_t digest = 0;
+  std::vector<Piece> pieces;
+  QUORRA_FIELDS(digest, pieces)
+};
+
 // Consecutive entries, and the ledger that they extend.
 struct Excerpt {
   Head after;
   std::vector<Entry> entries;
-  QUORRA_FIELDS(after, entries)
+  std::optional<Snapshot> snapshot;  // of that ledger, for whoever may lack it
+  QUORRA_FIELDS(after, entries, snapshot)
+
+  Head head() const;  // of its last entry
 };
 
 }  // namespace quorra::protocol

@@ -34,6 +34,7 @@ class ModelHistory {
   struct Version {
     Model model;
     uint32_t runs_before = 0;  // in the manifest when it was recorded
+    QUORRA_FIELDS(model, runs_before)
   };
 
   // `counted` and `running` are numbers of runs.
@@ -41,6 +42,7 @@ class ModelHistory {
   bool would_change(const UseModel& use, uint32_t counted, size_t running) const;
   // Oldest first. The user has said of each that it is the same as the one before.
   const std::vector<Version>& versions() const { return versions_; }
+  QUORRA_FIELDS(versions_)
 
  private:
   std::vector<Version> versions_;

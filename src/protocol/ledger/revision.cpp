@@ -4,9 +4,13 @@
 
 namespace quorra::protocol {
 
-std::string Revision::bytes() const {
+std::string Revision::bytes() const { return joined(pieces); }
+
+std::string joined(const std::vector<Piece>& pieces) {
+  size_t bytes = 0;
+  for (const Piece& piece : pieces) bytes += piece.view().size();
   std::string whole;
-  whole.reserve(pieces.size() * kPieceBytes);
+  whole.reserve(bytes);
   for (const Piece& piece : pieces) whole += piece.view();
   return whole;
 }

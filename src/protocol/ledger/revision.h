@@ -17,11 +17,13 @@ struct Revision {
   uint64_t digest = 0;
   Terms terms;
   std::vector<Piece> pieces;
+  QUORRA_FIELDS(number, entry, digest, terms, pieces)
 
   std::string bytes() const;
 };
 
 std::vector<Piece> cut_into_pieces(std::string_view bytes);
+std::string joined(const std::vector<Piece>& pieces);
 uint64_t digest_of(const std::vector<Piece>& pieces);
 
 // The operations that put `pieces` in the place of `present`, in a study of `runs` runs. They

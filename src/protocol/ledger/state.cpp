@@ -31,35 +31,91 @@ void unlist(ShardLists& lists, const RankName& rank, ShardId shard) {
 
 bool is_cancelled(const Attempt& attempt) { return attempt.final && attempt.reason == kCancelled; }
 
+Attempt RunAttempts::operator[](size_t index) const {
+  return ledger_.attempt(run_, index + 1).value();
+}
+
+std::vector<Attempt> RunAttempts::all() const {
+  std::vector<Attempt> attempts;
+  while (attempts.size() < size()) attempts.push_back((*this)[attempts.size()]);
+  return attempts;
+}
+
+LedgerState::LedgerState(uint32_t shards)
+    : placement_(shards), homes_(shards), has_spanned_hosts_(shards) {
+  epochs_.push_back({});
+}
+
+void LedgerState::derive_the_rest() {
+  QUORRA_CHECK(running_.empty() && manifest_.empty());
+  ended_.index_all();
+  refused_.index_all();
+  for (const auto& [run, attempt] : open_) {
+    running_.insert(run);
+    if (attempt.token != 0) live_[attempt.token] = run;
+  }
+  manifest_.reserve(at(epoch()).runs);
+  for (Epoch each = 1; each <= epoch(); ++each) {
+    const EpochRecord record = at(each);
+    while (manifest_.size() < record.runs)
+      manifest_.push_back(ended_.run_at(record.ended - (record.runs - manifest_.size())));
+  }
+}
+
 void LedgerState::apply(const Entry& entry) {
   ++index_;
   for (const Operation& operation : entry.operations) {
     std::visit([this](const auto& chosen) { apply(chosen); }, operation);
   }
   if (placement_version_ == index_) infer_replicas();
+  found_.clear();
 }
 
 RunState LedgerState::state_of(RunId run) const {
-  const std::span<const Attempt> attempts = attempts_at(run);
-  if (attempts.empty()) return RunState::kWaiting;
-  if (attempts.back().open()) return RunState::kRunning;
-  if (attempts.back().state == Attempt::State::kCommitted) return RunState::kCommitted;
-  if (attempts.back().final) return RunState::kFailed;
-  const auto failed_attempts = std::ranges::count_if(attempts, &Attempt::counts);
-  return failed_attempts >= settings_.max_attempts ? RunState::kFailed : RunState::kWaiting;
+  if (running_.contains(run)) return RunState::kRunning;
+  uint32_t failed_attempts = 0;
+  bool has_failed = false;
+  for (uint32_t number = 1; const auto place = ended_.find(run, number); ++number) {
+    if (ended_.is_committed(*place)) return RunState::kCommitted;
+    const Attempt fenced = ended_[*place];
+    failed_attempts += fenced.counts;
+    has_failed = fenced.final || failed_attempts >= settings_.max_attempts;
+  }
+  return has_failed ? RunState::kFailed : RunState::kWaiting;
 }
 
-std::span<const Attempt> LedgerState::attempts_at(RunId run) const {
-  const auto found = attempts_.find(run);
-  return found == attempts_.end() ? std::span<const Attempt>() : found->second;
+RunAttempts LedgerState::attempts_at(RunId run) const {
+  if (const auto open = open_.find(run); open != open_.end())
+    return {*this, run, open->second.number};
+  uint32_t count = 0;
+  while (ended_.find(run, count + 1)) ++count;
+  return {*this, run, count};
+}
+
+std::optional<Attempt> LedgerState::attempt(RunId run, uint32_t number) const {
+  if (const auto open = open_.find(run); open != open_.end() && open->second.number == number)
+    return open->second;
+  const auto place = ended_.find(run, number);
+  return place ? std::optional(ended(*place)) : std::nullopt;
+}
+
+Attempt LedgerState::ended(size_t place) const {
+  Attempt attempt = ended_[place];
+  if (attempt.state != Attempt::State::kCommitted) return attempt;
+  Epoch before = 0;
+  for (Epoch leap = std::bit_floor(epoch()); leap > 0; leap /= 2) {
+    if (before + leap <= epoch() && at(before + leap).ended <= place) before += leap;
+  }
+  attempt.epoch = before + 1;
+  return attempt;
 }
 
 const Attempt* LedgerState::find(Token token) const {
-  if (const auto found = admitted_.find(token); found != admitted_.end()) {
-    return &attempts_at(found->second.first)[found->second.second - 1];
-  }
-  const auto found = refused_.find(token);
-  return found == refused_.end() ? nullptr : &found->second;
+  if (const auto live = live_.find(token); live != live_.end()) return &open_.at(live->second);
+  if (const auto found = found_.find(token); found != found_.end()) return &found->second;
+  if (const auto place = ended_.find(token)) return &(found_[token] = ended(*place));
+  if (const auto place = refused_.find(token)) return &(found_[token] = refused_[*place]);
+  return nullptr;
 }
 
 AttemptTimer LedgerState::timer_of(Token token) const {
@@ -219,7 +275,7 @@ void LedgerState::apply(const Claim& claim) {
       claim.attempt != attempts_at(claim.run).size() + 1) {
     return;
   }
-  open_attempt(claim.run).owner = claim.owner;
+  begin_attempt(claim.run).owner = claim.owner;
 }
 
 std::string LedgerState::why_refused(const Admit& admit) const {
@@ -227,8 +283,7 @@ std::string LedgerState::why_refused(const Admit& admit) const {
     return fmt::format("the study has only {} runs, with ids from 0. Raise runs.count to add more",
                        settings_.run_count);
   }
-  const std::span<const Attempt> attempts = attempts_at(admit.run);
-  const Attempt* last = attempts.empty() ? nullptr : &attempts.back();
+  const std::optional<Attempt> last = attempt(admit.run, attempts_at(admit.run).size());
   if (last && last->state == Attempt::State::kCommitted) {
     return fmt::format("it is already in the manifest, since epoch {}. It need not be run again",
                        last->epoch);
@@ -250,50 +305,44 @@ std::string LedgerState::why_refused(const Admit& admit) const {
 void LedgerState::apply(const Admit& admit) {
   if (admit.token == 0 || find(admit.token)) return;
   if (std::string reason = why_refused(admit); !reason.empty()) {
-    refused_[admit.token] = {.run = admit.run,
-                             .token = admit.token,
-                             .state = Attempt::State::kFenced,
-                             .reason = std::move(reason)};
-    return;
+    return refused_.push_back({.run = admit.run,
+                               .token = admit.token,
+                               .state = Attempt::State::kFenced,
+                               .reason = std::move(reason)});
   }
-  Attempt& attempt =
-      running_.contains(admit.run) ? attempts_[admit.run].back() : open_attempt(admit.run);
+  Attempt& attempt = running_.contains(admit.run) ? open_.at(admit.run) : begin_attempt(admit.run);
   attempt.token = admit.token;
   attempt.unbuffered = admit.unbuffered;
   attempt.state = Attempt::State::kLive;
-  admitted_[admit.token] = {admit.run, attempt.number};
+  live_[admit.token] = admit.run;
   if (admit.mesh) hold_to_one_mesh(attempt, {"", *admit.mesh});
 }
 
 void LedgerState::apply(const ComparePlaces& compare) {
-  const Attempt* attempt = find(compare.token);
   for (const PlaceMesh& given : compare.places) {
-    if (attempt && attempt->state == Attempt::State::kLive) hold_to_one_mesh(*attempt, given);
+    if (live_.contains(compare.token)) hold_to_one_mesh(*find(compare.token), given);
   }
 }
 
 uint32_t LedgerState::runs_without_centres() const {
   const auto own = meshes_.find("");
-  if (own == meshes_.end()) return manifest_.size();
-  const std::set<RunId>& gave = own->second.runs;
-  const size_t live =
-      std::ranges::count_if(running_, [&](RunId run) { return gave.contains(run); });
-  return manifest_.size() + live - gave.size();
+  return manifest_.size() - (own == meshes_.end() ? 0 : own->second.committed);
 }
 
 // An attempt that is fenced leaves no trace, so its mesh binds nobody afterwards.
 void LedgerState::hold_to_one_mesh(const Attempt& attempt, const PlaceMesh& given) {
-  auto& [runs, mesh] = meshes_[given.place];
-  if (runs.empty()) mesh = given.mesh;
+  auto& [live, committed, lowest_committed, mesh] = meshes_[given.place];
+  if (live.empty() && committed == 0) mesh = given.mesh;
   const std::optional<double> distance = study::mesh_mismatch(given.mesh, mesh);
-  if (!distance) return void(runs.insert(attempt.run));
+  if (!distance) return void(live.insert(attempt.run));
+  const RunId other = live.empty() ? lowest_committed : std::min(lowest_committed, *live.begin());
   if (given.place.starts_with(study::kTimesOf)) {
     return apply(Fence{
         attempt.run, attempt.number,
         fmt::format("it sent \"{}\" at other times than run {} did, by about {:.2g}, so the maps "
                     "would mix different times. Undo any edit of the study's times or of the "
                     "solver's, or start again in a new directory",
-                    given.place.substr(study::kTimesOf.size()), *runs.begin(), *distance)});
+                    given.place.substr(study::kTimesOf.size()), other, *distance)});
   }
   if (given.place.starts_with(study::kOrderOf)) {
     return apply(Fence{
@@ -301,7 +350,7 @@ void LedgerState::hold_to_one_mesh(const Attempt& attempt, const PlaceMesh& give
         fmt::format("its {} is not that of run {}, so the maps would mix different places. If the "
                     "study's mesh was edited, put it back. If not, write every run's array in the "
                     "same order",
-                    given.place, *runs.begin())});
+                    given.place, other)});
   }
   const std::string what = given.place.empty() ? "mesh" : fmt::format("place \"{}\"", given.place);
   apply(Fence{attempt.run, attempt.number,
@@ -309,54 +358,49 @@ void LedgerState::hold_to_one_mesh(const Attempt& attempt, const PlaceMesh& give
                           "apart, so the maps would mix different places. Give every run the same "
                           "mesh, numbered in the same way. If that run's was the wrong one, and it "
                           "has been counted, start again in a new directory",
-                          what, *runs.begin(), *distance)});
+                          what, other, *distance)});
 }
 
 void LedgerState::apply(const Fence& fence) {
   if (!running_.contains(fence.run)) return;
-  Attempt& attempt = attempts_[fence.run].back();
+  Attempt& attempt = open_.at(fence.run);
   if (attempt.number != fence.attempt) return;
-  attempt.final =
-      fence.bad_input && std::ranges::any_of(attempts_[fence.run], [&](const Attempt& earlier) {
-        return earlier.counts && earlier.reason == fence.reason;
-      });
+  const auto is_alike = [&](const Attempt& earlier) {
+    return earlier.counts && earlier.reason == fence.reason;
+  };
+  attempt.final = fence.bad_input && std::ranges::any_of(attempts_at(fence.run).all(), is_alike);
   attempt.reason = fence.reason;
   attempt.counts = true;
   if (!fence.counts) excuse(attempt, fence.doubtful);
-  for (auto& [place, shared] : meshes_) shared.runs.erase(fence.run);
-  end(attempt, Attempt::State::kFenced);
+  end(fence.run, Attempt::State::kFenced);
 }
 
 // A run that is not running gets an attempt that never starts, by which launchers hear of its end.
 void LedgerState::apply(const Cancel& cancel) {
   if (cancel.run >= settings_.run_count || state_of(cancel.run) == RunState::kCommitted) return;
-  const std::span<const Attempt> earlier = attempts_at(cancel.run);
+  const RunAttempts earlier = attempts_at(cancel.run);
   if (!earlier.empty() && is_cancelled(earlier.back())) return;
-  if (!running_.contains(cancel.run)) open_attempt(cancel.run);
-  Attempt& attempt = attempts_[cancel.run].back();
-  apply(Fence{cancel.run, attempt.number, kCancelled});
-  attempt.final = true;
+  Attempt& attempt =
+      running_.contains(cancel.run) ? open_.at(cancel.run) : begin_attempt(cancel.run);
+  attempt.reason = kCancelled;
+  attempt.counts = attempt.final = true;
+  end(cancel.run, Attempt::State::kFenced);
 }
 
 void LedgerState::apply(const Commit& commit) {
-  const auto is_live = [this](Token token) {
-    const Attempt* attempt = find(token);
-    return attempt && attempt->state == Attempt::State::kLive;
-  };
+  const auto is_live = [this](Token token) { return live_.contains(token); };
   const std::set<Token> distinct(commit.tokens.begin(), commit.tokens.end());
   if (commit.epoch != epoch() + 1 || distinct.empty() || distinct.size() != commit.tokens.size() ||
       !std::ranges::all_of(distinct, is_live)) {
     return;
   }
   for (Token token : commit.tokens) {
-    Attempt& attempt = attempts_[find(token)->run].back();
-    attempt.epoch = commit.epoch;
-    manifest_.push_back(attempt.run);
-    end(attempt, Attempt::State::kCommitted);
+    manifest_.push_back(live_.at(token));
+    end(manifest_.back(), Attempt::State::kCommitted);
   }
   for (const uint32_t field : commit.rounded_fields) first_rounded_.emplace(field, commit.epoch);
-  epochs_.push_back({commit.proposal, static_cast<uint32_t>(manifest_.size()), index_,
-                     static_cast<uint32_t>(attempts_.size() - manifest_.size())});
+  const auto runs = static_cast<uint32_t>(manifest_.size());
+  epochs_.push_back({commit.proposal, index_, ended_.size(), runs, runs_tried_ - runs});
 }
 
 Commit LedgerState::commit_of(Epoch epoch) const {
@@ -375,16 +419,17 @@ std::set<uint32_t> LedgerState::rounded_fields(Epoch epoch) const {
 }
 
 void LedgerState::apply(const ResetFailures& reset) {
-  if (!attempts_.contains(reset.run)) return;
-  for (Attempt& attempt : attempts_[reset.run]) {
+  for (uint32_t number = 1; const auto place = ended_.find(reset.run, number); ++number) {
+    Attempt attempt = ended_[*place];
     if (reset.attempt == 0) attempt.counts = attempt.final = attempt.doubtful = false;
     if (reset.attempt == attempt.number && attempt.counts && !attempt.final && !attempt.doubtful)
       excuse(attempt, reset.doubtful);
+    ended_.replace(*place, attempt);
   }
 }
 
-void LedgerState::excuse(Attempt& attempt, bool doubtful) {
-  const auto earlier = std::ranges::count_if(attempts_[attempt.run], &Attempt::doubtful);
+void LedgerState::excuse(Attempt& attempt, bool doubtful) const {
+  const auto earlier = std::ranges::count_if(attempts_at(attempt.run).all(), &Attempt::doubtful);
   attempt.doubtful = doubtful;
   attempt.counts = doubtful && earlier >= kMostDoubtfulExcuses;
   if (!attempt.counts) return;
@@ -408,8 +453,7 @@ void LedgerState::apply(const Constitute& constitute) {
 }
 
 void LedgerState::apply(const AttemptTimer& timer) {
-  const Attempt* attempt = find(timer.token);
-  if (attempt && attempt->open()) timers_[timer.token] = timer;
+  if (live_.contains(timer.token)) timers_[timer.token] = timer;
 }
 
 void LedgerState::apply(const CopyTimer& timer) {
@@ -420,18 +464,25 @@ void LedgerState::apply(const SilenceTimer& timer) {
   if (members_.contains(timer.rank)) members_[timer.rank].silent_ms = timer.silent_ms;
 }
 
-Attempt& LedgerState::open_attempt(RunId run) {
-  std::vector<Attempt>& attempts = attempts_[run];
+Attempt& LedgerState::begin_attempt(RunId run) {
+  const auto number = static_cast<uint32_t>(attempts_at(run).size() + 1);
+  runs_tried_ += number == 1;
   running_.insert(run);
-  attempts.push_back({.run = run, .number = static_cast<uint32_t>(attempts.size() + 1)});
-  return attempts.back();
+  return open_[run] = {.run = run, .number = number};
 }
 
-void LedgerState::end(Attempt& attempt, Attempt::State state) {
+void LedgerState::end(RunId run, Attempt::State state) {
+  Attempt attempt = std::move(open_.extract(run).mapped());
   attempt.state = state;
-  running_.erase(attempt.run);
+  running_.erase(run);
+  live_.erase(attempt.token);
   timers_.erase(attempt.token);
-  ended_.emplace_back(attempt.run, attempt.number);
+  for (auto& [place, shared] : meshes_) {
+    if (shared.live.erase(run) == 0 || state != Attempt::State::kCommitted) continue;
+    ++shared.committed;
+    shared.lowest_committed = std::min(shared.lowest_committed, run);
+  }
+  ended_.push_back(attempt);
 }
 
 }  // namespace quorra::protocol

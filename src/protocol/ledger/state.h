@@ -4,30 +4,14 @@
 #include <set>
 #include <span>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
+#include "protocol/ledger/ended_attempts.h"
 #include "protocol/ledger/entry.h"
 #include "protocol/ledger/revision.h"
 
 namespace quorra::protocol {
-
-struct Attempt {
-  enum class State : uint8_t { kClaimed, kLive, kCommitted, kFenced };
-
-  RunId run = 0;
-  uint32_t number = 0;  // from 1; 0 for a solver that was never admitted
-  Token token = 0;      // 0 until a solver attaches
-  std::string owner;    // from the Claim, if there was one
-  State state = State::kClaimed;
-  bool unbuffered = false;
-  Epoch epoch = 0;        // when committed
-  std::string reason;     // when fenced
-  bool counts = false;    // when fenced: against max_attempts
-  bool final = false;     // when fenced: its run was given up, whatever attempts it had left
-  bool doubtful = false;  // when fenced: see Fence
-
-  bool open() const { return state == State::kClaimed || state == State::kLive; }
-};
 
 bool is_cancelled(const Attempt& attempt);
 
@@ -42,20 +26,42 @@ struct Member {
   bool draining = false;
   uint32_t silent_ms = 0;  // from the last SilenceTimer for that process
   CopyTimer copying;       // the last for that process
+  QUORRA_FIELDS(card, incarnation, registered_at, moved_at, draining, silent_ms, copying)
 };
 
 struct EpochRecord {
   ProposalId proposal = 0;
-  uint32_t runs = 0;       // the manifest's length at this epoch
   uint64_t index = 0;      // of the entry that appended it
+  uint64_t ended = 0;      // attempts by then, of which its own are the last
+  uint32_t runs = 0;       // the manifest's length at this epoch
   uint32_t uncounted = 0;  // runs that had had an attempt by then, and are not in its manifest
 };
 
-// What the ledger's entries add up to. Pointers into it last until the next apply().
+class LedgerState;
+
+// A view of one run's attempts, oldest first. Attempt number n is at index n - 1.
+class RunAttempts {
+ public:
+  RunAttempts(const LedgerState& ledger, RunId run, uint32_t count)
+      : ledger_(ledger), run_(run), count_(count) {}
+
+  size_t size() const { return count_; }
+  bool empty() const { return count_ == 0; }
+  Attempt operator[](size_t index) const;
+  Attempt back() const { return (*this)[size() - 1]; }
+  std::vector<Attempt> all() const;
+
+ private:
+  const LedgerState& ledger_;
+  RunId run_;
+  uint32_t count_;
+};
+
+// What the ledger's entries add up to. Pointers and views into it last until the next apply().
+// A copy shares nearly all that grows with the study, so it must stay on the same thread.
 class LedgerState {
  public:
-  explicit LedgerState(uint32_t shards)
-      : placement_(shards), homes_(shards), has_spanned_hosts_(shards) {}
+  explicit LedgerState(uint32_t shards);
   void apply(const Entry& entry);
 
   // The number of entries applied.
@@ -64,10 +70,11 @@ class LedgerState {
   const Settings& settings_of_study_file() const { return settings_of_study_file_; }
   const Rows& rows() const { return rows_; }
   const Revision& revision() const { return revision_; }
+  bool has_a_draft() const { return !draft_.empty(); }
   const ModelHistory& models() const { return models_; }
 
   Epoch epoch() const { return static_cast<Epoch>(epochs_.size() - 1); }
-  const EpochRecord& at(Epoch epoch) const { return epochs_.at(epoch); }
+  EpochRecord at(Epoch epoch) const { return epochs_[epoch]; }
   // Whether `proposal` is the one that was appended as `epoch`.
   bool appended(Epoch epoch, ProposalId proposal) const {
     return epoch < epochs_.size() && epochs_[epoch].proposal == proposal;
@@ -89,16 +96,20 @@ class LedgerState {
   uint32_t runs_without_centres() const;
 
   RunState state_of(RunId run) const;
-  // Oldest first. Attempt number n is at index n - 1.
-  std::span<const Attempt> attempts_at(RunId run) const;
+  RunAttempts attempts_at(RunId run) const;
+  std::optional<Attempt> attempt(RunId run, uint32_t number) const;
   // The attempt with this token, or null.
   const Attempt* find(Token token) const;
   // The timer that was last recorded for a live attempt; zeros if there is none.
   AttemptTimer timer_of(Token token) const;
   // The runs whose last attempt is open.
   const std::set<RunId>& running() const { return running_; }
-  // Every (run, attempt number) that has been committed or fenced, in order. Only ever grows.
-  const std::vector<std::pair<RunId, uint32_t>>& ended() const { return ended_; }
+  const Attempt& open_attempt(RunId running) const { return open_.at(running); }
+  // The attempts that have been committed or fenced, in order. They only ever grow in number.
+  size_t attempts_ended() const { return ended_.size(); }
+  Attempt ended(size_t place) const;
+  // How many runs have had an attempt.
+  uint32_t runs_tried() const { return runs_tried_; }
 
   const std::map<RankName, Member>& members() const { return members_; }
   // The primary, then the backups. Empty only before the study is founded.
@@ -137,6 +148,15 @@ class LedgerState {
   // The index of the last entry that changed a shard's holders, the voters or a rank's address.
   uint64_t placement_version() const { return placement_version_; }
 
+  // What a snapshot has, which is part of the format on disk. Every member must be here, unless
+  // derive_the_rest() sets it.
+  QUORRA_FIELDS(index_, settings_, settings_of_study_file_, rows_, revision_, models_, draft_,
+                epochs_, first_rounded_, open_, ended_, refused_, runs_tried_, timers_, meshes_,
+                members_, placement_, homes_, has_spanned_hosts_, voters_span_hosts_, loads_,
+                primaries_, held_, voters_, replicas_of_voters_, replicas_asked_,
+                replicas_changed_at_, placement_version_)
+  void derive_the_rest();
+
  private:
   void apply(const Register& registration);
   void apply(const Drain& drain);
@@ -166,9 +186,9 @@ class LedgerState {
   bool spans_hosts(std::span<const RankName> ranks) const;
   std::string why_refused(const Admit& admit) const;
   void hold_to_one_mesh(const Attempt& attempt, const PlaceMesh& given);
-  Attempt& open_attempt(RunId run);
-  void excuse(Attempt& attempt, bool doubtful);
-  void end(Attempt& attempt, Attempt::State state);
+  Attempt& begin_attempt(RunId run);
+  void excuse(Attempt& attempt, bool doubtful) const;
+  void end(RunId run, Attempt::State state);
 
   uint64_t index_ = 0;
   Settings settings_;
@@ -177,19 +197,24 @@ class LedgerState {
   Revision revision_;
   ModelHistory models_;
   std::vector<Piece> draft_;
-  std::vector<EpochRecord> epochs_{1};
+  SharedList<EpochRecord> epochs_;
   std::vector<RunId> manifest_;
   std::map<uint32_t, Epoch> first_rounded_;  // by field
-  std::map<RunId, std::vector<Attempt>> attempts_;
-  std::map<Token, std::pair<RunId, uint32_t>> admitted_;
-  std::map<Token, Attempt> refused_;
+  std::map<RunId, Attempt> open_;
   std::set<RunId> running_;
+  std::unordered_map<Token, RunId> live_;
+  EndedAttempts ended_;
+  EndedAttempts refused_;
+  mutable std::map<Token, Attempt> found_;  // among those two, since the last apply()
+  uint32_t runs_tried_ = 0;
   std::map<Token, AttemptTimer> timers_;
-  std::vector<std::pair<RunId, uint32_t>> ended_;
-  // The runs, live or committed, that gave a fingerprint, and the one that they all match.
+  // The runs that gave a fingerprint, and the one that they all match.
   struct SharedMesh {
-    std::set<RunId> runs;
+    std::set<RunId> live;
+    uint32_t committed = 0;
+    RunId lowest_committed = UINT32_MAX;
     study::MeshFingerprint mesh;
+    QUORRA_FIELDS(live, committed, lowest_committed, mesh)
   };
   std::map<std::string, SharedMesh> meshes_;  // by place; the study's own has no name
   std::map<RankName, Member> members_;

@@ -11,6 +11,7 @@ namespace {
 
 constexpr char kReadingTestName[] = "reading-test";
 const std::string kDraftName = "marks.new";
+constexpr uint64_t kScrubbedAtOnce = 1 << 20;
 
 // A release cuts a ledger at the first operation that it does not know, but leaves another study's
 // alone. A rank's folder may meet it apart from the study's `identity`, as beside an old backup.
@@ -22,30 +23,77 @@ struct Owner {
   QUORRA_FIELDS(study_id, rank)
 };
 
-// The file is a series of these. The first holds an Owner, and each later one an Update.
-struct Frame {
+// The file is a series of frames. The first holds an Owner, and each later one an Update, or a
+// piece of the next Update's snapshot. So no snapshot has to be in one place in memory.
+struct FrameHeader {
+  static constexpr uint32_t kPiece = 1U << 31;
   uint64_t checksum = 0;
-  Bytes contents;
-  QUORRA_FIELDS(checksum, contents)
+  uint32_t length = 0;  // plus kPiece, which then also seeds the checksum
+  QUORRA_FIELDS(checksum, length)
 };
 
-template <class T>
-void append_frame(Bytes& out, const T& value) {
-  Frame frame{.contents = encode(value)};
-  frame.checksum = checksum(frame.contents);
-  const Bytes encoded = encode(frame);
-  out.insert(out.end(), encoded.begin(), encoded.end());
+struct Frame {
+  ByteView contents;
+  bool is_piece = false;
+};
+
+using Pieces = std::vector<protocol::Piece>;
+
+protocol::Piece piece_of(const auto&... values) {
+  Bytes bytes;
+  (Encoder(bytes).put(values), ...);
+  return protocol::Piece(std::string(text_of(bytes)));
 }
 
-Bytes next_frame(Decoder& decoder) {
-  auto frame = decoder.next<Frame>();
-  if (checksum(frame.contents) != frame.checksum)
+std::vector<ByteView> views_of(const Pieces& pieces) {
+  std::vector<ByteView> views;
+  for (const protocol::Piece& piece : pieces) views.push_back(bytes_of(piece.view()));
+  return views;
+}
+
+uint64_t size_of(const Pieces& pieces) {
+  uint64_t bytes = 0;
+  for (const protocol::Piece& piece : pieces) bytes += piece.view().size();
+  return bytes;
+}
+
+void append_frame(Pieces& out, const protocol::Piece& contents, uint32_t mark = 0) {
+  const ByteView bytes = bytes_of(contents.view());
+  QUORRA_CHECK(bytes.size() < FrameHeader::kPiece);
+  out.push_back(piece_of(FrameHeader{checksum(bytes, mark), uint32_t(bytes.size()) + mark}));
+  out.push_back(contents);
+}
+
+void append_update(Pieces& out, const LedgerFile::Update& update) {
+  const std::optional<protocol::Snapshot>& snapshot = update.excerpt.snapshot;
+  if (!snapshot) return append_frame(out, piece_of(update));
+  for (const protocol::Piece& piece : snapshot->pieces)
+    append_frame(out, piece, FrameHeader::kPiece);
+  append_frame(out, piece_of(update, snapshot->digest));
+}
+
+LedgerFile::Update update_in(ByteView frame, Pieces before) {
+  Decoder decoder(frame);
+  auto update = decoder.next<LedgerFile::Update>();
+  if (!before.empty()) update.excerpt.snapshot = {decoder.next<uint64_t>(), std::move(before)};
+  if (!decoder.rest().empty()) throw CorruptData("a frame of the ledger file is too long");
+  return update;
+}
+
+// If it throws, `rest` is as it was.
+Frame next_frame(ByteView& rest) {
+  Decoder decoder(rest);
+  const auto header = decoder.next<FrameHeader>();
+  const uint32_t mark = header.length & FrameHeader::kPiece, bytes = header.length - mark;
+  const ByteView after = decoder.rest();
+  if (bytes > after.size() || checksum(after.first(bytes), mark) != header.checksum)
     throw CorruptData("a frame of the ledger file fails its checksum");
-  return std::move(frame.contents);
+  rest = after.subspan(bytes);
+  return {after.first(bytes), mark != 0};
 }
 
-void skip_owner(Decoder& decoder, uint64_t study_id, const RankName& rank) {
-  const auto owner = decode<Owner>(next_frame(decoder));
+void skip_owner(ByteView& rest, uint64_t study_id, const RankName& rank) {
+  const auto owner = decode<Owner>(next_frame(rest).contents);
   const bool is_ours = owner.study_id == study_id || owner.study_id == study_id + kFormat8 ||
                        owner.study_id == study_id + kFormat9;
   if (is_ours && owner.rank == rank) return;
@@ -72,11 +120,13 @@ std::optional<Bytes> contents_of(Disk& disk, const std::string& name) try {
   return Bytes();
 }
 
-bool has_only_sound_frames(ByteView contents) try {
-  for (Decoder decoder(contents); !decoder.rest().empty();) next_frame(decoder);
-  return true;
-} catch (const CorruptData&) {
-  return false;
+ByteView after_sound_frames(ByteView contents) {
+  try {
+    while (!contents.empty()) next_frame(contents);
+  } catch (const CorruptData&) {
+    // That one is damaged, or is not all there.
+  }
+  return contents;
 }
 
 // Returns how many bytes were used. If the file is missing, torn or damaged, that is no harm: no
@@ -85,10 +135,14 @@ size_t replay(ByteView contents, uint64_t study_id, const RankName& rank, protoc
               std::vector<Term>& promises) {
   size_t used = 0;
   try {
-    Decoder decoder(contents);
-    skip_owner(decoder, study_id, rank);
-    while ((used = contents.size() - decoder.rest().size()) < contents.size()) {
-      const auto update = decode<LedgerFile::Update>(next_frame(decoder));
+    ByteView rest = contents;
+    skip_owner(rest, study_id, rank);
+    while ((used = contents.size() - rest.size()) < contents.size()) {
+      Pieces pieces;
+      Frame frame;
+      while ((frame = next_frame(rest)).is_piece)
+        pieces.emplace_back(std::string(text_of(frame.contents)));
+      const LedgerFile::Update update = update_in(frame.contents, std::move(pieces));
       if (update.promised > (promises.empty() ? 0 : promises.back()))
         promises.push_back(update.promised);
       if (!ledger.merge(update.excerpt)) break;
@@ -123,8 +177,9 @@ LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
   const std::optional<Bytes> contents = contents_of(disk, kName);
   const ByteView found = contents ? ByteView(*contents) : ByteView();
   const size_t used = replay(found, study_id, rank, ledger, recovered_promises_);
-  append_frame(to_rewrite_, Owner{study_id + kFormat9, rank});
-  const bool whole = used > 0 && text_of(found).starts_with(text_of(to_rewrite_)) &&
+  append_frame(owner_frame_, piece_of(Owner{study_id + kFormat9, rank}));
+  to_rewrite_ = owner_frame_;
+  const bool whole = used > 0 && text_of(found).starts_with(protocol::joined(owner_frame_)) &&
                      std::ranges::equal(found.subspan(used), filler(used, found.size()));
   const auto names = disk.list();
   set_aside_ = std::ranges::count(names, kAsideName) > 0;
@@ -150,15 +205,15 @@ LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
     disk.sync_names();
   }
   if (ledger.head().index == 0) {
-    for (const Term term : recovered_promises_) append_frame(to_rewrite_, Update{.promised = term});
+    for (const Term term : recovered_promises_)
+      append_update(to_rewrite_, Update{.promised = term});
   }
-  append_frame(to_rewrite_, Update{recovered_promise(), ledger.excerpt_after({})});
+  append_update(to_rewrite_, Update{recovered_promise(), ledger.excerpt_after({})});
   const bool may_go_on = whole && !set_aside_ && !disk.may_get_late_writes();
   std::shared_ptr<File> fresh;
   try {
-    const ByteView pieces[] = {to_rewrite_};
-    std::shared_ptr<File> draft =
-        may_go_on ? draft_with_room(found.size() - used) : write_somehow(kDraftName, pieces);
+    std::shared_ptr<File> draft = may_go_on ? draft_with_room(found.size() - used)
+                                            : write_somehow(kDraftName, views_of(to_rewrite_));
     disk_.rename(kDraftName, kName);  // until now, the old file is unharmed
     fresh = std::move(draft);
   } catch (const DiskError&) {
@@ -167,7 +222,7 @@ LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
     if (!old) throw;
     if (may_go_on) adopt(old, used);
   }
-  if (fresh) adopt(fresh, to_rewrite_.size());
+  if (fresh) adopt(fresh, size_of(to_rewrite_));
   keep_room();
   if (taken_back || ledger.head().index > 0) remove_aside();
 }
@@ -194,10 +249,11 @@ std::shared_ptr<File> LedgerFile::confirm_old_file(const Bytes& contents) {
 }
 
 void LedgerFile::rewrite(ByteView more) {
-  const ByteView pieces[] = {to_rewrite_, more};
+  std::vector<ByteView> pieces = views_of(to_rewrite_);
+  pieces.push_back(more);
   std::shared_ptr<File> draft = write_somehow(kDraftName, pieces);
   disk_.rename(kDraftName, kName);
-  adopt(std::move(draft), to_rewrite_.size() + more.size());
+  adopt(std::move(draft), size_of(to_rewrite_) + more.size());
 }
 
 std::shared_ptr<File> LedgerFile::write_somehow(const std::string& name,
@@ -220,8 +276,9 @@ std::shared_ptr<File> LedgerFile::write_somehow(const std::string& name,
 }
 
 std::shared_ptr<File> LedgerFile::draft_with_room(uint64_t filled) {
-  const Bytes rest = filler(to_rewrite_.size(), to_rewrite_.size() + filled);
-  const ByteView pieces[] = {to_rewrite_, rest};
+  const Bytes rest = filler(size_of(to_rewrite_), size_of(to_rewrite_) + filled);
+  std::vector<ByteView> pieces = views_of(to_rewrite_);
+  pieces.emplace_back(rest);
   std::shared_ptr<File> draft = write_new_file(disk_, kDraftName, pieces);
   try {
     if (room_ > 0) draft->reserve(room_);
@@ -237,8 +294,10 @@ void LedgerFile::adopt(std::shared_ptr<File> file, uint64_t bytes) {
   bytes_ = bytes;
   size_ = room_ends_at_ = file->size();
   file_ = std::move(file);
-  to_rewrite_ = {};
+  to_rewrite_.clear();
 }
+
+uint64_t LedgerFile::bytes() const { return file_ ? bytes_ : size_of(to_rewrite_); }
 
 void LedgerFile::keep_room() try {
   if (!file_ || bytes_ + room_ / 2 <= room_ends_at_ || room_ == 0) return;
@@ -256,8 +315,8 @@ void LedgerFile::remove_aside() {
 
 void LedgerFile::check_owner(Disk& disk, uint64_t study_id, const RankName& rank) try {
   const Bytes contents = contents_of(disk, kName).value_or(Bytes());
-  Decoder decoder(contents);
-  skip_owner(decoder, study_id, rank);
+  ByteView rest = contents;
+  skip_owner(rest, study_id, rank);
 } catch (const CorruptData&) {
   // The file is missing or damaged, and names no owner.
 }
@@ -270,10 +329,34 @@ std::vector<Term> LedgerFile::read(ByteView contents, uint64_t study_id, const R
 }
 
 void LedgerFile::write(const Update& update) {
-  Bytes frame;
-  append_frame(frame, update);
-  file_ ? append(frame) : rewrite(frame);
-  if (!update.excerpt.entries.empty()) remove_aside();
+  Pieces frames;
+  append_update(frames, update);
+  const std::string bytes = protocol::joined(frames);
+  file_ ? append(bytes_of(bytes)) : rewrite(bytes_of(bytes));
+  growth_ += bytes.size();
+  if (!update.excerpt.entries.empty() || update.excerpt.snapshot) remove_aside();
+}
+
+bool LedgerFile::replace_all(const Update& whole) {
+  QUORRA_CHECK(whole.excerpt.snapshot);
+  if (!file_ || set_aside_) return false;
+  growth_ = 0;
+  to_rewrite_ = owner_frame_;
+  append_update(to_rewrite_, whole);
+  std::shared_ptr<File> draft;
+  try {
+    draft = draft_with_room(size_ - bytes_);
+    check_present();  // a new file would hide that the disk has gone back under the running rank
+    disk_.rename(kDraftName, kName);
+  } catch (const DiskFull&) {
+    if (draft) disk_.remove(kDraftName);
+    to_rewrite_.clear();
+    return false;
+  }
+  file_.reset();  // if the new name cannot be synced, the next write must make the file again
+  adopt(std::move(draft), size_of(to_rewrite_));
+  keep_room();
+  return true;
 }
 
 void LedgerFile::append(ByteView frame) try {
@@ -284,11 +367,12 @@ void LedgerFile::append(ByteView frame) try {
   size_ = std::max(size_, bytes_);
 } catch (const DiskFull&) {
   // Whatever followed a torn frame would be lost.
-  to_rewrite_ = contents_of(disk_, kName).value_or(Bytes());
-  const bool is_short = to_rewrite_.size() < bytes_;
-  to_rewrite_.resize(bytes_);
-  if (is_short || !has_only_sound_frames(to_rewrite_))
+  Bytes contents = contents_of(disk_, kName).value_or(Bytes());
+  const bool is_short = contents.size() < bytes_;
+  contents.resize(bytes_);
+  if (is_short || !after_sound_frames(contents).empty())
     throw DiskError("its copy of the ledger cannot be read back");
+  to_rewrite_ = {protocol::Piece(std::string(text_of(contents)))};
   file_.reset();
   throw;
 }
@@ -320,9 +404,16 @@ void LedgerFile::scrub() const {
   if (!file_) return;
   try {
     file_->drop_cache();
-    const Bytes contents = contents_of(*file_);  // a start would read the filler too
-    if (contents.size() >= bytes_ && has_only_sound_frames(ByteView(contents).first(bytes_)))
-      return;
+    Bytes unproven;
+    const uint64_t size = file_->size();  // a start would read the filler too
+    for (uint64_t offset = 0; offset < size; offset += kScrubbedAtOnce) {
+      Bytes part(std::min(kScrubbedAtOnce, size - offset));
+      file_->read(offset, part);
+      part.resize(std::min(part.size(), bytes_ - std::min(bytes_, offset)));
+      unproven.insert(unproven.end(), part.begin(), part.end());
+      unproven.erase(unproven.begin(), unproven.end() - std::ssize(after_sound_frames(unproven)));
+    }
+    if (size >= bytes_ && unproven.empty()) return;
   } catch (const CorruptData&) {
     // It cannot be read.
   }

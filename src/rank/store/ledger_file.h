@@ -22,7 +22,7 @@ class LedgerFile {
   struct Update {
     Term promised = 0;
     protocol::Excerpt excerpt;
-    QUORRA_FIELDS(promised, excerpt)
+    QUORRA_FIELDS(promised, excerpt.after, excerpt.entries)  // a snapshot has frames of its own
   };
 
   // Gives that name to a file whose contents do not matter, and returns it; or null.
@@ -54,9 +54,14 @@ class LedgerFile {
   }
   // Appends and syncs. After DiskFull it may be called again, with all that has not been written.
   void write(const Update& update);
+  // In place of write(): makes the file anew, with only this, which has the whole ledger. Returns
+  // false, with the file as it was, if the disk has no room for both.
+  bool replace_all(const Update& whole);
+  // What has been appended since that was last tried, or since the file was opened.
+  uint64_t growth() const { return growth_; }
   // Renews the room that is set aside, if half is used and there is more.
   void keep_room();
-  uint64_t bytes() const { return file_ ? bytes_ : to_rewrite_.size(); }  // without any filler
+  uint64_t bytes() const;  // without any filler
   // Throws DiskError if the file has been removed, cut or replaced under the running rank, or if
   // one that was set aside can be read now, so that the rank should start again.
   void check_present() const;
@@ -79,11 +84,13 @@ class LedgerFile {
   Disk& disk_;
   const uint64_t room_;
   const TakeSpare take_spare_;
+  std::vector<protocol::Piece> owner_frame_;
   uint64_t room_ends_at_ = 0;
-  std::shared_ptr<File> file_;  // null while it must be rewritten,
-  Bytes to_rewrite_;            // with this
-  uint64_t bytes_ = 0;          // that are synced
-  uint64_t size_ = 0;           // what lies between the two is filler
+  std::shared_ptr<File> file_;               // null while it must be rewritten,
+  std::vector<protocol::Piece> to_rewrite_;  // with this
+  uint64_t bytes_ = 0;                       // that are synced
+  uint64_t size_ = 0;                        // what lies between the two is filler
+  uint64_t growth_ = 0;
   bool set_aside_ = false;
   std::vector<Term> recovered_promises_;
 };

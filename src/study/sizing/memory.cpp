@@ -37,11 +37,11 @@ constexpr double kBookkeepingOfStagedSlab = 256;
 
 constexpr double kProgramBytes = 72e6;  // code, the ledger, messages, and the threads for the disk
 constexpr double kLedgerWithinProgram = 5e6;  // the rest took 68 MB, with its links and threads
-// A ledger takes twice its usual room while it is sent to a leader, and three or four times while
-// it is read or fetched whole. These are measured for each run, and for each mesh's fingerprint.
-constexpr double kRestingLedgerBytes = 1500, kRestingFingerprintBytes = 900;
-constexpr double kSentLedgerBytes = 2750, kSentFingerprintBytes = 2250;
-constexpr double kFetchedLedgerBytes = 3800, kFetchedFingerprintBytes = 4300;
+// For a run that has an epoch and three entries to itself, as in a slow study. A snapshot is in
+// memory up to three times more while it is fetched or read, and twice more while it is sent.
+constexpr double kSnapshotBytesOfRun = 72;
+constexpr double kIndexBytesOfRun = 44;
+constexpr double kEntryBytesOfRun = 1000, kKeptEntriesBytes = 5e6;  // the latest, decoded
 constexpr double kLinkBytes = 10e3;  // measured: 4 kB while it is idle, without its sender's state
 constexpr double kReadingBytes = 72e3;     // a record that has arrived in part
 constexpr double kPeerWriteBytes = 300e3;  // records for which another rank's socket had no room
@@ -172,10 +172,11 @@ double MemoryPlan::most(const Load& load, double staging, unsigned threads) cons
       kStackBytes + std::min(kScratchBytes, in_transit) + kWorstRecordGrowth * unpacked;
   // A rank stages no run until it has a ledger, and answers no read while it has no leader.
   const double transfers = std::min(kTransferBytes, in_transit);
-  const auto places = double(layout_.places.size());
-  const double resting = runs_ * (kRestingLedgerBytes + kRestingFingerprintBytes * places);
-  const double sent = runs_ * (kSentLedgerBytes + kSentFingerprintBytes * places);
-  const double fetched = runs_ * (kFetchedLedgerBytes + kFetchedFingerprintBytes * places);
+  const double snapshot = runs_ * kSnapshotBytesOfRun;
+  const double resting =
+      snapshot + runs_ * kIndexBytesOfRun + std::min(kKeptEntriesBytes, runs_ * kEntryBytesOfRun);
+  const double sent = resting + 2 * snapshot;
+  const double fetched = resting + 3 * snapshot;
   const double ledger =
       std::max({resting, sent - transfers, fetched - staging, kLedgerWithinProgram}) -
       kLedgerWithinProgram;

@@ -66,9 +66,10 @@ class ModelStudy : Servers, Scheduler, Workspace {
   size_t committed() const { return ledger.manifest(ledger.epoch()).size(); }
   double seconds() const { return std::chrono::duration<double>(now_ - kStart).count(); }
   size_t failed_attempts() const {
-    return std::ranges::count_if(ledger.ended(), [this](const auto& ended) {
-      return ledger.attempts_at(ended.first)[ended.second - 1].counts;
-    });
+    size_t failed = 0;
+    for (size_t place = 0; place < ledger.attempts_ended(); ++place)
+      failed += ledger.ended(place).counts;
+    return failed;
   }
 
   LauncherConfig config = {.expected_capacity = 1e6};
@@ -144,10 +145,9 @@ class ModelStudy : Servers, Scheduler, Workspace {
 
   AttemptNews follow(uint64_t cursor) override {
     require_servers();
-    AttemptNews news = {.cursor = ledger.ended().size(), .settings = ledger.settings()};
+    AttemptNews news = {.cursor = ledger.attempts_ended(), .settings = ledger.settings()};
     for (size_t index = cursor; index < news.cursor; ++index) {
-      const auto [run, number] = ledger.ended()[index];
-      news.ended.push_back(ledger.attempts_at(run)[number - 1]);
+      news.ended.push_back(ledger.ended(index));
     }
     for (RunId run : ledger.running()) news.open.push_back(ledger.attempts_at(run).back());
     for (RunId run = 0; run < news.settings.run_count; ++run) {

@@ -66,21 +66,15 @@ TEST_F(Lockgate, RankWithTheLeastMemoryGoesOnWithoutAHostByLeavingStatesOnDisk) 
 }
 
 // A rank of such a study was seen to hold 142 MB.
-TEST(MemoryPlan, CountsTheLedgerOfALongStudy) {
-  Study study = study_of(16, 1, 3);
-  study.runs.concurrency = 8;
-  const Layout layout = study.fresh_layout();
-  EXPECT_GT(MemoryPlan(study, layout, 96'000).least(1), 142e6);
-}
-
-// What a ledger was seen to take while it was fetched whole. The rest of a rank took 68 MB.
-TEST(MemoryPlan, CountsTheCopiesOfALedgerThatIsBeingFetched) {
+// A run with an epoch and three entries of its own takes 72 bytes of a snapshot, of which a rank
+// may have four copies while it fetches one. The rest of a rank took 68 MB.
+TEST(MemoryPlan, CountsTheCopiesOfALedgerThatIsBeingFetchedAndLittleMore) {
   const Study study = study_of(512, 1, 2);
-  Layout layout = study.fresh_layout();
-  for (const uint32_t runs : {4'000, 10'000, 33'000})
-    EXPECT_GT(MemoryPlan(study, layout, runs).least(1), 68e6 + 7'600.0 * runs);
-  layout.places.resize(3, layout.places.front());
-  EXPECT_GT(MemoryPlan(study, layout, 33'000).least(1), 68e6 + 16'000.0 * 33'000);
+  const Layout layout = study.fresh_layout();
+  for (const uint32_t runs : {4'000, 33'000, 96'000, 1'000'000}) {
+    EXPECT_GT(MemoryPlan(study, layout, runs).least(1), 68e6 + 4 * 72.0 * runs);
+    EXPECT_LT(MemoryPlan(study, layout, runs).least(1), 90e6 + 5 * 72.0 * runs);
+  }
 }
 
 TEST_F(Lockgate, LinksAreEncryptedWhateverThePageIs) {
