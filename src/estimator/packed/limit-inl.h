@@ -21,7 +21,10 @@ template <class Lane, class T = Lane>
 class Limits {
  public:
   explicit Limits(const Moment& now)
-      : claims_(now.claims.size()), tails_(now.exact_tails.size()), mirrored_(now.mirrored) {
+      : claims_(now.claims.size()),
+        tails_(now.exact_tails.size()),
+        mirrored_(now.mirrored),
+        may_be_ample_(now.runs > tuning::kLongestBlock) {
     for (size_t i = 0; i < 3 * claims_.size(); ++i)
       claims_[i / 3][i % 3].set(now.claims[i / 3][i % 3], now.claims[i / 3][i % 3].least);
     for (size_t i = 0; const stated::Claim& tail : now.exact_tails) {
@@ -49,13 +52,20 @@ class Limits {
     return least;
   }
 
+  // The part of its limit that counting leaves. When many values come into one gap, the first of
+  // them become markers that are this far from full, and the rest can be dropped between those.
+  static HWY_INLINE T reserved(T ranks) {
+    const T few = count(tuning::kUnreservedRanks);
+    return times(max(ranks, few) - few, share(tuning::kReserved));
+  }
+
   // How many values a gap may count in a block, of which this is the first run. Of the `counted`
   // values, `under` are known to be below it. There is no room beyond the extremes.
   HWY_INLINE T room(T under, T width, T counted) const {
     static_assert(std::has_single_bit(tuning::kLongestBlock));
     const T rest = counted - under, half = ranks(under, rest - width);
-    const T room = max(half + half - (half >> (tuning::kReservedBits - 1)), width) - width;
-    const T is_ample = min(room >> std::countr_zero(tuning::kLongestBlock), T(1));
+    const T room = max(half + half - reserved(half), width) - width;
+    const T is_ample = min(room >> std::countr_zero(tuning::kLongestBlock), T(Lane(may_be_ample_)));
     return (min(room, T(kAmple - 1)) + is_ample) * min(min(under, rest), T(1));
   }
 
@@ -96,6 +106,7 @@ class Limits {
   std::vector<std::array<Claim, 3>> claims_;
   std::vector<Tail> tails_;
   bool mirrored_;
+  bool may_be_ample_;  // markers that are adopted in the warm-up may face a longer block
 };
 
 }  // namespace quorra::estimator::packed::HWY_NAMESPACE

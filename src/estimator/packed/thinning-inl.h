@@ -35,10 +35,12 @@ class Thinning {
       // A gap's limit is the least at any of its ranks, so it is the least of its parts' limits.
       limit = min(limit, own.limit), aim = min(aim, own.aim);
       const F width = Own::real(next.x.below) - last.up_to;
-      const F spare = limit - max(last.doubt, next.doubt);
+      // A gap with one sure marker may be just ahead of a sweep, so it keeps its reserve.
+      const F unused = max((limit - max(last.doubt, next.doubt)) * own.unused,
+                           (limit - min(last.doubt, next.doubt)) * own.reserved);
       const F join_aim = pick(Own::is_short(reinterpret<Key>(last.key), own.x.key), aim,
                               aim * tuning::kLongKeyAim + tuning::kLongKeyRanks);
-      const Flag crowded = (spare * own.unused - tuning::kSlack > limit - width) |
+      const Flag crowded = (unused - tuning::kSlack > limit - width) |
                            (need(tuning::kJoin, width, last.doubt + next.doubt) > join_aim);
       const Flag stays = (own.unused < 0) | (width > limit) | ((width > 0) & crowded);
 
@@ -66,6 +68,7 @@ class Thinning {
     F doubt;
     F limit, aim;  // for that gap's width
     F unused;      // the share of its spare ranks that a drop must leave, or -1 if none is allowed
+    F reserved;    // the share of its limit that counting leaves, and more
     I can_move;    // 1 or 0
   };
   // All floats, of which GCC keeps fewer copies in a loop. The key is only stored as one.
@@ -97,13 +100,17 @@ class Thinning {
       // Such as an escape without ties.
       const Flag lone =
           free & (x.up_to == before.up_to + 1) & negated(Own::is_short(before.key, x.key));
-      const F limit = floor(ranks) * 2;
+      const F limit = floor(ranks) * 2, reserved = limits_.reserved(ranks);
       const Flag can_move = lone & negated(width > limit);
       const F unused = pick(lone, F(early_ ? tuning::kUnusedWhenEarly : tuning::kUnused),
                             pick(free, F(tuning::kUnused), -1));
-      items[i] = {x,      Own::real(Own::doubt(x)),
-                  limit,  aim_at(now_.mirrored ? min(under, over) : under, width, ranks),
-                  unused, pick(can_move, I(1), 0)};
+      items[i] = {x,
+                  Own::real(Own::doubt(x)),
+                  limit,
+                  aim_at(now_.mirrored ? min(under, over) : under, width, ranks) - reserved,
+                  unused,
+                  reserved * tuning::kSureReserve / (limit + 1),
+                  pick(can_move, I(1), 0)};
       *mover = i, mover += any(can_move);
     }
     return mover - movers_.data();

@@ -36,7 +36,8 @@ void append(Bytes& to, const auto& more) {
 
 TYPED_TEST(PackedBits, TilesHoldTheMarkersOfTheDefinition) {
   using Definition = HWY_NAMESPACE::Series<TypeParam>;
-  for (const EstimatorSpec& own : {this->spec, spec_of(0.5, 800, {20, 90}), spec_of(10, 800)}) {
+  for (const EstimatorSpec& own :
+       {this->spec, spec_of(0.5, 800, {20, 90}), spec_of(10, 800), spec_of(8, 20'000)}) {
     const Model model(own);
     const auto thresholds = stated::threshold_keys<TypeParam>(own);
     std::vector cells(this->kSlab.cells, Definition(model, thresholds, this->kSlab.step));
@@ -132,6 +133,22 @@ TYPED_TEST(PackedBits, NoAnswerDependsOnTheSlabsEdgesOrOnTheCellsAsked) {
   }
 }
 
+// A reader remembers the last tile and the last constant that it read among sleepers.
+TYPED_TEST(PackedBits, QuestionsThatAreAskedTogetherGetTheirOwnAnswers) {
+  PackedSlab<TypeParam> folded(this->spec, this->kSlab);
+  folded.fold(this->all, 555);
+  std::vector<Question> questions;
+  for (uint64_t cell = folded.slab.first_cell; cell < folded.slab.first_cell + 550; cell += 16) {
+    for (const Statistic& statistic : this->statistics)
+      questions.emplace_back(MapQuestion{{statistic}, {Plane::kEstimate}, cell, cell + 3});
+  }
+  Bytes together, apart;
+  folded.estimator->answer(folded.slab, folded.state, questions, together);
+  for (const Question& one : questions)
+    folded.estimator->answer(folded.slab, folded.state, {&one, 1}, apart);
+  EXPECT_TRUE(together == apart);
+}
+
 // What it accepts must be safe to read and to fold.
 TYPED_TEST(PackedBits, DamagedCheckpointsAreRefusedOrHarmless) {
   std::mt19937_64 random(3);
@@ -192,6 +209,20 @@ TEST(PackedBits, ASeriesMayHaveAnyNumberOfMarkers) {
       }));
   folded.fold(all, all.size());
   EXPECT_TRUE(Judge<float>(all).markers_hold(folded));
+}
+
+// Markers may be adopted at any count, even early in a long warm-up.
+TEST(PackedBits, NoGapHasAmpleRoomInABlockThatIsLongerThanThat) {
+  EstimatorSpec spec = spec_of(45, 1000, {50});
+  for (int i = 0; i < 200; ++i) spec.thresholds.push_back(i);
+  const Model model(spec);
+  ASSERT_GT(model.block_end(0, 40), 40 + tuning::kLongestBlock);
+  for (uint32_t start = 2; start < 1000; ++start) {
+    const HWY_NAMESPACE::Limits<uint32_t> limits(model.moment(start + 1));
+    EXPECT_TRUE(limits.room(1, 0, start) < HWY_NAMESPACE::kAmple ||
+                model.block_end(0, start) <= start + tuning::kLongestBlock)
+        << start;
+  }
 }
 
 // With one cell in `period` wet. Returns the bytes of the state, and of a run's record.
