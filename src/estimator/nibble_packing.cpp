@@ -70,10 +70,18 @@ HWY_INLINE Words smaller(Words a, Words b) {
 #endif
 }
 
+// Zeros follow the block's last word.
+HWY_INLINE Words load(std::span<const uint64_t> block, size_t first) {
+  if (first + kLanes <= block.size()) return hn::LoadU(kTag, &block[first]);
+  uint64_t last[kLanes] = {};
+  for (size_t i = first; i < block.size(); ++i) last[i % kLanes] = block[i];
+  return hn::LoadU(kTag, last);
+}
+
 // Each word's tag, and its planes.
-HWY_INLINE void frame(const Padded& block, size_t count, Padded& tags, Padded& planes) {
-  for (size_t i = 0; i < count; i += kLanes) {
-    const Words words = hn::LoadU(kTag, &block[i]), low = all(0x0f0f'0f0f'0f0f'0f0f);
+HWY_INLINE void frame(std::span<const uint64_t> block, Padded& tags, Padded& planes) {
+  for (size_t i = 0; i < block.size(); i += kLanes) {
+    const Words words = load(block, i), low = all(0x0f0f'0f0f'0f0f'0f0f);
     Words code = smaller(words & low, hn::ShiftRight<4>(words) & low);
     code = smaller(code, hn::ShiftRight<32>(code));
     code = smaller(code, hn::ShiftRight<16>(code));
@@ -89,10 +97,8 @@ HWY_INLINE void frame(const Padded& block, size_t count, Padded& tags, Padded& p
 
 // May write 8 bytes beyond the end that it returns.
 std::byte* put_framed(std::span<const uint64_t> block, std::byte* out) {
-  Padded words, tags, planes;
-  std::memmove(words.data(), block.data(), block.size_bytes());
-  hn::StoreU(all(0), kTag, &words[block.size()]);
-  frame(words, block.size(), tags, planes);
+  Padded tags, planes;
+  frame(block, tags, planes);
   std::byte* next = out + block.size();
 #pragma GCC unroll 4
   for (size_t i = 0; i < block.size(); ++i) {
@@ -116,17 +122,19 @@ void take_framed(ByteView& bytes, std::span<uint64_t> block) {
   Padded words, wide_tags;
   hn::StoreU(all(0), kTag, &words[block.size()]),
       hn::StoreU(all(0), kTag, &wide_tags[block.size()]);
-  size_t next = 0, highest = 0;
+  size_t next = 0;
 #pragma GCC unroll 4
   for (size_t i = 0; i < block.size(); ++i) {
     const auto tag = size_t(tags[i]);
     std::memcpy(&words[i], &payload[next * kPlaneBytes], sizeof words[i]);
-    wide_tags[i] = tag, next += tag >> 4, highest = std::max(highest, tag);
+    wide_tags[i] = tag, next += tag >> 4;
   }
-  if (highest >> 4 > 4) throw CorruptData("a frame of codes has too many planes");
   take(bytes, next * kPlaneBytes);
   for (size_t i = 0; i < block.size(); i += kLanes) {
     const Words tag = hn::LoadU(kTag, &wide_tags[i]);
+    if (!hn::AllTrue(kTag, hn::ShiftRight<8>(tag + all(0x100 - 0x50)) == all(0))) {
+      throw CorruptData("a frame of codes has more than four planes");
+    }
     const Words half = hn::ShiftRight<1>(tag & all(0xf0));  // of the planes' bits, which may be 64
     const Words planes = hn::AndNot(all(UINT64_MAX) << half << half, hn::LoadU(kTag, &words[i]));
     hn::StoreU(transposed(planes) + in_each_nibble(tag & all(15)), kTag, &words[i]);
@@ -135,7 +143,9 @@ void take_framed(ByteView& bytes, std::span<uint64_t> block) {
 }
 
 Form form_of(std::span<const uint64_t> block) {
-  if (std::ranges::all_of(block, [](uint64_t word) { return word == 0; })) return Form::kZeros;
+  Words any = all(0);
+  for (size_t i = 0; i < block.size(); i += kLanes) any = any | load(block, i);
+  if (hn::AllTrue(kTag, any == all(0))) return Form::kZeros;
   // Whether no code is 4 or more above another. In noise, the first few already show that one is.
   const auto is_narrow = [](uint64_t word) HWY_ATTR {
     uint32_t codes = 0;

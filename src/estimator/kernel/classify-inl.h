@@ -121,8 +121,10 @@ class Classifier {
   HWY_NOINLINE void run() {
     for (size_t first = 0; first < tiles_; first += kStrip) {
       const size_t end = std::min(first + kStrip, tiles_);
+      prefetch_lines(reinterpret_cast<const std::byte*>(&store_.place(first) + kBlockTiles),
+                     kStrip * sizeof(TilePlace));
+      if (end == first + kStrip && end <= whole_tiles_ && stays_dry(first)) continue;
       for (size_t tile = first; tile < end; ++tile) {
-        __builtin_prefetch(&store_.place(tile) + 4 * kStrip);
         watched_gaps_[tile - first] = row_of(store_.place(tile).watched);
         classify(tile);
       }
@@ -147,6 +149,38 @@ class Classifier {
 
   size_t nibbles() const { return nibbles_for(kernel_.codes()); }
 
+  // Whether all tiles of a whole strip have had one line of values, and still have. If so, it has
+  // written the strip.
+  HWY_INLINE bool stays_dry(size_t first) {
+    for (size_t tile = first; tile < first + kStrip; ++tile) {
+      if (!store_.place(tile).constant() || store_.keys(tile) != store_.keys(first)) return false;
+    }
+    Keys changes = 0;
+    for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
+      const Keys value = Keys::load(store_.keys(first) + lane * sizeof(Key));
+      for (const std::byte* own : values_) {
+#pragma GCC unroll 4
+        for (size_t tile = first; tile < first + kStrip; ++tile) {
+          __builtin_prefetch(own + (tile + kStrip) * kLineBytes + lane * sizeof(Key));
+          changes = changes | (keys_of<Real>(own + tile * kLineBytes, lane) ^ value);
+        }
+      }
+    }
+    if ((changes != 0).any()) return false;
+    for (size_t run = 0; run < runs_.size(); ++run) {
+      for (auto& words : words_[run]) {
+#pragma GCC unroll 16
+        for (size_t i = 0; i < kStrip; ++i) words[first % kBlockTiles + i] = 0;
+      }
+      end_strip(run, first + kStrip);
+    }
+    return true;
+  }
+
+  HWY_INLINE void end_strip(size_t run, size_t end) {
+    if (end % kBlockTiles == 0 || end == tiles_) runs_[run].writer.end_block(words_[run]);
+  }
+
   // As Lines, whether or not the tile is constant.
   HWY_INLINE const std::byte* keys_of_tile(size_t tile) {
     if (!store_.place(tile).constant()) return store_.keys(tile);
@@ -170,7 +204,8 @@ class Classifier {
     }
 
     // The keys are fetched a line with each row too, as far as there are rows.
-    const std::byte* const next_keys = store_.keys(std::min(tile + kKeysAhead, tiles_ - 1));
+    const std::byte* const next_keys =
+        store_.keys(tile) + kKeysAhead * kernel_.key_lines() * kLineBytes;
     for (size_t line = runs; line < kernel_.key_lines(); ++line) {
       prefetch_lines(next_keys + line * kLineBytes, kLineBytes);
     }
@@ -241,7 +276,7 @@ class Classifier {
       }
       return next;
     });
-    if (end % kBlockTiles == 0 || end == tiles_) runs_[run].writer.end_block(words_[run]);
+    end_strip(run, end);
   }
 
   // word_of(), for a strip.
