@@ -25,12 +25,12 @@ namespace {
 constexpr int kFewestStepsToResolve = 256;
 
 // A backlog is settled at this length, unless a round is near and will do it. A longer one would
-// save little, and would slow reads (journal/frozen-keys.md).
+// save little time for its memory, and would slow reads (journal/rank-memory.md).
 constexpr uint32_t kBacklogRuns = 68;
 constexpr uint32_t kRunsToNearRound = 24;
-// In the warm-up each run is whole, so slabs take turns to settle, after this many or up to twice
-// it.
-constexpr uint32_t kWarmBacklogRuns = 6;
+// So many runs of the warm-up share a buffer. It is then about as large as the keys, and the pool
+// can give its pages to those. Small buffers would leave holes that nothing fits.
+constexpr uint32_t kWarmRunsInBuffer = 17;
 
 // Comes first in each coded run, and counts itself.
 using RunSize = uint32_t;
@@ -93,37 +93,35 @@ class SlabEstimator final : public Estimator {
                  Bytes& codes) const override {
     QUORRA_CHECK(slab.first_cell % kTileCells == 0);
     QUORRA_CHECK(state.runs() + runs.folded() <= max_runs());
-    const std::vector<uint32_t> kept = kept_.in(slab);
-    if (should_settle(slab, state)) state = settle(slab, state);
-    for (size_t run = 0; run < runs.folded();) {
-      if (room_in(slab, state) == 0) state = settle(slab, state);
-      if (const uint32_t round = round_of(slab, state);
-          round != foresight.round || state.runs() != foresight.next) {
-        foresight = {.round = round, .next = state.runs()};
+    if (!foresight.kept) foresight.kept = kept_.in(slab).size();
+    const size_t prefix = prefix_bytes(*foresight.kept);
+    uint32_t round = round_of(slab, state);
+    for (size_t run = 0, folded = runs.folded(); run < folded; ++run) {
+      if (state.runs() == round || state.backlog_runs() == kLongestBacklog ||
+          (run == 0 && is_long(slab, state, round))) {
+        state = settle(slab, state);
+        round = round_of(slab, state);
       }
-      for (const size_t end = std::min(run + room_in(slab, state), runs.folded()); run < end;
-           ++run) {
-        const SketchState own(slab, state, prefix_bytes(kept.size()));
-        if (!foresight.find(runs.id(run))) classify(own, kept, runs, run, foresight);
-        Buffer coded = confirmed(own, kept.size(), runs, run, foresight);
-        codes.insert(codes.end(), coded.data(), coded.data() + coded.size());
-        state = std::move(state).with(std::move(coded));
-        ++foresight.next;
+      if (round != foresight.round || state.runs() != foresight.next) {
+        foresight.runs.clear(), foresight.notes.reset();
       }
+      foresight.round = round, foresight.next = state.runs() + 1;
+      const SketchState own(slab, state, prefix);
+      Buffer coded = foresight.take(runs.id(run));
+      if (coded.empty()) {
+        classify(own, runs, run, foresight);
+        coded = foresight.take(runs.id(run));
+      }
+      confirm(own, prefix, runs, run, foresight, coded);
+      codes.insert(codes.end(), coded.data(), coded.data() + coded.size());
+      state = std::move(state).with(std::move(coded));
     }
-    if (state.runs() <= warm_up(slab)) foresight.runs.clear();  // they are large
     return state;
   }
 
   bool should_settle(const Slab& slab, const SlabState& state) const override {
-    const uint32_t runs = state.backlog_runs(), to_round = round_of(slab, state) - state.runs();
-    if (to_round == 0) return true;
-    if (state.runs() < warm_up(slab)) {
-      return sketch_->settles_in_warm_up() &&
-             runs >= kWarmBacklogRuns + slab.step % kWarmBacklogRuns;
-    }
-    return (runs >= kBacklogRuns && to_round > kRunsToNearRound) ||
-           double(state.backlog_bytes()) > kBacklogShare * double(sketch_bytes(slab));
+    const uint32_t round = round_of(slab, state);
+    return state.runs() == round || is_long(slab, state, round);
   }
 
   SlabState settle(const Slab& slab, const SlabState& state) const override {
@@ -247,11 +245,21 @@ class SlabEstimator final : public Estimator {
                             kLongestBacklog - state.backlog_runs());
   }
 
-  // The runs share one buffer, since they are freed at about the same time.
-  static std::vector<Buffer> sealed(std::span<const Bytes> runs) {
+  // Whether the backlog has used up its budget. That of the warm-up is all that there is.
+  bool is_long(const Slab& slab, const SlabState& state, uint32_t round) const {
+    return ((state.backlog_runs() >= kBacklogRuns && round - state.runs() > kRunsToNearRound) ||
+            double(state.backlog_bytes()) > kBacklogShare * double(sketch_bytes(slab))) &&
+           (state.runs() >= warm_up(slab) || !state.settled().keys.empty());
+  }
+
+  // The runs share one buffer, since they are freed at about the same time. It is cut from `spare`,
+  // which is renewed for so many `times` as much if that is too small.
+  static std::vector<Buffer> sealed(std::span<const Bytes> runs, Buffer& spare, size_t times) {
     size_t bytes = 0;
     for (const Bytes& coded : runs) bytes += coded.size();
-    const Buffer all = Buffer::allocate_pooled(bytes);
+    if (spare.size() < bytes) spare = Buffer::allocate_pooled(times * bytes);
+    const Buffer all = std::exchange(spare, {});
+    if (times > 1) spare = all.slice(bytes, all.size() - bytes);
     std::vector<Buffer> parts;
     parts.reserve(runs.size());
     for (size_t offset = 0; const Bytes& coded : runs) {
@@ -267,7 +275,7 @@ class SlabEstimator final : public Estimator {
   // Classifies the run `first`, and with it those that are likely to follow before the round, since
   // reading the keys costs far more than reading a run. Forgets the runs that are no longer to
   // come.
-  void classify(const SketchState& state, std::span<const uint32_t> kept, const RunSource& runs,
+  void classify(const SketchState& state, const RunSource& runs,
                 size_t first, Foresight& foresight) const {
     thread_local std::array<Bytes, kMostClassified> scratch, codes;
     const size_t room = foresight.round - state.runs();
@@ -275,44 +283,50 @@ class SlabEstimator final : public Estimator {
     const auto outlook = sketch_->outlook(room - sure);
     const size_t unsure = sure == room ? 0 : outlook.runs;
     if (outlook.afresh) foresight.runs.clear();
-    const size_t end = first + (state.runs() < warm_up(state.slab) ? 1 : sure + unsure);
+    const bool warm = state.runs() < warm_up(state.slab);
+    const size_t end = first + (warm ? 1 : sure + unsure);
+    const std::vector<uint32_t> kept = kept_.in(state.slab);
     std::vector<Foresight::Classified> known;
-    std::vector<uint64_t> ids;
     std::vector<const std::byte*> values;
-    known.reserve(kMostClassified), ids.reserve(kMostClassified), values.reserve(kMostClassified);
-    for (size_t run = first; run < runs.size(); ++run) {
+    known.reserve(std::min(runs.size() - first, kMostClassified)), values.reserve(kMostClassified);
+    for (size_t run = first, size = runs.size(); run < size; ++run) {
+      if (foresight.runs.empty() && (run >= end || values.size() == kMostClassified)) break;
       const size_t place = values.size();
       const uint64_t id = runs.id(run);
-      if (const Buffer* coded = foresight.find(id)) {
-        known.push_back({id, *coded});
+      if (Buffer coded = foresight.take(id); !coded.empty()) {
+        known.push_back({id, std::move(coded)});
       } else if (run < end && place < kMostClassified) {
         const std::byte* const own = runs.values(run, scratch[place]);
         QUORRA_CHECK(own || run >= runs.folded());
         if (!own) continue;
-        ids.push_back(id), values.push_back(own);
+        known.push_back({id}), values.push_back(own);
         codes[place].resize(prefix_bytes(kept.size()));
-        for (size_t i = 0; i < kept.size(); ++i) {
-          std::memcpy(&codes[place][prefix_bytes(i)], own + kept[i] * sizeof(Real), sizeof(Real));
-        }
       }
     }
     sketch_->classify(state, values, std::span(codes).first(values.size()), foresight.notes);
-    for (size_t i = 0; Buffer & coded : sealed(std::span(codes).first(ids.size()))) {
-      known.push_back({ids[i++], std::move(coded)});
+    for (size_t run = 0; run < values.size(); ++run) {  // which are in the cache by now
+      for (size_t i = 0; i < kept.size(); ++i) {
+        std::memcpy(&codes[run][prefix_bytes(i)], values[run] + kept[i] * sizeof(Real), sizeof(Real));
+      }
     }
+    std::vector<Buffer> fresh = sealed(std::span(codes).first(values.size()), foresight.spare,
+                                       warm ? std::min<size_t>(room, kWarmRunsInBuffer) : 1);
+    for (auto next = fresh.begin(); Foresight::Classified& run : known) {
+      if (run.coded.empty()) run.coded = std::move(*next++);
+    }
+    std::ranges::reverse(known);
     foresight.runs = std::move(known);
   }
 
-  Buffer confirmed(const SketchState& state, size_t kept, const RunSource& runs, size_t run,
-                   Foresight& foresight) const {
+  void confirm(const SketchState& state, size_t prefix, const RunSource& runs, size_t run,
+               Foresight& foresight, Buffer& coded) const {
     thread_local Bytes scratch, amended;
-    const Buffer& coded = *foresight.find(runs.id(run));
-    amended.assign(coded.data(), coded.data() + prefix_bytes(kept));
+    amended.assign(coded.data(), coded.data() + prefix);
     const auto values = [&runs, run] { return runs.values(run, scratch); };
-    const ByteView codes = coded.view().subspan(prefix_bytes(kept));
-    return sketch_->confirm(state, codes, values, foresight.notes, amended)
-               ? sealed({&amended, 1})[0]
-               : coded;
+    if (!sketch_->confirm(state, coded.view().subspan(prefix), values, foresight.notes, amended))
+      return;
+    Buffer none;
+    coded = sealed({&amended, 1}, none, 1)[0];
   }
 
   // Of all runs, as [run][kept cell].
@@ -540,22 +554,29 @@ std::unique_ptr<const Estimator> percentiles_of(const EstimatorSpec& spec, Preci
 }
 
 void prefetch(ByteView bytes) {
-  for (size_t i = 0; i < bytes.size(); i += kCacheLine) __builtin_prefetch(&bytes[i], 0, 2);
+  for (size_t i = 0; i < bytes.size(); i += kCacheLine) __builtin_prefetch(&bytes[i]);
 }
 
 }  // namespace
 
-const Buffer* Foresight::find(uint64_t id) const {
-  const auto found = std::ranges::find(runs, id, &Classified::id);
-  return found == runs.end() ? nullptr : &found->coded;
+Buffer Foresight::take(uint64_t id) {
+  const auto found = std::ranges::find(runs.rbegin(), runs.rend(), id, &Classified::id);
+  if (found == runs.rend()) return {};
+  Buffer coded = std::move(found->coded);
+  runs.erase(found.base() - 1);
+  return coded;
 }
 
-void Foresight::prefetch_list() const { prefetch(std::as_bytes(std::span(runs))); }
+void Foresight::prefetch_list() const {
+  constexpr size_t kLikelyRuns = 4;
+  prefetch(std::as_bytes(std::span(runs).last(std::min(runs.size(), kLikelyRuns))));
+}
 
 void Foresight::prefetch_codes(uint64_t id) const {
-  constexpr size_t kMostBytes = 8 << 10;  // the processor follows longer ones by itself
-  if (const Buffer* coded = find(id))
-    prefetch(coded->view().first(std::min(coded->size(), kMostBytes)));
+  constexpr size_t kMostBytes = 24 * kCacheLine;  // a processor may drop requests for more
+  const auto found = std::ranges::find(runs.rbegin(), runs.rend(), id, &Classified::id);
+  if (found != runs.rend())
+    prefetch(found->coded.view().first(std::min(found->coded.size(), kMostBytes)));
 }
 
 std::unique_ptr<const Estimator> make_estimator(const EstimatorSpec& spec, Precision precision) {

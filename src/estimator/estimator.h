@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -227,10 +228,14 @@ struct Foresight {
   };
   uint32_t round = 0;  // the run count until which the rest holds
   uint32_t next = 0;   // and that of the state for which it does
-  std::vector<Classified> runs;
+  std::vector<Classified> runs;  // the likeliest to come next is the last
   std::any notes;  // see Sketch::classify()
+  // These hold whatever the state.
+  std::optional<uint32_t> kept;  // how many series keep their values
+  Buffer spare;                  // for the next runs of the warm-up
 
-  const Buffer* find(uint64_t id) const;
+  // Forgets it too. Empty if the run has not been classified.
+  Buffer take(uint64_t id);
   // Folding a run that was classified ahead is mostly a wait for memory, unless these are called
   // two slabs ahead and one slab ahead.
   void prefetch_list() const;
