@@ -54,7 +54,7 @@ class Buffer {
 // Freed buffers are kept for reuse, because fresh pages fill several times more slowly. Sizes are
 // rounded up by at most this share of themselves.
 constexpr double kBufferRounding = 1.0 / 32;
-// To the most that was ever in use at once, the pool adds slack: an eighth, up to 64 MiB. But it
+// To the most that was ever in use at once, the pool adds slack: from an eighth down to 3%. But it
 // adds no more than this least slack if that would take it over its ceiling.
 constexpr size_t kLeastBufferSlack = 16 << 20;
 // Also frees the idle buffers, and forgets how much has been in use.

@@ -11,8 +11,9 @@ namespace quorra::inline platform {
 namespace {
 
 constexpr size_t kHugePage = 2 << 20;
-// Some stretches of idle pages are always too short to be of use, so the pool needs some slack.
-constexpr size_t kMostSlack = 64 << 20;
+// Some stretches of idle pages are always too short to be of use: in a rank, 3 to 5% of the pool.
+// Unmapping one splits a huge page, and leaves a hole for ever (journal/rank-memory.md).
+constexpr size_t kBytesPerByteOfSlack = 32;
 // A pool with this much slack cuts its smaller buffers from huge pages too. They cost more to get
 // and less to use, which pays in a large pool that lasts (journal/by-the-second.md).
 constexpr size_t kStretch = kLeastBufferSlack;
@@ -93,15 +94,15 @@ void Pool::set_ceiling(size_t bytes) {
 
 size_t Pool::slack() const {
   const size_t headroom = std::max(ceiling_ - std::min(ceiling_, peak_), kLeastBufferSlack);
-  return std::min({peak_ / 8, kLeastBufferSlack + peak_ / 64, kMostSlack, headroom}) /
+  return std::min({peak_ / 8, std::max(kLeastBufferSlack + peak_ / 64, peak_ / kBytesPerByteOfSlack), headroom}) /
          page_bytes() * page_bytes();
 }
 
-// The shortest stretches go first, since a longer one can do all that they can.
+// The longest stretches go first, which splits the fewest huge pages.
 std::vector<MutableBytes> Pool::trim(size_t keep) {
   std::vector<MutableBytes> surplus;
   while (idle_ > keep) {
-    const auto [size, start] = *by_size_.begin();
+    const auto [size, start] = *by_size_.rbegin();
     surplus.push_back(cut_from_idle(start, std::min(size, idle_ - keep)));
   }
   return surplus;
