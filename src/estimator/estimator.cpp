@@ -26,8 +26,10 @@ constexpr int kFewestStepsToResolve = 256;
 
 // A backlog is settled at this length, unless a round is near and will do it. A longer one would
 // save little time for its memory, and would slow reads (journal/rank-memory.md).
-constexpr uint32_t kBacklogRuns = 68;
-constexpr uint32_t kRunsToNearRound = 24;
+struct BacklogLimit {
+  uint32_t runs, runs_to_near_round;
+};
+constexpr BacklogLimit kTiledBacklog{45, 15}, kStatedBacklog{68, 24};
 // So many runs of the warm-up share a buffer. It is then about as large as the keys, and the pool
 // can give its pages to those. Small buffers would leave holes that nothing fits.
 constexpr uint32_t kWarmRunsInBuffer = 17;
@@ -247,7 +249,10 @@ class SlabEstimator final : public Estimator {
 
   // Whether the backlog has used up its budget. That of the warm-up is all that there is.
   bool is_long(const Slab& slab, const SlabState& state, uint32_t round) const {
-    return ((state.backlog_runs() >= kBacklogRuns && round - state.runs() > kRunsToNearRound) ||
+    const BacklogLimit limit =
+        spec_.kind == EstimatorKind::kStated ? kStatedBacklog : kTiledBacklog;
+    return ((state.backlog_runs() >= limit.runs &&
+             round - state.runs() > limit.runs_to_near_round) ||
             double(state.backlog_bytes()) > kBacklogShare * double(sketch_bytes(slab))) &&
            (state.runs() >= warm_up(slab) || !state.settled().keys.empty());
   }
@@ -275,8 +280,8 @@ class SlabEstimator final : public Estimator {
   // Classifies the run `first`, and with it those that are likely to follow before the round, since
   // reading the keys costs far more than reading a run. Forgets the runs that are no longer to
   // come.
-  void classify(const SketchState& state, const RunSource& runs,
-                size_t first, Foresight& foresight) const {
+  void classify(const SketchState& state, const RunSource& runs, size_t first,
+                Foresight& foresight) const {
     thread_local std::array<Bytes, kMostClassified> scratch, codes;
     const size_t room = foresight.round - state.runs();
     const size_t sure = std::min(room, runs.folded() - first);
@@ -306,12 +311,13 @@ class SlabEstimator final : public Estimator {
     sketch_->classify(state, values, std::span(codes).first(values.size()), foresight.notes);
     for (size_t run = 0; run < values.size(); ++run) {  // which are in the cache by now
       for (size_t i = 0; i < kept.size(); ++i) {
-        std::memcpy(&codes[run][prefix_bytes(i)], values[run] + kept[i] * sizeof(Real), sizeof(Real));
+        std::memcpy(&codes[run][prefix_bytes(i)], values[run] + kept[i] * sizeof(Real),
+                    sizeof(Real));
       }
     }
     std::vector<Buffer> fresh = sealed(std::span(codes).first(values.size()), foresight.spare,
                                        warm ? std::min<size_t>(room, kWarmRunsInBuffer) : 1);
-    for (auto next = fresh.begin(); Foresight::Classified& run : known) {
+    for (auto next = fresh.begin(); Foresight::Classified & run : known) {
       if (run.coded.empty()) run.coded = std::move(*next++);
     }
     std::ranges::reverse(known);

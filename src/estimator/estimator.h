@@ -226,10 +226,10 @@ struct Foresight {
     uint64_t id = 0;
     Buffer coded;
   };
-  uint32_t round = 0;  // the run count until which the rest holds
-  uint32_t next = 0;   // and that of the state for which it does
+  uint32_t round = 0;            // the run count until which the rest holds
+  uint32_t next = 0;             // and that of the state for which it does
   std::vector<Classified> runs;  // the likeliest to come next is the last
-  std::any notes;  // see Sketch::classify()
+  std::any notes;                // see Sketch::classify()
   // These hold whatever the state.
   std::optional<uint32_t> kept;  // how many series keep their values
   Buffer spare;                  // for the next runs of the warm-up

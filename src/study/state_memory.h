@@ -9,7 +9,7 @@
 namespace quorra::study {
 
 // States of recent epochs are kept for readers, while what they alone hold is within this share.
-constexpr double kFormerStatesShare = 1.0 / 16;
+constexpr double kFormerStatesShare = 1.0 / 32;
 
 // If a slab's round falls between two runs of an epoch, the slab exists twice until that epoch is
 // published. So many bytes of a rank's state may.

@@ -18,8 +18,7 @@ static_assert(1.0 / kSizesPerDoubling <= kBufferRounding);
 // Rounds up, so that buffers of similar sizes can stand in for each other.
 size_t size_class(size_t size) {
   static const size_t page = Pool::page_bytes();
-  const size_t grain =
-      std::max(page, std::bit_floor(size) / kSizesPerDoubling);
+  const size_t grain = std::max(page, std::bit_floor(size) / kSizesPerDoubling);
   return (size + grain - 1) / grain * grain;
 }
 

@@ -94,7 +94,9 @@ void Pool::set_ceiling(size_t bytes) {
 
 size_t Pool::slack() const {
   const size_t headroom = std::max(ceiling_ - std::min(ceiling_, peak_), kLeastBufferSlack);
-  return std::min({peak_ / 8, std::max(kLeastBufferSlack + peak_ / 64, peak_ / kBytesPerByteOfSlack), headroom}) /
+  return std::min({peak_ / 8,
+                   std::max(kLeastBufferSlack + peak_ / 64, peak_ / kBytesPerByteOfSlack),
+                   headroom}) /
          page_bytes() * page_bytes();
 }
 
