@@ -16,7 +16,5 @@ if(kernel_options MATCHES "-O0")
   set(stated_options -O0)
 endif()
 set_source_files_properties(stated/slotted.cpp PROPERTIES COMPILE_OPTIONS "${stated_options}")
-# Partial-redundancy elimination makes GCC keep two copies of each vector that a loop changes.
-set_source_files_properties(packed/sketch.cpp PROPERTIES COMPILE_OPTIONS
-                            "${stated_options};$<$<CXX_COMPILER_ID:GNU>:-fno-tree-pre>")
+set_source_files_properties(packed/sketch.cpp PROPERTIES COMPILE_OPTIONS "${stated_options}")
 set_source_files_properties(moments/moments.cpp PROPERTIES COMPILE_OPTIONS "${stated_options}")

@@ -38,7 +38,7 @@ class Classifier {
       groups_.open_next();
       if (groups_.awake().size() < kGroupCells) sort_out_sleepers();
       if (groups_.tiles() > 0) {
-        with_code_type(groups_.code_bytes(), [this]<class Code>(Code) HWY_ATTR {
+        with_code_type(groups_.code_bytes(), [&]<class Code>(Code) HWY_ATTR {
           search_group<Code>(), claim_in_group<Code>();
         });
       }

@@ -41,7 +41,8 @@ class Hits {
  private:
   static constexpr hn::ScalableTag<uint8_t> kBytes{};
   using Vector = hn::Vec<hn::ScalableTag<uint8_t>>;
-  static constexpr size_t kSize = hn::MaxLanes(kBytes), kMostRecords = 2 * tuning::kLongestBlock;
+  static constexpr size_t kSize = hn::MaxLanes(kBytes),
+                          kMostRecords = size_t{2} * tuning::kLongestBlock;
   // A vector counts for so many rows in the low halves of its bytes, and for as many in the high.
   static constexpr size_t kRows = kSize / kTileCells;
   static constexpr size_t kVectors = kRows > 2 ? 5 : 6, kRowsAtOnce = 2 * kRows * kVectors;

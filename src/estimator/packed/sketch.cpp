@@ -1,5 +1,10 @@
 // Highway compiles this file once for each instruction set, and picks the best at run time. Every
 // one stores the same bytes.
+
+#ifndef __clang__
+#pragma GCC optimize("no-tree-pre")  // which keeps two copies of each vector that a loop changes
+#endif
+
 #include "estimator/packed/packed.h"
 #include "estimator/stated/series.h"
 

@@ -11,7 +11,7 @@
 HWY_BEFORE_NAMESPACE();
 namespace quorra::estimator::packed::HWY_NAMESPACE {
 
-constexpr size_t kPairCells = 2 * kTileCells;
+constexpr size_t kPairCells = size_t{2} * kTileCells;
 
 template <class Count>
 struct Tally {

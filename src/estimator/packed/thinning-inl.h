@@ -45,9 +45,10 @@ class Thinning {
       const Flag stays = (own.unused < 0) | (width > limit) | ((width > 0) & crowded);
 
       const F below = Own::real(own.x.below) - last.up_to;
-      tell(i, own.x, stays,
-           stays & (below > 0) & (own.x.key - 1 > reinterpret<Key>(last.key)) &
-               (need(tuning::kSplit, below, last.doubt + own.doubt) > max(aim, last_aim)));
+      const Flag is_open = own.x.key - 1 > reinterpret<Key>(last.key);
+      const Flag may_fill =
+          need(tuning::kSplit, below, last.doubt + own.doubt) > max(aim, last_aim);
+      tell(i, own.x, stays, stays & (below > 0) & is_open & may_fill);
       const End end = lower_end(own);
       last = {pick(stays, end.key, last.key), pick(stays, end.up_to, last.up_to),
               pick(stays, end.doubt, last.doubt)};

@@ -10,7 +10,7 @@ namespace quorra::estimator::packed::tuning {
 constexpr uint32_t kLongestBlock = 64, kLongestWarmUp = 65;
 // Blocks are whole passes of the usual length, and gain one for every so many runs. States are
 // largest early in a study, so a later block's backlog adds little to the peak.
-constexpr uint32_t kUsualPass = 8, kShortestBlock = 16, kRunsPerBlockPass = 313;
+constexpr uint32_t kUsualPass = 8, kShortestBlock = 16, kRunsPerBlockPass = 360;
 constexpr uint32_t kGrowthPercent = 24;  // of the run count, from one round to the next
 // A series with so many escapes has a round early, or with more if it is to have many markers.
 constexpr uint32_t kMostEscapes = 12, kSlotsPerEscape = 5;
@@ -31,7 +31,7 @@ constexpr float kUrgency = 0.45f, kTailUrgency = 0.28f, kReach = 8.4f;
 constexpr float kUnused = 0.07f, kUnusedWhenEarly = 0.93f, kSlack = 2.1f;
 // Counting leaves so much of a limit for each of its ranks of error, beyond so many. A drop leaves
 // that so many times over beside a marker without doubt.
-constexpr float kReserved = 0.35f, kUnreservedRanks = 75.0f, kSureReserve = 2.5f;
+constexpr float kReserved = 0.35f, kUnreservedRanks = 90.0f, kSureReserve = 2.5f;
 
 constexpr float kRounding = 0.82f;      // an escape's key may go this far toward the key before it,
 constexpr float kStepRounding = 0.13f;  // and a step's either way by this share of its shorter part
