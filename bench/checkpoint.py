@@ -1,11 +1,11 @@
 """Ranks with Lockgate's real share of the mesh, with checkpoints and without; then recovery."""
 
 import contextlib
-import os
 import time
 from dataclasses import dataclass
 
 from harness import Figures, Study, Workload, note, percentile, run_benchmark
+from harness.meter import drop_from_cache
 from harness.sockets import SocketWatch
 
 
@@ -39,10 +39,7 @@ def recovery_s(study: Study) -> float:
     """From every rank's restart, with nothing cached, to the first whole map."""
     with contextlib.ExitStack() as stack:
         for node in study.cluster.nodes("rank"):
-            folder = stack.enter_context(study.cluster.held_down(node["name"]))
-            for path in filter(os.path.isfile, folder.rglob("*")):
-                with open(path, "rb") as file:
-                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+            drop_from_cache(stack.enter_context(study.cluster.held_down(node["name"])))
     began = time.monotonic()
     study.api.maps(steps=0)
     return time.monotonic() - began

@@ -63,6 +63,12 @@ def bytes_on_disk(directory: Path) -> int:
     return total
 
 
+def drop_from_cache(directory: Path) -> None:
+    for path in filter(os.path.isfile, directory.rglob("*")):
+        with open(path, "rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 class Meter:
     """Follows every process of a cluster: ranks, coordinators, etcd and their supervisor.
 

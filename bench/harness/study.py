@@ -71,7 +71,7 @@ class Study:
 
     def __enter__(self) -> "Study":
         try:
-            self._start_servers()
+            self.start_servers()
             self.meter = Meter(self.cluster)
             self.pin_ranks()
         except BaseException:
@@ -91,7 +91,7 @@ class Study:
         """Stops the servers, and starts them again with an amended study file."""
         self.cluster.down()
         self.cluster.revise(changes)
-        self._start_servers()
+        self.start_servers()
 
     def start_runs(
         self,
@@ -184,7 +184,7 @@ class Study:
                 os.sched_setaffinity(thread.id, own)
         os.sched_setaffinity(0, cores)
 
-    def _start_servers(self) -> None:
+    def start_servers(self) -> None:
         url = self.cluster.up().wait_until_healthy()["url"]
         self.api = Viewer(self.cluster, url, patience=TIMEOUT_S)
 

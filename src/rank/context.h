@@ -9,6 +9,7 @@
 #include "rank/disk_space.h"
 #include "rank/rank.h"
 #include "rank/shard_arithmetic.h"
+#include "rank/shared_log.h"
 #include "rank/store/shard_store.h"
 
 namespace quorra::rank {
@@ -31,6 +32,7 @@ struct RankContext {
   wire::RankStats stats;
   std::map<Lane, size_t> jobs_running;
   DiskSpace space{volume, config};
+  SharedLog log{*this};
   Time checkpoints_resume_at;  // after a write that was refused
   // Residence sets these three. The shards are those that should be loaded and may not; ascending.
   study::MemoryBudget memory;

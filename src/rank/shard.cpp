@@ -162,17 +162,28 @@ void Shard::log(ProposalId proposal, std::vector<Buffer> record) {
   fresh_record_ = {proposal, record};
   const SegmentHeader header = parse_header(context_.config.study_id, record[0].view());
   ++logging_;
-  context_.run(
-      Lane::kCommitDisk,
-      [store = store_, header, record, limit = log_file_limit()] {
-        store->append({&header, 1}, record, limit);
-      },
+  write_records(
+      record, [header] { return std::vector{header}; }, Lane::kCommitDisk,
       lifetime_.guard([this, proposal, record](bool sound) {
         --logging_;
         if (sound) return;
         refused_ = proposal;
         hold_unlogged(record);
       }));
+}
+
+// A copy that is catching up must not put its appends before the others' commits.
+void Shard::write_records(std::vector<Buffer> pieces, SharedLog::Check check, Lane lane,
+                          RankContext::Done done) {
+  uint64_t bytes = 0;
+  for (const Buffer& piece : pieces) bytes += piece.size();
+  if (lane == Lane::kCommitDisk && context_.log.takes(bytes))
+    return context_.log.append(*this, std::move(pieces), std::move(check), std::move(done));
+  context_.run(
+      lane,
+      [store = store_, pieces = std::move(pieces), check = std::move(check),
+       limit = log_file_limit()] { store->append(check(), pieces, limit); },
+      std::move(done));
 }
 
 // Kept values are in no state, so readers need the record itself. A rank without room takes no new
@@ -191,8 +202,7 @@ void Shard::hold_unlogged(std::span<const Buffer> record) {
 }
 
 void Shard::append(SegmentKind kind, Buffer segments, Lane lane, RankContext::Done done) {
-  const auto verify_and_append = [store = store_, &volume = context_.volume, id = id_, kind,
-                                  segments, limit = log_file_limit()] {
+  const auto check = [&volume = context_.volume, id = id_, kind, segments] {
     std::vector<SegmentHeader> headers;
     for (ByteView rest = segments.view(); !rest.empty();) {
       const SegmentHeader header = verify_segment(volume.study_id, rest);
@@ -202,10 +212,15 @@ void Shard::append(SegmentKind kind, Buffer segments, Lane lane, RankContext::Do
       headers.push_back(header);
       rest = rest.subspan(header.total_bytes());
     }
-    if (kind == SegmentKind::kArchive) return store->archive(headers, {&segments, 1});
-    store->append(headers, {&segments, 1}, limit);
+    return headers;
   };
-  context_.run(lane, verify_and_append, std::move(done));
+  if (kind == SegmentKind::kRecord) return write_records({segments}, check, lane, std::move(done));
+  context_.run(
+      lane,
+      [store = store_, check, segments] {
+        store->archive(check(), {&segments, 1});
+      },
+      std::move(done));
 }
 
 uint64_t Shard::log_file_limit() const {
@@ -230,6 +245,21 @@ bool Shard::log_long_enough() const {
   return log_excess() >= (context_.short_of_disk() ? std::min(-early, 0.0) : 0);
 }
 
+double Shard::bytes_beyond_state() const {
+  const Epoch last = checkpoint_epoch();
+  return double(store_->log_bytes_after(last)) - (last == 0 ? double(state_bytes()) : 0);
+}
+
+double Shard::runs_until_checkpoint() const {
+  const protocol::LedgerState& ledger = context_.appended();
+  const Epoch last = checkpoint_epoch();
+  const double runs = ledger.at(ledger.epoch()).runs - ledger.at(last).runs;
+  const double bytes_per_run = double(store_->log_bytes_after(last) + 1) / std::max(runs, 1.0);
+  return std::min(-log_excess() * double(state_bytes()) / bytes_per_run, most_runs_in_log() - runs);
+}
+
+double Shard::most_runs_in_log() const { return kMostRunsInLog * (0.5 + stagger() / 2); }
+
 bool Shard::log_overgrown() const { return log_excess() >= study::kMostLogExcess; }
 
 std::optional<Epoch> Shard::outgrown_checkpoint() const {
@@ -251,7 +281,7 @@ std::optional<std::vector<SegmentPtr>> Shard::unarchived(Epoch epoch) const {
   return records;
 }
 
-bool Shard::checkpoint_due() const {
+bool Shard::checkpoint_due(bool early) const {
   const std::optional<Label> state = loaded(context_.ledger.published());
   const Epoch last = checkpoint_epoch();
   if (!state || state->epoch <= last) return false;
@@ -260,17 +290,16 @@ bool Shard::checkpoint_due() const {
     if (on_disk() || !unarchived(state->epoch)) return false;  // only another holder has it all
     if (logging_ == 0) return true;
   }
-  return log_long_enough() || outgrown_elsewhere_ == last ||
-         state->runs - context_.appended().at(last).runs >= kMostRunsInLog * (0.5 + stagger() / 2);
+  return early || log_long_enough() || outgrown_elsewhere_ == last ||
+         state->runs - context_.appended().at(last).runs >= most_runs_in_log();
 }
 
-void Shard::write_checkpoint(Task done) {
+Task Shard::checkpoint_writer() const {
   const Label label = loaded(context_.ledger.published()).value();
-  const auto write = [store = store_, state = live_.snapshot(label.epoch, label.proposal), id = id_,
-                      recipe =
-                          on_disk() ? store_->recipe(context_.appended(), label.epoch) : Recipe{},
-                      records = unarchived(label.epoch), &arithmetic = context_.arithmetic,
-                      &volume = context_.volume, study_id = context_.config.study_id] {
+  return [store = store_, state = live_.snapshot(label.epoch, label.proposal), id = id_,
+          recipe = on_disk() ? store_->recipe(context_.appended(), label.epoch) : Recipe{},
+          records = unarchived(label.epoch), &arithmetic = context_.arithmetic,
+          &volume = context_.volume, study_id = context_.config.study_id] {
     if (!records || !recipe) return;  // one has just been found damaged
     archive_kept_values(arithmetic, study_id, *records, *store);
     const auto [epoch, proposal, runs] = state->label;
@@ -294,10 +323,6 @@ void Shard::write_checkpoint(Task done) {
     draft.file->overwrite(0, preface().view());
     store->adopt(draft);
   };
-  context_.run(Lane::kBackground, write, [&stats = context_.stats, done](bool sound) {
-    stats.checkpoints += sound;
-    done();
-  });
 }
 
 // Of the further pins, the last that each checkpoint can rebuild stands for those before it.

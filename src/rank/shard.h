@@ -46,18 +46,23 @@ class Shard {
   // sound.
   void append(SegmentKind kind, Buffer segments, Lane lane, RankContext::Done done);
 
-  bool checkpoint_due() const;
+  // If `early`, a log of any length will do.
+  bool checkpoint_due(bool early = false) const;
   // How far the log has grown beyond the size at which a checkpoint falls due, in multiples of the
   // state's size. Negative before then.
   double log_excess() const;
+  // The log's size, less the room for a checkpoint if there is none yet. It may be negative.
+  double bytes_beyond_state() const;
+  // About how soon one will be due, if the log grows as it has done.
+  double runs_until_checkpoint() const;
   // Whether the log should take no more records while a checkpoint that shortens it is on its way.
   bool log_overgrown() const;
   // checkpoint_epoch(), if the log after it is as long as this rank allows. Only the primary writes
   // checkpoints, so a backup with a smaller disk must tell it.
   std::optional<Epoch> outgrown_checkpoint() const;
   void note_outgrown_elsewhere(Epoch checkpoint);
-  // `done` is called even if the shard has been dropped meanwhile.
-  void write_checkpoint(Task done);
+  // Blocking work that writes the checkpoint that is due. It may outlive the shard.
+  Task checkpoint_writer() const;
   // The epochs that should stay readable, the most wanted first. None if the disk is short.
   std::vector<Epoch> pins() const;
   void truncate(bool at_rest);
@@ -97,6 +102,8 @@ class Shard {
   void fit_into_room(Label label);
   bool may_return_to_memory(Label label) const;
   void log(ProposalId proposal, std::vector<Buffer> record);
+  void write_records(std::vector<Buffer> pieces, SharedLog::Check check, Lane lane,
+                     RankContext::Done done);
   void hold_unlogged(std::span<const Buffer> record);
   uint64_t log_file_limit() const;
   bool log_long_enough() const;  // for a checkpoint
@@ -104,6 +111,7 @@ class Shard {
   // nothing if one is missing.
   std::optional<std::vector<SegmentPtr>> unarchived(Epoch epoch) const;
   double stagger() const;
+  double most_runs_in_log() const;
 
   RankContext& context_;
   const ShardId id_;

@@ -1,22 +1,21 @@
 #include "rank/upkeep.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 namespace quorra::rank {
 namespace {
 
 constexpr char kSpeedTestFile[] = "probe";
-constexpr double kScrubBytesPerSecond = 8e6;
+// Scrubbing goes round the shards in this time, but within these speeds, in bytes a second.
+constexpr Duration kScrubRound = 30min;
+constexpr double kSlowestScrub = 1e6;
+constexpr double kFastestScrub = 8e6;
+// A stop leaves a log of up to this share of its state, since that is soon replayed.
+constexpr double kLogLeftByAStop = 0.1;
 constexpr int kSpeedTestPasses = 256;
 constexpr Duration kMeasuringPeriod = 5s;  // of the disk's free space
-
-// The shard after `last`, going round.
-Shard& next_after(Shards& shards, ShardId& last) {
-  auto next = shards.upper_bound(last);
-  if (next == shards.end()) next = shards.begin();
-  last = next->first;
-  return next->second;
-}
 
 }  // namespace
 
@@ -27,18 +26,20 @@ Upkeep::Upkeep(RankContext& context, Shards& shards) : context_(context), shards
 void Upkeep::reconcile(bool caught_up) {
   caught_up_ = caught_up;
   const Epoch epoch = context_.ledger.published().epoch();
+  // New copies do not give way, since the study may be short of them.
+  const bool committing = context_.proposal() || epoch < context_.appended().epoch();
+  context_.volume.disk.set_urgent(committing && context_.directive.copies.empty());
   if (std::exchange(seen_epoch_, epoch) != epoch) start_due_work();
 }
 
 void Upkeep::start_due_work() {
   measure_space();
-  if (shards_.empty()) return;
   // Until a leader has spoken, the rank does not know which epochs readers have pinned.
   if (context_.directive.term != 0) {
     truncate();
     checkpoint_next();
   }
-  scrub_next();
+  if (!shards_.empty()) scrub_next();
 }
 
 void Upkeep::speed_test(Bytes test_payload, Task done) {
@@ -54,6 +55,34 @@ void Upkeep::speed_test(Bytes test_payload, Task done) {
     testing_speed_ = false;
     if (sound) done();
   });
+}
+
+void Upkeep::close(Duration time_for_checkpoints) try {
+  const Time deadline = context_.loop.now() + time_for_checkpoints;
+  ShardStore::Stores stores;
+  std::multimap<double, const Shard*, std::greater<>> by_log;
+  for (const auto& [id, shard] : shards_) {
+    stores[id] = shard.store();
+    const double log = shard.bytes_beyond_state() / double(shard.state_bytes());
+    if (log > kLogLeftByAStop && context_.directive.term != 0) by_log.emplace(log, &shard);
+  }
+  for (const auto& [log, shard] : by_log) {
+    if (context_.loop.now() >= deadline) break;
+    context_.space.measure();
+    if (!context_.space.can_spare(double(shard->state_bytes())) || !shard->checkpoint_due(true))
+      continue;
+    shard->checkpoint_writer()();
+    for (const std::string& name :
+         shard->store()->truncate(context_.ledger.published(), shard->pins(), false)) {
+      context_.volume.discard(name);
+    }
+  }
+  context_.volume.remove_shared(context_.volume.shared.take_unheld());
+  if (!context_.space.exhausted()) ShardStore::write_stop_index(context_.volume, stores);
+} catch (const DiskError& error) {
+  spdlog::warn("its next start will check all its files: {}", error.what());
+} catch (const CorruptData&) {
+  // A state that is kept on disk could not be rebuilt. The next start finds the damage.
 }
 
 void Upkeep::measure_space() {
@@ -74,37 +103,64 @@ void Upkeep::measure_space() {
 void Upkeep::truncate() {
   const bool at_rest = caught_up_ && context_.study_is_at_rest();
   for (auto& [id, shard] : shards_) shard.truncate(at_rest);
+  context_.log.tidy(shards_, at_rest);
+}
+
+// As after a stop, which gave them all a checkpoint at once. They would then all be at their
+// longest together, for which the plan has no room, so some must begin again early.
+bool Upkeep::logs_are_in_step() const {
+  double logs = 0, states = 0, turns = 0;
+  for (const auto& [id, shard] : shards_) {
+    if (!context_.is_primary(id) || shard.checkpoint_epoch() == 0) continue;
+    logs += shard.bytes_beyond_state(), states += double(shard.state_bytes());
+    turns = std::min<double>(turns + 1, study::kStaggers);
+  }
+  if (turns == 0) return false;
+  const double in_turns = context_.config.checkpoint_log_ratio * (1 + 1 / turns) / 2;
+  return logs > states * (in_turns + study::kLogFileShare / 2);
 }
 
 // One at a time: each holds a state that the rank could otherwise free.
 void Upkeep::checkpoint_next() {
   if (checkpointing_) return;
+  const bool early = logs_are_in_step();
   Shard* neediest = nullptr;
   for (auto& [id, shard] : shards_) {
     // Each checkpoint lets the log grow again, so the files would pile up behind slow deletions.
     if (shard.truncating()) continue;
     if (!context_.has_room_for_checkpoints(double(shard.state_bytes()))) continue;
-    if (shard.checkpoint_due() && (!neediest || shard.log_excess() > neediest->log_excess())) {
+    if (shard.checkpoint_due(early && shard.checkpoint_epoch() > 0) &&
+        (!neediest || shard.log_excess() > neediest->log_excess())) {
       neediest = &shard;
     }
   }
   if (!neediest) return;
   checkpointing_ = true;
-  neediest->write_checkpoint([this] {
+  context_.run(Lane::kBackground, neediest->checkpoint_writer(), [this](bool sound) {
+    context_.stats.checkpoints += sound;
     checkpointing_ = false;
     start_due_work();
   });
 }
 
 void Upkeep::scrub_next() {
-  if (context_.loop.now() < scrub_at_) return;
-  scrub_at_ = Time::max();
-  const std::shared_ptr<ShardStore> store = next_after(shards_, last_scrubbed_).store();
-  const auto rest = std::chrono::duration_cast<Duration>(
-      std::chrono::duration<double>(double(store->total_bytes()) / kScrubBytesPerSecond));
+  if (scrubbing_) return;
+  auto next = shards_.upper_bound(last_scrub_.shard);
+  if (next == shards_.end()) next = shards_.begin();
+  const std::shared_ptr<ShardStore> store = next->second.store();
+  const auto bytes = double(store->total_bytes());
+  double rest = bytes / kSlowestScrub;
+  // Otherwise checkpoints, which are read back, replace the files sooner than a round could end.
+  if (double(context_.volume.bytes_written - last_scrub_.bytes_written) < bytes)
+    rest = std::clamp(seconds(kScrubRound) / double(shards_.size()), bytes / kFastestScrub, rest);
+  if (seconds(context_.loop.now() - last_scrub_.ended) < rest) return;
+  scrubbing_ = true;
   context_.run(
       Lane::kBackground, [store] { store->scrub(); },
-      [this, rest](bool) { scrub_at_ = context_.loop.now() + rest; });
+      [this, id = next->first](bool) {
+        scrubbing_ = false;
+        last_scrub_ = {context_.loop.now(), id, context_.volume.bytes_written};
+      });
 }
 
 }  // namespace quorra::rank

@@ -16,10 +16,19 @@ class Upkeep {
   void reconcile(bool caught_up);
   // Does the work of a wire::SpeedTest, unless it is still at the last one.
   void speed_test(Bytes test_payload, Task done);
+  // See Rank::close().
+  void close(Duration time_for_checkpoints);
 
  private:
+  struct Scrub {
+    Time ended;
+    ShardId shard = 0;
+    uint64_t bytes_written = 0;  // the volume's, by then
+  };
+
   void measure_space();
   void truncate();
+  bool logs_are_in_step() const;
   void checkpoint_next();
   void scrub_next();
 
@@ -29,8 +38,8 @@ class Upkeep {
   bool testing_speed_ = false;
   bool checkpointing_ = false;
   Epoch seen_epoch_ = 0;
-  ShardId last_scrubbed_ = 0;
-  Time scrub_at_;
+  bool scrubbing_ = false;
+  Scrub last_scrub_{context_.loop.now()};
   Time measure_at_;
 };
 

@@ -1,6 +1,7 @@
 // How long a shard's log grows, in multiples of the size of its state (journal/disk-budget.md).
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 namespace quorra::study {
@@ -15,5 +16,12 @@ constexpr double kLogFileShare = 0.25;
 
 // First checkpoints fall due at this many different times, and so later ones never come in a wave.
 constexpr uint32_t kStaggers = 16;
+
+// The room for logs that the plan gives to each of a rank's copies. They take turns at their
+// checkpoints, so it is little over half of the longest. Shared files may waste what is left of it.
+constexpr double mean_log(double log_ratio, double copies) {
+  return (log_ratio + kMostLogExcess + kLogFileShare) *
+         (1 + 1 / std::min<double>(copies, kStaggers)) / 2;
+}
 
 }  // namespace quorra::study

@@ -5,11 +5,23 @@ from support.cluster import wait_until, within
 HAVE_REPLICAS = "definition", "roster/start-keys"
 
 
+# Prints FOLDER/shard-S for each file of shard S, and for each of its records in a shared log.
+LIST_COPIES = """
+import contextlib, pathlib, re, sys
+for file in pathlib.Path(sys.argv[1]).rglob("shard-*"):
+    if not file.name.startswith("shard-all-"):
+        print(str(file).rsplit("-", 1)[0])
+        continue
+    with contextlib.suppress(FileNotFoundError):
+        for shard in re.findall(rb"QLR1(..\\0\\0)", file.read_bytes(), re.DOTALL):
+            print(file.with_name(f"shard-{int.from_bytes(shard, 'little')}"))
+"""
+
+
 def copies_on_disk(site) -> int:
     found = set()
     for machine in site.machines:
-        names = machine.call("find", site.dir, "-name", "shard-*").stdout.split()
-        found |= {name.rsplit("-", 1)[0] for name in names}
+        found |= set(machine.call("/usr/bin/python3", "-c", LIST_COPIES, site.dir).stdout.split())
     return len(found)
 
 

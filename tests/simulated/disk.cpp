@@ -17,12 +17,16 @@ class SimulatedDisk::Handle final : public File {
     return inode_->data.size();
   }
 
+  // Damage does not change it.
+  uint64_t version() const override { return inode_->number << 32 | size(); }
+
   void read(uint64_t offset, MutableBytes out) const override {
     if (disk_.broken_.contains(inode_)) throw Unreadable("input/output error");
     if (offset > size() || out.size() > size() - offset) throw CorruptData("a file ends too soon");
     const auto [first, end] = disk_.unreadable_part(*inode_);
     if (offset < end && (first < offset + out.size() || end == SIZE_MAX))
       throw Unreadable("input/output error");
+    disk_.bytes_read += out.size();
     std::copy_n(inode_->data.begin() + offset, out.size(), out.begin());
   }
 
@@ -151,7 +155,7 @@ void SimulatedDisk::restore(const Image& image) {
   reopen();
   state_ = {};
   for (const auto& [name, data] : image) {
-    state_.names[name] = std::make_shared<Inode>(Inode{data, data.size()});
+    state_.names[name] = std::make_shared<Inode>(Inode{++inodes_made_, data, data.size()});
   }
   state_.durable_names = state_.names;
 }
@@ -256,7 +260,7 @@ std::shared_ptr<File> SimulatedDisk::open(const std::string& name) {
 }
 
 std::shared_ptr<File> SimulatedDisk::create(const std::string& name) {
-  change_names({{name, std::make_shared<Inode>()}});
+  change_names({{name, std::make_shared<Inode>(Inode{++inodes_made_})}});
   return open(name);
 }
 

@@ -32,6 +32,7 @@ class SimulatedDisk final : public Disk {
   // The file loses its last bytes, even for those who have it open.
   void cut_short(const std::string& name, size_t bytes);
   uint64_t used_bytes() const;
+  uint64_t bytes_read = 0;
 
   // Appends beyond this write what fits and throw.
   uint64_t capacity = UINT64_MAX;
@@ -41,6 +42,7 @@ class SimulatedDisk final : public Disk {
   bool failing_syncs = false;
   // Reads of the file that now has this name fail, until heal().
   void make_unreadable(const std::string& name) { make_unreadable(name, 0, SIZE_MAX); }
+  void make_unreadable(const std::string& name, size_t first, size_t end);
   // Likewise, but only those that touch a few of its present bytes.
   void spoil_a_block(const std::string& name);
   bool is_readable(const std::string& name) const;
@@ -77,6 +79,7 @@ class SimulatedDisk final : public Disk {
   // Where synced bytes were overwritten, and what they were. The oldest comes first.
   using Undo = std::vector<std::pair<size_t, Bytes>>;
   struct Inode {
+    uint64_t number = 0;
     Bytes data;
     size_t synced = 0;
     size_t reserved = 0;  // the size that it can reach without more room
@@ -96,7 +99,7 @@ class SimulatedDisk final : public Disk {
 
   uint64_t room() const;
   void check_inode(const std::string& name) const;
-  void make_unreadable(const std::string& name, size_t first, size_t end);
+
   std::pair<size_t, size_t> unreadable_part(const Inode& inode) const;
   Bytes readable(const Inode& inode) const;
   static void apply(const Names& change, Names& names);
@@ -107,6 +110,7 @@ class SimulatedDisk final : public Disk {
 
   World& world_;
   State state_;
+  uint64_t inodes_made_ = 0;
   uint64_t healings_ = 0;
   std::set<std::shared_ptr<Inode>> broken_;
   std::optional<State> at_crash_;

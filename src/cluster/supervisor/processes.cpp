@@ -103,10 +103,11 @@ std::map<int, std::string> local_processes(const Roster& roster,
   return found;
 }
 
-std::chrono::seconds grace_of(const std::string& name) {
+std::chrono::seconds grace_of(const Roster& roster, const std::string& name) {
   if (name == Roster::kRunLock || name.starts_with(supervisor_name(""))) {
     return kGraceOfOverseers;
   }
+  if (const auto spec = roster.spec(name); spec && spec->role == Role::kRank) return kGraceOfRanks;
   return name == kLauncherName ? kGraceOfLauncher : kGraceOfServers;
 }
 
@@ -182,7 +183,8 @@ void stop_processes(const Roster& roster, const std::vector<std::string>& names)
   const auto began = std::chrono::steady_clock::now();
   for (const auto& [name, process] : stopping) {
     while (!process.has_ended()) {
-      if (std::chrono::steady_clock::now() - began > grace_of(name)) ::kill(process.pid, SIGKILL);
+      if (std::chrono::steady_clock::now() - began > grace_of(roster, name))
+        ::kill(process.pid, SIGKILL);
       std::this_thread::sleep_for(5ms);
     }
   }

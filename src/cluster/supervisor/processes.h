@@ -15,6 +15,9 @@
 
 namespace quorra::cluster {
 
+// How long a rank has to write its last checkpoints, once it has been told to stop.
+constexpr std::chrono::seconds kGraceOfRanks{20};
+
 // From now on SIGINT, SIGTERM and SIGHUP only set the flag. A second SIGINT ends the process.
 const std::atomic<bool>& catch_stop_signals();
 // A descriptor that becomes readable, for good, when that flag is set.

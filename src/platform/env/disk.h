@@ -39,6 +39,8 @@ class File {
   virtual ~File() = default;
 
   virtual uint64_t size() const = 0;
+  // Differs once the file has been written to, or replaced by a copy. 0 if that cannot be told.
+  virtual uint64_t version() const { return 0; }
   // Throws CorruptData if the file ends too soon, and Unreadable.
   virtual void read(uint64_t offset, MutableBytes out) const = 0;
   virtual void append(std::span<const ByteView> pieces) = 0;
@@ -74,6 +76,11 @@ class Disk {
   virtual void remove(const std::string& name) = 0;
   // Makes earlier creations, renames and removals survive a power cut.
   virtual void sync_names() = 0;
+
+  // Whether somebody now waits for small writes. It never blocks.
+  virtual void set_urgent(bool /*urgent*/) {}
+  // Bulk work calls this between its steps, with no lock held. It waits a little while that is so.
+  virtual void give_way() {}
 };
 
 // Creates, writes and syncs a file, but not its name. If there is no room, it leaves none of it.

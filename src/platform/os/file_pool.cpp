@@ -14,6 +14,7 @@ class FilePool::Handle final : public File {
   uint64_t ticket() const { return ticket_; }
 
   uint64_t size() const override { return present()->size(); }
+  uint64_t version() const override { return present()->version(); }
   void read(uint64_t offset, MutableBytes out) const override try {
     opened()->read(offset, out);
   } catch (const DiskFault& fault) {
@@ -88,7 +89,7 @@ std::shared_ptr<File> FilePool::add(const std::string& name, std::shared_ptr<Fil
   return handle;
 }
 
-void FilePool::keep_open(const std::string& name) {
+bool FilePool::keep_open(const std::string& name) {
   std::vector<std::shared_ptr<Handle>> handles;
   {
     const std::lock_guard lock(mutex_);
@@ -98,6 +99,7 @@ void FilePool::keep_open(const std::string& name) {
   for (const std::shared_ptr<Handle>& handle : handles) {
     if (handle) handle->keep_open();
   }
+  return !handles.empty();
 }
 
 uint64_t FilePool::hold(std::shared_ptr<File> file) {

@@ -22,8 +22,8 @@ class FilePool : public std::enable_shared_from_this<FilePool> {
 
   // `file` has just been opened under this name.
   std::shared_ptr<File> add(const std::string& name, std::shared_ptr<File> file);
-  // Call before the name is removed, or is given to another file.
-  void keep_open(const std::string& name);
+  // Call before the name is removed, or is given to another file. False if it is not in use.
+  bool keep_open(const std::string& name);
 
  private:
   class Handle;

@@ -19,11 +19,16 @@
 #include "platform/os/held_folder.h"
 #include "platform/os/os_file.h"
 #include "platform/os/process_id.h"
+#include "platform/os/right_of_way.h"
 
 namespace quorra::inline platform {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr Duration kLongestGivingWay = 300ms;
+// Freeing a large file at once holds up all other writes to its disk (journal/housekeeping.md).
+constexpr off_t kFreedAtOnce = 4 << 20;
 
 // Waits a moment, because a process that has just been killed may not have let go yet.
 bool lock_directory(int directory) {
@@ -143,6 +148,7 @@ class FencedFile final : public File {
       : file_(std::move(file)), permit_(std::move(permit)) {}
 
   uint64_t size() const override { return file_->size(); }
+  uint64_t version() const override { return file_->version(); }
   void read(uint64_t offset, MutableBytes out) const override { file_->read(offset, out); }
   void drop_cache() override { file_->drop_cache(); }
 
@@ -227,11 +233,14 @@ class OsDisk final : public Disk {
   }
 
   void remove(const std::string& name) override {
-    pool_->keep_open(name);
+    const bool is_in_use = pool_->keep_open(name);
+    const Descriptor unused(
+        is_in_use ? -1 : openat(permit_->folder(), name.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW));
     permit_->check();
     if (unlinkat(permit_->folder(), name.c_str(), 0) != 0 && errno != ENOENT) {
       throw_disk_error("remove", path_ / name, errno);
     }
+    if (unused) free_gradually(unused);
   }
 
   void sync_names() override {
@@ -239,10 +248,23 @@ class OsDisk final : public Disk {
     permit_->check();
   }
 
+  void set_urgent(bool urgent) override { right_of_way_.set_urgent(urgent); }
+  void give_way() override { right_of_way_.give_way(); }
+
  private:
+  // Unless it has another name, as in a backup. Closing it frees whatever is left.
+  static void free_gradually(const Descriptor& file) {
+    struct stat status {};
+    if (fstat(file.get(), &status) != 0 || status.st_nlink > 0) return;
+    for (off_t size = status.st_size - kFreedAtOnce; size > 0; size -= kFreedAtOnce) {
+      if (ftruncate(file.get(), size / kFreedAtOnce * kFreedAtOnce) != 0) return;
+    }
+  }
+
   const fs::path path_;
   const std::shared_ptr<const Permit> permit_;
   const std::shared_ptr<FilePool> pool_;
+  RightOfWay right_of_way_{kLongestGivingWay};
 };
 
 Descriptor open_directory(const fs::path& path) {

@@ -93,10 +93,13 @@ class OsFile final : public File {
   OsFile(Descriptor file, std::filesystem::path path)
       : file_(std::move(file)), path_(std::move(path)) {}
 
-  uint64_t size() const override {
-    struct stat status;
-    if (fstat(file_.get(), &status) != 0) throw_disk_error("examine", path_, errno);
-    return status.st_size;
+  uint64_t size() const override { return status().st_size; }
+
+  uint64_t version() const override {
+    const struct stat now = status();
+    const int64_t key[] = {int64_t(now.st_ino), now.st_size, now.st_ctim.tv_sec,
+                           now.st_ctim.tv_nsec};
+    return checksum(std::as_bytes(std::span(key)));
   }
 
   void read(uint64_t offset, MutableBytes out) const override {
@@ -152,6 +155,12 @@ class OsFile final : public File {
   void drop_cache() override { posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED); }
 
  private:
+  struct stat status() const {
+    struct stat status;
+    if (fstat(file_.get(), &status) != 0) throw_disk_error("examine", path_, errno);
+    return status;
+  }
+
   // Nothing, if the file system has no direct I/O. It works on a removed file too.
   Descriptor open_direct() const {
     const std::string self = fmt::format("/proc/self/fd/{}", file_.get());

@@ -13,6 +13,8 @@ namespace {
 
 // Pins may hold this many older checkpoints, each with its log.
 constexpr size_t kMostPinnedCheckpoints = 2;
+// The plan has no memory for all that a shard has in a shared file.
+constexpr uint64_t kMovedAtOnce = 4 << 20;
 
 std::vector<ByteView> views_of(std::span<const Buffer> pieces) {
   std::vector<ByteView> views;
@@ -22,38 +24,10 @@ std::vector<ByteView> views_of(std::span<const Buffer> pieces) {
 
 Epoch epoch_of(const SegmentPtr& checkpoint) { return checkpoint ? checkpoint->label().epoch : 0; }
 
-// These two clear `read_all` if a read fails.
-std::optional<SegmentHeader> header_at(const File& file, uint64_t offset, uint64_t study_id,
-                                       bool& read_all) {
-  try {
-    std::byte raw[SegmentHeader::kBytes];
-    file.read(offset, raw);
-    return parse_header(study_id, raw);
-  } catch (const Unreadable&) {
-    read_all = false;
-    return std::nullopt;
-  } catch (const CorruptData&) {
-    return std::nullopt;
-  }
-}
-
-// The first offset from this one on at which a record or an archive might begin, or else the file's
-// size.
-uint64_t find_magic(const File& file, uint64_t size, uint64_t offset, bool& read_all) {
-  const Bytes magic = encode(SegmentKind::kRecord), other = encode(SegmentKind::kArchive);
-  for (Bytes chunk; offset + magic.size() <= size; offset += chunk.size() - magic.size() + 1) {
-    chunk.resize(std::min<uint64_t>(1 << 16, size - offset));
-    try {
-      file.read(offset, chunk);
-    } catch (const Unreadable&) {
-      read_all = false;
-      continue;
-    }
-    const size_t found =
-        std::min(text_of(chunk).find(text_of(magic)), text_of(chunk).find(text_of(other)));
-    if (found != std::string_view::npos) return offset + found;
-  }
-  return size;
+ShardStore& store_of(ShardStore::Stores& stores, Volume& volume, ShardId shard) {
+  auto& store = stores[shard];
+  if (!store) store = std::make_shared<ShardStore>(volume, shard);
+  return *store;
 }
 
 // Of the file that has this name now, which need not be the one that is open. The greatest possible
@@ -74,6 +48,13 @@ void Volume::discard(const std::string& name) const try {
   spdlog::warn(fault.what());
 } catch (const DiskFull& refusal) {  // on a file system that copies what it changes
   spdlog::warn(refusal.what());
+}
+
+void Volume::remove_shared(std::span<const std::string> names) {
+  for (const std::string& name : names) {
+    discard(name);
+    shared.forget(name);
+  }
 }
 
 std::shared_ptr<File> Volume::open_as_stored(const std::string& name) const try {
@@ -104,37 +85,97 @@ bool Volume::fits(const SegmentHeader& header, ShardId shard) const {
   return false;
 }
 
-std::map<ShardId, std::shared_ptr<ShardStore>> ShardStore::recover(Volume& volume) {
-  std::map<ShardId, std::shared_ptr<ShardStore>> stores;
+ShardStore::Stores ShardStore::recover(Volume& volume, ShardId shards) {
+  Stores stores;
+  const StopIndex known = StopIndex::take(volume.disk, volume.study_id);
   for (const std::string& name : volume.disk.list()) {
     ShardId shard = 0;
     uint64_t serial = 0;
-    if (std::sscanf(name.c_str(), "shard-%9" SCNu32 "-%18" SCNu64, &shard, &serial) != 2) continue;
+    if (SharedFiles::is_shared(name) &&
+        std::sscanf(&name[SharedFiles::kPrefix.size()], "%18" SCNu64, &serial) == 1) {
+      recover_shared_file(volume, name, shards, known, stores);
+    } else if (std::sscanf(name.c_str(), "shard-%9" SCNu32 "-%18" SCNu64, &shard, &serial) == 2) {
+      store_of(stores, volume, shard).recover_file(name, known);
+    } else {
+      continue;
+    }
     volume.next_file = std::max(volume.next_file.load(), serial + 1);
-    auto& store = stores[shard];
-    if (!store) store = std::make_shared<ShardStore>(volume, shard);
-    store->recover_file(name);
   }
+  volume.remove_shared(volume.shared.take_unheld());
   volume.disk.sync_names();
   return stores;
 }
 
-void ShardStore::recover_file(const std::string& name) {
+void ShardStore::write_stop_index(Volume& volume, const Stores& stores) {
+  std::map<std::string, std::vector<SegmentPtr>> files;
+  std::set<std::string> doubtful;
+  for (const auto& [shard, store] : stores) {
+    const std::lock_guard lock(store->mutex_);
+    for (const auto& [name, stored] : store->files_) {
+      std::ranges::copy(stored.segments, std::back_inserter(files[name]));
+      if (stored.partly_unscanned || std::ranges::any_of(stored.segments, &StoredSegment::damaged))
+        doubtful.insert(name);
+    }
+  }
+  std::erase_if(files, [&](const auto& file) {
+    return file.second.empty() || doubtful.contains(file.first);
+  });
+  if (!files.empty()) StopIndex::write(volume.disk, volume.study_id, files);
+}
+
+void ShardStore::recover_shared_file(Volume& volume, const std::string& name, ShardId shards,
+                                     const StopIndex& known, Stores& stores) {
   std::shared_ptr<File> file;
-  Scan found{.read_all = false};
+  Scan found{.has_gaps = true};
   try {
-    file = volume_.open_as_stored(name);
-    found = scan(name, file);
+    file = volume.open_as_stored(name);
+    const auto interest = [&](const SegmentHeader& header, uint64_t) {
+      const SegmentLabel& label = header.label;
+      const bool belongs = label.kind == SegmentKind::kRecord && label.shard < shards &&
+                           volume.fits(header, label.shard);
+      return belongs ? Interest::kCheck : Interest::kMisplaced;
+    };
+    std::optional<Scan> listed = known.find(name, file);
+    found = listed ? std::move(*listed) : scan_segments(file, name, volume.study_id, interest);
   } catch (const Unreadable& error) {
     spdlog::warn(error.what());
   }
-  if (!found.read_all) {
+  volume.shared.add(name);
+  for (const SegmentPtr& record : found.sound)
+    store_of(stores, volume, record->label().shard).index(file, record);
+  for (ShardId shard = 0; shard < shards; ++shard) {
+    if (found.has_gaps || found.unread.contains(shard))
+      store_of(stores, volume, shard).note_unscanned(name, file);
+  }
+  volume.shared.finish(name, found.file_bytes);
+  if (!found.read_all()) spdlog::warn("part of {} cannot be read", name);
+  volume.damage_found += found.damaged + !found.read_all();
+}
+
+void ShardStore::note_unscanned(const std::string& name, const std::shared_ptr<File>& file) {
+  const std::lock_guard lock(mutex_);
+  if (StoredFile* stored = hold(name, file, 0)) stored->partly_unscanned = true;
+}
+
+void ShardStore::recover_file(const std::string& name, const StopIndex& known) {
+  std::shared_ptr<File> file;
+  Scan found{.has_gaps = true};
+  try {
+    file = volume_.open_as_stored(name);
+    if (std::optional<Scan> listed = known.find(name, file)) {
+      found = std::move(*listed);
+      for (const SegmentPtr& segment : found.sound) index(file, segment);
+    } else {
+      found = scan(name, file);
+    }
+  } catch (const Unreadable& error) {
+    spdlog::warn(error.what());
+  }
+  if (!found.read_all()) {
     spdlog::warn("part of {} cannot be read", name);
     ++volume_.damage_found;
-    StoredFile& stored = files_[name];
-    stored.file = file;
-    stored.partly_unscanned = true;
-  } else if (!found.found_any) {
+    note_unscanned(name, file);
+  } else if (found.sound.empty()) {
     volume_.discard(name);
   } else if (const StoredFile& stored = files_.at(name);
              stored.segments[0]->label().kind == SegmentKind::kArchive &&
@@ -150,48 +191,41 @@ bool ShardStore::StoredFile::unreadable() const {
   return partly_unscanned || std::ranges::any_of(segments, &StoredSegment::unreadable);
 }
 
-ShardStore::Scan ShardStore::scan(const std::string& name, const std::shared_ptr<File>& file,
-                                  std::span<const SegmentPtr> known) {
-  Scan scan;
-  try {
-    scan.file_bytes = file->size();
-  } catch (const DiskFault&) {
-    return {.read_all = false};
-  }
+Scan ShardStore::scan(const std::string& name, const std::shared_ptr<File>& file,
+                      std::span<const SegmentPtr> known) {
   std::set<uint64_t> known_offsets;
   for (const SegmentPtr& segment : known) known_offsets.insert(segment->offset());
-  for (uint64_t offset = 0; offset < scan.file_bytes;) {
-    const std::optional<SegmentHeader> header =
-        header_at(*file, offset, volume_.study_id, scan.read_all);
-    if (!header || header->total_bytes() > scan.file_bytes - offset) {
-      // It is torn or damaged, but later records may still be sound.
-      offset = find_magic(*file, scan.file_bytes, offset + 1, scan.read_all);
-      continue;
-    }
-    auto segment = std::make_shared<StoredSegment>(file, name, offset, *header, volume_.study_id);
-    offset += segment->bytes();
-    if (known_offsets.contains(segment->offset())) continue;
-    if (!volume_.fits(*header, shard_) || !segment->verify()) {
-      scan.read_all &= !segment->unreadable();
-      volume_.damage_found += !segment->unreadable();  // or it would be counted at every try
-      // It may lack its end, and the next may then begin sooner than its header says.
-      if (!segment->unreadable())
-        offset = find_magic(*file, scan.file_bytes, segment->offset() + 1, scan.read_all);
-      continue;
-    }
-    index(file, std::move(segment));
-    scan.found_any = true;
-  }
-  return scan;
+  const auto interest = [&](const SegmentHeader& header, uint64_t offset) {
+    const bool is_anothers = SharedFiles::is_shared(name) && header.label.shard != shard_;
+    if (is_anothers || known_offsets.contains(offset)) return Interest::kSkip;
+    return volume_.fits(header, shard_) ? Interest::kCheck : Interest::kMisplaced;
+  };
+  Scan found = scan_segments(file, name, volume_.study_id, interest, &volume_.disk);
+  volume_.damage_found += found.damaged;
+  for (const SegmentPtr& segment : found.sound) index(file, segment);
+  return found;
+}
+
+ShardStore::StoredFile* ShardStore::hold(const std::string& name, const std::shared_ptr<File>& file,
+                                         uint64_t bytes) {
+  const bool is_shared = SharedFiles::is_shared(name);
+  if (destroyed_ && is_shared) volume_.shared.condemn(name);
+  if (destroyed_ || (is_shared && !volume_.shared.hold(name, bytes, !files_.contains(name))))
+    return nullptr;
+  const auto [entry, is_new] = files_.try_emplace(name);
+  if (is_new) own_files_ += !is_shared, all_needed_.reset();
+  StoredFile& stored = entry->second;
+  stored.file = file;
+  stored.bytes += bytes;
+  total_bytes_ += bytes;
+  return &stored;
 }
 
 void ShardStore::index(const std::shared_ptr<File>& file, SegmentPtr segment) {
   const std::lock_guard lock(mutex_);
-  StoredFile& stored = files_[segment->file_name()];
-  stored.file = file;
-  stored.bytes += segment->bytes();
-  total_bytes_ += segment->bytes();
-  stored.segments.push_back(segment);
+  StoredFile* stored = hold(segment->file_name(), file, segment->bytes());
+  if (!stored) return;
+  stored->segments.push_back(segment);
   const SegmentLabel& label = segment->label();
   if (label.kind == SegmentKind::kCheckpoint) {
     checkpoints_.emplace(label.epoch, segment);
@@ -320,6 +354,11 @@ size_t ShardStore::file_count() const {
   return files_.size();
 }
 
+size_t ShardStore::own_file_count() const {
+  const std::lock_guard lock(mutex_);
+  return own_files_;
+}
+
 uint64_t ShardStore::total_bytes() const {
   const std::lock_guard lock(mutex_);
   return total_bytes_;
@@ -327,6 +366,7 @@ uint64_t ShardStore::total_bytes() const {
 
 std::vector<std::string> ShardStore::truncate(const protocol::LedgerState& ledger,
                                               std::span<const Epoch> pins, bool at_rest) {
+  const uint64_t damage_reports = StoredSegment::damage_reports();  // first, as in stored()
   const bool whole_at_rest = at_rest && stored(ledger) == ledger.epoch();
   const Epoch newest = epoch_of(checkpoint(ledger, ledger.epoch()));
   std::map<Epoch, Epoch> kept;  // from a checkpoint's epoch, to the last that is read from it
@@ -352,11 +392,17 @@ std::vector<std::string> ShardStore::truncate(const protocol::LedgerState& ledge
     return !segment->damaged() && needed_if_sound(segment);
   };
 
+  // Its own log may never be written to again, so an idle one can go like any other file.
+  const std::unique_lock is_log_idle(log_.writing, std::try_to_lock);
   const std::lock_guard lock(mutex_);
+  if (all_needed_ && all_needed_->kept == kept && all_needed_->damage_reports == damage_reports)
+    return {};
+  all_needed_ = {kept, damage_reports};
   std::set<std::string> names;
   for (auto& [name, stored] : files_) {
-    if (name == log_.name || name == archive_.name) continue;
     if (std::ranges::any_of(stored.segments, needed)) continue;
+    all_needed_.reset();
+    if ((name == log_.name && !is_log_idle) || name == archive_.name) continue;
     if (stored.unreadable()) {  // asked second, since a read may fail at any moment
       if (!stored.unreadable_since) stored.unreadable_since = ledger.epoch();
       const bool replaced =
@@ -367,14 +413,21 @@ std::vector<std::string> ShardStore::truncate(const protocol::LedgerState& ledge
     names.insert(name);
   }
   if (names.empty()) return {};
+  if (names.contains(log_.name)) log_.file.reset(), log_.name.clear();
   const auto goes = [&](const auto& entry) { return names.contains(entry.second->file_name()); };
   std::erase_if(checkpoints_, goes);
   std::erase_if(records_, goes);
   std::erase_if(archives_, goes);
-  for (const std::string& name : names) total_bytes_ -= files_.extract(name).mapped().bytes;
+  std::vector<std::string> own;
+  for (const std::string& name : names) {
+    const uint64_t bytes = files_.extract(name).mapped().bytes;
+    total_bytes_ -= bytes;
+    SharedFiles::is_shared(name) ? volume_.shared.release(name, bytes, true) : own.push_back(name);
+  }
+  own_files_ -= own.size();
   reach_.reset();
   log_size_.reset();
-  return {names.begin(), names.end()};
+  return own;
 }
 
 std::string ShardStore::new_file_name(std::string_view kind) {
@@ -444,12 +497,82 @@ void ShardStore::append_to(Tail& tail, std::span<const SegmentHeader> headers,
   }
 }
 
+void ShardStore::note_shared(const std::shared_ptr<File>& file, SegmentPtr record) {
+  QUORRA_CHECK(record->label().kind == SegmentKind::kRecord && record->label().shard == shard_);
+  index(file, std::move(record));
+}
+
+// As after a crash in the middle of a move.
+bool ShardStore::has_own_copy(const StoredSegment& record) const {
+  std::vector<SegmentPtr> copies;
+  {
+    const std::lock_guard lock(mutex_);
+    auto [copy, end] = records_.equal_range({record.label().epoch, record.label().proposal});
+    for (; copy != end; ++copy) copies.push_back(copy->second);
+  }
+  return std::ranges::any_of(copies, [](const SegmentPtr& copy) {
+    return !SharedFiles::is_shared(copy->file_name()) && !copy->damaged() && copy->verify();
+  });
+}
+
+void ShardStore::move_out_of(const std::string& name) {
+  std::vector<SegmentPtr> records;
+  {
+    const std::lock_guard lock(mutex_);
+    if (!files_.contains(name)) return;
+    records = files_.at(name).segments;
+  }
+  std::set<SegmentPtr> done;
+  std::vector<SegmentHeader> headers;
+  std::vector<Buffer> pieces;
+  uint64_t bytes = 0;
+  for (const SegmentPtr& record : records) {
+    if (bytes >= kMovedAtOnce) {
+      append(headers, pieces, UINT64_MAX);
+      headers.clear(), pieces.clear(), bytes = 0;
+    }
+    if (has_own_copy(*record)) {
+      done.insert(record);
+      continue;
+    }
+    try {
+      if (!record->damaged()) {
+        pieces.push_back(record->read_whole());
+        headers.push_back(parse_header(volume_.study_id, pieces.back().view()));
+        bytes += record->bytes();
+      }
+    } catch (const CorruptData&) {
+      ++volume_.damage_found;
+    }
+    if (!record->unreadable()) done.insert(record);
+  }
+  if (!pieces.empty()) append(headers, pieces, 0);  // closed, so that it can be truncated
+
+  const std::lock_guard lock(mutex_);
+  const auto found = files_.find(name);
+  if (found == files_.end()) return;
+  StoredFile& stored = found->second;
+  uint64_t freed = 0;
+  for (const SegmentPtr& record : stored.segments) freed += done.contains(record) * record->bytes();
+  std::erase_if(stored.segments, [&](const SegmentPtr& record) { return done.contains(record); });
+  std::erase_if(records_, [&](const auto& entry) { return done.contains(entry.second); });
+  stored.bytes -= freed;
+  total_bytes_ -= freed;
+  const bool all = stored.segments.empty() && !stored.partly_unscanned;
+  if (all) files_.erase(found);
+  volume_.shared.release(name, freed, all);
+  all_needed_.reset();
+  reach_.reset();
+  log_size_.reset();
+}
+
 ShardStore::Draft ShardStore::begin_checkpoint() {
   std::string name = new_file_name("checkpoint");
   return {volume_.disk.create(name), name};
 }
 
 void ShardStore::extend(const Draft& draft, std::span<const Buffer> pieces) {
+  volume_.disk.give_way();
   try {
     draft.file->append(views_of(pieces));
   } catch (const DiskError&) {
@@ -467,7 +590,7 @@ bool ShardStore::adopt(const Draft& draft) {
     volume_.discard(draft.name);
     throw;
   }
-  bool adopted = scan(draft.name, draft.file).found_any;
+  bool adopted = !scan(draft.name, draft.file).sound.empty();
   const std::lock_guard writing(log_.writing);
   adopted = adopted && !destroyed_;
   if (!adopted) volume_.discard(draft.name);
@@ -489,6 +612,7 @@ void ShardStore::scrub() {
   for (const auto& [name, stored] : files) {
     const bool vanished = listed && std::ranges::count(*listed, name) == 0;
     const auto close = [&, &closed = name] {
+      volume_.shared.close(closed);
       for (Tail* tail : {&log_, &archive_}) {
         const std::lock_guard writing(tail->writing);
         if (closed == tail->name) tail->file.reset();
@@ -506,7 +630,7 @@ void ShardStore::scrub() {
         segment->set_damaged();
       } else if (segment->unreadable()) {
         segment->try_again();
-      } else if (!segment->damaged() && !segment->verify()) {
+      } else if (!segment->damaged() && !segment->verify(&volume_.disk)) {
         if (segment->unreadable()) spdlog::warn("part of {} cannot be read", name);
         ++volume_.damage_found;
       }
@@ -519,7 +643,7 @@ void ShardStore::scrub() {
 
 void ShardStore::scan_again(const std::string& name, StoredFile stored) try {
   if (!stored.file) stored.file = volume_.open_as_stored(name);
-  if (!scan(name, stored.file, stored.segments).read_all) return;
+  if (!scan(name, stored.file, stored.segments).read_all()) return;
   const std::lock_guard lock(mutex_);
   if (files_.contains(name)) files_.at(name).partly_unscanned = false;
 } catch (const CorruptData&) {
@@ -528,14 +652,14 @@ void ShardStore::scan_again(const std::string& name, StoredFile stored) try {
 
 void ShardStore::destroy() {
   const std::scoped_lock writing(log_.writing, archive_.writing);
-  destroyed_ = true;
   log_.file.reset();
   archive_.file.reset();
   std::map<std::string, StoredFile> files;
   {
     const std::lock_guard lock(mutex_);
+    destroyed_ = true;
     files.swap(files_);
-    total_bytes_ = 0;
+    total_bytes_ = own_files_ = 0;
     checkpoints_.clear();
     records_.clear();
     archives_.clear();
@@ -544,8 +668,14 @@ void ShardStore::destroy() {
     log_size_.reset();
   }
   for (auto& [name, stored] : files) {
+    const uint64_t bytes = stored.bytes;
     stored = {};  // first, since a file that is removed while in use must be kept open
-    volume_.discard(name);
+    if (SharedFiles::is_shared(name)) {
+      volume_.shared.condemn(name);
+      volume_.shared.release(name, bytes, true);
+    } else {
+      volume_.discard(name);
+    }
   }
   volume_.disk.sync_names();
 }

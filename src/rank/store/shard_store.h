@@ -10,7 +10,9 @@
 #include <vector>
 
 #include "protocol/ledger/state.h"
-#include "rank/store/stored_segment.h"
+#include "rank/store/segment_scan.h"
+#include "rank/store/shared_files.h"
+#include "rank/store/stop_index.h"
 
 namespace quorra::rank {
 
@@ -24,6 +26,7 @@ struct Volume {
   std::atomic<uint64_t> next_file = 0;  // file names are never reused
   std::atomic<uint64_t> bytes_written = 0;
   std::atomic<uint64_t> damage_found = 0;
+  SharedFiles shared;
 
   // No file that a rank had when it saw some epoch published is about one that is more than this
   // much later: one more may have been appended, and another proposed.
@@ -32,6 +35,8 @@ struct Volume {
   // Removes a file that would do no harm if it stayed. So it does stay, until the next start, if
   // the disk will not part with it.
   void discard(const std::string& name) const;
+  // Likewise those that SharedFiles::take_unheld() gave.
+  void remove_shared(std::span<const std::string> names);
   // Opens a file that an earlier process wrote. That may have died before its sync, or after one
   // that failed, so reads come from the medium. Throws Unreadable if that cannot be arranged.
   std::shared_ptr<File> open_as_stored(const std::string& name) const;
@@ -58,7 +63,12 @@ class ShardStore {
 
   ShardStore(Volume& volume, ShardId shard) : volume_(volume), shard_(shard) {}
   // Reads and checks every shard's files, and removes those that surely have nothing sound in them.
-  static std::map<ShardId, std::shared_ptr<ShardStore>> recover(Volume& volume);
+  // If it cannot be told whose records a shared file has, each of the study's `shards` holds it.
+  using Stores = std::map<ShardId, std::shared_ptr<ShardStore>>;
+  static Stores recover(Volume& volume, ShardId shards);
+  // Spares the next recover() from reading the files that are sound and then unchanged. `stores`
+  // are all that the rank has, and nothing may be written to them afterwards.
+  static void write_stop_index(Volume& volume, const Stores& stores);
 
   // The last appended epoch that the files rebuild.
   Epoch stored(const protocol::LedgerState& ledger) const;
@@ -76,14 +86,16 @@ class ShardStore {
   // and returns their names for removal. Pins are honoured in order, up to a bound. A file that
   // could not be read stays until a sound checkpoint is later than anything that it can hold, or
   // the others hold the whole shard while the study is `at_rest`, so that no later epoch can exist.
+  // A shared file is only let go of.
   std::vector<std::string> truncate(const protocol::LedgerState& ledger,
                                     std::span<const Epoch> pins, bool at_rest);
 
-  // These four never block either.
+  // These five never block either.
   SegmentPtr record(Epoch epoch, ProposalId proposal) const;
   uint64_t log_bytes_after(Epoch epoch) const;
   uint64_t total_bytes() const;
   size_t file_count() const;
+  size_t own_file_count() const;  // those that it does not share
 
   // Appends whole records that this rank has made or verified, given in pieces, and syncs them.
   // A new log file is begun when the last has reached `file_limit` bytes.
@@ -91,6 +103,11 @@ class ShardStore {
               uint64_t file_limit);
   // Likewise whole archives, which all go to one file.
   void archive(std::span<const SegmentHeader> headers, std::span<const Buffer> pieces);
+  // A record of this shard's has been synced in a shared file. Never blocks.
+  void note_shared(const std::shared_ptr<File>& file, SegmentPtr record);
+  // Copies its records from a shared file to one of its own, and lets go of that, unless something
+  // there cannot be read.
+  void move_out_of(const std::string& name);
   Draft begin_checkpoint();
   void extend(const Draft& draft, std::span<const Buffer> pieces);
   // Syncs the draft, reads it back, and makes it one of the shard's checkpoints. If it is not a
@@ -99,7 +116,7 @@ class ShardStore {
   // Rereads everything from the medium, so that damage is found before the copy is needed. What
   // could not be read before, and is sound now, counts again.
   void scrub();
-  // Removes every file. Later writes do nothing.
+  // Removes every file of its own, and condemns those that it shares. Later writes do nothing.
   void destroy();
 
  private:
@@ -112,11 +129,6 @@ class ShardStore {
 
     bool unreadable() const;
   };
-  struct Scan {
-    bool found_any = false;
-    bool read_all = true;
-    uint64_t file_bytes = 0;
-  };
 
   // An epoch that the files rebuild, unless damage has been reported since.
   struct Reach {
@@ -124,12 +136,17 @@ class ShardStore {
     ProposalId proposal = 0;
     uint64_t damage_reports = 0;
   };
+  // What truncate() was to keep, when it last found every file needed.
+  struct Needs {
+    std::map<Epoch, Epoch> kept;
+    uint64_t damage_reports = 0;
+  };
   struct LogSize {
     Epoch after = 0;
     uint64_t bytes = 0;
   };
 
-  // The file to which segments of one kind are being appended, and which is never truncated.
+  // The file to which segments of one kind are being appended.
   struct Tail {
     std::string_view suffix;
     std::mutex writing;  // held across disk writes; taken before mutex_
@@ -142,10 +159,16 @@ class ShardStore {
                  uint64_t file_limit);
   void follow_archives(const protocol::LedgerState& ledger) const;  // under mutex_
   std::string new_file_name(std::string_view kind);
-  // Indexes the sound segments in a synced file, other than those that are `known`.
+  // Indexes this shard's sound segments in a synced file, other than those that are `known`.
   Scan scan(const std::string& name, const std::shared_ptr<File>& file,
             std::span<const SegmentPtr> known = {});
-  void recover_file(const std::string& name);
+  void recover_file(const std::string& name, const StopIndex& known);
+  static void recover_shared_file(Volume& volume, const std::string& name, ShardId shards,
+                                  const StopIndex& known, Stores& stores);
+  void note_unscanned(const std::string& name, const std::shared_ptr<File>& file);
+  bool has_own_copy(const StoredSegment& record) const;
+  // Under mutex_. Its entry, with so many more bytes. Null if the file or the shard is going.
+  StoredFile* hold(const std::string& name, const std::shared_ptr<File>& file, uint64_t bytes);
   void scan_again(const std::string& name, StoredFile stored);
   void index(const std::shared_ptr<File>& file, SegmentPtr segment);
 
@@ -154,11 +177,13 @@ class ShardStore {
 
   Tail log_{"log"};
   Tail archive_{"archive"};
-  bool destroyed_ = false;  // changed only while both are locked
+  bool destroyed_ = false;  // changed only while both, and mutex_, are locked
 
   mutable std::mutex mutex_;
   std::map<std::string, StoredFile> files_;
   uint64_t total_bytes_ = 0;  // of those
+  size_t own_files_ = 0;
+  std::optional<Needs> all_needed_;
   // A segment may have been stored twice, and then either copy will do.
   std::multimap<Epoch, SegmentPtr> checkpoints_;
   std::multimap<std::pair<Epoch, ProposalId>, SegmentPtr> records_;

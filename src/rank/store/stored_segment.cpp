@@ -74,12 +74,13 @@ Buffer StoredSegment::read_whole() const {
   });
 }
 
-bool StoredSegment::verify() const {
+bool StoredSegment::verify(Disk* yields_to) const {
   try {
     Buffer window = read_part(0, std::clamp(kWindowBytes, header_.payload_offset(), bytes()));
     uint64_t start = 0;
     for (const auto& [section, offset] : extents_in(window.view())) {
       if (offset + section.bytes > start + window.size()) {
+        if (yields_to) yields_to->give_way();
         start = offset - std::min(offset, (offset_ + offset) % kDiskBlock);
         // Room for a whole number of sections like this one, so that little is read twice.
         const uint64_t reach = std::max<uint64_t>(

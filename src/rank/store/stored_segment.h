@@ -28,6 +28,8 @@ class StoredSegment {
         header_(header),
         study_id_(study_id) {}
 
+  const SegmentHeader& header() const { return header_; }
+  const File& file() const { return *file_; }
   const SegmentLabel& label() const { return header_.label; }
   uint32_t sections() const { return header_.sections; }
   uint64_t bytes() const { return header_.total_bytes(); }
@@ -44,8 +46,9 @@ class StoredSegment {
   Buffer read_whole() const;
   // Unchecked: whoever gathers all the parts verifies them.
   Buffer read_part(uint64_t offset, size_t bytes) const;
-  // Reads all of it, a part at a time, and returns whether it is sound.
-  bool verify() const;
+  // Reads all of it, a part at a time, and returns whether it is sound. Between the parts it gives
+  // way to the urgent work of `yields_to`, if that is given.
+  bool verify(Disk* yields_to = nullptr) const;
   // Verifies one that was unreadable, which is no longer damaged if it is sound now.
   void try_again() const;
   // Also for a reader that finds impossible contents behind a good checksum.

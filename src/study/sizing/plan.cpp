@@ -109,13 +109,11 @@ double shard_files_of_rank(const Study& study, const Needs& needs, uint32_t rank
   const double copies = std::min<double>(
       needs.shards, std::ceil(double(needs.shards) * study.server.replicas / ranks));
   const double part = copies / needs.shards;
-  // Shards take turns at their checkpoints, so the mean log is little over half of the longest.
-  const double mean_log = (log_ratio + kMostLogExcess + kLogFileShare) *
-                          (1 + 1 / std::min<double>(copies, kStaggers)) / 2;
   const double epoch = std::min(needs.staging, std::max(needs.run, ranks * kMostEpochBytes));
   const double record_share = kRecordsPerStagedByte + needs.kept_of_run / needs.run;
   const double checkpoints = copies + std::min(copies, kCheckpointsUnderWay);
-  const double files = checkpoints * checkpoint_bytes(needs) + copies * mean_log * shard +
+  const double files = checkpoints * checkpoint_bytes(needs) +
+                       copies * mean_log(log_ratio, copies) * shard +
                        part * kEpochsUntilTruncation * record_share * epoch;
   return std::min(files, part * (needs.log + needs.kept + needs.state + needs.overflow)) +
          part * needs.kept;

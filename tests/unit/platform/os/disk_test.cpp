@@ -133,6 +133,19 @@ TEST_F(RealDisk, AnOpenFileOutlivesItsReplacementAndRemoval) {
   EXPECT_EQ(contents(*old) + contents(*renamed), "oldnew");
 }
 
+TEST_F(RealDisk, RemovingALargeFileHarmsNeitherItsReadersNorItsOtherNames) {
+  const std::string large(9 << 20, 'x');
+  const auto read = disk->create("read");
+  append(*read, large);
+  append(*disk->create("linked"), large);
+  append(*disk->create("unused"), large);
+  std::filesystem::create_hard_link(scratch.path / "a" / "b" / "linked", scratch.path / "backup");
+  for (const std::string& name : disk->list()) disk->remove(name);
+  EXPECT_TRUE(disk->list().empty());
+  EXPECT_TRUE(contents(*read) == large);
+  EXPECT_EQ(std::filesystem::file_size(scratch.path / "backup"), large.size());
+}
+
 TEST_F(RealDisk, MissingBytesAreCorruptData) {
   EXPECT_THROW(disk->open("absent"), CorruptData);
   const auto file = disk->create("x");

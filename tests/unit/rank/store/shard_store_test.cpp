@@ -49,7 +49,7 @@ class ShardStoreTest : public testing::Test {
   }
   void restart() {
     disk.cut_power();
-    auto stores = ShardStore::recover(volume);
+    auto stores = ShardStore::recover(volume, 1);
     store = stores.empty() ? std::make_shared<ShardStore>(volume, 0) : stores.at(0);
   }
   const protocol::LedgerState& state() const { return ledger.appended(); }
@@ -280,7 +280,7 @@ TEST_F(ShardStoreTest, ARecordWhoseSyncFailedIsNotBelievedAfterARestart) {
   disk.failing_syncs = true;
   EXPECT_THROW(log(2, proposal_of(2), kOneFile), DiskError);
   disk.failing_syncs = false;
-  EXPECT_EQ(ShardStore::recover(volume).at(0)->stored(state()), 1);
+  EXPECT_EQ(ShardStore::recover(volume, 1).at(0)->stored(state()), 1);
 }
 
 TEST_F(ShardStoreTest, TruncationKeepsOnlyWhatThePresentAndThePinsNeed) {

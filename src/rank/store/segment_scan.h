@@ -1,0 +1,33 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "rank/store/stored_segment.h"
+
+namespace quorra::rank {
+
+// What a file was found to hold.
+struct Scan {
+  std::vector<SegmentPtr> sound;
+  size_t damaged = 0;        // segments that were read, and are wrong
+  std::set<ShardId> unread;  // each has a segment of which only the header could be read
+  bool has_gaps = false;     // where not even a header could be read, so anything may lie
+  uint64_t file_bytes = 0;
+
+  bool read_all() const { return !has_gaps && unread.empty(); }
+};
+
+enum class Interest {
+  kCheck,
+  kSkip,
+  kMisplaced,  // it counts as damage
+};
+
+// Finds the segments of a synced file, also beyond parts that are torn, damaged or unreadable.
+// `yields_to` is as for StoredSegment::verify().
+Scan scan_segments(const std::shared_ptr<File>& file, const std::string& name, uint64_t study_id,
+                   const std::function<Interest(const SegmentHeader&, uint64_t offset)>& interest,
+                   Disk* yields_to = nullptr);
+
+}  // namespace quorra::rank

@@ -1,0 +1,325 @@
+#include "rank/store/shared_tail.h"
+
+#include <gmock/gmock.h>
+
+#include "protocol/ledger/ledger.h"
+#include "simulated/disk.h"
+
+namespace quorra::rank {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr uint64_t kStudy = 42;
+constexpr ShardId kShards = 3;
+constexpr uint64_t kOneFile = UINT64_MAX;
+
+ProposalId proposal_of(Epoch epoch) { return 1000 + epoch; }
+
+class SharedTailTest : public testing::Test {
+ protected:
+  SharedTailTest() {
+    ledger.append({1, {protocol::Settings{.run_count = 100}}});
+    for (Epoch epoch = 1; epoch <= 8; ++epoch) {
+      ledger.append(
+          {1,
+           {protocol::Admit{epoch, epoch}, protocol::Commit{epoch, proposal_of(epoch), {epoch}}}});
+    }
+    start();
+  }
+
+  std::vector<Buffer> segment(SegmentKind kind, ShardId shard, Epoch epoch) const {
+    const Buffer contents = Buffer::copy_of(Bytes(payload_bytes, std::byte(shard + epoch)));
+    return {segment_preface(kStudy, {kind, shard, epoch, proposal_of(epoch), epoch},
+                            {Section::of(contents.view())}),
+            contents};
+  }
+  void log(Epoch first, Epoch last, uint64_t file_limit = kOneFile) {
+    for (Epoch epoch = first; epoch <= last; ++epoch) {
+      std::vector<SharedTail::Records> batch;
+      for (const auto& [shard, store] : stores) {
+        const std::vector<Buffer> pieces = segment(SegmentKind::kRecord, shard, epoch);
+        batch.push_back({store, {parse_header(kStudy, pieces[0].view())}, pieces});
+      }
+      tail->append(batch, file_limit);
+    }
+  }
+  void checkpoint(ShardId shard, Epoch epoch) {
+    ShardStore& store = *stores.at(shard);
+    const ShardStore::Draft draft = store.begin_checkpoint();
+    store.extend(draft, segment(SegmentKind::kCheckpoint, shard, epoch));
+    ASSERT_TRUE(store.adopt(draft));
+    for (const std::string& name : store.truncate(ledger.appended(), {}, false)) disk.remove(name);
+    volume->remove_shared(volume->shared.take_unheld());
+  }
+  // False if no file is due.
+  bool empty_a_file(uint64_t allowed_waste) {
+    const auto choice = volume->shared.choose_to_empty(allowed_waste, true);
+    if (!choice) return false;
+    for (const auto& [shard, store] : stores) store->move_out_of(choice->name);
+    volume->remove_shared(volume->shared.take_unheld());
+    return true;
+  }
+  void start() {
+    volume.reset(new Volume{disk, kStudy, 1});
+    tail.emplace(*volume);
+    stores = ShardStore::recover(*volume, kShards);
+    found = stores.size();
+    for (ShardId shard = 0; shard < kShards; ++shard)
+      stores.try_emplace(shard, std::make_shared<ShardStore>(*volume, shard));
+  }
+  void restart() {
+    disk.cut_power();
+    start();
+  }
+  std::vector<Epoch> stored() const {
+    std::vector<Epoch> epochs;
+    for (const auto& [shard, store] : stores) epochs.push_back(store->stored(ledger.appended()));
+    return epochs;
+  }
+  // By their places in a file of so many whole epochs.
+  std::vector<size_t> missing(Epoch epochs) const {
+    std::vector<size_t> places;
+    for (size_t place = 0; place < epochs * kShards; ++place) {
+      const Epoch epoch = place / kShards + 1;
+      if (!stores.at(place % kShards)->record(epoch, proposal_of(epoch))) places.push_back(place);
+    }
+    return places;
+  }
+  std::vector<std::string> shared_files() const {
+    std::vector<std::string> names = disk.list();
+    std::erase_if(names, std::not_fn(SharedFiles::is_shared));
+    return names;
+  }
+  void scrub() {
+    for (const auto& [shard, store] : stores) store->scrub();
+  }
+
+  simulated::World world{1};
+  simulated::SimulatedDisk disk{world};
+  protocol::Ledger ledger{kShards};
+  std::unique_ptr<Volume> volume;
+  std::optional<SharedTail> tail;
+  ShardStore::Stores stores;
+  size_t found = 0;
+  size_t payload_bytes = 20;
+};
+
+TEST_F(SharedTailTest, OneFileHasEveryShardsRecordsAfterAPowerCut) {
+  log(1, 5);
+  restart();
+  EXPECT_THAT(stored(), ElementsAre(5, 5, 5));
+  EXPECT_EQ(disk.list().size(), 1);
+}
+
+TEST_F(SharedTailTest, AShardGoesOnFromALogOfItsOwn) {
+  const std::vector<Buffer> pieces = segment(SegmentKind::kRecord, 1, 1);
+  stores.at(1)->append({{parse_header(kStudy, pieces[0].view())}}, pieces, kOneFile);
+  restart();
+  log(2, 3);
+  restart();
+  EXPECT_THAT(stored(), ElementsAre(0, 3, 0));
+}
+
+TEST_F(SharedTailTest, ALogOfItsOwnGoesThoughItWasNeverFilled) {
+  const auto log_alone = [this](Epoch epoch) {
+    const std::vector<Buffer> pieces = segment(SegmentKind::kRecord, 1, epoch);
+    stores.at(1)->append({{parse_header(kStudy, pieces[0].view())}}, pieces, kOneFile);
+  };
+  log_alone(1);
+  checkpoint(1, 1);
+  EXPECT_EQ(disk.list().size(), 1);
+  log_alone(2);
+  restart();
+  EXPECT_THAT(stored(), ElementsAre(0, 2, 0));
+}
+
+TEST_F(SharedTailTest, LargeRecordsBeginABlockAndAreFoundAgain) {
+  log(1, 1);
+  payload_bytes = kPaddedFrom + 1;
+  log(2, 3);
+  restart();
+  ASSERT_THAT(stored(), ElementsAre(3, 3, 3));
+  EXPECT_EQ(stores.at(1)->record(3, proposal_of(3))->offset() % kDiskBlock, 0);
+  EXPECT_EQ(volume->damage_found, 0);
+}
+
+TEST_F(SharedTailTest, OnlyTheStartThatFollowsAStopIsSparedTheReading) {
+  payload_bytes = 6000;
+  log(1, 4);
+  checkpoint(1, 2);
+  ShardStore::write_stop_index(*volume, stores);
+  for (const bool spared : {true, false}) {
+    disk.bytes_read = 0;
+    restart();
+    EXPECT_THAT(stored(), ElementsAre(4, 4, 4));
+    EXPECT_TRUE(spared ? disk.bytes_read < payload_bytes : disk.bytes_read >= disk.used_bytes());
+  }
+}
+
+TEST_F(SharedTailTest, AFileThatWasReplacedDuringAStopIsChecked) {
+  log(1, 2);
+  ShardStore::write_stop_index(*volume, stores);
+  auto image = disk.image();
+  image[shared_files()[0]].back() ^= std::byte{1};
+  disk.restore(image);
+  restart();
+  EXPECT_THAT(stored(), ElementsAre(2, 2, 1));
+}
+
+TEST_F(SharedTailTest, AStopForgetsNoDamage) {
+  log(1, 1, 0);
+  const std::string flipped = shared_files()[0];
+  log(2, 2, 0);
+  disk.flip_bit(flipped);
+  scrub();
+  for (const std::string& name : shared_files()) {
+    if (name != flipped) disk.cut_short(name, 1);
+  }
+  ShardStore::write_stop_index(*volume, stores);
+  restart();
+  EXPECT_EQ(missing(2).size(), 2);
+}
+
+TEST_F(SharedTailTest, ADamagedIndexCostsNothing) {
+  log(1, 2);
+  for (int trial = 0; trial < 200; ++trial) {
+    ShardStore::write_stop_index(*volume, stores);
+    trial % 2 ? disk.spoil_a_block(StopIndex::kName) : void(disk.flip_bit(StopIndex::kName));
+    restart();
+    ASSERT_THAT(stored(), ElementsAre(2, 2, 2));
+  }
+}
+
+TEST_F(SharedTailTest, AnyFlippedBitCostsOneRecord) {
+  log(1, 2);
+  const auto sound = disk.image();
+  const auto& [name, contents] = *sound.begin();
+  for (size_t bit = 0; bit < 8 * contents.size(); ++bit) {
+    auto damaged = sound;
+    damaged[name][bit / 8] ^= std::byte(1 << bit % 8);
+    disk.restore(damaged);
+    restart();
+    ASSERT_THAT(missing(2), ElementsAre(bit / 8 / (contents.size() / 6))) << "bit " << bit;
+  }
+}
+
+TEST_F(SharedTailTest, ABadBlockCostsOnlyTheRecordsThatTouchItAndOnlyWhileItIsBad) {
+  payload_bytes = 6000;
+  log(1, 4);
+  const auto sound = disk.image();
+  const auto& [name, contents] = *sound.begin();
+  const size_t each = contents.size() / 12;
+  for (const bool restarts : {false, true}) {
+    for (size_t first = 0; first < contents.size(); first += kDiskBlock) {
+      disk.restore(sound);
+      restart();
+      const size_t end = std::min(first + kDiskBlock, contents.size());
+      disk.make_unreadable(name, first, end);
+      restarts ? start() : scrub();
+      std::vector<size_t> touched;
+      for (size_t place = first / each; place <= (end - 1) / each; ++place)
+        touched.push_back(place);
+      ASSERT_EQ(missing(4), touched) << "at " << first;
+      volume->shared.condemn(name);
+      ASSERT_TRUE(empty_a_file(0));
+      ASSERT_EQ(missing(4), touched) << "at " << first;
+      disk.heal();
+      scrub();
+      ASSERT_THAT(missing(4), IsEmpty()) << "at " << first;
+    }
+  }
+}
+
+TEST_F(SharedTailTest, WhatRepairsABadBlockGoesToAnotherFile) {
+  log(1, 2);
+  disk.make_unreadable(shared_files()[0], 0, 1);
+  stores.at(0)->scrub();
+  log(3, 3);
+  EXPECT_EQ(shared_files().size(), 2);
+}
+
+TEST_F(SharedTailTest, AFileThatCannotBeReadStaysUntilEveryShardHasALaterCheckpoint) {
+  log(1, 2);
+  disk.make_unreadable(shared_files()[0]);
+  start();
+  EXPECT_EQ(found, kShards);
+  for (ShardId shard = 0; shard < kShards; ++shard) checkpoint(shard, 8);
+  EXPECT_EQ(shared_files().size(), 1);
+  for (Epoch epoch = 9; epoch <= 10; ++epoch) {
+    ledger.append(
+        {1, {protocol::Admit{epoch, epoch}, protocol::Commit{epoch, proposal_of(epoch), {epoch}}}});
+  }
+  for (ShardId shard = 0; shard < kShards; ++shard) {
+    EXPECT_EQ(shared_files().size(), 1);
+    checkpoint(shard, 10);
+  }
+  EXPECT_THAT(shared_files(), IsEmpty());
+}
+
+TEST_F(SharedTailTest, AFileGoesWithItsLastHolder) {
+  log(1, 4, 1);
+  checkpoint(0, 4), checkpoint(1, 4);
+  EXPECT_EQ(shared_files().size(), 4);
+  checkpoint(2, 3);
+  EXPECT_EQ(shared_files().size(), 1);
+}
+
+TEST_F(SharedTailTest, ASlowShardHoldsNoMoreOfTheOthersRoomThanIsAllowed) {
+  log(1, 8, 1);
+  const uint64_t each = disk.used_bytes() / 24;
+  checkpoint(0, 8), checkpoint(1, 8);
+  EXPECT_EQ(volume->shared.waste(), 16 * each);
+  while (empty_a_file(4 * each)) continue;
+  EXPECT_EQ(disk.used_bytes(), (2 + 8 + 4) * each);  // checkpoints, its log, and waste
+  restart();
+  EXPECT_THAT(stored(), ElementsAre(8, 8, 8));
+}
+
+TEST_F(SharedTailTest, AShardThatHasLeftLeavesNothingBehind) {
+  log(1, 3);
+  stores.at(1)->destroy();
+  log(4, 4);  // was on its way
+  while (empty_a_file(UINT64_MAX)) continue;
+  disk.sync_names();
+  restart();
+  EXPECT_EQ(found, 2);
+  EXPECT_THAT(stored(), ElementsAre(4, 0, 4));
+  log(5, 5);
+  for (const auto& [shard, store] : stores) store->destroy();
+  volume->remove_shared(volume->shared.take_unheld());
+  EXPECT_THAT(disk.list(), IsEmpty());
+}
+
+TEST_F(SharedTailTest, ACrashAtAnyMomentOfAMoveLosesNothing) {
+  log(1, 4);
+  const auto sound = disk.image();
+  for (uint32_t changes = 0, crashed = true; crashed; ++changes) {
+    disk.restore(sound);
+    restart();
+    crashed = false;
+    disk.crash_after(changes, [&] { crashed = true; });
+    volume->shared.condemn(sound.begin()->first);
+    ASSERT_TRUE(empty_a_file(0));
+    restart();
+    disk.reopen();
+    ASSERT_THAT(stored(), ElementsAre(4, 4, 4)) << "after " << changes;
+  }
+}
+
+TEST_F(SharedTailTest, AnAppendThatWasRefusedCountsForNoShardAndHarmsNoLaterOne) {
+  log(1, 2);
+  disk.quota = disk.used_bytes() + 120;
+  EXPECT_THROW(log(3, 3), DiskFull);
+  EXPECT_THROW(log(3, 3), DiskFull);
+  EXPECT_THAT(stored(), ElementsAre(2, 2, 2));
+  EXPECT_EQ(shared_files().size(), 1);
+  disk.quota = UINT64_MAX;
+  log(3, 4);
+  restart();
+  EXPECT_THAT(stored(), ElementsAre(4, 4, 4));
+}
+
+}  // namespace
+}  // namespace quorra::rank
