@@ -35,7 +35,7 @@ void Staging::choose(const Demand& demand, size_t capacity) {
   take(demand.folded, kOnlyIfStaged, capacity);
   // Some room stays free, so that an attempt which seals without a slot need evict nobody.
   take(demand.streaming, kAnyone,
-       capacity - std::max(capacity / 8, std::min<size_t>(capacity / 4, 3)));
+       capacity - std::max(capacity / 8, std::min<size_t>(capacity / 4, 1)));
 }
 
 void Staging::allot(std::vector<ShardId> primaries, const Demand& demand) {

@@ -134,7 +134,8 @@ uint32_t MemoryPlan::primaries_among(uint32_t ranks) const {
 
 double MemoryPlan::buffered_staging(uint32_t primaries) const {
   if (study_.server.staging_memory) return double(study_.server.staging_memory);
-  return double(staging_that_pays(uint64_t(std::ceil(slot(primaries)))));
+  return double(
+      staging_that_pays(uint64_t(std::ceil(slot(primaries))), uint64_t(largest(primaries).state)));
 }
 
 // As primary and as backup.
