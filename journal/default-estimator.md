@@ -2,7 +2,7 @@
 
 **The problem.** In a rank at Lockgate's share, the default estimator took about 2 ns a value, against a floor that we had put at 0.5. A run
 in a study's first hundred cost three to five times as much as a later one. No state, log or answer was to change by a bit.
-**We gained a sixth on normal values, and nearly a third on the spillway and on the first hundred runs. The floor was not reached.**
+**At equal batches we gained a sixth on normal values, and nearly a third on the spillway and on the first hundred runs. The floor was not reached.**
 
 The machine was a busy Zen 5. Versions ran at the same time on one core, which makes them agree to about 2%, three times over. Compare only
 within a table. Every version gave the same checksums of states and logs.
@@ -23,6 +23,16 @@ CPU ns a value, as the median and the worst trial, from `quorra-estimator-speed 
 | Dry strips are passed over whole | | | 1.35, 1.37 |
 
 The leaner fold matters on small slabs: at 1,000 cells, two trials went from 2.94 and 3.27 to 2.78 and 3.02. The last row was timed without it.
+
+Less memory then took back part of the gain. Here 0.4.0 has 20 runs ahead, and today's code 10 and a shorter backlog. The machine was busier.
+
+| Median, worst | 0.4.0 | Now | First 100 runs, median | Log, bytes a value |
+|---|---|---|---|---|
+| Normal values | 2.39, 2.66 | 2.11, 2.34 | 15.6 to 10.4 | 0.564 |
+| The spillway | 2.12, 2.24 | 1.46, 1.50 | 6.4 to 4.3 | 0.150 |
+| float64 | 3.67, 3.72 | 3.37, 3.44 | 24.8 to 17.1 | 0.612 |
+| With moments | 4.68, 5.51 | 4.22, 4.82 | 17.4 to 12.3 | 1.596 |
+| AVX2 | 2.79, 3.28 | 2.44, 2.91 | 18.3 to 13.9 | 0.564 |
 
 One whole rank at Lockgate's share, with one replica and [half the staging](rank-memory.md), took 400 ms for each of its first 40 runs, 258 for the next 30, and 77 at run 500.
 0.4.0 took 726, 367 and 98. Those are single trials under different loads, and include other changes to the rank and its links.
