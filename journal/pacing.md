@@ -64,3 +64,20 @@ commits, despite their low priority.
 | `stretch` | 1.17 | **1.35** | 1.15 |
 
 All three bars are missed. The longest waits now come after the warm-up, and the slower start weighs heavily on so short a study.
+
+## The measured rate made the wave
+
+The long waits all came at one moment of each round, when 39 runs finished within 4 s. The servers report the rate of their quickest recent commit, from proposal to append. Since values are classified
+ahead and settled afterwards, that is only a part of their work. So the first commit let every remaining slot start at once. The launcher now trusts a third of that rate, or its own guess if that is more
+and was reached.
+
+Each is one trial of `lockgate-slice --threads 1 --runs 300 --seconds 50 --concurrency 100 --cells 167000`, on a busy machine. That halves the runs and their length, so expect twice these waits at full size.
+The last two also have a quicker estimator.
+
+| | `ack_p99_s` | `blocked_share` | `stretch` |
+|---|---|---|---|
+| Before | 4.9 | 0.018 | 1.36 |
+| **A third of the measured rate** | 1.06 | 0.0079 | **1.39** |
+| That, and [first runs four times as fast](../experiments/absent-hosts/faster-first-runs.patch); cut short, and its answers not checked | over 5 | | about 1.14 |
+
+One core took in the first hundred runs at about 4 a second, and a stretch of 1.15 needs 5. So with one thread that bar and the other two cannot all be met until a study's first runs cost less.

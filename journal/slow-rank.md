@@ -28,3 +28,20 @@ In `tail`, at a run a second, the longest wait for a rank's fault fell from 3.1-
 
 **What is left.** The bar is still missed. Only the two phases in which a fault begins pass it, with 4.3 s for the slow rank and 3.2 s for the stopped one;
 the others have 0.8 to 0.9 s. [The evidence](../docs/evidence/tail.md#when-runs-end-by-the-dozen-each-second) has each phase.
+
+## The haste was the cause
+
+Listing each epoch showed that handoffs were keeping up: they committed about 95 runs a second, of 42 offered. But every fault leaves a pile of runs from its first hedge, so the rule for
+pile-ups always shed the rank just as that pile began to shrink. Loading and copying then took half of each survivor's one core, epochs carried only what arrived, and the pile stayed for 5 s.
+
+These have `--phase-s 10 --concurrency 150`, with files in memory, on a busy machine. The load is half of each trial's own capacity, which varied with the machine's.
+
+| | Capacity, runs a second | `ack_p99_s` | `send_p99_ratio` |
+|---|---|---|---|
+| Before | 53, 84 | 2.7, 3.5 | 0.66, 0.59 |
+| New backups wait until the heir has loaded ([the patch](../experiments/absent-hosts/order-of-repairs.patch), `XB`) | 89 | 3.1 | 1.18 |
+| No haste at all (`XA`) | 68 | 1.6 | 1.23 |
+| **A pile counts only after 2 s,** with a quicker solver's library too | 43, 48 | 1.8, 1.6 | 2.09, 1.22 |
+
+We kept the haste for a pile that lasts, since handoffs are then really too slow. The chosen rule has not been measured at the highest capacity. The ratio of sends compares times of 1 or 2 ms,
+and on a busy machine it is noise.

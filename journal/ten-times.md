@@ -100,7 +100,7 @@ counted nearly nine times as many TCP timeouts as any of the others. Its runs co
 the routes began this and that redialling kept it up. It did not recur, but one trial does not show that it cannot. The leader also lost its
 lease twice in that trial, and not in the second.
 
-**What is left** is that the target of 3 s is missed after a blow to a whole machine. Nothing below has been mended.
+**What is left** is that the target of 3 s is missed after a blow to a whole machine. [Absent hosts](absent-hosts.md) has since dealt with the last two of these.
 
 - *A slow link is worse than a dead one.* The ranks behind it are judged one by one, and some go down and come up again several times. Each change
   makes the leader choose targets and voters afresh. In one case the machine's ranks were still being shed nine seconds after the first. They could be judged together, as a host.
