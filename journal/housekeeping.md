@@ -20,5 +20,6 @@ It now reads 1 MB a second in place of 8, or as much of those 8 as a round of 30
 
 **Truncation** searched every record at every tick, for 1.4% of the ranks' time. It now remembers that all were needed.
 
-**What is left.** Neither benchmark has been run with these changes, so their gains are not measured. A checkpoint is still copied twice as it is made, and read from disk three times.
+**What is left.** In one `paced` pair at 24,000 cells, these changes together left the background threads 7.2 ms a run, where `48a8698c` took 9.6. The floor is 1.
+`checkpoint` has not been run with them. A checkpoint is still copied twice as it is made, and read from disk three times.
 Commits still wait for an overdue checkpoint that is written at a low priority.

@@ -56,7 +56,8 @@ These options were reckoned, and only the last was built:
 In one `paced` study of 32,000 cells, the files took 2,370 MB at run 640, which is 2.39 S for each copy. The plan allowed 2,860 MB. The table above has 2.1 S for a log for each shard, and 3.4 S for
 one file, but at run 340. No file is larger than one shard's state, so emptying it needs no more room than a checkpoint does.
 
-**Three files have not been timed beside one, or beside 32.** In that study, at a load average near 100, the threads that append (the ledger too) took 8.2 ms a run.
+One pair at 24,000 cells ran beside `48a8698c`, on a very busy machine. Over runs 300 to 320, the threads that append (the ledger too) took 5.7 ms a run against 13.5, and the files
+1,775 MB against 1,426. Three files have not been timed beside one.
 
 ## What was tried before
 
