@@ -50,7 +50,7 @@ sorted by hand. They leave out a sixth that we did not place.
 | Wake-up of the loop | The kernel's switch | 9% |
 | Second | Background work. Idle ranks took 9 ms a second in all | 4% |
 
-So **visiting only the shards and senders that changed can gain an eighth at most.** Few of those samples are the senders'. An epoch
+So **[visiting only the shards and senders that changed](lulls.md) can gain an eighth at most.** Few of those samples are the senders'. An epoch
 changes every shard anyway, so what can go is the repeated passes within one. The dearest questions were `ShardStore::truncate` and `ShardStore::checkpoint`, at 0.8% each.
 
 ## Bundles
@@ -75,6 +75,7 @@ These are ns a value on the ranks, side by side at a load average of 10 to 100. 
 | Without bundles | 40 (35-44) | 82 (77-90) | 160 (144-169) | 136 (118-151) | 128 (119-145) | 3.8-4.1 |
 | **With bundles** | 43 (37-43) | 46 (45-54) | 38 (37-43) | 34 (32-39) | 32 (28-32) | **1.0-1.3** |
 | `--error 2`, before packed tiles: without, with | 141, 141 | 274, 153 | | 503, 169 | | 3.6, **1.2** |
+| `--error 2`, with packed tiles and bundles | 78 | 89 | | 92 | | **1.2** |
 | `--moments` | 52, 52 | 150, 67 | | 242, 46 | | 4.7, **1.3** |
 | `--estimator compact` | 40, 39 | 108, 56 | | 170, 37 | | 4.3, **1.4** |
 
