@@ -138,7 +138,7 @@ class Classifier {
       std::fill_n(next_value, kTileCells, 0);
       draft.searched = reinterpret_cast<const std::byte*>(draft.awake.data());
       if (!groups_.has_sleepers()) continue;
-      CellSet::write(woken, draft.woken);
+      CellSet::write(woken, cells, draft.woken);
       draft.woken.append(std::as_bytes(std::span(escapes.data(), next_escape)));
     }
   }

@@ -110,7 +110,7 @@ class Escapes {
   HWY_INLINE std::pair<ByteView, ByteView> take_asleep(const KeyGroups<Real>& group,
                                                        Record& record) {
     if (!group.has_sleepers()) return {};
-    const ByteView cells = CellSet::take(record.asleep, scratch_);
+    const ByteView cells = CellSet::take(record.asleep, group.cells(), scratch_);
     const ByteView keys = record.asleep.view(cells.size() * sizeof(Key));
     __builtin_prefetch(record.asleep.rest.data() + kCacheLine);
     return {cells, keys};

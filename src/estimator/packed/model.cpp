@@ -13,7 +13,7 @@ constexpr float kAlmostExact = 0.01f;  // ranks of error for each value beyond a
 Model::Model(const EstimatorSpec& spec)
     : promise(spec),
       most_escapes(std::clamp(promise.slots() / tuning::kSlotsPerEscape, tuning::kMostEscapes,
-                              tuning::kLongestBlock)),
+                              tuning::kLateBlock)),
       run_counts_(spec.stated.run_counts) {
   // Fewer values than there will be markers are best kept as they are.
   const uint32_t worth_keeping =
@@ -25,10 +25,9 @@ Model::Model(const EstimatorSpec& spec)
   for (uint32_t phase = 0; phase < kPhases; ++phase) {
     std::vector<uint32_t>& ends = ends_[phase];
     ends = {(warm_up - phase * 7 % kPhases) * shortest / tuning::kShortestBlock};
-    for (uint32_t length = 0; length < tuning::kLongestBlock;
-         ends.push_back(ends.back() + length)) {
+    for (uint32_t length = 0; length < tuning::kLateBlock; ends.push_back(ends.back() + length)) {
       length = std::min(shortest + ends.back() / tuning::kRunsPerBlockPass * tuning::kUsualPass,
-                        tuning::kLongestBlock);
+                        tuning::kLateBlock);
     }
   }
   const auto& percentiles = spec.percentiles;
@@ -42,7 +41,7 @@ Model::Model(const EstimatorSpec& spec)
 uint32_t Model::usual_end(uint32_t step, uint32_t runs) const {
   const std::vector<uint32_t>& ends = ends_[step % kPhases];
   if (runs < ends.back()) return *std::ranges::upper_bound(ends, runs);
-  return runs + tuning::kLongestBlock - (runs - ends.back()) % tuning::kLongestBlock;
+  return runs + tuning::kLateBlock - (runs - ends.back()) % tuning::kLateBlock;
 }
 
 uint32_t Model::block_end(uint32_t step, uint32_t runs) const {

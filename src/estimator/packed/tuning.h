@@ -6,11 +6,13 @@
 
 namespace quorra::estimator::packed::tuning {
 
-// The warm-up is longer for a small error, but at most two blocks.
-constexpr uint32_t kLongestBlock = 64, kLongestWarmUp = 65;
+// What any block may be, and what they grow to. The warm-up is longer for a small error, but at
+// most two blocks.
+constexpr uint32_t kLongestBlock = 64, kLateBlock = 56, kLongestWarmUp = 65;
+static_assert(kLateBlock <= kLongestBlock);
 // Blocks are whole passes of the usual length, and gain one for every so many runs. States are
 // largest early in a study, so a later block's backlog adds little to the peak.
-constexpr uint32_t kUsualPass = 8, kShortestBlock = 16, kRunsPerBlockPass = 360;
+constexpr uint32_t kUsualPass = 8, kShortestBlock = 16, kRunsPerBlockPass = 320;
 constexpr uint32_t kGrowthPercent = 24;  // of the run count, from one round to the next
 // A series with so many escapes has a round early, or with more if it is to have many markers.
 constexpr uint32_t kMostEscapes = 12, kSlotsPerEscape = 5;

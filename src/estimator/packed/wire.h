@@ -103,7 +103,7 @@ struct Cursor {
 };
 
 // Cells of one group, ascending. Stored as their number (2 bytes), and then whichever is shorter: a
-// byte for each, or a bit for every cell. If they are all 256, the number is enough.
+// byte for each, or a bit for every cell. If they are `all`, the number is enough.
 class CellSet {
  public:
   using Bits = std::array<uint64_t, kGroupCells / 64>;
@@ -119,23 +119,23 @@ class CellSet {
     return bits;
   }
 
-  static void write(const Bits& bits, Writer& out) {
+  static void write(const Bits& bits, size_t all, Writer& out) {
     size_t size = 0;
     for (const uint64_t word : bits) size += std::popcount(word);
     out.put(uint16_t(size));
-    if (size == kGroupCells) return;
+    if (size == all) return;
     if (size > sizeof bits) return out.put(bits);
     CellSet few;
     few.add_all(bits), out.append(std::as_bytes(few.cells()));
   }
-  void write(Writer& out) const { write(bits(), out); }
+  void write(Writer& out) const { write(bits(), kGroupCells, out); }
 
   // The cells of a stored set, unchecked. They may be put in `scratch`.
-  static ByteView take(Cursor& in, CellSet& scratch) {
+  static ByteView take(Cursor& in, size_t all, CellSet& scratch) {
     const size_t size = in.take<uint16_t>();
-    if (size <= sizeof(Bits)) return in.view(size);
+    if (size <= sizeof(Bits) && size != all) return in.view(size);
     scratch.clear();
-    if (size == kGroupCells) {
+    if (size == all) {
       std::iota(scratch.cells_.begin(), scratch.cells_.end(), uint8_t{0}), scratch.size_ = size;
     } else {
       scratch.add_all(in.take<Bits>());
@@ -145,7 +145,7 @@ class CellSet {
 
   // Of a group that has so many cells.
   void read(Cursor& in, size_t group_cells) {
-    if (const ByteView cells = take(in, *this); cells.size() <= sizeof(Bits)) {
+    if (const ByteView cells = take(in, kGroupCells, *this); cells.size() <= sizeof(Bits)) {
       std::memcpy(cells_.data(), cells.data(), size_ = cells.size());
       require(std::ranges::adjacent_find(cells, std::greater_equal()) == cells.end());
     }

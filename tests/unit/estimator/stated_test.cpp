@@ -225,6 +225,11 @@ TEST(StatedError, ASortedSweepAfterAPilotStaysWithinThePlan) {
   GTEST_SKIP() << "Known issue: some orders take more room than is planned";
 }
 
+TEST(StatedError, ASortedSweepTakesNoMoreOfThePlanInALongerStudy) {
+  EXPECT_LE(share_of_plan(50, sweep_after_pilot(30'000, 1)),
+            share_of_plan(50, sweep_after_pilot(4000, 1)));
+}
+
 TEST(StatedError, ABlurredSweepAfterAPilotStaysWithinThePlan) {
   const double share = share_of_plan(50, sweep_after_pilot(30'000, 600));
   ASSERT_LE(share, 5);
