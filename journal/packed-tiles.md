@@ -3,8 +3,8 @@
 **The problem.** With `error = 2`, a series took 482 bytes at the end and 578 at its peak, so Lockgate needed 1.74 TB. The aim was a third of
 the memory at three times the speed, with the same promise.
 
-**Where it stands.** [`src/estimator/packed`](../src/estimator/packed) takes 187 and 278 bytes. **It is 1.3 to 1.5 times as fast, not three.**
-No study uses it yet: [the last section](#what-the-switch-still-needs) says what that needs.
+**Where it stood.** The first [`src/estimator/packed`](../src/estimator/packed) took 187 and 278 bytes. **It was 1.3 to 1.5 times as fast, not three.**
+This page is about that version. [Faster packed tiles](faster-packed-tiles.md) has today's kernels and figures.
 
 ## The design
 
@@ -114,28 +114,3 @@ The first 500 runs take 25 ns a value, which is three tenths of the study's time
 | No early rounds at all, or one at 22 or 40 escapes | No change in time. **We had guessed that they were most of the rounds' cost.** |
 | Rounds at growths of 45%, or of 25% | 45% gained no time, and cost 15 to 22 bytes at the peak. 25% saved nothing there. |
 | Spreading the prefetches among the searches | No change. Undone. |
-
-None of these has been tried, and the gains are estimates.
-
-- **Counts in 16-bit lanes,** two rows to a vector, for studies of up to 16,383 runs. It halves most of the third and fourth columns.
-- **Counting by bit planes.** With 32 runs' codes as seven planes, a gap's hits are one logical operation and one population count, and the mask is its
-  contest's runs. That needs Highway's `AVX3_DL`, and may save 1.3 ns. Logging those planes would also save an eighth of the log, or more for low tiles.
-- **Keeping the room that is left,** so that a pass counts only the records since the last. It matters when few runs are foreseen.
-- **Fitting `tuning.h` again.** It was fitted for blocks of 16, and the mean error and the peak are 0.270 and 278, where the bars are 0.27 and 260.
-- **A shorter warm-up for large errors.** Its 257 bytes are their peak.
-
-## What the switch still needs
-
-1. **A breaker.** Only its author has tried hostile values and orders on it. It has never run in a rank, nor in the simulation.
-2. **The choice.** `make_estimator()` must return it for `kStated`. Its states and records are a new format, to be specified in
-   [formats.md](../docs/internals/formats.md) from the comments that head `slab-inl.h` and `format-inl.h`. The protocol's version must rise too, since ranks exchange both.
-3. **Stored studies.** `packed::convert()` turns one slab's state into the new form, with its kept series and moments, at any run count. The result depends on that count, so the
-   ledger must record it, and every copy must convert there. A rank replays its old log with `stated`, converts, and writes a checkpoint before it logs a new record. Being killed
-   on the way needs tests. After that, `stated`'s kernels can go, once its scalar `Series` can replay a record: today only the kernel reads them.
-4. **The plan.** `study/sizing/plan.cpp` and `study/state_memory.cpp` ask `stated::Promise` for sizes. `bytes_per_series()` here is only half of the old figure, or the
-   warm-up's if that is more, and has not been fitted to other errors or percentiles. Drafts take up to 11 bytes a value in sorted order, and room half a byte a gap.
-   Nothing overflows, so the report's count of overflowed series is always 0, and the `slots` setting has no effect on the state.
-5. **The rank.** `next_round()` now gives the ends of blocks, about 90 in a study, so check what else it paces. `RunSource::values()` is asked again for a run that a
-   new pass takes. Checkpoints have not been measured on disk, nor `paced` beside Melissa.
-6. **Keeping every value.** A study that `keeps_every_value()` is exact here too, since its limits are 0 until its last planned run. But each value is then a marker,
-   of 5 bytes or more for 4, and every block has a round. That has not been timed.
