@@ -91,8 +91,10 @@ NOISY_LINK = r"""
 ssize_t recvmsg(int fd, struct msghdr* message, int flags) {
   ssize_t (*real)(int, struct msghdr*, int) = dlsym(RTLD_NEXT, "recvmsg");
   const ssize_t count = real(fd, message, flags);
-  if (count > 12000 && message->msg_iov[0].iov_len > 12000 && unlink(getenv("ARMED")) == 0) {
-    ((char*)message->msg_iov[0].iov_base)[6000] ^= 8;
+  for (ssize_t left = count, i = 0; left > 0; left -= message->msg_iov[i++].iov_len) {
+    const struct iovec part = message->msg_iov[i];
+    if (left > 12000 && part.iov_len > 12000 && unlink(getenv("ARMED")) == 0)
+      ((char*)part.iov_base)[6000] ^= 8;
   }
   return count;
 }
