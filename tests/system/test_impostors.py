@@ -13,6 +13,7 @@ from typing import Any, Iterator
 
 import pytest
 import quorra
+from quorra import _manifests
 from quorra._api import Api
 
 from support.cluster import TIMEOUT_S, ROOT, Cluster, MakeCluster, wait_until
@@ -28,6 +29,7 @@ def study(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     changes = {"mesh": {"shape": [40, 25]}, "parameters": {"inflow": inflow}}
     with Cluster(tmp_path_factory.mktemp("impostors"), changes) as cluster:
         play(cluster.up(), [3, 1])
+        Viewer(cluster).json("/v1/cancellations", {"runs": [7]})  # so that Python lists runs
         yield cluster
 
 
@@ -168,7 +170,7 @@ def damaged(body: bytes, is_framed: bool) -> Iterator[bytes]:
         yield body[:at] + dice.randbytes(1) + body[at + 1 :]
 
 
-@pytest.mark.parametrize("route", ["study", "snapshot", "runs", "mesh", "maps"])
+@pytest.mark.parametrize("route", ["study", "snapshot", "manifest", "runs", "mesh", "maps"])
 def test_python_refuses_a_damaged_answer_or_reads_a_whole_dataset(
     study: Cluster, monkeypatch: pytest.MonkeyPatch, route: str
 ) -> None:
@@ -188,6 +190,7 @@ def test_python_refuses_a_damaged_answer_or_reads_a_whole_dataset(
         return answers[target]
 
     def read() -> Any:
+        monkeypatch.setattr(_manifests, "_longest", _manifests.Manifest())
         with LiveStudy().open_dataset(api) as dataset:
             loaded = {
                 name: dataset[name].values for name in dataset.variables if "depth_" not in name

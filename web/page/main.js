@@ -53,7 +53,7 @@ class Page {
     showControls(this);
 
     while (!this.monitor.served) await sleep(50);
-    poll(500, () => this.#convergence.update());
+    poll(500, () => this.#convergence.update(this.monitor.served));
     const tolerances = new TolerancesPanel(this.#api);
     poll(1000, () => tolerances.update(this.study, this.monitor.served));
     const statedError = new StatedErrorPanel(this.#api);

@@ -116,17 +116,32 @@ def _snapshot(snapshot: Any) -> bool:
     return _object(
         epoch=_whole(0, 2**32 - 1),
         runs=_whole(0, _MOST_RUNS),
-        manifest=_list(_whole(0, _MOST_RUNS - 1)),
+        manifest_digest=_whole(0, 2**32 - 1),
         epoch_bookmark=_text,
         pin_seconds=_real(0),
         planned_runs=_whole(0, _MOST_RUNS),
         uncounted_runs=_whole(0, _MOST_RUNS),
         failed=_list(_whole(0, _MOST_RUNS - 1)),
-    )(snapshot) and snapshot["runs"] == len(snapshot["manifest"]) == len(set(snapshot["manifest"]))
+    )(snapshot)
+
+
+def _parameter(value: Any, is_real: Test = _real()) -> bool:
+    return is_real(value) or _text(value)
 
 
 def _parameters(row: Any) -> bool:
-    return isinstance(row, dict) and all(_text(one) or _real()(one) for one in row.values())
+    return isinstance(row, dict) and all(map(_parameter, row.values()))
+
+
+def _manifest(part: Any) -> bool:
+    columns = part.get("parameters", {})
+    return (
+        _object(run_ids=_list(_whole(0, _MOST_RUNS - 1)))(part)
+        and isinstance(columns, dict)
+        and all(
+            _list(_parameter)(one) and len(one) == len(part["run_ids"]) for one in columns.values()
+        )
+    )
 
 
 def _node(node: Any) -> bool:
@@ -136,6 +151,7 @@ def _node(node: Any) -> bool:
 _ROUTES: dict[str, Test] = {
     "/v1/accuracy": _object(statement=_text, verdict=_text, outside=_whole(0, 2**63 - 1)),
     "/v1/leader": _object(leading=_one_of(True, False)),
+    "/v1/manifest": _manifest,
     "/v1/runs": _object(
         next=_optional(_whole(0, _MOST_RUNS)),
         runs=_list(_object(run=_whole(0, _MOST_RUNS - 1), parameters=_parameters)),

@@ -18,6 +18,7 @@ from xarray.backends import BackendEntrypoint
 from quorra._answers import positions_of, read_gauge, read_warnings, require, value_shape
 from quorra._api import Api, Stopped
 from quorra._lazy import Indices, LazyArray, Selection
+from quorra._manifests import fetch_manifest
 from quorra._stopped import read_saved
 from quorra.errors import QuorraError, Unavailable
 
@@ -102,20 +103,20 @@ _IN_FIELD_UNITS = {"percentile", "min", "max", "mean", "sd"}
 class Snapshot:
     """Keeps the newest epoch pinned, until it is closed or nothing refers to it."""
 
-    def __init__(self, api: Api, study_id: str) -> None:
-        answer = api.json("/v1/snapshot")
+    def __init__(self, api: Api, study: Any) -> None:
+        answer = api.json("/v1/snapshot?manifest=digest")
         self.api = api
         self.epoch: int = answer["epoch"]
-        self.manifest: list[int] = answer["manifest"]
         self.planned_runs: int = answer["planned_runs"]
         self.uncounted_runs: int = answer["uncounted_runs"]
         self.failed: list[int] = answer["failed"]
-        self._identity = {"study_id": study_id, "bookmark": answer["epoch_bookmark"]}
+        self._identity = {"study_id": study["study_id"], "bookmark": answer["epoch_bookmark"]}
         closed = threading.Event()
         self.close = weakref.finalize(self, closed.set)
         # Often enough that a new leader, which knows no pins, soon hears of it.
         period = min(answer["pin_seconds"] / 4, 5.0)
         threading.Thread(target=_renew, args=(api, self.epoch, period, closed), daemon=True).start()
+        _, self.manifest, self.columns = fetch_manifest(api, study, answer)
 
     def lasting(
         self, name: str, read: Callable[..., Any], labels: Sequence[float] = ()
@@ -135,7 +136,7 @@ def _renew(api: Api, epoch: int, period: float, closed: threading.Event) -> None
     while not closed.wait(period):
         with contextlib.suppress(QuorraError, OSError):  # the next read raises, if it matters
             if api.is_running():
-                api.json(f"/v1/snapshot?epoch={epoch}")
+                api.json(f"/v1/snapshot?epoch={epoch}&manifest=digest")
 
 
 class _LazyArray(LazyArray):
@@ -370,7 +371,7 @@ def _read_gauges(snapshot: Snapshot, study: Any, field: Any, *indices: Indices) 
     for piece, cover in _covers(steps, at_once):
         for column, cell in enumerate(field["gauges"][gauge] for gauge in gauges):
             answer = snapshot.api.json(
-                f"/v1/gauges/{field['name']}?epoch={snapshot.epoch}&cell={cell}"
+                f"/v1/gauges/{field['name']}?epoch={snapshot.epoch}&cell={cell}&manifest=digest"
                 f"&steps={cover.start}:{cover.stop}:{cover.step}"
             )
             read = read_gauge(answer, snapshot.epoch, cell, (len(study["percentiles"]), len(cover)))
@@ -429,19 +430,20 @@ def _column(values: list[Any], type_name: str) -> NDArray[Any]:
 def _parameters(snapshot: Snapshot, study: Any) -> dict[str, xr.Variable]:
     names = study["parameters"]
     # A run that had failed may be running again by now, but will always have lost an attempt.
-    runs = snapshot.api.json("/v1/runs?state=committed,resubmitted")["runs"] if names else []
+    needed = names and snapshot.failed
+    runs = snapshot.api.json("/v1/runs?state=resubmitted")["runs"] if needed else []
     rows = {run["run"]: run["parameters"] for run in runs}
-    listed = snapshot.manifest + snapshot.failed
-    require(all(rows.get(run, {}).keys() >= set(names) for run in listed), "/v1/runs")
+    require(all(rows.get(run, {}).keys() >= set(names) for run in snapshot.failed), "/v1/runs")
+    failed = {name: [rows[run][name] for run in snapshot.failed] for name in names}
     return {
         f"{prefix}parameter_{name}": xr.Variable(
             f"{prefix}run",
-            _column([rows[run][name] for run in ids], type_name),
+            _column(columns[name], type_name),
             _labels(f"{name} of each {noun}"),
         )
-        for prefix, noun, ids in [
-            ("", "run", snapshot.manifest),
-            ("failed_", "failed run", snapshot.failed),
+        for prefix, noun, columns in [
+            ("", "run", snapshot.columns),
+            ("failed_", "failed run", failed),
         ]
         for name, type_name in zip(names, study["parameter_types"])
     }
@@ -503,7 +505,7 @@ class LiveStudy(BackendEntrypoint):
     def open_dataset(self, filename_or_obj: Any, drop_variables: Any = None, **_: Any) -> Any:
         api: Api = filename_or_obj
         study = api.json("/v1/study")
-        snapshot = Snapshot(api, study["study_id"])
+        snapshot = Snapshot(api, study)
         variables = _parameters(snapshot, study)
         axes = _axes(snapshot, study)
         for field in study["fields"]:

@@ -169,10 +169,14 @@ void check_status(const json& status) {
   check_settings(member(status, "settings"));
 }
 
-void check_snapshot(const json& snapshot) {
-  check_definition(snapshot);
+void check_pin(const json& snapshot) {
   whole(snapshot, "epoch");
   real(snapshot, "pin_seconds", kHuge);
+}
+
+void check_snapshot(const json& snapshot) {
+  check_definition(snapshot);
+  check_pin(snapshot);
   if (snapshot.contains("epoch_bookmark")) text(snapshot, "epoch_bookmark");
   std::set<uint64_t> runs;
   for (const json& run : list(snapshot, "manifest")) {
@@ -268,7 +272,11 @@ json read_answer(std::string_view target, std::string_view body) {
   json answer = parse_object(body);
   if (answer.contains("bookmark")) check_bookmark(text(answer, "bookmark"));
   const auto check = kChecks.find(http::cut(target, '?').first);
-  if (check != kChecks.end()) check->second(answer);
+  if (target.starts_with("/v1/snapshot?manifest=digest")) {
+    check_pin(answer);
+  } else if (check != kChecks.end()) {
+    check->second(answer);
+  }
   return answer;
 }
 

@@ -368,7 +368,8 @@ class BlockFetcher {
   // Returns how long it lasts.
   Clock::duration renew_pin(ApiClient& client) const {
     const double lifetime =
-        client.get(fmt::format("/v1/snapshot?epoch={}", contents_.epoch)).at("pin_seconds");
+        client.get(fmt::format("/v1/snapshot?manifest=digest&epoch={}", contents_.epoch))
+            .at("pin_seconds");
     return std::chrono::milliseconds(std::lround(1000 * lifetime));
   }
 

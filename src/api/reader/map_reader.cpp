@@ -47,7 +47,7 @@ void MapReader::learn_of(Epoch epoch, const std::string& bookmark) {
   placement_version_ = answer.at("placement_version");
   snapshot_ = {.epoch = epoch,
                .proposal = answer.at("proposal"),
-               .manifest = answer.at("manifest"),
+               .manifest = Manifest(answer.at("manifest").get<std::vector<RunId>>()),
                .rounded_fields = answer.at("rounded_fields"),
                .uncounted = answer.at("uncounted_runs")};
 }

@@ -1,4 +1,5 @@
-quorra_module(quorra_api_client quorra_coordinator quorra_study_sampling quorra_study_mesh quorra_study_config quorra_study_sizing spdlog::spdlog)
+find_package(ZLIB REQUIRED)
+quorra_module(quorra_api_client quorra_coordinator quorra_study_sampling quorra_study_mesh quorra_study_config quorra_study_sizing spdlog::spdlog ZLIB::ZLIB)
 
 # Embeds web/page. Each file's hash is in the source, so that no cache can hold on to an old page.
 set(page ${PROJECT_SOURCE_DIR}/web/page)

@@ -81,7 +81,7 @@ class AccuracyQuery final : public Query {
   }
 
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
-    report_ = snapshot.describe(false);
+    report_ = snapshot.describe();
     std::vector<wire::Read> parts;
     for (ShardId shard = 0; shard < layout_.shards(); ++shard) {
       for (SlabIndex slab = 0; slab < layout_.slabs(); ++slab) {

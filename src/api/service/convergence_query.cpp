@@ -66,7 +66,7 @@ class ConvergenceQuery final : public Query {
 
   // Windows at the same scattered places in every epoch, each expected to hold one kept series.
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
-    answer_ = snapshot.describe(false);
+    answer_ = snapshot.describe();
     runs_ = snapshot.manifest.size();
     const study::Place& place = layout_.place_of(field_);
     const uint64_t width = std::min<uint64_t>(period_, place.shard_cells);

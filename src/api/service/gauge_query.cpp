@@ -19,7 +19,8 @@ class GaugeQuery final : public Query {
         cells_(layout_.fields[field_].gauges),
         steps_{0, layout_.fields[field_].steps},
         percentiles_(layout_.estimator.percentiles),
-        with_values_(call.flag("values", false)) {
+        with_values_(call.flag("values", false)),
+        with_manifest_(wants_whole_manifest(call)) {
     if (const auto text = call.text("steps")) steps_ = parse_range(*text, "steps", steps_.count);
     if (const auto text = call.text("gauges"); text && !cells_.empty()) {
       const Range chosen = parse_range(*text, "gauges", cells_.size());
@@ -47,7 +48,8 @@ class GaugeQuery final : public Query {
   }
 
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
-    answer_ = snapshot.describe(true);
+    snapshot_ = &snapshot;
+    answer_ = snapshot.describe();
     values_.assign(cells_.size(), Series(steps_.count));
     runs_ = snapshot.manifest.size();
     std::vector<wire::Read> parts;
@@ -93,7 +95,7 @@ class GaugeQuery final : public Query {
       }
       answer_["gauges"].push_back(std::move(one));
     }
-    return json_body(answer_);
+    return Buffer::copy_of(bytes_of(snapshot_->text_of(answer_, with_manifest_)));
   }
 
  private:
@@ -105,6 +107,8 @@ class GaugeQuery final : public Query {
   Range steps_;
   std::vector<double> percentiles_;
   const bool with_values_;
+  const bool with_manifest_;
+  const Snapshot* snapshot_ = nullptr;
   size_t runs_ = 0;
   std::vector<std::pair<size_t, uint32_t>> targets_;  // each part's gauge and first step
   std::vector<Series> values_;

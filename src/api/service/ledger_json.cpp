@@ -33,11 +33,21 @@ Json attempt_json(const protocol::Attempt& attempt, const coordinator::Health& h
 }
 
 void RunTally::follow(const protocol::LedgerState& ledger) {
+  starts_.resize(std::max<size_t>(starts_.size(), ledger.settings().run_count), kUnknown);
   for (; cursor_ < ledger.attempts_ended(); ++cursor_) {
     const protocol::Attempt attempt = ledger.ended(cursor_);
     if (attempt.counts || attempt.final) troubled_.insert(attempt.run);
-    if (attempt.state == protocol::Attempt::State::kCommitted) troubled_.erase(attempt.run);
+    const bool counted = attempt.state == protocol::Attempt::State::kCommitted;
+    if (counted) troubled_.erase(attempt.run);
+    if (attempt.run >= starts_.size()) starts_.resize(attempt.run + 1, kUnknown);
+    if (attempt.number == 1) starts_[attempt.run] = counted ? kCounted : kLost;
   }
+}
+
+RunId RunTally::next_with(unsigned starts, RunId first, RunId end) const {
+  QUORRA_CHECK(end <= starts_.size());
+  while (first < end && !(starts_[first] & starts)) ++first;
+  return first;
 }
 
 std::vector<RunId> RunTally::failed(const protocol::LedgerState& ledger) {

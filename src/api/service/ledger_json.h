@@ -21,11 +21,16 @@ class RunTally {
   // Ascending.
   std::vector<RunId> failed(const protocol::LedgerState& ledger);
 
- private:
+  // How a run's first attempt ended, as of the last ledger that was followed.
+  enum Start : uint8_t { kUnknown = 1, kCounted = 2, kLost = 4 };
   void follow(const protocol::LedgerState& ledger);
+  // The first run from `first` whose start is one of those bits, or else `end`.
+  RunId next_with(unsigned starts, RunId first, RunId end) const;
 
+ private:
   size_t cursor_ = 0;
-  std::set<RunId> troubled_;  // not committed, and has had an attempt that counted against it
+  std::vector<Start> starts_;  // by run
+  std::set<RunId> troubled_;   // not committed, and has had an attempt that counted against it
 };
 
 }  // namespace quorra::api

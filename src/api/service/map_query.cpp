@@ -43,13 +43,9 @@ class MapQuery final : public Query {
         field_(study_info.field_named(call.argument)),
         width_(estimator::value_bytes(layout_.fields[field_].precision)),
         selection_(parse_selection(study_info, layout_.fields[field_], call)),
-        with_manifest_(call.flag("manifest", true)),
+        with_manifest_(wants_whole_manifest(call)),
         as_json_(
-            parse_choice(call.text("format").value_or("binary"), "format", {"binary", "json"})) {
-    if (!with_manifest_ && !call.text("epoch")) {
-      throw http::Error(400, "a map comes with its manifest, unless you name its epoch.");
-    }
-  }
+            parse_choice(call.text("format").value_or("binary"), "format", {"binary", "json"})) {}
 
   std::string content_type() const override {
     return as_json_ ? Query::content_type() : http::kFramedType;
@@ -71,7 +67,8 @@ class MapQuery final : public Query {
 
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
     const size_t steps = selection_.steps.size();
-    header_ = snapshot.describe(with_manifest_);
+    snapshot_ = &snapshot;
+    header_ = snapshot.describe();
     header_.update(
         {{"field", layout_.fields[field_].name},
          {"dtype", estimator::name_of(layout_.fields[field_].precision)},
@@ -90,7 +87,8 @@ class MapQuery final : public Query {
       }
       header_["sensitivity_warnings"] = sensitivity.warnings;
     }
-    const Bytes head = http::frame_header(header_);
+    const Bytes head =
+        as_json_ ? Bytes() : http::frame_text(snapshot.text_of(header_, with_manifest_));
     body_ =
         Buffer::allocate(head.size() + selection_.layers() * steps * selection_.cells() * width_);
     values_ = std::ranges::copy(head, body_.data()).out;
@@ -126,7 +124,7 @@ class MapQuery final : public Query {
     if (!as_json_) return body_;
     const std::byte* next = values_;
     header_["values"] = nest(header_["shape"].get<std::vector<size_t>>(), next);
-    return json_body(header_);
+    return Buffer::copy_of(bytes_of(snapshot_->text_of(header_, with_manifest_)));
   }
 
  private:
@@ -214,6 +212,7 @@ class MapQuery final : public Query {
   const Selection selection_;
   const bool with_manifest_;
   const bool as_json_;
+  const Snapshot* snapshot_ = nullptr;
   Json header_;
   Buffer body_;
   std::byte* values_ = nullptr;

@@ -4,6 +4,7 @@
 
 #include "api/service/call.h"
 #include "api/service/gatherer.h"
+#include "api/service/manifest.h"
 
 namespace quorra::api {
 
@@ -11,16 +12,23 @@ namespace quorra::api {
 struct Snapshot {
   Epoch epoch = 0;
   ProposalId proposal = 0;
-  std::vector<RunId> manifest;
+  Manifest manifest;
   bool recent = false;  // ranks may still have it in memory
   std::set<uint32_t> rounded_fields;
   uint32_t uncounted = 0;  // as in protocol::EpochRecord
 
   // The members that tell an answer's reader what it reflects.
-  Json describe(bool with_manifest) const {
-    Json members = {{"epoch", epoch}, {"runs", manifest.size()}, {"uncounted_runs", uncounted}};
-    if (with_manifest) members["manifest"] = manifest;
-    return members;
+  Json describe() const {
+    return {{"epoch", epoch},
+            {"runs", manifest.size()},
+            {"manifest_digest", manifest.digest()},
+            {"uncounted_runs", uncounted}};
+  }
+  // The text of an answer that has those members.
+  std::string text_of(const Json& answer, bool with_manifest) const {
+    return (with_manifest ? text_with_runs(answer, "manifest", manifest)
+                          : http::json_text(answer)) +
+           "\n";
   }
 };
 

@@ -29,6 +29,15 @@ http::Error unavailable(const coordinator::Health& health) {
   return {503, fmt::format("the study is waiting for {}.", waiting_for(health))};
 }
 
+Epoch epoch_asked(const Call& call, const protocol::LedgerState& ledger) {
+  const Epoch epoch = call.number("epoch", UINT32_MAX).value_or(ledger.epoch());
+  if (epoch > ledger.epoch()) {
+    throw http::Error(
+        404, fmt::format("there is no epoch {} yet: the newest is {}.", epoch, ledger.epoch()));
+  }
+  return epoch;
+}
+
 RouteContext::RouteContext(const StudyInfo& study_info, const Credentials& credentials,
                            Loop& coordinator_loop, coordinator::Coordinator& coordinator,
                            Task reclaim)
@@ -86,18 +95,13 @@ std::string RouteContext::bookmark(const protocol::LedgerState& ledger, Epoch ep
 
 Snapshot RouteContext::snapshot(const Call& call, const protocol::LedgerState& ledger,
                                 Duration pin_lifetime) {
-  const Epoch epoch = call.number("epoch", UINT32_MAX).value_or(ledger.epoch());
-  if (epoch > ledger.epoch()) {
-    throw http::Error(
-        404, fmt::format("there is no epoch {} yet: the newest is {}.", epoch, ledger.epoch()));
-  }
+  const Epoch epoch = epoch_asked(call, ledger);
   coordinator_.pin(epoch, pin_lifetime);
   // These holders keep the epoch for this pin, even once their shards have moved.
   if (!ledger.holders(0).empty()) share_placement(ledger);
-  const std::span<const RunId> manifest = ledger.manifest(epoch);
   return {epoch,
           ledger.at(epoch).proposal,
-          {manifest.begin(), manifest.end()},
+          manifests.of(ledger.manifest(epoch)),
           epoch + 1 >= ledger.epoch(),
           ledger.rounded_fields(epoch),
           ledger.at(epoch).uncounted};

@@ -53,15 +53,14 @@ class RouteContext {
   void note_failed_relay(const std::string& leader);
   // Whether that has just happened.
   bool relay_has_failed(const std::string& leader) const;
-  Json count_runs(const protocol::LedgerState& ledger) { return tally_.count(ledger, health()); }
-  std::vector<RunId> failed_runs(const protocol::LedgerState& ledger) {
-    return tally_.failed(ledger);
-  }
+  Json count_runs(const protocol::LedgerState& ledger) { return tally.count(ledger, health()); }
   const AnswerCache::Counts& answer_counts() const { return answer_cache_.counts(); }
 
   const StudyInfo& study_info;
   const Credentials credentials;
   LongLists long_lists;
+  RunTally tally;
+  Manifests manifests;
   std::vector<std::weak_ptr<const Call>> waiting_viewers;  // for news of attempts
   std::map<uint64_t, protocol::Piece> pieces;  // that were sent for a proposal, by checksum
   std::weak_ptr<const void> defining;          // while one is on its way into the ledger
@@ -75,7 +74,6 @@ class RouteContext {
 
   Loop& coordinator_loop_;
   coordinator::Coordinator& coordinator_;
-  RunTally tally_;
   std::shared_ptr<const Placement> placement_;
   std::string relay_failed_to_;
   Time relay_failed_at_;
@@ -87,6 +85,9 @@ class RouteContext {
   AnswerCache answer_cache_;
   std::thread thread_;
 };
+
+// The one that the call names, or else the newest. Throws a 404 if it is yet to come.
+Epoch epoch_asked(const Call& call, const protocol::LedgerState& ledger);
 
 // For a coordinator that cannot show the ledger: words to follow "waiting for".
 std::string waiting_for(const coordinator::Health& health);

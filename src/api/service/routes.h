@@ -11,10 +11,13 @@ void get_metrics(RouteContext& context, const CallPtr& call);
 // The status, as far as a coordinator can tell without the ledger.
 Json status_without_ledger(const StudyInfo& study_info, const coordinator::Health& health);
 
-// run_routes.cpp
+// epoch_routes.cpp
+void get_manifest(RouteContext& context, const CallPtr& call);
 void get_snapshot(RouteContext& context, const CallPtr& call);
 void get_holders(RouteContext& context, const CallPtr& call);
 void get_epochs(RouteContext& context, const CallPtr& call);
+
+// run_routes.cpp
 void get_table(RouteContext& context, const CallPtr& call);
 void get_runs(RouteContext& context, const CallPtr& call);
 void get_attempts(RouteContext& context, const CallPtr& call);

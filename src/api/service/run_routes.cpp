@@ -49,13 +49,29 @@ class RunFilter {
     }
   }
 
+  // Skips the runs that cannot pass, much faster than they could be looked up.
+  RunId next_candidate(RunId first, const protocol::LedgerState& ledger,
+                       const RunTally& tally) const {
+    using enum protocol::RunState;
+    unsigned starts = 0;
+    if (wants(kWaiting)) starts |= RunTally::kUnknown;
+    if (wants(kCommitted)) starts |= RunTally::kCounted;
+    if (starts || wants(kFailed) || wanted_.back()) starts |= RunTally::kLost;
+    const auto running = ledger.running().lower_bound(first);
+    const RunId count = ledger.settings().run_count;
+    const bool stops = wants(kRunning) && running != ledger.running().end();
+    return tally.next_with(starts, first, stops ? std::min(*running, count) : count);
+  }
+
   bool passes(RunId run, const protocol::LedgerState& ledger) const {
-    if (wanted_[static_cast<size_t>(ledger.state_of(run))]) return true;
+    if (wants(ledger.state_of(run))) return true;
     const auto first = wanted_.back() ? ledger.attempt(run, 1) : std::nullopt;
     return first && first->state == protocol::Attempt::State::kFenced;
   }
 
  private:
+  bool wants(protocol::RunState state) const { return wanted_[static_cast<size_t>(state)]; }
+
   std::vector<bool> wanted_;
 };
 
@@ -90,13 +106,17 @@ struct ChosenRuns {
 };
 
 // With `only_if_short`, it gives up once the list proves long.
-ChosenRuns choose_runs(const Call& call, const protocol::LedgerState& ledger, bool only_if_short) {
+ChosenRuns choose_runs(const Call& call, const protocol::LedgerState& ledger, RunTally& tally,
+                       bool only_if_short) {
   const RunFilter filter(call.text("state"));
   const uint64_t limit = call.number("limit", UINT32_MAX).value_or(UINT32_MAX);
   const RunId first = call.number("first", UINT32_MAX).value_or(0);
   ChosenRuns chosen = {.next = first};
-  for (; chosen.next < ledger.settings().run_count && chosen.runs.size() < limit; ++chosen.next) {
-    chosen.is_short = chosen.runs.size() < kShortList && chosen.next - first < kShortSearch;
+  tally.follow(ledger);
+  for (size_t searched = 0; chosen.runs.size() < limit; ++chosen.next, ++searched) {
+    chosen.next = filter.next_candidate(chosen.next, ledger, tally);
+    if (chosen.next >= ledger.settings().run_count) break;
+    chosen.is_short = chosen.runs.size() < kShortList && searched < kShortSearch;
     if (only_if_short && !chosen.is_short) break;
     if (filter.passes(chosen.next, ledger)) chosen.runs.push_back(chosen.next);
   }
@@ -121,11 +141,12 @@ void show_runs(RouteContext& context, const CallPtr& call, const protocol::Ledge
 }
 
 void list_runs(RouteContext& context, const CallPtr& call, const protocol::LedgerState& ledger) {
-  const ChosenRuns some = choose_runs(*call, ledger, /*only_if_short=*/true);
+  const ChosenRuns some = choose_runs(*call, ledger, context.tally, /*only_if_short=*/true);
   if (some.is_short) return show_runs(context, call, ledger, some);
   context.long_lists.await_turn(
       call, [&context](const CallPtr& turn, const protocol::LedgerState& later) {
-        show_runs(context, turn, later, choose_runs(*turn, later, /*only_if_short=*/false));
+        show_runs(context, turn, later,
+                  choose_runs(*turn, later, context.tally, /*only_if_short=*/false));
       });
 }
 
@@ -208,57 +229,6 @@ void follow_attempts(RouteContext& context, const CallPtr& call, Time deadline) 
 }
 
 }  // namespace
-
-void get_snapshot(RouteContext& context, const CallPtr& call) {
-  context.read(call, [&context, call](const protocol::LedgerState& ledger) {
-    const Duration lifetime =
-        call->flag("brief", false) ? kBriefPin : context.study_info.study.server.pin_lifetime;
-    Snapshot snapshot = context.snapshot(*call, ledger, lifetime);
-    Json members = {{"bookmark", context.bookmark(ledger)},
-                    {"epoch_bookmark", context.bookmark(ledger, snapshot.epoch)},
-                    {"pin_seconds", seconds(lifetime)},
-                    {"planned_runs", ledger.settings().run_count},
-                    {"failed", context.failed_runs(ledger)}};
-    context.offload(call,
-                    [&context, call, snapshot = std::move(snapshot), members = std::move(members)] {
-                      Json answer = snapshot.describe(true);
-                      answer.update(members);
-                      answer.update(context.study_info.name_definition(members["planned_runs"]));
-                      call->reply(answer);
-                    });
-  });
-}
-
-void get_holders(RouteContext& context, const CallPtr& call) {
-  context.read(call, [&context, call](const protocol::LedgerState& ledger) {
-    const Snapshot snapshot = context.snapshot(*call, ledger, kBriefPin);
-    context.offload(call, [call, snapshot, placement = context.share_placement(ledger)] {
-      Json answer = snapshot.describe(true);
-      answer.update({{"proposal", snapshot.proposal},
-                     {"rounded_fields", snapshot.rounded_fields},
-                     {"placement_version", placement->version},
-                     {"addresses", placement->ranks}});
-      std::map<Address, size_t> numbers;
-      for (const std::vector<Address>& holders : placement->holders) {
-        Json& listed = answer["holders"].emplace_back();
-        for (const Address& address : holders) {
-          const auto [rank, is_new] = numbers.try_emplace(address, numbers.size());
-          if (is_new) answer["ranks"].push_back(address);
-          listed.push_back(rank->second);
-        }
-      }
-      call->reply(answer);
-    });
-  });
-}
-
-void get_epochs(RouteContext& context, const CallPtr& call) {
-  context.read(call, [&context, call](const protocol::LedgerState& ledger) {
-    std::vector<uint32_t> runs;
-    for (Epoch epoch = 0; epoch <= ledger.epoch(); ++epoch) runs.push_back(ledger.at(epoch).runs);
-    context.offload(call, [call, runs = std::move(runs)] { call->reply(Json{{"runs", runs}}); });
-  });
-}
 
 void get_table(RouteContext& context, const CallPtr& call) {
   context.read(call, [&context, call](const protocol::LedgerState& ledger) {

@@ -50,7 +50,9 @@ void get_leader(RouteContext& context, const CallPtr& call) {
 }
 
 void get_study(RouteContext& context, const CallPtr& call) {
-  context.offload(call, [&context, call] { call->reply(context.study_info.describe()); });
+  context.offload(call, [&context, call] {
+    call->reply(http::Response{.payload = context.study_info.description()});
+  });
 }
 
 void get_mesh(RouteContext& context, const CallPtr& call) {
@@ -67,10 +69,11 @@ const std::vector<Route> kRoutes = {
     {"GET", "/v1/status", {}, get_status},
     {"GET", "/v1/metrics", {}, get_metrics},
     {"GET", "/metrics", {}, get_metrics},
-    {"GET", "/v1/snapshot", {"epoch", "brief"}, get_snapshot},
+    {"GET", "/v1/snapshot", {"epoch", "brief", "manifest"}, get_snapshot},
+    {"GET", "/v1/manifest", {"epoch", "first", "parameters"}, get_manifest},
     {"GET", "/v1/holders", {"epoch"}, get_holders},
     {"GET", "/v1/model", {"epoch"}, get_model},
-    {"GET", "/v1/epochs", {}, get_epochs},
+    {"GET", "/v1/epochs", {"first"}, get_epochs},
     {"GET", "/v1/table", {}, get_table},
     {"GET", "/v1/definition", {"unless"}, get_definition},
     {"GET",
@@ -80,7 +83,7 @@ const std::vector<Route> kRoutes = {
     {"GET", "/v1/accuracy", {"stride", "epoch"}, answer_query<accuracy_query>},
     {"GET",
      "/v1/gauges/",
-     {"cell", "gauges", "steps", "percentiles", "values", "epoch"},
+     {"cell", "gauges", "steps", "percentiles", "values", "manifest", "epoch"},
      answer_query<gauge_query>},
     {"GET", "/v1/values/", {"runs", "steps", "cells", "epoch"}, answer_query<values_query>},
     {"GET", "/v1/tolerances", {"epoch"}, answer_query<tolerance_query>},

@@ -65,18 +65,6 @@ Json field_json(const study::Study& study, const study::FieldSpec& field) {
   return json;
 }
 
-Json parameter_json(const std::string& text, study::ColumnType type) {
-  if (type == study::ColumnType::kText) return text;
-  constexpr double kLargestExactWhole = 0x1p53;  // for a reader that has only doubles
-  const double number = study::parse_number(text).value_or(NAN);
-  if (!std::isfinite(number)) return text;
-  if (const auto whole = study::parse_whole(text))
-    return std::abs(number) < kLargestExactWhole ? Json(*whole) : Json(text);
-  const bool reads_back = text == fmt::format("{}", number) || text == Json(number).dump() ||
-                          text == fmt::format("{:.12g}", number);
-  return reads_back ? Json(number) : Json(text);
-}
-
 Json grid_json(const study::MeshSpec& grid) {
   return {{"kind", "grid"},        {"at", at_of(grid)},       {"shape", grid.shape},
           {"origin", grid.origin}, {"spacing", grid.spacing}, {"units", grid.units}};
@@ -190,6 +178,15 @@ std::shared_ptr<const study::Study> StudyInfo::last_started() const {
   return latest_;
 }
 
+std::shared_ptr<const Buffer> StudyInfo::description() const {
+  const std::lock_guard lock(description_mutex_);
+  if (const auto now = latest(); now != described_) {
+    description_ = std::make_shared<Buffer>(Buffer::copy_of(bytes_of(http::json_text(describe()))));
+    described_ = now == latest() ? now : nullptr;
+  }
+  return description_;
+}
+
 Json StudyInfo::describe() const {
   const auto now = latest();
   Json description = {{"name", study.name},
@@ -289,6 +286,18 @@ std::shared_ptr<const Buffer> StudyInfo::mesh(const std::optional<std::string>& 
     made_from = *spec;
   }
   return body;
+}
+
+Json parameter_json(const std::string& text, study::ColumnType type) {
+  if (type == study::ColumnType::kText) return text;
+  constexpr double kLargestExactWhole = 0x1p53;  // for a reader that has only doubles
+  const double number = study::parse_number(text).value_or(NAN);
+  if (!std::isfinite(number)) return text;
+  if (const auto whole = study::parse_whole(text))
+    return std::abs(number) < kLargestExactWhole ? Json(*whole) : Json(text);
+  const bool reads_back = text == fmt::format("{}", number) || text == Json(number).dump() ||
+                          text == fmt::format("{:.12g}", number);
+  return reads_back ? Json(number) : Json(text);
 }
 
 Json parameters_json(const study::ParameterTable& table, RunId run) {

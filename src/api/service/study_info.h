@@ -40,7 +40,8 @@ class StudyInfo {
   std::shared_ptr<const std::vector<RunId>> order(uint32_t runs) const;
 
   // These may take a second when first called, so keep them off the loops.
-  Json describe() const;
+  // The body of /v1/study, which is made once for each revision.
+  std::shared_ptr<const Buffer> description() const;
   // Has at least `runs` rows, of the ledger that was last followed. If that has no definition yet,
   // they are the directory's, and it throws UserError unless those are the ledger's rows.
   std::shared_ptr<const study::ParameterTable> parameters(uint32_t runs) const;
@@ -64,6 +65,7 @@ class StudyInfo {
   };
   using Parsed = std::pair<uint64_t, std::shared_ptr<const study::Study>>;  // by its digest
 
+  Json describe() const;
   std::shared_ptr<const Followed> followed() const;
   std::shared_ptr<const study::Study> last_started() const;
   // Null if the ledger has no definition, and the directory's lacks its rows.
@@ -86,6 +88,9 @@ class StudyInfo {
   mutable std::mutex name_mutex_;
   mutable std::pair<std::shared_ptr<const study::Study>, uint32_t> named_;  // with so many runs
   mutable Json name_;
+  mutable std::mutex description_mutex_;
+  mutable std::shared_ptr<const study::Study> described_;
+  mutable std::shared_ptr<const Buffer> description_;
   mutable std::mutex order_mutex_;
   mutable std::shared_ptr<const std::vector<RunId>> order_;
   mutable std::mutex mesh_mutex_;
@@ -96,7 +101,9 @@ class StudyInfo {
 // A field's value. JSON has no infinity, so that is "never"; NaN is null.
 inline Json value_json(double value) { return value == INFINITY ? Json("never") : Json(value); }
 
-// One run's row, as an object. A value is a number only if that reads back as the solver's text.
+// A number, but only if that reads back as the solver's text.
+Json parameter_json(const std::string& text, study::ColumnType type);
+// One run's row of those, as an object.
 Json parameters_json(const study::ParameterTable& table, RunId run);
 
 }  // namespace quorra::api

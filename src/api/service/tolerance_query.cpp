@@ -32,7 +32,7 @@ class ToleranceQuery final : public Query {
   }
 
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
-    answer_ = snapshot.describe(false);
+    answer_ = snapshot.describe();
     runs_ = static_cast<uint32_t>(snapshot.manifest.size());
     estimator::ConfidenceQuestion question;
     for (const double percentile : percentiles_) {

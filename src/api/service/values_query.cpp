@@ -41,8 +41,8 @@ class ValuesQuery final : public Query {
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
     const Range runs = runs_in(snapshot);
     const size_t steps = selection_.steps.size();
-    const auto ids = std::span(snapshot.manifest).subspan(runs.first, runs.count);
-    Json header = snapshot.describe(false);
+    const auto ids = snapshot.manifest.subspan(runs.first, runs.count);
+    Json header = snapshot.describe();
     header.update({{"field", field_.name},
                    {"dtype", estimator::name_of(field_.precision)},
                    {"run_ids", std::vector(ids.begin(), ids.end())},

@@ -11,11 +11,11 @@ namespace quorra::inline platform::http {
 constexpr char kFramedType[] = "application/octet-stream";
 
 // What goes before the arrays: a multiple of 8 bytes.
-inline Bytes frame_header(const nlohmann::json& header) {
-  std::string text = header.dump();
+inline Bytes frame_text(std::string text) {
   text.append(7 - (sizeof(uint32_t) + text.size() + 7) % 8, ' ');
   return encode(text);
 }
+inline Bytes frame_header(const nlohmann::json& header) { return frame_text(header.dump()); }
 
 struct Framed {
   nlohmann::json header;

@@ -69,7 +69,7 @@ export class Api {
 
   // The answer's JSON, its size in `bytes`, and `layers`: one array for each statistic and plane.
   async maps({ field, ...parameters }, signal) {
-    const buffer = await this.bytes(`maps/${field}`, parameters, signal);
+    const buffer = await this.bytes(`maps/${field}`, { ...parameters, manifest: "digest" }, signal);
     const { header, array } = unframe(buffer);
     const [statistics, planes, steps, cells] = header.shape;
     const values = array(header);

@@ -4,6 +4,7 @@ import { paint } from "../map/paint.js";
 import { momentsAt } from "../panels/sensitivity.js";
 import { EpochReader } from "./epoch_reader.js";
 import { fieldNamed, nounOf, usualCutoff } from "./fields.js";
+import { Manifests } from "./manifests.js";
 import { QUANTITIES, evaluate } from "./quantities.js";
 
 const SAMPLED_CELLS = 8192;
@@ -16,6 +17,7 @@ export class Frames {
   #gauge = {}; // the last answer, and what it was for
   #current;
   #earlier;
+  #manifests;
   #automatic = {}; // the colour bar's range, and what it was chosen for
 
   constructor(api, study) {
@@ -23,6 +25,7 @@ export class Frames {
     this.#study = study;
     this.#current = new EpochReader(api);
     this.#earlier = new EpochReader(api);
+    this.#manifests = new Manifests(api);
   }
 
   // `view` is the camera's. `newest` is the status's {epoch, committed}.
@@ -45,7 +48,8 @@ export class Frames {
       this.#read(maps, field, choice, newest, signal),
       isGauge && held === null && this.#exactAt(choice, newest.epoch, {}, signal),
     ]);
-    const { epoch, runs, manifest } = now[0];
+    const { epoch, runs } = now[0];
+    const manifest = await this.#manifests.of(now[0], signal);
     const readings = maps.map((_, i) => {
       const layers = [now, also, earlier].flatMap((answers) => answers[i]?.layers ?? []);
       const positions = patches[i]?.positions;
@@ -87,7 +91,11 @@ export class Frames {
   // if a commit overtook the answer for the newest.
   async #exactAt({ field, cell }, epoch, parameters, signal) {
     if (String([field, cell, epoch]) !== this.#gauge.purpose) {
-      const answer = await this.#api.json(`gauges/${field}`, { cell, ...parameters }, signal);
+      const answer = await this.#api.json(
+        `gauges/${field}`,
+        { cell, manifest: "digest", ...parameters },
+        signal,
+      );
       const asNumber = (value) => (value === "never" ? Infinity : value);
       const exact = answer.gauges[0].quantiles.map((steps) => steps.map(asNumber));
       this.#gauge = { purpose: String([field, cell, answer.epoch]), exact };

@@ -13,7 +13,9 @@ export class History {
   }
 
   async update() {
-    this.#runs = (await this.#api.json("epochs")).runs;
+    const known = this.#runs;
+    const all = known.concat((await this.#api.json("epochs", { first: known.length })).runs);
+    if (all.length > this.#runs.length) this.#runs = all;
   }
 
   runsAt(epoch) {
@@ -39,7 +41,9 @@ export class History {
 
   // Keeps the epochs for another 30 s.
   pin(epochs) {
-    return Promise.all(epochs.map((epoch) => this.#api.json("snapshot", { epoch, brief: true })));
+    return Promise.all(
+      epochs.map((epoch) => this.#api.json("snapshot", { epoch, brief: true, manifest: "digest" })),
+    );
   }
 }
 

@@ -5,6 +5,10 @@ import { byId, fill, html, note } from "../dom.js";
 import { axisLabel, count, counted, figure, upperBound, withUnits } from "../numbers.js";
 import { Chart } from "./chart.js";
 
+// A curve sorts every kept value, and a few more runs would not move it visibly.
+const VISIBLE_GROWTH = 1.05;
+const LONGEST_REST_MS = 60_000;
+
 export class ConvergencePanel {
   #api;
   #answers = []; // the last two, newest first
@@ -22,16 +26,24 @@ export class ConvergencePanel {
     fill(byId("convergence-body"), ...(known ? describe(answer, frame) : [note(excuse(answer))]));
   }
 
-  async update() {
+  // `runs` are the status's counts.
+  async update({ runs }) {
     if (!this.#frame) return;
     const { epoch, choice } = this.#frame;
     const usable = this.#answers.find((one) => this.#suits(one) && one.epoch <= epoch);
     const awaited =
       choice.held === null && this.#answers.some((one) => this.#suits(one) && one.epoch > epoch);
-    if (usable?.epoch === epoch || awaited) return;
+    const willDo =
+      runs.running > 0 &&
+      this.#frame.runs < VISIBLE_GROWTH * usable?.runs.at(-1) &&
+      performance.now() - usable.at < LONGEST_REST_MS;
+    if (usable?.epoch === epoch || awaited || willDo) return;
     const parameters = choice.held === null ? {} : { epoch };
     const answer = await this.#api.json(`convergence/${choice.field}`, parameters);
-    this.#answers = [{ ...answer, field: choice.field }, ...(usable ? [usable] : [])];
+    this.#answers = [
+      { ...answer, field: choice.field, at: performance.now() },
+      ...(usable ? [usable] : []),
+    ];
     this.show(this.#frame);
   }
 

@@ -13,7 +13,7 @@ export function showManifest({ epoch, runs, manifest }, study, total) {
   fill(byId("manifest-runs"), asRanges(manifest));
   drawSquares(canvas, new Set(manifest), total);
   byId("manifest-save").onclick = () => {
-    const text = JSON.stringify({ study: study.name, epoch, manifest });
+    const text = JSON.stringify({ study: study.name, epoch, manifest: [...manifest] });
     download(`${study.name}-epoch${epoch}-manifest.json`, new Blob([text]));
   };
 }
