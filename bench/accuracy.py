@@ -95,7 +95,6 @@ def try_stated_error(
     program = "quorra-stated-error-trial"
     failed = (f"--failed={percent}" for percent in options.failed)
     common = (*common_arguments(options), f"--error={options.error}", *failed)
-    common += ("--packed",) * options.packed
     random = np.random.default_rng(options.seed)
     rows = []
     for runs in sorted({options.runs, *(n for n in SMALLER_STUDIES if n < options.runs)}):
@@ -139,7 +138,6 @@ def main() -> None:
         default=[1, 10, 35],
         help="with --error: percentages of the runs that fail, for good or until they are retried",
     )
-    parser.add_argument("--packed", action="store_true", help="keep it in packed tiles")
     parser.add_argument("--data", type=Path, default=DATA, help="see tests/data/README.md")
     parser.add_argument("--cells", type=int, default=20_000, help="of each synthetic family")
     parser.add_argument("--runs", type=int, default=4000, help="of each synthetic family")

@@ -115,9 +115,11 @@ void LiveShard::unload() {
   if (loading_) loading_->unwanted = true;
 }
 
-void LiveShard::fold(Label next, const std::vector<RunValues>& runs, uint64_t most_bytes,
+void LiveShard::fold(Label next, const std::vector<RunValues>& given, uint64_t most_bytes,
                      std::function<void(Folded)> done, const Recipe& recipe) {
   QUORRA_CHECK(!busy_ && last_ && next.epoch == last_->label.epoch + 1);
+  std::vector<RunValues> runs = given;
+  for (RunValues& run : runs) run.slotted = next.epoch <= context_.appended().last_slotted_epoch();
   QUORRA_CHECK(next.runs == last_->label.runs + runs.size());
   undoable_ = false;
   // They share most of their links with the present state. So whoever frees them just before it

@@ -16,6 +16,12 @@ uint64_t seed_offset() {
 
 }  // namespace
 
+static study::Layout layout_of_release(const Cluster& cluster) {
+  study::Layout layout = cluster.layout;
+  layout.estimator.stays_slotted = cluster.shape.begins_slotted && !cluster.shape.is_upgraded;
+  return layout;
+}
+
 RankMachine::RankMachine(Cluster& cluster, size_t index)
     : cluster_(cluster),
       name_(fmt::format("rank-{}", index)),
@@ -34,7 +40,7 @@ void RankMachine::start() {
           *node_, *node_, disk_, cluster_.contacts,
           {.card = {name_, node_->address(), host_, dir()},
            .study_id = kStudyId,
-           .layout = cluster_.layout,
+           .layout = layout_of_release(cluster_),
            .divide_memory =
                [this, overflow = overflow_bytes](const study::MemoryDemand& demand) {
                  const uint32_t most = most_loaded(demand.ranks_on_host);
@@ -142,7 +148,7 @@ void CoordinatorMachine::start() {
     auto coordinator = coordinator::start_coordinator(
         node_, node_, *store_, own_mark_ ? *own_mark_ : cluster_.high_water_mark,
         {.card = {name_, node_.address(), "host-" + name_, "/data/" + name_},
-         .layout = cluster_.layout,
+         .layout = layout_of_release(cluster_),
          .replicas = {shape.replicas, shape.may_keep_one_copy},
          .defined_at = [this] { return defined_at; },
          .settings = {.run_count = shape.runs, .concurrency = shape.runs, .max_attempts = 1000},

@@ -34,6 +34,8 @@ struct Shape {
   bool fields_swapped = false;  // so that a shard's first slabs are the ones that may be empty
   study::Bundling bundling;
   estimator::EstimatorKind estimator = estimator::EstimatorKind::kBracketed;
+  bool begins_slotted = false;  // a stated error is as in format 8, until the study is upgraded
+  mutable bool is_upgraded = false;
   bool dry = false;          // most cells are 0 in most runs, and some in all
   bool rising = false;       // each run's values are above the last one's, so that series overflow
   bool moments = false;      // and the first field's sensitivity to one input

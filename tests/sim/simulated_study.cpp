@@ -179,6 +179,16 @@ void SimulatedStudy::cut_all_power() {
   for (CoordinatorMachine& machine : coordinators) machine.node().cut_power();
 }
 
+void SimulatedStudy::upgrade() {
+  shape.is_upgraded = true;
+  for (RankMachine& rank : ranks) {
+    if (rank.node().running()) rank.start();
+  }
+  for (CoordinatorMachine& machine : coordinators) {
+    if (machine.node().running()) machine.start();
+  }
+}
+
 void SimulatedStudy::start_all() {
   for (RankMachine& rank : ranks) {
     if (!rank.node().running() && !rank.retired()) rank.start();

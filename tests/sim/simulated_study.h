@@ -62,6 +62,8 @@ class SimulatedStudy : public Cluster {
   void cut_all_power();
   // Starts every server that is not running, unless it has retired.
   void start_all();
+  // From Shape::begins_slotted. The servers that are running start again.
+  void upgrade();
 
   Checker checker{*this};
   Viewer viewer{*this, checker};

@@ -3,6 +3,8 @@
 import fcntl
 import subprocess
 import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Iterator
 
@@ -52,6 +54,29 @@ def assert_same_variables(before: xarray.Dataset, after: xarray.Dataset) -> None
         np.testing.assert_array_equal(after[name].values, variable.values, err_msg=str(name))
 
 
+def assert_right_percentiles(cluster: Cluster, maps: xarray.Dataset) -> None:
+    sent = values()[maps["run"].values].reshape(-1, STEPS * CELLS)
+    estimate, lower, upper = (
+        maps[name].transpose("percentile", "step", "cell").values.reshape(-1, STEPS * CELLS)
+        for name in ("depth", "depth_lower", "depth_upper")
+    )
+    exact = exact_quantiles(sent)
+    assert ((lower <= exact) & (exact <= upper)).all()
+    steps, cells = np.divmod(np.arange(STEPS * CELLS), CELLS)
+    field = cluster.study["fields"]["depth"]
+    np.testing.assert_array_equal(
+        (estimate, lower, upper),
+        reference_maps(
+            sent,
+            cells,
+            steps,
+            precision=field.get("precision", "float32"),
+            slotted_runs=STORED_RUNS,
+            **estimator_of(Viewer(cluster).json("/v1/study")),
+        ),
+    )
+
+
 def test_a_stored_study_opens_whole_and_goes_on_to_its_end(
     hosts: list[Cluster], tmp_path: Path
 ) -> None:
@@ -67,26 +92,8 @@ def test_a_stored_study_opens_whole_and_goes_on_to_its_end(
     manifest = maps["run"].values
     assert list(manifest[:STORED_RUNS]) == list(stored["run"].values)
     assert sorted(manifest) == list(range(RUNS))
-    sent = values()[manifest].reshape(RUNS, -1)
-    estimate, lower, upper = (
-        maps[name].transpose("percentile", "step", "cell").values.reshape(-1, STEPS * CELLS)
-        for name in ("depth", "depth_lower", "depth_upper")
-    )
-    exact = exact_quantiles(sent)
-    assert ((lower <= exact) & (exact <= upper)).all()
-    steps, cells = np.divmod(np.arange(STEPS * CELLS), CELLS)
-    field = first.study["fields"]["depth"]
-    np.testing.assert_array_equal(
-        (estimate, lower, upper),
-        reference_maps(
-            sent,
-            cells,
-            steps,
-            precision=field.get("precision", "float32"),
-            slotted_runs=STORED_RUNS,
-            **estimator_of(Viewer(first).json("/v1/study")),
-        ),
-    )
+    assert_right_percentiles(first, maps)
+    sent, field = values()[manifest].reshape(RUNS, -1), first.study["fields"]["depth"]
     if field.get("moments"):
         mean = maps["depth_mean"].transpose("step", "cell").values.ravel()
         np.testing.assert_allclose(mean, sent.mean(axis=0, dtype=float), rtol=1e-3, atol=1e-2)
@@ -107,3 +114,32 @@ def test_a_stored_study_opens_whole_and_goes_on_to_its_end(
         host.kill_everything()
     start(hosts)
     assert_same_variables(maps, served(first))
+
+
+@pytest.mark.parametrize(
+    "hosts",
+    [path for path in ARCHIVES if "stated-killed" in path.name],
+    indirect=True,
+    ids=lambda path: path.parent.name,
+)
+def test_a_conversion_survives_kills_and_a_rank_that_is_away_throughout(
+    hosts: list[Cluster],
+) -> None:
+    """Every moment of a kill is tried in tests/sim/scenarios/upgrade_test.cpp."""
+    cluster = hosts[0]
+    start(hosts)
+    with ThreadPoolExecutor() as pool, cluster.held_down("rank-2"):
+        for run, delay in enumerate((0.05, 1.0), STORED_RUNS):
+            sending = pool.submit(send_runs, cluster, values(), [run])
+            time.sleep(delay)
+            for name in ("rank-0", "rank-1", cluster.leader()["name"]):
+                cluster.kill(name)
+            sending.result()
+        send_runs(cluster, values(), range(STORED_RUNS + 2, STORED_RUNS + 30))
+
+    for name in ("rank-0", "rank-1"):  # so that the other's copies are the ones that answer
+        cluster.wait_until_healthy()
+        with cluster.held_down(name):
+            maps = served(cluster)
+            assert sorted(maps["run"].values) == list(range(STORED_RUNS + 30))
+            assert_right_percentiles(cluster, maps)

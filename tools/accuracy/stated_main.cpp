@@ -84,10 +84,10 @@ Figures judge(const Truth& truth, const Answers& answers, const StatedError& sta
 
 class Trial {
  public:
-  Trial(double error, bool packed, uint32_t runs, std::span<const Course> courses, uint64_t seed)
+  Trial(double error, uint32_t runs, std::span<const Course> courses, uint64_t seed)
       : courses_(courses), seed_(seed), spec_{.planned_runs = runs} {
     state_error(spec_, error);
-    estimator_ = (packed ? make_packed_estimator : make_estimator)(spec_, Precision::kFloat32);
+    estimator_ = make_estimator(spec_, Precision::kFloat32);
   }
 
   // A study has one order. So all of a chunk's series go the same way, and peak together.
@@ -179,8 +179,6 @@ int main(int argc, char** argv) {
   double error = 2;
   app.add_option("--error", error, "in percentile points at the median")
       ->check(CLI::NonNegativeNumber);
-  bool packed = false;
-  app.add_flag("--packed", packed, "in packed tiles");
   std::vector<double> failed;
   app.add_option("--failed", failed, "a percentage of the runs that fail; may be repeated")
       ->allow_extra_args(false)
@@ -188,7 +186,7 @@ int main(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
 
   const std::vector<Course> courses = courses_with(failed);
-  const Trial trial(error, packed, options.runs, courses, options.seed);
+  const Trial trial(error, options.runs, courses, options.seed);
   for (const Source& source : options.sources()) {
     for (const auto& [course, figures] :
          over_chunks<std::map<size_t, Figures>>(source, kChunkCells, options.threads, trial)) {

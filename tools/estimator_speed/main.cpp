@@ -24,7 +24,6 @@ struct Options {
   std::string target;
   std::string kind = "bracketed";
   double error = 0;
-  bool packed = false;
   bool float64 = false;
   bool moments = false;
   uint32_t inputs = 0;
@@ -80,8 +79,7 @@ class Trial {
       : options_(options),
         precision_(options.float64 ? estimator::Precision::kFloat64
                                    : estimator::Precision::kFloat32),
-        estimator_((options.packed ? estimator::make_packed_estimator : estimator::make_estimator)(
-            spec_of(options), precision_)),
+        estimator_(estimator::make_estimator(spec_of(options), precision_)),
         ensemble_{
             .family = synthetic::Family(std::ranges::find(synthetic::kFamilyNames, options.family) -
                                         synthetic::kFamilyNames.begin()),
@@ -269,7 +267,6 @@ int main(int argc, char** argv) {
   app.add_option("--kind", options.kind)->check(CLI::IsMember({"bracketed", "compact"}));
   auto* const error =
       app.add_option("--error", options.error, "a stated error, in place of --kind");
-  app.add_flag("--packed", options.packed, "keeps it in packed tiles")->needs(error);
   app.add_flag("--float64", options.float64);
   app.add_flag("--moments", options.moments);
   app.add_option("--inputs", options.inputs, "of the sensitivity");

@@ -121,6 +121,8 @@ void Epochs::commit_or_give_up() {
   // The copies must be counted under the placement that the Commit will follow in the ledger.
   if (sequencer_.reshaping()) return;
   if (rule_->may_commit(commit) && (may_be_late_ || rule_->unprepared(commit.proposal).empty())) {
+    if (context_.config.layout.estimator.packs() && !context_.appended().is_packed())
+      sequencer_.submit(protocol::Pack{});
     commit_ticket_ = sequencer_.submit(commit);
   } else if (const std::string why = why_give_up(); !why.empty()) {
     give_up(why);

@@ -262,10 +262,16 @@ struct Constitute {
   QUORRA_FIELDS(voters, replicas)
 };
 
+// A stated error is kept in packed tiles from the next epoch on. It precedes the first Commit that
+// format 9 proposed, so every copy of a stored study is converted at the same run count.
+struct Pack {
+  QUORRA_FIELDS()
+};
+
 using Operation =
     std::variant<Register, Drain, Place, Settings, Claim, Admit, Fence, Commit, ResetFailures,
                  Amend, Appoint, AttemptTimer, CopyTimer, SilenceTimer, Cancel, ComparePlaces,
-                 FixRows, Draft, Define, AskForReplicas, Constitute, UseModel>;
+                 FixRows, Draft, Define, AskForReplicas, Constitute, UseModel, Pack>;
 
 struct Entry {
   Term term = 0;

@@ -89,6 +89,10 @@ class LedgerState {
   // The proposal that became this epoch, without its rounded fields.
   Commit commit_of(Epoch epoch) const;
 
+  bool is_packed() const { return packed_after_ <= epoch(); }
+  // With a stated error, the last that format 7 or 8 proposed.
+  Epoch last_slotted_epoch() const { return std::min(packed_after_, epoch()); }
+
   // The fields in which some run of that epoch's manifest had a value rounded to float32.
   std::set<uint32_t> rounded_fields(Epoch epoch) const;
 
@@ -154,7 +158,7 @@ class LedgerState {
                 epochs_, first_rounded_, open_, ended_, refused_, runs_tried_, timers_, meshes_,
                 members_, placement_, homes_, has_spanned_hosts_, voters_span_hosts_, loads_,
                 primaries_, held_, voters_, replicas_of_voters_, replicas_asked_,
-                replicas_changed_at_, placement_version_)
+                replicas_changed_at_, placement_version_, packed_after_)
   void derive_the_rest();
 
  private:
@@ -168,6 +172,7 @@ class LedgerState {
   void apply(const Define& define);
   bool may_have(uint32_t run_count) const;
   void apply(const UseModel& use) { models_.apply(use, at(epoch()).runs, running_.size()); }
+  void apply(const Pack&) { packed_after_ = last_slotted_epoch(); }
   void apply(const Claim& claim);
   void apply(const Admit& admit);
   void apply(const ComparePlaces& compare);
@@ -231,6 +236,7 @@ class LedgerState {
   Replicas replicas_asked_;
   uint64_t replicas_changed_at_ = 0;
   uint64_t placement_version_ = 0;
+  Epoch packed_after_ = UINT32_MAX;
 };
 
 }  // namespace quorra::protocol
