@@ -33,3 +33,15 @@ So [a state that outgrows its memory is now left on disk](study-waits-for-memory
 **Cost.** The state's bits changed, and a drop's price takes a second pass over the percentiles. Values that close in from both ends take 3% more. Random order takes the same.
 
 **Test.** `StatedError.ASortedSweepAfterAPilotStaysWithinThePlan`. `ABlurredSweepAfterAPilotStaysWithinThePlan` is expected to fail.
+
+**It came back with [packed tiles](../converting-to-packed.md),** which have neither rule, so both tests are now expected to fail. These are peak markers on the first scalar
+definition of the tiles, with `error = 2`, from two series each.
+
+| | Random order, 4,000 runs | A sweep of 30,000, five percentiles | The median alone |
+|---|---|---|---|
+| As it was | 74 | 1,300 | 4,900 |
+| 12% of the limit is granted by the run count | 82 | 980 | 1,070 |
+| Counting stops 15% short of the limit | 80 | 470 | 1,490 |
+| Both | 86 | 500 | 800 |
+
+Sparing the gap beside a sure marker gained a tenth. None comes within the plan, and each costs every ordinary study, so none was kept.

@@ -64,13 +64,17 @@ json plan_of(const study::Study& study, const Options& options) {
   study::Machine roomy = study::this_machine(".");
   roomy.memory = kAmple;
   const unsigned threads = memory.threads(roomy, {ranks, ranks});
+  const double overflow = study::forecast_overflow(layout, study.runs.count);
   const auto most_memory = [&](uint32_t among) {
-    return uint64_t(
-        std::ceil(memory.most_if_roomy(memory.primaries_among(among), staging(among), threads)));
+    const uint32_t shards = memory.primaries_among(among);
+    return uint64_t(std::ceil(memory.most_if_roomy(shards, staging(among), threads) +
+                              memory.for_overflow(shards, overflow)));
   };
   const study::RankDisk ample = study::disk_of_rank(study, needs, ranks, kAmple);
-  const auto disk = [&](uint32_t among, double log_ratio) {
-    return study::shard_files_of_rank(study, needs, among, log_ratio);
+  const auto disk = [&](uint32_t among, double log_ratio, double share = 0) {
+    study::Needs then = needs;
+    then.overflow = share * memory.markers(layout.shards());
+    return study::shard_files_of_rank(study, then, among, log_ratio);
   };
   const uint32_t but_one = study::left_by_a_rank(ranks);
   const std::vector<uint32_t> flows = study::flows_of_run(layout, solver_ranks);
@@ -94,14 +98,17 @@ json plan_of(const study::Study& study, const Options& options) {
           {"rank_state_bytes", needs.state / ranks},
           {"rank_moments_bytes", needs.moments_state / ranks},
           {"moments_log_bytes_per_run", needs.moments_log},
-          {"rank_overflow_bytes", memory.overflow(primaries)},
+          {"rank_overflow_bytes", overflow * memory.markers(primaries)},
           {"rank_least_memory_bytes", std::ceil(memory.least(primaries))},
+          {"rank_full_speed_memory_bytes",
+           std::ceil(memory.for_full_speed(primaries, overflow, threads))},
           {"rank_full_staging_bytes", needs.staging / ranks},
           {"rank_staging_bytes", uint64_t(staging(ranks))},
           {"rank_most_memory_bytes", most_memory(ranks)},
           {"rank_failover_memory_bytes", most_memory(but_one)},
           {"rank_host_loss_memory_bytes", most_memory(study::left_by_a_host(ranks))},
           {"rank_disk_bytes", disk(ranks, ample.log_ratio)},
+          {"rank_retry_disk_bytes", disk(ranks, ample.log_ratio, overflow)},
           {"rank_failover_disk_bytes", disk(but_one, ample.log_ratio)},
           {"rank_least_disk_bytes", disk(but_one, study::least_log_ratio(study))},
           {"rank_handoff_bytes", ample.handoffs},
@@ -184,10 +191,16 @@ void print_plan(const study::Study& study, const Options& options, const json& p
              aligned(errors, "  "));
   fmt::print("{}", paragraph(plan["stated_error"]));
   if (plan["rank_overflow_bytes"] > 0) {
-    fmt::print("{}", paragraph(fmt::format("The memory above includes {} of overflow for each "
-                                           "rank, which keeps that error if runs "
-                                           "with like values are slow, or fail and are retried.",
-                                           size("rank_overflow_bytes"))));
+    fmt::print("{}", paragraph("If runs with like values fail and are retried, keeping that error "
+                               "takes more room for a while. A rank with only the least memory "
+                               "then goes on from disk, many times slower."));
+    fmt::print(
+        "{}\n",
+        aligned({{"If a fifth of the runs are retried", "each rank",
+                  fmt::format("all {}", study.server.ranks)},
+                 each_and_all("  overflow of the state", "rank_overflow_bytes"),
+                 each_and_all("  memory that keeps full speed", "rank_full_speed_memory_bytes"),
+                 each_and_all("  disk, with replicas", "rank_retry_disk_bytes")}));
   }
   print_sampling_error(study, plan);
   if (plan["rank_moments_bytes"] > 0) {

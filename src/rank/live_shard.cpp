@@ -22,7 +22,7 @@ struct Codes {
   std::vector<Section> table;
   std::vector<std::vector<Buffer>> pieces;  // by group
   std::atomic<uint64_t> bytes = 0;          // of all the codes, kept or not
-  std::atomic<uint64_t> overflow = 0;       // of the slabs that were folded, if they are on disk
+  std::atomic<uint64_t> markers = 0;        // of the slabs that were folded, if they are on disk
 };
 
 }  // namespace
@@ -32,6 +32,11 @@ LiveShard::LiveShard(RankContext& context, ShardId id) : context_(context), id_(
   const double shards = double(layout.shards()) / std::max(layout.home_ranks, 1u);
   const auto state = double(context.arithmetic.state_bytes(id, 1));
   former_room_ = study::kFormerStatesShare * state;
+  for (const study::Field& field : layout.fields) {
+    const study::Place& place = layout.places[field.place];
+    planned_markers_ += study::planned_markers(layout, field, 0) *
+                        double(place.cells_in({id, id + 1})) / double(place.cells);
+  }
   doubling_room_ = study::most_doubled(shards * state) / shards;
 }
 
@@ -63,11 +68,12 @@ void LiveShard::load(Recipe recipe, Label target, bool urgent, RankContext::Done
   state->slabs.resize(arithmetic.bundles().size());
   const std::vector<SlabGroup> groups =
       room < 0 ? arithmetic.small_groups(id_) : arithmetic.groups(id_, kRunsOfWork);
+  if (room >= 0) room = std::floor(room) + planned_markers();
   const auto rebuild = [&arithmetic, id = id_, base, recipe, state, groups, room,
                         loading = loading_](size_t part) {
     if (loading->unwanted) return;
     SlabRebuilder(arithmetic, id, base, recipe).rebuild(groups[part], *state);
-    if (double(loading->overflow += arithmetic.overflow_bytes(id, groups[part], *state)) > room)
+    if (double(loading->markers += arithmetic.marker_bytes(groups[part], *state)) > room)
       forget(groups[part], *state);
     loading->slabs += groups[part].end - groups[part].first;
   };
@@ -77,7 +83,7 @@ void LiveShard::load(Recipe recipe, Label target, bool urgent, RankContext::Done
     const std::shared_ptr<Loading> loading = std::exchange(loading_, nullptr);
     if (loading->unwanted) return;
     if (sound) {
-      if (double(loading->overflow) > room) *state = {state->label, {}, loading->overflow};
+      if (double(loading->markers) > room) *state = {state->label, {}, loading->markers};
       last_ = state;
       foresight_ = std::make_shared<std::vector<estimator::Foresight>>(state->slabs.size());
     }
@@ -90,19 +96,26 @@ void LiveShard::load(Recipe recipe, Label target, bool urgent, RankContext::Done
                      lifetime_.guard(finish));
 }
 
+double LiveShard::planned_markers() const {
+  return context_.memory.plans_each_shard ? planned_markers_ : 0;
+}
+
 uint64_t LiveShard::overflow_bytes() const {
+  return uint64_t(std::ceil(std::max(double(marker_bytes()) - planned_markers(), 0.0)));
+}
+
+uint64_t LiveShard::marker_bytes() const {
   if (!last_) return 0;
-  if (on_disk()) return last_->overflow_on_disk;
-  if (overflow_.of.lock() != last_) {
-    const SlabGroup all{0, BundleIndex(last_->slabs.size())};
-    overflow_ = {last_, context_.arithmetic.overflow_bytes(id_, all, *last_)};
-  }
-  return overflow_.bytes;
+  if (on_disk()) return last_->markers_on_disk;
+  if (markers_.of.lock() != last_)
+    markers_ = {last_,
+                context_.arithmetic.marker_bytes({0, uint32_t(last_->slabs.size())}, *last_)};
+  return markers_.bytes;
 }
 
 void LiveShard::leave_on_disk() {
   QUORRA_CHECK(!busy_ && last_);
-  const auto state = std::make_shared<ShardState>(ShardState{last_->label, {}, overflow_bytes()});
+  const auto state = std::make_shared<ShardState>(ShardState{last_->label, {}, marker_bytes()});
   unload();
   last_ = state;
 }
@@ -147,7 +160,7 @@ void LiveShard::fold(Label next, const std::vector<RunValues>& given, uint64_t m
                   recipe](SlabGroup group) {
       SlabRebuilder(arithmetic, id, nullptr, recipe).rebuild(group, *before);
       auto pieces = arithmetic.fold(id, group, runs, {}, *foresight, *before, *after, codes->table);
-      codes->overflow += arithmetic.overflow_bytes(id, group, *after);
+      codes->markers += arithmetic.marker_bytes(group, *after);
       forget(group, *before), forget(group, *after);
       return pieces;
     };
@@ -171,7 +184,7 @@ void LiveShard::fold(Label next, const std::vector<RunValues>& given, uint64_t m
     QUORRA_CHECK(sound || from_disk);
     busy_ = false;
     if (!sound) return unload();
-    if (from_disk) *after = {next, {}, codes->overflow};
+    if (from_disk) *after = {next, {}, codes->markers};
     context_.stats.values_folded += values;
     context_.stats.code_bytes += codes->bytes;
     Folded folded{.code_bytes = codes->bytes};

@@ -44,6 +44,7 @@ class LiveShard {
   // The files must rebuild label(), which can then no longer be undone.
   void leave_on_disk();
   // What its series hold beyond their plan, to keep a stated error, even if they are on disk.
+  // What all its markers together take beyond their plan.
   uint64_t overflow_bytes() const;
 
   // Folds the runs of the epoch after label(), which can then no longer be undone. If their codes
@@ -65,10 +66,13 @@ class LiveShard {
   StatePtr snapshot(Epoch epoch, ProposalId proposal) const;
 
  private:
+  uint64_t marker_bytes() const;
+  double planned_markers() const;
+
   // Shared with the threads that load the state.
   struct Loading {
     std::atomic<uint32_t> slabs = 0;
-    std::atomic<uint64_t> overflow = 0;
+    std::atomic<uint64_t> markers = 0;
     std::atomic<bool> unwanted = false;
   };
 
@@ -94,7 +98,8 @@ class LiveShard {
   mutable struct {
     std::weak_ptr<const ShardState> of;
     uint64_t bytes = 0;
-  } overflow_;
+  } markers_;
+  double planned_markers_ = 0;
   std::vector<Foreseen> foreseen_;
   std::shared_ptr<std::vector<estimator::Foresight>> foresight_;  // by slab; only a fold uses it
   bool busy_ = false;

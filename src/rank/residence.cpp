@@ -32,6 +32,7 @@ void Residence::reconcile() {
   study::MemoryDemand demand{ranks_on_host(),
                              context_.appended().settings().run_count,
                              {primaries.begin(), primaries.end()}};
+  demand.slotted = !context_.appended().is_packed();
   demand.disk_exhausted = context_.space.exhausted();
   for (const wire::Copy& copy : context_.directive.copies) {
     if (copy.load && shards_.contains(copy.shard) && !context_.is_primary(copy.shard))

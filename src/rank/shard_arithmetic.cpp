@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "rank/store/section_writer.h"
+#include "study/state_memory.h"
 
 namespace quorra::rank {
 namespace {
@@ -94,12 +95,11 @@ std::vector<SlabGroup> ShardArithmetic::small_groups(ShardId shard) const {
   return groups(shard, kRunsOfSmallGroup);
 }
 
-uint64_t ShardArithmetic::overflow_bytes(ShardId shard, SlabGroup group,
-                                         const ShardState& state) const {
+uint64_t ShardArithmetic::marker_bytes(SlabGroup group, const ShardState& state) const {
   if (layout_.estimator.kind != estimator::EstimatorKind::kStated) return 0;
   uint64_t bytes = 0;
   for (BundleIndex index = group.first; index < group.end; ++index)
-    bytes += estimator(index).overflow_bytes(bundles_.joined(shard, index), state.slabs[index]);
+    bytes += study::marker_bytes(state.slabs[index]);
   return bytes;
 }
 

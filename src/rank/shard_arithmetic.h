@@ -24,7 +24,7 @@ struct Label {
 struct ShardState {
   Label label;
   std::vector<estimator::SlabState> slabs;  // by bundle
-  uint64_t overflow_on_disk = 0;  // what the slabs would take beyond their plan, if on_disk()
+  uint64_t markers_on_disk = 0;             // their bytes, if on_disk()
 
   // There was no memory for its slabs, so whoever needs them rebuilds them from the files.
   bool on_disk() const { return slabs.empty(); }
@@ -62,7 +62,8 @@ class ShardArithmetic {
   std::vector<SlabGroup> groups(ShardId shard, size_t runs) const;
   // For a state that is on disk, of which little may be in memory at a time.
   std::vector<SlabGroup> small_groups(ShardId shard) const;
-  uint64_t overflow_bytes(ShardId shard, SlabGroup group, const ShardState& state) const;
+  // 0 without a stated error, since the other estimators have a fixed limit.
+  uint64_t marker_bytes(SlabGroup group, const ShardState& state) const;
 
   // Takes the group's slabs from `before` through `runs`, fills its rows of `table`, and returns
   // its codes in pieces. `ahead` are likely to follow. `foresight` has an entry for each slab.

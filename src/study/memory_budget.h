@@ -16,6 +16,7 @@ struct MemoryDemand {
   std::vector<ShardId> primaries;
   std::vector<ShardId> arriving;  // to be loaded, so that it can become their primary
   bool disk_exhausted = false;
+  bool slotted = false;  // a stored study's states shrink only with its next epoch
   bool operator==(const MemoryDemand&) const = default;
 };
 
@@ -29,10 +30,12 @@ struct MemoryBudget {
   uint64_t staging = 0;
   uint64_t buffered_staging = UINT64_MAX;  // the most of that for runs that their solvers keep
   uint64_t records = 0;                    // for an epoch's, its own and others'; likewise
-  // For series that outgrow their slots. Beyond it states are left on disk, unless the user has set
+  // For series that outgrow their plan. Beyond it states are left on disk, unless the user has set
   // it: the leader then proposes no more runs.
   uint64_t overflow = UINT64_MAX;
   bool waits_at_overflow = true;
+  // With a wet share, nobody knows which shards are dry. All markers then count as overflow.
+  bool plans_each_shard = true;
 };
 
 }  // namespace quorra::study

@@ -6,15 +6,26 @@
 
 namespace quorra::study {
 
-BeyondSlots beyond_slots(const Layout& layout, const Field& field, uint32_t runs) {
-  if (layout.estimator.kind != estimator::EstimatorKind::kStated) return {};
+size_t marker_bytes(const estimator::SlabState& state) {
+  const estimator::Settled& settled = state.settled();
+  return settled.keys.size() + settled.counts.size() + settled.escapes.size() +
+         state.backlog_bytes();
+}
+
+static double of_all_series(const Layout& layout, const Field& field, uint32_t runs, auto bytes) {
+  if (layout.estimator.kind != estimator::EstimatorKind::kStated) return 0;
   const estimator::stated::Promise promise(layout.spec_of(field));
-  const size_t value_bytes = estimator::value_bytes(field.precision);
-  const size_t first = promise.bytes_per_series(value_bytes, 0);
-  const size_t last = std::max(first, promise.bytes_per_series(value_bytes, runs));
-  const double series = double(layout.places[field.place].cells) * field.steps;
-  return {series * double(last - first),
-          series * double(promise.overflow_per_series(value_bytes, runs))};
+  return double(layout.places[field.place].cells) * field.steps *
+         double((promise.*bytes)(estimator::value_bytes(field.precision), runs));
+}
+
+double planned_markers(const Layout& layout, const Field& field, uint32_t runs) {
+  return of_all_series(layout, field, runs, &estimator::stated::Promise::peak_bytes);
+}
+
+BeyondSlots beyond_slots(const Layout& layout, const Field& field, uint32_t runs) {
+  return {planned_markers(layout, field, runs) - planned_markers(layout, field, 0),
+          of_all_series(layout, field, runs, &estimator::stated::Promise::retry_bytes)};
 }
 
 BeyondSlots beyond_slots(const Layout& layout, uint32_t runs) {

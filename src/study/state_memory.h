@@ -15,16 +15,16 @@ constexpr double kFormerStatesShare = 1.0 / 32;
 // published. So many bytes of a rank's state may.
 constexpr double most_doubled(double state) { return std::min(state, std::max(state / 10, 256e6)); }
 
-// The most that a rank needs for a state of this size. Staged runs and their codes come on top.
-constexpr double memory_for_state(double state) {
-  return state * (1 + estimator::kBacklogShare + kFormerStatesShare) + most_doubled(state);
-}
+// What a stated error's markers take now, with their backlog; and what is planned for a whole
+// field's, at their peak in an ordinary order. The plan is 0 for the other estimators.
+size_t marker_bytes(const estimator::SlabState& state);
+double planned_markers(const Layout& layout, const Field& field, uint32_t runs);
 
-// What a stated error takes, in a whole study of so many runs, beyond the slots with which it
+// What a stated error takes, in a whole study of so many runs, beyond the plan with which it
 // began. Ranks count both parts against their budgets for overflow.
 struct BeyondSlots {
   double growth = 0;    // in any order, once the study is extended beyond its declared counts
-  double overflow = 0;  // if runs are late or are retried
+  double overflow = 0;  // at most, if runs are late or are retried
 };
 BeyondSlots beyond_slots(const Layout& layout, uint32_t runs);
 BeyondSlots beyond_slots(const Layout& layout, const Field& field, uint32_t runs);

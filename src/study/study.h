@@ -193,6 +193,7 @@ struct FieldSpec : Field {
   // interval covered them in at least 99.2% of trials. Off because the field's maps grow by 45%.
   // Turn it on if decisions rest on the outer percentiles. See journal/sampling-error.md.
   bool sampling_error = false;  // whether its files have confidence intervals
+  double wet_share = 1;  // of its series, those that are expected to vary; it only sizes the study
 };
 
 struct Study {

@@ -9,6 +9,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Iterator
 from typing import Any
@@ -107,7 +108,7 @@ def solvers(cluster, ensemble, runs, at_once):
 @needs_mounts
 @pytest.mark.parametrize("error", [None, 2])
 def test_a_study_that_is_accepted_fits_in_its_machine(make_large_cluster, error):
-    """No fault is needed. With `error`, the plan's room for overflow hides much else."""
+    """No fault is needed."""
     ensemble = Ensemble("normal", cells=10_000, steps=120, seed=3)
     study = {**lockgate_like(ensemble.cells, 2), "error": error}
     cluster = make_large_cluster({key: value for key, value in study.items() if value})
@@ -292,6 +293,67 @@ def test_a_rank_does_not_inherit_more_than_its_host_can_hold(make_cluster, tmp_p
             time.sleep(25)
 
     assert not victims, f"rank-0 ran out of memory {len(victims)} times in 25 s"
+
+
+def retry_the_largest_floods(cluster: Cluster, figure: str) -> dict[str, float]:
+    """On a machine that has just that figure of the plan, a fifth of the runs fail halfway and are
+    retried at the end. Returns the most shards that were on disk, before the retries and during
+    them, and the share of its memory that a rank used."""
+    cells, steps, runs = (
+        cluster.study["cells"],
+        cluster.study["steps"],
+        cluster.study["runs"]["count"],
+    )
+    random = np.random.default_rng(2)
+    flood, noise = random.standard_normal(runs, "f4"), random.standard_normal(
+        cells * (steps + 1), "f4"
+    )
+    wet = random.random(cells) < cluster.study["fields"]["depth"].get("wet_share", 1)
+    starts = random.integers(cells, size=runs)
+
+    def depths(run: int, step: int) -> np.ndarray:
+        return np.exp(flood[run] + 0.05 * noise[starts[run] + step * cells :][:cells]) * wet
+
+    def play(run: int, fails: bool) -> int:
+        with contextlib.suppress(ArithmeticError):
+            with quorra.attach(np.arange(cells), dir=cluster.dir, run=int(run)) as attempt:
+                for step in range(steps):
+                    if fails and step == steps // 2:
+                        raise ArithmeticError
+                    attempt.send("depth", step, depths(run, step))
+        return shards_on_disk(cluster.status()) if run % 10 == 0 else 0
+
+    memory = int(plan_of(cluster)[figure]) + 1024
+    up = start_within(cluster, "up", cluster.study_file, memory=SERVER["ranks"] * memory)
+    assert up.returncode == 0, up.stderr
+    fails = flood > np.quantile(flood, 0.8)
+    with killed_above(cluster, memory) as victims, ThreadPoolExecutor(8) as pool:
+        before = max(pool.map(play, range(runs), fails))
+        during = max(pool.map(play, np.flatnonzero(fails), [False] * runs))
+        with quorra.open(cluster.dir) as maps:
+            assert maps.sizes["run"] == runs
+            p95 = maps["depth"].sel(percentile=95, step=1).values[::97]
+    assert not victims
+    ordered = np.sort([depths(run, 1)[::97] for run in range(runs)], axis=0)
+    assert ((ordered[runs * 94 // 100 - 1] <= p95) & (p95 <= ordered[runs * 96 // 100 - 1])).all()
+    used = max(memory_of(node["pid"], "VmHWM") for node in cluster.nodes("rank")) / memory
+    assert used <= 1
+    return {"before": before, "during": during, "used": used}
+
+
+@needs_mounts
+@pytest.mark.parametrize("figure, wet_share", [("least", 1), ("full_speed", 1), ("least", 0.2)])
+def test_retried_runs_keep_their_error_within_the_plans_memory(
+    make_large_cluster, figure: str, wet_share: float
+) -> None:
+    size: dict[str, Any] = {"cells": 30_000, "steps": 16, "runs": {"count": 600, "concurrency": 8}}
+    fields = {"depth": {"wet_share": wet_share}}
+    cluster = make_large_cluster({**size, "error": 2, "fields": fields, "server": SERVER})
+
+    on_disk = retry_the_largest_floods(cluster, f"rank_{figure}_memory_bytes")
+
+    assert on_disk["before"] == 0
+    assert on_disk["during"] == 0 or figure == "least"
 
 
 def test_probes_with_many_steps_stay_within_the_plans_memory(make_large_cluster):

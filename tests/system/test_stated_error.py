@@ -124,7 +124,7 @@ def test_live_maps_and_files_state_the_same_error(make_cluster, accuracy):
 
 def test_a_study_that_outgrows_its_overflow_waits_and_names_the_remedy(make_cluster):
     runs = {"count": 300, "concurrency": 1}
-    changes: dict = {"cells": CELLS, "steps": 1, "error": 2, "runs": runs}
+    changes: dict = {"cells": CELLS, "steps": 1, "error": 1, "runs": runs}
     cluster = make_cluster({**changes, "server": {"overflow_memory": "2 kB"}}).up()
     ordered = np.sort(np.random.default_rng(2).normal(size=(300, CELLS)), axis=0)
     values = np.stack([ordered[:150], ordered[:149:-1]], axis=1).reshape(300, CELLS)  # closing in
@@ -141,7 +141,7 @@ def test_a_study_that_outgrows_its_overflow_waits_and_names_the_remedy(make_clus
         cluster.up()
         sent.result()
 
-    assert_within(quorra.open(cluster.dir), values, [0.4, 1, 2, 1, 0.4])
+    assert_within(quorra.open(cluster.dir), values, [0.2, 0.5, 1, 0.5, 0.2])
 
 
 def overwrite_in_memory(pid: int, old: bytes, new: bytes) -> None:

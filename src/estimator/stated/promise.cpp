@@ -17,6 +17,11 @@ float rounded_down(double ratio) {
   return float(std::min<double>(ratio, stated::Claim::kAnyRanks) * (1 - 1e-6));
 }
 
+// If each is one value, with its whole key.
+size_t bytes_of_markers(uint32_t markers, size_t value_bytes) {
+  return markers * (value_bytes + 1.35) + 12;
+}
+
 }  // namespace
 
 double default_share(double percentile) {
@@ -105,21 +110,21 @@ size_t Promise::overflow_per_series(size_t value_bytes, uint32_t runs) const {
          (longest_round() + 2) * value_bytes;
 }
 
-// Both are fitted to measurements (journal/stated-error-plan.md), and size_test.cpp holds them
-// true.
+// Both are fitted to measurements (journal/stated-error-plan.md), and test_planned_resources.py
+// holds them true.
 size_t Promise::peak_bytes(size_t value_bytes, uint32_t runs) const {
-  const double value = value_bytes, all = most_markers(runs) * (value + 1.35) + 8;
+  const double value = value_bytes, all = bytes_of_markers(most_markers(runs), value_bytes);
   if (keeps_every_value() && runs < warm_up_) return all;
-  const double warm_up = chooses_slots_ ? packed::tuning::kLongestWarmUp * (value + 0.5) : 0;
-  const double markers = 50 + slots_after(runs) * (2.15 + value / 2);
-  return std::min(all, std::max(warm_up, markers));
+  const double warm_up =
+      chooses_slots_ ? packed::tuning::kLongestWarmUp * (value + 0.6) + (wide_counts_ ? 40 : 0) : 0;
+  const double markers = 17 * value + slots_after(runs) * (1.3 + 0.72 * value);
+  const double at_first = keeps_every_value() ? bytes_of_markers(most_markers(0), value_bytes) : 0;
+  return std::min(all, std::max({warm_up, markers, at_first}));
 }
 
 size_t Promise::retry_bytes(size_t value_bytes, uint32_t runs) const {
-  if (keeps_every_value() && runs < warm_up_) return 0;
-  const double value = value_bytes, retried = most_markers(runs) / 5.0;
-  const double block = std::min<double>(retried, packed::tuning::kLongestBlock);
-  return std::min(retried * (value + 2), block * value + 4.0 * slots_after(runs));
+  const size_t peak = peak_bytes(value_bytes, runs);
+  return std::min(peak * 5 / 2, bytes_of_markers(most_markers(runs), value_bytes) - peak);
 }
 
 uint32_t Promise::longest_round() const {

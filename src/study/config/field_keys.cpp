@@ -133,6 +133,15 @@ void read_options(TomlTable& table, const Study& study, FieldSpec& field) {
   if (field.tolerance && !(*field.tolerance >= 0 && std::isfinite(*field.tolerance))) {
     table.refuse("tolerance", "must be a number from 0 up, in the field's units.");
   }
+  table.get("wet_share", field.wet_share);
+  if (!(field.wet_share > 0 && field.wet_share <= 1)) {
+    table.refuse(
+        "wet_share",
+        "must be above 0 and at most 1.\n  If a fifth of the cells are ever wet, it is 0.2.");
+  }
+  if (table.has("wet_share") && study.estimator.kind != estimator::EstimatorKind::kStated) {
+    table.refuse("wet_share", "matters only to a stated error.\n  Add error = 2, or remove it.");
+  }
   table.get("sampling_error", field.sampling_error);
   read_gauges(table, study.estimator, study.place_of(field).cells, field.gauges);
   read_thresholds(table, study.estimator.kind, field.thresholds);

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "estimator/packed/wire.h"
 #include "platform/base/readable.h"
 #include "study/descriptors.h"
 #include "study/staged_runs.h"
@@ -15,8 +16,11 @@ namespace {
 
 constexpr double kSpareMemoryForStaging = 0.5;  // the rest is for solvers and the file cache
 constexpr double kSpareMemoryForOverflow = 0.25;
-// Of the state, for the byte of room that each gap has, and for the gaps that are followed.
-constexpr double kNotesShare = 0.25;
+// Of a stated error's markers, for the room that each gap has left in its block.
+constexpr double kNotesShare = 0.15;
+// Of a run that it has classified ahead, if every value may escape.
+constexpr double kWorstDraftGrowth = 2.75;
+constexpr double kRunsStagedForSpeed = 8;  // more gain it only a tenth (journal/packed-tiles.md)
 
 constexpr double kLeastRecordBytes = 32e6;
 constexpr double kMostRunsInEpoch = 128;
@@ -51,19 +55,31 @@ constexpr double kTransferBytes = 16e6;  // parts of checkpoints, scrubbing and 
 constexpr double kScratchBytes = 15e6;   // the codes that a thread is writing or replaying
 constexpr double kStatesInTransit = 4;
 
+// The share of its series that take part in tiles, of which the last of each group is not full.
+double awake_share(const Study& study, const Layout& layout, const Field& field) {
+  const auto spec = std::ranges::find(study.fields, field.name, &Field::name);
+  QUORRA_CHECK(spec != study.fields.end());
+  const double group =
+      std::min<double>(layout.places[field.place].shard_cells, estimator::packed::kGroupCells);
+  return std::min(spec->wet_share + estimator::kTileCells / group, 1.0);
+}
+
 }  // namespace
 
 MemoryPlan::MemoryPlan(const Study& study, const Layout& layout, uint32_t runs)
     : study_(study), layout_(layout), runs_(runs) {
-  const double planned = beyond_slots(layout, runs).overflow;
-  const double chosen = double(study.server.overflow_memory) * layout.home_ranks;
-  const double allowed = 0 < chosen && chosen < planned ? chosen / planned : 1;
+  if (const double most = beyond_slots(layout, runs).overflow; most > 0) {
+    overflow_reserved_ =
+        std::min(double(study.server.overflow_memory) * layout.home_ranks / most, 1.0);
+  }
   for (const Field& field : layout.fields) {
     const Place& place = layout.places[field.place];
     const auto cells = double(place.cells);
     const auto [growth, overflow] = beyond_slots(layout, field, runs);
-    cells_.push_back(
-        {state_bytes(layout, field, runs) / cells, growth / cells, allowed * overflow / cells});
+    const double planned = planned_markers(layout, field, runs);
+    const double awake = awake_share(study, layout, field);
+    cells_.push_back({state_bytes(layout, field, runs) / cells, (1 - awake) * planned / cells,
+                      awake * planned / cells, growth / cells, awake * overflow / cells});
     widest_state_ = std::max(widest_state_, cells_.back().state * place.shard_cells / field.steps);
     widest_slab_ = std::max(widest_slab_, double(place.shard_cells * value_bytes(field.precision)));
   }
@@ -86,6 +102,8 @@ void MemoryPlan::add(Load& load, ShardRange shards) const {
     const auto cells = double(place.cells_in(shards));
     const OfCell& each = cells_[index++];
     load.state += cells * each.state;
+    load.dry += cells * each.dry;
+    load.markers += cells * each.markers;
     load.growth += cells * each.growth;
     load.overflow += cells * each.overflow;
     const double slabs = std::ceil(cells / place.shard_cells) * field.steps;
@@ -111,6 +129,7 @@ MemoryPlan::Load MemoryPlan::largest(uint32_t shards) const {
 MemoryPlan::Load MemoryPlan::with_states_of(uint32_t shards, Load load) const {
   const Load resident = largest(shards);
   load.state = resident.state, load.growth = resident.growth, load.overflow = resident.overflow;
+  load.dry = resident.dry, load.markers = resident.markers;
   return load;
 }
 
@@ -158,14 +177,24 @@ double MemoryPlan::with_codes(double records) const {
   return records * (1 + kHandoffShare + 1.0 / study_.server.replicas);
 }
 
+// Of each byte, since lingering and doubled states have their part of it too.
+double MemoryPlan::cost_of_overflow(const Load& load) const {
+  const double again = kLingeringShards * largest(1).state + most_doubled(load.state);
+  return (1 + kNotesShare + again / load.state) * (1 + kBufferRounding);
+}
+
 double MemoryPlan::most(const Load& load, double staging, unsigned threads) const {
   staging = std::max(staging, load.slot);
-  const bool stated = layout_.estimator.kind == estimator::EstimatorKind::kStated;
-  const double shard = largest(1).state;
-  const double states = memory_for_state(load.state) + kLingeringShards * shard +
-                        (stated ? kNotesShare * load.state : 0) + load.overflow;
+  // The markers' figure includes their backlog.
+  const double states = load.state * (1 + kFormerStatesShare) - load.dry +
+                        most_doubled(load.state) +
+                        estimator::kBacklogShare * (load.state - load.dry - load.markers) +
+                        kLingeringShards * largest(1).state + kNotesShare * load.markers +
+                        overflow_reserved_ * load.overflow * cost_of_overflow(load);
+  const double drafts =
+      load.markers > 0 ? kWorstDraftGrowth * std::min(staging, kRunsDue * load.slot) : 0;
   const double buffers =
-      (states + staging + with_codes(records(load, staging))) * (1 + kBufferRounding);
+      (states + staging + drafts + with_codes(records(load, staging))) * (1 + kBufferRounding);
   const double in_transit = kStatesInTransit * load.state;
   // A thread unpacks a slab of each run that it classifies.
   const double unpacked = std::min<double>(staging / load.slot, kRunsDue) * widest_slab_;
@@ -187,6 +216,22 @@ double MemoryPlan::most(const Load& load, double staging, unsigned threads) cons
 
 double MemoryPlan::most(uint32_t primaries, double staging, unsigned threads) const {
   return most(largest(primaries), staging, threads);
+}
+
+double MemoryPlan::for_overflow(uint32_t primaries, double share) const {
+  const Load load = largest(primaries);
+  return std::max(share * load.markers - overflow_reserved_ * load.overflow, 0.0) *
+         cost_of_overflow(load);
+}
+
+// As divide() shares out what is spare.
+double MemoryPlan::for_full_speed(uint32_t primaries, double share, unsigned threads) const {
+  const auto chosen = double(study_.server.staging_memory);
+  const double staged =
+      most(primaries, chosen > 0 ? chosen : kRunsStagedForSpeed * slot(primaries), threads);
+  const double needed = most(primaries, 0, threads);
+  return std::max(staged + for_overflow(primaries, share),
+                  needed + (staged - needed) / kSpareMemoryForStaging);
 }
 
 // Its budget for records is that of a full staging, and a few runs' records may take all of it.
@@ -249,14 +294,20 @@ MemoryBudget MemoryPlan::divide(double memory, unsigned threads, const MemoryDem
 
   const ServerSpec& server = study_.server;
   const double needed = most(load, 0, threads), spare = std::max(memory - needed, 0.0);
-  const double staging =
-      server.staging_memory
-          ? staging_within(memory, load, double(server.staging_memory), threads)
-          : staging_within(needed + kSpareMemoryForStaging * spare, load, memory, threads);
+  // Room for retries comes before all but the first few runs of staging.
+  const double for_retries = (1 - overflow_reserved_) * load.overflow * cost_of_overflow(load);
+  const double for_speed = most(load, kRunsStagedForSpeed * load.slot, threads) - needed;
+  const double for_staging = std::clamp(for_speed, kSpareMemoryForStaging * (spare - for_retries),
+                                        kSpareMemoryForStaging * spare);
+  const double staging = server.staging_memory
+                             ? staging_within(memory, load, double(server.staging_memory), threads)
+                             : staging_within(needed + for_staging, load, memory, threads);
   const double left = std::max(memory - most(load, staging, threads), 0.0);
   const double overflow = server.overflow_memory
                               ? double(server.overflow_memory)
-                              : load.overflow + std::min(kSpareMemoryForOverflow * spare, left);
+                              : std::min(load.overflow + kSpareMemoryForOverflow * spare,
+                                         left / cost_of_overflow(load));
+  const Load resident = in_memory ? largest(*in_memory) : load;
   const auto of_values = [&](double bytes) { return uint64_t(std::ceil(bytes * values_share)); };
   return {.whole = uint64_t(memory),
           .most_loaded = most_loaded,
@@ -264,8 +315,9 @@ MemoryBudget MemoryPlan::divide(double memory, unsigned threads, const MemoryDem
           .staging = of_values(staging),
           .buffered_staging = of_values(buffered_staging(primaries_among(server.ranks))),
           .records = uint64_t(records(load, staging)),
-          .overflow = uint64_t(load.growth + overflow),
-          .waits_at_overflow = server.overflow_memory != 0};
+          .overflow = uint64_t((load.dry == 0 ? load.growth : resident.markers) + overflow),
+          .waits_at_overflow = server.overflow_memory != 0 && !demand.slotted,
+          .plans_each_shard = load.dry == 0};
 }
 
 void MemoryPlan::check(const Machine& machine, Share share) const {
@@ -281,10 +333,10 @@ void MemoryPlan::check(const Machine& machine, Share share) const {
         "the study cannot fit: the {} ranks on this machine need {} of memory, and it has {}.\n"
         "  {}, or lower cells or steps,\n  or choose a smaller estimator or precision.{}",
         share.here, readable_bytes(needed * share.here), readable_bytes(machine.memory), spread,
-        (needed - overflow(primaries)) * share.here < machine.memory
-            ? "\n  Or set a low server.overflow_memory: the study then waits for more if runs are "
-              "late or are retried."
-            : ""));
+        markers(primaries) == 0 ? ""
+        : overflow_reserved_ > 0
+            ? "\n  Or lower server.overflow_memory."
+            : "\n  If most cells are always dry, say so with the field's wet_share."));
   }
   const double staged = std::min(double(study_.server.staging_memory),
                                  slot(primaries) * std::min(study_.runs.concurrency, runs_));

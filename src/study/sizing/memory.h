@@ -32,8 +32,12 @@ class MemoryPlan {
   double most_if_roomy(uint32_t primaries, double staged, unsigned threads) const;
   // With one run staged, and one thread unless the study file asks for more.
   double least(uint32_t primaries) const { return most(primaries, 0, fewest_threads()); }
-  // The part of either that is for a stated error, if runs are late or are retried.
-  double overflow(uint32_t primaries) const { return largest(primaries).overflow; }
+  // Of a stated error's states, the part that grows if runs with like values are retried.
+  double markers(uint32_t primaries) const { return largest(primaries).markers; }
+  // What a rank uses beyond most(), if they grow by that share.
+  double for_overflow(uint32_t primaries, double share) const;
+  // With this much, it then leaves no state on disk, and still stages enough runs to fold quickly.
+  double for_full_speed(uint32_t primaries, double share, unsigned threads) const;
 
   // The rest are for a rank that has `memory`. This is 0 if no shard fits.
   uint32_t most_primaries(double memory, unsigned threads) const;
@@ -47,6 +51,8 @@ class MemoryPlan {
  private:
   struct OfCell {  // over all of a field's steps
     double state = 0;
+    double dry = 0;
+    double markers = 0;
     double growth = 0;
     double overflow = 0;
   };
@@ -54,8 +60,10 @@ class MemoryPlan {
   struct Load {
     double state = 0;
     double bookkeeping = 0;  // for the slabs, whatever their cells
-    double growth = 0;       // the part of `state` that is due to an extension
-    double overflow = 0;
+    double dry = 0;          // the part of `state` that constant cells are expected to spare
+    double markers = 0;      // the part of the rest that is a stated error's
+    double growth = 0;       // and of that, what is due to an extension
+    double overflow = 0;     // what retries may add
     double run = 0;
     double kept = 0;  // of one run
     double slot = 0;
@@ -72,6 +80,7 @@ class MemoryPlan {
   double worst_records_of_run(const Load& load) const;
   double records(const Load& load, double staging) const;
   double with_codes(double records) const;
+  double cost_of_overflow(const Load& load) const;
   double links(double slots) const;
   double most(const Load& load, double staging, unsigned threads) const;
   // Up to `wanted`, but at least one run's.
@@ -81,10 +90,11 @@ class MemoryPlan {
   const Study& study_;
   const Layout& layout_;
   uint32_t runs_;
-  std::vector<OfCell> cells_;  // by field
-  double widest_state_ = 0;    // of a slab
-  double widest_slab_ = 0;     // in one run
-  double solvers_links_ = 0;   // how many
+  std::vector<OfCell> cells_;     // by field
+  double overflow_reserved_ = 0;  // the share of it for which the study file asks
+  double widest_state_ = 0;       // of a slab
+  double widest_slab_ = 0;        // in one run
+  double solvers_links_ = 0;      // how many
   double peers_links_ = 0;
 };
 

@@ -46,6 +46,7 @@ TEST(Upgrade, APowerCutAtAnyMomentOfTheConversionLosesNothing) {
     SimulatedStudy study(stored(moment));
     study.complete_runs(0, 12);
     study.upgrade();
+    study.query();
     study.await_rest();
     Solver& solver = study.start_run(12, study.shape.steps - 1);
     solver.go_on();

@@ -2,6 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
+#include "estimator/stated/promise.h"
+#include "study/sizing/forecast.h"
+
 namespace quorra::study {
 namespace {
 
@@ -63,6 +68,39 @@ TEST_F(Lockgate, RankWithTheLeastMemoryGoesOnWithoutAHostByLeavingStatesOnDisk) 
   EXPECT_LT(budget.states_in_memory.value(), share);
   EXPECT_GE(budget.staging, layout.run_bytes({0, ShardId(demand.primaries.size())}));
   EXPECT_FALSE(budget.waits_at_overflow);
+}
+
+Study stated_lockgate(double wet_share = 1) {
+  Study study = study_of(8'000'000, 120, 48);
+  estimator::state_error(study.estimator, 2);
+  study.fields[0].wet_share = wet_share;
+  return study;
+}
+
+TEST(MemoryPlan, AStatedErrorNeedsNoRoomForRetriesAndLittleForDryCells) {
+  const auto least = [](double wet_share) {
+    const Study study = stated_lockgate(wet_share);
+    const Layout layout = study.fresh_layout();
+    return 48 * MemoryPlan(study, layout, 4000).least(layout.shards() / 48);
+  };
+  EXPECT_LT(least(1), 550e9);
+  EXPECT_LT(least(0.2), least(1) / 2);
+}
+
+TEST(MemoryPlan, TheMemoryForFullSpeedIsDividedSoThatARetryFitsAndRunsAreForeseen) {
+  const Study study = stated_lockgate();
+  const Layout layout = study.fresh_layout();
+  const MemoryPlan plan(study, layout, 4000);
+  const uint32_t shards = plan.primaries_among(48);
+  MemoryDemand demand{.primaries = std::vector<ShardId>(shards)};
+  std::iota(demand.primaries.begin(), demand.primaries.end(), 0);
+  const double forecast = forecast_overflow(layout, 4000);
+  EXPECT_GT(forecast, 0.2);
+  for (const double share : {0.01, forecast, 2.4}) {
+    const MemoryBudget budget = plan.divide(plan.for_full_speed(shards, share, 4), 4, demand);
+    EXPECT_GE(double(budget.overflow) + 2, share * plan.markers(shards));
+    EXPECT_GE(budget.staging, 7 * layout.run_bytes({0, shards}));
+  }
 }
 
 // A rank of such a study was seen to hold 142 MB.

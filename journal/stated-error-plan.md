@@ -1,0 +1,28 @@
+# What the plan asks for a stated error
+
+**The problem.** Lockgate's least memory was 1.74 TB, or 1,820 bytes a series. Of those, 485 were the state, and 784 were room for retries that safety does not
+need, since a rank can [go on from disk](bugs/study-waits-for-memory.md).
+
+| Lockgate, from `quorra plan` | In slots | In [packed tiles](packed-tiles.md) |
+|---|---|---|
+| Least memory | 1.74 TB | 494 GB |
+| Memory that keeps full speed after a retry | within the least | 860 GB, with eight runs staged |
+| Disk, both copies | not given apart | 1.6 TB |
+| The same, with a retry's overflow | 4.05 TB | 2.0 TB |
+
+## The choices
+
+- **The state is a formula, fitted to peaks.** Ranks need it too often for a trial. It is the larger of the warm-up, at 300 bytes, and 68 bytes plus 4.2 for each marker
+  that `Promise` expects. We fitted it to 48 studies, with errors from 0 to 25, 20 to 20,000 runs, both precisions and six lists of percentiles. For Lockgate it is 318, where the
+  worst family peaks at 311. p99.9 alone with `error = 0.5` peaks a fifth above it. The backlog is part of the peak, and is no longer added.
+- **A retry's overflow is a trial.** A formula gave 496 bytes where 252 were needed, and 556 for deciles, which needed 636. So `quorra plan` folds 32 series with their lowest,
+  middle or highest fifth last. Ranks need only a cap, 2.5 times the markers, and give it spare memory before any staging beyond eight runs.
+- **Overflow is a shard's, not a slab's.** Steps peak at different times. With no reserve, one slab above its plan would have sent its shard to disk.
+- **With a wet share, all markers count as overflow,** against one budget for the rank, since nobody knows which shards are dry. Former, doubled and lingering states are still planned as if wet.
+
+`test_retried_runs_keep_their_error_within_the_plans_memory` gives the ranks just the plan's figure, and kills any that passes it.
+
+## Not done
+
+- The disk's plan takes no wet share. A log may grow to twice the *wet* state, and checkpoints are the smaller part.
+- A run that is classified ahead is planned at its worst, 2.75 times its values. That is over a quarter of Lockgate's most memory.
