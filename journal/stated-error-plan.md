@@ -21,6 +21,8 @@ need, since a rank can [go on from disk](bugs/study-waits-for-memory.md).
 - **With a wet share, all markers count as overflow,** against one budget for the rank, since nobody knows which shards are dry. Former, doubled and lingering states are still planned as if wet.
 
 `test_retried_runs_keep_their_error_within_the_plans_memory` gives the ranks just the plan's figure, and kills any that passes it.
+With 480,000 series and 600 runs, a rank peaked at 60% of the least memory, of which much is the program's own. With five percentiles of one point each and 1,500 runs, it peaked
+at 58%, and left up to three shards on disk, even before the retries: the formula is too low there. With the memory for full speed it left none.
 
 ## Not done
 

@@ -356,6 +356,17 @@ def test_retried_runs_keep_their_error_within_the_plans_memory(
     assert on_disk["during"] == 0 or figure == "least"
 
 
+@needs_mounts
+def test_states_that_outgrow_the_least_memory_go_on_from_disk_within_it(make_large_cluster) -> None:
+    size: dict[str, Any] = {"cells": 6000, "steps": 16, "runs": {"count": 1500, "concurrency": 8}}
+    accuracy = {"percentiles": [10, 30, 50, 70, 95], "error": [1] * 5}
+    cluster = make_large_cluster({**size, **accuracy, "server": SERVER})
+
+    on_disk = retry_the_largest_floods(cluster, "rank_least_memory_bytes")
+
+    assert on_disk["before"] + on_disk["during"] > 0
+
+
 def test_probes_with_many_steps_stay_within_the_plans_memory(make_large_cluster):
     cells, probes = 200_000, 16
 
