@@ -6,6 +6,7 @@
 #include <map>
 
 #include "rank/kept_values.h"
+#include "study/state_memory.h"
 
 namespace quorra::rank {
 namespace {
@@ -23,6 +24,7 @@ constexpr uint64_t kFewestCells = 128;
 struct Reply {
   wire::Answer answer;
   Buffer payload;
+  bool replayed = false;
 };
 
 // Asks each bundle about all the steps that are wanted of it, and then puts those back in order.
@@ -95,10 +97,14 @@ class Answers {
   std::vector<estimator::Question> questions_;
 };
 
-// `state` is null if the slabs must be rebuilt from the recipe.
+// Without a `state`, the slabs come from `past`, or else are rebuilt from the recipe.
 void compute(const ShardArithmetic& arithmetic, const wire::Read& read, const StatePtr& state,
-             const Recipe& recipe, Reply& reply) try {
-  const SlabRebuilder rebuilder(arithmetic, read.shard, state, recipe);
+             PastState* past, const Recipe& recipe, Reply& reply) try {
+  std::optional<SlabRebuilder> rebuilder;  // which reads the disk as it is made
+  const auto rebuild = [&](std::span<const BundleIndex> some) {
+    if (!rebuilder) rebuilder.emplace(arithmetic, read.shard, state, recipe);
+    return rebuilder->rebuild(some);
+  };
   thread_local Bytes scratch;  // keeps its pages from one answer to the next
   Answers answers(arithmetic, read, scratch);
   const study::Place& place = arithmetic.layout().place_of(read.field);
@@ -108,11 +114,13 @@ void compute(const ShardArithmetic& arithmetic, const wire::Read& read, const St
   const std::vector<BundleIndex> bundles = answers.bundles();
   for (size_t first = 0; first < bundles.size(); first += at_once) {
     const auto some = std::span(bundles).subspan(first, std::min(at_once, bundles.size() - first));
-    const auto states =
-        cells > 0 ? rebuilder.rebuild(some) : std::vector<estimator::SlabState>(some.size());
+    const auto states = cells == 0 ? PastState::Slabs(some.size())
+                        : past     ? past->get(some, rebuild)
+                                   : rebuild(some);
     for (size_t i = 0; i < some.size(); ++i) answers.ask(some[i], states[i]);
   }
   answers.finish(reply);
+  reply.replayed = rebuilder && !state;
 } catch (const UserError& error) {
   reply.answer = {read.id, Status::kBadQuestion, error.what()};
 }
@@ -137,24 +145,41 @@ void read_kept_values(const ShardArithmetic& arithmetic, const wire::Read& read,
 
 }  // namespace
 
-void answer_read(RankContext& context, protocol::InboundChannels& inbound, const Shards& shards,
-                 protocol::ChannelId reader, wire::Read read) {
-  const auto refuse = [&context, &inbound, reader, id = read.id, shard = read.shard](
-                          Status status, std::string_view why) {
-    inbound.send(reader, wire::Answer{id, status,
-                                      fmt::format("{}, shard {}: {}", context.name(), shard, why)});
+// Past states have only what the rank's plan allows for overflow and staging, and those do not use.
+void Reads::reconcile() {
+  const study::Layout& layout = context_.config.layout;
+  const study::MemoryBudget& memory = context_.memory;
+  const protocol::LedgerState& ledger = context_.appended();
+  if (const uint32_t runs = ledger.settings().run_count; runs > 0 && planned_for_ != runs) {
+    const auto [growth, overflow] = study::beyond_slots(layout, planned_for_.emplace(runs));
+    planned_overflow_ = growth + overflow;
+  }
+  const double share = double(ledger.primary_shards(context_.name()).size()) / layout.shards();
+  const double overflow = std::min(double(memory.overflow), share * planned_overflow_);
+  const double staging = std::min(double(std::min(memory.staging, memory.buffered_staging)),
+                                  share * run_bytes_ * ledger.settings().concurrency);
+  const auto used = double(context_.stats.overflow_bytes + context_.stats.staged_bytes);
+  past_.trim(uint64_t(std::max(overflow + staging - used, 0.0)), context_.loop.now());
+}
+
+void Reads::answer(protocol::ChannelId reader, wire::Read read) {
+  const auto refuse = [this, reader, id = read.id, shard = read.shard](Status status,
+                                                                       std::string_view why) {
+    inbound_.send(
+        reader,
+        wire::Answer{id, status, fmt::format("{}, shard {}: {}", context_.name(), shard, why)});
   };
-  const study::Layout& layout = context.config.layout;
-  const protocol::LedgerState& ledger = context.appended();
+  const study::Layout& layout = context_.config.layout;
+  const protocol::LedgerState& ledger = context_.appended();
   if (read.shard >= layout.shards() || read.field >= layout.fields.size() ||
       read.rows > layout.place_of(read.field).shard_cells ||
       std::ranges::any_of(read.steps,
                           [&](uint32_t step) { return step >= layout.fields[read.field].steps; })) {
     return refuse(Status::kBadQuestion, "no such shard, field or step");
   }
-  if (inbound.queued_bytes(reader) > kMostQueuedBytes) return inbound.dismiss(reader);
-  const auto found = shards.find(read.shard);
-  if (found == shards.end() || !ledger.appended(read.epoch, read.proposal)) {
+  if (inbound_.queued_bytes(reader) > kMostQueuedBytes) return inbound_.dismiss(reader);
+  const auto found = shards_.find(read.shard);
+  if (found == shards_.end() || !ledger.appended(read.epoch, read.proposal)) {
     return refuse(Status::kUnavailable, "it has no copy of that epoch");
   }
   const Shard& shard = found->second;
@@ -166,7 +191,7 @@ void answer_read(RankContext& context, protocol::InboundChannels& inbound, const
     }
     const auto segments = find_kept_values(*shard.store(), shard.unlogged(), ledger, *read.values);
     if (!segments) return refuse(Status::kUnavailable, "its copy is still catching up");
-    work = [&arithmetic = context.arithmetic, read = std::move(read), segments, reply] {
+    work = [&arithmetic = context_.arithmetic, read = std::move(read), segments, reply] {
       read_kept_values(arithmetic, read, *segments, *reply);
     };
   } else {
@@ -178,15 +203,18 @@ void answer_read(RankContext& context, protocol::InboundChannels& inbound, const
                  ? refuse(Status::kGone, "that epoch is no longer kept")
                  : refuse(Status::kUnavailable, "its copy is still catching up");
     }
-    context.stats.reads_replayed += !state;
-    work = [&arithmetic = context.arithmetic, read = std::move(read), state, recipe, reply] {
-      compute(arithmetic, read, state, *recipe, *reply);
+    const Time now = context_.loop.now();
+    if (state && read.steps.empty()) past_.hold(read.shard, *state, now);
+    const auto past = state ? nullptr : past_.of(read.shard, {read.epoch, read.proposal}, now);
+    work = [&arithmetic = context_.arithmetic, read = std::move(read), state, past, recipe, reply] {
+      compute(arithmetic, read, state, past.get(), *recipe, *reply);
     };
   }
-  ++context.stats.reads;
-  context.run(Lane::kQuery, std::move(work), [&inbound, reader, reply, refuse](bool sound) {
+  ++context_.stats.reads;
+  context_.run(Lane::kQuery, std::move(work), [this, reader, reply, refuse](bool sound) {
     if (!sound) return refuse(Status::kUnavailable, "its copy is damaged");
-    inbound.send(reader, reply->answer, {reply->payload});
+    context_.stats.reads_replayed += reply->replayed;
+    inbound_.send(reader, reply->answer, {reply->payload});
   });
 }
 

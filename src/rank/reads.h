@@ -1,12 +1,32 @@
 #pragma once
 
 #include "protocol/wire/inbound_channels.h"
+#include "rank/past_states.h"
 #include "rank/shard.h"
 
 namespace quorra::rank {
 
 // Answers a reader from exactly the state that it names: in memory, or rebuilt from the disk.
-void answer_read(RankContext& context, protocol::InboundChannels& inbound, const Shards& shards,
-                 protocol::ChannelId reader, wire::Read read);
+class Reads {
+ public:
+  Reads(RankContext& context, protocol::InboundChannels& inbound, const Shards& shards)
+      : context_(context), inbound_(inbound), shards_(shards) {}
+
+  // A Read of no steps says that its epoch has been pinned. That state then stays in memory, if it
+  // is there and there is room.
+  void answer(protocol::ChannelId reader, wire::Read read);
+  // Gives back any memory that staging or overflow now needs.
+  void reconcile();
+
+ private:
+  RankContext& context_;
+  protocol::InboundChannels& inbound_;
+  const Shards& shards_;
+  const double run_bytes_ =
+      double(context_.config.layout.run_bytes({0, context_.config.layout.shards()}));
+  PastStates past_;
+  std::optional<uint32_t> planned_for_;  // so many runs
+  double planned_overflow_ = 0;          // of the whole study
+};
 
 }  // namespace quorra::rank

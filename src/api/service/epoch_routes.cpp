@@ -54,10 +54,11 @@ void get_manifest(RouteContext& context, const CallPtr& call) {
 
 void get_snapshot(RouteContext& context, const CallPtr& call) {
   context.read(call, [&context, call](const protocol::LedgerState& ledger) {
-    const Duration lifetime =
-        call->flag("brief", false) ? kBriefPin : context.study_info.study.server.pin_lifetime;
+    const bool brief = call->flag("brief", false);
+    const Duration lifetime = brief ? kBriefPin : context.study_info.study.server.pin_lifetime;
     const bool with_manifest = wants_whole_manifest(*call);
     Snapshot snapshot = context.snapshot(*call, ledger, lifetime);
+    if (!brief) context.keep_in_memory(snapshot);
     Json members = {{"bookmark", context.bookmark(ledger)},
                     {"epoch_bookmark", context.bookmark(ledger, snapshot.epoch)},
                     {"pin_seconds", seconds(lifetime)},

@@ -8,6 +8,7 @@ namespace quorra::api {
 namespace {
 
 constexpr size_t kAnswerBudget = 3 * kMostAnswerBytes;
+constexpr long kMostKeeping = 8;  // requests to keep an epoch that the ranks have yet to answer
 constexpr Duration kLongestWait = 10s;      // for room to gather
 constexpr Duration kRelayRemembered = 10s;  // a reader tries every coordinator before it complains
 
@@ -105,6 +106,22 @@ Snapshot RouteContext::snapshot(const Call& call, const protocol::LedgerState& l
           epoch + 1 >= ledger.epoch(),
           ledger.rounded_fields(epoch),
           ledger.at(epoch).uncounted};
+}
+
+void RouteContext::keep_in_memory(const Snapshot& snapshot) {
+  const Time now = coordinator_loop_.now();
+  const bool has_just_asked = snapshot.epoch == kept_in_memory_ && now - kept_at_ < kBriefPin;
+  if (!snapshot.recent || snapshot.epoch == 0 || has_just_asked ||
+      keeping_.use_count() > kMostKeeping)
+    return;
+  kept_in_memory_ = snapshot.epoch;
+  kept_at_ = now;
+  Gatherer::Job job = {.epoch = snapshot.epoch,
+                       .proposal = snapshot.proposal,
+                       .done = [counted = keeping_](const std::optional<http::Error>&) {}};
+  for (ShardId shard = 0; shard < study_info.layout.shards(); ++shard)
+    job.parts.push_back({.shard = shard});
+  loop_.after({}, [this, job = std::move(job)] { gatherer_.start(job); });
 }
 
 void RouteContext::answer_query(const CallPtr& call, MakeQuery make) {

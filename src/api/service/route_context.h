@@ -36,6 +36,8 @@ class RouteContext {
   std::string bookmark(const protocol::LedgerState& ledger, Epoch epoch) const;
   // A snapshot of the epoch that the call names, or else of the newest. Pins that epoch.
   Snapshot snapshot(const Call& call, const protocol::LedgerState& ledger, Duration pin_lifetime);
+  // Asks the ranks to keep a recent epoch in memory, so that its readers need no replay of the log.
+  void keep_in_memory(const Snapshot& snapshot);
   // Also tells the gatherer.
   std::shared_ptr<const Placement> share_placement(const protocol::LedgerState& ledger);
   // Answers the call by gathering from the ranks.
@@ -75,6 +77,10 @@ class RouteContext {
   Loop& coordinator_loop_;
   coordinator::Coordinator& coordinator_;
   std::shared_ptr<const Placement> placement_;
+  Epoch kept_in_memory_ = 0;  // the last for which that was asked
+  Time kept_at_;
+  const std::shared_ptr<const void> keeping_ =
+      std::make_shared<int>();  // each such request shares it
   std::string relay_failed_to_;
   Time relay_failed_at_;
   Lifetime lifetime_;
