@@ -5,7 +5,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <optional>
+#include <thread>
 
 #include "platform/base/bytes.h"
 #include "platform/base/errors.h"
@@ -18,17 +20,29 @@ namespace {
 
 constexpr off_t kSealBytes = 16;
 constexpr off_t kBlockBytes = 1 << 20;
+constexpr off_t kReaders = 4;
 
+// Reading a block takes several times as long as summing it. So threads read ahead, and take turns.
 std::optional<std::string> seal_of(int descriptor, off_t size) {
   uint64_t sum = 0;
-  std::string block;
-  for (off_t done = 0; done < size; done += kBlockBytes) {
-    block.resize(std::min(kBlockBytes, size - done));
-    if (::pread(descriptor, block.data(), block.size(), done) != std::ssize(block))
-      return std::nullopt;
-    sum = checksum(bytes_of(block), sum);
-  }
-  return fmt::format("{:016x}", sum);
+  bool whole = true;
+  std::atomic<off_t> summed = 0;
+  const auto read_from = [&](off_t first) {
+    std::string block;
+    for (off_t at = first; at < size; at += kReaders * kBlockBytes) {
+      block.resize(std::min(kBlockBytes, size - at));
+      const bool read = ::pread(descriptor, block.data(), block.size(), at) == std::ssize(block);
+      for (off_t seen = summed; seen != at; seen = summed) summed.wait(seen);
+      whole &= read;
+      sum = checksum(bytes_of(block), sum);
+      summed += kBlockBytes;
+      summed.notify_all();
+    }
+  };
+  std::vector<std::jthread> readers;
+  for (off_t i = 0; i < kReaders; ++i) readers.emplace_back(read_from, i * kBlockBytes);
+  readers.clear();
+  return whole ? std::optional(fmt::format("{:016x}", sum)) : std::nullopt;
 }
 
 }  // namespace

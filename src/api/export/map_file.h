@@ -201,11 +201,14 @@ struct Block {
 class MapFile {
  public:
   virtual ~MapFile() = default;
+  // A block of maps is written fastest if it begins and ends at multiples of this.
+  virtual size_t chunk_cells(size_t /*all_cells*/) const { return 1; }
   // `values` are [step][cell]. `index` is along the variable's axis, or 0.
   virtual void write(const Block& block, const Variable& variable, size_t index,
                      const std::byte* values) = 0;
   // `values` are [run][step][cell]. The flat formats have no place for them.
   virtual void write_kept(const Block&, const std::byte* /*values*/) { QUORRA_CHECK(false); }
+  // The contents' verdict need not be known before this.
   virtual void close() = 0;
 };
 

@@ -28,7 +28,7 @@ class NetcdfFile final : public NetcdfWriter {
     if (variable.axis()) start.push_back(index), count.push_back(1);
     if (has_steps) start.push_back(block.first_step), count.push_back(block.steps);
     start.push_back(block.first_cell), count.push_back(block.cells);
-    check(nc_put_vara(id(), map, start.data(), count.data(), values));
+    put_values(map, start, count, values);
   }
 
   void write_kept(const Block& block, const std::byte* values) override {
@@ -36,7 +36,7 @@ class NetcdfFile final : public NetcdfWriter {
     std::vector<size_t> start = {block.first_run}, count = {block.runs};
     if (has_steps) start.push_back(block.first_step), count.push_back(block.steps);
     start.push_back(block.first_cell), count.push_back(block.cells);
-    check(nc_put_vara(id(), map, start.data(), count.data(), values));
+    put_values(map, start, count, values);
   }
 
  private:

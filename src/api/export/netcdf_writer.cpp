@@ -1,13 +1,21 @@
 #include "api/export/netcdf_writer.h"
 
-#include <hdf5.h>
-
-#include <cstring>
+#include "api/export/checked_chunks.h"
 
 namespace quorra::api {
 
-constexpr size_t kCoordinatesAtOnce = 1 << 20;
+namespace {
+
 constexpr size_t kValuesPerChunk = 4096;
+constexpr size_t kChunksFilledAtOnce = 32;
+
+// Chunks divide each axis evenly, since the last takes as much room as the others.
+size_t chunk_length(size_t axis, size_t most) {
+  const size_t pieces = (axis + most - 1) / most;
+  return axis == 0 ? 1 : (axis + pieces - 1) / pieces;
+}
+
+}  // namespace
 
 // NetCDF crashes if HDF5 fails to close its file, as when NFS reports a spent quota only then. So
 // we hold a reference of our own, and close the file ourselves once NetCDF has let go of it.
@@ -26,7 +34,13 @@ NetcdfWriter::~NetcdfWriter() {
   if (hdf5_file_ >= 0) H5Fclose(hdf5_file_);
 }
 
+size_t NetcdfWriter::chunk_cells(size_t all_cells) const {
+  return checksums_ == Checksums::kWith ? chunk_length(all_cells, kValuesPerChunk) : 1;
+}
+
 void NetcdfWriter::close() {
+  QUORRA_CHECK(contents_);
+  put_verdict(*contents_);
   check(nc_close(std::exchange(id_, -1)));
   if (H5Fclose(std::exchange(hdf5_file_, -1)) < 0) check(NC_EHDFERR);
 }
@@ -61,16 +75,14 @@ int NetcdfWriter::define(const std::string& name, nc_type type,
   return variable;
 }
 
-// Each chunk has one. Chunks are small, since all of one is read to get any value in it; and they
-// divide each axis evenly, since the last takes as much room as the others.
+// Each chunk has one. Chunks are small, since all of one is read to get any value in it.
 void NetcdfWriter::add_checksums(int variable, const std::vector<int>& dimensions) {
   std::vector<size_t> chunk(dimensions.size());
   size_t room = kValuesPerChunk;
   for (size_t axis = chunk.size(); axis-- > 0; room /= chunk[axis]) {
     size_t size = 0;
     check(nc_inq_dimlen(id_, dimensions[axis], &size));
-    const size_t pieces = (size + room - 1) / room;
-    chunk[axis] = size == 0 ? 1 : (size + pieces - 1) / pieces;
+    chunk[axis] = chunk_length(size, room);
   }
   check(nc_def_var_chunking(id_, variable, NC_CHUNKED, chunk.data()));
   check(nc_def_var_fletcher32(id_, variable, NC_FLETCHER32));
@@ -83,17 +95,40 @@ int NetcdfWriter::define_axis(const std::string& name, size_t size, nc_type type
   return define(name, type, {name}, meaning, units);
 }
 
+void NetcdfWriter::put_values(int variable, const std::vector<size_t>& start,
+                              const std::vector<size_t>& count, const void* values) {
+  if (checksums_ == Checksums::kWith) {
+    if (const int status = nc_enddef(id_); status != NC_ENOTINDEFINE) check(status);
+    std::array<char, NC_MAX_NAME + 1> name = {};
+    check(nc_inq_varname(id_, variable, name.data()));
+    const Handle dataset = H5Dopen2(hdf5_file_, name.data(), H5P_DEFAULT);
+    if (write_checked_chunks(dataset, start, count, static_cast<const std::byte*>(values))) return;
+  }
+  check(nc_put_vara(id_, variable, start.data(), count.data(), values));
+}
+
 void NetcdfWriter::fill(int variable, size_t size, const std::function<double(size_t)>& value_at) {
-  for (size_t first = 0; first < size; first += kCoordinatesAtOnce) {
-    const size_t count = std::min(kCoordinatesAtOnce, size - first);
-    std::vector<double> values;
-    while (values.size() < count) values.push_back(value_at(first + values.size()));
-    check(nc_put_vara_double(id_, variable, &first, &count, values.data()));
+  nc_type type = NC_NAT;
+  check(nc_inq_vartype(id_, variable, &type));
+  const size_t at_once = kChunksFilledAtOnce * chunk_length(size, kValuesPerChunk);
+  for (size_t first = 0; first < size; first += at_once) {
+    const size_t count = std::min(at_once, size - first);
+    std::vector<double> values(count);
+    for (size_t i = 0; i < count; ++i) values[i] = value_at(first + i);
+    if (type == NC_DOUBLE) {
+      put_values(variable, {first}, {count}, values.data());
+    } else if (type == NC_INT64) {
+      put_values(variable, {first}, {count},
+                 std::vector<int64_t>(values.begin(), values.end()).data());
+    } else {
+      check(nc_put_vara_double(id_, variable, &first, &count, values.data()));
+    }
   }
 }
 
 void NetcdfWriter::put_provenance(const Contents& contents, const char* conventions) {
   check(nc_set_fill(id_, NC_NOFILL, nullptr));
+  contents_ = &contents;
   put_identity(contents);
   put_text(NC_GLOBAL, "Conventions", conventions);
   for (const auto& [name, text] : facts_about_step(contents))
@@ -135,7 +170,6 @@ int NetcdfWriter::put_grid_mapping(const std::string& name, const std::string& w
 void NetcdfWriter::put_identity(const Contents& contents) {
   const study::Study& study = contents.study;
   const long long epoch = contents.epoch, planned_runs = contents.planned_runs;
-  put_text(NC_GLOBAL, "warning", warning_about(contents));
   put_text(NC_GLOBAL, "sensitivity_warning", contents.sensitivity_warning);
   put_text(NC_GLOBAL, "title", study.name);
   put_text(NC_GLOBAL, "source", "Quorra");
@@ -154,11 +188,15 @@ void NetcdfWriter::put_identity(const Contents& contents) {
     const long long uncounted = contents.uncounted_runs;
     check(nc_put_att_longlong(id_, NC_GLOBAL, "uncounted_runs", NC_INT64, 1, &uncounted));
   }
-  put_text(NC_GLOBAL, "stated_error", contents.verdict.statement);
-  put_text(NC_GLOBAL, "stated_error_verdict", contents.verdict.text);
   put_text(NC_GLOBAL, "tolerance_verdict", contents.tolerance_verdict);
   put_text(NC_GLOBAL, "model", contents.model);
   put_text(NC_GLOBAL, "model_statement", contents.model_statement);
+}
+
+void NetcdfWriter::put_verdict(const Contents& contents) {
+  put_text(NC_GLOBAL, "warning", warning_about(contents));
+  put_text(NC_GLOBAL, "stated_error", contents.verdict.statement);
+  put_text(NC_GLOBAL, "stated_error_verdict", contents.verdict.text);
   if (const unsigned long long outside = contents.verdict.outside; !contents.verdict.text.empty()) {
     check(
         nc_put_att_ulonglong(id_, NC_GLOBAL, "cells_outside_stated_error", NC_UINT64, 1, &outside));

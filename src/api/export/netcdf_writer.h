@@ -10,6 +10,7 @@ namespace quorra::api {
 class NetcdfWriter : public MapFile {
  public:
   ~NetcdfWriter() override;
+  size_t chunk_cells(size_t all_cells) const override;
   void close() override;
 
  protected:
@@ -31,6 +32,9 @@ class NetcdfWriter : public MapFile {
   // A dimension, and a variable of the same name.
   int define_axis(const std::string& name, size_t size, nc_type type, const std::string& meaning,
                   const std::string& units = {});
+  // As nc_put_vara(), but much faster for whole chunks that have checksums.
+  void put_values(int variable, const std::vector<size_t>& start, const std::vector<size_t>& count,
+                  const void* values);
   void fill(int variable, size_t size, const std::function<double(size_t)>& value_at);
 
   // A variable that names a reference system, as CF does.
@@ -44,10 +48,12 @@ class NetcdfWriter : public MapFile {
  private:
   void add_checksums(int variable, const std::vector<int>& dimensions);
   void put_identity(const Contents& contents);
+  void put_verdict(const Contents& contents);
   void put_runs(const std::string& prefix, const char* meaning, const char* noun,
                 const std::vector<RunId>& ids, const study::ParameterTable& table);
 
   const Checksums checksums_;
+  const Contents* contents_ = nullptr;
   int id_ = -1;
   int64_t hdf5_file_ = -1;
 };

@@ -1,38 +1,17 @@
 // Each map of each step is a dataset of its own, because ParaView's readers mishandle hyperslabs.
 #include <fmt/format.h>
-#include <hdf5.h>
 
-#include <cstring>
 #include <map>
 #include <pugixml.hpp>
 #include <sstream>
 
 #include "api/export/flat_maps.h"
+#include "api/export/hdf5.h"
 #include "platform/base/errors.h"
 #include "platform/os/held_folder.h"
 
 namespace quorra::api {
 namespace {
-
-// An HDF5 object, open for as long as this lives.
-class Handle {
- public:
-  Handle(hid_t id) : id_(check(id)) {}
-  Handle(const Handle&) = delete;
-  ~Handle() {
-    if (id_ >= 0) H5Idec_ref(id_);
-  }
-
-  static hid_t check(hid_t result) {
-    if (result < 0) throw std::runtime_error(errno ? std::strerror(errno) : "HDF5 failed");
-    return result;
-  }
-  operator hid_t() const { return id_; }
-  hid_t release() { return std::exchange(id_, -1); }
-
- private:
-  hid_t id_;
-};
 
 const study::Mesh& mesh_in(const Contents& contents) {
   return *contents.meshes[contents.fields.front().place];

@@ -1,0 +1,256 @@
+#include "api/export/blocks.h"
+
+#include <fmt/format.h>
+
+#include <mutex>
+#include <thread>
+
+#include "api/client/access.h"
+#include "api/client/decoding.h"
+#include "api/export/hdf5.h"
+#include "api/reader/map_reader.h"
+
+namespace quorra::api {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// Their product is about the memory that an export needs.
+constexpr size_t kBlockBytes = 24 << 20;
+constexpr size_t kFetchers = 8;
+constexpr size_t kFewestShardsInBlock = 4;
+
+// The API's names for what is fetched, in the order of their kinds.
+std::vector<std::string> statistics_of(const Contents& contents, const study::Field& field) {
+  std::vector<std::string> names;
+  for (const auto kind : estimator::kStatisticKinds) {
+    for (size_t i = 0; i < contents.count(field, kind); ++i) {
+      names.push_back(std::string(about(kind).name) + contents.argument_text(field, kind, i));
+    }
+  }
+  return names;
+}
+
+// Likewise for the planes.
+std::vector<std::string> planes_of(const study::FieldSpec& field) {
+  std::vector<std::string> names = {"estimate", "lower", "upper", "rank_error"};
+  if (field.sampling_error) names.insert(names.end(), {"confidence_lower", "confidence_upper"});
+  return names;
+}
+
+// Where the statistics of this kind begin, in their list.
+size_t first_of(estimator::Statistic::Kind kind, const Contents& contents,
+                const study::Field& field) {
+  size_t first = 0;
+  for (const auto earlier : estimator::kStatisticKinds)
+    first += earlier < kind ? contents.count(field, earlier) : 0;
+  return first;
+}
+
+// A rank reads all of a shard's cells and steps for each run, so a block has them all.
+void plan_kept_blocks(const study::FieldSpec& field, const study::Place& place, size_t runs,
+                      std::vector<Block>& blocks) {
+  const size_t run_bytes =
+      estimator::value_bytes(field.precision) * place.shard_cells * field.steps;
+  const size_t at_once = kBlockBytes / run_bytes + 1;
+  for (size_t cell = 0; cell < place.cells; cell += place.shard_cells) {
+    for (size_t run = 0; run < runs; run += at_once) {
+      blocks.push_back({field, 0, field.steps, cell,
+                        std::min<size_t>(place.shard_cells, place.cells - cell), run,
+                        std::min(at_once, runs - run)});
+    }
+  }
+}
+
+// Blocks follow the file's chunks. They are a few shards wide, because a rank may have to rebuild a
+// shard's slabs for each block that has a part of it.
+std::vector<Block> plan_blocks(const Contents& contents, const study::Layout& layout,
+                               const MapFile& file) {
+  std::vector<Block> blocks;
+  for (const study::FieldSpec& field : contents.fields) {
+    const auto& [name, all_cells, shard_cells] = layout.places[field.place];
+    const size_t layers = statistics_of(contents, field).size() * planes_of(field).size();
+    const size_t series = kBlockBytes / (layers * estimator::value_bytes(field.precision));
+    const size_t shards =
+        std::max(kFewestShardsInBlock, series / (size_t{shard_cells} * field.steps));
+    const size_t chunk = file.chunk_cells(all_cells);
+    const size_t wanted = std::min({series, shards * shard_cells, size_t{all_cells}});
+    const size_t cells = std::max<size_t>((wanted + chunk - 1) / chunk, 1) * chunk;
+    const size_t steps = std::max<size_t>(series / cells, 1);
+    for (size_t cell = 0; cell < all_cells; cell += cells) {
+      for (size_t step = 0; step < field.steps; step += steps) {
+        blocks.push_back({field, step, std::min(steps, field.steps - step), cell,
+                          std::min(cells, all_cells - cell)});
+      }
+    }
+    if (field.keep_values)
+      plan_kept_blocks(field, layout.places[field.place], contents.manifest.size(), blocks);
+  }
+  return blocks;
+}
+
+// The ranks, or else the leader: it waits out longer faults, and may be all that can be reached.
+class BlockSource {
+ public:
+  BlockSource(const study::StudyDirectory& directory, const StudyInfo& study_info,
+              const Hurry& hurry)
+      : leader(api_access(directory), kExportTimeout, hurry),
+        ranks_(directory, study_info, hurry) {}
+
+  Buffer get(const std::string& target) {
+    std::string trouble;
+    if (failures_ < kMostFailures) try {
+        Buffer answer = ranks_.get(fmt::format("{}&bookmark={}", target, leader.bookmark()));
+        failures_ = 0;
+        return answer;
+      } catch (const ApiError& error) {
+        ++failures_;
+        trouble = error.what();
+      }
+    Buffer answer = Buffer::copy_of(bytes_of(leader.get_bytes(target)));
+    static std::atomic_flag warned;
+    if (failures_ == kMostFailures && !warned.test_and_set()) {
+      fmt::print(stderr, "warning: reading through a coordinator, which is slower: {}\n", trouble);
+    }
+    return answer;
+  }
+
+  ApiClient leader;
+
+ private:
+  static constexpr int kMostFailures = 2;  // in a row
+
+  MapReader ranks_;
+  int failures_ = 0;
+};
+
+// Fetches blocks on several threads, each from its own stretch of the mesh and so its own ranks.
+class BlockFetcher {
+ public:
+  BlockFetcher(const Contents& contents, std::vector<Block> blocks, MapFile& file,
+               std::function<void(double)> progress, Hurry hurry)
+      : contents_(contents),
+        blocks_(std::move(blocks)),
+        file_(file),
+        progress_(std::move(progress)),
+        hurry_(std::move(hurry)) {}
+
+  void run(const study::StudyDirectory& directory) {
+    const StudyInfo study_info(contents_.study, directory.layout(), directory);
+    std::vector<std::jthread> fetchers;
+    const size_t count = std::min(kFetchers, blocks_.size());
+    for (size_t i = 0; i < count; ++i) {
+      fetchers.emplace_back([&, i] {
+        fetch(directory, study_info, i * blocks_.size() / count, (i + 1) * blocks_.size() / count);
+      });
+    }
+    fetchers.clear();
+    if (failure_) std::rethrow_exception(failure_);
+  }
+
+ private:
+  void fetch(const study::StudyDirectory& directory, const StudyInfo& study_info, size_t first,
+             size_t end) try {
+    calm_hdf5();
+    BlockSource source(directory, study_info, hurry_);
+    Clock::time_point renewal = Clock::now();
+    for (const Block& block : std::span(blocks_).subspan(first, end - first)) {
+      if (Clock::now() >= renewal) renewal = Clock::now() + renew_pin(source.leader) / 4;
+      const Buffer answer = source.get(target_of(block));
+      const std::lock_guard lock(mutex_);
+      if (failure_) return;
+      store(block, values_in(answer, block));
+      if (progress_) progress_(1.0 * ++done_ / blocks_.size());
+    }
+  } catch (...) {
+    const std::lock_guard lock(mutex_);
+    if (!failure_) failure_ = std::current_exception();
+  }
+
+  // Returns how long it lasts.
+  Clock::duration renew_pin(ApiClient& client) const {
+    const double lifetime =
+        client.get(fmt::format("/v1/snapshot?manifest=digest&epoch={}", contents_.epoch))
+            .at("pin_seconds");
+    return std::chrono::milliseconds(std::lround(1000 * lifetime));
+  }
+
+  std::string target_of(const Block& block) const {
+    const size_t step = contents_.steps_skipped(block.field) + block.first_step;
+    if (block.runs > 0) {
+      return fmt::format("/v1/values/{}?epoch={}&runs={}:{}&steps={}:{}&cells={}:{}",
+                         block.field.name, contents_.epoch, block.first_run,
+                         block.first_run + block.runs, step, step + block.steps, block.first_cell,
+                         block.first_cell + block.cells);
+    }
+    return fmt::format(
+        "/v1/maps/{}?epoch={}&manifest=false&statistics={}"
+        "&planes={}&steps={}:{}&cells={}:{}",
+        block.field.name, contents_.epoch, fmt::join(statistics_of(contents_, block.field), ","),
+        fmt::join(planes_of(block.field), ","), step, step + block.steps, block.first_cell,
+        block.first_cell + block.cells);
+  }
+
+  ByteView values_in(const Buffer& answer, const Block& block) const try {
+    if (block.runs > 0) {
+      const auto first = contents_.manifest.begin() + std::ptrdiff_t(block.first_run);
+      return read_map(answer.view(),
+                      {{"field", block.field.name},
+                       {"epoch", contents_.epoch},
+                       {"run_ids", std::vector(first, first + std::ptrdiff_t(block.runs))},
+                       {"dtype", estimator::name_of(block.field.precision)},
+                       {"shape", {block.runs, block.steps, block.cells}}});
+    }
+    const std::vector<std::string> statistics = statistics_of(contents_, block.field);
+    return read_map(
+        answer.view(),
+        {{"field", block.field.name},
+         {"epoch", contents_.epoch},
+         {"runs", contents_.manifest.size()},
+         {"statistics", statistics},
+         {"dtype", estimator::name_of(block.field.precision)},
+         {"shape", {statistics.size(), planes_of(block.field).size(), block.steps, block.cells}}});
+  } catch (const CorruptData& fault) {
+    throw ApiError::bad_answer("/v1/maps", fault.what());
+  }
+
+  void store(const Block& block, ByteView values) {
+    if (block.runs > 0) return file_.write_kept(block, values.data());
+    const size_t layer_bytes =
+        block.steps * block.cells * estimator::value_bytes(block.field.precision);
+    for (const Variable& variable : kVariables) {
+      for (size_t i = 0; i < contents_.count(block.field, variable); ++i) {
+        const size_t statistic = first_of(variable.kind, contents_, block.field) + i;
+        const size_t layer =
+            statistic * planes_of(block.field).size() + static_cast<size_t>(variable.plane);
+        file_.write(block, variable, i, values.data() + layer * layer_bytes);
+      }
+    }
+  }
+
+  const Contents& contents_;
+  const std::vector<Block> blocks_;
+  std::mutex mutex_;  // for the rest
+  MapFile& file_;
+  std::function<void(double)> progress_;
+  const Hurry hurry_;
+  size_t done_ = 0;
+  std::exception_ptr failure_;
+};
+
+}  // namespace
+
+void fetch_maps(const study::StudyDirectory& directory, const Contents& contents, MapFile& file,
+                const std::function<void(double)>& progress, const Hurry& hurry) {
+  BlockFetcher(contents, plan_blocks(contents, directory.layout(), file), file, progress, hurry)
+      .run(directory);
+}
+
+nlohmann::json fetch_accuracy(const study::StudyDirectory& directory, const Contents& contents,
+                              const Hurry& hurry) {
+  const StudyInfo study_info(contents.study, directory.layout(), directory);
+  const std::string target = fmt::format("/v1/accuracy?epoch={}", contents.epoch);
+  return read_answer(target, text_of(BlockSource(directory, study_info, hurry).get(target).view()));
+}
+
+}  // namespace quorra::api

@@ -1,0 +1,21 @@
+// Reads every cell of one epoch for an export, in bounded memory.
+#pragma once
+
+#include "api/export/map_file.h"
+
+namespace quorra::api {
+
+constexpr std::chrono::minutes kExportTimeout{2};  // for one answer: longer than a failover
+
+// Says whether to stop waiting for an answer that is late.
+using Hurry = std::function<bool()>;
+
+// Writes all the maps and kept values of the contents to the file. `progress` is as in
+// ExportOptions. Both functions throw std::runtime_error.
+void fetch_maps(const study::StudyDirectory& directory, const Contents& contents, MapFile& file,
+                const std::function<void(double)>& progress, const Hurry& hurry);
+// The answer of /v1/accuracy.
+nlohmann::json fetch_accuracy(const study::StudyDirectory& directory, const Contents& contents,
+                              const Hurry& hurry);
+
+}  // namespace quorra::api

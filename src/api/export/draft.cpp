@@ -1,0 +1,92 @@
+#include "api/export/draft.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <condition_variable>
+#include <random>
+
+#include "api/export/blocks.h"
+#include "api/export/file_seal.h"
+#include "platform/os/descriptor_limit.h"
+#include "platform/os/files.h"
+#include "platform/os/held_folder.h"
+
+namespace quorra::api {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr auto kLongestIdleDraft = 5 * kExportTimeout;
+constexpr auto kFlushPeriod = 25ms;
+
+// Linux would leave the disk idle until the sync. This reports no failure, and hides none from
+// that.
+void keep_flushing(const std::stop_token& stop, int file) {
+  std::mutex mutex;
+  std::condition_variable_any rest;
+  std::unique_lock lock(mutex);
+  while (!rest.wait_for(lock, stop, kFlushPeriod, [&] { return stop.stop_requested(); }))
+    ::sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE);
+}
+
+// Removes the drafts of `file` whose writers were killed. Locks may be local to each machine, so
+// one that has been written within `idle` is left too.
+void remove_abandoned(const fs::path& file, std::chrono::seconds idle) try {
+  const std::string stem = file.filename().string() + ".";
+  for (const fs::path& entry : list_folder(fs::absolute(file).parent_path())) {
+    const std::string name = entry.filename();
+    if (!name.starts_with(stem) || !name.ends_with(".partial") ||
+        name.find_first_not_of("0123456789abcdef", stem.size()) != stem.size() + 8 ||
+        name.size() != stem.size() + 16)
+      continue;
+    const Descriptor draft(open_file(entry.c_str(), O_RDONLY | O_NONBLOCK | O_NOFOLLOW));
+    struct stat facts = {};
+    struct flock lock = {.l_type = F_RDLCK};
+    if (draft && ::fstat(draft.get(), &facts) == 0 && facts.st_uid == ::geteuid() &&
+        std::time(nullptr) - facts.st_mtime >= idle.count() &&
+        ::fcntl(draft.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type == F_UNLCK)
+      ::unlink(reach(entry).c_str());
+  }
+} catch (const FileError&) {
+  // A folder may be written that cannot be listed.
+}
+
+}  // namespace
+
+Draft::Draft(const fs::path& file)
+    : name_(fmt::format("{}.{:08x}.partial", file.string(), std::random_device()())),
+      final_(file),
+      file_(open_file(name_.c_str(), O_RDWR | O_CREAT | O_EXCL, 0644)) {
+  if (!file_) throw std::runtime_error(error_text());
+  struct flock lock = {.l_type = F_WRLCK};
+  ::fcntl(file_.get(), F_OFD_SETLK, &lock);  // only for remove_abandoned()
+  flusher_ = std::jthread(keep_flushing, file_.get());
+}
+
+Draft::~Draft() { unlink(reach(name_).c_str()); }
+
+fs::path Draft::path() const { return fmt::format("/proc/self/fd/{}", file_.get()); }
+
+void Draft::seal() const { append_seal(file_.get()); }
+
+void Draft::sync() const {
+  if (fsync(file_.get()) != 0) throw std::runtime_error(error_text());
+}
+
+void Draft::move_into_place() const {
+  fs::rename(reach(name_), reach(final_));
+  remove_abandoned(final_, kLongestIdleDraft);
+}
+
+void make_room(const fs::path& file, uint64_t bytes) {
+  const fs::path folder = reach(fs::absolute(file).parent_path());
+  remove_abandoned(file, bytes > fs::space(folder).available ? 0s : kLongestIdleDraft);
+  const uint64_t available = fs::space(folder).available;
+  if (bytes <= available) return;
+  throw std::runtime_error(fmt::format("it needs {:.3g} GB, and its disk has {:.3g} GB free",
+                                       bytes / 1e9, available / 1e9));
+}
+
+}  // namespace quorra::api

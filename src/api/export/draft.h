@@ -1,0 +1,35 @@
+#pragma once
+
+#include <filesystem>
+#include <thread>
+
+#include "platform/os/descriptor.h"
+
+namespace quorra::api {
+
+// A file that has its final name only once it is whole, and is otherwise removed. Others may be
+// able to write in its folder, so it is created afresh, and then never opened by its name. Whatever
+// is written to it sets off for the disk at once. Everything throws std::runtime_error.
+class Draft {
+ public:
+  explicit Draft(const std::filesystem::path& file);
+  ~Draft();
+
+  // For libraries that take only a path.
+  std::filesystem::path path() const;
+  void seal() const;
+  void sync() const;
+  // Also removes that file's other drafts, if their writers were killed.
+  void move_into_place() const;
+
+ private:
+  const std::filesystem::path name_;
+  const std::filesystem::path final_;
+  const Descriptor file_;
+  std::jthread flusher_;
+};
+
+// Throws unless the file's disk has so much free, once its abandoned drafts have been removed.
+void make_room(const std::filesystem::path& file, uint64_t bytes);
+
+}  // namespace quorra::api
