@@ -81,10 +81,8 @@ class Sketch {
   virtual size_t bytes_per_series_after(uint32_t /*runs*/) const { return bytes_per_series(); }
   // What the sample of kept series is sized by. A state can be converted only if this is the same.
   virtual size_t bytes_for_sampling() const { return bytes_per_series(); }
-  // Until the first round, codes hold whole values, and nothing is classified ahead. If all slabs
-  // have that round at once, they settle on the way, so that no moment holds every value twice.
-  virtual bool settles_in_warm_up() const = 0;
-  // The first run count above `runs` that ends with a round, for the slabs of this step.
+  // The first run count above `runs` that ends with a round, for the slabs of this step. Until the
+  // first round, codes hold whole values, and nothing is classified ahead.
   virtual uint32_t next_round(uint32_t step, uint32_t runs) const = 0;
 
   // So many places before the next round may go to any run. Runs seldom finish in just the order

@@ -42,7 +42,6 @@ class VectorSketch final : public Sketch<Real> {
   size_t bytes_per_series() const override {
     return (kernel_.key_lines() + kernel_.count_lines()) * sizeof(Real);
   }
-  bool settles_in_warm_up() const override { return false; }
   uint32_t next_round(uint32_t step, uint32_t runs) const override {
     return kernel_.next_round(step, runs);
   }

@@ -40,7 +40,6 @@ class TiledSketch final : public PackedSketch<Real> {
     return model_.promise.peak_bytes(sizeof(Real), runs);
   }
   size_t bytes_for_sampling() const override { return model_.promise.slotted_bytes(sizeof(Real)); }
-  bool settles_in_warm_up() const override { return false; }
   uint32_t next_round(uint32_t step, uint32_t runs) const override {
     return model_.block_end(step, runs);
   }

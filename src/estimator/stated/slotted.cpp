@@ -159,7 +159,6 @@ class SlottedSketch final : public Sketch<Real> {
 
   uint32_t max_runs() const override { return model_.promise.max_runs(); }
   size_t bytes_per_series() const override { return model_.promise.slotted_bytes(sizeof(Real)); }
-  bool settles_in_warm_up() const override { return false; }
   uint32_t next_round(uint32_t step, uint32_t runs) const override {
     return model_.promise.next_round(step, runs);
   }
