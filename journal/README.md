@@ -24,6 +24,11 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Sampling error](sampling-error.md): an interval for the true percentile, and why a study stops only at declared counts.
 - [Kept values](kept-values.md): archives, against copying them into every checkpoint.
 - [The estimator's speed](estimator-speed.md): what a value costs to fold, and what made that smaller.
+- [Faster packed tiles](faster-packed-tiles.md): what each change gained, and why three times was missed.
+- [Converting a stored study to packed tiles](converting-to-packed.md): how a stored study's copies convert at one count.
+- [What the plan asks for a stated error](stated-error-plan.md): the least memory, and that for full speed.
+- [The default estimator, nearer its floor](default-estimator.md): bookkeeping, the first hundred runs, and dropped prefetches.
+- [Where a rank's memory goes](rank-memory.md): what each saving costs.
 
 ## Committing a run
 
@@ -50,6 +55,12 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Scaling](scaling.md): why eight ranks on one machine are not eight times one.
 - [Beside or in place](beside-or-in-place.md): twice the memory, against a replay when a proposal fails.
 - [Fold or classify](fold-or-classify.md): staging values, against staging 4-bit codes.
+- [A ledger with snapshots](ledger-snapshots.md): every head is kept, so no rule of the takeover changed.
+- [What a run costs the leader](cost-of-a-run.md): the key exchange, not the ledger.
+- [Absent hosts, and ranks that are slow to arrive](absent-hosts.md): catching up in place.
+- [Resuming a stopped study](resuming.md): last checkpoints, and an index.
+- [Checkpoints and scrubbing beside commits](housekeeping.md): removing files held commits up.
+- [Visiting only what changed](lulls.md): where a rank's loop spends its time.
 
 ## The solver's side
 
@@ -69,6 +80,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [The order of the feed's files](feed-order.md): the order of writing must bear their names out.
 - [The feed's mesh and times](feed-mesh-and-times.md): checked or refused, and why not by MDAL, GDAL or xugrid.
 - [Files for a GIS](gis-files.md): why `maps.nc` stays as it is, and GeoTIFF is written without a library.
+- [The solver's library, with encrypted links](library-speed.md): floors, and what lost.
 
 ## Running a study
 
@@ -116,7 +128,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Where a paced study's time goes](paced-profile.md): the long tail after frozen keys, and why the lead over Melissa was not reached.
 - [Many steps and fields](many-steps.md): shared frames, what is paid for each slab, and bundles of steps.
 - [What is paid by the second](by-the-second.md): heartbeats, etcd and wake-ups, once the fold is cheap.
-- [One log for all of a rank's shards](shared-append.md): a patch that saves 9 to 16 ms a run for 1.7 times the disk, and what is left before it is applied.
+- [One log for all of a rank's shards](shared-append.md): three appends in place of 32, within the plan's disk.
 - [The load benchmarks](load-benchmarks.md): the stalls and costs that they exposed.
 - [Overload](overload.md): bounding a rank's memory, and why small staging left the ranks idle.
 - [Ten times as many ranks](ten-times.md): what stalled the leader, how flows are kept few, reading from the ranks, and what broke on forty machines.

@@ -122,6 +122,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A reversed slice of a stopped study lacked values](reversed-slice-of-a-stopped-study-lacks-values.md)
 - [A roster that could not be read for a moment stopped a host for good](unreadable-roster-is-taken-for-none.md)
 - [A run could be excused without limit](run-is-excused-without-limit.md)
+- [A run could be kept only by a host that was leaving](run-is-kept-only-by-a-host-that-is-leaving.md)
 - [A run that killed its node was retried for ever](run-that-kills-its-node-is-retried-for-ever.md)
 - [A run's copy of its case was the original](copy-of-a-linked-case-is-the-original.md)
 - [A script rewrote an input that all the runs share](script-rewrites-a-shared-input.md)
