@@ -31,6 +31,9 @@ The first three were not timed one by one.
 
 ## What is left
 
-**The bar of 1.5 times holds only on a disk of up to about 800 MB/s.** One thread writes, at about 1 GB/s, and 60% of its time is in `pwrite`,
+**The bar of 1.5 times is missed on a fast disk.** `scripts/bench export --replicas 1 --turns 5` gave 1.3 when the disk did 280 MB/s, on a very busy machine.
+Before the fourth change it gave 2.1 at 1.2 GB/s, from which we estimate that the bar holds up to about 800 MB/s.
+
+One thread writes, at about 1 GB/s, and 60% of its time is in `pwrite`,
 of 16,388 unaligned bytes each. An HDF5 file driver that joins those and writes them on another thread is the next step. The first block also
 takes 0.25 s to arrive, since each of eight fetchers makes its own connections. GeoTIFF and `--gis` still write row by row.
