@@ -39,7 +39,8 @@ class File {
   virtual ~File() = default;
 
   virtual uint64_t size() const = 0;
-  // Differs once the file has been written to, or replaced by a copy. 0 if that cannot be told.
+  // Of the file as this object opened or last synced it. Opening it again gives another version if
+  // anybody else has written to it, or replaced it by a copy. 0 if that cannot be told.
   virtual uint64_t version() const { return 0; }
   // Throws CorruptData if the file ends too soon, and Unreadable.
   virtual void read(uint64_t offset, MutableBytes out) const = 0;

@@ -7,14 +7,21 @@ namespace quorra::inline platform {
 class FilePool::Handle final : public File {
  public:
   Handle(std::shared_ptr<FilePool> pool, std::string name, const std::shared_ptr<File>& file)
-      : pool_(std::move(pool)), name_(std::move(name)), open_(file), ticket_(pool_->hold(file)) {}
+      : pool_(std::move(pool)),
+        name_(std::move(name)),
+        open_(file),
+        ticket_(pool_->hold(file)),
+        own_version_(version_of(*file)) {}
   ~Handle() override { pool_->forget(*this); }
 
   const std::string& name() const { return name_; }
   uint64_t ticket() const { return ticket_; }
 
   uint64_t size() const override { return present()->size(); }
-  uint64_t version() const override { return present()->version(); }
+  uint64_t version() const override {
+    const std::lock_guard lock(mutex_);
+    return own_version_;
+  }
   void read(uint64_t offset, MutableBytes out) const override try {
     opened()->read(offset, out);
   } catch (const DiskFault& fault) {
@@ -28,8 +35,11 @@ class FilePool::Handle final : public File {
 
   // If it fails, the descriptor stays, and so does its memory of the failure.
   void sync() override {
-    for_writing()->sync();
+    const std::shared_ptr<File> file = for_writing();
+    file->sync();
+    const uint64_t version = version_of(*file);
     const std::lock_guard lock(mutex_);
+    if (own_version_ != 0) own_version_ = version;
     unsynced_.reset();
   }
 
@@ -50,6 +60,12 @@ class FilePool::Handle final : public File {
   }
 
  private:
+  static uint64_t version_of(const File& file) try {
+    return file.version();
+  } catch (const DiskError&) {
+    return 0;
+  }
+
   std::shared_ptr<File> opened() const {
     const std::lock_guard lock(mutex_);
     std::shared_ptr<File> file = open_.lock();
@@ -70,6 +86,7 @@ class FilePool::Handle final : public File {
   std::shared_ptr<File> for_writing() {
     std::shared_ptr<File> file = present();
     const std::lock_guard lock(mutex_);
+    if (!unsynced_ && version_of(*file) != own_version_) own_version_ = 0;
     return unsynced_ = std::move(file);
   }
 
@@ -78,6 +95,7 @@ class FilePool::Handle final : public File {
   mutable std::mutex mutex_;
   mutable std::weak_ptr<File> open_;
   mutable uint64_t ticket_;
+  uint64_t own_version_;  // 0 for good, once a write of its own may have hidden another's
   // Each keeps it open. A failed write may be told only to the descriptor that made it.
   std::shared_ptr<File> unsynced_, nameless_;
 };

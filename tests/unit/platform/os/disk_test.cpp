@@ -146,6 +146,18 @@ TEST_F(RealDisk, RemovingALargeFileHarmsNeitherItsReadersNorItsOtherNames) {
   EXPECT_EQ(std::filesystem::file_size(scratch.path / "backup"), large.size());
 }
 
+TEST_F(RealDisk, VersionsTellOfOthersWritesEvenAfterOnesOwn) {
+  const auto file = disk->create("x");
+  append(*file, "ours");
+  file->sync();
+  EXPECT_EQ(file->version(), disk->open("x")->version());
+  append(*disk->open("x"), "theirs");
+  EXPECT_NE(file->version(), disk->open("x")->version());
+  append(*file, "ours");
+  file->sync();
+  EXPECT_NE(file->version(), disk->open("x")->version());
+}
+
 TEST_F(RealDisk, MissingBytesAreCorruptData) {
   EXPECT_THROW(disk->open("absent"), CorruptData);
   const auto file = disk->create("x");
