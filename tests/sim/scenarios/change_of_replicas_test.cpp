@@ -167,7 +167,8 @@ TEST(ChangeOfReplicas, LoweringThemKeepsNoDamagedCopyInPlaceOfASoundOne) {
     SimulatedDisk& disk = study.ranks[damaged].disk();
     study.checker.harm(study.ranks[damaged]);
     for (const std::string& name : disk.list()) {
-      if (name.starts_with("shard-")) disk.flip_bit(name);
+      const int shards = name.starts_with("shard-all-") ? 48 : name.starts_with("shard-");
+      for (int flips = 0; flips < shards; ++flips) disk.flip_bit(name);
     }
     study.set_replicas(1);
     study.await("the extra copies to go", [&] { return copies_on_disk(study) <= 48; });
