@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "rank/herald.h"
-#include "rank/rank.h"
 
 namespace quorra::simulated {
 namespace {
@@ -36,7 +35,7 @@ void RankMachine::start() {
     if (before_recovery) std::exchange(before_recovery, nullptr)();
     if (!keepsake_) keepsake_ = std::make_shared<Bytes>(128);
     try {
-      return rank::start_rank(
+      const std::shared_ptr<rank::Rank> started = rank::start_rank(
           *node_, *node_, disk_, cluster_.contacts,
           {.card = {name_, node_->address(), host_, dir()},
            .study_id = kStudyId,
@@ -65,6 +64,8 @@ void RankMachine::start() {
            .descriptor_limit = cluster_.shape.rank_descriptors,
            .keepsake = *keepsake_,
            .on_exit = [this, in_use = keepsake_](const std::string& failure) { stop(failure); }});
+      rank_ = started;
+      return started;
     } catch (const DiskError& error) {
       stop(error.what());
       return nullptr;
@@ -115,6 +116,12 @@ void RankMachine::stop(const std::string& failure) {
 bool RankMachine::keeps_handoffs() const {
   return std::ranges::any_of(disk_.list(),
                              [](const std::string& name) { return name.starts_with("handoff-"); });
+}
+
+void RankMachine::close(Duration time_for_checkpoints) {
+  const bool obliges = node_->running() && !node_->paused();
+  kill();
+  if (const auto rank = rank_.lock(); rank && obliges) rank->close(time_for_checkpoints);
 }
 
 void RankMachine::cut_power() {
