@@ -127,6 +127,7 @@ void ShardStore::recover_shared_file(Volume& volume, const std::string& name, Sh
                                      const StopIndex& known, Stores& stores) {
   std::shared_ptr<File> file;
   Scan found{.has_gaps = true};
+  bool is_listed = false;
   try {
     file = volume.open_as_stored(name);
     const auto interest = [&](const SegmentHeader& header, uint64_t) {
@@ -135,14 +136,18 @@ void ShardStore::recover_shared_file(Volume& volume, const std::string& name, Sh
                            volume.fits(header, label.shard);
       return belongs ? Interest::kCheck : Interest::kMisplaced;
     };
-    std::optional<Scan> listed = known.find(name, file);
+    std::optional<Scan> listed = known.find(name, file, interest);
+    is_listed = listed.has_value();
     found = listed ? std::move(*listed) : scan_segments(file, name, volume.study_id, interest);
   } catch (const Unreadable& error) {
     spdlog::warn(error.what());
   }
   volume.shared.add(name);
-  for (const SegmentPtr& record : found.sound)
-    store_of(stores, volume, record->label().shard).index(file, record);
+  for (const SegmentPtr& record : found.sound) {
+    ShardStore& store = store_of(stores, volume, record->label().shard);
+    store.index(file, record);
+    if (is_listed) store.taken_on_trust_ = true;
+  }
   for (ShardId shard = 0; shard < shards; ++shard) {
     if (found.has_gaps || found.unread.contains(shard))
       store_of(stores, volume, shard).note_unscanned(name, file);
@@ -162,7 +167,11 @@ void ShardStore::recover_file(const std::string& name, const StopIndex& known) {
   Scan found{.has_gaps = true};
   try {
     file = volume_.open_as_stored(name);
-    if (std::optional<Scan> listed = known.find(name, file)) {
+    const auto interest = [this](const SegmentHeader& header, uint64_t) {
+      return volume_.fits(header, shard_) ? Interest::kCheck : Interest::kMisplaced;
+    };
+    if (std::optional<Scan> listed = known.find(name, file, interest)) {
+      taken_on_trust_ = true;
       found = std::move(*listed);
       for (const SegmentPtr& segment : found.sound) index(file, segment);
     } else {
@@ -639,6 +648,7 @@ void ShardStore::scrub() {
     if (stored.unreadable()) close();
     if (stored.partly_unscanned && !vanished) scan_again(name, stored);
   }
+  taken_on_trust_ = false;
 }
 
 void ShardStore::scan_again(const std::string& name, StoredFile stored) try {

@@ -116,6 +116,8 @@ class ShardStore {
   // Rereads everything from the medium, so that damage is found before the copy is needed. What
   // could not be read before, and is sound now, counts again.
   void scrub();
+  // Some file counts only on the word of a stop's index, however long ago that was. Never blocks.
+  bool is_taken_on_trust() const { return taken_on_trust_; }
   // Removes every file of its own, and condemns those that it shares. Later writes do nothing.
   void destroy();
 
@@ -174,6 +176,7 @@ class ShardStore {
 
   Volume& volume_;
   const ShardId shard_;
+  std::atomic<bool> taken_on_trust_ = false;
 
   Tail log_{"log"};
   Tail archive_{"archive"};

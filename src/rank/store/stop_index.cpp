@@ -22,14 +22,20 @@ StopIndex StopIndex::take(Disk& disk, uint64_t study_id) try {
   return {};  // whatever is wrong with the disk, the files that matter will meet it
 }
 
-std::optional<Scan> StopIndex::find(const std::string& name,
-                                    const std::shared_ptr<File>& file) const try {
+std::optional<Scan> StopIndex::find(
+    const std::string& name, const std::shared_ptr<File>& file,
+    const std::function<Interest(const SegmentHeader&, uint64_t)>& interest) const try {
   const auto entry = std::ranges::lower_bound(entries_, name, {}, &Entry::name);
   if (entry == entries_.end() || entry->name != name || entry->version != file->version())
     return std::nullopt;
   Scan scan{.file_bytes = file->size()};
-  for (const auto& [offset, header] : entry->places)
+  for (const auto& [offset, header] : entry->places) {
+    if (interest(header, offset) != Interest::kCheck ||
+        std::max({offset, header.payload_bytes, offset + header.total_bytes()}) > scan.file_bytes)
+      return std::nullopt;
     scan.sound.push_back(std::make_shared<StoredSegment>(file, name, offset, header, study_id_));
+  }
+  if (scan.sound.empty()) return std::nullopt;  // or the file would be removed unread
   return scan;
 } catch (const DiskFault&) {
   return std::nullopt;
@@ -47,8 +53,8 @@ void StopIndex::write(Disk& disk, uint64_t study_id,
         entry.places.push_back({segment->offset(), segment->header()});
         end = std::max(end, segment->offset() + segment->bytes());
       }
-      const bool is_replaced = entry.version != segments.at(0)->file().version();
-      if (entry.version != 0 && !is_replaced && end <= file->size())
+      const bool is_untouched = entry.version == segments.at(0)->file().version();
+      if (entry.version != 0 && is_untouched && end <= file->size())
         entries.push_back(std::move(entry));
     } catch (const CorruptData&) {
       // It has vanished.

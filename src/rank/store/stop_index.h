@@ -8,8 +8,8 @@
 namespace quorra::rank {
 
 // What a rank that stopped in good order knew of its files (journal/resuming.md). The next process
-// need not read those that nobody has touched since. It is then as sure of them as the last one
-// was: every read is still checked, and scrubbing finds what has decayed.
+// need not read those that nobody has touched since, before it serves. Every read is still
+// checked, and they are all scrubbed soon afterwards, for what has decayed.
 class StopIndex {
  public:
   static constexpr char kName[] = "index";
@@ -17,8 +17,10 @@ class StopIndex {
   // Reads the index, and removes it, so that a crash is followed by a check of everything. It is
   // empty if there is none that is sound.
   static StopIndex take(Disk& disk, uint64_t study_id);
-  // The segments that it lists for the file, unless that has changed.
-  std::optional<Scan> find(const std::string& name, const std::shared_ptr<File>& file) const;
+  // The segments that it lists for the file, unless that has changed, or one could not be in it.
+  std::optional<Scan> find(
+      const std::string& name, const std::shared_ptr<File>& file,
+      const std::function<Interest(const SegmentHeader&, uint64_t offset)>& interest) const;
 
   // Each file is given with all the segments in it that count, which are synced and not known to be
   // damaged. Nothing may be written afterwards. Throws DiskError.
