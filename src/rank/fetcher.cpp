@@ -260,6 +260,7 @@ void Fetcher::download_if_due(const Shard& shard, Fetch& fetch) {
       fetches_, [](const auto& entry) { return entry.second.download.has_value(); });
   const bool pressing = fetch.source_checkpoint > shard.stored() || shard.log_overgrown();
   if (!context_.has_room_for_checkpoints(double(shard.state_bytes()) + bytes_awaited())) return;
+  if (!pressing && context_.log.lags(bytes_awaited())) return;
   // The disk's reserve has room for no more than the routine ones.
   if (downloads < kMostRoutineDownloads || (pressing && !context_.space.exhausted())) {
     fetch.download = Download{fetch.source_checkpoint};

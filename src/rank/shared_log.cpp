@@ -94,19 +94,45 @@ void SharedLog::choose_queues(const Shards& shards) {
     queue_of_[order[place].second] = uint8_t(place * kQueues / order.size());
 }
 
-void SharedLog::tidy(const Shards& shards, bool at_rest) {
-  choose_queues(shards);
+uint64_t SharedLog::planned_waste(const Shards& shards) const {
   double states = 0, logs = 0;
   for (const auto& [id, shard] : shards)
     states += double(shard.state_bytes()), logs += shard.bytes_beyond_state();
   const auto copies = double(std::max<size_t>(shards.size(), 1));
+  const double planned = states * study::mean_log(context_.config.checkpoint_log_ratio, copies);
+  return uint64_t(std::clamp(planned - logs, 0.0, 1e18));
+}
+
+bool SharedLog::lags(double bytes_awaited) const {
+  return double(context_.volume.bytes_written) + bytes_awaited > plan_spent_at_;
+}
+
+void SharedLog::tidy_at_once(const Shards& shards) {
+  SharedFiles& files = context_.volume.shared;
+  for (size_t left = files.count(); left > 0; --left) {
+    context_.volume.remove_shared(files.take_unheld());
+    const auto choice = files.choose_to_empty(planned_waste(shards), false);
+    if (!choice || !context_.space.can_spare(double(choice->held_bytes))) return;
+    for (const auto& [id, shard] : shards) shard.store()->move_out_of(choice->name);
+  }
+}
+
+void SharedLog::tidy(const Shards& shards, bool at_rest) {
+  choose_queues(shards);
+  double states = 0;
+  for (const auto& [id, shard] : shards) states += double(shard.state_bytes());
+  const auto copies = double(std::max<size_t>(shards.size(), 1));
   // Emptying a file takes room before it gives any, and must need no more than a checkpoint does.
   file_limit_ = uint64_t(states * std::min(study::kLogFileShare / kQueues, 1 / copies));
   const bool can_spare = !context_.short_of_disk() && context_.space.can_spare(double(file_limit_));
-  const double planned = states * study::mean_log(context_.config.checkpoint_log_ratio, copies);
-  const auto most_waste = uint64_t(can_spare ? std::clamp(planned - logs, 0.0, 1e18) : 0);
+  const uint64_t most_waste = can_spare ? planned_waste(shards) : 0;
   SharedFiles& files = context_.volume.shared;
   has_room_ = can_spare && files.waste() <= most_waste;
+  // Waiting helps only while there is waste, and files can be emptied.
+  const bool can_empty =
+      can_spare && files.waste() > 0 && (emptying_ || context_.loop.now() >= empty_at_);
+  const double room = double(most_waste) - double(files.waste()) + states / copies;
+  plan_spent_at_ = can_empty ? double(context_.volume.bytes_written) + room : HUGE_VAL;
   remove_unheld();
 
   if (emptying_ || context_.loop.now() < empty_at_) return;

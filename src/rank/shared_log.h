@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <deque>
 
 #include "platform/env/loop.h"
@@ -30,6 +31,11 @@ class SharedLog {
   // Chooses which shards share a file, removes the files that nobody needs, and empties one if they
   // waste too much. Those with records of a shard that has left are emptied `at_rest`.
   void tidy(const std::map<ShardId, Shard>& shards, bool at_rest);
+  // For Rank::close(): brings the waste within the plan. Blocks, and may throw DiskError.
+  void tidy_at_once(const std::map<ShardId, Shard>& shards);
+  // Checkpoints have turned records into waste faster than files were emptied, as after a stop.
+  // Those that can wait should, or the files would outgrow the plan.
+  bool lags(double bytes_awaited = 0) const;
   // It has no files, and none is about to be made.
   bool empty() const;
 
@@ -51,6 +57,7 @@ class SharedLog {
 
   void start(Queue& queue);
   void choose_queues(const std::map<ShardId, Shard>& shards);
+  uint64_t planned_waste(const std::map<ShardId, Shard>& shards) const;
   void remove_unheld();
 
   RankContext& context_;
@@ -59,6 +66,7 @@ class SharedLog {
   bool emptying_ = false;
   Time empty_at_;
   uint64_t file_limit_ = 0;
+  double plan_spent_at_ = HUGE_VAL;  // in the volume's bytes written
   bool has_room_ = false;
   Deferred starter_;
 };

@@ -12,6 +12,8 @@ constexpr char kSpeedTestFile[] = "probe";
 constexpr Duration kScrubRound = 30min;
 constexpr double kSlowestScrub = 1e6;
 constexpr double kFastestScrub = 8e6;
+// Files that a start did not read are scrubbed without a rest, once it has served for this long.
+constexpr Duration kLongestTrust = 10s;
 // A stop leaves a log of up to this share of its state, since that is soon replayed.
 constexpr double kLogLeftByAStop = 0.1;
 constexpr int kSpeedTestPasses = 256;
@@ -76,6 +78,7 @@ void Upkeep::close(Duration time_for_checkpoints) try {
          shard->store()->truncate(context_.ledger.published(), shard->pins(), false)) {
       context_.volume.discard(name);
     }
+    context_.log.tidy_at_once(shards_);
   }
   context_.volume.remove_shared(context_.volume.shared.take_unheld());
   if (!context_.space.exhausted()) ShardStore::write_stop_index(context_.volume, stores);
@@ -127,7 +130,7 @@ void Upkeep::checkpoint_next() {
   Shard* neediest = nullptr;
   for (auto& [id, shard] : shards_) {
     // Each checkpoint lets the log grow again, so the files would pile up behind slow deletions.
-    if (shard.truncating()) continue;
+    if (shard.truncating() || (context_.log.lags() && !shard.log_overgrown())) continue;
     if (!context_.has_room_for_checkpoints(double(shard.state_bytes()))) continue;
     if (shard.checkpoint_due(early && shard.checkpoint_epoch() > 0) &&
         (!neediest || shard.log_excess() > neediest->log_excess())) {
@@ -143,23 +146,34 @@ void Upkeep::checkpoint_next() {
   });
 }
 
+Shards::iterator Upkeep::trusted_too_long() {
+  const bool serves = caught_up_ && context_.jobs_running[Lane::kLoad] == 0;
+  if (serves) trust_ends_ = std::min(trust_ends_, context_.loop.now() + kLongestTrust);
+  if (context_.loop.now() < trust_ends_) return shards_.end();
+  return std::ranges::find_if(
+      shards_, [](const auto& entry) { return entry.second.store()->is_taken_on_trust(); });
+}
+
 void Upkeep::scrub_next() {
   if (scrubbing_) return;
   auto next = shards_.upper_bound(last_scrub_.shard);
   if (next == shards_.end()) next = shards_.begin();
+  const auto overdue = trusted_too_long();
+  if (overdue != shards_.end()) next = overdue;
   const std::shared_ptr<ShardStore> store = next->second.store();
   const auto bytes = double(store->total_bytes());
   double rest = bytes / kSlowestScrub;
   // Otherwise checkpoints, which are read back, replace the files sooner than a round could end.
   if (double(context_.volume.bytes_written - last_scrub_.bytes_written) < bytes)
     rest = std::clamp(seconds(kScrubRound) / double(shards_.size()), bytes / kFastestScrub, rest);
-  if (seconds(context_.loop.now() - last_scrub_.ended) < rest) return;
+  if (next != overdue && seconds(context_.loop.now() - last_scrub_.ended) < rest) return;
   scrubbing_ = true;
   context_.run(
       Lane::kBackground, [store] { store->scrub(); },
-      [this, id = next->first](bool) {
+      [this, id = next->first](bool sound) {
         scrubbing_ = false;
         last_scrub_ = {context_.loop.now(), id, context_.volume.bytes_written};
+        if (sound && trusted_too_long() != shards_.end()) scrub_next();
       });
 }
 

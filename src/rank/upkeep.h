@@ -30,6 +30,7 @@ class Upkeep {
   void truncate();
   bool logs_are_in_step() const;
   void checkpoint_next();
+  Shards::iterator trusted_too_long();
   void scrub_next();
 
   RankContext& context_;
@@ -40,6 +41,7 @@ class Upkeep {
   Epoch seen_epoch_ = 0;
   bool scrubbing_ = false;
   Scrub last_scrub_{context_.loop.now()};
+  Time trust_ends_ = Time::max();
   Time measure_at_;
 };
 

@@ -38,6 +38,7 @@ double Shape::value_of(RunId run, Token token, SlabIndex slab, uint64_t cell) co
     const uint64_t key[] = {token, slab, place};
     return checksum(std::as_bytes(std::span(key))) >> 44;
   };
+  if (idle_shard && cell < shard_cells) return 0;
   // The water reaches so far into each shard, from its far end.
   if (dry && shard_cells - cell % shard_cells > draw(~(cell / shard_cells)) % shard_cells) return 0;
   return static_cast<double>(draw(cell)) / 1024 + (rising ? 1024.0 * run : 0);

@@ -37,6 +37,7 @@ struct Shape {
   bool begins_slotted = false;  // a stated error is as in format 8, until the study is upgraded
   mutable bool is_upgraded = false;
   bool dry = false;          // most cells are 0 in most runs, and some in all
+  bool idle_shard = false;   // the first is all 0, so that its log hardly grows
   bool rising = false;       // each run's values are above the last one's, so that series overflow
   bool moments = false;      // and the first field's sensitivity to one input
   bool keep_values = false;  // of every field

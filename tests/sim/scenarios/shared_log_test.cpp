@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "rank/shard_arithmetic.h"
+#include "rank/store/segment_scan.h"
 #include "rank/store/shared_files.h"
 #include "sim/autopsy.h"
 #include "sim/simulated_study.h"
@@ -18,6 +19,11 @@ std::vector<std::string> shared_files(const RankMachine& rank) {
   std::vector<std::string> names = rank.disk().list();
   std::erase_if(names, std::not_fn(rank::SharedFiles::is_shared));
   return names;
+}
+
+void stop(SimulatedStudy& study) {
+  for (RankMachine& rank : study.ranks) rank.close(10s);
+  study.cut_all_power();
 }
 
 TEST(SharedLog, DamageOnBothRanksIsRepairedFromEachOther) {
@@ -78,6 +84,99 @@ TEST(SharedLog, FilesKeepToThePlanThroughManyCheckpoints) {
     ASSERT_THAT(shared_files(study.ranks[0]), Not(IsEmpty()));
     ASSERT_LE(double(bytes) / kShards / state, 1.05 + study::mean_log(2, kShards)) << run;
   }
+}
+
+TEST(SharedLog, ShardWhoseLogHardlyGrowsDoesNotKeepTheOthersRecords) {
+  SimulatedStudy study({.ranks = 2,
+                        .runs = 400,
+                        .shard_cells = 256,
+                        .estimator = estimator::EstimatorKind::kCompact,
+                        .idle_shard = true});
+  for (RunId run = 0; run < 400; run += 50) {
+    study.complete_runs(run, run + 50);
+    EXPECT_THAT(study.query().manifest, SizeIs(run + 50));
+    study.await_rest();
+  }
+}
+
+TEST(Resuming, PowerMayFailAtAnyStepOfAStop) {
+  for (uint32_t steps = 0, crashes = 1; crashes > 0; ++steps) {
+    SimulatedStudy study({.seed = steps + 1,
+                          .ranks = 2,
+                          .runs = 40,
+                          .estimator = estimator::EstimatorKind::kCompact,
+                          .keep_values = true});
+    study.complete_runs(0, 40);
+    const Snapshot before = study.query();
+    crashes = 0;
+    for (RankMachine& rank : study.ranks) rank.disk().crash_after(steps, [&] { ++crashes; });
+    stop(study);
+    ASSERT_TRUE(crashes > 0 || steps > 10) << "the stop wrote no checkpoints";
+    ASSERT_TRUE(Autopsy(study).fully_replicated()) << steps;
+    study.start_all();
+    ASSERT_EQ(study.query().maps, before.maps) << steps;
+  }
+}
+
+// A stop gives every primary a checkpoint, and the backups then fetch them all.
+TEST(Resuming, FilesKeepToThePlanThroughAStopAndAfterIt) {
+  constexpr ShardId kShards = 32;
+  for (const uint32_t ranks : {1, 2}) {
+    SimulatedStudy study({.ranks = ranks,
+                          .replicas = ranks,
+                          .runs = 340,
+                          .shards = kShards,
+                          .shard_cells = 1024,
+                          .steps = 1,
+                          .estimator = estimator::EstimatorKind::kCompact,
+                          .checkpoint_log_ratio = 2});
+    const auto state = double(rank::ShardArithmetic(study.layout).state_bytes(0, 340));
+    const double planned = kShards * (1.05 + study::mean_log(2, kShards)) + 3;
+    SimulatedDisk& disk = study.ranks[0].disk();
+    study.complete_runs(0, 300);
+    study.world.run_for(2s);
+    disk.quota = uint64_t(planned * state);
+    stop(study);
+    EXPECT_THAT(disk.list(), testing::Contains(rank::StopIndex::kName)) << ranks;
+
+    disk.quota = UINT64_MAX;
+    uint64_t peak = 0;
+    study.start_all();
+    const Time end = study.world.now() + 5s;
+    study.await("five seconds", [&] {
+      peak = std::max(peak, disk.used_bytes());
+      return study.world.now() > end;
+    });
+    for (RunId run = 300; run < 340; ++run) {
+      study.complete_runs(run, run + 1);
+      peak = std::max(peak, disk.used_bytes());
+    }
+    EXPECT_LE(double(peak) / state, planned) << ranks;
+  }
+}
+
+// Scrubbing alone would take longer, and begins its round again at every start.
+TEST(Resuming, DecayDuringAStopIsSoonRepaired) {
+  SimulatedStudy study({.ranks = 2, .runs = 20, .shards = 8, .shard_cells = 16384});
+  study.complete_runs(0, 20);
+  stop(study);
+  RankMachine& rank = study.ranks[0];
+  ASSERT_GT(rank.disk().used_bytes(), 20e6);
+  const auto primaries = Autopsy(study).ledger().appended().primaries().at(rank.name());
+  study.checker.harm(rank);
+  for (const std::string& name : rank.disk().list()) {
+    if (!name.starts_with("shard-")) continue;
+    const auto spoil_backups = [&](const rank::SegmentHeader& header, uint64_t offset) {
+      if (std::ranges::count(primaries, header.label.shard) == 0)
+        rank.disk().make_unreadable(name, offset, offset + 1);
+      return rank::Interest::kSkip;
+    };
+    rank::scan_segments(rank.disk().open(name), name, kStudyId, spoil_backups);
+  }
+  ASSERT_FALSE(Autopsy(study).fully_replicated());
+  study.start_all();
+  study.world.run_for(14s);
+  EXPECT_TRUE(Autopsy(study).fully_replicated());
 }
 
 }  // namespace
