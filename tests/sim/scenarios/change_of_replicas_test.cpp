@@ -170,6 +170,7 @@ TEST(ChangeOfReplicas, LoweringThemKeepsNoDamagedCopyInPlaceOfASoundOne) {
       const int shards = name.starts_with("shard-all-") ? 48 : name.starts_with("shard-");
       for (int flips = 0; flips < shards; ++flips) disk.flip_bit(name);
     }
+    study.ranks[damaged].node().background_delay = 500ms;  // or routine scrubbing would come first
     study.set_replicas(1);
     study.await("the extra copies to go", [&] { return copies_on_disk(study) <= 48; });
     study.cut_all_power();
