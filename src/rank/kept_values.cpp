@@ -1,7 +1,9 @@
 #include "rank/kept_values.h"
 
 #include <cstring>
+#include <numeric>
 
+#include "rank/kept_scan.h"
 #include "rank/store/section_writer.h"
 
 namespace quorra::rank {
@@ -30,44 +32,44 @@ class FileInMemory final : public File {
   Bytes contents_;
 };
 
-// Of one step of one field.
-size_t kept_slab_bytes(const study::Layout& layout, ShardId shard, const study::Field& field) {
-  if (!field.keep_values) return 0;
-  return layout.places[field.place].cells_in({shard, shard + 1}) * value_bytes(field.precision);
+// A window may have the end of one step and the start of the next.
+void add_field(const study::Field& field, const KeptShape::Field& shape, const RunValues& run,
+               BlockWriter& block) {
+  thread_local Bytes partial, scratch;
+  partial.clear();
+  const size_t whole = kWindowSeries * shape.width;
+  uint32_t window = shape.first_window;
+  for (uint32_t step = 0; shape.series > 0 && step < field.steps; ++step) {
+    const std::byte* const values = run.of(field.first_slab + step, scratch);
+    QUORRA_CHECK(values);
+    for (ByteView rest(values, shape.series / field.steps * shape.width); !rest.empty();) {
+      const ByteView part = rest.first(std::min(rest.size(), whole - partial.size()));
+      rest = rest.subspan(part.size());
+      partial.insert(partial.end(), part.begin(), part.end());
+      if (partial.size() < whole) continue;
+      block.add_values(window++, partial);
+      partial.clear();
+    }
+  }
+  if (!partial.empty()) block.add_values(window, partial);
 }
 
-// Calls `visit` with each place in the manifest from `first` to `end` that the segment has, and
-// with that run's section.
-void for_each_run(const ShardArithmetic& arithmetic, const StoredSegment& segment, uint32_t first,
-                  uint32_t end,
-                  const std::function<void(uint32_t, const Section&, const Buffer&)>& visit) {
-  const SegmentLabel& label = segment.label();
-  const size_t run_bytes = arithmetic.layout().kept_bytes({label.shard, label.shard + 1});
-  const std::vector<StoredSegment::Extent> extents = segment.extents();
-  const auto own = std::span(extents).subspan(
-      label.kind == SegmentKind::kRecord ? arithmetic.bundles().size() : 0);
-  const auto earlier = static_cast<uint32_t>(label.runs - own.size());
-  end = std::min(end, label.runs);
-  try {
-    if (first < earlier) throw CorruptData("a segment lacks some runs' kept values");
-    Buffer window;
-    uint64_t start = 0;
-    for (uint32_t run = first; run < end; ++run) {
-      const auto& [section, offset] = own[run - earlier];
-      if (section.bytes != run_bytes) throw CorruptData("kept values have the wrong size");
-      if (offset + run_bytes > start + window.size()) {
-        start = offset;
-        window =
-            segment.read_part(start, std::min(own[end - 1 - earlier].offset + run_bytes - start,
-                                              (kBytesAtOnce / run_bytes + 1) * run_bytes));
+// Fills an answer that is laid out as [step][run][cell].
+template <class Real>
+void fill_values(KeptScan& scan, const wire::KeptRange& range, MutableBytes answer) {
+  const auto dry = static_cast<Real>(scan.dry());
+  for (size_t at = 0; at < answer.size(); at += sizeof dry)
+    std::memcpy(answer.data() + at, &dry, sizeof dry);
+  std::array<size_t, kWindowSeries> first_in_slot{};
+  for (auto window = scan.next(); !window.empty(); window = scan.next()) {
+    for (size_t i = window.size(); i-- > 0;) first_in_slot[window[i].slot()] = i;
+    scan.for_each_wet<Real>([&](size_t slot, uint32_t run, Real value) {
+      for (size_t i = first_in_slot[slot]; i < window.size() && window[i].slot() == slot; ++i) {
+        const size_t row = size_t{window[i].step} * range.runs + run - range.first_run;
+        std::memcpy(&answer[(row * range.cells + window[i].cell) * sizeof value], &value,
+                    sizeof value);
       }
-      const Buffer values = window.slice(offset - start, run_bytes);
-      section.verify(values.view());
-      visit(run, section, values);
-    }
-  } catch (const CorruptData&) {
-    segment.set_damaged();
-    throw;
+    });
   }
 }
 
@@ -75,35 +77,50 @@ void for_each_run(const ShardArithmetic& arithmetic, const StoredSegment& segmen
 
 std::vector<Buffer> kept_sections(const study::Layout& layout, ShardId shard,
                                   std::span<const RunValues> runs, std::span<Section> rows) {
-  thread_local Bytes pending, scratch;
+  thread_local Bytes pending;
   SectionWriter sections(rows, pending);
+  const KeptShape shape(layout, shard);
+  BlockWriter block(shape);
   for (const RunValues& run : runs) {
-    for (const study::Field& field : layout.fields) {
-      const size_t bytes = kept_slab_bytes(layout, shard, field);
-      for (uint32_t step = 0; bytes > 0 && step < field.steps; ++step) {
-        const std::byte* const values = run.of(field.first_slab + step, scratch);
-        QUORRA_CHECK(values);
-        sections.out().insert(sections.out().end(), values, values + bytes);
-      }
-    }
-    sections.end_section();
+    for (size_t i = 0; i < layout.fields.size(); ++i)
+      add_field(layout.fields[i], shape.fields[i], run, block);
+    block.end_run();
+    if (&run != &runs.back() && block.bytes() < kBytesAtOnce) continue;
+    const uint32_t count = block.runs();
+    block.finish(sections.out());
+    for (uint32_t i = 0; i < count; ++i) sections.end_section();
   }
   return sections.finish();
 }
 
 void archive_kept_values(const ShardArithmetic& arithmetic, uint64_t study_id,
                          std::span<const SegmentPtr> records, ShardStore& store) {
+  if (records.empty()) return;
+  const KeptShape shape(arithmetic.layout(), records[0]->label().shard);
+  std::vector<uint32_t> windows(shape.windows);
+  std::iota(windows.begin(), windows.end(), 0);
+  BlockWriter merged(shape);
   std::vector<Section> table;
   std::vector<Buffer> pieces(1);  // the first is for the preface
+  const auto end_block = [&] {
+    if (merged.runs() == 0) return;
+    const size_t first = table.size();
+    table.resize(first + merged.runs(), Section::of({}));
+    Bytes block;
+    merged.finish(block);
+    table[first] = Section::of(block);
+    pieces.push_back(Buffer::copy_of(block));
+  };
   for (const SegmentPtr& record : records) {
     SegmentLabel label = record->label();
-    for_each_run(arithmetic, *record,
-                 label.runs - (record->sections() - arithmetic.bundles().size()), label.runs,
-                 [&](uint32_t, const Section& section, const Buffer& values) {
-                   table.push_back({section.bytes, section.checksum});
-                   pieces.push_back(values);
-                 });
-    if (record != records.back() && table.size() * pieces.back().size() < kBytesAtOnce) continue;
+    for (const StoredBlock& block :
+         StoredBlock::in(*record, arithmetic, shape, first_kept_run(*record, arithmetic),
+                         label.runs, windows)) {
+      merged.add_block(block);
+      if (merged.bytes() >= kBytesAtOnce) end_block();
+    }
+    if (record != records.back() && table.empty()) continue;
+    end_block();
     label.kind = SegmentKind::kArchive;
     pieces[0] = segment_preface(study_id, label, table);
     const SegmentHeader header = parse_header(study_id, pieces[0].view());
@@ -147,28 +164,15 @@ Buffer select_kept_values(const ShardArithmetic& arithmetic, const wire::Read& r
                           std::span<const SegmentPtr> segments) {
   const study::Layout& layout = arithmetic.layout();
   const wire::KeptRange& range = read.values.value();
-  const study::Field& field = layout.fields[read.field];
-  const size_t width = value_bytes(field.precision), row = range.cells * width;
-  const size_t together = range.stride == 1 ? row : width;
-  size_t origin = (range.first_cell - layout.place_of(read.field).first_cell(read.shard)) * width;
-  for (const study::Field& earlier : std::span(layout.fields).first(read.field)) {
-    origin += kept_slab_bytes(layout, read.shard, earlier) * earlier.steps;
-  }
-  const size_t slab_bytes = kept_slab_bytes(layout, read.shard, field);
-  const Buffer answer = Buffer::allocate(read.steps.size() * range.runs * row);
-  const auto pick = [&](uint32_t run, const Section&, const Buffer& values) {
-    for (size_t i = 0; i < read.steps.size(); ++i) {
-      const std::byte* from = values.data() + origin + read.steps[i] * slab_bytes;
-      std::byte* to = answer.data() + (i * range.runs + run - range.first_run) * row;
-      for (size_t at = 0; at < row; at += together) {
-        std::memcpy(to + at, from + at * range.stride, together);
-      }
-    }
-  };
-  for (uint32_t next = range.first_run; const SegmentPtr& segment : segments) {
-    for_each_run(arithmetic, *segment, std::exchange(next, segment->label().runs),
-                 range.first_run + range.runs, pick);
-  }
+  const uint64_t first = range.first_cell - layout.place_of(read.field).first_cell(read.shard);
+  const size_t width = value_bytes(layout.fields[read.field].precision);
+  const Buffer answer = Buffer::allocate(read.steps.size() * range.runs * range.cells * width);
+  if (answer.empty()) return answer;
+  std::vector<uint32_t> cells(range.cells);
+  for (size_t i = 0; i < cells.size(); ++i) cells[i] = first + i * range.stride;
+  KeptScan scan(arithmetic, read, cells, segments, range.first_run, range.first_run + range.runs);
+  (width == sizeof(float) ? fill_values<float> : fill_values<double>)(scan, range,
+                                                                      answer.writable());
   return answer;
 }
 

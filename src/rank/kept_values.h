@@ -1,5 +1,5 @@
 // The values of the fields that have `keep_values`. They are never in a shard's state, only in its
-// files. After its bundles' sections, a record has one more for each run of its epoch. Before a
+// files. After its bundles' sections, a record has its runs' wet values (kept_blocks.h). Before a
 // checkpoint lets those records go, their values are copied to archives, which stay for good. So
 // each value is written twice, however long the study (journal/kept-values.md).
 //

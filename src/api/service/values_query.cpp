@@ -3,6 +3,7 @@
 #include "api/service/routes.h"
 #include "api/service/selection.h"
 #include "platform/http/framing.h"
+#include "study/kept_windows.h"
 
 namespace quorra::api {
 namespace {
@@ -59,7 +60,10 @@ class ValuesQuery final : public Query {
       const ShardId shard = place.shard_of(first);
       cells = std::min(cells_.count - done,
                        (place.first_cell(shard + 1) - first - 1) / cells_.stride + 1);
-      const uint64_t at_once = kPartBytes / layout_.kept_bytes({shard, shard + 1}) + 1;
+      const uint64_t spanned = (cells - 1) * cells_.stride + study::kWindowSeries;
+      const uint64_t at_once =
+          kPartBytes / std::min(spanned * steps * width_, layout_.kept_bytes({shard, shard + 1})) +
+          1;
       for (uint64_t run = 0; run < runs.count; run += at_once) {
         const wire::KeptRange range{uint32_t(runs.at(run)),
                                     uint32_t(std::min(at_once, runs.count - run)), first,

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <array>
+#include <cstring>
+
+#include "rank/kept_blocks.h"
+
+namespace quorra::rank {
+
+// One pass over the wet values of some series of a kept field, a window at a time. It reads only
+// those series' windows, and holds about 8 MB of them, or one window of all the runs if that is
+// more. Blocks, and throws CorruptData having set the segment at fault as damaged.
+class KeptScan {
+ public:
+  struct Series {
+    uint64_t number = 0;  // in the field, as [step][cell]
+    uint32_t step = 0;    // these two are places in the lists that the scan was given
+    uint32_t cell = 0;
+
+    size_t slot() const { return number % kWindowSeries; }  // in its window
+  };
+
+  // `cells` are counted from the shard's first. They and the read's steps may repeat, in any order.
+  // `segments` have the manifest's places from `first_run` to `end_run`, and outlive the scan.
+  KeptScan(const ShardArithmetic& arithmetic, const wire::Read& read,
+           std::span<const uint32_t> cells, std::span<const SegmentPtr> segments,
+           uint32_t first_run, uint32_t end_run);
+
+  // What a series has in each run that for_each_wet() leaves out.
+  double dry() const { return field_.dry; }
+  // Goes on to the next window, and returns its series. There are none after the last.
+  std::span<const Series> next();
+
+  // Calls visit(slot, run, value) for each wet value of those series, even a repeated one's only
+  // once. `run` is a place in the manifest.
+  template <class Real>
+  void for_each_wet(auto visit) const {
+    for (const Piece& piece : pieces_[current_ - batch_start_]) {
+      const auto visit_run = [&](uint32_t in_block, ByteView spans) {
+        const uint32_t run = piece.block->first_run + in_block;
+        if (run < piece.block->first_wanted || run >= end_run_) return;
+        for_each_wet_span(spans, sizeof(Real), [&](size_t first, size_t end, const std::byte* wet) {
+          for (size_t i = before_[first], last = before_[end]; i < last; ++i) {
+            Real value;
+            std::memcpy(&value, wet + (slots_[i] - first) * sizeof value, sizeof value);
+            visit(slots_[i], run, value);
+          }
+        });
+      };
+      blaming(*piece.block->segment,
+              [&] { for_each_wet_run(piece.contents.view(), piece.block->runs, visit_run); });
+    }
+  }
+
+ private:
+  // One block's part of a window.
+  struct Piece {
+    const StoredBlock* block;
+    Buffer contents;
+  };
+
+  size_t place_of(uint32_t window) const;  // in windows_
+  void read_batch();
+
+  const KeptShape shape_;
+  const KeptShape::Field field_;
+  const uint32_t end_run_;
+  std::vector<Series> series_;     // ascending
+  std::vector<uint32_t> windows_;  // of those
+  std::vector<uint64_t> bytes_;    // of each, in all the blocks
+  std::vector<StoredBlock> blocks_;
+  size_t begun_ = 0, current_ = 0, batch_start_ = 0;  // in windows_
+  std::vector<std::vector<Piece>> pieces_;            // of each window of the batch
+  std::span<const Series> rest_;
+  // The window's wanted slots, ascending, and how many of those come before each of its slots.
+  std::vector<uint16_t> slots_;
+  std::array<uint32_t, kWindowSeries + 1> before_{};
+};
+
+}  // namespace quorra::rank
