@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "rank/exact_maps.h"
 #include "rank/kept_values.h"
 #include "study/state_memory.h"
 
@@ -191,8 +192,14 @@ void Reads::answer(protocol::ChannelId reader, wire::Read read) {
     }
     const auto segments = find_kept_values(*shard.store(), shard.unlogged(), ledger, *read.values);
     if (!segments) return refuse(Status::kUnavailable, "its copy is still catching up");
-    work = [&arithmetic = context_.arithmetic, read = std::move(read), segments, reply] {
+    work = [&arithmetic = context_.arithmetic, read, segments, reply] {
       read_kept_values(arithmetic, read, *segments, *reply);
+    };
+  } else if (has_only_exact_maps(layout, read)) {
+    // The state of no runs checks the question, and lays out the answer.
+    work = [&arithmetic = context_.arithmetic, read, reply] {
+      compute(arithmetic, read, nullptr, nullptr, {}, *reply);
+      reply->replayed = false;
     };
   } else {
     const StatePtr state = shard.in_memory(read.epoch, read.proposal);
@@ -206,8 +213,18 @@ void Reads::answer(protocol::ChannelId reader, wire::Read read) {
     const Time now = context_.loop.now();
     if (state && read.steps.empty()) past_.hold(read.shard, *state, now);
     const auto past = state ? nullptr : past_.of(read.shard, {read.epoch, read.proposal}, now);
-    work = [&arithmetic = context_.arithmetic, read = std::move(read), state, past, recipe, reply] {
+    work = [&arithmetic = context_.arithmetic, read, state, past, recipe, reply] {
       compute(arithmetic, read, state, past.get(), *recipe, *reply);
+    };
+  }
+  if (has_exact_maps(layout, read)) {
+    const uint32_t runs = ledger.at(read.epoch).runs;
+    const auto segments = find_kept_values(*shard.store(), shard.unlogged(), ledger, {0, runs});
+    if (!segments) return refuse(Status::kUnavailable, "its copy lacks some runs' kept values");
+    work = [&arithmetic = context_.arithmetic, estimate = std::move(work), read = std::move(read),
+            segments, runs, reply] {
+      estimate();
+      make_maps_exact(arithmetic, read, *segments, runs, reply->payload.writable());
     };
   }
   ++context_.stats.reads;

@@ -81,9 +81,9 @@ def test_a_stuck_read_goes_elsewhere_while_others_are_answered(make_cluster, tmp
         return any(read(f"values/depth?cells={cell}") > 3 for cell in range(0, cells, cells // 8))
 
     with ThreadPoolExecutor() as pool, hung(tmp_path):
-        values, percentile = pool.submit(read_until_one_is_stuck), 0
+        values, stride = pool.submit(read_until_one_is_stuck), 0
         while not wait([values], 2).done:
-            read(f"maps/depth?statistics=p{(percentile := percentile + 1)}")
+            read(f"accuracy?stride={(stride := stride + 1)}")  # which is from memory
         assert values.result()
 
 

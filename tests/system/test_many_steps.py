@@ -30,6 +30,8 @@ def check_answers(cluster: Cluster) -> None:
         header, maps = api.maps(name, planes="estimate")
         values = RIVER.values(header["manifest"], cells.ravel(), steps.ravel(), index)
         expected = reference_maps(values, cells.ravel(), steps.ravel(), **study)[0]
+        if "keep_values" in FIELDS[name]:
+            expected = exact_quantiles(values).astype("f4")
         expected = expected.reshape(-1, *steps.shape)
         np.testing.assert_array_equal(maps[:, 0], expected)
 

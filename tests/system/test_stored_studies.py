@@ -64,6 +64,10 @@ def assert_right_percentiles(cluster: Cluster, maps: xarray.Dataset) -> None:
     assert ((lower <= exact) & (exact <= upper)).all()
     steps, cells = np.divmod(np.arange(STEPS * CELLS), CELLS)
     field = cluster.study["fields"]["depth"]
+    if field.get("keep_values"):
+        np.testing.assert_array_equal((estimate, lower, upper), (exact,) * 3)
+        assert not maps["depth_rank_error"].values.any()
+        return
     np.testing.assert_array_equal(
         (estimate, lower, upper),
         reference_maps(
@@ -85,7 +89,11 @@ def test_a_stored_study_opens_whole_and_goes_on_to_its_end(
     assert sorted(stored["run"].values) == list(range(STORED_RUNS))
 
     start(hosts)
-    assert_same_variables(stored, served(first))
+    opened = served(first)
+    if "depth_values" in stored:  # whose percentiles were estimates, and are now exact
+        assert_right_percentiles(first, opened)
+        stored = stored.drop_vars(["depth", "depth_lower", "depth_upper", "depth_rank_error"])
+    assert_same_variables(stored, opened)
 
     send_runs(first, values(), range(STORED_RUNS, RUNS))
     maps = served(first)

@@ -67,6 +67,13 @@ void add_warnings(const std::string& field, const estimator::AccuracySummary& su
   }
 }
 
+// The ranks examine a field's estimator, from memory. A kept field's maps have none of its errors.
+void leave_out_errors(estimator::AccuracySummary& summary) {
+  summary.guaranteed = true;
+  for (estimator::PercentileAccuracy& one : summary.percentiles)
+    one = {one.percentile, {one.bound.count}, {one.measured.count}, one.at_resolution};
+}
+
 class AccuracyQuery final : public Query {
  public:
   AccuracyQuery(const StudyInfo& study_info, const Call& call)
@@ -108,6 +115,7 @@ class AccuracyQuery final : public Query {
     report_.update({{"stride", stride_}, {"warnings", Json::array()}});
     for (size_t field = 0; field < summaries_.size(); ++field) {
       const std::string& name = layout_.fields[field].name;
+      if (layout_.fields[field].keep_values) leave_out_errors(summaries_[field]);
       report_["fields"][name] = summary_json(summaries_[field]);
       add_warnings(name, summaries_[field], report_["warnings"]);
     }
@@ -145,6 +153,10 @@ class AccuracyQuery final : public Query {
       for (const estimator::PercentileAccuracy& one : summary.percentiles) outside += one.outside;
     }
     std::string statement = study::error_statement(layout_.estimator), verdict;
+    for (const study::Field& field : layout_.fields) {
+      if (field.keep_values)
+        statement += fmt::format(" The maps of {} are exact: its values are kept.", field.name);
+    }
     const std::string worst = stride_ == 1 && report_["runs"] > 0 ? worst_cells() : "";
     if (layout_.estimator.kind != estimator::EstimatorKind::kStated) {
       statement += worst;

@@ -11,6 +11,8 @@ namespace {
 // Small enough to spread a map over a rank's threads, and to let other viewers in between.
 constexpr size_t kPartBytes = 4 << 20;
 constexpr size_t kMostStepsInPart = 1024;
+// A kept field's maps take a pass over every run's values. So many take about a second.
+constexpr size_t kMostKeptValuesInPart = 64 << 20;
 constexpr size_t kMostJsonValues = 1'000'000;
 constexpr size_t kBytesPerJsonValue = 80;  // the value, its node and its text
 constexpr size_t kBytesPerListedNumber = 12;
@@ -93,6 +95,11 @@ class MapQuery final : public Query {
         Buffer::allocate(head.size() + selection_.layers() * steps * selection_.cells() * width_);
     values_ = std::ranges::copy(head, body_.data()).out;
 
+    series_in_part_ = kPartBytes / cell_bytes();
+    if (layout_.fields[field_].keep_values) {
+      series_in_part_ =
+          std::min(series_in_part_, kMostKeptValuesInPart / (snapshot.manifest.size() + 1));
+    }
     std::vector<wire::Read> parts;
     for (const Patch& patch : cut_into_patches()) {
       for (const LayerPlan::Question& asked : layers_.questions) plan_patch(patch, asked, parts);
@@ -153,7 +160,7 @@ class MapQuery final : public Query {
   }
 
   std::vector<Patch> cut_into_patches() const {
-    const uint64_t most = kPartBytes / cell_bytes() + 1;
+    const uint64_t most = series_in_part_ + 1;
     std::vector<Patch> patches;
     size_t position = 0;
     for (const Range& row : selection_.rows) {
@@ -179,8 +186,7 @@ class MapQuery final : public Query {
     question.first_cell = row.first;
     question.end_cell = row.at(row.count - 1) + 1;
     question.stride = static_cast<uint32_t>(row.stride);
-    const size_t bytes = patch.cells() * cell_bytes();
-    const size_t at_once = std::clamp<size_t>(kPartBytes / bytes, 1, kMostStepsInPart);
+    const size_t at_once = std::clamp<size_t>(series_in_part_ / patch.cells(), 1, kMostStepsInPart);
     for (size_t step = 0; step < selection_.steps.size(); step += at_once) {
       const size_t count = std::min(at_once, selection_.steps.size() - step);
       const auto steps = selection_.steps.begin() + step;
@@ -217,6 +223,7 @@ class MapQuery final : public Query {
   Buffer body_;
   std::byte* values_ = nullptr;
   LayerPlan layers_;
+  size_t series_in_part_ = 0;
   std::vector<Target> targets_;  // of each part
 };
 

@@ -17,6 +17,28 @@ from audit.recorder.viewer import EXTRAS, finest_stride
 from support.reference import Array, estimator_of, exact_quantiles, reference_readings
 
 
+def exact_reading(held: Array, kind: str, argument: float, rounded: bool) -> Array:
+    """[plane, cell], of a field that keeps these values. A threshold must be a float."""
+    real = held.dtype.type
+    if kind == "exceedance":
+        share, most = (
+            above.sum(axis=0).astype(real) / real(len(held))
+            for above in (held > argument, held >= argument)
+        )
+        most = most if rounded and argument else share
+        return np.array([share, share, most, (most - share) * real(1 + 2**-20)])
+    if kind == "percentile":
+        value = exact_quantiles(held, [argument])[0].astype(real)
+    else:
+        value = held.min(axis=0) if kind == "minimum" else held.max(axis=0)
+    value = value + real(0)  # -0 is shown as 0
+    loose = rounded & (value != 0)
+    ends = (np.finfo(real).min, np.finfo(real).max)
+    lower, upper = (np.where(loose, np.nextafter(value, end), value) for end in ends)
+    shared = loose & ((held == value).sum(axis=0) > 1)
+    return np.array([value, lower, upper, shared.astype(real) * np.finfo("f4").tiny], real)
+
+
 class Slab:
     """One field at one step: what the last manifest's runs sent, in the cells ever looked at."""
 
@@ -52,17 +74,22 @@ class Slab:
     def expected(self, answer: Event) -> Array:
         """[statistic, plane, cell], as an answer has them."""
         percentiles = self._study["percentiles"]
+        statistics = [("percentile", percentile) for percentile in percentiles]
+        statistics += [EXTRAS[name] for name in answer.get("extras", ())]
+        rounded = self._precision == "float32" and not all(self._floats[: answer["runs"]])
+        if self._field.get("keep_values"):
+            held = self.sent(answer).astype(self._precision)
+            return np.array([exact_reading(held, *one, rounded) for one in statistics])
         return reference_readings(
             self.sent(answer),
             np.arange(*answer["cells"]),
             self._step,
-            [("percentile", percentile) for percentile in percentiles]
-            + [EXTRAS[name] for name in answer.get("extras", ())],
+            statistics,
             percentiles=percentiles,
             precision=self._precision,
             planned_runs=self._final["planned_runs"],
             seed=self._final["seed"],
-            rounded=self._precision == "float32" and not all(self._floats[: answer["runs"]]),
+            rounded=rounded,
             **estimator_of(self._study | {"thresholds": self._field["thresholds"]}),
         ).transpose(1, 0, 2)
 

@@ -1,0 +1,18 @@
+// The percentiles, extremes and exceedances of a field with `keep_values` come from those values,
+// and not from its estimator (journal/exact-maps.md).
+#pragma once
+
+#include "rank/shard_arithmetic.h"
+
+namespace quorra::rank {
+
+// Whether a read asks for any such map, and whether it asks for nothing else.
+bool has_exact_maps(const study::Layout& layout, const wire::Read& read);
+bool has_only_exact_maps(const study::Layout& layout, const wire::Read& read);
+
+// Overwrites those maps in `answer`, which the estimator gave to `read` from any state. `segments`
+// have the manifest's first `runs`. Blocks, and throws as KeptScan does.
+void make_maps_exact(const ShardArithmetic& arithmetic, const wire::Read& read,
+                     std::span<const SegmentPtr> segments, uint32_t runs, MutableBytes answer);
+
+}  // namespace quorra::rank
