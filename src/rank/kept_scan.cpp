@@ -4,7 +4,7 @@
 
 namespace quorra::rank {
 
-constexpr uint64_t kBatchBytes = 8 << 20;
+constexpr uint64_t kBatchBytes = 4 << 20;
 
 KeptScan::KeptScan(const ShardArithmetic& arithmetic, const wire::Read& read,
                    std::span<const uint32_t> cells, std::span<const SegmentPtr> segments,

@@ -8,7 +8,7 @@
 namespace quorra::rank {
 
 // One pass over the wet values of some series of a kept field, a window at a time. It reads only
-// those series' windows, and holds about 8 MB of them, or one window of all the runs if that is
+// those series' windows, and holds about 4 MB of them, or one window of all the runs if that is
 // more. Blocks, and throws CorruptData having set the segment at fault as damaged.
 class KeptScan {
  public:

@@ -33,15 +33,14 @@ class FileInMemory final : public File {
 };
 
 // A window may have the end of one step and the start of the next.
-void add_field(const study::Field& field, const KeptShape::Field& shape, const RunValues& run,
+void add_field(const study::Field& field, const KeptShape::Field& shape, auto values_of,
                BlockWriter& block) {
-  thread_local Bytes partial, scratch;
+  thread_local Bytes partial;
   partial.clear();
   const size_t whole = kWindowSeries * shape.width;
   uint32_t window = shape.first_window;
   for (uint32_t step = 0; shape.series > 0 && step < field.steps; ++step) {
-    const std::byte* const values = run.of(field.first_slab + step, scratch);
-    QUORRA_CHECK(values);
+    const std::byte* const values = values_of(field.first_slab + step);
     for (ByteView rest(values, shape.series / field.steps * shape.width); !rest.empty();) {
       const ByteView part = rest.first(std::min(rest.size(), whole - partial.size()));
       rest = rest.subspan(part.size());
@@ -77,13 +76,18 @@ void fill_values(KeptScan& scan, const wire::KeptRange& range, MutableBytes answ
 
 std::vector<Buffer> kept_sections(const study::Layout& layout, ShardId shard,
                                   std::span<const RunValues> runs, std::span<Section> rows) {
-  thread_local Bytes pending;
+  thread_local Bytes pending, scratch;
   SectionWriter sections(rows, pending);
   const KeptShape shape(layout, shard);
   BlockWriter block(shape);
   for (const RunValues& run : runs) {
+    const auto values_of = [&](SlabIndex slab) {
+      const std::byte* const values = run.of(slab, scratch);
+      QUORRA_CHECK(values);
+      return values;
+    };
     for (size_t i = 0; i < layout.fields.size(); ++i)
-      add_field(layout.fields[i], shape.fields[i], run, block);
+      add_field(layout.fields[i], shape.fields[i], values_of, block);
     block.end_run();
     if (&run != &runs.back() && block.bytes() < kBytesAtOnce) continue;
     const uint32_t count = block.runs();
