@@ -265,8 +265,7 @@ int main(int argc, char** argv) {
   app.add_option("--family", options.family)->check(CLI::IsMember(quorra::synthetic::kFamilyNames));
   app.add_option("--target", options.target, "AVX3, AVX2, ...; by default the best");
   app.add_option("--kind", options.kind)->check(CLI::IsMember({"bracketed", "compact"}));
-  auto* const error =
-      app.add_option("--error", options.error, "a stated error, in place of --kind");
+  app.add_option("--error", options.error, "a stated error, in place of --kind");
   app.add_flag("--float64", options.float64);
   app.add_flag("--moments", options.moments);
   app.add_option("--inputs", options.inputs, "of the sensitivity");

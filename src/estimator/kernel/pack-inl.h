@@ -154,9 +154,13 @@ HWY_INLINE std::array<Pack<T>, kWidth> slice(Pack<KeyOf<T>> first,
   }
 }
 
-// As static_cast and std::bit_cast, between a float and the integer of its size.
+// As static_cast and std::bit_cast, between a float and the integer of its size. A float that no
+// integer is near, as in a lane that is not used, gives any integer.
 template <class To, class From>
 HWY_INLINE Pack<To> convert(Pack<From> value) {
+  // Without vectors, Highway's is a cast, which is undefined for those.
+  if constexpr (HWY_TARGET >= HWY_EMU128 && std::is_integral_v<To>)
+    value = pick(abs(value) < -From(std::numeric_limits<To>::min()), value, 0);
   return hn::ConvertTo(kTag<To>, value.v);
 }
 template <class To, class From>
