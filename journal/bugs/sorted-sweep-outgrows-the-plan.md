@@ -45,3 +45,6 @@ definition of the tiles, with `error = 2`, from two series each.
 | Both | 86 | 500 | 800 |
 
 Sparing the gap beside a sure marker gained a tenth. None comes within the plan, and each costs every ordinary study, so none was kept.
+
+[The faster tiles](../faster-packed-tiles.md) keep a reserve in wide limits. Against today's plan with its most room for retries, a sweep now takes 1.6 times as much at 4,000 runs
+and 1.03 at 30,000, and the blurred one 2.8. The tests fail above 1.7 and 3.

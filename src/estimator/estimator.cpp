@@ -84,13 +84,6 @@ class SlabEstimator final : public Estimator {
            kept_.in(slab).size() * runs * sizeof(Real);
   }
 
-  size_t overflow_bytes(const Slab& slab, const SlabState& state) const override {
-    if (spec_.kind != EstimatorKind::kStated) return 0;
-    const Settled& settled = state.settled();
-    const size_t bytes = settled.keys.size() + settled.counts.size() + settled.escapes.size();
-    return bytes - std::min(bytes, sketch_bytes(slab));
-  }
-
   SlabState fold(const Slab& slab, SlabState state, const RunSource& runs, Foresight& foresight,
                  Bytes& codes) const override {
     QUORRA_CHECK(slab.first_cell % kTileCells == 0);
@@ -233,6 +226,11 @@ class SlabEstimator final : public Estimator {
 
   size_t sketch_bytes(const Slab& slab) const {
     return size_t{tiles_in(slab)} * kTileCells * sketch_->bytes_per_series();
+  }
+  bool overflows(const Slab& slab, const Settled& settled) const {
+    return spec_.kind == EstimatorKind::kStated &&
+           settled.keys.size() + settled.counts.size() + settled.escapes.size() >
+               sketch_bytes(slab);
   }
   static size_t prefix_bytes(size_t kept) { return sizeof(RunSize) + kept * sizeof(Real); }
 
@@ -413,7 +411,7 @@ class SlabEstimator final : public Estimator {
       tally_bounds(state, plans, question.stride, summary);
       tally_measured(state, plans, summary);
       summary.overflowed_series =
-          overflow_bytes(state.bundle, state.whole) > 0 ? state.slab.cells : 0;
+          overflows(state.bundle, state.whole.settled()) ? state.slab.cells : 0;
     }
     Encoder(out).put(summary);
   }

@@ -272,8 +272,6 @@ class Estimator {
   virtual uint32_t next_round(uint32_t step, uint32_t runs) const = 0;
   // About what save() gives if no cell is constant.
   virtual size_t state_bytes(const Slab& slab, uint32_t runs) const = 0;
-  // What a state with a stated error holds beyond its plan. The other kinds have a fixed limit.
-  virtual size_t overflow_bytes(const Slab& slab, const SlabState& state) const = 0;
 
   // Appends to `codes` what replay() needs to do the same without the values. It settles the state
   // first if that is due, and after that only if it must, as when a round falls between two runs.

@@ -111,12 +111,6 @@ class Sketch {
   // Throws CorruptData unless this, from a checkpoint, is safe to settle and to read.
   virtual void check(const Slab& slab, const Settled& settled) const = 0;
 
-  // How many series of that layer have outgrown bytes_per_series().
-  virtual uint64_t overflowed_series(const Slab& /*slab*/, uint32_t /*layer*/,
-                                     const Settled& /*settled*/) const {
-    return 0;
-  }
-
   // The state has at least one run, and no round is due.
   virtual std::unique_ptr<SketchReader<Real>> reader(const SketchState& state) const = 0;
 };

@@ -35,9 +35,6 @@ class Supplemented final : public Estimator {
   size_t state_bytes(const Slab& slab, uint32_t runs) const override {
     return percentiles_->state_bytes(slab, runs) + supplement_->state_bytes(slab, runs);
   }
-  size_t overflow_bytes(const Slab& slab, const SlabState& state) const override {
-    return percentiles_->overflow_bytes(slab, state);
-  }
 
   SlabState fold(const Slab& slab, SlabState state, const RunSource& runs, Foresight& foresight,
                  Bytes& codes) const override {

@@ -22,12 +22,12 @@ class Limits {
  public:
   explicit Limits(const Moment& now)
       : claims_(now.claims.size()),
-        tails_(now.exact_tails.size()),
+        tails_(now.tails.size()),
         mirrored_(now.mirrored),
         may_be_ample_(now.runs > tuning::kLongestBlock) {
     for (size_t i = 0; i < 3 * claims_.size(); ++i)
       claims_[i / 3][i % 3].set(now.claims[i / 3][i % 3], now.claims[i / 3][i % 3].least);
-    for (size_t i = 0; const stated::Claim& tail : now.exact_tails) {
+    for (size_t i = 0; const stated::Claim& tail : now.tails) {
       tails_[i].set(tail, tail.per_run * float(now.runs));
       tails_[i].under = count(tail.under), tails_[i++].over = count(tail.over);
     }

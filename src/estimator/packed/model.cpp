@@ -4,17 +4,13 @@
 #include <cmath>
 
 namespace quorra::estimator::packed {
-namespace {
-
-constexpr float kAlmostExact = 0.01f;  // ranks of error for each value beyond a percentile
-
-}  // namespace
 
 Model::Model(const EstimatorSpec& spec)
     : promise(spec),
       most_escapes(std::clamp(promise.slots() / tuning::kSlotsPerEscape, tuning::kMostEscapes,
                               tuning::kLateBlock)),
-      run_counts_(spec.stated.run_counts) {
+      run_counts_(spec.stated.run_counts),
+      ends_claims_(promise.ends_of_claims_save_room()) {
   // Fewer values than there will be markers are best kept as they are.
   const uint32_t worth_keeping =
       std::min({promise.slots() * 3 / 4, run_counts_.front() / 2, 2 * tuning::kLongestBlock});
@@ -73,9 +69,8 @@ Moment Model::moment(uint32_t runs) const {
     }
     if (promise.keeps_every_value() && runs <= run_counts_.back()) {  // so every answer is exact
       claim.per_under = claim.per_over = claim.per_run = 0;
-    } else if (std::max(claim.per_under, claim.per_over) < kAlmostExact &&
-               std::min(claim.under, claim.over) < float(runs)) {
-      now.exact_tails.push_back(claim);
+    } else if (ends_claims_ && std::min(claim.under, claim.over) < float(runs)) {
+      now.tails.push_back(claim);
       claim.per_run = stated::Claim::kAnyRanks;
     }
     const float spread = std::sqrt(claim.level * (1 - claim.level) * float(runs));

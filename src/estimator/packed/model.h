@@ -24,9 +24,9 @@ struct Moment {
   bool mirrored = false;
   // In threes, which the last is repeated to fill, since the usual three then need no loop.
   std::vector<std::array<Claim, 3>> claims;
-  // Those that allow almost no error, near an end. They ask nothing of a gap that is too far from
-  // that end ever to hold the answer, and `claims` has only their urgency.
-  std::vector<stated::Claim> exact_tails;
+  // Those that ask nothing of a gap that is too far from an end ever to hold the answer. They take
+  // time, so are listed only if that saves room. `claims` then has only their urgency.
+  std::vector<stated::Claim> tails;
 };
 
 // Immutable. The manifest is cut into blocks, of which the first is the warm-up. Keys and each
@@ -52,7 +52,7 @@ class Model {
 
   std::array<std::vector<uint32_t>, kPhases> ends_;  // of the blocks, until they stop growing
   std::vector<uint32_t> run_counts_;
-  bool mirrored_ = true;
+  bool ends_claims_, mirrored_ = true;
 };
 
 }  // namespace quorra::estimator::packed

@@ -29,9 +29,6 @@ class Converting final : public Estimator {
   size_t state_bytes(const Slab& slab, uint32_t runs) const override {
     return packed_->state_bytes(slab, runs);
   }
-  size_t overflow_bytes(const Slab& slab, const SlabState& state) const override {
-    return of(state).overflow_bytes(slab, state);
-  }
 
   SlabState fold(const Slab& slab, SlabState state, const RunSource& runs, Foresight& foresight,
                  Bytes& codes) const override {

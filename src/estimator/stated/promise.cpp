@@ -44,6 +44,25 @@ bool keeps_every_value(const EstimatorSpec& spec) {
 }
 
 namespace stated {
+namespace {
+
+// The most gaps that the ranks would fill on the way, if each were at its limit, and more since few
+// are.
+uint32_t slots_needed(std::span<const Claim> claims, uint32_t last) {
+  double most = 0;
+  for (uint32_t runs = last; runs > 0; runs /= 2) {
+    double gaps = 0;
+    for (uint32_t under = 0, ranks; under < runs; under += ranks) {
+      ranks = std::min(under, runs - under) / 32 + 1;
+      const float middle = float(under) + float(ranks) / 2;
+      gaps += ranks / (2.0 * ranks_allowed(claims, middle, float(runs) - middle, float(runs)) + 1);
+    }
+    most = std::max(most, gaps);
+  }
+  return std::ceil(tuning::kSpareSlots + tuning::kSlotsPerFullGap * most);
+}
+
+}  // namespace
 
 Promise::Promise(const EstimatorSpec& spec)
     : percentiles_(spec.percentiles),
@@ -68,50 +87,42 @@ Promise::Promise(const EstimatorSpec& spec)
                        .over = float(max_runs_ + 1 - last_target),
                        .level = float(level)});
   }
-  slots_ = thresholds_ + (chooses_slots_ ? slots_needed(run_counts_.back()) : spec.stated.slots);
+  slots_ = thresholds_ +
+           (chooses_slots_ ? slots_needed(claims_, run_counts_.back()) : spec.stated.slots);
   QUORRA_CHECK(slots_ >= 3);
   warm_up_ = 2 * slots_ < run_counts_.back() ? 2 * slots_ : run_counts_.back() + 1;
 }
 
-// The most gaps that the ranks would fill on the way, if each were at its limit, and more since few
-// are.
-uint32_t Promise::slots_needed(uint32_t last) const {
-  double most = 0;
-  for (uint32_t runs = last; runs > 0; runs /= 2) {
-    double gaps = 0;
-    for (uint32_t under = 0, ranks; under < runs; under += ranks) {
-      ranks = std::min(under, runs - under) / 32 + 1;
-      const float middle = float(under) + float(ranks) / 2;
-      gaps += ranks / (2.0 * ranks_allowed(claims_, middle, float(runs) - middle, float(runs)) + 1);
-    }
-    most = std::max(most, gaps);
-  }
-  return std::ceil(tuning::kSpareSlots + tuning::kSlotsPerFullGap * most);
-}
-
 uint32_t Promise::slots_after(uint32_t runs) const {
   if (!chooses_slots_ || runs <= run_counts_.back()) return slots_;
-  return std::max(slots_, thresholds_ + slots_needed(runs));
+  return std::max(slots_, thresholds_ + slots_needed(claims_, runs));
 }
 
-size_t Promise::bytes_per_series(size_t value_bytes, uint32_t runs) const {
-  if (keeps_every_value() && runs < warm_up_) return (run_counts_.back() + 2) * value_bytes;
-  return std::min(slots_after(runs), most_markers(runs)) * marker_bytes(value_bytes) +
-         (wide_counts_ ? 4 : 2);
+size_t Promise::slotted_bytes(size_t value_bytes) const {
+  if (keeps_every_value()) return (run_counts_.back() + 2) * value_bytes;
+  return std::min(slots_, most_markers(0)) * marker_bytes(value_bytes) + (wide_counts_ ? 4 : 2);
 }
 
-size_t Promise::overflow_per_series(size_t value_bytes, uint32_t runs) const {
-  if (keeps_every_value() && runs < warm_up_) return 0;
+bool Promise::ends_of_claims_save_room() const {
+  constexpr double kSlotsOfWarmUp = 40, kNegligible = 1.03;
+  std::vector<Claim> endless = claims_;
+  for (Claim& claim : endless) claim.under = claim.over = INFINITY;
+  return std::ranges::any_of(std::array{run_counts_.back(), max_runs_}, [&](uint32_t runs) {
+    return slots_needed(endless, runs) >
+           std::max(kSlotsOfWarmUp, kNegligible * slots_needed(claims_, runs));
+  });
+}
+
+// These three are fitted to measurements (journal/stated-error-plan.md), and size_test.cpp holds
+// them true.
+double Promise::log_bytes(size_t value_bytes, uint32_t runs) const {
+  constexpr uint32_t kSlotsOfShortCodes = 90;
   const uint32_t slots = slots_after(runs);
-  const size_t markers = std::max(tuning::kPlannedReserves * reserve_for(slots),
-                                  tuning::kPlannedParts * slots / double(claims_.size()));
-  const size_t possible = most_markers(runs) - std::min(slots, most_markers(runs));
-  return std::min(markers, possible) * marker_bytes(value_bytes) +
-         (longest_round() + 2) * value_bytes;
+  const double escapes = packed::tuning::kLongestWarmUp + 2.5 * slots + 0.02 * runs;
+  return std::min<double>(escapes, runs) * double(value_bytes) +
+         (slots > kSlotsOfShortCodes ? 2.1 : 1.1) * runs;
 }
 
-// Both are fitted to measurements (journal/stated-error-plan.md), and test_planned_resources.py
-// holds them true.
 size_t Promise::peak_bytes(size_t value_bytes, uint32_t runs) const {
   const double value = value_bytes, all = bytes_of_markers(most_markers(runs), value_bytes);
   if (keeps_every_value() && runs < warm_up_) return all;

@@ -99,16 +99,16 @@ class Promise {
   bool keeps_every_value() const { return warm_up_ > run_counts_.back(); }
   uint32_t max_runs() const { return max_runs_; }
   bool has_wide_counts() const { return wide_counts_; }
-  size_t slotted_bytes(size_t value_bytes) const { return bytes_per_series(value_bytes, 0); }
+  size_t slotted_bytes(size_t value_bytes) const;
   // The most that a packed series of such values takes, with the records of its unfinished block,
   // up to so many runs or the planned count. This is for runs that finish in an ordinary order.
   size_t peak_bytes(size_t value_bytes, uint32_t runs) const;
   // What it takes beyond that if a fifth of the runs, with like values, are retried at the end.
   size_t retry_bytes(size_t value_bytes, uint32_t runs) const;
-  // Without overflow or escapes, for values of this size.
-  size_t bytes_per_series(size_t value_bytes, uint32_t runs) const;
-  // What it takes beyond that if many like values come late: its reserve, and a round's escapes.
-  size_t overflow_per_series(size_t value_bytes, uint32_t runs) const;
+  // What a series adds to the log in so many runs, in an ordinary order.
+  double log_bytes(size_t value_bytes, uint32_t runs) const;
+  // Whether a series would outgrow its plan, if every claim bound it beyond `under` and `over` too.
+  bool ends_of_claims_save_room() const;
 
   // The first run count above `runs` that ends with a round.
   uint32_t next_round(uint32_t step, uint32_t runs) const;
@@ -123,7 +123,6 @@ class Promise {
   std::vector<Target> targets(uint32_t runs) const;
 
  private:
-  uint32_t slots_needed(uint32_t last) const;
   uint32_t longest_round() const;
   // By the end of a study that has, or will have, so many runs.
   uint32_t most_markers(uint32_t runs) const {

@@ -19,8 +19,6 @@ constexpr uint32_t kLeastReserve = 24;
 // every value raises. And a gap beyond full may exceed the doubt in its surer marker's rank by only
 // so much of the limit, which spares the gap that a sorted sweep is about to enter.
 constexpr float kPacedShare = 0.75f * kReservedShare, kMostCertainShare = 0.7f;
-// The plan allows so many reserves, or so many times one percentile's part of the slots.
-constexpr double kPlannedReserves = 1.25, kPlannedParts = 2;
 
 // A round comes when the run count has grown by this share. But no more values wait for it than fit
 // in the slots' own bytes, even if all escape, nor more than a gap's byte of room can count.

@@ -35,12 +35,11 @@ constexpr double kLedgerBytes = 64e6;
 constexpr double kCheckpointsUnderWay = 3;    // one that a rank writes, and two that it fetches
 constexpr double kEpochsUntilTruncation = 2;  // one to learn of a checkpoint, and one to fetch it
 
-// The runs that are logged whole, and the bytes for each later value.
-std::pair<uint32_t, double> log_of(const estimator::EstimatorSpec& spec) {
-  if (spec.kind != estimator::EstimatorKind::kStated) return {kWarmUpRuns, kCodeBytes};
-  const estimator::stated::Promise promise(spec);
-  // A code, and a bit for the ties and the escapes.
-  return {promise.longest_warm_up(), (std::bit_width(promise.slots() - 1) + 1) / 8.0};
+// Of one series, without its moments.
+double log_of(const estimator::EstimatorSpec& spec, size_t value_bytes, uint32_t runs) {
+  if (spec.kind == estimator::EstimatorKind::kStated)
+    return estimator::stated::Promise(spec).log_bytes(value_bytes, runs);
+  return double(value_bytes) * std::min(runs, kWarmUpRuns) + kCodeBytes * runs;
 }
 
 // It may never come, so it neither refuses a study nor takes the room of logs and handoffs.
@@ -71,8 +70,9 @@ Needs needs_of(const Study& study, const Layout& layout) {
               .shards = layout.shards()};
   for (const Field& field : layout.fields) needs.state += state_bytes(layout, field, runs);
   for (const Field& field : layout.fields) {
-    if (!field.moments) continue;
     const double series = double(layout.places[field.place].cells) * field.steps;
+    needs.log += series * log_of(layout.estimator, value_bytes(field.precision), runs);
+    if (!field.moments) continue;
     needs.moments_state +=
         series * double(estimator::moments::bytes_per_series(field.precision, field.inputs.size()));
     needs.moments_log += series * estimator::moments::kLogBytesPerValue;
@@ -81,9 +81,7 @@ Needs needs_of(const Study& study, const Layout& layout) {
   needs.kept_of_run = double(layout.kept_bytes({0, layout.shards()}));
   needs.kept = needs.kept_of_run * runs;
   needs.staging = needs.run * std::min(study.runs.concurrency, runs);
-  const auto [warm_up, code_bytes] = log_of(layout.estimator);
-  needs.log = needs.run * std::min(runs, warm_up) +
-              (code_bytes * layout.run_values({0, layout.shards()}) + needs.moments_log) * runs;
+  needs.log += needs.moments_log * runs;
   return needs;
 }
 

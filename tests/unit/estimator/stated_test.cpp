@@ -168,8 +168,7 @@ TEST(StatedError, HoldsWithinThePlannedOverflowWhicheverRunsFailOrAreRetried) {
       {0, 0}, {0, 40}, {0, 2000}, {3600, kRuns}, {2600, kRuns}, {1900, 2100}, {1300, 2700}};
   for (const EstimatorSpec& spec : {stating(2, kRuns), one_tail}) {
     const stated::Promise promise(spec);
-    const size_t planned =
-        promise.bytes_per_series(4, kRuns) + promise.overflow_per_series(4, kRuns);
+    const size_t planned = promise.peak_bytes(4, kRuns) + promise.retry_bytes(4, kRuns);
     for (const auto& [first, end] : failures) {
       SCOPED_TRACE(testing::Message() << "ranks " << first << " to " << end << " fail");
       const auto all = with_late(first, end, kRuns);
@@ -208,8 +207,7 @@ double share_of_plan(double percentile, const Runs<float>& all) {
   while (slab.runs() < all.size()) slab.fold(all, 20), peak = std::max(peak, slab.state().size());
   expect_promise_kept(spec, slab, all);
   const stated::Promise promise(spec);
-  const size_t planned =
-      promise.bytes_per_series(4, slab.runs()) + promise.overflow_per_series(4, slab.runs());
+  const size_t planned = promise.peak_bytes(4, slab.runs()) + promise.retry_bytes(4, slab.runs());
   return double(peak) / double(kTileCells * planned);
 }
 
@@ -220,7 +218,7 @@ TEST(StatedError, ASortedSweepAfterAPilotStaysWithinThePlan) {
     for (const uint32_t runs : {4000, 30'000})
       share = std::max(share, share_of_plan(percentile, sweep_after_pilot(runs, 1)));
   }
-  ASSERT_LE(share, 10);
+  ASSERT_LE(share, 1.7);
   ASSERT_GT(share, 1) << "it is mended: remove the known issue";
   GTEST_SKIP() << "Known issue: some orders take more room than is planned";
 }
@@ -232,7 +230,7 @@ TEST(StatedError, ASortedSweepTakesNoMoreOfThePlanInALongerStudy) {
 
 TEST(StatedError, ABlurredSweepAfterAPilotStaysWithinThePlan) {
   const double share = share_of_plan(50, sweep_after_pilot(30'000, 600));
-  ASSERT_LE(share, 5);
+  ASSERT_LE(share, 3);
   ASSERT_GT(share, 1) << "it is mended: remove the known issue";
   GTEST_SKIP() << "Known issue: some orders take more room than is planned";
 }

@@ -245,7 +245,7 @@ TEST(PackedSize, ScatteredDryCellsCostAlmostNothing) {
   const auto [dry, dry_log] = bytes_for_each_cell(1'000'000);
   EXPECT_LT(wet, 210);
   EXPECT_LT(eighth, wet / 8 + 1);
-  EXPECT_LT(dry, 0.2);
+  EXPECT_LT(dry - 0.25, 0.05);  // beyond the 512 zeros that any state has
   EXPECT_LT(wet_log, 1.5);
   EXPECT_LT(eighth_log, wet_log / 8 + 0.05);
   EXPECT_LT(dry_log, 0.05);

@@ -97,6 +97,10 @@ class HostileStudy {
   std::mt19937_64 random_;
 };
 
+int repetition() {
+  return GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
+}
+
 template <class Real>
 class PackedHostile : public testing::Test {
  protected:
@@ -137,7 +141,7 @@ void expect_the_definition(const PackedSlab<Real>& folded, const Runs<Real>& all
 // fail, has epochs undone, and is restarted. --gtest_repeat with --gtest_shuffle tries other
 // studies.
 TYPED_TEST(PackedHostile, TwoCopiesKeepThePromiseAndTheSameBits) {
-  const int first = GTEST_FLAG_GET(shuffle) ? testing::UnitTest::GetInstance()->random_seed() : 0;
+  const int first = repetition();
   const std::vector<int64_t> targets = hwy::SupportedAndGeneratedTargets();
   for (int seed = 100 * first; seed < 100 * first + 100 && !this->HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
@@ -179,6 +183,94 @@ TYPED_TEST(PackedHostile, TwoCopiesKeepThePromiseAndTheSameBits) {
       harried.foresight = {};
     }
     expect_the_definition(harried, all);
+  }
+}
+
+// The manifest is drawn from up to 48 runs that wait, so whole passes contend for a gap in any
+// order. The studies go through make_estimator(), as a rank's do, and may be bundles with moments.
+TYPED_TEST(PackedHostile, RunsThatCountInAnyOrderGiveTheBitsOfTheirManifest) {
+  const int first = repetition();
+  const std::vector<int64_t> targets = hwy::SupportedAndGeneratedTargets();
+  for (int seed = 30 * first; seed < 30 * first + 30 && !this->HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    HostileStudy<TypeParam> study(seed);
+    EstimatorSpec spec = study.spec();
+    spec.moments = study.below(4) == 0;
+    const std::vector<uint32_t> steps(study.one_of({1, 1, 3, 18}), study.below(16));
+    const Slab layer{0, study.one_of({1u, 5u, 16u, 19u}), steps[0]};
+    const Slab slab = steps.size() > 1 ? layer.layered(steps) : layer;
+    Runs<TypeParam> all = study.runs(1 + study.below(600), slab.cells), manifest;
+    for (auto& run : all) {
+      for (size_t i = 1; i < steps.size(); ++i)
+        std::fill(&run[slab.start_of(i - 1) + layer.cells], &run[slab.start_of(i)], 0);
+    }
+    const auto copy = [&] {
+      hwy::SetSupportedTargetsForTest(targets[study.below(targets.size())]);
+      PackedSlab<TypeParam> made(spec, slab);
+      made.estimator = make_estimator(spec, kPrecision<TypeParam>);
+      return made;
+    };
+    PackedSlab<TypeParam> harried = copy(), calm = copy(), replayed = copy();
+    Offer<TypeParam> offer(all), alone(all);
+    offer.folding = alone.folding = 1;
+    std::vector<CodedBatch> log;
+    const size_t window = study.one_of({2, 9, 32, 48});
+    for (uint64_t next = 0; manifest.size() < all.size();) {
+      while (offer.runs.size() < window) offer.runs.push_back(next++);
+      std::swap(offer.runs[0], offer.runs[study.below(window)]);
+      if (study.below(8) > 0) {
+        manifest.push_back(all[offer.runs[0] % all.size()]);
+        const Bytes record = harried.fold(offer);
+        alone.runs = {offer.runs[0]};
+        ASSERT_TRUE(record == calm.fold(alone)) << manifest.size();
+        log.push_back({1, Buffer::copy_of(record)});
+      }
+      offer.runs.erase(offer.runs.begin());
+      if (study.below(30) == 0) harried.state = harried.estimator->settle(slab, harried.state);
+      if (study.below(40) > 0) continue;
+      const Estimator& own = *replayed.estimator;
+      replayed.state = own.replay(slab, own.load(slab, replayed.state.runs(), replayed.saved()),
+                                  std::exchange(log, {}));
+      ASSERT_TRUE(replayed.saved() == harried.saved()) << manifest.size();
+      if (manifest.empty()) continue;
+      const auto statistics = percentile_statistics(spec.percentiles);
+      ASSERT_EQ(replayed.maps(statistics), harried.maps(statistics)) << manifest.size();
+      ASSERT_TRUE(steps.size() > 1 || Judge<TypeParam>(manifest).answers_hold(harried));
+      ASSERT_TRUE(spec.moments || Judge<TypeParam>(manifest).markers_hold(harried));
+    }
+  }
+}
+
+// To the last run that 16-bit counts take, and past what 16 bits could count.
+TYPED_TEST(PackedHostile, LongStudiesKeepThePromiseAndTheSameBits) {
+  const int first = repetition();
+  const std::vector<int64_t> targets = hwy::SupportedAndGeneratedTargets();
+  for (int seed = 4 * first; seed < 4 * first + 4 && !this->HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    HostileStudy<TypeParam> study(seed);
+    EstimatorSpec spec;
+    const uint32_t runs = seed % 4 ? 16'383 : 140'000;
+    do {
+      spec = study.spec();
+      spec.stated.slots = 0;
+      spec.stated.run_counts = {spec.planned_runs = seed % 4 ? 12'000 : 12'001};
+    } while (stated::Promise(spec).slots() > 400);
+    const Runs<TypeParam> all = study.runs(runs, 9);
+    hwy::SetSupportedTargetsForTest(0);
+    PackedSlab<TypeParam> best(spec, {0, 9, uint32_t(study.below(16))});
+    hwy::SetSupportedTargetsForTest(targets[study.below(targets.size())]);
+    PackedSlab<TypeParam> other(spec, best.slab);
+    Judge<TypeParam> judge(all);
+    while (best.state.runs() < runs) {
+      const size_t more = 1 + study.below(runs / 20);
+      ASSERT_TRUE(best.fold(all, more) == other.fold(all, more)) << best.state.runs();
+      ASSERT_TRUE(best.saved() == other.saved()) << best.state.runs();
+      ASSERT_TRUE(judge.answers_hold(other));
+      ASSERT_TRUE(judge.markers_hold(best));
+      other.state = other.estimator->load(best.slab, best.state.runs(), best.saved());
+      other.foresight = {};
+    }
+    expect_the_definition(other, all);
   }
 }
 

@@ -63,7 +63,8 @@ struct PackedSlab {
   // Without the values of the series that keep them.
   size_t bytes() const {
     const SlabState whole = estimator->settle(slab, state);
-    return whole.settled().keys.size() + whole.settled().escapes.size();
+    const Settled& settled = whole.settled();
+    return settled.keys.size() + settled.counts.size() + settled.escapes.size();
   }
 
   std::vector<PlainSeries> markers() const {
