@@ -46,3 +46,10 @@ percentile points, after a million runs, over 32 cells of each of 14 families. N
 | 5, 2, 3 | 1,048,575 | 0.052 | 0.058 | 0.27 | 4.3 |
 | 5, 3, 2 | 1,048,575 | 0.027 | 0.035 | 0.28 | 3.7 |
 | **4, 4, 2** | 1,015,000 | 0.014 | 0.019 | 0.29 | 3.6 |
+
+## What a tester who had not written it found
+
+An edit that was cut short left its draft, and no store then took a snapshot again. Now only a draft that is still arriving puts them off.
+
+Nothing else broke. On real processes, 56,000 attempts stayed as they were through old, empty, cut and damaged files, a wiped etcd and killed leaders.
+Shorter histories came through a restore, full disks and an upgrade from 0.4.0.

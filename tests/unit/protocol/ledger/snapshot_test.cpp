@@ -136,6 +136,14 @@ TEST(Snapshots, OneReplacesOnlyWhatWasNeverPublished) {
   EXPECT_EQ(rival.head(), rivals_head);
 }
 
+TEST(Snapshots, AnEditThatWasCutShortDoesNotPutThemOffForEver) {
+  Ledger ledger = ledger_of(1, 5);
+  ledger.append({1, {Draft{0, Piece("the first half")}}, 5});
+  ledger.publish_through(6);
+  EXPECT_FALSE(ledger.is_worth_condensing(0, 1000));
+  EXPECT_TRUE(ledger_of(2, 10, ledger).is_worth_condensing(0, 1000));
+}
+
 TEST(Snapshots, ALateOneTakesNoLedgerBack) {
   const Ledger earlier = ledger_of(1, 5);
   Ledger later = ledger_of(1, 20, earlier);
