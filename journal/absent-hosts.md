@@ -38,3 +38,18 @@ A rank that is really dead keeps its shards for up to 2 s longer, while runs go 
 
 A rank reads its files before it calls, so it looked dead. It now says that it is starting, from a thread of its own, which left recovery as it was. A leader that has not yet heard that rank waits for it until 30 s after the last
 arrival, so a hung disk is still replaced. Our first version moved the shards all the same: the rank's peers had complained of it meanwhile, so it was shed the moment that it arrived. Leaders also kept resigning, for hearing too few ranks.
+
+## What a tester who had not written it found
+
+No ordinary seed had the nine ranks that it takes for a host of two to be awaited, so `quorra-sim --many-hosts` now gives them. These four were found by scenarios, and are mended.
+
+| Fault | Cause | Now |
+|---|---|---|
+| A second host was lost 10 s after the first. Runs went on, but no map could ever be read again. | Some shards had both holders down. Their new copies were to be placed once current, but only a primary folds handoffs. | They are placed as far on as they are, as those of full holders were already. |
+| The same, when the second host was a large one, left no quorum. | The first kept its votes, and a quarter is margin enough only among equal hosts. | A host is awaited only if the fullest of the others could be lost too. |
+| On three hosts, a lost one still had shards after 10 s, in 99 seeds of 200. A scenario caught it, and was at first given more time. | Once one of its ranks held nothing, under a quarter of the holders were missing. | A host that has been given up stays so. The scenario has its 10 s again. |
+| A rank that hung as it started kept its shards for as long as leaders changed every 15 s. | Each leader began the 30 s afresh. | Its silence under earlier leaders counts. |
+
+A host that comes and goes, and handoff budgets that are full or zero, broke nothing. Nor, after the mends, did 250 simulated studies that lost a second host under load, 7 to 31 s after the first.
+
+**A cost that remains.** While a starting rank is awaited, nobody folds its shards. If its disk hangs, maps of new runs and unbuffered runs wait the whole 30 s.

@@ -7,6 +7,22 @@
 
 namespace quorra::coordinator {
 
+bool AbsentHosts::can_lose_another_host() const {
+  const protocol::VoterSet& set = context_.ledger.nominations().back();
+  const auto is_present = [this](const RankName& name) {
+    return !sessions_.at(name).down() && !absent_since_.contains(sessions_.at(name).host());
+  };
+  std::map<std::string_view, size_t> votes;
+  std::pair<size_t, std::string_view> fullest;
+  for (const RankName& name : set.voters | std::views::filter(is_present)) {
+    const std::string_view host = sessions_.at(name).host();
+    fullest = std::max(fullest, {++votes[host], host});
+  }
+  return set.is_quorum([&](const RankName& name) {
+    return is_present(name) && sessions_.at(name).host() != fullest.second;
+  });
+}
+
 void AbsentHosts::step() {
   const auto& holders = context_.appended().loads();
   std::map<std::string_view, std::vector<RankView*>> troubled;  // the holders of each such host
@@ -34,8 +50,13 @@ void AbsentHosts::step() {
     if (is_absent && context_.now() - since->second < study::kHostAwaited)
       awaited.insert(awaited.end(), ranks.begin(), ranks.end());
   }
-  // They keep their votes too, so the study must be able to lose as many again.
-  if (4 * missing >= holders.size()) return;
+  if (awaited.empty()) return;
+  // They keep their votes too, so the study must be able to lose as many again, or any other host.
+  if (4 * missing >= holders.size() || !can_lose_another_host()) {
+    // For good, since fewer holders will be missing as their shards are moved.
+    for (auto& [host, since] : absent_since_) since = context_.now() - study::kHostAwaited;
+    return;
+  }
   for (RankView* rank : awaited)
     rank->awaited = rank->down() && !context_.appended().members().at(rank->name()).draining;
 }

@@ -19,6 +19,8 @@ class AbsentHosts {
   void step();
 
  private:
+  bool can_lose_another_host() const;
+
   const LeaderContext& context_;
   RankSessions& sessions_;
   // For each host, from when none of its holders was up until none is down.

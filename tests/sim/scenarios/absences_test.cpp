@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "sim/autopsy.h"
+#include "sim/shed_watch.h"
 #include "sim/workload.h"
 #include "study/timeouts.h"
 
@@ -75,6 +76,14 @@ bool holds_any(SimulatedStudy& study, const RankName& rank) {
   });
 }
 
+void destroy_host_of(SimulatedStudy& study, size_t one) {
+  for (RankMachine& rank : study.ranks) {
+    if (rank.host() != study.ranks[one].host()) continue;
+    study.checker.harm(rank);
+    rank.destroy();
+  }
+}
+
 TEST(Absences, HostThatIsSoonBackCostsTwoMovesForEachPrimary) {
   for (const bool killed : {false, true}) {
     SimulatedStudy study(kSixHosts);
@@ -115,14 +124,80 @@ TEST(Absences, RunDoesNotWaitAHedgeForAHostThatHasFallenSilent) {
 TEST(Absences, ShardsOfAnAwaitedHostAreCopiedAtOnce) {
   SimulatedStudy study(kSixHosts);
   settle(study);
-  for (RankMachine& rank : first_host(study)) {
-    study.checker.harm(rank);
-    rank.destroy();
-  }
+  destroy_host_of(study, 0);
   study.complete_runs(2, 4);
   study.world.run_for(5s);
   EXPECT_TRUE(holds_any(study, "rank-0"));
   EXPECT_EQ(copies_on_disk(study), 2 * study.shape.shards);
+}
+
+// By then the first one's shards have been copied, but it may still be awaited.
+TEST(Absences, SecondHostCanBeLostTenSecondsAfterTheFirst) {
+  for (const auto [ranks, on_first] : {std::array{12U, 2U}, {10, 2}, {11, 5}, {14, 6}, {16, 10}}) {
+    for (const bool with_the_leader : {false, true}) {
+      SCOPED_TRACE(testing::Message() << on_first << " of " << ranks << ", " << with_the_leader);
+      SimulatedStudy study(
+          {.ranks = ranks, .ranks_per_host = 2, .ranks_on_first_host = on_first, .shards = 32});
+      settle(study);
+      destroy_host_of(study, ranks - 1);
+      study.complete_runs(2, 4);
+      study.world.run_for(10s);
+      destroy_host_of(study, 0);
+      if (with_the_leader) study.leader()->node().kill();
+      EXPECT_NO_THROW(study.complete_runs(4, 6); study.query());
+    }
+  }
+}
+
+TEST(Absences, SecondHostCanBeLostWhileTheFirstComesAndGoes) {
+  for (const Duration back_for : {5ms, 50ms, 300ms, 1000ms}) {
+    SCOPED_TRACE(seconds(back_for));
+    SimulatedStudy study(kSixHosts);
+    settle(study);
+    for (RunId run = 2; run < 5; ++run) {
+      for (RankMachine& rank : first_host(study)) rank.node().pause();
+      study.complete_runs(run, run + 1);
+      study.world.run_for(study::kHostAwaited / 2);
+      for (RankMachine& rank : first_host(study)) {
+        rank.node().work_time = back_for / 2;
+        rank.node().resume();
+      }
+      study.world.run_for(back_for);
+    }
+    destroy_host_of(study, 0);
+    study.world.run_for(10s);
+    destroy_host_of(study, 3);
+    study.complete_runs(5, 7);
+    EXPECT_EQ(study.query().manifest.size(), 7);
+  }
+}
+
+// It has a quarter of the ranks, but less once one of them has lost its shards.
+TEST(Absences, HostThatHasBeenGivenUpInPartIsNotAwaited) {
+  for (size_t slow = 3; slow < 12; ++slow) {
+    SimulatedStudy study({.ranks = 12, .ranks_per_host = 3, .shards = 24});
+    settle(study);
+    study.ranks[slow].node().work_time = 50ms;
+    for (RankMachine& rank : first_host(study)) rank.cut_power();
+    study.world.run_for(10s);
+    for (RankMachine& rank : first_host(study)) EXPECT_FALSE(holds_any(study, rank.name())) << slow;
+  }
+}
+
+TEST(Absences, RunsDoNotWaitForAHostOnceNoRoomIsLeftForHandoffs) {
+  for (const uint64_t handoffs : {0, 1, 4, 12}) {
+    Shape shape = kSixHosts;
+    shape.handoff_bytes = handoffs * shape.layout().run_bytes({0, 1});
+    SimulatedStudy study(shape);
+    settle(study);
+    destroy_host_of(study, 0);
+    study.world.run_for(5s);
+    for (RunId run = 2; run < 20; ++run) {
+      const Time began = study.world.now();
+      study.complete_runs(run, run + 1);
+      EXPECT_LT(seconds(study.world.now() - began), 5) << handoffs;
+    }
+  }
 }
 
 TEST(Absences, HostIsNotAwaitedForLongerBecauseLeadersKeepFailing) {
@@ -170,6 +245,36 @@ TEST(Absences, RankThatNeverFinishesStartingLosesItsShards) {
   EXPECT_TRUE(holds_any(study, "rank-0")) << "runs need not wait for it";
   study.world.run_for(study::kStartAwaited + 5s);
   EXPECT_FALSE(holds_any(study, "rank-0"));
+}
+
+TEST(Absences, StartingRankIsNotAwaitedForLongerBecauseLeadersKeepFailing) {
+  SimulatedStudy study({.ranks = 4, .shards = 16});
+  settle(study);
+  study.cut_all_power();
+  study.ranks[0].start_slowly(1h);
+  study.start_all();
+  for (int leader = 0; leader < 6; ++leader) {
+    study.world.run_for(study::kStartAwaited / 2);
+    study.leader()->start();
+  }
+  EXPECT_FALSE(holds_any(study, "rank-0"));
+}
+
+// Here the pile stays, since there is no room for handoffs.
+TEST(Absences, PileOfRunsHastensSheddingOnlyOnceHandoffsHaveHadTheirChance) {
+  const auto seconds_until_shed = [](RunId runs) {
+    SimulatedStudy study({.ranks = 4, .runs = 50, .staged_runs = 100, .handoff_bytes = 0});
+    settle(study);
+    const ShedWatch watch(study);
+    const Time began = study.world.now();
+    study.ranks[0].node().compute_delay = 1h;
+    for (RunId run = 2; run < 2 + runs; ++run) study.launch(run);
+    study.await("a rank to be shed", [&] { return !watch.first_shed_at.empty(); });
+    return seconds(watch.first_shed_at.at("rank-0") - began);
+  };
+  const double with_a_pile = seconds_until_shed(48);
+  EXPECT_GT(with_a_pile, seconds(Shape().least_hedge + 2s));
+  EXPECT_LT(with_a_pile, seconds_until_shed(4) - 1);
 }
 
 // As on busy cores. The gaps are longer than a leader allows when ranks arrive promptly.

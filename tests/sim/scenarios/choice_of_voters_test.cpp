@@ -106,7 +106,7 @@ TEST(ChoiceOfVoters, HostThatReturnsVotesBeforeItHoldsAnything) {
   study.complete_runs(0, 2);
   unplug(study, study.ranks[0].host());
   study.world.run_for(10s);
-  study.await("the host to be given up", [&] { return ledger_of(study).loads().size() == 4; });
+  ASSERT_THAT(ledger_of(study).loads(), SizeIs(4));
 
   for (const size_t rank : {0, 1}) study.ranks[rank].node().background_delay = 20s;
   study.start_all();
