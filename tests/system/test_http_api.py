@@ -212,18 +212,31 @@ def test_changes_to_different_settings_at_once_all_stand(make_cluster: MakeClust
             assert api.status()["settings"] == wanted
 
 
-def test_map_is_whole_or_refused_while_ranks_are_down(make_cluster: MakeCluster) -> None:
+def test_map_is_whole_while_each_shard_has_a_copy(make_cluster: MakeCluster) -> None:
     cluster = make_cluster({"server": {"ranks": 3}}).up()
     play(cluster, range(3))
     viewer = Viewer(cluster)
     before = viewer.maps(statistics="p5,p50")[1]
-    first, second, _ = (node["name"] for node in cluster.nodes("rank"))
-    with cluster.held_down(first):
+    with cluster.held_down(cluster.nodes("rank")[0]["name"]):
         np.testing.assert_array_equal(viewer.maps(statistics="p50")[1][0], before[1])
-        with cluster.held_down(second):
-            status, answer = viewer.request("/v1/maps/depth")
-            assert status == 503 and json.loads(answer)["error"]
-            wait_until(lambda: viewer.json("/v1/status")["waiting_for"], "the status to say why")
+    assert check_live(cluster) == [0, 1, 2]
+
+
+def test_map_is_refused_while_a_shard_has_no_copy(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"server": {"ranks": 3}}).up()
+    play(cluster, range(3))
+    viewer = Viewer(cluster)
+    viewer.maps(statistics="p5,p50")
+    placement = viewer.json("/v1/holders")
+    holders = {placement["ranks"][number] for number in placement["holders"][-1]}
+    (spare,) = (name for name, address in placement["addresses"].items() if address not in holders)
+    with contextlib.ExitStack() as down:
+        with cluster.paused(spare):  # or it might copy the shard between the two deaths
+            for name in sorted(placement["addresses"].keys() - {spare}):
+                down.enter_context(cluster.held_down(name))
+        status, answer = viewer.request("/v1/maps/depth")
+        assert status == 503 and json.loads(answer)["error"]
+        wait_until(lambda: viewer.json("/v1/status")["waiting_for"], "the status to say why")
     assert check_live(cluster) == [0, 1, 2]
 
 
