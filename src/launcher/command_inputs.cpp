@@ -68,6 +68,11 @@ bool is_script(const fs::path& path) {
   return is_file(path) && (start_of(path, 2) == "#!" || has_script_suffix(path));
 }
 
+bool has_any(std::string_view code, std::span<const std::string_view> ways) {
+  return std::ranges::any_of(ways,
+                             [&](std::string_view way) { return code.find(way) != code.npos; });
+}
+
 fs::path in_side_mirror(const fs::path& original) { return kSideMirror / original.relative_path(); }
 
 class Bringer {
@@ -323,32 +328,48 @@ class Bringer {
     return in_side_mirror(original);
   }
 
-  // Its modules are the scripts beside it whose names, and whose folders' names, it mentions.
+  // Its modules are the scripts within its reach whose names, and whose folders' names, it
+  // mentions.
   void read_with_modules(const fs::path& script) {
     if (environment_around(script) || !read_.insert(script).second) return;
     const std::string text = start_of(script, kLongestScript) + "\n__init__\n";
-    code_ += text;
-    mirror_.add_mentions(text);
-    std::vector folders = {&lists_.list(script.parent_path(), Extent::kNeighbours, home_)};
+    const std::string names = script.extension() == ".py" ? naming_parts_of_python(text) : text;
+    mirror_.add_mentions(names);
+    code_finds_itself_ |= has_any(text, kWaysToItself);
+    code_goes_up_ |= has_any(text, kWaysUp);
+    const Mentions in_text(text), in_names(names);
+    fs::path up = script.parent_path();
+    read_modules_in(lists_.list(up, Extent::kNeighbours, home_), in_text, in_names);
+    for (int above = 0; code_finds_itself_ && code_goes_up_ && above < kLevelsAbove; ++above) {
+      up = up.parent_path();
+      if (up.has_relative_path())
+        read_modules_in(lists_.list(up, Extent::kAllLinks, home_), in_text, in_names);
+    }
+  }
+
+  void read_modules_in(const Input& top, const Mentions& in_text, const Mentions& in_names) {
+    std::vector folders = {&top};
     for (size_t next = 0; next < folders.size(); ++next) {
       for (const Input& one : folders[next]->contents) {
+        const bool is_linked = one.kind == Input::Kind::kCrowded || one.kind == Input::Kind::kAfar;
+        const Mentions& mentions = is_linked ? in_names : in_text;
+        if (one.kind == Input::Kind::kFolder && mentions.has(one.name)) folders.push_back(&one);
+        if (is_linked && code_finds_itself_ && mentions.has(one.name) &&
+            fs::is_directory(reach(one.source))) {
+          const Input* const folder = &lists_.list(one.source, Extent::kNeighbours, home_);
+          if (std::ranges::count(folders, folder) == 0) folders.push_back(folder);
+        }
         const fs::path name = one.name;
-        if (one.kind == Input::Kind::kFolder && is_mentioned_in(text, one.name))
-          folders.push_back(&one);
-        if (one.kind == Input::Kind::kFile && has_script_suffix(name) &&
-            is_mentioned_in(text, name.stem().native()))
+        if ((is_linked || one.kind == Input::Kind::kFile) &&
+            mentions.has((has_script_suffix(name) ? name.stem() : name).native()) &&
+            is_script(one.source))
           read_with_modules(one.source);
       }
     }
   }
 
-  bool code_has(std::span<const std::string_view> ways) const {
-    return std::ranges::any_of(ways,
-                               [&](std::string_view way) { return code_.find(way) != way.npos; });
-  }
-
   // Whatever the attempt's code names, and can reach, is the attempt's own.
-  const Input* copy_for(const Input& input, const std::string& place) {
+  Mirror::Copy copy_for(const Input& input, const std::string& place) {
     const auto series = series_.find(mirror_.list_at(fs::path(place).parent_path())->source);
     const bool is_member = series != series_.end();
     const bool is_above = input.kind == Input::Kind::kAfar && !is_member;
@@ -356,16 +377,17 @@ class Bringer {
         is_member && series->second.contains(digits_of(fs::path(input.name).stem()));
     const auto can_reach = [&] {
       return is_member || !is_within(place, kSideMirror) ||
-             (code_has(kWaysToItself) && (!is_above || code_has(kWaysUp)));
+             (code_finds_itself_ && (!is_above || code_goes_up_));
     };
-    if (!is_own && !(mirror_.mentions(input.name) && can_reach())) return nullptr;
-    if (is_within(home_, input.source)) return nullptr;
+    if (!is_own && !(mirror_.mentions(input.name) && can_reach())) return {};
+    if (is_within(home_, input.source) || !is_there(input.source)) return {};
     if (const auto [first, is_new] = copied_.emplace(input.source, place); !is_new) {
       const fs::path way = first->second.lexically_relative(fs::path(place).parent_path());
-      return &(link_to_copy_ = {Input::Kind::kLink, input.name, way});
+      return {&(link_to_copy_ = {Input::Kind::kLink, input.name, way})};
     }
-    return &lists_.list(input.source, is_above ? Extent::kNeighbours : Extent::kWhole,
-                        is_within(place, kSideMirror) ? home_ : "");
+    return {&lists_.list(input.source, is_above ? Extent::kNeighbours : Extent::kWhole,
+                         is_within(place, kSideMirror) ? home_ : ""),
+            is_own};
   }
 
   // Scripts and files that are whole arguments come with their neighbours. So they have a mirror of
@@ -378,7 +400,7 @@ class Bringer {
     std::vector<Named> paths;
     for (const auto& [path, is_own] : aside_) paths.push_back({path, is_own});
     link_series(paths, paths, true);
-    const Extent above_extent = code_has(kWaysUp) ? Extent::kAllLinks : Extent::kLinks;
+    const Extent above_extent = code_goes_up_ ? Extent::kAllLinks : Extent::kLinks;
     std::map<fs::path, Extent, std::greater<>> folders;  // each before those that it lies in
     for (const auto& [path, is_own] : aside_) {
       mirror_.add(lists_.list(path, Extent::kWhole, home_), in_side_mirror(path), is_own);
@@ -412,7 +434,7 @@ class Bringer {
   bool awaits_lock_ = false;
   std::string scripts_;  // their text
   std::set<fs::path> read_;
-  std::string code_;  // with that of their modules
+  bool code_finds_itself_ = false, code_goes_up_ = false;  // theirs, or their modules'
 };
 
 }  // namespace

@@ -180,7 +180,8 @@ void InputLists::list_into(Input& folder, Walk& walk, size_t& room, bool are_nei
       input.kind = Kind::kFolder;
       list_into(input, walk, room, false);
     } else if (are_neighbours && name.starts_with('.')) {
-      input.kind = Kind::kCrowded;
+      // Scripts name .git to find their project's top, or its version.
+      input.kind = name == ".git" ? Kind::kShared : Kind::kCrowded;
     } else {
       size_t left = walk.unnamed_room;
       list_into(input, walk, left, false);

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "platform/os/held_folder.h"
-#include "study/sampling/table.h"
 
 namespace quorra::launcher {
 namespace {
@@ -38,16 +37,6 @@ void Mirror::keep_changes_to(const fs::path& path) {
     one.keeps_changes |= one.kind == Placed::Kind::kFile && one.path == path.native();
 }
 
-bool is_mentioned_in(std::string_view text, std::string_view name) {
-  const auto is_letter = [&](size_t at) {
-    return at < text.size() && study::is_in_names(text[at]);
-  };
-  for (size_t at = 0; (at = text.find(name, at)) != text.npos; ++at) {
-    if (!is_letter(at - 1) && !is_letter(at + name.size())) return true;
-  }
-  return false;
-}
-
 // False if the way leads through a link, which may lead to the user's own folders. The neighbours
 // of a script may be anything of the user's, so the study's group may not read those.
 bool Mirror::make_way_to(const fs::path& path) {
@@ -64,8 +53,7 @@ bool Mirror::make_way_to(const fs::path& path) {
 
 void Mirror::add(const Input& list, const fs::path& path, bool is_for_this_run) {
   if (!make_way_to(path)) return;
-  Budget unlimited = {UINT64_MAX, UINT64_MAX, 0};
-  Budget& budget = list.are_neighbours ? neighbours_ : is_for_this_run ? unlimited : named_;
+  Budget& budget = list.are_neighbours ? neighbours_ : is_for_this_run ? for_this_run_ : named_;
   const size_t first = placed_.size();
   place(list, path, budget, true);
   make_copies(first);
@@ -86,8 +74,9 @@ void Mirror::place(const Input& input, const std::string& path, Budget& budget, 
   const fs::path at = work_dir_ / path;
   const bool is_taken = may_be_taken && has(path);
   const bool is_unnamed = input.kind == Input::Kind::kCrowded || input.kind == Input::Kind::kAfar;
-  if (const Input* const copy = is_unnamed && !is_taken ? copy_for(input, path) : nullptr) {
-    place(*copy, path, input.kind == Input::Kind::kCrowded ? named_ : budget, false);
+  if (const Copy copy = is_unnamed && !is_taken ? copy_for(input, path) : Copy(); copy.input) {
+    Budget& usual = input.kind == Input::Kind::kCrowded ? named_ : budget;
+    place(*copy.input, path, copy.is_for_this_run ? for_this_run_ : usual, false);
   } else if (input.kind == Input::Kind::kFolder) {
     if (is_taken && !fs::is_directory(fs::symlink_status(reach(at)))) return;
     std::error_code gone;

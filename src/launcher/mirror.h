@@ -7,19 +7,21 @@
 #include "launcher/collector.h"
 #include "launcher/input_lists.h"
 #include "launcher/large_inputs.h"
+#include "launcher/mentions.h"
 
 namespace quorra::launcher {
-
-// Whether it stands there as a whole word.
-bool is_mentioned_in(std::string_view text, std::string_view name);
 
 // Its calls throw as those of LargeInputs do. `path` is relative to the work directory.
 class Mirror {
  public:
   Mirror(std::filesystem::path work_dir, LargeInputs& large);
 
-  // Gives what to copy in place of a kCrowded or kAfar input, or null if a link will do.
-  std::function<const Input*(const Input&, const std::string& path)> copy_for;
+  struct Copy {
+    const Input* input = nullptr;  // null if a link will do
+    bool is_for_this_run = false;
+  };
+  // Gives what to copy in place of a kCrowded or kAfar input.
+  std::function<Copy(const Input&, const std::string& path)> copy_for;
 
   // If only this run has that original, nothing would be gained by sharing its large files.
   void add(const Input& list, const std::filesystem::path& path, bool is_for_this_run = false);
@@ -31,8 +33,8 @@ class Mirror {
   // If it is a file, and the run changes it, runs.remove_work_dirs spares it.
   void keep_changes_to(const std::filesystem::path& path);
   // The text of the attempt's command and scripts, which may mention their neighbours.
-  void add_mentions(const std::string& text) { mentions_ += text + '\n'; }
-  bool mentions(std::string_view name) const { return is_mentioned_in(mentions_, name); }
+  void add_mentions(const std::string& text) { mentions_.add(text); }
+  bool mentions(std::string_view name) const { return mentions_.has(name); }
   bool has(const std::filesystem::path& path) const;
   // What a folder was filled from, or null.
   const Input* list_at(const std::filesystem::path& folder) const {
@@ -58,7 +60,8 @@ class Mirror {
   LargeInputs& large_;
   Budget named_ = {64 << 20, 64 << 20, 16ULL << 30};
   Budget neighbours_ = {1 << 20, 8 << 20, 1 << 30};
-  std::string mentions_;
+  Budget for_this_run_ = {UINT64_MAX, UINT64_MAX, 0};
+  Mentions mentions_;
   std::vector<Placed> placed_;
   std::map<std::string, const Input*> filled_;
   std::vector<study::SharedInput> shared_;

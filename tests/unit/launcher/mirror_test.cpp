@@ -448,6 +448,57 @@ TEST_F(MirrorTest, ARunSeesAllOfASeriesOfWhichItIsGivenOneMember) {
   expect_own({"sh", "-c", "cat common/q{run}; cd comm*; echo {q} >> deck; cat deck"}, "Q\nQ\n{}\n");
 }
 
+TEST_F(MirrorTest, ALargeMemberWithTheRunsNumberIsItsOwnFromTheStart) {
+  fs::create_directory(home_ / "rain");
+  for (int number = 0; number < 300; ++number) {
+    for (const char* suffix : {"csv", "hdf"})
+      std::ofstream(home_ / fmt::format("rain/{}.{}", number, suffix));
+  }
+  write_large("rain/0.hdf", 2 << 20);
+  write("job.sh", "echo >> ${1%.*}.hdf");
+  launch({"sh", "job.sh", "rain/{run}.csv"});
+  output_of(prepare(0));
+  EXPECT_FALSE(launcher_->changed_input({0, 1}));
+  fs::remove(home_ / "rain/1.hdf");
+  EXPECT_NO_THROW(prepare(1));
+}
+
+TEST_F(MirrorTest, WhatAHelperScriptNamesIsTheAttemptsOwnWhereverThatScriptLies) {
+  for (const std::string helper : {"prepare", ".tools/fill.sh", "../fill.sh", "../tools/fill.sh"}) {
+    const fs::path deck =
+        (home_.parent_path() / "above/deck")
+            .lexically_relative((home_ / helper).lexically_normal().parent_path());
+    write(helper, fmt::format("#!/bin/sh\ncd ${{0%/*}}; echo $1 >> {0}; cat {0}", deck.string()));
+    write("job.sh", "${0%/*}/" + helper + " $1");
+    write("../above/deck", "Q\n");
+    expect_own({"sh", "job.sh", "{q}"}, "Q\n{}\n");
+  }
+}
+
+TEST_F(MirrorTest, PythonNamesPlacesOnlyInItsStringsAndImports) {
+  for (const char* name : {"max", "notes", "7", "tools", "single", "triple", "late", "home/.git"})
+    write(fmt::format("../{}/deck", name), "");
+  write("job.py", R"(import pathlib, sys
+up = pathlib.Path(__file__).parent.parent  # the user's notes
+sys.path.append(str(up))
+import tools
+max(7, 8), 'single', """a " and
+triple""", "\"#", max, f"{up}/late", ".git"
+print(*sorted(one.name for one in [*up.iterdir(), *up.glob("*/.*")] if one.is_symlink())))");
+  launch({"/usr/bin/python3", "job.py"});
+  EXPECT_EQ(output_of(prepare(0)), ".git 7 above max notes\n");
+}
+
+TEST_F(MirrorTest, APlaceAboveAScriptCanBeSharedOnPurpose) {
+  write("../log", "");
+  write("job.sh", "cd ${0%/*}; echo $1 | tee -a ../log >> ../above/deck");
+  study_.runs.links = {"{home}/../log"};
+  launch({"sh", "job.sh", "{q}", "{home}/../above"});
+  output_of(prepare(0));
+  EXPECT_EQ(read_file(home_ / "../log"), "A\n");
+  EXPECT_EQ(read_file(home_ / "../above/deck"), "Q\nA\n");
+}
+
 TEST_F(MirrorTest, AScriptThatLooksAboveItsFolderSeesACrowdThere) {
   for (int number = 0; number < 300; ++number)
     std::ofstream(home_ / fmt::format("../rain{}", number));
