@@ -77,6 +77,15 @@ None of these differed from the 15.9 and 16.0 beside them by more than the noise
 
 We did not share resumption keys among a process's runs, which [would flatter the benchmarks](crowds.md#resuming), nor send them over MPI, which is not encrypted.
 
+## What a tester who had not written it found
+
+No wrong value, on real processes. The trials were 22 forms of Fortran argument in both precisions; 16 odd NumPy arrays, overwritten after each send; scattered cells and ghosts under MPI,
+with a rank paused or killed as the senders' links opened; 48 signals at random moments; children of `fork`, `_Fork` and `vfork`; and a directory replaced or deleted in mid-run.
+
+Under `ulimit -v`, a run that does not fit fails at its first send, and says why. A run of 70 MB fitted in 120 and 200 MB, but not in 150, we think because glibc then has room to reserve 64 MB for the sending thread.
+
+By reading, waiting for the first exchange weakens nothing. Each link still proves itself, and mixes its own handshake into its keys. But more links are now resumed ones, whose forward secrecy comes up to an hour late.
+
 ## What is next
 
 - **A process's first attach takes 7 to 10 ms.** Most is the exchange and OpenSSL's own start.

@@ -103,13 +103,9 @@ That is why a bundle has at most 512 cells, and not the prototype's 1,024. We me
 
 *Fewer shards* would have needed no new format. But the fourth shape already has one for each rank, and a failed rank's work would be spread less well.
 
-## What is left in the solver
+## The solver
 
-A send of 64 cells takes 1.5 µs, and the bar allows about 1. Converting, copying and encrypting its 256 bytes should take about 0.15, by our estimate. Bundles on the ranks change nothing here.
+A send of 64 cells took 1.5 µs, and the bar allows about 1. Bundles on the ranks change nothing here. [The library's own changes](library-speed.md) took the ratio from 3 to about 2, and that page says what is left.
 
-- **Two calls of `getpid`** tell a forked child. [Remembering the answer](../experiments/many_steps/README.md) took the last shape from 25.6 (24.4-27.1) to 19.3 (18.4-21.0), and the ratio from 3.1 to 2.3.
-  We left it out, since a child of `_Fork` or a bare `clone` would then act on its parent's attempt. A page with `MADV_WIPEONFORK` would be as quick and miss none, but needs Linux 4.14.
-- **The sending thread** still keeps, measures and frees each slab by itself. It could keep the outbox's batches whole, which lie in one buffer already.
-- A send also takes three locks, reads the clock twice, and looks for its field's name in a list.
-
-Under MPI each send is also a reduction and an exchange, which this benchmark does not time.
+Two calls of `getpid` told a forked child. [Remembering the answer](../experiments/many_steps/README.md) took the last shape from 25.6 (24.4-27.1) to 19.3 (18.4-21.0), and the ratio from 3.1 to 2.3.
+We left it out, since a child of `_Fork` or a bare `clone` would then act on its parent's attempt. The library now keeps the answer in a page that the kernel wipes in every child.

@@ -92,7 +92,19 @@ such a place is copied if its name stands in the command, a script, or a module 
 | Landlock | It needs Linux 5.13, does not follow `srun`, and cannot tell a link from `{home}/`. |
 | Copy it all | The folders above may be all of `/home`. |
 
+A tester who had not written that rule found runs still taking each other's input, if a helper script wrote it that had no suffix, or lay in a hidden folder or above. Those are now read too.
+These studies had 12 short runs, three at a time, and ran once each on a busy machine.
+
+| The script | 0.4.0 | The rule | Now | What changed |
+|---|---|---|---|---|
+| Calls `max`, and a folder `max` of 10,000 files lies three levels up | 3.9 s | 17.2 s | 3.4 s | Python names places only in strings and imports. |
+| Has 100 numbers, and is given `cases/{run}/0.csv` | 3.8 s | 11.6 s | 3.2 s | The same. |
+| Looks for `.git`, of 10,000 files | 4.1 s | 18.0 s | 3.6 s | As a neighbour, that is always linked. |
+| Has 2 MB of modules, and one of a series of 5,000 | 4.0 s | Over 60 s | 7.5 s | A set of the code's words rules most names out. |
+| Writes a file of 2 MB beside its member of a series | 12 attempts | 24 | 12 | A run's own members get no stand-in. |
+| Reads one of 10,000 files in `../data` | 3.8 s | 17.0 s | 23.7 s | Nothing, since it might write them. `{home}/../data` shares them. |
+
 ## What stays shared
 
-Absolute paths and `{home}/`; a linked place whose name a run works out, or reads from a file; and what a compiled program finds beside itself. The launcher sees none of those paths. A run that writes a large file, and puts back both its contents and
+Absolute paths and `{home}/`; a linked place [whose name a run works out, or reads from a file](bugs/a-place-that-no-script-names-is-shared.md); and what a compiled program finds beside itself. The launcher sees none of those paths. A run that writes a large file, and puts back both its contents and
 its time between two of the launcher's looks, is not noticed.

@@ -108,6 +108,27 @@ def test_runs_that_write_an_input_that_only_their_script_names_each_read_their_o
     assert (folder / path).read_text() == "9"
 
 
+BY_ITS_SETTINGS = """
+here = pathlib.Path(__file__).parent
+scratch = here / (here / "settings").read_text()
+scratch.write_text(str(run))
+meet()
+send(scratch.read_text())
+"""
+ONLY_LINKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no script names it")
+
+
+@pytest.mark.parametrize("links", [pytest.param([], marks=ONLY_LINKED), ["../deck"]])
+def test_runs_that_write_an_input_that_only_their_settings_name_each_read_their_own(
+    make_cluster: MakeCluster, links: list[str]
+) -> None:
+    cluster = study_of(make_cluster, BY_ITS_SETTINGS, links=links)
+    (cluster.home / "settings").write_text("../deck")
+    (cluster.home / "../deck").write_text("9")
+    cluster.run()
+    assert_each_run_sent_its_number(cluster)
+
+
 BESIDE_ITS_MEMBER = """
 scratch = pathlib.Path(sys.argv[2]).with_suffix(".prj")
 print(run, file=scratch.open("a"), flush=True)
