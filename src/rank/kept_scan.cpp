@@ -4,8 +4,6 @@
 
 namespace quorra::rank {
 
-constexpr uint64_t kBatchBytes = 4 << 20;
-
 KeptScan::KeptScan(const ShardArithmetic& arithmetic, const wire::Read& read,
                    std::span<const uint32_t> cells, std::span<const SegmentPtr> segments,
                    uint32_t first_run, uint32_t end_run)
@@ -49,7 +47,7 @@ void KeptScan::read_batch() {
   size_t end = current_ + 1;
   for (uint64_t bytes = bytes_[current_]; end < windows_.size(); ++end) {
     bytes += bytes_[end];
-    if (bytes > kBatchBytes) break;
+    if (bytes > study::kScanBatchBytes) break;
   }
   batch_start_ = current_;
   pieces_.assign(end - current_, {});

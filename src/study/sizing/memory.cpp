@@ -1,4 +1,5 @@
 #include "study/sizing/memory.h"
+#include "study/kept_windows.h"
 
 #include <fmt/format.h>
 
@@ -54,6 +55,9 @@ constexpr double kStackBytes = 1e6;
 constexpr double kTransferBytes = 16e6;  // parts of checkpoints, scrubbing and answers
 constexpr double kScratchBytes = 15e6;   // the codes that a thread is writing or replaying
 constexpr double kStatesInTransit = 4;
+// An exact map holds a window of every run as it is stored, and in lists that grow by doubling.
+constexpr double kCopiesOfWindow = 3;
+constexpr unsigned kMostQueryThreads = 4;
 
 // The share of its series that take part in tiles, of which the last of each group is not full.
 double awake_share(const Study& study, const Layout& layout, const Field& field) {
@@ -82,6 +86,12 @@ MemoryPlan::MemoryPlan(const Study& study, const Layout& layout, uint32_t runs)
                       awake * planned / cells, growth / cells, awake * overflow / cells});
     widest_state_ = std::max(widest_state_, cells_.back().state * place.shard_cells / field.steps);
     widest_slab_ = std::max(widest_slab_, double(place.shard_cells * value_bytes(field.precision)));
+    if (!field.keep_values) continue;
+    const double series = double(place.shard_cells) * field.steps;
+    const double each = double(runs) * double(value_bytes(field.precision));
+    exact_map_ =
+        std::max(exact_map_, kCopiesOfWindow * std::min<double>(series, kWindowSeries) * each +
+                                 std::min<double>(series * each, kScanBatchBytes));
   }
   const double peers = 2.0 * study.server.ranks;
   solvers_links_ = double(most_links(study, layout, solver_ranks_in(study.runs.command)));
@@ -211,7 +221,8 @@ double MemoryPlan::most(const Load& load, double staging, unsigned threads) cons
       std::max({resting, sent - transfers, fetched - staging, kLedgerWithinProgram}) -
       kLedgerWithinProgram;
   return ledger + buffers + std::min<double>(kLeastBufferSlack, buffers / 8) + load.bookkeeping +
-         transfers + kProgramBytes + links(staging / load.slot) + threads * of_thread;
+         transfers + kProgramBytes + links(staging / load.slot) + threads * of_thread +
+         std::min(threads, kMostQueryThreads) * exact_map_;
 }
 
 double MemoryPlan::most(uint32_t primaries, double staging, unsigned threads) const {

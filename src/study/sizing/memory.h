@@ -94,6 +94,7 @@ class MemoryPlan {
   double overflow_reserved_ = 0;  // the share of it for which the study file asks
   double widest_state_ = 0;       // of a slab
   double widest_slab_ = 0;        // in one run
+  double exact_map_ = 0;          // what a thread needs to make one from kept values
   double solvers_links_ = 0;      // how many
   double peers_links_ = 0;
 };
