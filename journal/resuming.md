@@ -35,4 +35,4 @@ The two parts were not measured apart.
 On real processes, these did no harm: killing both ranks amid their last checkpoints, eight times, in half of which one's folder was then deleted; a full disk at the stop, and beside shared files; refused or failing writes, syncs,
 creations and reads during the stop; damage to both indexes and to a shared log on each rank; a join, a drain and a restore. The simulation's "stop and resume" now calls `close`, and may crash in it.
 
-**What is left.** No test shows that the staggering returns.
+**What is left.** No test shows that the staggering returns. Nor does one fail if checkpoints do not wait for emptying, since the simulated disk copies at no cost.

@@ -90,7 +90,7 @@ everybody's records without bound, and a file that could not be read at a restar
 
 - With one file, 9,700 seeds passed, with the checker unchanged.
 - New unit tests try every flipped bit, every bad block, and a crash at every step of a move. Two new planted bugs, a missing sync and a move that copies nothing, are caught by the seeds.
-- **A wrong guess:** the first scenario for a slow shard passed with the bound on waste taken out, because its shards grew too much alike. The present one has a shard that is all zeros, and fails without the bound.
+- **A wrong guess:** the first scenario for a slow shard passed with the bound on waste taken out, because its shards grew too much alike. The present one has a shard that is all zeros, and fails without the bound. With three files it had stopped doing so, until it compared the files with the plan.
 - Two older helpers, both named `copies_on_disk`, counted copies by the files' names. They now read the shared logs too.
 
 ## What is left

@@ -21,6 +21,13 @@ std::vector<std::string> shared_files(const RankMachine& rank) {
   return names;
 }
 
+double shard_bytes(const RankMachine& rank) {
+  uint64_t bytes = 0;
+  for (const auto& [name, contents] : rank.disk().image())
+    bytes += name.starts_with("shard-") * contents.size();
+  return double(bytes);
+}
+
 void stop(SimulatedStudy& study) {
   for (RankMachine& rank : study.ranks) rank.close(10s);
   study.cut_all_power();
@@ -78,11 +85,9 @@ TEST(SharedLog, FilesKeepToThePlanThroughManyCheckpoints) {
   for (RunId run = 0; run < kRuns; run += 20) {
     study.complete_runs(run, run + 20);
     study.world.run_for(2s);
-    uint64_t bytes = 0;
-    for (const auto& [name, contents] : study.ranks[0].disk().image())
-      bytes += name.starts_with("shard-") * contents.size();
     ASSERT_THAT(shared_files(study.ranks[0]), Not(IsEmpty()));
-    ASSERT_LE(double(bytes) / kShards / state, 1.05 + study::mean_log(2, kShards)) << run;
+    ASSERT_LE(shard_bytes(study.ranks[0]) / kShards / state, 1.05 + study::mean_log(2, kShards))
+        << run;
   }
 }
 
@@ -92,10 +97,15 @@ TEST(SharedLog, ShardWhoseLogHardlyGrowsDoesNotKeepTheOthersRecords) {
                         .shard_cells = 256,
                         .estimator = estimator::EstimatorKind::kCompact,
                         .idle_shard = true});
+  const double shards = study.shape.shards;
+  const auto state = double(rank::ShardArithmetic(study.layout).state_bytes(0, 400));
   for (RunId run = 0; run < 400; run += 50) {
     study.complete_runs(run, run + 50);
     EXPECT_THAT(study.query().manifest, SizeIs(run + 50));
     study.await_rest();
+    study.world.run_for(2s);
+    ASSERT_LE(shard_bytes(study.ranks[0]) / shards / state,
+              1.05 + study::mean_log(study.shape.checkpoint_log_ratio, shards));
   }
 }
 
