@@ -42,3 +42,12 @@ Before the kernels were deleted, it gave their records and 28,000 of their state
 Until its next run, a stored study needs the memory that its release planned, and is replayed and read by scalar code.
 In one run on normal data, with `error = 2`, replay took 94 ns a value, where the kernels took about 5.5, and a map 960 ns a cell, for about 260. Converting took 1.4 µs a series.
 Old keys stay long: converted at run 2,000 of 4,000, a series peaked at 447 bytes and ended at 369. Ranks count that as overflow.
+
+## A tester who had not written it
+
+On real processes, studies that format 8 had stored went on to their ends within their error, and every copy gave the same maps. They were: one in a long warm-up (`error = 0.3`) with a host away
+until after the conversion, one whose last run was acknowledged while a rank was paused, a finished one with float64, moments and a threshold that was then extended, 200 steps of 60 cells, and one
+on format 8's least memory. All but the last had nodes killed while converting. Pinned epochs from before gave the same bits, or had expired with the leader.
+
+The rewritten kernels kept the promise and their bits when the manifest was drawn from up to 48 waiting runs, in bundles and with moments, and to 16,383 and 140,000 runs. Those studies are now in `hostile_test.cpp`.
+What did break was [the plan](stated-error-plan.md#what-a-tester-who-had-not-written-it-found).

@@ -25,7 +25,9 @@ estimator::SlabState fold_noise(Case& batch) {
   for (float& value : noise) value = 1 + random() % 1000;
   std::vector<const std::byte*> values;
   while (values.size() < batch.runs) {
-    values.push_back(reinterpret_cast<std::byte*>(&noise[values.size() * kSlab.cells * 2]));
+    float* const run = &noise[values.size() * kSlab.cells * 2];
+    std::fill_n(run, batch.runs_before < 60 ? 4 : 2, 7);  // cells that sleep, and some that wake
+    values.push_back(reinterpret_cast<std::byte*>(run));
   }
   estimator::Foresight foresight;
   return batch.estimator->fold(kSlab, batch.before, estimator::RunList(values), foresight,
