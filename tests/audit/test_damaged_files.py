@@ -336,6 +336,7 @@ ssize_t pread(int file, void* out, size_t size, off_t offset) {
 def test_a_start_waits_for_a_slow_disk_on_a_host_with_its_own_directory(site, tmp_path):
     n01, n02, n03 = site.three_apart()
     n01.must("down")
+    n02.call("find", site.dir, "-name", "index", "-delete")  # or its rank would read very little
     library = preload(CRAWLING_DISK, site.home / "slow.so")["LD_PRELOAD"]
     n01.must("up", site.file, "--no-wait")
     n02.must("boot", "--host", "n02", LD_PRELOAD=library)
