@@ -48,6 +48,9 @@ It saves about 0.8 when idle. Under load the gain is within the noise, though th
 So did the scenarios, but for one that then failed without the patch too. **It is not applied,** since the tests on real processes and the audit have not run with it, and it has no test of its own.
 To finish it, run those, and let the simulation check that a visit during a lull would have changed nothing.
 
+At Lockgate's share, four trials later put `idle_cores` at 0.019 to 0.021. The ranks had 0.005 to 0.008 of that, and the coordinators, etcd and the supervisor 0.013 to 0.014.
+So even ranks that cost nothing would miss the bar of 0.01, and we left the patch out. Begin with the other processes.
+
 ## What we did not build
 
 - **One message for all of an epoch's records.** Frames that are sent in one turn of the loop already share a system call. Making and decoding the messages takes under 1.

@@ -60,3 +60,32 @@ in such epochs, and ours 1.75 in epochs of one. What ours pays for each run of e
 **A stated error stays several times as dear:** 12.4 ns a value for its fold. Rounds are a third of that, at 570 ns for each series, the search a
 fifth, and full gaps an eighth. Classifying exactly 16 runs at once, which fills its vectors, gained at most 7%. Half of `bracketed`'s speed would need about 6 ns.
 It has [since reached that](stated-error.md#series-side-by-side-after-all), and the whole server 0.55.
+
+## Again, with wide ciphers and the shared log
+
+This is one trial of `scripts/bench paced --windows 300,1000 --window-s 30 --no-pin`, with two ranks, two copies and 300 runs in flight. `perf` sampled the ranks, which itself adds to the cost of waking.
+The load average was 14 to 80. The study took **243 ms a run, or 165 million values a CPU-second.** Run 1,000 stands for all later ones, which are cheaper.
+
+| ms a run, for both ranks | Runs 40 to 70 | At 300 | At 1,000 | Floor | The floor is |
+|---|---|---|---|---|---|
+| Classifying | 63 | 39 | 34 | 13 | 0.33 ns a value, as measured on a core that is not shared |
+| The loops in the kernel, apart from copying | 49 | 35 | 34 | 10 | An estimate. On loopback they also free the senders' pages, and deliver what they send. |
+| The cipher | 32 | 25 | 24 | 15 | 205 MB at 0.073 ns a byte |
+| The loops' own code, and the heap | 21 | 21 | 20 | 6 | [An estimate](lulls.md) |
+| The rest of the fold | 43 | 29 | 24 | 5 | An estimate. Three copies of the codes take 6, and waking 3. |
+| The kernel's copies | 15 | 12 | 13 | 6 | 205 MB at 0.03 ns a byte |
+| Adding up backlogs | 90 | 24 | 13 | 4 | 4.7 ns a series, every 45 runs |
+| Moving markers | 264 | 40 | 11 | 6 | 40 ns a series, every 250 runs, as measured on such a core |
+| Synced appends | 9 | 8 | 7 | 2 | One append for each rank |
+| Checkpoints and scrubbing | 19 | 9 | 3 | 3 | An estimate. The last window had no checkpoint. |
+| Coordinators, etcd and the supervisor | 32 | 32 | 34 | 10 | An estimate |
+| **All** | **637** | **274** | **217** | **80** | Near run 1,000 |
+
+No part has more than a sixth, and most are two or three times their floors. Some of that is the sharing of cores. **We made none of them cheaper.** These seem the best to try next:
+
+- **Keep the pool in huge pages.** [Two fifths of it were not](rank-memory.md#with-two-ranks-and-two-copies), and classifying, the cipher and adding up all walk through it.
+- **Copy a run's codes once less.** They go from the classifier's scratch to the backlog, from there to `SectionWriter`'s scratch, and from there to the record.
+- **Sending took 9 ms** in a later trial with call graphs, for 23 MB of records, two checkpoints in 20 s, and small messages. Receiving took 23, and waiting for events 7.
+
+`ack_p99_s` was 0.67, and 0.44 to 1.03 in four shorter trials, against a bar of 0.3. The first two windows weigh 3% of the study, so they largely decide it. Their median was already 0.3 s, against 0.11 later.
+Each run of the warm-up writes 320 MB to the one disk, which tests were sharing.

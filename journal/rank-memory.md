@@ -55,8 +55,35 @@ The warm-up now keeps all 33 runs. As buffers of 44 KB they left 1.4 GB of holes
 First touches were 45% of the rank's time in its first 55 s, at about 3 ns a byte on this virtual machine. They fall with the peak. Later frames reuse the pool's pages, a dense
 part is checked by its size alone, and staging copies nothing. We changed nothing there. Checking sparse parts was 1% of a rank that took the spillway.
 
+## With two ranks and two copies
+
+Each row is one trial of `paced`, with 300 runs in flight, at load averages of up to 130. The first went on to run 1,030, and the others to 420. All answers were right.
+Times are ms a run for both ranks, near run 400. The first row's are from runs 300 and 1,000.
+
+| Slots | Share for doubling | For former states | Backlog | Peak by run 60, MB | **Peak** | Classifying |
+|---|---|---|---|---|---|---|
+| **12, as it is** | 1/10 | 1/32 | 45 | 4,363 | **4,733** | 39, 34 |
+| 8 | 1/10 | 1/32 | 45 | 3,901 | **4,420** | 43 |
+| 8 | 1/20 | 1/64 | 45 | 3,912 | **4,257** | 35 |
+| 8 | 1/10 | 1/64 | 30 | 3,857 | **4,414** | 44 |
+| 6 | 1/14 | 1/64 | 45 | 3,680 | **4,107** | 51 |
+
+- **A slot is 78 MB.** Hurrying adds 350 to 560 MB to the peak, and the pool then keeps those pages.
+- **A shorter backlog saved nearly nothing,** where we had guessed 100 MB or more. Near the peak a slab has a round every 75 runs, which already cuts most backlogs short.
+  That trial also let a link sleep until 1 MiB had come, for 512 KiB. We dropped that: a rank's loop woke only 116 times a second without it.
+- **A twentieth for doubling** makes epochs shorter than `state_memory_test.cpp` allows. A fourteenth passes.
+- Only 2.3 of the pool's 3.8 GiB were in huge pages at run 415 of the third trial. So it still splits them, and classifying may be paying for that.
+
+**The last row meets the bar, and we did not take it.** [Its patch](../experiments/rank_memory/README.md) adds about 14 ms to each run, or 6% of the whole server, which is already short of its own bar.
+Its disk was nearly full, so it wrote six times as many checkpoints, and its peak is not quite comparable. Hurrying from run 80 to 260 took it 52 s, the trials with 8 slots 28 to 38 s, and the first 10 s.
+The load rose in the same order, so time `throughput` and `tail` on an idle machine before taking it. A user who is short of memory can have the slots' saving now, with `staging_memory`.
+
 ## Next
 
 Staging holds each run whole, yet a slab needs the values only at the moment that it classifies them. If a rank asked for one step of the next 30 runs, classified them and
 dropped the values, it would need two or three runs' room, and its batches would be longer than ever. That is the way to about 3.5 GB. A run that is overtaken by a round
 must then send that step again, as must one whose shard is reloaded or handed off, and a grant cannot yet ask for one step.
+
+**Staging each shard's runs in bursts needs no such resending.** We have not built it. A grant already names its shards, so the protocol would stay as it is. Put a rank's shards in G groups. Withhold a streaming run from a group
+until that group has only L runs left, and then grant it the next B at once. If the groups take turns, they hold L + B (G + 1) / 2G runs on average. With G = 4 and L = 1.5, seven runs' room gives batches of 9, and with G = 16, of 10.
+But frames become G times smaller, and `Staging` must count bytes in place of slots, while a sealed run must still get all its room at once.
