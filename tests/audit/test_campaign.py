@@ -60,6 +60,18 @@ def with_a_statistic_left_out(events, answers):
     answers.append((*asked, route.replace("statistics=", "statistics=p2,"), code, text))
 
 
+def with_another_digest(events, answers):
+    *asked, text = next(a for a in reversed(answers) if a[3:5] == ("snapshot", 200))
+    answer = json.loads(text)
+    answer["manifest_digest"] ^= 1
+    answers.append((*asked, json.dumps(answer)))
+
+
+def with_a_forgotten_fence(events, answers):
+    told = {"run": 0, "attempt": 999, "state": "fenced", "owner": "mine", "reason": "none"}
+    answers.append((*answers[-1][:3], "fences", 200, json.dumps({"attempts": [told]})))
+
+
 def test_a_restored_study_keeps_its_promises_and_a_false_record_does_not(tmp_path):
     if why_not_isolated():
         pytest.skip(why_not_isolated())
@@ -70,6 +82,7 @@ def test_a_restored_study_keeps_its_promises_and_a_false_record_does_not(tmp_pat
     falsehoods = {"D34": with_other_values, "D8": with_a_stale_answer, "B9": with_a_lost_run}
     falsehoods |= {"B13": with_other_maps, "D5": with_a_second_solver, "D3": with_an_abandoned_run}
     falsehoods |= {"D1": with_a_run_shown_early, "D11": with_a_statistic_left_out}
+    falsehoods |= {"D91": with_another_digest, "D88": with_a_forgotten_fence}
     for row, falsify in falsehoods.items():
         record, false = Checker(home), shutil.copytree(home, tmp_path / row)
         falsify(record.events, record.answers)

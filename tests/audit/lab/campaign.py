@@ -59,7 +59,8 @@ STUDIES = {
     "shared-shortages": """1,1,1 seconds=3,count=300,worn_disks=1,shared=1
         every_quota_spent:1000000+leaders_lost:2 every_quota_spent killed_for_memory:any:0.5
         allocations_fail:any:coordinator+leaders_lost:3 stop_and_resume""",
-    "overflow": "2,1,1 seconds=3,trend=1,count=500,overflow_memory=2000 overflow_is_spent",
+    "overflow": """2,1,1 seconds=3,trend=1,count=500,max_attempts=4,overflow_memory=2000
+        overflow_is_spent""",
     "timings": """2,2,2 seconds=2,cells=60000,bare=1,plain=1,checkpoint_log_ratio=2,count=700
         runs_are_not_stored failovers_are_quick""",
     "readers": "2,1,1 seconds=3 page_in_a_storm servers_go_back_unannounced other_releases",
@@ -99,6 +100,17 @@ STUDIES = {
         edits_as_nodes_fail:7 disks_lost""",
     "edits": """2,1,1 seconds=3,count=300,project=1 table_edited model_edited storm:12
         launcher_killed table_edited""",
+    "snapshots": """2,2,2 seconds=2,count=600,fickle=1 reached:snapshot storm:15:y etcd_forgets
+        power:leader:empty blackout:old ranks_go_back:etcd bits_flip full_then_blackout restored""",
+    "bundles": """2,1,1 seconds=2,count=400,steps=34,alike=1 hurried
+        reached:bundles:tiles:shared_log storm:15:y decays_while_stopped stop_and_resume:power
+        host_joins blackout:old rank_held_down:any:0""",
+    "plain-bundles": """2,1,1 seconds=2,count=400,alike=1,plain=1,fickle=1 hurried:40
+        reached:bundles:shared_log:snapshot export_in_a_storm decays_while_stopped blackout:empty
+        stop_and_resume:power disks_lost""",
+    "absent-hosts": """2,2,2,2,2 seconds=3,count=500,alike=1,fickle=1 host_awaited
+        host_awaited:cut:leaders_lost host_awaited:old:etcd_forgets host_awaited:empty
+        host_awaited:same:blackout reached:snapshot two_hosts_gone_in_turn""",
 }
 # These begin on an earlier release, whose build is in $QUORRA_EARLIER_BUILD.
 UPGRADES = {
@@ -109,6 +121,8 @@ UPGRADES = {
         blackout:old""",
     "upgrade-restore": """2,1,1 seconds=3,count=300,earlier=1,pin_lifetime="10s"
         restored_across:upgrade power:1:empty""",
+    "upgrade-late": """2,2,2 seconds=2,count=400,earlier=1,fickle=1,trend=1 hurried reached:slots
+        converted_while_late reached:tiles:snapshot:shared_log blackout:empty disks_lost""",
 }
 
 

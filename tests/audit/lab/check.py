@@ -9,6 +9,7 @@ import math
 import pickle
 import re
 import struct
+import zlib
 from pathlib import Path
 from typing import Any
 from urllib.parse import parse_qs, urlsplit
@@ -95,12 +96,13 @@ class Checker:
             kind, _, field = urlsplit(route).path.partition("/")
             if code == 200 and kind == "attempts":
                 shown.append((began, json.loads(text)["epoch"], f"{route} from {url} at {began}"))
-            if code != 200 or kind not in ("maps", "gauges", "values", "snapshot"):
+            if code != 200 or kind not in ("maps", "gauges", "values", "snapshot", "manifest"):
                 continue
             query = {key: value[0] for key, value in parse_qs(urlsplit(route).query).items()}
             head, array = unframe(text) if kind in ("maps", "values") else (json.loads(text), None)
-            runs, epoch = head["run_ids" if kind == "values" else "manifest"], head["epoch"]
+            epoch = head["epoch"]
             what = f"{route} at epoch {epoch}, from {url} at {began:.1f}"
+            runs = self.runs_of(query, head, what)
             self.need(
                 lengths.setdefault(epoch, len(runs)) == len(runs),
                 "D7 one manifest for each epoch",
@@ -125,7 +127,7 @@ class Checker:
             else:
                 shown.append((began, epoch, what))
             heard.append((ended, epoch))
-            if runs and runs == self.manifest[: len(runs)] and kind != "snapshot":
+            if runs and runs == self.manifest[: len(runs)] and kind not in ("snapshot", "manifest"):
                 self.counts[kind] += 1
                 getattr(self, f"check_{kind}")(field, query, head, array, len(runs), what)
         heard.sort()
@@ -143,6 +145,27 @@ class Checker:
         self.check_logs()
         self.need(self.counts["maps"] or not self.finished, "B2 maps are shown", "none was checked")
         return self.broken
+
+    def runs_of(self, query: dict[str, str], head: dict[str, Any], what: str) -> list[int]:
+        """The runs that an answer leaves out are taken from the last, and must fit its digest."""
+        unlisted = head["runs"] if "manifest" in query else int(query.get("first", 0))
+        runs: list[int] = self.last_manifest[:unlisted]
+        runs += [-1] * (unlisted - len(runs))  # only in a record that was cut short
+        runs += head.get("manifest", head.get("run_ids", []))
+        if "manifest_digest" in head and unlisted <= len(self.last_manifest):
+            digest = zlib.crc32(np.array(runs, "<u4").tobytes())
+            named = (head["runs"], head["manifest_digest"]) == (len(runs), digest)
+            self.need(named, "D91 the digest names the manifest", what)
+            self.counts["manifests in part"] += unlisted > 0
+        return runs
+
+    def check_fences(self, ends: dict[tuple[int, int], Any]) -> None:
+        for *_, text in self.good("fences"):
+            for told in json.loads(text)["attempts"]:
+                end = ends.get((told["run"], told["attempt"]), {})
+                same = all(told[key] == end.get(key) for key in ("state", "owner", "reason"))
+                self.need(same, "D88 the past stays", f"{told} became {end}")
+                self.counts["fences"] += 1
 
     def check_form(self, field, query, head, array, what):
         """An answer that left something out would pass every check of its values."""
@@ -215,6 +238,7 @@ class Checker:
         self.need(
             len(ends) == len(listed), "D4 ends are announced once", "an end was announced twice"
         )
+        self.check_fences(ends)
         counted = {a["run"]: a for a in ends.values() if a["state"] == "committed"}
         self.need(
             len(counted) == sum(a["state"] == "committed" for a in ends.values()),
@@ -223,7 +247,7 @@ class Checker:
         )
         self.counted = {run: a["attempt"] for run, a in counted.items()}
         self.epochs = {run: a["epoch"] for run, a in counted.items()}
-        manifest = json.loads(self.good("snapshot")[-1][5])["manifest"]
+        manifest = self.last_manifest = json.loads(self.good("snapshot")[-1][5])["manifest"]
         self.need(
             len(set(manifest)) == len(manifest), "D2 counted once", "a run is in the manifest twice"
         )

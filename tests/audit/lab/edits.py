@@ -3,6 +3,7 @@
 import json
 import os
 import random
+import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -19,6 +20,16 @@ from support.cluster import BUILD
 # Replicas
 
 
+def _shards_in(file: Path) -> set[int]:
+    if not file.name.startswith("shard-all-"):
+        return {int(re.split("[-.]", file.name)[1])}
+    try:
+        records = re.findall(rb"QLR1(..\0\0)", file.read_bytes(), re.DOTALL)
+    except FileNotFoundError:
+        return set()
+    return {int.from_bytes(shard, "little") for shard in records}
+
+
 def copies_number(lab: Lab) -> None:
     """Each shard has just `replicas` holders, and no other rank keeps a file of it.
 
@@ -29,9 +40,10 @@ def copies_number(lab: Lab) -> None:
     def exact() -> bool:
         holders = json.loads(lab.insist("holders"))["holders"]
         on_disk = {
-            (rank["name"], file.name.replace(".", "-").split("-")[1])
+            (rank["name"], shard)
             for rank in lab.ranks()
             for file in Path(rank["dir"]).glob("shard-*")
+            for shard in _shards_in(file)
         }
         return {*map(len, holders)} == {replicas} and len(on_disk) == replicas * len(holders)
 
@@ -178,16 +190,17 @@ def model_edited(lab: Lab) -> None:
 # Releases. These need the option earlier=1, and that release's build in $QUORRA_EARLIER_BUILD.
 
 
+def kill_everything(lab: Lab) -> None:
+    machines.power_all_off(lab)
+    send([lab.launcher.pid, *lab.client.pids(), *lab.solvers()], SIGKILL)
+    lab.launcher.wait()
+    for host in lab.hosts:
+        host.power_on()
+
+
 def upgraded(lab: Lab, how: str = "stopped") -> None:
     """The solver is not compiled again. Every host loses power during the first start."""
-    if how == "stopped":
-        people.stop(lab)
-    else:
-        machines.power_all_off(lab)
-        send([lab.launcher.pid, *lab.client.pids(), *lab.solvers()], SIGKILL)
-        lab.launcher.wait()
-        for host in lab.hosts:
-            host.power_on()
+    people.stop(lab) if how == "stopped" else kill_everything(lab)
     lab.install(BUILD)
     first = lab.hosts[0]
     for _ in range(3):

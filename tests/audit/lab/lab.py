@@ -307,7 +307,9 @@ class Lab:
         worn_disks=False,
         project=False,
         earlier=False,
+        fickle=False,
     ):
+        self.fickle, self.has_been_earlier = fickle, earlier
         self.home, self.began, self.data_dir, self.disk = Path(home), now(), data_dir, disk
         self.shared = self.home / "h0" / "study" if shared else None
         self.invitation, self.record = self.home / "invitation", self.home / "solvers.jsonl"
@@ -565,6 +567,8 @@ class Lab:
         self.ending = False
         for work in (self.watch, self.follow):
             self.start_viewer(work)
+        if self.fickle:
+            self.start_viewer(self.claim_and_give_up)
 
     def start_viewer(self, work, *arguments):
         thread = threading.Thread(target=work, args=arguments, daemon=True)
@@ -597,7 +601,12 @@ class Lab:
         if kind < 0.35 and spec.get("keep_values"):
             return f"values/{field}?cells={random.randrange(7)}:{cells}:{cells // 25}{at}"
         step = random.randrange(1 if "derive" in spec else spec.get("steps", self.study["steps"]))
-        return self.map_route(field) + f"&{where}&steps={step}{at}"
+        if self.has_been_earlier:  # whose coordinators know neither of the questions below
+            kind = 0
+        if kind > 0.95:
+            return f"manifest?first={random.randint(0, epoch or 0)}{at}"
+        named = "&manifest=digest" if kind > 0.8 else ""
+        return self.map_route(field) + f"&{where}&steps={step}{at}{named}"
 
     def map_route(self, field):
         spec = self.study["fields"][field]
@@ -628,6 +637,34 @@ class Lab:
             )
             cursor = json.loads(text)["cursor"] if code == 200 else cursor
             time.sleep(0.5)
+
+    def claim_and_give_up(self) -> None:
+        """A second launcher, whose long reasons bring a snapshot of the ledger every 10 s or so."""
+
+        def call(route: str, body: Any = None) -> Any:
+            for url in self.urls():
+                code, text = self.ask(url, route, 3, body, keep=bool(body))
+                if code == 200:
+                    return json.loads(text)
+            return {}
+
+        def give_up(attempts: list[Any]) -> None:
+            why = {"reason": f"{now():.3f} ".ljust(1000, "x"), "counts": False}
+            if mine := [a for a in attempts if a["owner"] == "fickle"]:
+                fences = [{"run": a["run"], "attempt": a["attempt"], **why} for a in mine]
+                call("fences", {"fences": fences})
+
+        cursor, tried = 0, collections.Counter[int]()
+        while not self.ending:
+            news = call(f"attempts?cursor={cursor}")
+            cursor = news.get("cursor", cursor)
+            tried.update(a["run"] for a in news.get("ended", []))
+            give_up(news.get("open", []))
+            waiting = [run["run"] for run in call("runs?state=waiting").get("runs", [])]
+            if len(waiting) > 60:
+                claims = [{"run": r, "attempt": tried[r] + 1, "owner": "fickle"} for r in waiting]
+                give_up(call("claims", {"claims": claims[-50:]}).get("granted", []))
+            time.sleep(0.8)
 
     # Waiting for what is promised.
 

@@ -9,7 +9,7 @@ from signal import SIGCONT, SIGKILL, SIGSTOP
 from time import sleep
 
 from audit.lab.faults import keeps_going, pick, reboot, rest, shows_nothing_old
-from audit.lab.lab import now, send, sh
+from audit.lab.lab import Lab, now, send, sh
 
 # The network
 
@@ -114,6 +114,43 @@ def rank_held_down(lab, who="any", seconds=15):
     send(pids, SIGSTOP)
     keeps_going(lab, f"pausing {rank}", seconds)
     send(pids, SIGCONT)
+
+
+def host_awaited(lab: Lab, how: str = "paused", meanwhile: str = "") -> None:
+    """One of five hosts is paused, cut off, or loses power, for less than its 30 s.
+
+    With `old` or `empty`, it returns on such a disk. `meanwhile` is another fault of this file.
+    """
+    host = pick(lab, "any")
+    host.snapshot()
+    lab.goes_on("a snapshot")
+    leave = {"paused": lambda: host.signal(SIGSTOP), "cut": lambda: lab.cut([host])}
+    leave.get(how, host.power_off)()
+    keeps_going(lab, f"{host} left", 5)
+    lab.say(lab.summary())
+    if meanwhile:
+        lab.hosts.remove(host)
+        globals()[meanwhile](lab)
+        lab.hosts.append(host)
+    lab.heal()
+    host.signal(SIGCONT)
+    if how not in leave:
+        {"old": host.roll_back, "empty": host.format}.get(how, lambda: None)()
+        reboot(lab, [host])
+
+
+def two_hosts_gone_in_turn(lab: Lab, meanwhile: str = "") -> None:
+    """The second goes when the first one's shards have been copied, while that is still awaited."""
+    second = random.choice([host for host in lab.hosts if not host.pids("etcd")])
+    first = random.choice(rest(lab, second))
+    for host in first, second:
+        host.power_off()
+        lab.hosts.remove(host)
+        if meanwhile:
+            globals()[meanwhile](lab)
+        keeps_going(lab, f"losing {host}", 10)
+    for host in first, second:
+        lab.client.quorra("drain", host.ip)
 
 
 def etcd_forgets(lab):

@@ -22,7 +22,7 @@ from typing import Any, Iterator
 
 import pytest
 
-from audit.lab import clients, edits, faults, machines, people, probes, shortages, timings
+from audit.lab import clients, edits, faults, machines, people, probes, shortages, stored, timings
 from audit.lab.check import check
 from audit.lab.lab import Broken, Lab, sh
 from audit.rig.rig import why_not_isolated
@@ -68,6 +68,7 @@ def make_lab(home: Path, ranks: str, options: str) -> Lab:
         return {key: server.pop(key) for key in keys if key in server}
 
     own = take("shared", "data_dir", "seconds", "failing_calls", "worn_disks", "project", "earlier")
+    own |= take("fickle")
     runs = take("client_memory", "concurrency", "count", "max_attempts")
     if "count" in runs:
         runs["stop_at"] = None
@@ -81,6 +82,11 @@ def make_lab(home: Path, ranks: str, options: str) -> Lab:
             "peak": None,
             "arrival": None,
         }
+    if server.pop("alike", False):  # fields that can share bundles with depth
+        alike = {"height": {"moments": True}, "level": {"moments": True, "keep_values": True}}
+        changes["fields"] = changes.get("fields", {}) | alike
+    if share := server.pop("wet_share", 0):
+        changes["fields"] = changes.get("fields", {}) | {"depth": {"wet_share": share}}
     if server.pop("packed", False):
         runs["scheduler"] = "packed"
     if server.pop("plain", False):
@@ -96,7 +102,7 @@ def make_lab(home: Path, ranks: str, options: str) -> Lab:
     return Lab(home, [int(count) for count in ranks.split(",")], changes, **own)
 
 
-MODULES = clients, edits, faults, machines, people, probes, shortages, timings
+MODULES = clients, edits, faults, machines, people, probes, shortages, stored, timings
 FAULTS = {name: value for module in MODULES for name, value in vars(module).items()}
 # Any three hosts with two replicas, and directories of their own, are promised to get over these.
 TOLERATED = """cut:any cut:leader:servers cut:any:all:in cut:any:all:out leaders_lost leader_wakes
