@@ -83,6 +83,7 @@ def test_a_restored_study_keeps_its_promises_and_a_false_record_does_not(tmp_pat
     falsehoods |= {"B13": with_other_maps, "D5": with_a_second_solver, "D3": with_an_abandoned_run}
     falsehoods |= {"D1": with_a_run_shown_early, "D11": with_a_statistic_left_out}
     falsehoods |= {"D91": with_another_digest, "D88": with_a_forgotten_fence}
+    falsehoods |= {"D92": with_other_maps}
     for row, falsify in falsehoods.items():
         record, false = Checker(home), shutil.copytree(home, tmp_path / row)
         falsify(record.events, record.answers)

@@ -17,6 +17,7 @@ from urllib.parse import parse_qs, urlsplit
 import numpy as np
 
 U = np.uint64
+_ENDS = np.array([-np.inf, np.inf], "f4")
 
 
 def mix(x):
@@ -365,15 +366,36 @@ class Checker:
 
     def check_maps(self, field, query, head, array, runs, what):
         cells = self.cells(query)
+        # 0.4.0 gave no digest, and only estimated the maps of a kept field.
+        exact = "manifest_digest" in head and "keep_values" in self.study["fields"][field]
         for first in range(0, len(cells), 1000):
             part = slice(first, first + 1000)
             values = self.truth(field, runs, head["steps"], cells[part])
             self.check_statistics(head["statistics"], array[..., part], values, what)
+            if exact:
+                self.check_exact(field, head["statistics"], array[..., part], values, what)
         for s, step in enumerate(head["steps"]):
             for c in range(0, len(cells), 9):
-                key, bits = (field, head["epoch"], step, cells[c]), array[:, :, s, c].tobytes()
+                key = field, exact, head["epoch"], step, cells[c]
+                bits = array[:, :, s, c].tobytes()
                 self.counts["series read twice"] += key in self.bits
                 self.need(self.bits.setdefault(key, bits) == bits, "D10 same bits", what)
+
+    def check_exact(self, field: str, names: list[str], array: Any, values: Any, what: str) -> None:
+        """Where doubles were rounded, an interval reaches one float further, to hold those too."""
+        rounded = self.study["fields"][field].get("precision") != "float64"
+        ordered = np.sort(values, 0)
+        self.counts["exact series"] += values[0].size
+        for name, planes in zip(names, array):
+            if name[0] == "p":
+                low = high = exact = ordered[math.ceil(int(name[1:]) * len(values) / 100) - 1]
+                if rounded:
+                    low, high = (np.nextafter(exact.astype("f4"), end) for end in _ENDS)
+                same = (planes[0] == exact) & (low <= planes[1]) & (planes[2] <= high)
+                self.need(same, "D92 exact maps", f"{name} of {what}")
+            elif name.startswith("exceed"):
+                near = abs(planes[:3] - (values > 0.5).mean(0)) < 1e-6
+                self.need(near, "D92 exact maps", f"{name} of {what}")
 
     def check_statistics(self, names, array, values, what):
         runs, ordered, stated = len(values), np.sort(values, 0), self.study.get("error")
@@ -450,6 +472,9 @@ class Checker:
                 names = [f"p{p:.0f}" for p in file["percentile"][:]]
                 self.check_statistics(names, np.stack(planes, 1), values, f"{field} in {path}")
                 if spec.get("keep_values"):
+                    self.check_exact(
+                        field, names, np.stack(planes, 1), values, f"{field} in {path}"
+                    )
                     self.need(
                         read(f"{field}_values") == values, "D34 kept values", f"{field} in {path}"
                     )

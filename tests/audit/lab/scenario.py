@@ -73,20 +73,15 @@ def make_lab(home: Path, ranks: str, options: str) -> Lab:
     if "count" in runs:
         runs["stop_at"] = None
     changes: dict[str, Any] = {"runs": runs, "server": server, **take("cells", "steps")}
+    fields = changes.setdefault("fields", {})
     if server.pop("trend", False):
-        changes["fields"] = {"flow": {"steps": 1}}
+        fields["flow"] = {"steps": 1}
     if server.pop("bare", False):
-        changes["fields"] = {
-            "depth": {"moments": None},
-            "speed": None,
-            "peak": None,
-            "arrival": None,
-        }
+        fields |= {"depth": {"moments": None}, "speed": None, "peak": None, "arrival": None}
     if server.pop("alike", False):  # fields that can share bundles with depth
-        alike = {"height": {"moments": True}, "level": {"moments": True, "keep_values": True}}
-        changes["fields"] = changes.get("fields", {}) | alike
+        fields |= {"height": {"moments": True}, "level": {"moments": True, "keep_values": True}}
     if share := server.pop("wet_share", 0):
-        changes["fields"] = changes.get("fields", {}) | {"depth": {"wet_share": share}}
+        fields["depth"] = {"wet_share": share}
     if server.pop("packed", False):
         runs["scheduler"] = "packed"
     if server.pop("plain", False):
