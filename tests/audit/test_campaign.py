@@ -60,14 +60,11 @@ def with_a_statistic_left_out(events, answers):
     answers.append((*asked, route.replace("statistics=", "statistics=p2,"), code, text))
 
 
-def with_another_digest(events, answers):
+def with_another_digest_and_past(events, answers):
     *asked, text = next(a for a in reversed(answers) if a[3:5] == ("snapshot", 200))
     answer = json.loads(text)
     answer["manifest_digest"] ^= 1
     answers.append((*asked, json.dumps(answer)))
-
-
-def with_a_forgotten_fence(events, answers):
     told = {"run": 0, "attempt": 999, "state": "fenced", "owner": "mine", "reason": "none"}
     answers.append((*answers[-1][:3], "fences", 200, json.dumps({"attempts": [told]})))
 
@@ -80,13 +77,12 @@ def test_a_restored_study_keeps_its_promises_and_a_false_record_does_not(tmp_pat
     assert play_apart(home, "2,1,1", options, faults, timeout=280).returncode == 0
 
     falsehoods = {"D34": with_other_values, "D8": with_a_stale_answer, "B9": with_a_lost_run}
-    falsehoods |= {"B13": with_other_maps, "D5": with_a_second_solver, "D3": with_an_abandoned_run}
+    falsehoods |= {"B13 D92": with_other_maps, "D5": with_a_second_solver}
+    falsehoods |= {"D3": with_an_abandoned_run, "D88 D91": with_another_digest_and_past}
     falsehoods |= {"D1": with_a_run_shown_early, "D11": with_a_statistic_left_out}
-    falsehoods |= {"D91": with_another_digest, "D88": with_a_forgotten_fence}
-    falsehoods |= {"D92": with_other_maps}
-    for row, falsify in falsehoods.items():
-        record, false = Checker(home), shutil.copytree(home, tmp_path / row)
+    for rows, falsify in falsehoods.items():
+        record, false = Checker(home), shutil.copytree(home, tmp_path / rows)
         falsify(record.events, record.answers)
         (false / "solvers.jsonl").write_text("".join(f"{json.dumps(e)}\n" for e in record.events))
         (false / "answers.pickle").write_bytes(b"".join(map(pickle.dumps, record.answers)))
-        assert any(violation.startswith(f"{row} ") for violation in check(false)[0]), row
+        assert {*rows.split()} <= {violation.split()[0] for violation in check(false)[0]}

@@ -72,7 +72,7 @@ def make_lab(home: Path, ranks: str, options: str) -> Lab:
     runs = take("client_memory", "concurrency", "count", "max_attempts")
     if "count" in runs:
         runs["stop_at"] = None
-    changes: dict[str, Any] = {"runs": runs, "server": server, **take("cells", "steps")}
+    changes: dict[str, Any] = {"runs": runs, "server": server, **take("cells", "steps", "error")}
     fields = changes.setdefault("fields", {})
     if server.pop("trend", False):
         fields["flow"] = {"steps": 1}
