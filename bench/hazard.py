@@ -5,6 +5,7 @@ import struct
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from dataclasses import dataclass
 
 import numpy as np
@@ -72,7 +73,7 @@ def _play_with_a_reader(study: Study, flood: Flood, runs: range) -> list[float]:
 
 def _empty_the_cache(study: Study) -> None:
     for path in [*study.home.rglob("*.archive"), *study.home.rglob("*.log")]:
-        with path.open("rb") as file:
+        with suppress(FileNotFoundError), path.open("rb") as file:  # logs are being removed
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
