@@ -89,3 +89,6 @@ No part has more than a sixth, and most are two or three times their floors. Som
 
 `ack_p99_s` was 0.67, and 0.44 to 1.03 in four shorter trials, against a bar of 0.3. The first two windows weigh 3% of the study, so they largely decide it. Their median was already 0.3 s, against 0.11 later.
 Each run of the warm-up writes 320 MB to the one disk, which tests were sharing.
+
+Melissa took in 223 million values a CPU-second half an hour later, in one window of 20 s, at a load average above 90. That puts us at **about 0.74 of it,** though the two were not alternated.
+The bar of 1.25 would be 144 ms a run.
