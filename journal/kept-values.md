@@ -32,8 +32,8 @@ so for Lockgate 1 is 128 GB a replica. Each was measured once.
 So keeping them adds 2.1 to 2.6 times their size to the writing, where it added 6.2 to 12.2. The servers' processor time was 87 s with and without them, and with
 the shortest logs 105 s against 94, on a busy machine. An archive has about 4 MB, so a flipped bit costs that much copying, and not a whole shard's.
 
-**What it costs.** There are two more messages and a third kind of file. A rank reads all its archives when it starts. They are laid out by run, so one cell's
-values take a read of all that its shard has kept. And a primary cannot make a damaged archive good from memory, as it can a checkpoint: it needs another holder.
+**What it costs.** There are two more messages and a third kind of file. A rank reads all its archives when it starts. They were laid out by run, until
+[exact maps](exact-maps.md) needed them by cell. And a primary cannot make a damaged archive good from memory, as it can a checkpoint: it needs another holder.
 
 **Runs must still not be stored.** A limit on the share alone would refuse the tutorial, whose peak is 3.3% of 102 MB. A limit on the size alone would refuse Lockgate's
 peak. So a study is refused only beyond both, 1% and 10 GB. The share is of the values as the servers would get them, in the field's precision. Lockgate can therefore keep one
