@@ -47,6 +47,7 @@ No ordinary seed had the nine ranks that it takes for a host of two to be awaite
 |---|---|---|
 | A second host was lost 10 s after the first. Runs went on, but no map could ever be read again. | Some shards had both holders down. Their new copies were to be placed once current, but only a primary folds handoffs. | They are placed as far on as they are, as those of full holders were already. |
 | The same, when the second host was a large one, left no quorum. | The first kept its votes, and a quarter is margin enough only among equal hosts. | A host is awaited only if the fullest of the others could be lost too. |
+| Of five hosts, a second was lost in a blackout, and the other three stopped. 0.4.0 went on. | Ranks that restart are doubted, so a bare majority is no safe quorum. | The rest must be a safe quorum even if all restart. Among equal hosts, that takes six. |
 | On three hosts, a lost one still had shards after 10 s, in 99 seeds of 200. A scenario caught it, and was at first given more time. | Once one of its ranks held nothing, under a quarter of the holders were missing. | A host that has been given up stays so. The scenario has its 10 s again. |
 | A rank that hung as it started kept its shards for as long as leaders changed every 15 s. | Each leader began the 30 s afresh. | Its silence under earlier leaders counts. |
 

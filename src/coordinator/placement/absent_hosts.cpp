@@ -18,8 +18,10 @@ bool AbsentHosts::can_lose_another_host() const {
     const std::string_view host = sessions_.at(name).host();
     fullest = std::max(fullest, {++votes[host], host});
   }
-  return set.is_quorum([&](const RankName& name) {
-    return is_present(name) && sessions_.at(name).host() != fullest.second;
+  // Whatever takes that host, such as a power cut, may restart all the others too.
+  return set.is_safe_quorum([&](const RankName& name) {
+    const bool is_left = is_present(name) && sessions_.at(name).host() != fullest.second;
+    return is_left ? protocol::Vote::kDoubted : protocol::Vote::kAbsent;
   });
 }
 

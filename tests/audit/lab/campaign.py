@@ -110,9 +110,10 @@ STUDIES = {
     "plain-bundles": """2,1,1 seconds=2,count=400,alike=1,plain=1,fickle=1 hurried:40
         reached:bundles:shared_log:snapshot export_in_a_storm decays_while_stopped blackout:empty
         stop_and_resume:power disks_lost""",
-    "absent-hosts": """2,2,2,2,2 seconds=3,count=500,alike=1,fickle=1 host_awaited
+    "absent-hosts": """2,2,2,2,2,2 seconds=3,count=500,alike=1,fickle=1 host_awaited
         host_awaited:cut:leaders_lost host_awaited:old:etcd_forgets host_awaited:empty
         host_awaited:same:blackout reached:snapshot two_hosts_gone_in_turn""",
+    "five-hosts": "2,2,2,2,2 seconds=3,count=200 two_hosts_gone_in_turn:blackout",
 }
 # These begin on an earlier release, whose build is in $QUORRA_EARLIER_BUILD.
 UPGRADES = {

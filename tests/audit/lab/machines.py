@@ -117,7 +117,7 @@ def rank_held_down(lab, who="any", seconds=15):
 
 
 def host_awaited(lab: Lab, how: str = "paused", meanwhile: str = "") -> None:
-    """One of five hosts is paused, cut off, or loses power, for less than its 30 s.
+    """One of six hosts is paused, cut off, or loses power, for less than its 30 s.
 
     With `old` or `empty`, it returns on such a disk. `meanwhile` is another fault of this file.
     """

@@ -149,6 +149,25 @@ TEST(Absences, SecondHostCanBeLostTenSecondsAfterTheFirst) {
   }
 }
 
+// Ranks that have restarted are doubted, so a bare majority of them is not enough.
+TEST(Absences, SecondHostCanBeLostInABlackoutTenSecondsAfterTheFirst) {
+  for (const uint32_t ranks : {10, 12, 14, 16}) {
+    SCOPED_TRACE(ranks);
+    SimulatedStudy study({.ranks = ranks, .ranks_per_host = 2, .shards = 32});
+    settle(study);
+    destroy_host_of(study, ranks - 1);
+    study.complete_runs(2, 4);
+    study.world.run_for(10s);
+    destroy_host_of(study, 0);
+    for (uint32_t rank = 2; rank < ranks - 2; ++rank) {
+      study.ranks[rank].cut_power();
+      study.ranks[rank].start();
+    }
+    study.leader()->start();
+    EXPECT_NO_THROW(study.complete_runs(4, 6); study.query());
+  }
+}
+
 TEST(Absences, SecondHostCanBeLostWhileTheFirstComesAndGoes) {
   for (const Duration back_for : {5ms, 50ms, 300ms, 1000ms}) {
     SCOPED_TRACE(seconds(back_for));
