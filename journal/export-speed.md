@@ -37,3 +37,10 @@ Before the fourth change it gave 2.1 at 1.2 GB/s, from which we estimate that th
 One thread writes, at about 1 GB/s, and 60% of its time is in `pwrite`,
 of 16,388 unaligned bytes each. An HDF5 file driver that joins those and writes them on another thread is the next step. The first block also
 takes 0.25 s to arrive, since each of eight fetchers makes its own connections. GeoTIFF and `--gis` still write row by row.
+
+## What a second reader found
+
+A tester who had not written it compared 30 exports of three studies, in every format, with 0.4.0's. The maps had the same bits (for GeoTIFF, the same bytes or
+GDAL's checksums), except the last bit of a kept field's bounds on exceedance, whose maps now come from its values. The disk was then filled, or Ctrl-C pressed, at four points in each format.
+Two older faults came to light. A disk that was full at the first write was reported as "Permission denied", which is NetCDF's word for any failure to create a file.
+And XDMF replaced its arrays before it wrote their description, so a failure there destroyed the earlier export, while saying that no file had changed.

@@ -69,6 +69,13 @@ Draft::~Draft() { unlink(reach(name_).c_str()); }
 
 fs::path Draft::path() const { return fmt::format("/proc/self/fd/{}", file_.get()); }
 
+void Draft::write(std::string_view text) const {
+  for (ssize_t written = 0; !text.empty(); text.remove_prefix(written)) {
+    written = ::write(file_.get(), text.data(), text.size());
+    if (written < 0) throw std::runtime_error(error_text());
+  }
+}
+
 void Draft::seal() const { append_seal(file_.get()); }
 
 void Draft::sync() const {

@@ -17,6 +17,7 @@ class Draft {
 
   // For libraries that take only a path.
   std::filesystem::path path() const;
+  void write(std::string_view text) const;
   void seal() const;
   void sync() const;
   // Also removes that file's other drafts, if their writers were killed.

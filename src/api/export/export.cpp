@@ -308,9 +308,14 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
                                 options.file.string()));
   }
   if (format.create == create_geotiff) set_pyramids_aside(options.file);
-  if (as_xdmf) fs::remove(reach(options.file));  // it describes other arrays
+  std::optional<Draft> description;
+  if (as_xdmf) {
+    description.emplace(options.file).write(xdmf_text(contents, arrays.filename()));
+    description->sync();
+    fs::remove(reach(options.file));  // it describes other arrays
+  }
   draft.move_into_place();
-  if (as_xdmf) replace_file(fs::absolute(options.file), xdmf_text(contents, arrays.filename()));
+  if (description) description->move_into_place();
   return {contents.epoch,
           contents.manifest.size(),
           !contents.bookmark.empty() &&

@@ -21,7 +21,8 @@ size_t chunk_length(size_t axis, size_t most) {
 // we hold a reference of our own, and close the file ourselves once NetCDF has let go of it.
 NetcdfWriter::NetcdfWriter(const std::filesystem::path& path, Checksums checksums)
     : checksums_(checksums) {
-  check(nc_create(path.c_str(), NC_NETCDF4 | NC_CLOBBER, &id_));
+  const int status = nc_create(path.c_str(), NC_NETCDF4 | NC_CLOBBER, &id_);
+  check(status == EACCES ? NC_EHDFERR : status);  // NetCDF calls any failure of HDF5's that here
   std::vector<hid_t> files(std::max<ssize_t>(0, H5Fget_obj_count(H5F_OBJ_ALL, H5F_OBJ_FILE)));
   H5Fget_obj_ids(H5F_OBJ_ALL, H5F_OBJ_FILE, files.size(), files.data());
   QUORRA_CHECK(!files.empty());
