@@ -33,3 +33,6 @@ With runs arriving, ten viewers who each ask about ten times a second take 0.24 
 
 The page now asks for the convergence curve only once the runs have grown by 5%, a minute has passed, or none is running. That was not measured.
 A gauge's answer still sorts every run's values. The page still redraws a square for every run.
+
+A tester who had not written it restored a study, and then began another in its directory, under an open page and one Python process. Each `quorra.open` had the
+right runs, parameters and maps. The older datasets raised errors, and the page said that it was disconnected.

@@ -47,7 +47,20 @@ void Viewer::read(const View& view, ShardId shard, uint32_t field, const Address
     const uint32_t runs = std::min<uint32_t>(most_runs, view.manifest.size() - *kept_from);
     read.values = {*kept_from, runs, slab.first_cell, slab.cells};
   }
-  const auto receive = [this, read, done](wire::Message& message, Buffer payload) {
+  send(read, holder, std::move(done));
+}
+
+void Viewer::keep(const View& view, ShardId shard, const Address& holder) {
+  send({++reads_, view.epoch, view.proposal, shard}, holder,
+       [](wire::Answer::Status status, ByteView) {
+         QUORRA_CHECK(status != wire::Answer::Status::kBadQuestion);
+       });
+}
+
+void Viewer::send(const wire::Read& read, const Address& holder,
+                  std::function<void(wire::Answer::Status, ByteView)> done) {
+  const auto receive = [this, read, done = std::move(done)](wire::Message& message,
+                                                            Buffer payload) {
     if (!std::holds_alternative<wire::Answer>(message)) throw CorruptData("not an answer");
     const wire::Answer::Status status = std::get<wire::Answer>(message).status;
     if (status == wire::Answer::Status::kOk) checker_.answered(read, payload.view());

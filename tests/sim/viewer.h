@@ -31,8 +31,13 @@ class Viewer {
   void read(const View& view, ShardId shard, uint32_t field, const Address& holder,
             std::function<void(wire::Answer::Status, ByteView)> done,
             std::optional<uint32_t> kept_from = {}, uint32_t most_runs = kKeptRunsAtOnce);
+  // Asks the holder to keep the view's epoch in memory, as a snapshot does.
+  void keep(const View& view, ShardId shard, const Address& holder);
 
  private:
+  void send(const wire::Read& read, const Address& holder,
+            std::function<void(wire::Answer::Status, ByteView)> done);
+
   Cluster& cluster_;
   Checker& checker_;
   Node& node_;

@@ -130,6 +130,11 @@ void Workload::launch(RunId run, uint32_t claim) {
 void Workload::browse(const View& view) {
   World& world = study_.world;
   views_.push_back(view);
+  if (options_.keeps_epochs && world.chance(0.5)) {
+    for (ShardId shard = 0; shard < view.holders.size(); ++shard) {
+      if (!view.holders[shard].empty()) study_.viewer.keep(view, shard, view.holders[shard][0]);
+    }
+  }
   for (const View* chosen : {&view, &std::as_const(world.pick(views_))}) {
     const auto shard = static_cast<ShardId>(world.below(view.holders.size()));
     for (const Address& holder : view.holders[shard]) {

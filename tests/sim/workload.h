@@ -13,9 +13,10 @@ class Workload {
     uint32_t concurrency = 4;
     Duration step_time = 300ms;
     bool steady = false;
-    bool claims = true;       // or else solvers just attach, as when they are started elsewhere
-    bool spread = false;      // see Solver::Options
-    bool edits_text = false;  // see Editor
+    bool claims = true;         // or else solvers just attach, as when they are started elsewhere
+    bool spread = false;        // see Solver::Options
+    bool edits_text = false;    // see Editor
+    bool keeps_epochs = false;  // in the ranks' memory
     double unbuffered_share = 0;
     double fingerprinted_share = 0;  // of which some are on the wrong mesh
   };
