@@ -66,7 +66,7 @@ def with_another_digest_and_past(events, answers):
     answer["manifest_digest"] ^= 1
     answers.append((*asked, json.dumps(answer)))
     told = {"run": 0, "attempt": 999, "state": "fenced", "owner": "mine", "reason": "none"}
-    answers.append((*answers[-1][:3], "fences", 200, json.dumps({"attempts": [told]})))
+    answers.append((*answers[0][:3], "fences", 200, json.dumps({"attempts": [told]})))
 
 
 def test_a_restored_study_keeps_its_promises_and_a_false_record_does_not(tmp_path):

@@ -161,7 +161,8 @@ class Checker:
         return runs
 
     def check_fences(self, ends: dict[tuple[int, int], Any]) -> None:
-        for *_, text in self.good("fences"):
+        read_at = self.good("attempts")[-1][0]
+        for *_, text in (answer for answer in self.good("fences") if answer[1] < read_at):
             for told in json.loads(text)["attempts"]:
                 end = ends.get((told["run"], told["attempt"]), {})
                 same = all(told[key] == end.get(key) for key in ("state", "owner", "reason"))

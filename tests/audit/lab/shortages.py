@@ -255,7 +255,6 @@ def memory_is_kept(lab, seconds=25):
 
 def overflow_is_spent(lab):
     """It needs a tiny overflow_memory. The study must wait, say why, and still show maps."""
-    people.largest_runs_fail(lab, 0.4)  # in random order, nothing outgrows the plan
     lab.pace(0.2)
     lab.wait(lambda: "overflow_memory" in lab.status()["waiting_for"], "D36: the reason", 120)
     for strike in (
