@@ -115,6 +115,10 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [What the maps were made from](current-maps.md): when `maps.nc` is current, and keeping strangers out of exports.
 - [Place and time](place-and-time.md): dates and reference systems in exports, and what the page may say.
 - [The live page](live-page.md): drawing 8 million cells without a GPU.
+- [Naming a manifest instead of sending it](naming-manifests.md): readers fetch only new runs.
+- [Many readers of an epoch that has passed](pinned-readers.md): keeping its state in idle memory.
+- [Exporting at the disk's speed](export-speed.md): reading while the disk writes.
+- [Exact maps from wet values](exact-maps.md): windows on disk, and what weights need next.
 
 ## Knowing that it works
 

@@ -92,3 +92,21 @@ Each run of the warm-up writes 320 MB to the one disk, which tests were sharing.
 
 Melissa took in 223 million values a CPU-second half an hour later, in one window of 20 s, at a load average above 90. That puts us at **about 0.74 of it,** though the two were not alternated.
 The bar of 1.25 would be 144 ms a run.
+
+## Beside 0.4.0, on an idle machine
+
+`paced --concurrency 100 --windows 500 --window-s 10`, at the full share, on `48a8698c` and `8a55654e` in turn. Every answer was right. The host took cycles from the third pair.
+
+| | 0.4.0 | Now |
+|---|---|---|
+| Million values a CPU-second | 98, 95, 74 | 103, 96, 90 |
+| Ranks' CPU-seconds a run: runs 0-40 | 1.97, 1.35, 1.74 | 0.73, 0.74, 0.88 |
+| Runs 40-50 | 1.62, 1.69, 2.01 | 1.43, 1.44, 1.63 |
+| Runs 500-510 | 0.33, 0.35, 0.45 | 0.33, 0.35, 0.37 |
+| A rank's peak, GB | 5.65, 5.68, 5.65 | 4.83, 4.76, 4.69 |
+| `ack_p99_s` | 0.20, 0.23, 0.32 | 0.19, 0.25, 0.22 |
+| `coordination_cores` | 0.035, 0.036, 0.051 | 0.037, 0.043, 0.046 |
+
+**At run 500 there is no gain,** though the cipher and the shared log each gained by themselves. So something has given those back. We have not found what. The suspects are 12 staging
+slots in place of 24, which halve the runs that one pass over the state serves, and settling sooner. A window of ten runs is also short beside a pass of 24 and the time between
+checkpoints, so it may flatter either side. Next: windows of 60, with `--staging-mb` giving both builds 24 slots.

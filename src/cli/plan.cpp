@@ -66,9 +66,9 @@ json plan_of(const study::Study& study, const Options& options) {
   const unsigned threads = memory.threads(roomy, {ranks, ranks});
   const double overflow = study::forecast_overflow(layout, study.runs.count);
   const auto most_memory = [&](uint32_t among) {
-    const uint32_t shards = memory.primaries_among(among);
-    return uint64_t(std::ceil(memory.most_if_roomy(shards, staging(among), threads) +
-                              memory.for_overflow(shards, overflow)));
+    const uint32_t held = memory.primaries_among(among);
+    return uint64_t(std::ceil(memory.most_if_roomy(held, staging(among), threads) +
+                              memory.for_overflow(held, overflow)));
   };
   const study::RankDisk ample = study::disk_of_rank(study, needs, ranks, kAmple);
   const auto disk = [&](uint32_t among, double log_ratio, double share = 0) {

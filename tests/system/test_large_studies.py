@@ -2,6 +2,8 @@
 
 import pytest
 
+import quorra
+from support.cluster import Cluster
 from support.given_values import SERVER, one_run, uniform_parameters
 from support.preload import preload
 from support.studies import play, synthetic_study
@@ -31,11 +33,18 @@ ssize_t pread64(int file, void* out, size_t size, off_t offset) {
 """
 
 
+def stop_without_index(cluster: Cluster) -> None:
+    """The ranks must then read all their files before they join."""
+    cluster.down()
+    for index in cluster.dir.glob("nodes/rank-*/index"):
+        index.unlink()
+
+
 def test_a_restart_waits_for_a_rank_that_is_reading_its_disk(make_cluster, tmp_path):
     """A library makes one rank's files as slow to read as 27 GB at 330 MB/s."""
     cluster = make_cluster().up()
     play(cluster, range(3))
-    cluster.down()
+    stop_without_index(cluster)
     cluster.environment |= preload(SLOW_DISK, tmp_path / "slow.so") | {
         "SLOW_FILES": "rank-1/shard-"
     }
@@ -49,12 +58,25 @@ def test_a_restart_waits_for_a_rank_that_is_reading_its_disk(make_cluster, tmp_p
 def test_a_start_gives_up_on_a_disk_that_hangs(make_cluster, tmp_path):
     cluster = make_cluster().up()
     play(cluster, range(3))
-    cluster.down()
+    stop_without_index(cluster)
     hang = {"SLOW_FILES": "rank-1/shard-", "SLOW_SECONDS": "3600"}
     cluster.environment |= preload(SLOW_DISK, tmp_path / "slow.so") | hang
     done = cluster.quorra("up", cluster.study_file, "--timeout", 2, check=False, timeout=90)
     assert done.returncode != 0
     assert "rank-1 is reading its disk, which does not answer" in done.stderr
+
+
+def test_a_study_resumes_from_its_index_around_a_disk_that_hangs(make_cluster, tmp_path) -> None:
+    cluster = make_cluster().up()
+    play(cluster, range(3))
+    before = quorra.open(cluster.dir).depth.values
+    cluster.down()
+    hang = {"SLOW_FILES": "rank-1/shard-", "SLOW_SECONDS": "3600"}
+    cluster.environment |= preload(SLOW_DISK, tmp_path / "slow.so") | hang
+    cluster.up()
+    assert (quorra.open(cluster.dir).depth.values == before).all()
+    play(cluster, range(3, 5))
+    assert quorra.open(cluster.dir).sizes["run"] == 5
 
 
 @pytest.mark.parametrize(

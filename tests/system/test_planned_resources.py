@@ -359,7 +359,7 @@ def test_retried_runs_keep_their_error_within_the_plans_memory(
 @needs_mounts
 def test_states_that_outgrow_the_least_memory_go_on_from_disk_within_it(make_large_cluster) -> None:
     size: dict[str, Any] = {"cells": 6000, "steps": 16, "runs": {"count": 1500, "concurrency": 8}}
-    accuracy = {"percentiles": [10, 30, 50, 70, 95], "error": [1] * 5}
+    accuracy: dict[str, Any] = {"percentiles": [10, 30, 50, 70, 95], "error": [1] * 5}
     cluster = make_large_cluster({**size, **accuracy, "server": SERVER})
 
     on_disk = retry_the_largest_floods(cluster, "rank_least_memory_bytes")

@@ -174,6 +174,7 @@ def test_cells_outside_the_error_are_owned_up_to_first_and_in_the_exit_code(make
     assert done.returncode == 3 and "outside the stated error" in done.stderr
     with xarray.open_dataset(cluster.dir / "maps.nc") as maps, quorra.open(cluster.dir) as live:
         assert next(iter(maps.attrs)) == "warning"
+        assert (maps.attrs["source"], maps.attrs["planned_runs"]) == ("Quorra", 200)
         assert maps.attrs["cells_outside_stated_error"] > 0
         assert "outside the stated error" in live.attrs["warning"]
     assert cluster.run(check=False).returncode == 3

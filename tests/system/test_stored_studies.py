@@ -19,6 +19,7 @@ from support.reference import estimator_of, exact_quantiles, reference_maps
 from support.viewer import Viewer
 
 ARCHIVES = sorted((ROOT / "tests/stored").glob("format-*/*.tar.xz"))
+SLOTTED_FORMATS = "format-7", "format-8"
 
 
 @pytest.fixture(params=ARCHIVES, ids=lambda path: f"{path.parent.name}/{path.name[:-7]}")
@@ -32,6 +33,7 @@ def hosts(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[list[Clust
         with hosts_of(CASES[name], tmp_path) as hosts:
             for host in hosts:
                 host.environment["QUORRA_ORIGINAL"] = str(host.dir)
+                (host.home / "archive").symlink_to(request.param)
             yield hosts
             print(*(host.log_tails() for host in hosts))
 
@@ -68,6 +70,7 @@ def assert_right_percentiles(cluster: Cluster, maps: xarray.Dataset) -> None:
         np.testing.assert_array_equal((estimate, lower, upper), (exact,) * 3)
         assert not maps["depth_rank_error"].values.any()
         return
+    stored_as = (cluster.home / "archive").readlink().parent.name
     np.testing.assert_array_equal(
         (estimate, lower, upper),
         reference_maps(
@@ -75,7 +78,7 @@ def assert_right_percentiles(cluster: Cluster, maps: xarray.Dataset) -> None:
             cells,
             steps,
             precision=field.get("precision", "float32"),
-            slotted_runs=STORED_RUNS,
+            slotted_runs=STORED_RUNS if stored_as in SLOTTED_FORMATS else 0,
             **estimator_of(Viewer(cluster).json("/v1/study")),
         ),
     )

@@ -195,7 +195,22 @@ void NetcdfWriter::put_identity(const Contents& contents) {
 }
 
 void NetcdfWriter::put_verdict(const Contents& contents) {
-  put_text(NC_GLOBAL, "warning", warning_about(contents));
+  int earlier = 0;
+  const std::string warning = warning_about(contents);
+  if (!warning.empty()) check(nc_inq_natts(id_, &earlier));
+  put_text(NC_GLOBAL, "warning", warning);
+  // It must be seen first, and attributes are listed in the order of their making.
+  for (; earlier > 0; --earlier) {
+    char name[NC_MAX_NAME + 1];
+    nc_type type = NC_NAT;
+    size_t length = 0;
+    check(nc_inq_attname(id_, NC_GLOBAL, 0, name));
+    check(nc_inq_att(id_, NC_GLOBAL, name, &type, &length));
+    std::vector<uint64_t> room(length);
+    check(nc_get_att(id_, NC_GLOBAL, name, room.data()));
+    check(nc_del_att(id_, NC_GLOBAL, name));
+    check(nc_put_att(id_, NC_GLOBAL, name, type, length, room.data()));
+  }
   put_text(NC_GLOBAL, "stated_error", contents.verdict.statement);
   put_text(NC_GLOBAL, "stated_error_verdict", contents.verdict.text);
   if (const unsigned long long outside = contents.verdict.outside; !contents.verdict.text.empty()) {
