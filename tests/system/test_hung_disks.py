@@ -34,9 +34,10 @@ WRAP(int, fdatasync, (int fd), (fd))
 """
 
 
-def started(make_cluster, tmp_path, **server) -> Cluster:
+def started(make_cluster, tmp_path, unkept: tuple[str, ...] = (), **server) -> Cluster:
     server = {"threads": 1, "checkpoint_log_ratio": 50} | server
-    changes = {"server": server, "fields": {"depth": {"keep_values": True}}}
+    fields = {name: {"keep_values": name not in unkept} for name in ("depth", *unkept)}
+    changes = {"server": server, "fields": fields}
     cluster = make_cluster(synthetic_study(6, changes=changes))
     cluster.environment |= preload(HANG, tmp_path / "hang.so") | {"HUNG": f"{tmp_path}/hung"}
     play(cluster.up(), [0, 1, 2, 3])
@@ -67,7 +68,7 @@ def test_another_copy_answers_for_it_while_no_runs_arrive(make_cluster, tmp_path
 
 
 def test_a_stuck_read_goes_elsewhere_while_others_are_answered(make_cluster, tmp_path):
-    cluster = started(make_cluster, tmp_path, ranks=2, threads=4)
+    cluster = started(make_cluster, tmp_path, unkept=("speed",), ranks=2, threads=4)
     token = hmac.new(cluster.secret.encode(), b"quorra viewer", "sha256").hexdigest()[:32]
     url = f"{cluster.status()['url']}/view/{token}/v1/"
     cells = cluster.study["cells"]
@@ -81,10 +82,10 @@ def test_a_stuck_read_goes_elsewhere_while_others_are_answered(make_cluster, tmp
         return any(read(f"values/depth?cells={cell}") > 3 for cell in range(0, cells, cells // 8))
 
     with ThreadPoolExecutor() as pool, hung(tmp_path):
-        values, stride = pool.submit(read_until_one_is_stuck), 0
+        values, percentile = pool.submit(read_until_one_is_stuck), 0
         while not wait([values], 2).done:
-            read(f"accuracy?stride={(stride := stride + 1)}")  # which is from memory
-        assert values.result()
+            read(f"maps/speed?statistics=p{(percentile := percentile + 1)}")  # from memory
+        assert values.result() and percentile > 0
 
 
 def waits_to_take_over(status) -> bool:

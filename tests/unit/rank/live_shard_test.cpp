@@ -223,7 +223,7 @@ TEST_P(TwoPrimaries, ACommitBetweenRoundsCopiesNothingOfTheState) {
 TEST_P(TwoPrimaries, HaveTheSameBitsThoughOneSettlesALongEpochAsItFolds) {
   constexpr uint32_t kEpoch = 80;
   load(first, {}, {}), load(second, {}, {});
-  bool settled = false;
+  std::vector<uint32_t> backlogs;
   for (Label label; label.runs + kEpoch <= kRuns;) {
     const Label last =
         std::exchange(label, {label.epoch + 1, label.epoch + 1, label.runs + kEpoch});
@@ -232,12 +232,15 @@ TEST_P(TwoPrimaries, HaveTheSameBitsThoughOneSettlesALongEpochAsItFolds) {
     log.records.push_back(fold(first, label, last.runs));
     load(second, log, label);
     const StatePtr state = first.snapshot(label.epoch, label.proposal);
-    settled |= std::ranges::count(state->slabs, 0u, &estimator::SlabState::backlog_runs) > 0;
+    for (const estimator::SlabState& slab : state->slabs) backlogs.push_back(slab.backlog_runs());
     EXPECT_TRUE(checkpoint_bytes(state) ==
                 checkpoint_bytes(second.snapshot(label.epoch, label.proposal)));
   }
-  // Packed tiles settle within every such epoch, at the end of each block.
-  EXPECT_TRUE(settled || GetParam() == estimator::EstimatorKind::kStated);
+  if (GetParam() == estimator::EstimatorKind::kStated) {
+    EXPECT_LT(std::ranges::max(backlogs), kEpoch) << "Packed tiles settle within every such epoch.";
+  } else {
+    EXPECT_EQ(std::ranges::min(backlogs), 0u);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Kinds, TwoPrimaries,
