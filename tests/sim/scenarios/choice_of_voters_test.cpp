@@ -117,6 +117,30 @@ TEST(ChoiceOfVoters, HostThatReturnsVotesBeforeItHoldsAnything) {
   study.complete_runs(2, 4);
 }
 
+TEST(ChoiceOfVoters, HostThatReturnsKeepsItsVoteBetweenItsGreetingAndItsReport) {
+  SimulatedStudy study({.ranks = 6, .ranks_per_host = 2, .shards = 12});
+  study.complete_runs(0, 2);
+  for (const size_t rank : {0, 1}) study.ranks[rank].node().pause();
+  study.world.run_for(10s);
+  ASSERT_THAT(ledger_of(study).voters(), SizeIs(5));
+
+  Node& voter = study.ranks[ledger_of(study).voters().contains("rank-0") ? 0 : 1].node();
+  bool greeted = false;
+  const auto usual = study.fabric.on_send;
+  study.fabric.on_send = [&](const Node& from, const std::string& to, ByteView head,
+                             const Buffer& payload) {
+    greeted |=
+        to == voter.address() && std::holds_alternative<wire::Lead>(decode<wire::Message>(head));
+    usual(from, to, head, payload);
+  };
+  voter.resume();
+  study.await("its greeting", [&] { return greeted; });
+  study.fabric.on_send = usual;
+  voter.pause();
+  study.world.run_for(500ms);
+  EXPECT_THAT(ledger_of(study).voters(), SizeIs(5));
+}
+
 TEST(ChoiceOfVoters, RankThatIsGivenNoShardsKeepsItsVoteIfNobodyElseCanHaveIt) {
   SimulatedStudy study({.ranks = 3});
   study.complete_runs(0, 2);
