@@ -81,7 +81,7 @@ def test_a_restored_study_keeps_its_promises_and_a_false_record_does_not(tmp_pat
     falsehoods |= {"D3": with_an_abandoned_run, "D88 D91": with_another_digest_and_past}
     falsehoods |= {"D1": with_a_run_shown_early, "D11": with_a_statistic_left_out}
     for rows, falsify in falsehoods.items():
-        record, false = Checker(home), shutil.copytree(home, tmp_path / rows)
+        record, false = Checker(home), shutil.copytree(home, tmp_path / rows, symlinks=True)
         falsify(record.events, record.answers)
         (false / "solvers.jsonl").write_text("".join(f"{json.dumps(e)}\n" for e in record.events))
         (false / "answers.pickle").write_bytes(b"".join(map(pickle.dumps, record.answers)))

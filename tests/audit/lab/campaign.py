@@ -59,8 +59,7 @@ STUDIES = {
     "shared-shortages": """1,1,1 seconds=3,count=300,worn_disks=1,shared=1
         every_quota_spent:1000000+leaders_lost:2 every_quota_spent killed_for_memory:any:0.5
         allocations_fail:any:coordinator+leaders_lost:3 stop_and_resume""",
-    "overflow": """2,1,1
-        seconds=3,bare=1,steps=1,trend=1,count=500,wet_share=0.1,overflow_memory=2000
+    "overflow": """2,1,1 seconds=3,trend=1,count=500,wet_share=0.1,overflow_memory=2000
         overflow_is_spent""",
     "too-wet": """2,1,1 seconds=2,count=300,wet_share=0.05,trend=1,max_attempts=4 hurried storm:12:y
         largest_runs_fail blackout""",

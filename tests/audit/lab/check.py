@@ -62,6 +62,7 @@ class Checker:
         self.study, self.finished, self.file = facts["study"], facts["finished"], facts["maps"]
         self.frozen, self.pages = facts["frozen"], facts["pages"]
         self.may_crash, self.table = facts["may_crash"], facts["table"]
+        self.upgraded_at = facts["upgraded_at"]
         lines = (home / "solvers.jsonl").read_text().split("\n")[:-1]
         self.events = [json.loads(line[line.rindex('{"kind"') :]) for line in lines]
         self.answers: list[Any] = []
@@ -103,6 +104,8 @@ class Checker:
             head, array = unframe(text) if kind in ("maps", "values") else (json.loads(text), None)
             epoch = head["epoch"]
             what = f"{route} at epoch {epoch}, from {url} at {began:.1f}"
+            named = "manifest_digest" in head or began < self.upgraded_at
+            self.need(named, "D91 every answer has a digest", what)
             runs = self.runs_of(query, head, what)
             self.need(
                 lengths.setdefault(epoch, len(runs)) == len(runs),
@@ -161,7 +164,7 @@ class Checker:
         return runs
 
     def check_fences(self, ends: dict[tuple[int, int], Any]) -> None:
-        read_at = self.good("attempts")[-1][0]
+        read_at = math.inf if self.finished else self.good("attempts")[-1][0]
         for *_, text in (answer for answer in self.good("fences") if answer[1] < read_at):
             for told in json.loads(text)["attempts"]:
                 end = ends.get((told["run"], told["attempt"]), {})

@@ -390,6 +390,7 @@ class Lab:
     def install(self, build: Path) -> None:
         (self.home / "release").unlink(missing_ok=True)
         (self.home / "release").symlink_to(build)
+        self.upgraded_at = now() if build == BUILD else float("inf")
 
     def make_project(self, solver: list[str]) -> None:
         """The study gets a table, a template, and a script that writes in its input folders."""
@@ -778,7 +779,7 @@ class Lab:
         finished = bool(self.launcher) and self.launcher.poll() == 0
         facts = {"study": self.study, "finished": finished, "maps": str(self.home / "maps.nc")}
         facts |= {"frozen": self.frozen, "pages": self.pages, "may_crash": self.may_crash}
-        facts["table"] = self.table
+        facts |= {"table": self.table, "upgraded_at": self.upgraded_at}
         sh("cp", self.client.dir / "maps.nc", self.home, check=False)
         (self.home / "facts.json").write_text(json.dumps(facts))
         for host in self.everyone:

@@ -24,7 +24,7 @@ import pytest
 
 from audit.lab import clients, edits, faults, machines, people, probes, shortages, stored, timings
 from audit.lab.check import check
-from audit.lab.lab import Broken, Lab, sh
+from audit.lab.lab import STUDY, Broken, Lab, merged, sh
 from audit.rig.rig import why_not_isolated
 from support.cluster import BUILD, ROOT
 
@@ -81,7 +81,8 @@ def make_lab(home: Path, ranks: str, options: str) -> Lab:
     if server.pop("alike", False):  # fields that can share bundles with depth
         fields |= {"height": {"moments": True}, "level": {"moments": True, "keep_values": True}}
     if share := server.pop("wet_share", 0):
-        fields["depth"] = {"wet_share": share}
+        for name in merged(STUDY, changes)["fields"]:
+            fields.setdefault(name, {})["wet_share"] = share
     if server.pop("packed", False):
         runs["scheduler"] = "packed"
     if server.pop("plain", False):
