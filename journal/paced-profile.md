@@ -107,6 +107,14 @@ The bar of 1.25 would be 144 ms a run.
 | `ack_p99_s` | 0.20, 0.23, 0.32 | 0.19, 0.25, 0.22 |
 | `coordination_cores` | 0.035, 0.036, 0.051 | 0.037, 0.043, 0.046 |
 
-**At run 500 there is no gain,** though the cipher and the shared log each gained by themselves. So something has given those back. We have not found what. The suspects are 12 staging
-slots in place of 24, which halve the runs that one pass over the state serves, and settling sooner. A window of ten runs is also short beside a pass of 24 and the time between
-checkpoints, so it may flatter either side. Next: windows of 60, with `--staging-mb` giving both builds 24 slots.
+**At run 500 that shows no gain,** though the cipher and the shared log each gained by themselves. We suspected the 12 staging slots, which halve the runs that one pass over the state serves.
+So we ran three studies side by side, once, on another machine: `--cells 167000 --concurrency 60 --windows 400 --window-s 50 --no-pin`.
+
+| Half the share | 0.4.0 | Now | Now, with 24 slots |
+|---|---|---|---|
+| Million values a CPU-second | 82 | 116 | 118 |
+| Ranks' CPU-seconds a run, runs 400-450 | 0.193 | 0.126 | 0.131 |
+| A rank's peak, GB | 3.17 | 2.67 | 3.03 |
+
+The slots are not the cause, and here the gain is 1.4. **The two trials disagree, and we do not know why.** A window of ten runs is short beside a pass of 24 and the time between checkpoints, which
+fall at other runs in each build. This window had no checkpoint at all. Next: the full share, with the usual windows of 60.

@@ -33,10 +33,11 @@ ssize_t pread64(int file, void* out, size_t size, off_t offset) {
 """
 
 
-def stop_without_index(cluster: Cluster) -> None:
+def delete_indexes(cluster: Cluster) -> None:
     """The ranks must then read all their files before they join."""
-    cluster.down()
-    for index in cluster.dir.glob("nodes/rank-*/index"):
+    indexes = list(cluster.dir.glob("nodes/rank-*/index"))
+    assert indexes
+    for index in indexes:
         index.unlink()
 
 
@@ -44,12 +45,14 @@ def test_a_restart_waits_for_a_rank_that_is_reading_its_disk(make_cluster, tmp_p
     """A library makes one rank's files as slow to read as 27 GB at 330 MB/s."""
     cluster = make_cluster().up()
     play(cluster, range(3))
-    stop_without_index(cluster)
+    cluster.down()
+    delete_indexes(cluster)
     cluster.environment |= preload(SLOW_DISK, tmp_path / "slow.so") | {
         "SLOW_FILES": "rank-1/shard-"
     }
     cluster.environment["SLOW_SECONDS"] = "4"
     cluster.quorra("export")  # the control
+    delete_indexes(cluster)
     cluster.environment["SLOW_SECONDS"] = "82"
     done = cluster.quorra("export", check=False)
     assert done.returncode == 0, done.stderr[-600:]
@@ -58,7 +61,8 @@ def test_a_restart_waits_for_a_rank_that_is_reading_its_disk(make_cluster, tmp_p
 def test_a_start_gives_up_on_a_disk_that_hangs(make_cluster, tmp_path):
     cluster = make_cluster().up()
     play(cluster, range(3))
-    stop_without_index(cluster)
+    cluster.down()
+    delete_indexes(cluster)
     hang = {"SLOW_FILES": "rank-1/shard-", "SLOW_SECONDS": "3600"}
     cluster.environment |= preload(SLOW_DISK, tmp_path / "slow.so") | hang
     done = cluster.quorra("up", cluster.study_file, "--timeout", 2, check=False, timeout=90)
