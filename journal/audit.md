@@ -490,3 +490,23 @@ Four new checks were wrong at first, and each of their studies was played again:
 The first form of `edits_as_nodes_fail` struck without a pause, so only three edits got through in 80 s. It now strikes once for each edit.
 
 Twice, six runs took 30 s where they usually take 4 s. The logs show etcd not answering, at a time when other work kept the machine waiting for its disk 70% of the time.
+
+## Snapshots, bundles and absent hosts
+
+No study had a ledger long enough for a snapshot, many slabs in a bundle, or a host small enough to be awaited. A second launcher now claims runs and gives them up with long reasons,
+which needs no switch in the product. `lab/stored.py` reads the ranks' files to show that a study got there. Nothing was lost or wrong, but three faults kept studies waiting. Each now has a scenario.
+
+| What happened | In 0.4.0 | Cause |
+|---|---|---|
+| A second host went 13 s after the first, and maps stopped. | Went on | The new copies were not yet holders, and [a late shard with no holder up was never placed](absent-hosts.md). |
+| Of five hosts, the second went in a blackout, and no leader could take over. | Went on | The awaited host kept its votes, and ranks that restart are doubted. |
+| Of three hosts, one left half a second after another had returned, and commits stopped. | The same, in one study of three | The returning voter was dismissed between its greeting and its first report, for 66 ms. |
+
+Fifteen studies are not counted, because the audit was at fault:
+
+- Two took `shard-all` for a shard when they counted copies. The count now reads the shared logs.
+- Seven never overflowed, and three more such trials were cut short. We guessed that retrying one field's largest runs would do it, but overflow is counted for a whole shard. Too low a `wet_share` does.
+- One was stopped by a check that wanted exact maps' intervals to have no width, though rounded doubles widen them by a step. Six other records were checked again.
+- In two, we copied the library over itself while solvers ran, and they crashed in that second.
+
+One more lost its record when the machine's disk filled. `test_campaign.py` had been copying the whole build, through a link, for each false record.
