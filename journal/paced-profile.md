@@ -118,3 +118,15 @@ So we ran three studies side by side, once, on another machine: `--cells 167000 
 
 The slots are not the cause, and here the gain is 1.4. **The two trials disagree, and we do not know why.** A window of ten runs is short beside a pass of 24 and the time between checkpoints, which
 fall at other runs in each build. This window had no checkpoint at all. Next: the full share, with the usual windows of 60.
+
+A third trial ran three studies side by side, once, on separate cores but one disk: `--concurrency 100 --windows 300,1000 --window-s 40 --no-pin`. Every answer was right.
+
+| | 0.4.0 | Now | Now, `error = 2`, a quarter of the share |
+|---|---|---|---|
+| Million values a CPU-second | 77 | 156, or 0.81 of Melissa | 38, and it fell behind the pace |
+| Ranks' CPU-seconds a run, from run 300 (checkpoints) | 0.33 (2) | 0.26 (0) | 0.27 (4) |
+| From run 1,000 | 0.47 (11) | 0.20 (2) | 0.20 (3) |
+| A rank's peak, GB | 5.71 | 4.89 | 3.53 |
+| `ack_p99_s` | 3.9 | 1.0 | 2.8 |
+
+That gain of 2 is flattered: eleven of 0.4.0's checkpoints fell in its last window, which stands for most of the study. So short windows cannot settle this. Time whole studies.
