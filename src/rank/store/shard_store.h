@@ -11,38 +11,10 @@
 
 #include "protocol/ledger/state.h"
 #include "rank/store/segment_scan.h"
-#include "rank/store/shared_files.h"
 #include "rank/store/stop_index.h"
+#include "rank/store/volume.h"
 
 namespace quorra::rank {
-
-// What all the shards on one rank's disk share.
-struct Volume {
-  Disk& disk;
-  uint64_t study_id = 0;
-  uint32_t slabs = 0;
-  ShardId keeping_shards = 0;           // the first so many have kept values
-  uint32_t bundles = slabs;             // the sections of a checkpoint; a handoff has its slabs
-  std::atomic<uint64_t> next_file = 0;  // file names are never reused
-  std::atomic<uint64_t> bytes_written = 0;
-  std::atomic<uint64_t> damage_found = 0;
-  SharedFiles shared;
-
-  // No file that a rank had when it saw some epoch published is about one that is more than this
-  // much later: one more may have been appended, and another proposed.
-  static constexpr Epoch kMostEpochsAhead = 2;
-
-  // Removes a file that would do no harm if it stayed. So it does stay, until the next start, if
-  // the disk will not part with it.
-  void discard(const std::string& name) const;
-  // Likewise those that SharedFiles::take_unheld() gave.
-  void remove_shared(std::span<const std::string> names);
-  // Opens a file that an earlier process wrote. That may have died before its sync, or after one
-  // that failed, so reads come from the medium. Throws Unreadable if that cannot be arranged.
-  std::shared_ptr<File> open_as_stored(const std::string& name) const;
-  // Whether a segment with this header could be in that shard's files.
-  bool fits(const SegmentHeader& header, ShardId shard) const;
-};
 
 // How to rebuild a shard at some epoch: a checkpoint (null at epoch 0), then records in order.
 struct Recipe {
@@ -53,6 +25,9 @@ struct Recipe {
 // One shard's checkpoints, log and archives (rank/kept_values.h). It stores every record that it is
 // given, even of a proposal that later fails; the ledger says which of them count. Thread-safe. The
 // methods that take a ledger never block, and the rest do, and may throw DiskError.
+//
+// shard_store.cpp has the index and what is asked of it. shard_store_writes.cpp changes the files,
+// and shard_store_checks.cpp reads them back, at a start or to find damage.
 class ShardStore {
  public:
   // A checkpoint file on its way to the disk. It counts for nothing until it is adopted.

@@ -1,0 +1,212 @@
+// How a ShardStore finds out what its files hold: at a start, and by scrubbing.
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <cinttypes>
+#include <cstdio>
+#include <set>
+
+#include "rank/store/shard_store.h"
+
+namespace quorra::rank {
+namespace {
+
+ShardStore& store_of(ShardStore::Stores& stores, Volume& volume, ShardId shard) {
+  auto& store = stores[shard];
+  if (!store) store = std::make_shared<ShardStore>(volume, shard);
+  return *store;
+}
+
+// Of the file that has this name now, which need not be the one that is open. The greatest possible
+// if that cannot be told.
+uint64_t present_size(Disk& disk, const std::string& name) try {
+  return disk.open(name)->size();
+} catch (const CorruptData&) {
+  return UINT64_MAX;
+} catch (const DiskFault&) {
+  return UINT64_MAX;
+}
+
+}  // namespace
+
+ShardStore::Stores ShardStore::recover(Volume& volume, ShardId shards) {
+  Stores stores;
+  const StopIndex known = StopIndex::take(volume.disk, volume.study_id);
+  for (const std::string& name : volume.disk.list()) {
+    ShardId shard = 0;
+    uint64_t serial = 0;
+    if (SharedFiles::is_shared(name) &&
+        std::sscanf(&name[SharedFiles::kPrefix.size()], "%18" SCNu64, &serial) == 1) {
+      recover_shared_file(volume, name, shards, known, stores);
+    } else if (std::sscanf(name.c_str(), "shard-%9" SCNu32 "-%18" SCNu64, &shard, &serial) == 2) {
+      store_of(stores, volume, shard).recover_file(name, known);
+    } else {
+      continue;
+    }
+    volume.next_file = std::max(volume.next_file.load(), serial + 1);
+  }
+  volume.remove_shared(volume.shared.take_unheld());
+  volume.disk.sync_names();
+  return stores;
+}
+
+void ShardStore::write_stop_index(Volume& volume, const Stores& stores) {
+  std::map<std::string, std::vector<SegmentPtr>> files;
+  std::set<std::string> doubtful;
+  for (const auto& [shard, store] : stores) {
+    const std::lock_guard lock(store->mutex_);
+    for (const auto& [name, stored] : store->files_) {
+      std::ranges::copy(stored.segments, std::back_inserter(files[name]));
+      if (stored.partly_unscanned || std::ranges::any_of(stored.segments, &StoredSegment::damaged))
+        doubtful.insert(name);
+    }
+  }
+  std::erase_if(files, [&](const auto& file) {
+    return file.second.empty() || doubtful.contains(file.first);
+  });
+  if (!files.empty()) StopIndex::write(volume.disk, volume.study_id, files);
+}
+
+void ShardStore::recover_shared_file(Volume& volume, const std::string& name, ShardId shards,
+                                     const StopIndex& known, Stores& stores) {
+  std::shared_ptr<File> file;
+  Scan found{.has_gaps = true};
+  bool is_listed = false;
+  try {
+    file = volume.open_as_stored(name);
+    const auto interest = [&](const SegmentHeader& header, uint64_t) {
+      const SegmentLabel& label = header.label;
+      const bool belongs = label.kind == SegmentKind::kRecord && label.shard < shards &&
+                           volume.fits(header, label.shard);
+      return belongs ? Interest::kCheck : Interest::kMisplaced;
+    };
+    std::optional<Scan> listed = known.find(name, file, interest);
+    is_listed = listed.has_value();
+    found = listed ? std::move(*listed) : scan_segments(file, name, volume.study_id, interest);
+  } catch (const Unreadable& error) {
+    spdlog::warn(error.what());
+  }
+  volume.shared.add(name);
+  for (const SegmentPtr& record : found.sound) {
+    ShardStore& store = store_of(stores, volume, record->label().shard);
+    store.index(file, record);
+    if (is_listed) store.taken_on_trust_ = true;
+  }
+  for (ShardId shard = 0; shard < shards; ++shard) {
+    if (found.has_gaps || found.unread.contains(shard))
+      store_of(stores, volume, shard).note_unscanned(name, file);
+  }
+  volume.shared.finish(name, found.file_bytes);
+  if (!found.read_all()) spdlog::warn("part of {} cannot be read", name);
+  volume.damage_found += found.damaged + !found.read_all();
+}
+
+void ShardStore::note_unscanned(const std::string& name, const std::shared_ptr<File>& file) {
+  const std::lock_guard lock(mutex_);
+  if (StoredFile* stored = hold(name, file, 0)) stored->partly_unscanned = true;
+}
+
+void ShardStore::recover_file(const std::string& name, const StopIndex& known) {
+  std::shared_ptr<File> file;
+  Scan found{.has_gaps = true};
+  try {
+    file = volume_.open_as_stored(name);
+    const auto interest = [this](const SegmentHeader& header, uint64_t) {
+      return volume_.fits(header, shard_) ? Interest::kCheck : Interest::kMisplaced;
+    };
+    if (std::optional<Scan> listed = known.find(name, file, interest)) {
+      taken_on_trust_ = true;
+      found = std::move(*listed);
+      for (const SegmentPtr& segment : found.sound) index(file, segment);
+    } else {
+      found = scan(name, file);
+    }
+  } catch (const Unreadable& error) {
+    spdlog::warn(error.what());
+  }
+  if (!found.read_all()) {
+    spdlog::warn("part of {} cannot be read", name);
+    ++volume_.damage_found;
+    note_unscanned(name, file);
+  } else if (found.sound.empty()) {
+    volume_.discard(name);
+  } else if (const StoredFile& stored = files_.at(name);
+             stored.segments[0]->label().kind == SegmentKind::kArchive &&
+             stored.bytes == found.file_bytes && !volume_.disk.may_get_late_writes()) {
+    // It is sound throughout. Archives are never removed, so each restart would add a file.
+    archive_.file = file;
+    archive_.name = name;
+    archive_.bytes = found.file_bytes;
+  }
+}
+
+Scan ShardStore::scan(const std::string& name, const std::shared_ptr<File>& file,
+                      std::span<const SegmentPtr> known) {
+  std::set<uint64_t> known_offsets;
+  for (const SegmentPtr& segment : known) known_offsets.insert(segment->offset());
+  const auto interest = [&](const SegmentHeader& header, uint64_t offset) {
+    const bool is_anothers = SharedFiles::is_shared(name) && header.label.shard != shard_;
+    if (is_anothers || known_offsets.contains(offset)) return Interest::kSkip;
+    return volume_.fits(header, shard_) ? Interest::kCheck : Interest::kMisplaced;
+  };
+  Scan found = scan_segments(file, name, volume_.study_id, interest, &volume_.disk);
+  volume_.damage_found += found.damaged;
+  for (const SegmentPtr& segment : found.sound) index(file, segment);
+  return found;
+}
+
+void ShardStore::scrub() {
+  std::map<std::string, StoredFile> files;
+  {
+    const std::lock_guard lock(mutex_);
+    files = files_;
+  }
+  std::optional<std::vector<std::string>> listed;
+  try {
+    listed = volume_.disk.list();
+  } catch (const DiskFault&) {
+    // The files themselves may be sound.
+  }
+  for (const auto& [name, stored] : files) {
+    const bool vanished = listed && std::ranges::count(*listed, name) == 0;
+    const auto close = [&, &closed = name] {
+      volume_.shared.close(closed);
+      for (Tail* tail : {&log_, &archive_}) {
+        const std::lock_guard writing(tail->writing);
+        if (closed == tail->name) tail->file.reset();
+      }
+    };
+    const uint64_t size = vanished ? 0 : present_size(volume_.disk, name);
+    const auto is_cut = [size](const SegmentPtr& segment) {
+      return segment->offset() + segment->bytes() > size;
+    };
+    if (vanished || std::ranges::any_of(stored.segments, is_cut)) close();
+    if (stored.file) stored.file->drop_cache();
+    for (const SegmentPtr& segment : stored.segments) {
+      if (is_cut(segment)) {
+        volume_.damage_found += !vanished && !segment->damaged();
+        segment->set_damaged();
+      } else if (segment->unreadable()) {
+        segment->try_again();
+      } else if (!segment->damaged() && !segment->verify(&volume_.disk)) {
+        if (segment->unreadable()) spdlog::warn("part of {} cannot be read", name);
+        ++volume_.damage_found;
+      }
+    }
+    // What repairs it must go elsewhere, or might be fetched and lost again without end.
+    if (stored.unreadable()) close();
+    if (stored.partly_unscanned && !vanished) scan_again(name, stored);
+  }
+  taken_on_trust_ = false;
+}
+
+void ShardStore::scan_again(const std::string& name, StoredFile stored) try {
+  if (!stored.file) stored.file = volume_.open_as_stored(name);
+  if (!scan(name, stored.file, stored.segments).read_all()) return;
+  const std::lock_guard lock(mutex_);
+  if (files_.contains(name)) files_.at(name).partly_unscanned = false;
+} catch (const CorruptData&) {
+  // It still cannot be opened, or has been removed meanwhile.
+}
+
+}  // namespace quorra::rank

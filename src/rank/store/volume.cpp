@@ -1,0 +1,50 @@
+#include "rank/store/volume.h"
+
+#include <spdlog/spdlog.h>
+
+namespace quorra::rank {
+
+void Volume::discard(const std::string& name) const try {
+  disk.remove(name);
+} catch (const DiskFault& fault) {
+  spdlog::warn(fault.what());
+} catch (const DiskFull& refusal) {  // on a file system that copies what it changes
+  spdlog::warn(refusal.what());
+}
+
+void Volume::remove_shared(std::span<const std::string> names) {
+  for (const std::string& name : names) {
+    discard(name);
+    shared.forget(name);
+  }
+}
+
+std::shared_ptr<File> Volume::open_as_stored(const std::string& name) const try {
+  const std::shared_ptr<File> file = disk.open(name);
+  file->sync();
+  file->drop_cache();
+  return file;
+} catch (const DiskFault& fault) {
+  throw Unreadable(fault.what());
+} catch (const DiskFull& refusal) {
+  throw Unreadable(refusal.what());
+}
+
+bool Volume::fits(const SegmentHeader& header, ShardId shard) const {
+  const bool keeps = shard < keeping_shards;
+  if (header.label.shard != shard) return false;
+  switch (header.label.kind) {
+    case SegmentKind::kRecord:
+      return header.sections >= bundles &&
+             header.sections - bundles <= (keeps ? header.label.runs : 0);
+    case SegmentKind::kCheckpoint:
+      return header.sections == bundles;
+    case SegmentKind::kArchive:
+      return keeps && header.sections <= header.label.runs;
+    case SegmentKind::kHandoff:
+      break;
+  }
+  return false;
+}
+
+}  // namespace quorra::rank

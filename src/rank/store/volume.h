@@ -1,0 +1,42 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "platform/env/disk.h"
+#include "rank/store/segment.h"
+#include "rank/store/shared_files.h"
+
+namespace quorra::rank {
+
+// What all the shards on one rank's disk share.
+struct Volume {
+  Disk& disk;
+  uint64_t study_id = 0;
+  uint32_t slabs = 0;
+  ShardId keeping_shards = 0;           // the first so many have kept values
+  uint32_t bundles = slabs;             // the sections of a checkpoint; a handoff has its slabs
+  std::atomic<uint64_t> next_file = 0;  // file names are never reused
+  std::atomic<uint64_t> bytes_written = 0;
+  std::atomic<uint64_t> damage_found = 0;
+  SharedFiles shared;
+
+  // No file that a rank had when it saw some epoch published is about one that is more than this
+  // much later: one more may have been appended, and another proposed.
+  static constexpr Epoch kMostEpochsAhead = 2;
+
+  // Removes a file that would do no harm if it stayed. So it does stay, until the next start, if
+  // the disk will not part with it.
+  void discard(const std::string& name) const;
+  // Likewise those that SharedFiles::take_unheld() gave.
+  void remove_shared(std::span<const std::string> names);
+  // Opens a file that an earlier process wrote. That may have died before its sync, or after one
+  // that failed, so reads come from the medium. Throws Unreadable if that cannot be arranged.
+  std::shared_ptr<File> open_as_stored(const std::string& name) const;
+  // Whether a segment with this header could be in that shard's files.
+  bool fits(const SegmentHeader& header, ShardId shard) const;
+};
+
+}  // namespace quorra::rank
