@@ -1,49 +1,26 @@
 #include "rank/store/shard_store.h"
 
-#include <gmock/gmock.h>
-
 #include "rank/store/ledger_file.h"
-#include "simulated/disk.h"
+#include "unit/rank/store/store_fixture.h"
 
 namespace quorra::rank {
 namespace {
 
-constexpr uint64_t kStudy = 42;
 constexpr uint64_t kOneFilePerRecord = 1;
-constexpr uint64_t kOneFile = UINT64_MAX;
 
-ProposalId proposal_of(Epoch epoch) { return 1000 + epoch; }
-
-class ShardStoreTest : public testing::Test {
+class ShardStoreTest : public StoreFixture {
  protected:
-  ShardStoreTest() {
-    ledger.append({1, {protocol::Settings{.run_count = 100}}});
-    for (Epoch epoch = 1; epoch <= 8; ++epoch) {
-      ledger.append(
-          {1,
-           {protocol::Admit{epoch, epoch}, protocol::Commit{epoch, proposal_of(epoch), {epoch}}}});
-    }
-  }
+  ShardStoreTest() : StoreFixture(1) {}
 
-  static std::vector<Buffer> segment(SegmentKind kind, Epoch epoch, ProposalId proposal) {
-    const Buffer contents = Buffer::copy_of(bytes_of("the codes of one slab"));
-    return {
-        segment_preface(kStudy, {kind, 0, epoch, proposal, epoch}, {Section::of(contents.view())}),
-        contents};
-  }
   void log(Epoch epoch, ProposalId proposal, uint64_t file_limit) {
-    const std::vector<Buffer> pieces = segment(SegmentKind::kRecord, epoch, proposal);
+    const std::vector<Buffer> pieces = segment(SegmentKind::kRecord, 0, epoch, proposal);
     const SegmentHeader header = parse_header(kStudy, pieces[0].view());
     store->append({&header, 1}, pieces, file_limit);
   }
   void log_through(Epoch last, uint64_t file_limit) {
     for (Epoch epoch = 1; epoch <= last; ++epoch) log(epoch, proposal_of(epoch), file_limit);
   }
-  void checkpoint(Epoch epoch) {
-    const ShardStore::Draft draft = store->begin_checkpoint();
-    store->extend(draft, segment(SegmentKind::kCheckpoint, epoch, proposal_of(epoch)));
-    ASSERT_TRUE(store->adopt(draft));
-  }
+  void checkpoint(Epoch epoch) { write_checkpoint(*store, 0, epoch); }
   void truncate(std::vector<Epoch> pins, bool at_rest = false) {
     for (const std::string& name : store->truncate(state(), pins, at_rest)) disk.remove(name);
   }
@@ -52,12 +29,8 @@ class ShardStoreTest : public testing::Test {
     auto stores = ShardStore::recover(volume, 1);
     store = stores.empty() ? std::make_shared<ShardStore>(volume, 0) : stores.at(0);
   }
-  const protocol::LedgerState& state() const { return ledger.appended(); }
 
-  simulated::World world{1};
-  simulated::SimulatedDisk disk{world};
   Volume volume{disk, kStudy, 1};
-  protocol::Ledger ledger{1};
   std::shared_ptr<ShardStore> store = std::make_shared<ShardStore>(volume, 0);
 };
 

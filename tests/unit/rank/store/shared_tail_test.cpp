@@ -1,9 +1,6 @@
 #include "rank/store/shared_tail.h"
 
-#include <gmock/gmock.h>
-
-#include "protocol/ledger/ledger.h"
-#include "simulated/disk.h"
+#include "unit/rank/store/store_fixture.h"
 
 namespace quorra::rank {
 namespace {
@@ -11,35 +8,20 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr uint64_t kStudy = 42;
 constexpr ShardId kShards = 3;
-constexpr uint64_t kOneFile = UINT64_MAX;
 
-ProposalId proposal_of(Epoch epoch) { return 1000 + epoch; }
-
-class SharedTailTest : public testing::Test {
+class SharedTailTest : public StoreFixture {
  protected:
-  SharedTailTest() {
-    ledger.append({1, {protocol::Settings{.run_count = 100}}});
-    for (Epoch epoch = 1; epoch <= 8; ++epoch) {
-      ledger.append(
-          {1,
-           {protocol::Admit{epoch, epoch}, protocol::Commit{epoch, proposal_of(epoch), {epoch}}}});
-    }
-    start();
-  }
+  SharedTailTest() : StoreFixture(kShards) { start(); }
 
-  std::vector<Buffer> segment(SegmentKind kind, ShardId shard, Epoch epoch) const {
-    const Buffer contents = Buffer::copy_of(Bytes(payload_bytes, std::byte(shard + epoch)));
-    return {segment_preface(kStudy, {kind, shard, epoch, proposal_of(epoch), epoch},
-                            {Section::of(contents.view())}),
-            contents};
+  std::vector<Buffer> record(ShardId shard, Epoch epoch) const {
+    return segment(SegmentKind::kRecord, shard, epoch, proposal_of(epoch));
   }
   void log(Epoch first, Epoch last, uint64_t file_limit = kOneFile) {
     for (Epoch epoch = first; epoch <= last; ++epoch) {
       std::vector<SharedTail::Records> batch;
       for (const auto& [shard, store] : stores) {
-        const std::vector<Buffer> pieces = segment(SegmentKind::kRecord, shard, epoch);
+        const std::vector<Buffer> pieces = record(shard, epoch);
         batch.push_back({store, {parse_header(kStudy, pieces[0].view())}, pieces});
       }
       tail->append(batch, file_limit);
@@ -47,10 +29,8 @@ class SharedTailTest : public testing::Test {
   }
   void checkpoint(ShardId shard, Epoch epoch) {
     ShardStore& store = *stores.at(shard);
-    const ShardStore::Draft draft = store.begin_checkpoint();
-    store.extend(draft, segment(SegmentKind::kCheckpoint, shard, epoch));
-    ASSERT_TRUE(store.adopt(draft));
-    for (const std::string& name : store.truncate(ledger.appended(), {}, false)) disk.remove(name);
+    write_checkpoint(store, shard, epoch);
+    for (const std::string& name : store.truncate(state(), {}, false)) disk.remove(name);
     volume->remove_shared(volume->shared.take_unheld());
   }
   // False if no file is due.
@@ -75,7 +55,7 @@ class SharedTailTest : public testing::Test {
   }
   std::vector<Epoch> stored() const {
     std::vector<Epoch> epochs;
-    for (const auto& [shard, store] : stores) epochs.push_back(store->stored(ledger.appended()));
+    for (const auto& [shard, store] : stores) epochs.push_back(store->stored(state()));
     return epochs;
   }
   // By their places in a file of so many whole epochs.
@@ -96,14 +76,10 @@ class SharedTailTest : public testing::Test {
     for (const auto& [shard, store] : stores) store->scrub();
   }
 
-  simulated::World world{1};
-  simulated::SimulatedDisk disk{world};
-  protocol::Ledger ledger{kShards};
   std::unique_ptr<Volume> volume;
   std::optional<SharedTail> tail;
   ShardStore::Stores stores;
   size_t found = 0;
-  size_t payload_bytes = 20;
 };
 
 TEST_F(SharedTailTest, OneFileHasEveryShardsRecordsAfterAPowerCut) {
@@ -114,7 +90,7 @@ TEST_F(SharedTailTest, OneFileHasEveryShardsRecordsAfterAPowerCut) {
 }
 
 TEST_F(SharedTailTest, AShardGoesOnFromALogOfItsOwn) {
-  const std::vector<Buffer> pieces = segment(SegmentKind::kRecord, 1, 1);
+  const std::vector<Buffer> pieces = record(1, 1);
   stores.at(1)->append({{parse_header(kStudy, pieces[0].view())}}, pieces, kOneFile);
   restart();
   log(2, 3);
@@ -124,7 +100,7 @@ TEST_F(SharedTailTest, AShardGoesOnFromALogOfItsOwn) {
 
 TEST_F(SharedTailTest, ALogOfItsOwnGoesThoughItWasNeverFilled) {
   const auto log_alone = [this](Epoch epoch) {
-    const std::vector<Buffer> pieces = segment(SegmentKind::kRecord, 1, epoch);
+    const std::vector<Buffer> pieces = record(1, epoch);
     stores.at(1)->append({{parse_header(kStudy, pieces[0].view())}}, pieces, kOneFile);
   };
   log_alone(1);
