@@ -53,4 +53,8 @@ No ordinary seed had the nine ranks that it takes for a host of two to be awaite
 
 A host that comes and goes, and handoff budgets that are full or zero, broke nothing. Nor, after the mends, did 250 simulated studies that lost a second host under load, 7 to 31 s after the first.
 
-**A cost that remains.** While a starting rank is awaited, nobody folds its shards. If its disk hangs, maps of new runs and unbuffered runs wait the whole 30 s.
+## A starting rank whose disk hangs
+
+While a starting rank is awaited, nobody folds its shards. With a hung disk, a scenario's map of new runs waited 30.3 s. The leader could stop waiting whenever somebody reads, but then an open
+live page would move shards at every resume. So the rank now says that it is starting only if the thread that reads its files has used any processor time since it last said so. A hung one falls silent,
+and is given up after `rank_timeout`, like any other. That needs no count in the disk's code, and covers the replay of a long ledger too. A rank that is slow but gets on is still awaited for 30 s.

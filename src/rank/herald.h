@@ -1,20 +1,27 @@
 #pragma once
 
+#include <functional>
+
 #include "protocol/wire/leader_link.h"
 
 namespace quorra::rank {
 
-// Tells the leader, for as long as it lives, that a rank is starting. A rank reads its files before
-// it calls, which can take minutes, and a new leader would otherwise take it for dead. Give it a
-// loop that start_rank() does not block.
+// Tells the leader that a rank is starting, for as long as that gets on. A rank reads its files
+// before it calls, which can take minutes, and a new leader would otherwise take it for dead. One
+// whose disk hangs falls silent, and loses its shards like any other silent rank. Give it a loop
+// that start_rank() does not block.
 class Herald {
  public:
-  Herald(Loop& loop, Network& network, Contacts& contacts, RankName rank);
+  // `work_done` says how long the rank has worked so far, not counting its waits.
+  Herald(Loop& loop, Network& network, Contacts& contacts, RankName rank,
+         std::function<Duration()> work_done);
 
  private:
-  void speak() { leader_.send(word_); }
+  void speak();
 
   const wire::Starting word_;
+  const std::function<Duration()> work_done_;
+  Duration work_seen_{};
   protocol::LeaderLink leader_;
   Ticker ticker_;
 };

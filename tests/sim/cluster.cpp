@@ -83,11 +83,14 @@ uint32_t RankMachine::most_loaded(uint32_t ranks_on_host) const {
   return std::max(of_host / ranks_on_host, 1u);
 }
 
-void RankMachine::start_slowly(Duration reading) {
+void RankMachine::start_slowly(Duration reading, bool hangs) {
   retired_ = destroyed_ = false;
-  node_->start([this] {
+  node_->start([this, hangs] {
     disk_.reopen();
-    return std::make_shared<rank::Herald>(*node_, *node_, cluster_.contacts, name_);
+    const auto work_done = [hangs, work = Duration(1ms)]() mutable {
+      return hangs ? work : ++work;
+    };
+    return std::make_shared<rank::Herald>(*node_, *node_, cluster_.contacts, name_, work_done);
   });
   node_->after(reading, [this] {
     cluster_.world.after({}, [this, reader = std::pair(node_, node_->process())] {

@@ -6,7 +6,8 @@
 
 namespace quorra::cli {
 
-// Runs the node's rank::Herald on a thread of its own, for as long as it lives.
+// Runs the node's rank::Herald on a thread of its own, for as long as it lives. Make it on the
+// thread that reads the files.
 class HeraldThread {
  public:
   explicit HeraldThread(const Node& node);

@@ -266,6 +266,18 @@ TEST(Absences, RankThatNeverFinishesStartingLosesItsShards) {
   EXPECT_FALSE(holds_any(study, "rank-0"));
 }
 
+TEST(Absences, MapsOfNewRunsDoNotWaitForAStartingRankWhoseDiskHangs) {
+  SimulatedStudy study({.ranks = 4, .shards = 16});
+  settle(study);
+  study.cut_all_power();
+  study.ranks[0].start_slowly(1h, /*hangs=*/true);
+  study.start_all();
+  study.complete_runs(2, 4);
+  const Time began = study.world.now();
+  EXPECT_EQ(study.query().manifest.size(), 4);
+  EXPECT_LT(seconds(study.world.now() - began), 5);
+}
+
 TEST(Absences, StartingRankIsNotAwaitedForLongerBecauseLeadersKeepFailing) {
   SimulatedStudy study({.ranks = 4, .shards = 16});
   settle(study);
