@@ -104,7 +104,24 @@ These studies had 12 short runs, three at a time, and ran once each on a busy ma
 | Writes a file of 2 MB beside its member of a series | 12 attempts | 24 | 12 | A run's own members get no stand-in. |
 | Reads one of 10,000 files in `../data` | 3.8 s | 17.0 s | 23.7 s | Nothing, since it might write them. `{home}/../data` shares them. |
 
+## Dead ends
+
+That rule left [one wrong answer](bugs/a-place-that-no-script-names-is-shared.md), since no reading of a script finds every path that it will use. We had been looking for a better guess. What was needed was for a wrong guess to be harmless.
+
+| Option | Verdict, by argument |
+|---|---|
+| Keep the links, and at `finish` walk those that the run followed | The original is harmed first. Collected results and other people's work would refuse sound runs. |
+| Walk every link, but only for a study's first runs | The walk has no bound, and a later run may differ. |
+| Links that lead nowhere | Nothing is shared. But a wildcard passes over them in silence, and sound scripts fail. |
+| **The same, and notice their use** | Chosen. |
+
+Linux records when a symbolic link was last followed, even if it leads nowhere. The launcher sets that time to 0, and `finish` refuses an attempt for which it has moved. The launcher then copies that place for every later attempt.
+So the guesses now only save an attempt, and one more was safe to add: names in the text files that the command or a script names. A series' dead ends are hard links of one, so `finish` makes one call for them all.
+
+The costs: the attempts in flight are repeated once for each such place, and again under a new launcher. Even a `stat` counts as a use, so a script that walks its folder gets a copy of all of it. A run that tries one
+only after it has counted is named in the report. Under `noatime` nothing is shared either, but nothing is learnt: the run meets a missing file, as it does with any that nothing names. Only ext4 with `relatime` was tried.
+
 ## What stays shared
 
-Absolute paths and `{home}/`; a linked place [whose name a run works out, or reads from a file](bugs/a-place-that-no-script-names-is-shared.md); and what a compiled program finds beside itself. The launcher sees none of those paths. A run that writes a large file, and puts back both its contents and
+Absolute paths and `{home}/`; and what a compiled program finds beside itself. The launcher sees none of those paths. A run that writes a large file, and puts back both its contents and
 its time between two of the launcher's looks, is not noticed.

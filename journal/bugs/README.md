@@ -281,7 +281,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Retried runs that failed again blocked the rest](retried-runs-that-fail-again-block-rest.md)
 - [Running servers reported a table's old rows](running-servers-report-old-rows-of-table.md)
 - [Runs fed each other's output](runs-feed-each-others-output.md)
-- [Runs share a linked place that no script names](a-place-that-no-script-names-is-shared.md)
+- [Runs shared a linked place that no script names](a-place-that-no-script-names-is-shared.md)
 - [Runs shared an input that their command wrote](runs-share-an-input-that-their-command-writes.md)
 - [Runs that died with their launcher's host were blamed](runs-that-die-with-their-launchers-host-are-blamed.md)
 - [Runs that failed for good broke the stated error](failed-runs-break-stated-error.md)

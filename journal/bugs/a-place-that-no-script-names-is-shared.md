@@ -1,13 +1,11 @@
-# Runs share a linked place that no script names
+# Runs shared a linked place that no script names
 
-**This is open.**
-
-**How it shows.** A script reads `../input` from a file of settings, writes its parameter there, and reads it back. Runs take each other's, and count.
+**How it showed.** A script read `../input` from a file of settings, wrote its parameter there, and read it back. Runs took each other's, and counted.
 
 **Found by.** A tester of the work directories.
 
-**Cause.** Hidden and crowded neighbours, and the folders above a script, are linked unless its code names them. [No other option](../work-directories.md#what-a-script-names-is-its-own) has a bounded cost.
+**Cause.** Hidden and crowded neighbours, the folders above a script, and other members of a series were links to the originals unless its code named them. So safety rested on a guess.
 
-**Meanwhile.** Name the place in `runs.links`.
+**Mend.** Those links [lead nowhere](../work-directories.md#dead-ends), and an attempt that tries one does not count. Later attempts get copies.
 
-**Test.** `test_runs_that_write_an_input_that_only_their_settings_name_each_read_their_own`, in `tests/system/test_work_dirs.py`, is expected to fail without that.
+**Test.** `test_runs_that_write_an_input_that_only_their_settings_name_each_read_their_own`, in `tests/system/test_work_dirs.py`.

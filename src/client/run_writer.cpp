@@ -410,9 +410,9 @@ RunWriter::Result RunWriter::finish() {
 
 void RunWriter::check_inputs_were_own() const {
   const std::filesystem::path runs = std::filesystem::path(config_.dir) / study::Entry::kRuns;
-  const auto change = study::changed_shared_input(
-      runs / std::to_string(run_) / std::to_string(attempt_), config_.claim_token);
-  if (change) throw UserError(*change);
+  const auto fault = study::fault_in_inputs(runs / std::to_string(run_) / std::to_string(attempt_),
+                                            config_.claim_token);
+  if (fault) throw UserError(fault->reason);
 }
 
 void RunWriter::give_notice() {

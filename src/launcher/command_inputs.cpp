@@ -90,6 +90,7 @@ class Bringer {
         study::fill(fmt::to_string(fmt::join(study.runs.command, " ")), values);
     const std::vector<std::string> words = words_in(line);
     mirror_.add_mentions(line);
+    for (const auto& [name, value] : study.runs.environment) settings_.add(value);
     mirror_.copy_for = std::bind_front(&Bringer::copy_for, this);
     for (auto word = std::ranges::find(words, "feed"); words.end() - word > 2 && *word != "--";
          ++word) {
@@ -271,7 +272,7 @@ class Bringer {
   void bring_words(const std::map<size_t, Named>& arguments) {
     std::set<fs::path> folders;
     const auto read = [&](const Named& named) {
-      if (!is_script(home_ / named.path)) return;
+      if (!is_script(home_ / named.path)) return read_settings(home_ / named.path);
       scripts_ += start_of(home_ / named.path, kLongestScript);
       read_with_modules(fs::canonical(reach(home_ / named.path)));
     };
@@ -347,6 +348,10 @@ class Bringer {
     }
   }
 
+  void read_settings(const fs::path& file) {
+    if (is_file(file) && read_.insert(file).second) settings_.add(settings_in(file));
+  }
+
   void read_modules_in(const Input& top, const Mentions& in_text, const Mentions& in_names) {
     std::vector folders = {&top};
     for (size_t next = 0; next < folders.size(); ++next) {
@@ -364,11 +369,13 @@ class Bringer {
             mentions.has((has_script_suffix(name) ? name.stem() : name).native()) &&
             is_script(one.source))
           read_with_modules(one.source);
+        if (one.kind == Input::Kind::kFile && in_names.has(one.name)) read_settings(one.source);
       }
     }
   }
 
-  // Whatever the attempt's code names, and can reach, is the attempt's own.
+  // No link leads to such a place, so a wrong guess here shares nothing. It costs a needless copy,
+  // or an attempt that tries the dead end.
   Mirror::Copy copy_for(const Input& input, const std::string& place) {
     const auto series = series_.find(mirror_.list_at(fs::path(place).parent_path())->source);
     const bool is_member = series != series_.end();
@@ -379,11 +386,17 @@ class Bringer {
       return is_member || !is_within(place, kSideMirror) ||
              (code_finds_itself_ && (!is_above || code_goes_up_));
     };
-    if (!is_own && !(mirror_.mentions(input.name) && can_reach())) return {};
-    if (is_within(home_, input.source) || !is_there(input.source)) return {};
+    const bool is_named = (mirror_.mentions(input.name) && can_reach()) ||
+                          (!is_member && settings_.has((is_above ? "../" : "") + input.name));
+    const fs::path& whole = is_member ? series->first : input.source;
+    if (!is_own && !lists_.was_missed(whole) && (!is_named || is_within(home_, input.source)))
+      return {.stands_for = whole};
+    // A file that the user has removed is passed over.
+    if (!is_there(input.source))
+      return {&(instead_ = {Input::Kind::kFile, input.name, input.source})};
     if (const auto [first, is_new] = copied_.emplace(input.source, place); !is_new) {
       const fs::path way = first->second.lexically_relative(fs::path(place).parent_path());
-      return {&(link_to_copy_ = {Input::Kind::kLink, input.name, way})};
+      return {&(instead_ = {Input::Kind::kLink, input.name, way})};
     }
     return {&lists_.list(input.source, is_above ? Extent::kNeighbours : Extent::kWhole,
                          is_within(place, kSideMirror) ? home_ : ""),
@@ -427,7 +440,8 @@ class Bringer {
   std::set<fs::path> fed_;
   std::map<fs::path, std::set<std::string>> series_;  // the digits of this run's members of each
   std::map<fs::path, fs::path> copied_;               // the place of each that copy_for() has given
-  Input link_to_copy_;
+  Input instead_;
+  Mentions settings_;  // the text files that the command or its scripts name
   std::vector<Named> words_;
   std::map<fs::path, bool> aside_;  // whether each is for this run
   std::string last_word_;

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 #include <fnmatch.h>
-#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -56,6 +55,11 @@ std::string start_of(const fs::path& file, size_t most) {
   std::string text(most, '\0');
   text.resize(std::ifstream(reach(file)).read(text.data(), std::ssize(text)).gcount());
   return text;
+}
+
+std::string settings_in(const fs::path& file) {
+  const std::string text = start_of(file, kMostSearchedBytes);
+  return text.find('\0') == text.npos ? text : "";
 }
 
 bool is_within(const fs::path& path, const fs::path& folder) {
@@ -191,11 +195,6 @@ void InputLists::list_into(Input& folder, Walk& walk, size_t& room, bool are_nei
       } else {
         input.kind = Kind::kCrowded;
         input.contents.clear();
-        spdlog::log(
-            is_in_series(name) ? spdlog::level::debug : spdlog::level::warn,
-            "{} has many files, so the runs share it unless a script, runs.command or runs.links "
-            "names it",
-            input.source.string());
       }
     }
     folder.contents.push_back(std::move(input));
@@ -226,9 +225,7 @@ const std::set<std::string>& InputLists::names_above(const Input& input) {
     const Input& next = *left.back();
     left.pop_back();
     for (const Input& inner : next.contents) left.push_back(&inner);
-    if (next.kind != Kind::kFile) continue;
-    const std::string text = start_of(next.source, kMostSearchedBytes);
-    if (text.find('\0') == text.npos) find_names_above(text, found->second);
+    if (next.kind == Kind::kFile) find_names_above(settings_in(next.source), found->second);
   }
   return found->second;
 }

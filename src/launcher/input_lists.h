@@ -20,7 +20,7 @@ struct Input {
     kFolder,
     kLink,     // to another input of its list
     kShared,   // there can be no copy of it
-    kCrowded,  // a large or hidden folder, which is linked unless the attempt's code names it
+    kCrowded,  // a large or hidden folder, which is a dead end unless the runs need it
     kAfar,     // so is anything in a list of links
   };
   Kind kind = Kind::kShared;
@@ -56,6 +56,11 @@ class InputLists {
   // link to anything there stays a link.
   const Input& list(const std::filesystem::path& path, Extent extent,
                     const std::filesystem::path& top = {});
+  // A run has tried the dead end that stood for it.
+  void note_missed(const std::filesystem::path& original) { missed_.insert(original); }
+  bool was_missed(const std::filesystem::path& original) const {
+    return missed_.contains(original);
+  }
   // Each NAME of a ../NAME in the text of an input's small files.
   const std::set<std::string>& names_above(const Input& input);
   // For Collector::remark(): what has been left out since the last call.
@@ -72,6 +77,7 @@ class InputLists {
   ResultLists& results_;
   std::map<char, std::string> left_out_;
   std::set<std::filesystem::path> meant_to_be_shared_;
+  std::set<std::filesystem::path> missed_;
   std::map<std::filesystem::path, bool> inputs_;
   std::map<std::tuple<std::string, Extent, std::string>, Input> lists_;
   std::map<const Input*, std::set<std::string>> names_above_;
@@ -85,6 +91,9 @@ void find_names_above(std::string_view text, std::set<std::string>& names);
 
 // Up to `most` bytes, or none if it cannot be read.
 std::string start_of(const std::filesystem::path& file, size_t most);
+
+// The start of a file that may hold settings, or nothing if it is no text.
+std::string settings_in(const std::filesystem::path& file);
 
 // Whether it is `folder` or lies in it, by their spelling.
 bool is_within(const std::filesystem::path& path, const std::filesystem::path& folder);

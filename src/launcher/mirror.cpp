@@ -1,6 +1,7 @@
 #include "launcher/mirror.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -74,7 +75,9 @@ void Mirror::place(const Input& input, const std::string& path, Budget& budget, 
   const fs::path at = work_dir_ / path;
   const bool is_taken = may_be_taken && has(path);
   const bool is_unnamed = input.kind == Input::Kind::kCrowded || input.kind == Input::Kind::kAfar;
-  if (const Copy copy = is_unnamed && !is_taken ? copy_for(input, path) : Copy(); copy.input) {
+  if (is_unnamed && !is_taken) {
+    const Copy copy = copy_for(input, path);
+    if (!copy.input) return place_dead_end({path, copy.stands_for});
     Budget& usual = input.kind == Input::Kind::kCrowded ? named_ : budget;
     place(*copy.input, path, copy.is_for_this_run ? for_this_run_ : usual, false);
   } else if (input.kind == Input::Kind::kFolder) {
@@ -94,6 +97,17 @@ void Mirror::place(const Input& input, const std::string& path, Budget& budget, 
   }
 }
 
+// The members of a series are names of one link, so that there is only one to check.
+void Mirror::place_dead_end(const study::DeadEnd& dead_end) {
+  placed_.push_back({dead_end.path, "", Placed::Kind::kLink});
+  std::vector<study::DeadEnd>& made = uncopied_.dead_ends;
+  if (!made.empty() && made.back().original == dead_end.original &&
+      ::link(reach(work_dir_ / made.back().path).c_str(),
+             reach(work_dir_ / dead_end.path).c_str()) == 0)
+    return;
+  made.emplace_back(dead_end).make(work_dir_);
+}
+
 // A copy is left to make_copies(), and has no state until then.
 void Mirror::place_file(const fs::path& source, const std::string& path, Budget& budget) {
   const std::optional<study::FileState> state = study::FileState::of(source);
@@ -108,7 +122,7 @@ void Mirror::place_file(const fs::path& source, const std::string& path, Budget&
     return;
   const study::SharedInput* const shared =
       is_copied ? nullptr : large_.link(source, *state, work_dir_ / path, budget.stand_ins);
-  if (shared) shared_.push_back(*shared);
+  if (shared) uncopied_.shared.push_back(*shared);
   const auto kind = shared && shared->stand_in.empty() ? Placed::Kind::kLink : Placed::Kind::kFile;
   placed_.push_back({path, source, kind, shared ? shared->state : study::FileState()});
 }

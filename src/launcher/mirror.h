@@ -17,8 +17,9 @@ class Mirror {
   Mirror(std::filesystem::path work_dir, LargeInputs& large);
 
   struct Copy {
-    const Input* input = nullptr;  // null if a link will do
+    const Input* input = nullptr;  // null if it is to be a dead end
     bool is_for_this_run = false;
+    std::filesystem::path stands_for;  // the dead end
   };
   // Gives what to copy in place of a kCrowded or kAfar input.
   std::function<Copy(const Input&, const std::string& path)> copy_for;
@@ -42,7 +43,7 @@ class Mirror {
   }
 
   const std::vector<Placed>& placed() const { return placed_; }
-  const std::vector<study::SharedInput>& shared() const { return shared_; }
+  const study::UncopiedInputs& uncopied() const { return uncopied_; }
 
  private:
   // What may still be spent.
@@ -54,6 +55,7 @@ class Mirror {
   bool make_way_to(const std::filesystem::path& path);
   void place(const Input& input, const std::string& path, Budget& budget, bool may_be_taken);
   void place_file(const std::filesystem::path& source, const std::string& path, Budget& budget);
+  void place_dead_end(const study::DeadEnd& dead_end);
   void make_copies(size_t first);
 
   std::filesystem::path work_dir_;
@@ -64,7 +66,7 @@ class Mirror {
   Mentions mentions_;
   std::vector<Placed> placed_;
   std::map<std::string, const Input*> filled_;
-  std::vector<study::SharedInput> shared_;
+  study::UncopiedInputs uncopied_;
 };
 
 }  // namespace quorra::launcher

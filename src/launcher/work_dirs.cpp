@@ -128,7 +128,7 @@ JobSpec WorkDirs::prepare(JobId id) try {
   spec.environment["QUORRA_ATTEMPT"] = std::to_string(id.attempt);
   const uint32_t claim = study::claim_for(credentials_, id.run, id.attempt);
   spec.environment["QUORRA_CLAIM"] = std::to_string(claim);
-  study::note_shared_inputs(spec.work_dir, claim, mirror.shared());
+  study::note_uncopied_inputs(spec.work_dir, claim, mirror.uncopied());
   collector_.expect(id, mirror.placed());
   for (const auto& [kind, text] : lists_.take_left_out()) collector_.remark(id, kind, text);
   pass_on(flags_, id);
@@ -197,23 +197,45 @@ void WorkDirs::follow_flags() {
 }
 
 void WorkDirs::pass_on(const std::set<fs::path>& flags, JobId id) const {
+  fs::path home = work_dir(id);
+  for (const fs::path& name : flags.empty() ? "" : mirrored_home(study_)) {
+    std::error_code error;  // to look into a dead end would be taken for the run's doing
+    if (!fs::is_directory(fs::symlink_status(reach(home /= name), error))) return;
+  }
   for (const fs::path& name : flags) {
-    const fs::path flag = work_dir(id) / mirrored_home(study_) / name;
+    const fs::path flag = home / name;
     const auto own = study::FileState::of(flag);
     if (!own && flags_.contains(name)) std::ofstream(reach(flag), std::ios::app).close();
     if (own && own->size == 0 && !flags_.contains(name)) remove_file(flag);
   }
 }
 
-std::optional<std::string> WorkDirs::changed_input(JobId id) const try {
-  return study::changed_shared_input(work_dir(id),
-                                     study::claim_for(credentials_, id.run, id.attempt));
+std::optional<std::string> WorkDirs::changed_input(JobId id) {
+  const auto fault = learn_from_inputs(id);
+  return fault ? std::optional(fault->reason) : std::nullopt;
+}
+
+std::optional<study::InputFault> WorkDirs::learn_from_inputs(JobId id) try {
+  auto fault =
+      study::fault_in_inputs(work_dir(id), study::claim_for(credentials_, id.run, id.attempt));
+  if (!fault) return fault;
+  for (const std::string& original : fault->missed) lists_.note_missed(original);
+  return fault;
 } catch (const std::runtime_error&) {
   return std::nullopt;  // nor can the attempt count
 }
 
 void WorkDirs::release(JobId id, bool counted) {
   prepared_.erase(work_dir(id));
+  const auto fault = counted ? learn_from_inputs(id) : std::nullopt;
+  if (fault && !fault->missed.empty()) {
+    collector_.remark(
+        id, 'd',
+        fmt::format(
+            "counted, and then looked into {}, which it had not been given. What it meant to do "
+            "there is undone. To give it to every run, name it in the script.",
+            fault->missed.front()));
+  }
   counted ? collector_.collect(id) : collector_.forget(id);
 }
 

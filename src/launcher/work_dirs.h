@@ -25,7 +25,7 @@ class WorkDirs : public Workspace {
   bool attaches_late(JobId id) const override;
   size_t room() const override;
   bool watch_inputs() override;
-  std::optional<std::string> changed_input(JobId id) const override;
+  std::optional<std::string> changed_input(JobId id) override;
   void release(JobId id, bool counted) override;
   std::vector<JobId> unreleased() const override { return collector_.expected(); }
   void note_exit_timeout(JobId id) override;
@@ -38,6 +38,8 @@ class WorkDirs : public Workspace {
   Templates& templates() { return templates_; }
 
  private:
+  // Later attempts are given whatever this one has missed.
+  std::optional<study::InputFault> learn_from_inputs(JobId id);
   const study::ParameterTable& table_with(RunId run);
   study::Placeholders placeholders_for(JobId id);
   void follow_flags();

@@ -21,8 +21,9 @@ class Workspace {
   virtual size_t room() const { return SIZE_MAX; }
   // Whether changed_input() may have news. Cheap to call often.
   virtual bool watch_inputs() { return false; }
-  // Why the attempt must not count, if an input that it shares with others has been written.
-  virtual std::optional<std::string> changed_input(JobId /*id*/) const { return std::nullopt; }
+  // Why the attempt must not count, if it has missed an input, or one that it shares has been
+  // written.
+  virtual std::optional<std::string> changed_input(JobId /*id*/) { return std::nullopt; }
   // The attempt has ended, and its last process has gone.
   virtual void release(JobId id, bool counted) = 0;
   // Those of any launcher whose release has not been completed.

@@ -110,23 +110,26 @@ def test_runs_that_write_an_input_that_only_their_script_names_each_read_their_o
 
 BY_ITS_SETTINGS = """
 here = pathlib.Path(__file__).parent
-scratch = here / (here / "settings").read_text()
+scratch = here / (here / "settings").read_text().lower()
 scratch.write_text(str(run))
 meet()
 send(scratch.read_text())
 """
-ONLY_LINKED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no script names it")
 
 
-@pytest.mark.parametrize("links", [pytest.param([], marks=ONLY_LINKED), ["../deck"]])
+@pytest.mark.parametrize("path", ["../deck", "../DECK", ".HIDDEN/DECK"])
 def test_runs_that_write_an_input_that_only_their_settings_name_each_read_their_own(
-    make_cluster: MakeCluster, links: list[str]
+    make_cluster: MakeCluster, path: str
 ) -> None:
-    cluster = study_of(make_cluster, BY_ITS_SETTINGS, links=links)
-    (cluster.home / "settings").write_text("../deck")
-    (cluster.home / "../deck").write_text("9")
+    """No text has the true name of those in capitals, so only a run can show that it needs them."""
+    cluster = study_of(make_cluster, BY_ITS_SETTINGS)
+    (cluster.home / ".hidden").mkdir()
+    (cluster.home / "settings").write_text(path)
+    (cluster.home / path.lower()).write_text("9")
     cluster.run()
     assert_each_run_sent_its_number(cluster)
+    assert (cluster.home / path.lower()).read_text() == "9"
+    assert (cluster.dir / "runs/0/2").exists() == path.isupper()
 
 
 BESIDE_ITS_MEMBER = """

@@ -1,4 +1,4 @@
-// The inputs that are too large to copy for each attempt. The launcher notes their state in the
+// The inputs of which an attempt has no copy of its own. The launcher notes their state in the
 // work directory, and the solver's library compares it before the run can count, since the servers
 // acknowledge a run without asking the launcher.
 #pragma once
@@ -34,13 +34,35 @@ struct SharedInput {
   bool has_changed(const std::filesystem::path& runs) const;
 };
 
+// A link that stands for a place which nothing names, and leads nowhere. Its time of access shows
+// whether the run has tried it.
+struct DeadEnd {
+  std::string path;  // within the work directory
+  std::string original;
+  QUORRA_FIELDS(path, original)
+
+  // These throw FileError.
+  void make(const std::filesystem::path& work_dir) const;
+  bool was_tried(const std::filesystem::path& work_dir) const;
+};
+
+struct UncopiedInputs {
+  std::vector<SharedInput> shared;
+  std::vector<DeadEnd> dead_ends;
+  QUORRA_FIELDS(shared, dead_ends)
+};
+
+struct InputFault {
+  std::string reason;
+  std::vector<std::string> missed;  // the originals of the dead ends that it tried
+};
+
 // In these, `claim` is the attempt's token, so that no other study's note is taken for its own.
 // They throw FileError.
-void note_shared_inputs(const std::filesystem::path& work_dir, uint32_t claim,
-                        const std::vector<SharedInput>& inputs);
+void note_uncopied_inputs(const std::filesystem::path& work_dir, uint32_t claim,
+                          const UncopiedInputs& inputs);
 
-// Why the attempt must not count, if one of its shared inputs has changed since the note.
-std::optional<std::string> changed_shared_input(const std::filesystem::path& work_dir,
-                                                uint32_t claim);
+// Why the attempt must not count, if it has tried a dead end, or a shared input has changed.
+std::optional<InputFault> fault_in_inputs(const std::filesystem::path& work_dir, uint32_t claim);
 
 }  // namespace quorra::study

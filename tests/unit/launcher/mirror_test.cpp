@@ -86,6 +86,8 @@ class MirrorTest : public testing::Test {
     const JobSpec first = prepare(0), second = prepare(1);
     EXPECT_EQ(output_of(first), fmt::format(fmt::runtime(output), "A"));
     EXPECT_EQ(output_of(second), fmt::format(fmt::runtime(output), "B"));
+    for (const RunId run : {0, 1})
+      EXPECT_EQ(launcher_->changed_input({run, attempts_[run]}), std::nullopt);
     EXPECT_EQ(users_files(), before);
   }
 
@@ -423,11 +425,12 @@ TEST_F(MirrorTest, ARunSeesAllOfASeriesOfWhichItIsGivenOneMember) {
     for (const char* name : {"cases/{}/deck", "common/q{}", "rain/{:03d}.csv", "slurm-{}.out"})
       std::ofstream(home_ / fmt::format(fmt::runtime(name), number)) << "Q\n";
   }
-  write("job.sh",
-        "cd ${0%/*}; cat cases/*/deck common/q* rain/* | wc -l; find */[12] */00[12].* -prune "
-        "-type l");
+  write("job.sh", "cd ${0%/*}; cat cases/*/deck common/q* rain/* 2>&- | wc -l");
   launch({"sh", "job.sh", "cases/{run}/deck", "common/q{run}", "rain/{run:03d}.csv"});
-  EXPECT_EQ(output_of(prepare(1)), "900\ncases/2\nrain/002.csv\n");
+  output_of(prepare(1));
+  EXPECT_TRUE(launcher_->changed_input({1, 1}));
+  EXPECT_EQ(output_of(prepare(1)), "900\n");
+  EXPECT_FALSE(launcher_->changed_input({1, 2}));
   EXPECT_THAT(count(1), HasSubstr("the logs of batch jobs"));
   launch({"sh", "-c", "cat rain/{run:03d}.csv; test -L rai?/001.cs? && cd rai? && ls | wc -l"});
   EXPECT_EQ(output_of(prepare(2)), "Q\n300\n");
@@ -487,6 +490,39 @@ triple""", "\"#", max, f"{up}/late", ".git"
 print(*sorted(one.name for one in [*up.iterdir(), *up.glob("*/.*")] if one.is_symlink())))");
   launch({"/usr/bin/python3", "job.py"});
   EXPECT_EQ(output_of(prepare(0)), ".git 7 above max notes\n");
+}
+
+TEST_F(MirrorTest, AnAttemptThatTriesAPlaceThatNothingNamesDoesNotCountAndTheNextOwnsIt) {
+  for (const char* file : {"../deck", ".cache/deck"}) write(file, "Q\n");
+  for (const char* place : {"../d?ck", "../ab*/d?ck", ".ca*/d?ck"}) {
+    SCOPED_TRACE(place);
+    write("job.sh",
+          fmt::format("cd ${{0%/*}}; for f in {}; do [ -f $f ] && echo $1 >> $f && cat $f; done; :",
+                      place));
+    const auto before = users_files();
+    launch({"sh", "job.sh", "{q}"});
+    EXPECT_EQ(output_of(prepare(0)), "");
+    EXPECT_THAT(launcher_->changed_input({0, attempts_[0]}).value_or(""),
+                HasSubstr("not been given"));
+    EXPECT_EQ(output_of(prepare(0)), "Q\nA\n");
+    EXPECT_EQ(output_of(prepare(1)), "Q\nB\n");
+    EXPECT_FALSE(launcher_->changed_input({0, attempts_[0]}));
+    EXPECT_EQ(users_files(), before);
+  }
+}
+
+TEST_F(MirrorTest, TheReportTellsOfARunThatTriedOneAfterItHadCounted) {
+  write("job.sh", "cd ${0%/*}; cat ../ab*/deck 2>&-; :");
+  launch({"sh", "job.sh"});
+  output_of(prepare(0));
+  EXPECT_THAT(count(0), HasSubstr("and then looked into"));
+  EXPECT_EQ(output_of(prepare(1)), "Q\n");
+}
+
+TEST_F(MirrorTest, WhatAnArgumentsTextNamesIsThereFromTheStart) {
+  write("steering", "../above/deck");
+  expect_own({"sh", "-c", "cd ${0%/*}; f=$(cat $0); echo {q} >> $f; cat $f", "steering"},
+             "Q\n{}\n");
 }
 
 TEST_F(MirrorTest, APlaceAboveAScriptCanBeSharedOnPurpose) {
