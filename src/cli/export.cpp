@@ -68,6 +68,7 @@ int export_study(const std::string& path, api::ExportOptions options, bool if_st
   const study::StudyDirectory directory = open_original(path);
   const bool is_the_studys = options.file.empty();
   if (is_the_studys) options.file = api::maps_file(directory);
+  api::check_options(options);
   const auto servers = start_if_stopped(directory);
   api::ApiClient api(api::api_access(directory));
   const api::Exported done =
@@ -83,17 +84,28 @@ Command::Action define(CLI::App& app) {
   const auto directory = add_directory_option(app);
   const auto options = std::make_shared<api::ExportOptions>();
   const auto if_stale = std::make_shared<bool>();
-  CLI::Option* const file = app.add_option("file", options->file,
-                                           "NAME.nc for NetCDF, NAME.tif for GeoTIFF, or NAME.xmf "
-                                           "for ParaView (default: the study's maps.nc)");
+  CLI::Option* const file = app.add_option(
+      "file", options->file,
+      "NAME.nc for NetCDF, NAME.tif for GeoTIFF, NAME.gpkg for outlines, or NAME.xmf "
+      "for ParaView (default: the study's maps.nc)");
   CLI::Option* const choices[] = {
       file,
       app.add_flag("--gis", options->for_gis, "Lay NAME.nc out for a GIS: as a raster, or as UGRID")
           ->needs(file),
+      app.add_option("--resolution", options->resolution,
+                     "The width of NAME.tif's pixels, in the units of the mesh's crs"),
+      app.add_option("--above", options->levels, "Outline where each --map is above these values")
+          ->delimiter(',')
+          ->allow_extra_args(false),
       app.add_option("--step", options->step, "Only this step, counting from 0")->needs(file),
       app.add_option("--field", options->fields, "Only these fields")
           ->delimiter(',')
           ->allow_extra_args(false),
+      app.add_option("--map", options->maps,
+                     "Only the maps of these names, such as peak_p99 or 'peak_p*_upper'")
+          ->delimiter(',')
+          ->allow_extra_args(false)
+          ->needs(file),
       app.add_option("--percentile", options->percentiles,
                      "Any percentiles, in place of the study's")
           ->delimiter(',')

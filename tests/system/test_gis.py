@@ -78,6 +78,18 @@ def test_gdal_puts_each_cell_of_a_geotiff_in_its_place(cluster: Cluster) -> None
     check_raster(one, 1, maps.depth[4, 3])
 
 
+def test_maps_are_chosen_by_name_in_every_flat_format(cluster: Cluster) -> None:
+    maps, chosen = quorra.open(cluster.dir), ["--map=depth_p9?_upper,arrival_min", "--step=2"]
+    names = ["arrival_min", "depth_p95_upper", "depth_p99_upper"]
+    raster = gdal.Open(export(cluster, "few.tif", *chosen))
+    bands = (raster.GetRasterBand(i + 1) for i in range(raster.RasterCount))
+    assert [band.GetDescription().split()[0] for band in bands] == names
+    check_raster(raster, 3, maps.depth_upper[4, 2])
+    grid = gdal.Open(f'NETCDF:"{export(cluster, "few.nc", "--gis", *chosen)}":depth_p95_upper')
+    check_raster(grid, 1, maps.depth_upper[3, 2])
+    assert sorted(meshio.read(export(cluster, "few.xdmf", *chosen)).cell_data) == names
+
+
 def test_gdal_reads_a_grid_in_netcdf_as_a_grid(cluster: Cluster) -> None:
     raster = gdal.Open(f'NETCDF:"{export(cluster, "grid.nc", "--gis")}":depth_p95')
     check_raster(raster, 2, quorra.open(cluster.dir).depth[3, 1])
@@ -149,6 +161,8 @@ def test_gauges_are_exact_in_python_and_in_the_files(cluster: Cluster) -> None:
     [
         (["x.tif", "--field=p"], "needs a grid of two axes"),
         (["x.xmf", "--field=p,depth"], "their places differ"),
+        (["x.tif", "--map=depth_p97"], "no map is called depth_p97"),
+        (["x.nc", "--map=depth_p95"], "Add --gis"),
         (["x.nc", "--step=4"], "steps of depth are 0 to 3"),
     ],
 )

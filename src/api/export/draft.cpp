@@ -69,12 +69,7 @@ Draft::~Draft() { unlink(reach(name_).c_str()); }
 
 fs::path Draft::path() const { return fmt::format("/proc/self/fd/{}", file_.get()); }
 
-void Draft::write(std::string_view text) const {
-  for (ssize_t written = 0; !text.empty(); text.remove_prefix(written)) {
-    written = ::write(file_.get(), text.data(), text.size());
-    if (written < 0) throw std::runtime_error(error_text());
-  }
-}
+void Draft::write(std::string_view text) const { write_at(file_, 0, bytes_of(text)); }
 
 void Draft::seal() const { append_seal(file_.get()); }
 
@@ -85,6 +80,16 @@ void Draft::sync() const {
 void Draft::move_into_place() const {
   fs::rename(reach(name_), reach(final_));
   remove_abandoned(final_, kLongestIdleDraft);
+}
+
+void write_at(const Descriptor& file, uint64_t offset, ByteView bytes) {
+  while (!bytes.empty()) {
+    const ssize_t written = ::pwrite(file.get(), bytes.data(), bytes.size(), offset);
+    if (written < 0 && errno == EINTR) continue;
+    if (written < 0) throw std::runtime_error(error_text());
+    offset += written;
+    bytes = bytes.subspan(written);
+  }
 }
 
 void make_room(const fs::path& file, uint64_t bytes) {

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <thread>
 
+#include "platform/base/bytes.h"
 #include "platform/os/descriptor.h"
 
 namespace quorra::api {
@@ -29,6 +30,8 @@ class Draft {
   const Descriptor file_;
   std::jthread flusher_;
 };
+
+void write_at(const Descriptor& file, uint64_t offset, ByteView bytes);
 
 // Throws unless the file's disk has so much free, once its abandoned drafts have been removed.
 void make_room(const std::filesystem::path& file, uint64_t bytes);

@@ -70,10 +70,11 @@ Format format_of(const ExportOptions& options) {
   const fs::path type = options.file.extension();
   if (type == ".nc") return {options.for_gis ? create_gis_netcdf : create_netcdf, options.for_gis};
   if (type == ".tif" || type == ".tiff") return {create_geotiff};
+  if (type == ".gpkg") return {create_geopackage};
   if (type == ".xmf" || type == ".xdmf") return {create_xdmf_arrays};
   throw UserError(
       fmt::format("cannot tell which format {} should have.\n  End its name in .nc for NetCDF, "
-                  "in .tif for GeoTIFF, or in .xmf for ParaView.",
+                  "in .tif for GeoTIFF, in .gpkg for outlines, or in .xmf for ParaView.",
                   options.file.string()));
 }
 
@@ -131,6 +132,11 @@ study::ParameterTable parameters_of(const std::vector<RunId>& runs, const study:
 
 uint64_t map_bytes(const Contents& contents) {
   uint64_t bytes = 0;
+  if (!contents.only_maps.empty()) {
+    for (const FlatMap& map : flat_maps(contents))
+      bytes += estimator::value_bytes(map.field.precision) * map.field.steps;
+    return bytes * place_in(contents).cells;
+  }
   for (const study::FieldSpec& field : contents.fields) {
     bytes += estimator::value_bytes(field.precision) *
              (field.keep_values ? contents.manifest.size() : 0) *
@@ -179,6 +185,7 @@ void add_vertices(study::Mesh& mesh) {
 Contents plan_contents(const study::StudyDirectory& directory, const study::Study& study,
                        const ExportOptions& options, const Format& format) {
   Contents contents = {.study = study,
+                       .options = options,
                        .fields = choose_fields(study, options.fields),
                        .percentiles = options.percentiles.empty() ? study.estimator.percentiles
                                                                   : ascending(options.percentiles),
@@ -188,9 +195,13 @@ Contents plan_contents(const study::StudyDirectory& directory, const study::Stud
     field.thresholds = ascending(field.thresholds, options.thresholds);
     field.sampling_error |= options.sampling_error;
     field.keep_values &= !format.flat && !options.without_values;
+  }
+  if (format.flat) choose_maps(contents, options.maps);
+  for (study::FieldSpec& field : contents.fields) {
     if (options.step) cut_down_to_step(field, *options.step);
   }
-  if (format.flat) keep_fields_that_share_axes(contents, !options.fields.empty());
+  if (format.flat)
+    keep_fields_that_share_axes(contents, !options.fields.empty() || !options.maps.empty());
   contents.meshes.resize(study.places.size());
   for (uint32_t place = 0; place < study.places.size(); ++place) {
     if (format.flat && place != contents.fields.front().place) continue;
@@ -295,7 +306,7 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   auto judged =
       std::async(std::launch::async, [&] { return fetch_accuracy(directory, contents, hurry); });
   const Draft draft(arrays);
-  const auto file = format.create(draft.path(), contents);
+  const auto file = with_only_chosen_maps(contents, format.create(draft.path(), contents));
   fetch_maps(directory, contents, *file, options.progress, hurry);
   const nlohmann::json accuracy = judged.get();
   contents.verdict = {accuracy.at("statement"), accuracy.at("verdict"), accuracy.at("outside")};
@@ -328,6 +339,28 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
 }
 
 }  // namespace
+
+void check_options(const ExportOptions& options) {
+  const Format format = format_of(options);
+  const auto refuse_if = [](bool is_wrong, const char* why) {
+    if (is_wrong) throw UserError(why);
+  };
+  refuse_if(!format.flat && !options.maps.empty(),
+            "--map needs a file in which each map has its own name.\n  Add --gis, or choose with "
+            "--field and --percentile.");
+  refuse_if(options.resolution && format.create != create_geotiff,
+            "--resolution is for a GeoTIFF.\n  End the file's name in .tif.");
+  const double resolution = options.resolution.value_or(1);
+  refuse_if(!(resolution > 0 && std::isfinite(resolution)),
+            "--resolution must be a positive number: the width of a pixel.");
+  const bool are_outlines = format.create == create_geopackage;
+  refuse_if(!are_outlines && !options.levels.empty(),
+            "--above is for outlines.\n  End the file's name in .gpkg, or use --exceed.");
+  refuse_if(are_outlines && (options.levels.empty() || options.maps.empty()),
+            "outlines need a map and a level.\n  Give both, as in --map peak_p95 --above 0.3.");
+  refuse_if(std::ranges::any_of(options.levels, [](double level) { return !std::isfinite(level); }),
+            "--above takes only finite numbers.");
+}
 
 Exported export_maps(const study::StudyDirectory& directory, const study::Study& study,
                      const ExportOptions& options) try {

@@ -15,10 +15,13 @@ struct ExportOptions {
   std::filesystem::path file;
   // --gis lets GDAL and QGIS read the maps, in about the same time: 2.5 s for 2.2. Off because
   // scripts select by `cell`. Turn it on for a GIS. See journal/gis-files.md.
-  bool for_gis = false;             // lays a NetCDF file out as a raster, or as UGRID
-  std::optional<uint32_t> step;     // empty: all
-  std::vector<std::string> fields;  // empty: all
-  std::vector<double> percentiles;  // empty: the study's
+  bool for_gis = false;              // lays a NetCDF file out as a raster, or as UGRID
+  std::optional<uint32_t> step;      // empty: all
+  std::optional<double> resolution;  // of a GeoTIFF; empty: each cell is a pixel
+  std::vector<double> levels;        // of outlines
+  std::vector<std::string> fields;   // empty: all
+  std::vector<std::string> maps;     // shell patterns for the names of flat maps; empty: all
+  std::vector<double> percentiles;   // empty: the study's
   std::vector<double>
       thresholds;  // for maps of the probability of exceeding each, besides the study's
   // --sampling-error: study::FieldSpec::sampling_error has its gain, and why it is off. Turn it on
@@ -49,6 +52,9 @@ struct Exported {
   std::string tolerance_verdict;  // empty if no field has a tolerance
   nlohmann::json accuracy;        // from /v1/accuracy
 };
+
+// Throws UserError if the options suit no study. It is quick, and needs no servers.
+void check_options(const ExportOptions& options);
 
 // Exports the newest epoch, in bounded memory. If it throws UserError, it leaves no new file
 // behind, and any old one as it was.

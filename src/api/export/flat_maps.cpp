@@ -1,32 +1,97 @@
 #include "api/export/flat_maps.h"
 
 #include <fmt/format.h>
+#include <fnmatch.h>
 
 #include <cstring>
+#include <iomanip>
+#include <set>
+#include <sstream>
 
 #include "platform/base/errors.h"
 
 namespace quorra::api {
+namespace {
+
+bool matches(const std::string& pattern, const std::string& name) {
+  return ::fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
+}
+
+bool is_chosen(const Contents& contents, const std::string& name) {
+  const auto names_it = [&](const std::string& pattern) { return matches(pattern, name); };
+  return contents.only_maps.empty() || std::ranges::any_of(contents.only_maps, names_it);
+}
+
+class ChosenMaps final : public MapFile {
+ public:
+  ChosenMaps(const Contents& contents, std::unique_ptr<MapFile> file)
+      : contents_(contents), file_(std::move(file)) {}
+
+  void write(const Block& block, const Variable& variable, size_t index,
+             const std::byte* values) override {
+    if (is_chosen(contents_, flat_name(contents_, block.field, variable, index)))
+      file_->write(block, variable, index, values);
+  }
+  void close() override { file_->close(); }
+
+ private:
+  const Contents& contents_;
+  const std::unique_ptr<MapFile> file_;
+};
+
+}  // namespace
 
 std::string flat_name(const Contents& contents, const study::FieldSpec& field,
                       const Variable& variable, size_t index) {
-  if (!variable.axis()) return field.name + variable.suffix;
-  const char* prefix = variable.kind == estimator::Statistic::Kind::kPercentile ? "p" : "";
-  return fmt::format("{}_{}{}{}", field.name, prefix,
-                     contents.argument_text(field, variable.kind, index), variable.suffix);
+  const std::vector<Axis> axes = contents.axes(field, variable);
+  std::string name = field.name;
+  for (size_t axis = 0; const size_t place : places_along(axes, index))
+    name += "_" + axes[axis++].labels[place];
+  return name + variable.suffix;
 }
 
 std::vector<FlatMap> flat_maps(const Contents& contents) {
   std::vector<FlatMap> maps;
   for (const study::FieldSpec& field : contents.fields) {
     for (const Variable& variable : kVariables) {
-      for (size_t i = 0; i < contents.count(field, variable); ++i) {
-        maps.push_back({flat_name(contents, field, variable, i),
-                        fmt::format(fmt::runtime(variable.meaning), field.name), field, variable});
+      for (size_t i = 0, end = contents.count(field, variable); i < end; ++i) {
+        const std::string name = flat_name(contents, field, variable, i);
+        if (!is_chosen(contents, name)) continue;
+        maps.push_back(
+            {name, fmt::format(fmt::runtime(variable.meaning), field.name), field, variable});
       }
     }
   }
   return maps;
+}
+
+void choose_maps(Contents& contents, const std::vector<std::string>& patterns) {
+  std::vector<std::string> all;
+  for (const FlatMap& map : flat_maps(contents)) all.push_back(map.name);
+  for (const std::string& pattern : patterns) {
+    if (std::ranges::any_of(all, std::bind_front(matches, pattern))) continue;
+    throw UserError(
+        fmt::format("no map is called {}, so nothing was exported.\n  --percentile and --exceed "
+                    "make more. These are there: {}.",
+                    pattern, fmt::join(all, ", ")));
+  }
+  contents.only_maps = patterns;
+  std::set<std::string> names, fields;
+  for (const FlatMap& map : flat_maps(contents)) {
+    fields.insert(map.field.name);
+    if (names.insert(map.name).second) continue;
+    throw UserError(
+        fmt::format("two maps would be called {}, so nothing was exported.\n  Export "
+                    "{} by itself, with --field.",
+                    map.name, map.field.name));
+  }
+  std::erase_if(contents.fields, [&](const auto& field) { return !fields.contains(field.name); });
+}
+
+std::unique_ptr<MapFile> with_only_chosen_maps(const Contents& contents,
+                                               std::unique_ptr<MapFile> file) {
+  if (contents.only_maps.empty()) return file;
+  return std::make_unique<ChosenMaps>(contents, std::move(file));
 }
 
 void keep_fields_that_share_axes(Contents& contents, bool named) {
@@ -49,6 +114,21 @@ void keep_fields_that_share_axes(Contents& contents, bool named) {
 
 const study::FieldSpec& longest_field(const Contents& contents) {
   return *std::ranges::max_element(contents.fields, {}, &study::FieldSpec::steps);
+}
+
+Facts facts_with_runs(const Contents& contents) {
+  Facts facts = facts_about(contents);
+  facts.emplace_back("run", fmt::to_string(fmt::join(contents.manifest, " ")));
+  if (!contents.failed.empty())
+    facts.emplace_back("failed_run", fmt::to_string(fmt::join(contents.failed, " ")));
+  return facts;
+}
+
+void refuse_mesh_for_gis(const Contents& contents) {
+  throw UserError(fmt::format(
+      "a GIS needs a grid of two axes or a mesh of flat cells, and {} is on neither.\n  Nothing "
+      "was exported. Give the study a [mesh] if it has none, or export NAME.xmf for ParaView.",
+      contents.fields.front().name));
 }
 
 std::optional<study::ReferenceSystem> system_of(const study::PlaceSpec& place) {
@@ -81,17 +161,30 @@ void Raster::for_each_stretch(const Block& block, const std::function<void(Stret
   }
 }
 
-std::vector<double> values_for_gis(const Block& block, const std::byte* values) {
-  std::vector<double> numbers(block.steps * block.cells);
-  if (block.field.precision == estimator::Precision::kFloat64) {
+std::string in_quotes(const std::string& text) {
+  return (std::ostringstream() << std::quoted(text, '"', '"')).str();
+}
+
+std::vector<double> as_doubles(const study::Field& field, const std::byte* values, size_t count) {
+  std::vector<double> numbers(count);
+  if (field.precision == estimator::Precision::kFloat64) {
     std::memcpy(numbers.data(), values, numbers.size() * sizeof(double));
   } else {
     std::vector<float> floats(numbers.size());
     std::memcpy(floats.data(), values, floats.size() * sizeof(float));
     std::ranges::copy(floats, numbers.begin());
   }
+  return numbers;
+}
+
+void hide_infinities(std::span<double> numbers) {
   std::ranges::replace_if(
       numbers, [](double number) { return std::isinf(number); }, double{NAN});
+}
+
+std::vector<double> values_for_gis(const Block& block, const std::byte* values) {
+  std::vector<double> numbers = as_doubles(block.field, values, block.steps * block.cells);
+  hide_infinities(numbers);
   return numbers;
 }
 

@@ -1,5 +1,5 @@
-// What the formats that are drawn on one mesh have in common: XDMF, GeoTIFF, and NetCDF for GIS.
-// Their readers know no axis but time, so each percentile and threshold is a map with its own name.
+// What the formats that are drawn on one mesh have in common: XDMF, and those for a GIS.
+// Their readers know no axis but time, so each place on the other axes is a map with its own name.
 #pragma once
 
 #include "api/export/map_file.h"
@@ -17,7 +17,15 @@ struct FlatMap {
 // Such as depth_p95_lower, or depth_2.5_exceedance.
 std::string flat_name(const Contents& contents, const study::FieldSpec& field,
                       const Variable& variable, size_t index);
+// Those that are chosen.
 std::vector<FlatMap> flat_maps(const Contents& contents);
+
+// Leaves only the maps whose names match one of these shell patterns, if there are any, and their
+// fields. Throws UserError if a pattern matches none, or two maps have one name.
+void choose_maps(Contents& contents, const std::vector<std::string>& patterns);
+// A file that passes no other map on to `file`.
+std::unique_ptr<MapFile> with_only_chosen_maps(const Contents& contents,
+                                               std::unique_ptr<MapFile> file);
 
 // Leaves only the fields that can share a file with the first one on the study's own place, or else
 // with the first: those on its place, with either one step or the same steps. If the fields were
@@ -32,6 +40,10 @@ inline const study::PlaceSpec& place_in(const Contents& contents) {
 // One that has the file's steps.
 const study::FieldSpec& longest_field(const Contents& contents);
 
+// facts_about(), and the lists of runs.
+Facts facts_with_runs(const Contents& contents);
+
+[[noreturn]] void refuse_mesh_for_gis(const Contents& contents);
 // For a GIS. Throws UserError if the study was stored with one that cannot place its mesh.
 std::optional<study::ReferenceSystem> system_of(const study::PlaceSpec& place);
 
@@ -52,7 +64,13 @@ struct Raster {
   std::array<double, 2> spacing;
 };
 
-// The block's values, with NaN for never or no limit, as a GIS cannot choose colours for infinity.
+// As both SQL and CSV quote a text.
+std::string in_quotes(const std::string& text);
+
+std::vector<double> as_doubles(const study::Field& field, const std::byte* values, size_t count);
+// Puts NaN for never or no limit, as a GIS cannot choose colours for infinity.
+void hide_infinities(std::span<double> numbers);
+// The block's values, after both.
 std::vector<double> values_for_gis(const Block& block, const std::byte* values);
 
 }  // namespace quorra::api

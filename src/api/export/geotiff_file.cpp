@@ -8,7 +8,9 @@
 #include <pugixml.hpp>
 #include <sstream>
 
-#include "api/export/flat_maps.h"
+#include "api/export/draft.h"
+#include "api/export/resampling.h"
+#include "api/export/whole_maps.h"
 #include "platform/base/errors.h"
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
@@ -17,6 +19,7 @@ namespace quorra::api {
 namespace {
 
 constexpr size_t kStripBytes = 1 << 18;
+constexpr size_t kPixelsInPanel = 1 << 25;
 constexpr uint64_t kHeaderBytes = 16;
 constexpr uint64_t kMostClassicBytes = uint64_t{4000} * 1000 * 1000;  // with room for the tags
 
@@ -139,9 +142,7 @@ std::string metadata_of(const Contents& contents) {
     item.text() = text.c_str();
     return item;
   };
-  for (const auto& [name, text] : facts_about(contents)) add(name.c_str(), text);
-  add("run", fmt::to_string(fmt::join(contents.manifest, " ")));
-  if (!contents.failed.empty()) add("failed_run", fmt::to_string(fmt::join(contents.failed, " ")));
+  for (const auto& [name, text] : facts_with_runs(contents)) add(name.c_str(), text);
   unsigned band = 0;
   for (const FlatMap& map : flat_maps(contents)) {
     const std::optional<study::TimeSpec>& time = map.field.time;
@@ -183,19 +184,25 @@ class GeotiffFile final : public MapFile {
              const std::byte* values) override {
     const size_t band = first_bands_.at(flat_name(contents_, block.field, variable, index));
     const std::vector<double> doubles = values_for_gis(block, values);
-    const std::vector<float> floats(doubles.begin(), doubles.end());
-    const ByteView bytes = value_bytes_ == sizeof(float) ? std::as_bytes(std::span(floats))
-                                                         : std::as_bytes(std::span(doubles));
     raster_.for_each_stretch(block, [&](Raster::Stretch part) {
-      const size_t from_top = raster_.size[1] - 1 - part.row;
-      put(offset_of(band + part.step, from_top) + part.column * value_bytes_,
-          bytes.subspan(part.offset * value_bytes_, part.count * value_bytes_));
+      put(band + part.step, raster_.size[1] - 1 - part.row, part.column,
+          std::span(doubles).subspan(part.offset, part.count));
     });
   }
 
+  // Rows count from the top.
+  void put(size_t band, size_t row, size_t column, std::span<const double> doubles) {
+    const std::vector<float> floats(doubles.begin(), doubles.end());
+    write_at(
+        file_, offset_of(band, row) + column * value_bytes_,
+        value_bytes_ == sizeof(float) ? std::as_bytes(std::span(floats)) : std::as_bytes(doubles));
+  }
+
+  uint64_t bytes() const { return offset_of(bands_, 0); }
+
   void close() override {
     const auto [width, height] = raster_.size;
-    const uint64_t end = offset_of(bands_, 0);
+    const uint64_t end = bytes();
     Directory directory(end > kMostClassicBytes);
     directory.set<uint32_t>(kWidth, {static_cast<uint32_t>(width)});
     directory.set<uint32_t>(kHeight, {static_cast<uint32_t>(height)});
@@ -213,8 +220,8 @@ class GeotiffFile final : public MapFile {
     if (const auto system = system_of(place_in(contents_))) set_crs(directory, *system);
     directory.set_text(kGdalMetadata, metadata_of(contents_));
     directory.set_text(kGdalNoData, "nan");
-    put(end, bytes_of(directory.bytes_at(end)));
-    put(0, bytes_of(directory.header(end)));
+    write_at(file_, end, bytes_of(directory.bytes_at(end)));
+    write_at(file_, 0, bytes_of(directory.header(end)));
   }
 
  private:
@@ -237,16 +244,6 @@ class GeotiffFile final : public MapFile {
     directory.set_offsets(kStripByteCounts, sizes);
   }
 
-  void put(uint64_t offset, ByteView bytes) {
-    while (!bytes.empty()) {
-      const ssize_t written = ::pwrite(file_.get(), bytes.data(), bytes.size(), offset);
-      if (written < 0 && errno == EINTR) continue;
-      if (written < 0) throw std::runtime_error(error_text());
-      offset += written;
-      bytes = bytes.subspan(written);
-    }
-  }
-
   const Contents& contents_;
   const Raster raster_;
   const Descriptor file_;
@@ -255,17 +252,61 @@ class GeotiffFile final : public MapFile {
   size_t value_bytes_ = 0;
 };
 
+class ResampledGeotiff final : public WholeMaps {
+ public:
+  ResampledGeotiff(const std::filesystem::path& path, const Contents& contents)
+      : WholeMaps(contents),
+        view_(PlanView::of(contents)),
+        raster_(raster_over(view_, contents.options.resolution)),
+        tiff_(path, contents, raster_) {
+    make_room(contents.options.file, tiff_.bytes());
+  }
+
+  void close() override {
+    const auto [width, height] = raster_.size;
+    const size_t at_once = kPixelsInPanel / width;
+    size_t covered = 0;
+    for (size_t row = 0; row < height; row += at_once)
+      covered += fill(row, std::min(at_once, height - row));
+    if (covered == 0) {
+      throw UserError(
+          "no pixel's middle is on the mesh, so nothing was exported.\n  Give a smaller "
+          "--resolution. It is in the units of the mesh's crs.");
+    }
+    tiff_.close();
+  }
+
+ private:
+  // Returns how many pixels of these rows are on the mesh.
+  size_t fill(size_t first_row, size_t rows) {
+    const Panel panel(view_, raster_, first_row, rows);
+    std::vector<double> pixels(raster_.size[0]);
+    for (size_t band = 0; const FlatMap& map : flat_maps(contents())) {
+      for (uint32_t step = 0; step < map.field.steps; ++step, ++band) {
+        const std::vector<double> values = read(map, step);
+        for (size_t row = first_row; row < first_row + rows; ++row) {
+          panel.sample(values, row, pixels);
+          hide_infinities(pixels);
+          tiff_.put(band, row, 0, pixels);
+        }
+      }
+    }
+    return panel.covered();
+  }
+
+  const PlanView view_;
+  const Raster raster_;
+  GeotiffFile tiff_;
+};
+
 }  // namespace
 
 std::unique_ptr<MapFile> create_geotiff(const std::filesystem::path& path,
                                         const Contents& contents) {
-  if (const auto raster = Raster::of(place_in(contents))) {
+  const std::optional<Raster> raster = Raster::of(place_in(contents));
+  if (raster && !contents.options.resolution)
     return std::make_unique<GeotiffFile>(path, contents, *raster);
-  }
-  throw UserError(fmt::format(
-      "a GeoTIFF needs a grid of two axes, and {} is not on one.\n  Nothing was exported. For a "
-      "mesh of flat cells use NAME.nc with --gis, and for any other NAME.xmf.",
-      contents.fields.front().name));
+  return std::make_unique<ResampledGeotiff>(path, contents);
 }
 
 }  // namespace quorra::api

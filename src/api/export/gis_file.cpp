@@ -6,7 +6,6 @@
 
 #include "api/export/flat_maps.h"
 #include "api/export/netcdf_writer.h"
-#include "platform/base/errors.h"
 #include "study/config/geometry.h"
 #include "study/time_units.h"
 
@@ -225,10 +224,7 @@ std::unique_ptr<MapFile> create_gis_netcdf(const std::filesystem::path& path,
   const std::optional<study::Mesh>& mesh = contents.meshes[field.place];
   if (!Raster::of(place_in(contents)) &&
       !(mesh && !mesh->types.empty() && std::ranges::all_of(mesh->types, is_flat))) {
-    throw UserError(fmt::format(
-        "a GIS needs a grid of two axes or a mesh of flat cells, and {} is on neither.\n  Nothing "
-        "was exported. Give the study a [mesh] if it has none, or export NAME.xmf for ParaView.",
-        field.name));
+    refuse_mesh_for_gis(contents);
   }
   auto file = std::make_unique<GisFile>(path, contents);
   file->describe();

@@ -84,9 +84,25 @@ constexpr Variable kVariables[] = {
      "index of the input with the largest share of the variance of {}"},
 };
 
+// A dimension of a variable, other than its steps and cells.
+struct Axis {
+  std::string name;                 // in maps.nc
+  std::vector<std::string> labels;  // as the names of flat maps have them, such as "p95"
+};
+
+// The place along each axis of a variable's map number `index`. The last varies fastest.
+inline std::vector<size_t> places_along(const std::vector<Axis>& axes, size_t index) {
+  std::vector<size_t> places(axes.size());
+  for (size_t axis = axes.size(); axis-- > 0; index /= axes[axis].labels.size())
+    places[axis] = index % axes[axis].labels.size();
+  QUORRA_CHECK(index == 0);
+  return places;
+}
+
 // All that goes into a file, apart from the maps.
 struct Contents {
   const study::Study& study;
+  const ExportOptions& options;
   std::vector<study::FieldSpec> fields;  // their thresholds include those that were asked for
   std::vector<double> percentiles;
   std::vector<double> thresholds;  // of the fields that have none of their own
@@ -102,6 +118,7 @@ struct Contents {
                                                    // and in XDMF, for any
   std::optional<uint32_t> only_step;  // of the fields that have several, which are cut down to it
   std::map<std::string, std::vector<double>> at_gauges;  // by field: [percentile][step][gauge]
+  std::vector<std::string> only_maps;                    // as in ExportOptions
   Verdict verdict;
   std::string sensitivity_warning;  // of all the fields
   std::string tolerance_verdict;
@@ -129,8 +146,27 @@ struct Contents {
   size_t count(const study::Field& field, estimator::Statistic::Kind kind) const {
     return arguments(field, kind).size();
   }
+  // The slowest first. Every format lays out, names and chooses its maps by these alone.
+  std::vector<Axis> axes(const study::FieldSpec& field, const Variable& variable) const {
+    using enum estimator::Statistic::Kind;
+    std::vector<Axis> axes;
+    if (const char* name = variable.axis()) {
+      const auto kind = variable.kind;
+      const bool own =
+          kind == kSensitivity || (kind == kExceedance && field.thresholds != thresholds);
+      axes.push_back({own ? fmt::format("{}_{}s", field.name, name) : name});
+      for (size_t i = 0, end = count(field, kind); i < end; ++i)
+        axes.back().labels.push_back((kind == kPercentile ? "p" : "") +
+                                     argument_text(field, kind, i));
+    }
+    return axes;
+  }
+  // Of its maps at each step.
   size_t count(const study::FieldSpec& field, const Variable& variable) const {
-    return is_confidence(variable.plane) && !field.sampling_error ? 0 : count(field, variable.kind);
+    if (is_confidence(variable.plane) && !field.sampling_error) return 0;
+    size_t maps = count(field, variable.kind) > 0;
+    for (const Axis& axis : axes(field, variable)) maps *= axis.labels.size();
+    return maps;
   }
   // How many of the field's steps in the study come before its first in the file.
   uint32_t steps_skipped(const study::Field& field) const {
@@ -203,7 +239,7 @@ class MapFile {
   virtual ~MapFile() = default;
   // A block of maps is written fastest if it begins and ends at multiples of this.
   virtual size_t chunk_cells(size_t /*all_cells*/) const { return 1; }
-  // `values` are [step][cell]. `index` is along the variable's axis, or 0.
+  // `values` are [step][cell]. `index` is as for places_along().
   virtual void write(const Block& block, const Variable& variable, size_t index,
                      const std::byte* values) = 0;
   // `values` are [run][step][cell]. The flat formats have no place for them.
@@ -218,18 +254,20 @@ std::unique_ptr<MapFile> create_netcdf(const std::filesystem::path& path, const 
 std::string netcdf_bookmark(const std::filesystem::path& path, const std::string& made_from);
 // Whether it has more runs, or as many and more that have failed.
 bool netcdf_is_later(const std::filesystem::path& path, const Contents& contents);
-// The rest need contents as flat_maps.h prepares them. The first two throw UserError if the mesh
+// The rest need contents as flat_maps.h prepares them. The first three throw UserError if the mesh
 // does not suit them.
 std::unique_ptr<MapFile> create_geotiff(const std::filesystem::path& path,
                                         const Contents& contents);
+std::unique_ptr<MapFile> create_geopackage(const std::filesystem::path& path,
+                                           const Contents& contents);
 std::unique_ptr<MapFile> create_gis_netcdf(const std::filesystem::path& path,
                                            const Contents& contents);
 // The arrays of an XDMF time series; and its text, given their file's name.
 std::unique_ptr<MapFile> create_xdmf_arrays(const std::filesystem::path& path,
                                             const Contents& contents);
-// The cells of a grid, one by one, which is the only way that meshio reads. No mesh makes a row.
 // Whether create_xdmf_arrays() made this file.
 bool holds_xdmf_arrays(const std::filesystem::path& path);
+// The cells of a grid, one by one, which is the only way that meshio reads. No mesh makes a row.
 study::Mesh mesh_for_xdmf(const study::PlaceSpec& place);
 std::string xdmf_text(const Contents& contents, const std::string& arrays_file);
 

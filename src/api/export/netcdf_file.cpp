@@ -23,16 +23,15 @@ class NetcdfFile final : public NetcdfWriter {
 
   void write(const Block& block, const Variable& variable, size_t index,
              const std::byte* values) override {
-    const auto [map, has_steps] = maps_.at(block.field.name + variable.suffix);
-    std::vector<size_t> start, count;
-    if (variable.axis()) start.push_back(index), count.push_back(1);
+    const auto& [map, has_steps, axes] = maps_.at(block.field.name + variable.suffix);
+    std::vector<size_t> start = places_along(axes, index), count(axes.size(), 1);
     if (has_steps) start.push_back(block.first_step), count.push_back(block.steps);
     start.push_back(block.first_cell), count.push_back(block.cells);
     put_values(map, start, count, values);
   }
 
   void write_kept(const Block& block, const std::byte* values) override {
-    const auto [map, has_steps] = maps_.at(block.field.name + "_values");
+    const auto& [map, has_steps, axes] = maps_.at(block.field.name + "_values");
     std::vector<size_t> start = {block.first_run}, count = {block.runs};
     if (has_steps) start.push_back(block.first_step), count.push_back(block.steps);
     start.push_back(block.first_cell), count.push_back(block.cells);
@@ -114,20 +113,16 @@ class NetcdfFile final : public NetcdfWriter {
 
     for (const Variable& variable : kVariables) {
       if (contents.count(field, variable) == 0) continue;
-      const bool own_axis =
-          variable.kind == estimator::Statistic::Kind::kSensitivity ||
-          (variable.kind == estimator::Statistic::Kind::kExceedance && own_thresholds);
+      const std::vector<Axis> axes = contents.axes(field, variable);
       std::vector<std::string> dimensions;
-      if (const char* axis = variable.axis()) {
-        dimensions.push_back(own_axis ? fmt::format("{}_{}s", field.name, axis) : axis);
-      }
+      for (const Axis& axis : axes) dimensions.push_back(axis.name);
       if (has_steps) dimensions.push_back(step);
       dimensions.push_back(place[0]);
       const std::string name = field.name + variable.suffix;
       const int map =
           define(name, type_of(field), dimensions,
                  fmt::format(fmt::runtime(variable.meaning), field.name), variable.units(field));
-      maps_[name] = {map, has_steps};
+      maps_[name] = {map, has_steps, axes};
       locate(map);
     }
     if (field.keep_values) {
@@ -148,6 +143,7 @@ class NetcdfFile final : public NetcdfWriter {
   struct Map {
     int id = 0;
     bool has_steps = true;
+    std::vector<Axis> axes;
   };
 
   std::vector<std::vector<std::string>> places_;  // each one's dimension, and then its coordinates

@@ -23,6 +23,8 @@ enum CellType : uint8_t {
   kPolyhedron = 42,
 };
 
+constexpr bool is_solid(CellType type) { return type >= kTetrahedron; }
+
 // An unstructured mesh, whose n-th cell has id n.
 struct Mesh {
   std::vector<double> points;  // x, y, z

@@ -1,0 +1,185 @@
+// Outlines as a GeoPackage, which is an SQLite database: a table for each map, with a row for each
+// polygon of each step and level.
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sqlite3.h>
+
+#include "api/export/draft.h"
+#include "api/export/outlines.h"
+#include "api/export/whole_maps.h"
+#include "platform/base/errors.h"
+#include "platform/os/descriptor_limit.h"
+
+namespace quorra::api {
+namespace {
+
+constexpr int32_t kNoSystem = -1, kOwnSystem = 100'000;
+
+// The application's id spells GPKG. The standard requires the first three tables, and their rows.
+constexpr char kTables[] = R"(
+PRAGMA application_id = 0x47504B47;
+PRAGMA user_version = 10200;
+BEGIN;
+CREATE TABLE gpkg_spatial_ref_sys (
+  srs_name TEXT NOT NULL, srs_id INTEGER NOT NULL PRIMARY KEY, organization TEXT NOT NULL,
+  organization_coordsys_id INTEGER NOT NULL, definition TEXT NOT NULL, description TEXT);
+CREATE TABLE gpkg_contents (
+  table_name TEXT NOT NULL PRIMARY KEY, data_type TEXT NOT NULL, identifier TEXT UNIQUE,
+  description TEXT DEFAULT '',
+  last_change DATETIME NOT NULL DEFAULT (strftime('%Y-%m-%dT%H:%M:%fZ','now')),
+  min_x DOUBLE, min_y DOUBLE, max_x DOUBLE, max_y DOUBLE,
+  srs_id INTEGER REFERENCES gpkg_spatial_ref_sys (srs_id));
+CREATE TABLE gpkg_geometry_columns (
+  table_name TEXT NOT NULL UNIQUE REFERENCES gpkg_contents (table_name), column_name TEXT NOT NULL,
+  geometry_type_name TEXT NOT NULL, srs_id INTEGER NOT NULL REFERENCES gpkg_spatial_ref_sys (srs_id),
+  z TINYINT NOT NULL, m TINYINT NOT NULL, PRIMARY KEY (table_name, column_name));
+INSERT INTO gpkg_spatial_ref_sys VALUES
+  ('Undefined Cartesian SRS', -1, 'NONE', -1, 'undefined', NULL),
+  ('Undefined geographic SRS', 0, 'NONE', 0, 'undefined', NULL);
+CREATE TABLE study (fid INTEGER PRIMARY KEY AUTOINCREMENT NOT NULL, name TEXT, value TEXT);
+INSERT INTO gpkg_contents (table_name, data_type, identifier) VALUES ('study', 'attributes', 'study');
+)";
+
+// It is in memory, since SQLite would open the draft by its name.
+class Database {
+ public:
+  Database() {
+    sqlite3* opened = nullptr;
+    const int status = sqlite3_open(":memory:", &opened);
+    database_.reset(opened);
+    check(status);
+  }
+
+  void run_all(const char* sql) {
+    check(sqlite3_exec(database_.get(), sql, nullptr, nullptr, nullptr));
+  }
+
+  // One statement, with a value for each question mark.
+  void run(const std::string& sql, const auto&... values) {
+    if (sql != last_sql_) {
+      sqlite3_stmt* prepared = nullptr;
+      check(sqlite3_prepare_v2(database_.get(), sql.c_str(), -1, &prepared, nullptr));
+      last_.reset(prepared);
+      last_sql_ = sql;
+    }
+    int index = 0;
+    (check(bind(++index, values)), ...);
+    sqlite3_step(last_.get());
+    check(sqlite3_reset(last_.get()));
+  }
+
+  void save(const std::filesystem::path& path) {
+    sqlite3_int64 size = 0;
+    const std::unique_ptr<unsigned char, decltype(&sqlite3_free)> bytes(
+        sqlite3_serialize(database_.get(), "main", &size, 0), sqlite3_free);
+    if (!bytes) throw std::runtime_error("the outlines do not fit in memory. Choose fewer maps.");
+    const Descriptor file(open_file(path.c_str(), O_WRONLY));
+    if (!file) throw std::runtime_error(error_text());
+    write_at(file, 0, std::as_bytes(std::span(bytes.get(), size)));
+  }
+
+ private:
+  void check(int status) const {
+    if (status != SQLITE_OK) throw std::runtime_error(sqlite3_errmsg(database_.get()));
+  }
+  // NaN becomes NULL, and a whole number stays one in a column of those.
+  int bind(int index, double number) { return sqlite3_bind_double(last_.get(), index, number); }
+  int bind(int index, std::string_view text) {
+    return sqlite3_bind_text64(last_.get(), index, text.data(), text.size(), nullptr, SQLITE_UTF8);
+  }
+  int bind(int index, const Bytes& blob) {
+    return sqlite3_bind_blob64(last_.get(), index, blob.data(), blob.size(), nullptr);
+  }
+
+  std::unique_ptr<sqlite3, decltype(&sqlite3_close)> database_{nullptr, sqlite3_close};
+  std::unique_ptr<sqlite3_stmt, decltype(&sqlite3_finalize)> last_{nullptr, sqlite3_finalize};
+  std::string last_sql_;
+};
+
+// A GeoPackage's header, and then well-known binary.
+Bytes geometry_of(const Polygon& polygon, int32_t system) {
+  constexpr uint8_t kVersion = 0, kLittleEndian = 1;
+  constexpr uint32_t kPolygon = 3;
+  Bytes bytes;
+  const auto put = [&](auto... numbers) { (Encoder(bytes).put(numbers), ...); };
+  put(uint8_t{'G'}, uint8_t{'P'}, kVersion, kLittleEndian, system);
+  put(kLittleEndian, kPolygon, uint32_t(polygon.size()));
+  for (const Ring& ring : polygon) {
+    put(uint32_t(ring.size() + 1));
+    for (const auto& [x, y] : ring) put(x, y);
+    put(ring[0][0], ring[0][1]);
+  }
+  return bytes;
+}
+
+class GeopackageFile final : public WholeMaps {
+ public:
+  GeopackageFile(std::filesystem::path path, const Contents& contents)
+      : WholeMaps(contents), path_(std::move(path)), outliner_(PlanView::of(contents)) {
+    database_.run_all(kTables);
+    add_system(*study::reference_system({.units = "degrees", .crs = "EPSG:4326"}, "PROJ"));
+    if (const auto system = system_of(place_in(contents))) system_ = add_system(*system);
+  }
+
+  void close() override {
+    for (const FlatMap& map : flat_maps(contents())) add_layer(map);
+    for (const auto& [name, text] : facts_with_runs(contents()))
+      database_.run("INSERT INTO study VALUES (NULL, ?, ?)", name, text);
+    database_.run_all("COMMIT");
+    database_.save(path_);
+  }
+
+ private:
+  int32_t add_system(const study::ReferenceSystem& system) {
+    const int32_t id = system.epsg > 0 ? system.epsg : kOwnSystem;
+    database_.run("INSERT OR IGNORE INTO gpkg_spatial_ref_sys VALUES (?, ?, ?, ?, ?, NULL)",
+                  system.epsg > 0 ? fmt::format("EPSG:{}", id) : "The study's", id,
+                  system.epsg > 0 ? "EPSG" : "NONE", id, system.wkt);
+    return id;
+  }
+
+  void add_layer(const FlatMap& map) {
+    const std::string table = in_quotes(map.name);
+    database_.run_all(
+        fmt::format(
+            "CREATE TABLE {} (fid INTEGER PRIMARY KEY AUTOINCREMENT NOT NULL, geom POLYGON, "
+            "above DOUBLE, step MEDIUMINT, time DOUBLE, area DOUBLE)",
+            table)
+            .c_str());
+    database_.run(
+        "INSERT INTO gpkg_contents (table_name, data_type, identifier, description, srs_id) "
+        "VALUES (?1, 'features', ?1, ?2, ?3)",
+        map.name, map.meaning, system_);
+    database_.run("INSERT INTO gpkg_geometry_columns VALUES (?, 'geom', 'POLYGON', ?, 0, 0)",
+                  map.name, system_);
+    const std::string insert = fmt::format("INSERT INTO {} VALUES (NULL, ?, ?, ?, ?, ?)", table);
+    const bool is_single = map.field.precision == estimator::Precision::kFloat32;
+    for (uint32_t step = 0; step < map.field.steps; ++step) {
+      const std::vector<double> values = read(map, step);
+      const double time = map.field.time ? map.field.time->at(step) : NAN;
+      for (const double level : contents().options.levels) {
+        // A float32's 0.3 is not above 0.3.
+        for (const Polygon& polygon : outliner_.above(values, is_single ? float(level) : level)) {
+          double area = 0;
+          for (const Ring& ring : polygon) area += signed_area(ring);
+          database_.run(insert, geometry_of(polygon, system_), level,
+                        contents().steps_skipped(map.field) + step, time, area);
+        }
+      }
+    }
+  }
+
+  const std::filesystem::path path_;
+  const Outliner outliner_;
+  Database database_;
+  int32_t system_ = kNoSystem;
+};
+
+}  // namespace
+
+std::unique_ptr<MapFile> create_geopackage(const std::filesystem::path& path,
+                                           const Contents& contents) {
+  return std::make_unique<GeopackageFile>(path, contents);
+}
+
+}  // namespace quorra::api
