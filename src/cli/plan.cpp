@@ -78,14 +78,15 @@ json plan_of(const study::Study& study, const Options& options) {
   };
   const uint32_t but_one = study::left_by_a_rank(ranks);
   const std::vector<uint32_t> flows = study::flows_of_run(layout, solver_ranks);
+  const uint32_t draws = layout.scenarios.draws(study.runs.count);
   json errors = json::array();
   for (const estimator::PercentileAccuracy& one :
-       study::forecast_accuracy(layout.estimator, study.runs.count)) {
+       study::forecast_accuracy(layout.estimator, draws)) {
     const bool guaranteed = layout.estimator.kind != estimator::EstimatorKind::kCompact;
-    const auto ranks = estimator::confidence_ranks(one.percentile, study.runs.count, 0,
-                                                   study::runs_per_draw(study.design));
+    const auto ranks =
+        estimator::confidence_ranks(one.percentile, draws, 0, study::runs_per_draw(study.design));
     const auto percentile_of = [&](uint32_t rank) {
-      return rank > 0 ? json(100.0 * rank / study.runs.count) : json();
+      return rank > 0 ? json(100.0 * rank / draws) : json();
     };
     errors.push_back(
         {{"percentile", one.percentile},
@@ -121,6 +122,7 @@ json plan_of(const study::Study& study, const Options& options) {
           {"errors", errors},
           {"stated_error", study::error_statement(layout.estimator)},
           {"kept_values", study::kept_values_statement(layout, study.runs.count)},
+          {"scenarios", study::scenarios_statement(study)},
           {"stopping", study::stopping_statement(study)},
           {"why_not_on_this_machine", why_not_here(study, needs, memory)}};
 }
@@ -138,7 +140,7 @@ void print_sampling_error(const study::Study& study, const json& plan) {
   }
   fmt::print(
       "Sampling error: where among the {} runs the true percentile lies, with 95% confidence\n{}\n",
-      study.runs.count, aligned(limits, "  "));
+      study.design.scenarios.draws(study.runs.count), aligned(limits, "  "));
 }
 
 void print_plan(const study::Study& study, const Options& options, const json& plan) {
@@ -151,7 +153,8 @@ void print_plan(const study::Study& study, const Options& options, const json& p
   fmt::print("{}: {} runs of {} each; {} in all, {}.\n", study.name, study.runs.count,
              size("run_bytes"), readable_bytes(plan["run_bytes"].get<double>() * study.runs.count),
              plan["kept_values"] == "" ? "which is never stored" : "of which a part is stored");
-  fmt::print("{}{}", paragraph(plan["kept_values"]), paragraph(plan["stopping"]));
+  fmt::print("{}{}{}", paragraph(plan["scenarios"]), paragraph(plan["kept_values"]),
+             paragraph(plan["stopping"]));
   fmt::print("If a run takes {:g} s (--run-time), the study takes {}.\n\n", options.run_time_s,
              readable_time(plan["duration_s"]));
   fmt::print(

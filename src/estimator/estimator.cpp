@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "estimator/accuracy.h"
+#include "estimator/by_scenario.h"
 #include "estimator/kept_series.h"
 #include "estimator/keys.h"
 #include "estimator/moments/moments.h"
@@ -584,7 +585,8 @@ void Foresight::prefetch_codes(uint64_t id) const {
 }
 
 std::unique_ptr<const Estimator> make_estimator(const EstimatorSpec& spec, Precision precision) {
-  return with_moments(spec, precision, percentiles_of(spec, precision));
+  return by_scenario(spec.scenarios,
+                     with_moments(spec, precision, percentiles_of(spec, precision)));
 }
 
 std::unique_ptr<const Estimator> make_packed_estimator(const EstimatorSpec& spec,

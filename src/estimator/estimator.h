@@ -12,6 +12,7 @@
 
 #include "estimator/confidence.h"
 #include "estimator/moments/regression.h"
+#include "estimator/scenarios.h"
 #include "estimator/slab_state.h"
 #include "estimator/statistic.h"
 #include "platform/base/bytes.h"
@@ -58,7 +59,7 @@ struct EstimatorSpec {
   // only if nothing else fits. See journal/step-size.md.
   EstimatorKind kind = EstimatorKind::kBracketed;
   std::vector<double> percentiles = {1, 5, 50, 95, 99};  // ascending, each in (0, 100)
-  uint32_t planned_runs = 0;                             // the run count when the study began
+  uint32_t planned_runs = 0;                             // of a scenario, when the study began
   uint64_t seed = 0;                                     // picks the sample that keeps its values
   // Gauges have exact percentiles; there is no other gain to measure. None by default, since each
   // keeps every run's values in memory. List the few cells that matter most. No journal entry is
@@ -73,6 +74,7 @@ struct EstimatorSpec {
   // These are a field's alone, and are not encoded. Sensitivity to any inputs needs moments.
   bool moments = false;
   std::vector<QuantileOfRun> inputs;
+  Scenarios scenarios;                   // the study's, which are encoded apart
   uint64_t longest_period = UINT64_MAX;  // the sample has at least one series in so many
   // Makes a stated error behave as format 8 did, so that tests have studies to convert. It gains
   // nothing, and no study should have it. See journal/converting-to-packed.md.
@@ -193,7 +195,7 @@ class RunSource {
   virtual size_t size() const = 0;
   // The same id always stands for the same values.
   virtual uint64_t id(size_t run) const = 0;
-  // The study's number for a run that is folded, which all attempts at it share.
+  // The study's number for a run, which all attempts at it share.
   virtual uint32_t run_id(size_t run) const { return static_cast<uint32_t>(id(run)); }
   // Whether format 7 or 8 committed the folded runs, as it may have without a late shard. Another
   // copy may then have their record in that form.
@@ -231,8 +233,9 @@ struct Foresight {
   std::vector<Classified> runs;  // the likeliest to come next is the last
   std::any notes;                // see Sketch::classify()
   // These hold whatever the state.
-  std::optional<uint32_t> kept;  // how many series keep their values
-  Buffer spare;                  // for the next runs of the warm-up
+  std::optional<uint32_t> kept;      // how many series keep their values
+  Buffer spare;                      // for the next runs of the warm-up
+  std::vector<Foresight> scenarios;  // in place of all that, if there are several
 
   // Forgets it too. Empty if the run has not been classified.
   Buffer take(uint64_t id);
@@ -268,7 +271,7 @@ class Estimator {
   virtual ~Estimator() = default;
 
   virtual uint32_t max_runs() const = 0;
-  // The first run count above `runs` at which the slabs of this step have a round.
+  // The first count of a scenario's runs above `runs` at which this step's slabs have a round.
   virtual uint32_t next_round(uint32_t step, uint32_t runs) const = 0;
   // About what save() gives if no cell is constant.
   virtual size_t state_bytes(const Slab& slab, uint32_t runs) const = 0;
@@ -280,7 +283,7 @@ class Estimator {
 
   // Whether a round is due, or the backlog has used up its budget.
   virtual bool should_settle(const Slab& slab, const SlabState& state) const = 0;
-  // The same state, with nothing due. Without a supplement, it has no backlog either.
+  // The same state, with nothing due. Without a supplement or scenarios, it has no backlog either.
   virtual SlabState settle(const Slab& slab, const SlabState& state) const = 0;
 
   // Takes the state through all of `batches`, which costs little more than one of them if they are
@@ -293,7 +296,8 @@ class Estimator {
   virtual SlabState load(const Slab& slab, uint32_t runs, ByteView saved) const = 0;
 
   // Appends the answers to `out`, and returns where each ends. Throws UserError if a question makes
-  // no sense. Asking several at once saves adding up the backlog for each.
+  // no sense. Asking several at once saves adding up the backlog for each. The state is that of
+  // one scenario.
   virtual std::vector<size_t> answer(const Slab& slab, const SlabState& state,
                                      std::span<const Question> questions, Bytes& out) const = 0;
 };

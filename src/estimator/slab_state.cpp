@@ -60,7 +60,31 @@ SlabState SlabState::with_supplement(SlabState supplement) const {
   return next;
 }
 
+SlabState SlabState::of_scenarios(std::vector<SlabState> states) {
+  SlabState all;
+  for (const SlabState& one : states) all.runs_ += one.runs_;
+  all.settled_runs_ = all.runs_;
+  all.scenarios_ = std::make_shared<const std::vector<SlabState>>(std::move(states));
+  return all;
+}
+
+std::span<const SlabState> SlabState::scenarios() const {
+  return scenarios_ ? std::span(*scenarios_) : std::span(this, 1);
+}
+
+const SlabState& SlabState::scenario(uint32_t index) const {
+  if (!scenarios_ && runs_ == 0) return *this;
+  QUORRA_CHECK(index < scenarios().size());
+  return scenarios()[index];
+}
+
 size_t SlabState::bytes_apart_from(const SlabState& later) const {
+  if (scenarios_) {
+    size_t bytes = 0;
+    for (uint32_t i = 0; i < scenarios_->size(); ++i)
+      bytes += scenario(i).bytes_apart_from(later.scenario(i));
+    return bytes;
+  }
   const size_t beside = supplement_ ? supplement_->bytes_apart_from(later.supplement()) : 0;
   if (settled_ == later.settled_) return beside;
   const auto& [runs, keys, counts, escapes, kept, slotted] = settled();

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "platform/base/bytes.h"
@@ -26,6 +27,8 @@ class SlabState {
  public:
   SlabState() = default;  // before the first run
   explicit SlabState(Settled settled);
+  // It counts the runs of them all, and has nothing else of its own.
+  static SlabState of_scenarios(std::vector<SlabState> states);
 
   // With one more run, of which `coded` is the part of the log. It copies nothing.
   SlabState with(Buffer coded) const& { return SlabState(*this).with(std::move(coded)); }
@@ -43,6 +46,10 @@ class SlabState {
   // The state of the field's supplement (supplement.h). Without one, it has no runs.
   const SlabState& supplement() const;
   SlabState with_supplement(SlabState supplement) const;
+  // Only itself, unless it was made by of_scenarios().
+  std::span<const SlabState> scenarios() const;
+  // Before the first run, any index gives the state of no runs.
+  const SlabState& scenario(uint32_t index) const;
   // About how much of its memory `later` has no share in.
   size_t bytes_apart_from(const SlabState& later) const;
 
@@ -57,6 +64,7 @@ class SlabState {
   uint32_t runs_ = 0;
   size_t backlog_bytes_ = 0;
   std::shared_ptr<const SlabState> supplement_;
+  std::shared_ptr<const std::vector<SlabState>> scenarios_;
 };
 
 }  // namespace quorra::estimator

@@ -278,6 +278,8 @@ std::vector<RunValues> LiveShard::ahead_of(std::span<const RunValues> runs) cons
   for (const auto& [staged, place] : foreseen_) {
     RunValues next{staged.lock(), place};
     if (next.run && std::ranges::count(runs, next.token(), &RunValues::token) == 0) {
+      // If its admission is still on its way, it may be classified in vain for another scenario.
+      if (const auto* attempt = context_.appended().find(next.token())) next.id = attempt->run;
       ahead.push_back(std::move(next));
     }
   }

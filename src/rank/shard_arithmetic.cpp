@@ -28,7 +28,7 @@ class SlabRuns final : public estimator::RunSource {
   size_t folded() const override { return runs_.size(); }
   size_t size() const override { return runs_.size() + ahead_.size(); }
   uint64_t id(size_t run) const override { return at(run).token(); }
-  uint32_t run_id(size_t run) const override { return runs_[run].id; }
+  uint32_t run_id(size_t run) const override { return at(run).id; }
   bool is_slotted() const override { return !runs_.empty() && runs_.front().slotted; }
   const std::byte* values(size_t run, Bytes& scratch) const override {
     const RunValues& one = at(run);
@@ -140,7 +140,10 @@ std::vector<Buffer> ShardArithmetic::fold(ShardId shard, SlabGroup group,
 void ShardArithmetic::settle_unless_round(ShardId shard, BundleIndex index,
                                           estimator::SlabState& state) const {
   const estimator::Slab slab = bundles_.joined(shard, index);
-  if (estimator(index).next_round(slab.step, state.runs() - 1) > state.runs() &&
+  const auto has_round = [&](const estimator::SlabState& one) {
+    return one.runs() > 0 && estimator(index).next_round(slab.step, one.runs() - 1) == one.runs();
+  };
+  if (std::ranges::none_of(state.scenarios(), has_round) &&
       estimator(index).should_settle(slab, state)) {
     state = estimator(index).settle(slab, state);
   }

@@ -65,8 +65,8 @@ class StagedRun {
 struct RunValues {
   std::shared_ptr<const StagedRun> run;
   size_t place = 0;
-  RunId id = 0;          // set only when it is folded, as is the next
-  bool slotted = false;  // see estimator::RunSource::is_slotted()
+  RunId id = 0;          // set only when it is foreseen or folded
+  bool slotted = false;  // set only when it is folded: see estimator::RunSource::is_slotted()
 
   Token token() const { return run->token(); }
   ByteView part(SlabIndex slab) const { return run->part(place, slab); }

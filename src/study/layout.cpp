@@ -70,12 +70,18 @@ size_t Layout::widest_value_bytes() const {
 }
 
 estimator::EstimatorSpec Layout::spec_of(const Field& field) const {
+  estimator::EstimatorSpec spec = spec_of_scenario(field);
+  spec.scenarios = scenarios;
+  return spec;
+}
+
+estimator::EstimatorSpec Layout::spec_of_scenario(const Field& field) const {
   estimator::EstimatorSpec spec = estimator;
   spec.gauges = field.gauges;
   spec.thresholds = field.thresholds;
   spec.moments = field.moments;
   for (const Input& input : field.inputs) {
-    spec.inputs.push_back(quantiles_of(input, spec.seed, spec.planned_runs));
+    spec.inputs.push_back(quantiles_of(input, spec.seed, spec.planned_runs, scenarios));
   }
   spec.longest_period = sampling_period(field);
   return spec;

@@ -55,7 +55,9 @@ struct Layout {
   uint32_t shard_count = 0;
   uint32_t home_ranks = 0;  // the number of ranks when the study began
   QUORRA_FIELDS(places, fields, sources, estimator, shard_count, home_ranks)
-  Bundling bundling;  // solvers need none; it is stored after the rest of the Identity
+  // Solvers need neither of these. They are stored after the rest of the Identity.
+  Bundling bundling;
+  estimator::Scenarios scenarios;
 
   // Either of these completes a layout whose first four members are set.
   void cut_into_shards(uint32_t ranks, uint64_t fewest_shards = 1);
@@ -93,6 +95,8 @@ struct Layout {
   }
   // The study's estimator, with the field's own options.
   estimator::EstimatorSpec spec_of(const Field& field) const;
+  // The same for any one scenario, to size it.
+  estimator::EstimatorSpec spec_of_scenario(const Field& field) const;
   // At least one in so many of its series is sampled, so that its tolerance can be judged.
   uint64_t sampling_period(const Field& field) const;
   // The field that is a source's own, if that is kept.

@@ -26,18 +26,21 @@ double bytes_per_cell(const Layout& layout, const Field& field, uint32_t runs) {
 }  // namespace
 
 uint64_t fewest_shards(const Layout& layout) {
+  const uint32_t runs = layout.estimator.planned_runs * layout.scenarios.count();
   double largest = 0;
   for (const Field& field : layout.fields) {
-    largest = std::max(largest, bytes_per_cell(layout, field, layout.estimator.planned_runs) *
-                                    double(layout.places[field.place].cells));
+    largest = std::max(
+        largest, bytes_per_cell(layout, field, runs) * double(layout.places[field.place].cells));
   }
   return uint64_t(std::ceil(largest / kLargestPlannedSlab));
 }
 
 // It is here so that the solver's library, which never calls it, is linked without the estimators.
 Layout Study::fresh_layout() const {
-  Layout layout{
-      .fields = {fields.begin(), fields.end()}, .sources = sources, .estimator = estimator};
+  Layout layout{.fields = {fields.begin(), fields.end()},
+                .sources = sources,
+                .estimator = estimator,
+                .scenarios = design.scenarios};
   for (const PlaceSpec& place : places) layout.places.push_back({place.name, place.cells});
   layout.cut_into_shards(server.ranks, fewest_shards(layout));
   layout.bundling = fresh_bundling(estimator);

@@ -38,15 +38,16 @@ class EpochCap {
  public:
   explicit EpochCap(const Layout& layout);
 
-  // At least 1.
-  size_t most_runs_after(uint32_t runs) const;
+  // At least 1. Of any two manifests that it is given, the longer begins with the shorter.
+  size_t most_runs_after(std::span<const RunId> manifest) const;
 
  private:
-  size_t runs_until_too_much_doubles(uint32_t runs) const;
+  size_t runs_until_too_much_doubles() const;
 
   const Layout& layout_;
   std::vector<std::unique_ptr<const estimator::Estimator>> estimators_;  // by field
   mutable std::pair<uint32_t, size_t> last_answer_{UINT32_MAX, 0};
+  mutable std::vector<uint32_t> counted_;  // by scenario, for that answer
 };
 
 }  // namespace quorra::study

@@ -41,6 +41,16 @@ std::string error_statement(const estimator::EstimatorSpec& spec) {
                     stated.run_counts.back());
 }
 
+std::string scenarios_statement(const Study& study) {
+  const estimator::Scenarios& scenarios = study.design.scenarios;
+  if (scenarios.names.empty()) return "";
+  std::vector<std::string> each;
+  for (const uint32_t runs : scenarios.shares(study.runs.count))
+    each.push_back(fmt::format("{} ({} runs)", scenarios.names[each.size()], runs));
+  return fmt::format("Each scenario has its own maps, state and errors: {}.",
+                     fmt::join(each, ", "));
+}
+
 std::string stopping_statement(const Study& study) {
   if (study.runs.stop_at.empty()) return "";
   std::vector<std::string> tolerances;

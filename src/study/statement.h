@@ -10,6 +10,9 @@ namespace quorra::study {
 // What is promised of the maps' error, as a paragraph on one line.
 std::string error_statement(const estimator::EstimatorSpec& spec);
 
+// Empty without scenarios.
+std::string scenarios_statement(const Study& study);
+
 // The percentage of a field's sampled series that must be within its tolerance.
 constexpr double kSeriesWithinTolerance = 95;
 // When the study is to stop, in words. Empty unless it has runs.stop_at.

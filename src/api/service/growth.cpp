@@ -3,6 +3,7 @@
 
 #include "api/service/routes.h"
 #include "platform/base/readable.h"
+#include "study/config/scenario_keys.h"
 #include "study/kept_values.h"
 #include "study/sizing/memory.h"
 #include "study/slab_size.h"
@@ -63,6 +64,9 @@ void check_run_count(uint32_t count, const protocol::Settings& present,
     throw http::Error(400, fmt::format("the study has {} runs, and that number never shrinks. "
                                        "Pause it to stop early.",
                                        present.run_count));
+  }
+  if (const std::string why = study::why_uneven(study_info.layout.scenarios, count); !why.empty()) {
+    throw http::Error(400, "that number " + why);
   }
   for (const study::Field& field : study_info.layout.fields) {
     const uint32_t most =

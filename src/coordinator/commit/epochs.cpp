@@ -180,7 +180,7 @@ size_t Epochs::batch_limit() const {
   }
   const protocol::LedgerState& ledger = context_.appended();
   return std::min(per_run == 0 ? late_batch_limit() : runs_in_a_record(per_run),
-                  cap_.most_runs_after(ledger.at(ledger.epoch()).runs));
+                  cap_.most_runs_after(ledger.manifest(ledger.epoch())));
 }
 
 // The first runs of the backlog that a fault leaves have waited longest, and should not wait for

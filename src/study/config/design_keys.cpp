@@ -82,11 +82,6 @@ void read_table(TomlTable& design, const std::optional<std::string>& table_text,
   study.table_text =
       table_text ? *text : plain_csv(*text, file.string(), study.design.text_columns);
   const ParameterTable& table = study.design.given = parse_csv(study.table_text, file.string());
-  if (table.rows.size() < study.runs.count) {
-    design.refuse("table", fmt::format("has only {} rows, but runs.count is {}.\n  Add rows to the "
-                                       "end of {}, or ask for fewer runs.",
-                                       table.rows.size(), study.runs.count, name));
-  }
   for (const std::string& column : table.names) {
     if (!contains(kBuiltInPlaceholders, column)) continue;
     design.refuse("table", fmt::format("has a column called {0}, but {{{0}}} is Quorra's own "
@@ -102,6 +97,7 @@ void read_design(TomlTable design, TomlTable parameters,
   study.design.seed = study.estimator.seed;
   design.get_choice("sampling", study.design.sampling, {"monte-carlo", "latin-hypercube", "sobol"});
   if (design.has("table")) read_table(design, table_text, study);
+  design.get("scenario", study.design.scenario_column);
   design.get("not_placeholders", study.design.not_placeholders);
   design.finish();
   for (const std::string& name : parameters.keys()) {

@@ -117,7 +117,9 @@ void plan_run_counts(TomlTable table, Study& study) {
     if (count > UINT32_MAX) table.refuse("extensions", "lists more runs than a study can have.");
     if (count > runs.count) counts.insert(static_cast<uint32_t>(count));
   }
-  spec.stated.run_counts.assign(counts.begin(), counts.end());
+  std::set<uint32_t> draws;
+  for (const uint32_t count : counts) draws.insert(study.design.scenarios.draws(count));
+  spec.stated.run_counts.assign(draws.begin(), draws.end());
 }
 
 }  // namespace quorra::study

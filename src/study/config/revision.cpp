@@ -28,6 +28,14 @@ std::string shown(const std::vector<Input>& inputs) {
   return fmt::format("[{}]", fmt::join(names, ", "));
 }
 
+// The ranks know each row's scenario from the start, so none may be added either.
+std::string shown(const estimator::Scenarios& scenarios) {
+  const std::string names = fmt::format("[{}]", fmt::join(scenarios.names, ", "));
+  if (scenarios.assigned.empty()) return names;
+  return fmt::format("{} (from {} rows of design.table, digest {:08x})", names,
+                     scenarios.assigned.size(), checksum(encode(scenarios.assigned)) >> 32);
+}
+
 // Only what a field does not simply take from the study, so that one edit is reported once.
 Facts facts_of_fields(const Study& study) {
   Facts facts;
@@ -87,6 +95,7 @@ Facts fixed_facts(const Study& study) {
                  {"runs.window", runs.window ? fmt::to_string(runs.window) : "unset"},
                  {"runs.extensions", fmt::format("[{}]", fmt::join(runs.extensions, ", "))},
                  {"runs.stop_at", fmt::format("[{}]", fmt::join(runs.stop_at, ", "))},
+                 {"scenarios", shown(study.design.scenarios)},
                  {"seed", fmt::to_string(estimator.seed)},
                  {"gauges", fmt::format("[{}]", fmt::join(estimator.gauges, ", "))},
                  {"server.tls", fmt::to_string(study.server.tls)}};
@@ -95,7 +104,7 @@ Facts fixed_facts(const Study& study) {
 }
 
 Facts facts_of(const Layout& layout) {
-  Facts facts;
+  Facts facts = {{"scenarios", shown(layout.scenarios)}};
   for (const Place& place : layout.places)
     facts[place.name == layout.places[0].name ? "cells" : "the size of places." + place.name] =
         fmt::to_string(place.cells);
@@ -140,7 +149,9 @@ Study study_of(const Definition& definition, const StudyDirectory& directory) {
 void check_revision(const Study& before, const Study& revised, const Layout& layout, uint32_t runs,
                     const std::filesystem::path& directory) {
   const uint32_t planned = layout.estimator.planned_runs;
-  const uint32_t taken = std::max(runs, planned);
+  const uint32_t at_first =
+      planned * (layout.scenarios.assigned.empty() ? layout.scenarios.count() : 1);
+  const uint32_t taken = std::max(runs, at_first);
   std::string changes = differences(fixed_facts(before), fixed_facts(revised));
   if (const uint32_t least = std::min(before.runs.count, taken); revised.runs.count < least) {
     changes += fmt::format("  runs.count was {}, and is now {}; it may only grow.\n", least,
@@ -150,7 +161,7 @@ void check_revision(const Study& before, const Study& revised, const Layout& lay
   // Those that are drawn are all the same if the first are.
   const size_t rows = before.design.given.rows.size();
   check_parameters_unchanged(before, revised, planned,
-                             rows > 0 ? std::min<size_t>(taken, rows) : planned);
+                             rows > 0 ? std::min<size_t>(taken, rows) : at_first);
 }
 
 void check_fits(const Study& revised, const Layout& layout,

@@ -48,9 +48,10 @@ void check_stop_at(const TomlTable& table, const Study& study) {
     table.refuse("stop_at", "needs a field with a `tolerance`, to say which maps are good enough.");
   }
   const uint32_t first = study.runs.stop_at.front();
+  const uint32_t fewest = std::ranges::min(study.design.scenarios.shares(first));
   for (const double percentile : study.estimator.percentiles) {
     const auto [lower, upper] =
-        estimator::confidence_ranks(percentile, first, 0, runs_per_draw(study.design));
+        estimator::confidence_ranks(percentile, fewest, 0, runs_per_draw(study.design));
     if (lower > 0 && upper > 0) continue;
     table.refuse(
         "stop_at",

@@ -11,6 +11,7 @@
 #include "study/config/error_keys.h"
 #include "study/config/field_keys.h"
 #include "study/config/geometry.h"
+#include "study/config/scenario_keys.h"
 #include "study/config/stop_keys.h"
 #include "study/config/toml_table.h"
 
@@ -146,6 +147,7 @@ Study parse_study(const std::string& text, const std::string& file,
   top.get("gauges", study.estimator.gauges);
   const TomlTable time = top.subtable("time");
   top.has("fields");
+  top.has("scenarios");
   const TomlTable runs = top.subtable("runs");
   const TomlTable design = top.subtable("design");
   const TomlTable parameters = top.subtable("parameters");
@@ -157,10 +159,11 @@ Study parse_study(const std::string& text, const std::string& file,
   study.source_times.of_study = study.time;
   study.runs = read_runs(runs);
   read_design(design, parameters, table_text, study);
+  read_scenarios(top, study);
   plan_run_counts(runs, study);
   check_placeholders(runs, study);
   study.server = read_server(server);
-  study.estimator.planned_runs = study.runs.count;
+  study.estimator.planned_runs = study.design.scenarios.draws(study.runs.count);
   read_gauges(top, study.estimator, study.places[0].cells, study.estimator.gauges);
   read_fields(top, study);
   check_stop_at(runs, study);
@@ -173,8 +176,17 @@ uint32_t fewest_replicas(const ServerSpec& server) {
 
 std::string warnings_about(const Study& study) {
   std::string warnings;
+  const estimator::Scenarios& scenarios = study.design.scenarios;
+  const size_t rows = study.design.given.rows.size();
+  if (scenarios.count() > 1 && scenarios.assigned.empty() &&
+      rows == size_t{study.runs.count} * scenarios.count()) {
+    warnings += fmt::format(
+        "warning: runs.count is shared by {} scenarios, so only {} of design.table's {} rows will "
+        "be run.\n  To run them all, set it to {}.\n",
+        scenarios.count(), scenarios.draws(study.runs.count), study.runs.count, rows);
+  }
   for (const Field& field : study.fields) {
-    const uint32_t fewest = estimator::fewest_runs_for(field.inputs.size());
+    const uint32_t fewest = estimator::fewest_runs_for(field.inputs.size()) * scenarios.count();
     if (field.inputs.empty() || study.runs.count >= fewest) continue;
     warnings += fmt::format(
         "warning: the sensitivity of {} needs at least {} runs, so its maps will be empty.\n"

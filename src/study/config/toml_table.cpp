@@ -57,6 +57,24 @@ std::vector<std::string> TomlTable::keys() {
   return keys;
 }
 
+std::vector<std::string> TomlTable::keys_as_written() {
+  std::vector<std::string> names = keys();
+  std::ranges::sort(names, std::less(),
+                    [&](const std::string& key) { return table_.get(key)->source().begin; });
+  return names;
+}
+
+std::string TomlTable::plain_value(const std::string& key) {
+  QUORRA_CHECK(has(key));
+  const auto node = table_[key];
+  if (node.is_string()) return node.value_or(std::string());
+  if (node.is_boolean()) return fmt::to_string(node.value_or(false));
+  if (node.is_integer()) return fmt::to_string(node.value_or(int64_t{0}));
+  const double number = node.value_or(std::nan(""));
+  if (!std::isfinite(number)) refuse_value(key, "a finite number, text in quotes, true or false");
+  return fmt::to_string(number);
+}
+
 TomlTable TomlTable::subtable(const std::string& key) {
   static const toml::table kEmpty;
   const toml::table* table = has(key) ? table_[key].as_table() : &kEmpty;

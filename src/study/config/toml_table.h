@@ -19,7 +19,10 @@ class TomlTable {
 
   bool has(const std::string& key);
   bool is_list(const std::string& key) const { return table_[key].is_array(); }
-  std::vector<std::string> keys();
+  std::vector<std::string> keys();  // sorted
+  std::vector<std::string> keys_as_written();
+  // A number, a text, true or false, as a solver would be given it. The key must be there.
+  std::string plain_value(const std::string& key);
   // Empty if absent.
   TomlTable subtable(const std::string& key);
 

@@ -24,7 +24,7 @@ namespace fs = std::filesystem;
 
 // Raise the number with any change to the files or to the estimators' bits. Otherwise ranks would
 // take an older study's files for damaged ones.
-constexpr std::string_view kIdentityHeading = "quorra identity, format 9\n";
+constexpr std::string_view kIdentityHeading = "quorra identity, format 10\n";
 constexpr size_t kShortestSecret = 32;
 constexpr Entry kSpared[] = {Entry::kSecret,     Entry::kIdentity,    Entry::kEarlierTimelines,
                              Entry::kDefinition, Entry::kFingerprint, Entry::kGroup,
@@ -33,7 +33,8 @@ constexpr Entry kSpared[] = {Entry::kSecret,     Entry::kIdentity,    Entry::kEa
 // Their files are all still read, so to migrate is only to keep their releases out.
 bool needs_migration(std::string_view identity) {
   return identity.starts_with("quorra identity, format 7\n") ||
-         identity.starts_with("quorra identity, format 8\n");
+         identity.starts_with("quorra identity, format 8\n") ||
+         identity.starts_with("quorra identity, format 9\n");
 }
 
 template <class T>
@@ -66,6 +67,7 @@ void write_lineage(const fs::path& path, const Lineage& lineage) {
 void write_identity(const fs::path& path, const Identity& identity) {
   Bytes bytes = encode(identity);
   Encoder(bytes).put(identity.layout.bundling);
+  Encoder(bytes).put(identity.layout.scenarios);
   Encoder(bytes).put(checksum(bytes));
   store_with_spare(path, Entry::kIdentity, fmt::format("{}{}", kIdentityHeading, text_of(bytes)));
 }
@@ -85,12 +87,13 @@ Identity read_identity(const fs::path& path) {
   const std::string contents = must_read(path, Entry::kIdentity);
   if ((contents.starts_with(kIdentityHeading) || needs_migration(contents)) &&
       contents.size() > kIdentityHeading.size() + sizeof(uint64_t)) {
-    const ByteView bytes = bytes_of(contents).subspan(kIdentityHeading.size());
+    const ByteView bytes = bytes_of(contents).subspan(contents.find('\n') + 1);
     const ByteView body = bytes.first(bytes.size() - sizeof(uint64_t));
     if (checksum(body) == decode<uint64_t>(bytes.last(sizeof(uint64_t)))) {
       Decoder decoder(body);
       auto identity = decoder.next<Identity>();
-      if (!decoder.rest().empty()) identity.layout.bundling = decode<Bundling>(decoder.rest());
+      if (!decoder.rest().empty()) decoder.get(identity.layout.bundling);
+      if (!decoder.rest().empty()) decoder.get(identity.layout.scenarios);
       return identity;
     }
   }

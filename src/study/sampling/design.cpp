@@ -126,14 +126,23 @@ ParameterTable draw_parameters(const Design& design, uint32_t planned_runs, uint
                     count, table.rows.size()));
   }
   table.rows.resize(count);
+  const ParameterTable& settings = design.settings;
+  for (size_t column = 0; column < settings.names.size(); ++column) {
+    table.names.push_back(settings.names[column]);
+    table.types.push_back(settings.types[column]);
+    for (uint32_t run = 0; run < count; ++run)
+      table.rows[run].push_back(settings.rows[design.scenarios.of(run)][column]);
+  }
+  const std::vector<uint32_t> draws = design.scenarios.draw_of_each(count);
   for (size_t index = 0; index < design.parameters.size(); ++index) {
     const Parameter& parameter = design.parameters[index];
     const std::vector<double> shares =
-        draw_shares(design.sampling, design.seed, parameter.name, index, planned_runs, count);
+        draw_shares(design.sampling, design.seed, parameter.name, index, planned_runs,
+                    design.scenarios.draws(count));
     table.names.push_back(parameter.name);
     for (uint32_t run = 0; run < count; ++run) {
       // Twelve digits: more than any input is known to, and the same from every maths library.
-      const double value = parameter.distribution.quantile(shares[run]);
+      const double value = parameter.distribution.quantile(shares[draws[run]]);
       table.rows[run].push_back(fmt::format("{:.12g}", value));
     }
   }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "estimator/scenarios.h"
 #include "study/sampling/distribution.h"
 #include "study/sampling/table.h"
 
@@ -26,23 +27,29 @@ struct Design {
   Sampling sampling = Sampling::kLatinHypercube;
   uint64_t seed = 0;
   std::vector<Parameter> parameters;          // drawn independently of each other
-  ParameterTable given;                       // further columns, from the user's CSV file
+  ParameterTable given;                       // from the user's CSV file, with a row for each run
   std::filesystem::path file;                 // that file
   std::vector<std::string> text_columns;      // of it, which are not checked as numbers
   std::vector<std::string> not_placeholders;  // such as "{time}", which is not to be refused
+  estimator::Scenarios scenarios;
+  std::string scenario_column;  // of `given`, if one assigns them
+  ParameterTable settings;      // what each scenario gives its runs
 };
+
+// The parameter that has a run's scenario.
+constexpr char kScenarioParameter[] = "scenario";
 
 // How many of the design's runs are as good as one independent draw, at worst. Sobol's points are
 // more even than random ones at most scales, and pay for it with twice the variance at one.
 uint32_t runs_per_draw(const Design& design);
 
 // The parameters of runs 0 to count - 1. A run's row does not depend on `count`, so a study can be
-// extended. It does depend on `planned_runs`, the count with which the study began: the design is
-// even over those first runs. Throws UserError if the user's file has too few rows.
+// extended. It does depend on `planned_runs`, the draws with which the study began: the design is
+// even over those. Throws UserError if the user's file has too few rows.
 ParameterTable draw_parameters(const Design& design, uint32_t planned_runs, uint32_t count);
 
-// For each of those runs, the share of the distribution that lies below its value of the parameter
-// with this name and this index in the design.
+// For each of the first `count` draws, the share of the distribution that lies below its value of
+// the parameter with this name and this index in the design.
 std::vector<double> draw_shares(Sampling sampling, uint64_t seed, std::string_view name,
                                 size_t index, uint32_t planned_runs, uint32_t count);
 

@@ -35,6 +35,7 @@ std::vector<Quantile> ranks_in(const ParameterTable& table, size_t column) {
 std::vector<Input> inputs_of(const Design& design) {
   std::vector<Input> inputs;
   for (size_t column = 0; column < design.given.names.size(); ++column) {
+    if (design.given.names[column] == design.scenario_column) continue;
     inputs.push_back({.name = design.given.names[column], .table = ranks_in(design.given, column)});
   }
   for (uint32_t index = 0; index < design.parameters.size(); ++index) {
@@ -56,7 +57,8 @@ std::vector<std::vector<Quantile>> unlisted_columns(const Design& design,
   return columns;
 }
 
-estimator::QuantileOfRun quantiles_of(const Input& input, uint64_t seed, uint32_t planned_runs) {
+estimator::QuantileOfRun quantiles_of(const Input& input, uint64_t seed, uint32_t planned_runs,
+                                      const estimator::Scenarios& scenarios) {
   if (!input.table.empty()) {
     return [table = input.table](uint32_t run) {
       QUORRA_CHECK(run < table.size());
@@ -67,14 +69,17 @@ estimator::QuantileOfRun quantiles_of(const Input& input, uint64_t seed, uint32_
     std::mutex mutex;
     std::vector<double> shares;
   };
-  return [input, seed, planned_runs, drawn = std::make_shared<Drawn>()](uint32_t run) {
+  return [input, seed, planned_runs, turns = scenarios.count(),
+          draws = scenarios.draw_of_each(scenarios.assigned.size()),
+          drawn = std::make_shared<Drawn>()](uint32_t run) {
+    const uint32_t draw = draws.empty() ? run / turns : draws.at(run);
     const std::lock_guard lock(drawn->mutex);
-    if (run >= drawn->shares.size()) {
-      const uint32_t count = run < planned_runs ? planned_runs : 2 * run + 1;
+    if (draw >= drawn->shares.size()) {
+      const uint32_t count = draw < planned_runs ? planned_runs : 2 * draw + 1;
       drawn->shares =
           draw_shares(input.sampling, seed, input.name, input.dimension, planned_runs, count);
     }
-    return quantile_at(drawn->shares[run]);
+    return quantile_at(drawn->shares[draw]);
   };
 }
 

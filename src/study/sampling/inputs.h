@@ -18,7 +18,7 @@ struct Input {
   QUORRA_FIELDS(name, sampling, dimension, table)
 };
 
-// In the order of draw_parameters().
+// In the order of draw_parameters(). What a scenario sets is no input, since it never varies there.
 std::vector<Input> inputs_of(const Design& design);
 
 // For each column of design.table, its rows' quantiles. It has none if it is one of the `inputs`,
@@ -27,6 +27,7 @@ std::vector<std::vector<estimator::Quantile>> unlisted_columns(const Design& des
                                                                std::span<const Input> inputs);
 
 // Any thread may call the result. It draws the runs' quantiles when they are first asked for.
-estimator::QuantileOfRun quantiles_of(const Input& input, uint64_t seed, uint32_t planned_runs);
+estimator::QuantileOfRun quantiles_of(const Input& input, uint64_t seed, uint32_t planned_runs,
+                                      const estimator::Scenarios& scenarios);
 
 }  // namespace quorra::study

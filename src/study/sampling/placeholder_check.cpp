@@ -72,7 +72,10 @@ struct PlaceholderCheck::Text {
 PlaceholderCheck::PlaceholderCheck(const Design& design, uint32_t runs)
     : allowed_(design.not_placeholders) {
   // Every draw is a number, so one stands for them all.
-  table_ = draw_parameters(design, 1, design.given.names.empty() ? 1 : runs);
+  table_ = draw_parameters(design, 1, design.given.names.empty() ? design.scenarios.count() : runs);
+  // Its name is only a label, if a scenario has more to give.
+  if (design.settings.names.size() > 1 || !design.scenario_column.empty())
+    used_.insert({kScenarioParameter, design.scenario_column});
 }
 
 void PlaceholderCheck::add_value(const std::string& key, std::string_view text) {

@@ -62,6 +62,8 @@ bool is_real(std::string_view text) {
          fmt::format("{:.0f}", *number) == text;
 }
 
+}  // namespace
+
 ColumnType narrowest_type(const std::vector<Row>& rows, size_t column) {
   if (std::ranges::all_of(rows,
                           [&](const Row& row) { return parse_whole(row[column]).has_value(); }))
@@ -69,8 +71,6 @@ ColumnType narrowest_type(const std::vector<Row>& rows, size_t column) {
   const bool real = std::ranges::all_of(rows, [&](const Row& row) { return is_real(row[column]); });
   return real ? ColumnType::kReal : ColumnType::kText;
 }
-
-}  // namespace
 
 const char* name_of(ColumnType type) {
   switch (type) {

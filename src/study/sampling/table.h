@@ -14,6 +14,7 @@ namespace quorra::study {
 // The narrowest type that holds every value of a column as it is meant. So 0042 is text.
 enum class ColumnType : uint8_t { kWhole, kReal, kText };
 const char* name_of(ColumnType type);
+ColumnType narrowest_type(const std::vector<std::vector<std::string>>& rows, size_t column);
 
 // Values are kept as the text that the solver is given, so a column may also name meshes or models.
 struct ParameterTable {

@@ -52,7 +52,8 @@ double overflow_of(const Layout& layout, const Field& field, uint32_t runs) {
   double peak = 0;
   // The lowest, the middle and the highest fifth.
   for (const auto& [from, to] : {std::pair{-9.0, -0.84}, {-0.25, 0.25}, {0.84, 9.0}})
-    peak = std::max(peak, peak_after_retry<Real>(spec, std::min(runs, kMostRuns), from, to));
+    peak = std::max(peak, peak_after_retry<Real>(
+                              spec, std::min(layout.scenarios.draws(runs), kMostRuns), from, to));
   const double all = kOtherData * peak * double(layout.places[field.place].cells) * field.steps;
   return std::clamp(all - planned, 0.0, most) / planned;
 }

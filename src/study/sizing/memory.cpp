@@ -71,7 +71,7 @@ double awake_share(const Study& study, const Layout& layout, const Field& field)
 }  // namespace
 
 MemoryPlan::MemoryPlan(const Study& study, const Layout& layout, uint32_t runs)
-    : study_(study), layout_(layout), runs_(runs) {
+    : study_(study), layout_(layout), runs_(runs), draws_(layout.scenarios.draws(runs)) {
   if (const double most = beyond_slots(layout, runs).overflow; most > 0) {
     overflow_reserved_ =
         std::min(double(study.server.overflow_memory) * layout.home_ranks / most, 1.0);
@@ -117,8 +117,8 @@ void MemoryPlan::add(Load& load, ShardRange shards) const {
     load.growth += cells * each.growth;
     load.overflow += cells * each.overflow;
     const double slabs = std::ceil(cells / place.shard_cells) * field.steps;
-    const double coded_runs = std::min(runs_, kMostCodedRuns);
-    load.bookkeeping += slabs * (field.moments ? 2 : 1) *
+    const double coded_runs = std::min(draws_, kMostCodedRuns);
+    load.bookkeeping += slabs * layout_.scenarios.count() * (field.moments ? 2 : 1) *
                         (kBookkeepingOfSlab + coded_runs * kBookkeepingOfCodedRun);
     load.slot += slabs * kBookkeepingOfStagedSlab;
   }

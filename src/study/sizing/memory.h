@@ -90,6 +90,7 @@ class MemoryPlan {
   const Study& study_;
   const Layout& layout_;
   uint32_t runs_;
+  uint32_t draws_;
   std::vector<OfCell> cells_;     // by field
   double overflow_reserved_ = 0;  // the share of it for which the study file asks
   double widest_state_ = 0;       // of a slab

@@ -55,12 +55,14 @@ double checkpoint_bytes(const Needs& needs) {
 }  // namespace
 
 double state_bytes(const Layout& layout, const Field& field, uint32_t runs) {
-  const auto estimator = estimator::make_estimator(layout.spec_of(field), field.precision);
+  const auto estimator = estimator::make_estimator(layout.spec_of_scenario(field), field.precision);
   const uint64_t cells = layout.places[field.place].cells;
   const estimator::Slab sample{.cells = static_cast<uint32_t>(std::min<uint64_t>(cells, 1 << 16))};
-  const size_t bytes =
-      std::max(estimator->state_bytes(sample, std::min(runs, kWarmUpRuns)),
-               estimator->state_bytes(sample, std::min(runs, estimator->max_runs())));
+  size_t bytes = 0;
+  for (const uint32_t own : layout.scenarios.shares(runs)) {
+    bytes += std::max(estimator->state_bytes(sample, std::min(own, kWarmUpRuns)),
+                      estimator->state_bytes(sample, std::min(own, estimator->max_runs())));
+  }
   return static_cast<double>(bytes) / sample.cells * cells * field.steps;
 }
 
@@ -71,10 +73,12 @@ Needs needs_of(const Study& study, const Layout& layout) {
   for (const Field& field : layout.fields) needs.state += state_bytes(layout, field, runs);
   for (const Field& field : layout.fields) {
     const double series = double(layout.places[field.place].cells) * field.steps;
-    needs.log += series * log_of(layout.estimator, value_bytes(field.precision), runs);
+    for (const uint32_t own : layout.scenarios.shares(runs))
+      needs.log += series * log_of(layout.estimator, value_bytes(field.precision), own);
     if (!field.moments) continue;
     needs.moments_state +=
-        series * double(estimator::moments::bytes_per_series(field.precision, field.inputs.size()));
+        series * layout.scenarios.count() *
+        double(estimator::moments::bytes_per_series(field.precision, field.inputs.size()));
     needs.moments_log += series * estimator::moments::kLogBytesPerValue;
   }
   needs.overflow = beyond_slots(layout, runs).overflow;

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "study/config/toml_table.h"
+#include "study/study.h"
+
+namespace quorra::study {
+
+// Reads [scenarios], after read_design(). Only then does the design's table have a row for each
+// run.
+void read_scenarios(TomlTable& top, Study& study);
+
+// Empty unless so many runs would leave the scenarios with different draws. It follows the number.
+std::string why_uneven(const estimator::Scenarios& scenarios, uint64_t runs);
+
+}  // namespace quorra::study
