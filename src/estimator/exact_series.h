@@ -38,15 +38,13 @@ class ExactSeries {
   // An interval is one point, unless float32 has rounded the values or the threshold.
   Reading<Real> read(const Statistic& statistic, const StatisticPlan<Real>& plan) {
     if (plan.kind == Statistic::Kind::kExceedance) {
-      const bool doubt = plan.rounded || to_value<Real>(plan.threshold) > statistic.argument;
+      const bool doubt = plan.doubts(statistic.argument);
       const Real share = above(plan.threshold) / plan.runs;
       const Real most = doubt ? above(plan.surely_not_above) / plan.runs : share;
       return {share, share, most, (most - share) * kRoundUp<Real>};
     }
     const auto [key, shared] = at(static_cast<uint32_t>(plan.target) - 1);
-    const Key slack = plan.rounded && key != 0;
-    return {to_value<Real>(key), to_value<Real>(key - slack), to_value<Real>(key + slack),
-            slack && shared ? kAtResolution<Real> : 0};
+    return exact_reading<Real>(key, shared, plan.rounded);
   }
 
  private:

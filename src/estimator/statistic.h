@@ -24,15 +24,17 @@ struct Statistic {
     kKurtosis,
     kSensitivity,
     kUnexplained,
-    kMainInput
+    kMainInput,
+    kLevel,
+    kRate
   };
   Kind kind = Kind::kPercentile;
-  double argument = 0;  // the percentile, the threshold, or the input's place in the field's list
+  double argument = 0;  // as about() names it; an input is its place in the field's list
   QUORRA_FIELDS(kind, argument)
 };
 
 // Of a field, in the study file.
-enum class Option : uint8_t { kNone, kMoments, kSensitivity };
+enum class Option : uint8_t { kNone, kMoments, kSensitivity, kRates };
 
 struct KindOfStatistic {
   std::string_view name;           // in the HTTP API, where the argument follows it
@@ -66,12 +68,16 @@ constexpr KindOfStatistic about(Statistic::Kind kind) {
       return {"unexplained", nullptr, true, Option::kSensitivity};
     case Statistic::Kind::kMainInput:
       return {"main_input", nullptr, true, Option::kSensitivity};
+    case Statistic::Kind::kLevel:
+      return {"level:", "return_period", false, Option::kRates};
+    case Statistic::Kind::kRate:
+      return {"rate:", "threshold", true, Option::kRates};
   }
   return {};
 }
 
 constexpr auto kStatisticKinds = [] {
-  std::array<Statistic::Kind, size_t(Statistic::Kind::kMainInput) + 1> kinds{};
+  std::array<Statistic::Kind, size_t(Statistic::Kind::kRate) + 1> kinds{};
   for (size_t i = 0; i < kinds.size(); ++i) kinds[i] = static_cast<Statistic::Kind>(i);
   return kinds;
 }();

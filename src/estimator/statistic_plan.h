@@ -30,6 +30,15 @@ constexpr Real kRoundUp = 1 + 0x1p-20;
 template <class Real>
 constexpr Real kAtResolution = std::numeric_limits<float>::min();
 
+// For a key that is the exact answer, and may be `shared` by several runs. Its interval is one
+// point, unless float32 has `rounded` the values.
+template <class Real>
+Reading<Real> exact_reading(KeyOf<Real> key, bool shared, bool rounded) {
+  const KeyOf<Real> slack = rounded && key != 0;
+  return {to_value<Real>(key), to_value<Real>(key - slack), to_value<Real>(key + slack),
+          slack && shared ? kAtResolution<Real> : 0};
+}
+
 template <class Real>
 KeyOf<Real> threshold_key(double threshold) {
   constexpr double kLargest = std::numeric_limits<Real>::max();
@@ -71,6 +80,9 @@ struct StatisticPlan {
     const Real ranks = std::max(target - fewest, most + 1 - target);
     return std::max(shared ? kAtResolution<Real> : 0, ranks * (kRoundUp<Real> / runs));
   }
+
+  // For exceedance: whether a value that is on the key of this threshold may be above it.
+  bool doubts(double argument) const { return rounded || to_value<Real>(threshold) > argument; }
 
   Statistic::Kind kind;
   Real runs;

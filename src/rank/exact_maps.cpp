@@ -1,6 +1,9 @@
 #include "rank/exact_maps.h"
 
+#include <functional>
+
 #include "estimator/exact_series.h"
+#include "estimator/weighted_series.h"
 #include "rank/kept_scan.h"
 
 namespace quorra::rank {
@@ -8,8 +11,10 @@ namespace {
 
 using estimator::MapQuestion;
 
-bool is_exact(const estimator::Statistic& statistic) {
-  return about(statistic.kind).needs == estimator::Option::kNone;
+bool is_exact(const wire::Read& read, const estimator::Statistic& statistic) {
+  const estimator::Option needs = about(statistic.kind).needs;
+  return read.weighting ? needs != estimator::Option::kSensitivity
+                        : needs == estimator::Option::kNone;
 }
 
 // Row after row, counted from the shard's first.
@@ -33,11 +38,28 @@ struct AskedCells {
   std::vector<Row> rows;  // that of each cell
 };
 
-// The answer is laid out as [step][row][statistic][plane][cell].
+// An answer, which is laid out as [step][row][statistic][plane][cell].
+struct Maps {
+  const MapQuestion& question;
+  const AskedCells& asked;
+  MutableBytes answer;
+
+  template <class Real, size_t kCount>
+  void put(const KeptScan::Series& series, size_t statistic,
+           const std::array<Real, kCount>& by_plane) const {
+    const size_t planes = question.planes.size(), layers = question.statistics.size() * planes;
+    const auto [first, count] = asked.rows[series.cell];
+    const size_t origin = (series.step * asked.cells.size() + first) * layers + series.cell - first;
+    for (size_t layer = statistic * planes; const estimator::Plane plane : question.planes) {
+      std::memcpy(&answer[(origin + layer++ * count) * sizeof(Real)], &by_plane[size_t(plane)],
+                  sizeof(Real));
+    }
+  }
+};
+
 template <class Real>
-void fill_maps(const MapQuestion& question, const AskedCells& asked, KeptScan& scan, uint32_t runs,
-               MutableBytes answer) {
-  const size_t planes = question.planes.size(), layers = question.statistics.size() * planes;
+void fill_maps(const wire::Read& read, KeptScan& scan, uint32_t runs, const Maps& maps) {
+  const MapQuestion& question = maps.question;
   const auto dry = estimator::to_key(static_cast<Real>(scan.dry()));
   struct Wanted {
     size_t index;  // among the question's statistics
@@ -48,7 +70,7 @@ void fill_maps(const MapQuestion& question, const AskedCells& asked, KeptScan& s
   estimator::ExactSeries<Real> exact;
   exact.assign({}, dry, runs);
   for (size_t i = 0; i < question.statistics.size(); ++i) {
-    if (!is_exact(question.statistics[i])) continue;
+    if (!is_exact(read, question.statistics[i])) continue;
     const estimator::StatisticPlan<Real> plan(question.statistics[i], runs, question.rounded);
     wanted.push_back({i, plan, exact.read(question.statistics[i], plan)});
   }
@@ -62,16 +84,38 @@ void fill_maps(const MapQuestion& question, const AskedCells& asked, KeptScan& s
     for (const KeptScan::Series& series : window) {
       const auto& wet = slots[series.slot()];
       if (!wet.empty()) exact.assign(wet, dry, runs);
-      const auto [first, count] = asked.rows[series.cell];
-      const size_t origin =
-          (series.step * asked.cells.size() + first) * layers + series.cell - first;
       for (const auto& [index, plan, if_dry] : wanted) {
-        const auto reading = wet.empty() ? if_dry : exact.read(question.statistics[index], plan);
-        for (size_t layer = index * planes; const estimator::Plane plane : question.planes) {
-          std::memcpy(&answer[(origin + layer++ * count) * sizeof(Real)], &reading[size_t(plane)],
-                      sizeof(Real));
-        }
+        maps.put(series, index,
+                 wet.empty() ? if_dry : exact.read(question.statistics[index], plan));
       }
+    }
+  }
+}
+
+template <class Real>
+void fill_weighted_maps(const wire::Read& read, KeptScan& scan, uint32_t runs, const Maps& maps) {
+  using Series = estimator::WeightedSeries<Real>;
+  const std::vector<estimator::Statistic>& statistics = maps.question.statistics;
+  const auto dry = estimator::to_key(static_cast<Real>(scan.dry()));
+  Series weighted(maps.question, read.weighting.value(), runs);
+  weighted.assign({}, dry);
+  std::vector<std::pair<size_t, typename Series::Figures>>
+      wanted;  // each with a dry series' answer
+  for (size_t i = 0; i < statistics.size(); ++i) {
+    if (is_exact(read, statistics[i])) wanted.emplace_back(i, weighted.read(statistics[i]));
+  }
+
+  std::vector<std::vector<typename Series::Wet>> slots(kWindowSeries);
+  for (auto window = scan.next(); !window.empty(); window = scan.next()) {
+    for (const KeptScan::Series& series : window) slots[series.slot()].clear();
+    scan.for_each_wet<Real>([&](size_t slot, uint32_t run, Real value) {
+      if (weighted.has_weight(run)) slots[slot].push_back({estimator::to_key(value), run});
+    });
+    for (const KeptScan::Series& series : window) {
+      const auto& wet = slots[series.slot()];
+      if (!wet.empty()) weighted.assign(wet, dry);
+      for (const auto& [index, if_dry] : wanted)
+        maps.put(series, index, wet.empty() ? if_dry : weighted.read(statistics[index]));
     }
   }
 }
@@ -81,25 +125,38 @@ void fill_maps(const MapQuestion& question, const AskedCells& asked, KeptScan& s
 bool has_exact_maps(const study::Layout& layout, const wire::Read& read) {
   const auto* map = std::get_if<MapQuestion>(&read.question);
   return map && layout.fields[read.field].keep_values && !read.values && !read.steps.empty() &&
-         std::ranges::any_of(map->statistics, is_exact);
+         std::ranges::any_of(map->statistics, std::bind_front(is_exact, std::cref(read)));
 }
 
 bool has_only_exact_maps(const study::Layout& layout, const wire::Read& read) {
   return has_exact_maps(layout, read) &&
-         std::ranges::all_of(std::get<MapQuestion>(read.question).statistics, is_exact);
+         std::ranges::all_of(std::get<MapQuestion>(read.question).statistics,
+                             std::bind_front(is_exact, std::cref(read)));
+}
+
+wire::Read for_estimator(wire::Read read) {
+  auto* map = std::get_if<MapQuestion>(&read.question);
+  if (!map || !read.weighting) return read;
+  std::ranges::replace_if(map->statistics, std::bind_front(is_exact, std::cref(read)),
+                          estimator::Statistic{estimator::Statistic::Kind::kMinimum});
+  std::ranges::replace_if(map->planes, estimator::is_confidence, estimator::Plane::kEstimate);
+  return read;
 }
 
 void make_maps_exact(const ShardArithmetic& arithmetic, const wire::Read& read,
                      std::span<const SegmentPtr> segments, uint32_t runs, MutableBytes answer) {
-  if (runs == 0 || answer.empty()) return;
+  if ((runs == 0 && !read.weighting) || answer.empty()) return;
   const auto& question = std::get<MapQuestion>(read.question);
   const AskedCells asked(arithmetic.layout(), read);
   const size_t width = value_bytes(arithmetic.layout().fields[read.field].precision);
   QUORRA_CHECK(answer.size() == read.steps.size() * asked.cells.size() *
                                     question.statistics.size() * question.planes.size() * width);
   KeptScan scan(arithmetic, read, asked.cells, segments, 0, runs);
-  (width == sizeof(float) ? fill_maps<float> : fill_maps<double>)(question, asked, scan, runs,
-                                                                  answer);
+  const bool narrow = width == sizeof(float);
+  const auto fill = !read.weighting ? (narrow ? fill_maps<float> : fill_maps<double>)
+                    : narrow        ? fill_weighted_maps<float>
+                                    : fill_weighted_maps<double>;
+  fill(read, scan, runs, {question, asked, answer});
 }
 
 }  // namespace quorra::rank

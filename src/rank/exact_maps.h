@@ -1,5 +1,6 @@
 // The percentiles, extremes and exceedances of a field with `keep_values` come from those values,
-// and not from its estimator (journal/exact-maps.md).
+// and not from its estimator (journal/exact-maps.md). With weights, so do its moments, levels and
+// rates.
 #pragma once
 
 #include "rank/shard_arithmetic.h"
@@ -10,7 +11,10 @@ namespace quorra::rank {
 bool has_exact_maps(const study::Layout& layout, const wire::Read& read);
 bool has_only_exact_maps(const study::Layout& layout, const wire::Read& read);
 
-// Overwrites those maps in `answer`, which the estimator gave to `read` from any state. `segments`
+// A read that the estimator can answer, with an answer of the same shape.
+wire::Read for_estimator(wire::Read read);
+
+// Overwrites those maps in `answer`, which the estimator gave to that from any state. `segments`
 // have the manifest's first `runs`. Blocks, and throws as KeptScan does.
 void make_maps_exact(const ShardArithmetic& arithmetic, const wire::Read& read,
                      std::span<const SegmentPtr> segments, uint32_t runs, MutableBytes answer);

@@ -178,6 +178,8 @@ void Reads::answer(protocol::ChannelId reader, wire::Read read) {
                           [&](uint32_t step) { return step >= layout.fields[read.field].steps; })) {
     return refuse(Status::kBadQuestion, "no such shard, field or step");
   }
+  if (read.weighting && !layout.fields[read.field].keep_values)
+    return refuse(Status::kBadQuestion, "only kept values can be weighted");
   if (inbound_.queued_bytes(reader) > kMostQueuedBytes) return inbound_.dismiss(reader);
   const auto found = shards_.find(read.shard);
   if (found == shards_.end() || !ledger.appended(read.epoch, read.proposal)) {
@@ -198,7 +200,7 @@ void Reads::answer(protocol::ChannelId reader, wire::Read read) {
   } else if (has_only_exact_maps(layout, read)) {
     // The state of no runs checks the question, and lays out the answer.
     work = [&arithmetic = context_.arithmetic, read, reply] {
-      compute(arithmetic, read, nullptr, nullptr, {}, *reply);
+      compute(arithmetic, for_estimator(read), nullptr, nullptr, {}, *reply);
       reply->replayed = false;
     };
   } else {
@@ -214,7 +216,7 @@ void Reads::answer(protocol::ChannelId reader, wire::Read read) {
     if (state && read.steps.empty()) past_.hold(read.shard, *state, now);
     const auto past = state ? nullptr : past_.of(read.shard, {read.epoch, read.proposal}, now);
     work = [&arithmetic = context_.arithmetic, read, state, past, recipe, reply] {
-      compute(arithmetic, read, state, past.get(), *recipe, *reply);
+      compute(arithmetic, for_estimator(read), state, past.get(), *recipe, *reply);
     };
   }
   if (has_exact_maps(layout, read)) {
@@ -224,7 +226,11 @@ void Reads::answer(protocol::ChannelId reader, wire::Read read) {
     work = [&arithmetic = context_.arithmetic, estimate = std::move(work), read = std::move(read),
             segments, runs, reply] {
       estimate();
-      make_maps_exact(arithmetic, read, *segments, runs, reply->payload.writable());
+      try {
+        make_maps_exact(arithmetic, read, *segments, runs, reply->payload.writable());
+      } catch (const UserError& error) {
+        *reply = {{read.id, Status::kBadQuestion, error.what()}};
+      }
     };
   }
   ++context_.stats.reads;

@@ -92,9 +92,11 @@ struct Field {
   QUORRA_FIELDS(name, precision, place, steps, derived, never, gauges, thresholds, moments, inputs,
                 keep_values, tolerance, first_slab)
 
+  // Never kRates, since those may come and go.
   bool has(estimator::Option option) const {
     using enum estimator::Option;
-    return option == kNone || (option == kMoments ? moments : !inputs.empty());
+    return option == kNone || (option == kMoments && moments) ||
+           (option == kSensitivity && !inputs.empty());
   }
 };
 

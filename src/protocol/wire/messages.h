@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "estimator/estimator.h"
+#include "estimator/weighting.h"
 #include "protocol/ledger/entry.h"
 #include "study/layout.h"
 
@@ -524,7 +525,10 @@ struct Read {
   uint64_t row_pitch = 0;
   // In place of the question, for a field with keep_values. Each step's answer is [run][cell].
   std::optional<KeptRange> values;
-  QUORRA_FIELDS(id, epoch, proposal, shard, field, steps, question, rows, row_pitch, values)
+  // For the maps of such a field. Ranks store no weights.
+  std::optional<estimator::Weighting> weighting;
+  QUORRA_FIELDS(id, epoch, proposal, shard, field, steps, question, rows, row_pitch, values,
+                weighting)
 };
 
 // The payload is the estimator's answer for each step, joined.

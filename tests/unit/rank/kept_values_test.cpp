@@ -155,6 +155,75 @@ TYPED_TEST(KeptValues, GiveTheMapsThatSortingDoesAtEveryEpoch) {
   }
 }
 
+// Rates are whole 1024ths, so that the test's own sums are exact.
+template <class Real>
+double by_sorting(const estimator::Statistic& statistic, bool upper, double missing,
+                  const std::map<Real, double>& rates) {
+  const auto [kind, argument] = statistic;
+  double all = 0, above = 0, mean = 0;
+  for (const auto& [value, rate] : rates)
+    all += rate, above += value > argument ? rate : 0, mean += value * rate;
+  if (kind == Kind::kMean) return mean / all;
+  if (kind == Kind::kExceedance) return above / all;
+  if (kind == Kind::kRate) return above + upper * missing;
+  double sum = 0;
+  if (kind == Kind::kPercentile) {
+    for (const auto& [value, rate] : rates) {
+      if ((sum += rate) * 100 >= argument * all) return value;
+    }
+  }
+  if ((sum = upper * missing) >= 1 / argument) return INFINITY;
+  for (auto one = rates.rbegin(); one != rates.rend(); ++one) {
+    if ((sum += one->second) >= 1 / argument) return one->first;
+  }
+  return NAN;
+}
+
+TYPED_TEST(KeptValues, GiveTheWeightedMapsThatSortingDoes) {
+  using Real = TypeParam;
+  constexpr uint32_t kAsked = 300;
+  constexpr double kMissingRate = 3.0 / 1024;
+  estimator::MapQuestion question{.statistics = {{Kind::kMean}},
+                                  .planes = {Plane::kEstimate, Plane::kUpper},
+                                  .end_cell = uint64_t{7} * kAsked,
+                                  .stride = 7};
+  for (const double p : {0.0, 0.7, 25.0, 50.0, 99.0, 100.0})
+    question.statistics.push_back({Kind::kPercentile, p});
+  for (const double period : {0.01, 0.5, 1.0, 8.0, 64.0, 256.0, 1e6})
+    question.statistics.push_back({Kind::kLevel, period});
+  for (const double threshold : {-1e4, kMissing, 0.0, 2.5}) {
+    question.statistics.push_back({Kind::kExceedance, threshold});
+    question.statistics.push_back({Kind::kRate, threshold});
+  }
+  this->commit_all();
+
+  for (const auto& [field, runs] : {std::pair{0u, 6u}, {1, 36}, {0, kRuns}, {1, kRuns}}) {
+    std::vector<double> rates(runs);
+    for (uint32_t run = 0; run < runs; ++run) rates[run] = run * run % 17 / 1024.0;
+    const wire::Read read{.field = field,
+                          .steps = {1},
+                          .question = question,
+                          .weighting = estimator::Weighting::of(rates, {&kMissingRate, 1})};
+    std::vector<Real> found(2 * question.statistics.size() * kAsked);
+    make_maps_exact(this->arithmetic, read, this->find({0, runs}), runs,
+                    std::as_writable_bytes(std::span(found)));
+    for (uint32_t i = 0; i < kAsked; ++i) {
+      std::map<Real, double> by_value;
+      for (uint32_t run = 0; run < runs; ++run) {
+        if (rates[run] > 0) by_value[this->sent(run, field * kSteps + 1, 7 * i)] += rates[run];
+      }
+      for (size_t layer = 0; layer < 2 * question.statistics.size(); ++layer) {
+        const auto right =
+            Real(by_sorting(question.statistics[layer / 2], layer % 2, kMissingRate, by_value));
+        const Real value = found[layer * kAsked + i];
+        ASSERT_TRUE(layer < 2 ? std::abs(value - right) < 0.01
+                              : value == right || (std::isnan(value) && std::isnan(right)))
+            << value << " for " << right << " in layer " << layer << " of " << runs << " runs";
+      }
+    }
+  }
+}
+
 TYPED_TEST(KeptValues, TakeAtMostHalfAByteMoreThanTheWetOnes) {
   for (int epoch = 0; epoch < 30; ++epoch) this->commit(kRuns / 30);
   this->archive(0, 30);

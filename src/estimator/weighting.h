@@ -1,0 +1,28 @@
+// The weights with which a kept field's maps are read (journal/weights.md). They are whole numbers,
+// so that no bit of a map depends on the order of the runs.
+#pragma once
+
+#include <span>
+
+#include "platform/base/codec.h"
+
+namespace quorra::estimator {
+
+using Weight = uint64_t;
+
+// Cheap to copy, since each part of a large map has one.
+struct Weighting {
+  // Scales rates, which are finite and not negative, by a power of two. `counted` has one for each
+  // place in the manifest. `missing` are those of the runs that the maps lack.
+  static Weighting of(std::span<const double> counted, std::span<const double> missing = {});
+
+  // One for each place. Throws UserError unless of() could have made this for so many `runs`.
+  std::vector<Weight> weights(uint32_t runs) const;
+
+  SharedText packed;
+  Weight missing = 0;
+  int32_t exponent = 0;  // a weight of 1 is a rate of 2 to this power
+  QUORRA_FIELDS(packed, missing, exponent)
+};
+
+}  // namespace quorra::estimator
