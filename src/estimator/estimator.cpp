@@ -1,29 +1,20 @@
 #include "estimator/estimator.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <cmath>
 #include <cstring>
 #include <utility>
 
-#include "estimator/accuracy.h"
+#include "estimator/answers.h"
 #include "estimator/by_scenario.h"
 #include "estimator/kept_series.h"
-#include "estimator/keys.h"
 #include "estimator/moments/moments.h"
 #include "estimator/packed/packed.h"
 #include "estimator/sketch.h"
 #include "estimator/stated/converting.h"
-#include "estimator/stated/promise.h"
 #include "estimator/stated/slotted.h"
 
 namespace quorra::estimator {
 namespace {
-
-// Fewer float32 steps than this between the extremes, and rounding alone can cost a percentile
-// point of rank error.
-constexpr int kFewestStepsToResolve = 256;
 
 // A backlog is settled at this length, unless a round is near and will do it. A longer one would
 // save little time for its memory, and would slow reads (journal/rank-memory.md).
@@ -35,36 +26,6 @@ constexpr BacklogLimit kTiledBacklog{45, 15}, kStatedBacklog{68, 24};
 // can give its pages to those. Small buffers would leave holes that nothing fits.
 constexpr uint32_t kWarmRunsInBuffer = 17;
 
-// Comes first in each coded run, and counts itself.
-using RunSize = uint32_t;
-
-void check(const Statistic& statistic) {
-  const double argument = statistic.argument;
-  switch (statistic.kind) {
-    case Statistic::Kind::kPercentile:
-      if (argument >= 0 && argument <= 100) return;
-      throw UserError(
-          fmt::format("there is no percentile {}. Ask for one from 0 to 100.", argument));
-    case Statistic::Kind::kMinimum:
-    case Statistic::Kind::kMaximum:
-      return;
-    case Statistic::Kind::kExceedance:
-      if (std::isfinite(argument)) return;
-      throw UserError(fmt::format("{} is not a threshold. Ask about a finite value.", argument));
-    default:
-      throw UserError("the question names a statistic that the field does not keep.");
-  }
-}
-
-void check(const MapQuestion& question) {
-  for (const Statistic& statistic : question.statistics) check(statistic);
-  for (const Plane plane : question.planes) {
-    if (plane > Plane::kRankErrorBound) throw UserError("the question names an unknown plane.");
-  }
-  if (question.stride == 0) throw UserError("a stride of 0 selects no cells. Use 1 or more.");
-}
-
-// A coded run is its size, the values of the kept series, and then the sketch's codes.
 template <class Real>
 class SlabEstimator final : public Estimator {
  public:
@@ -90,7 +51,7 @@ class SlabEstimator final : public Estimator {
     QUORRA_CHECK(slab.first_cell % kTileCells == 0);
     QUORRA_CHECK(state.runs() + runs.folded() <= max_runs());
     if (!foresight.kept) foresight.kept = kept_.in(slab).size();
-    const size_t prefix = prefix_bytes(*foresight.kept);
+    const size_t prefix = prefix_bytes<Real>(*foresight.kept);
     uint32_t round = round_of(slab, state);
     for (size_t run = 0, folded = runs.folded(); run < folded; ++run) {
       if (state.runs() == round || state.backlog_runs() == kLongestBacklog ||
@@ -124,7 +85,7 @@ class SlabEstimator final : public Estimator {
     if (state.backlog_runs() == 0) return state;
     QUORRA_CHECK(state.runs() <= round_of(slab, state));
     const size_t kept = kept_.in(slab).size();
-    Settled settled = sketch_->settle({slab, state, prefix_bytes(kept)});
+    Settled settled = sketch_->settle({slab, state, prefix_bytes<Real>(kept)});
     settled.runs = state.runs();
     settled.kept = kept_values(state, kept);
     return SlabState(std::move(settled));
@@ -132,7 +93,7 @@ class SlabEstimator final : public Estimator {
 
   SlabState replay(const Slab& slab, SlabState state,
                    std::span<const CodedBatch> batches) const override {
-    const size_t prefix = prefix_bytes(kept_.in(slab).size());
+    const size_t prefix = prefix_bytes<Real>(kept_.in(slab).size());
     std::vector<size_t> sources;  // the batch of each of the last runs in the backlog
     const auto settle_all = [&] {
       try {
@@ -198,43 +159,10 @@ class SlabEstimator final : public Estimator {
   std::vector<size_t> answer(const Slab& slab, const SlabState& given,
                              std::span<const Question> questions, Bytes& out) const override {
     const SlabState state = given.runs() == round_of(slab, given) ? settle(slab, given) : given;
-    const std::vector<uint32_t> kept = kept_.in(slab);
-    const auto reader =
-        state.runs() > 0 ? sketch_->reader({slab, state, prefix_bytes(kept.size())}) : nullptr;
-    const auto answer_one = [&](const auto& asked) {
-      QUORRA_CHECK(asked.layer < slab.layers());
-      answer({slab, slab.layer(asked.layer), slab.start_of(asked.layer), state.runs(), state, kept,
-              reader.get()},
-             asked, out);
-      return out.size();
-    };
-    std::vector<size_t> ends;
-    for (const Question& question : questions) ends.push_back(std::visit(answer_one, question));
-    return ends;
+    return answer_from(spec_, *sketch_, kept_, slab, state, questions, out);
   }
 
  private:
-  // While it answers.
-  struct State {
-    const Slab& bundle;
-    Slab slab;       // the layer that is asked about
-    uint32_t start;  // and where that is in the bundle
-    uint32_t runs;
-    const SlabState& whole;
-    std::span<const uint32_t> kept;
-    SketchReader<Real>* reader;  // null if there are no runs
-  };
-
-  size_t sketch_bytes(const Slab& slab) const {
-    return size_t{tiles_in(slab)} * kTileCells * sketch_->bytes_per_series();
-  }
-  bool overflows(const Slab& slab, const Settled& settled) const {
-    return spec_.kind == EstimatorKind::kStated &&
-           settled.keys.size() + settled.counts.size() + settled.escapes.size() >
-               sketch_bytes(slab);
-  }
-  static size_t prefix_bytes(size_t kept) { return sizeof(RunSize) + kept * sizeof(Real); }
-
   uint32_t warm_up(const Slab& slab) const { return sketch_->next_round(slab.step, 0); }
   // The run count up to which the state's keys hold.
   uint32_t round_of(const Slab& slab, const SlabState& state) const {
@@ -252,7 +180,7 @@ class SlabEstimator final : public Estimator {
         spec_.kind == EstimatorKind::kStated ? kStatedBacklog : kTiledBacklog;
     return ((state.backlog_runs() >= limit.runs &&
              round - state.runs() > limit.runs_to_near_round) ||
-            double(state.backlog_bytes()) > kBacklogShare * double(sketch_bytes(slab))) &&
+            double(state.backlog_bytes()) > kBacklogShare * double(sketch_->usual_bytes(slab))) &&
            (state.runs() >= warm_up(slab) || !state.settled().keys.empty());
   }
 
@@ -304,13 +232,13 @@ class SlabEstimator final : public Estimator {
         QUORRA_CHECK(own || run >= runs.folded());
         if (!own) continue;
         known.push_back({id}), values.push_back(own);
-        codes[place].resize(prefix_bytes(kept.size()));
+        codes[place].resize(prefix_bytes<Real>(kept.size()));
       }
     }
     sketch_->classify(state, values, std::span(codes).first(values.size()), foresight.notes);
     for (size_t run = 0; run < values.size(); ++run) {  // which are in the cache by now
       for (size_t i = 0; i < kept.size(); ++i) {
-        std::memcpy(&codes[run][prefix_bytes(i)], values[run] + kept[i] * sizeof(Real),
+        std::memcpy(&codes[run][prefix_bytes<Real>(i)], values[run] + kept[i] * sizeof(Real),
                     sizeof(Real));
       }
     }
@@ -345,183 +273,6 @@ class SlabEstimator final : public Estimator {
     }
     QUORRA_CHECK(next == all.data() + all.size());
     return all;
-  }
-
-  static std::vector<StatisticPlan<Real>> plans_for(std::span<const Statistic> statistics,
-                                                    uint32_t runs, bool rounded) {
-    std::vector<StatisticPlan<Real>> plans;
-    for (const Statistic& statistic : statistics)
-      plans.emplace_back(statistic, std::max(runs, 1u), rounded);
-    return plans;
-  }
-
-  // With no runs, every plane of every statistic is NaN.
-  static void read(const State& state, size_t first, size_t stride, size_t count,
-                   std::span<const StatisticPlan<Real>> plans,
-                   std::span<TileReading<Real>> readings) {
-    if (state.reader)
-      return state.reader->read(state.start + first, stride, count, plans, readings.data());
-    for (TileReading<Real>& reading : readings) {
-      for (auto& plane : reading) plane.fill(std::numeric_limits<Real>::quiet_NaN());
-    }
-  }
-
-  void answer(const State& state, const MapQuestion& question, Bytes& out) const {
-    check(question);
-    const uint64_t stride = question.stride;
-    const auto [in_bundle, count] = cells_asked(question, state.bundle);
-    if (count == 0) return;
-    const size_t start = out.size();
-    out.resize(start + question.statistics.size() * question.planes.size() * count * sizeof(Real));
-
-    const auto plans = plans_for(question.statistics, state.runs, question.rounded);
-    std::vector<TileReading<Real>> readings(plans.size());
-    for (size_t done = 0, taken; done < count; done += taken) {
-      const size_t cell = in_bundle - state.start + done * stride;
-      const size_t lane = stride > 1 ? 0 : cell % kTileCells;
-      taken = std::min(count - done, kTileCells - lane);
-      read(state, cell - lane, stride, lane + taken, plans, readings);
-      size_t offset = start + done * sizeof(Real);
-      for (const TileReading<Real>& reading : readings) {
-        for (const Plane plane : question.planes) {
-          copy_lanes(&reading[size_t(plane)][lane], taken, &out[offset]);
-          offset += count * sizeof(Real);
-        }
-      }
-    }
-  }
-
-  static void copy_lanes(const Real* from, size_t count, std::byte* to) {
-    // A constant size is one instruction.
-    count == kTileCells ? std::memcpy(to, from, kTileCells * sizeof(Real))
-                        : std::memcpy(to, from, count * sizeof(Real));
-  }
-
-  void answer(const State& state, const AccuracyQuestion& question, Bytes& out) const {
-    if (question.stride == 0) throw UserError("a stride of 0 selects no tiles. Use 1 or more.");
-    AccuracySummary summary{.guaranteed = spec_.kind != EstimatorKind::kCompact};
-    std::vector<Statistic> statistics;
-    for (const double percentile : spec_.percentiles) {
-      summary.percentiles.push_back({.percentile = percentile});
-      statistics.push_back({Statistic::Kind::kPercentile, percentile});
-    }
-    statistics.push_back({Statistic::Kind::kMinimum});
-    statistics.push_back({Statistic::Kind::kMaximum});
-    if (state.runs > 0) {
-      const auto plans = plans_for(statistics, state.runs, question.rounded);
-      tally_bounds(state, plans, question.stride, summary);
-      tally_measured(state, plans, summary);
-      summary.overflowed_series =
-          overflows(state.bundle, state.whole.settled()) ? state.slab.cells : 0;
-    }
-    Encoder(out).put(summary);
-  }
-
-  void tally_bounds(const State& state, std::span<const StatisticPlan<Real>> plans, uint32_t stride,
-                    AccuracySummary& summary) const {
-    std::vector<TileReading<Real>> readings(plans.size());
-    const auto& minimum = readings[plans.size() - 2][size_t(Plane::kEstimate)];
-    const auto& maximum = readings[plans.size() - 1][size_t(Plane::kEstimate)];
-    const size_t skipped = (stride - state.slab.first_cell / kTileCells % stride) % stride;
-    for (size_t tile = skipped; tile < tiles_in(state.slab); tile += stride) {
-      const size_t cells = std::min<size_t>(kTileCells, state.slab.cells - tile * kTileCells);
-      read(state, tile * kTileCells, 1, cells, plans, readings);
-      summary.series += cells;
-      for (size_t lane = 0; lane < cells; ++lane) {
-        const auto low = to_key(minimum[lane]), high = to_key(maximum[lane]);
-        summary.unresolved_series +=
-            plans[0].rounded && low < high && high < low + kFewestStepsToResolve;
-        for (size_t i = 0; i < summary.percentiles.size(); ++i) {
-          const Real bound = readings[i][size_t(Plane::kRankErrorBound)][lane];
-          PercentileAccuracy& one = summary.percentiles[i];
-          if (bound == kAtResolution<Real>) {
-            ++one.at_resolution;
-            continue;
-          }
-          if (one.bound.count == 0 || bound > one.bound.worst) {
-            one.worst = {state.slab.step, state.slab.first_cell + tile * kTileCells + lane};
-          }
-          one.bound.add(bound);
-          one.outside +=
-              spec_.kind == EstimatorKind::kStated && is_outside(bound, spec_.stated.errors[i]);
-        }
-      }
-    }
-  }
-
-  void tally_measured(const State& state, std::span<const StatisticPlan<Real>> plans,
-                      AccuracySummary& summary) const {
-    std::vector<TileReading<Real>> readings(plans.size());
-    for (KeptSeries& series : kept_series(state, 0, UINT64_MAX)) {
-      std::ranges::sort(series.values);
-      const size_t cell = series.cell - state.slab.first_cell;
-      read(state, cell - cell % kTileCells, 1, cell % kTileCells + 1, plans, readings);
-      for (size_t i = 0; i < summary.percentiles.size(); ++i) {
-        const auto plane = [&](Plane p) { return readings[i][size_t(p)][cell % kTileCells]; };
-        const double percentile = summary.percentiles[i].percentile;
-        const double exact = exact_quantile(series.values, percentile);
-        summary.broken_intervals += exact < plane(Plane::kLower) || exact > plane(Plane::kUpper);
-        summary.percentiles[i].measured.add(
-            rank_error(series.values, percentile, plane(Plane::kEstimate)));
-      }
-    }
-  }
-
-  void answer(const State& state, const KeptQuestion& question, Bytes& out) const {
-    Encoder(out).put(kept_series(state, question.first_cell, question.end_cell));
-  }
-
-  void answer(const State& state, const ConfidenceQuestion& question, Bytes& out) const {
-    const auto exist = [&](ConfidenceRanks two) {
-      return std::max(two.lower, two.upper) <= state.runs || state.slab.cells == 0;
-    };
-    if (question.ranks.size() != spec_.percentiles.size() ||
-        !std::ranges::all_of(question.ranks, exist)) {
-      throw UserError("the question's ranks do not fit the study.");
-    }
-    std::vector<Statistic> statistics;
-    for (const double p : spec_.percentiles)
-      statistics.push_back({Statistic::Kind::kPercentile, p});
-    const auto plans = plans_for(statistics, state.runs, question.rounded);
-    std::vector<TileReading<Real>> readings(plans.size());
-    std::vector<Confidence> found;
-    for (auto& [cell, values] : kept_series(state, 0, UINT64_MAX)) {
-      if (!kept_.is_sampled(cell, state.slab.step)) continue;
-      std::ranges::sort(values);
-      if (values.empty() || values.front() == values.back()) continue;
-      read(state, cell - state.slab.first_cell - cell % kTileCells, 1, cell % kTileCells + 1, plans,
-           readings);
-      for (size_t i = 0; const auto [lower, upper] : question.ranks) {
-        found.push_back({lower > 0 ? values[lower - 1] : -INFINITY,
-                         readings[i++][size_t(Plane::kEstimate)][cell % kTileCells],
-                         upper > 0 ? values[upper - 1] : INFINITY});
-      }
-    }
-    Encoder(out).put(found);
-  }
-
-  std::vector<KeptSeries> kept_series(const State& state, uint64_t first, uint64_t end) const {
-    const std::span<const uint32_t> kept = state.kept;
-    const Settled& settled = state.whole.settled();
-    std::vector<ByteView> backlog;
-    std::vector<KeptSeries> found;
-    for (size_t i = std::ranges::lower_bound(kept, state.start) - kept.begin();
-         i < kept.size() && kept[i] < state.start + state.slab.cells; ++i) {
-      const uint64_t cell = state.slab.first_cell + kept[i] - state.start;
-      if (cell < first || cell >= end) continue;
-      if (found.empty()) backlog = state.whole.backlog();
-      KeptSeries& series = found.emplace_back(KeptSeries{.cell = cell});
-      for (size_t run = 0; run < state.runs; ++run) {
-        Real value;
-        std::memcpy(&value,
-                    run < settled.runs
-                        ? settled.kept.data() + (run * kept.size() + i) * sizeof(Real)
-                        : backlog[run - settled.runs].data() + prefix_bytes(i),
-                    sizeof value);
-        series.values.push_back(value);
-      }
-    }
-    return found;
   }
 
   EstimatorSpec spec_;
@@ -592,16 +343,6 @@ std::unique_ptr<const Estimator> make_estimator(const EstimatorSpec& spec, Preci
 std::unique_ptr<const Estimator> make_packed_estimator(const EstimatorSpec& spec,
                                                        Precision precision) {
   return with_moments(spec, precision, packed_percentiles(spec, precision));
-}
-
-CellsAsked cells_asked(const MapQuestion& question, const Slab& slab) {
-  const uint64_t stride = question.stride;
-  const uint64_t origin = slab.first_cell;
-  const uint64_t end = std::min(question.end_cell, origin + slab.layer(question.layer).cells);
-  uint64_t first = question.first_cell;
-  if (first < origin) first += (origin - first + stride - 1) / stride * stride;
-  if (first >= end) return {};
-  return {slab.start_of(question.layer) + first - origin, (end - first + stride - 1) / stride};
 }
 
 SlabState state_of(const Estimator& estimator, const Slab& slab,

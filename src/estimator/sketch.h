@@ -28,6 +28,14 @@ struct CorruptRun : CorruptData {
   size_t index;  // in the backlog
 };
 
+// A coded run is its size, which counts itself, the values of the kept series, and then the
+// sketch's codes.
+using RunSize = uint32_t;
+template <class Real>
+constexpr size_t prefix_bytes(size_t kept) {
+  return sizeof(RunSize) + kept * sizeof(Real);
+}
+
 // A state, with only the sketch's own part of each run in the backlog.
 class SketchState {
  public:
@@ -79,6 +87,9 @@ class Sketch {
   virtual size_t bytes_per_series() const = 0;
   // The same, which may be more after more runs than were planned.
   virtual size_t bytes_per_series_after(uint32_t /*runs*/) const { return bytes_per_series(); }
+  size_t usual_bytes(const Slab& slab) const {
+    return size_t{tiles_in(slab)} * kTileCells * bytes_per_series();
+  }
   // What the sample of kept series is sized by. A state can be converted only if this is the same.
   virtual size_t bytes_for_sampling() const { return bytes_per_series(); }
   // The first run count above `runs` that ends with a round, for the slabs of this step. Until the
