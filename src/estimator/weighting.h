@@ -22,7 +22,9 @@ struct Weighting {
   SharedText packed;
   Weight missing = 0;
   int32_t exponent = 0;  // a weight of 1 is a rate of 2 to this power
-  QUORRA_FIELDS(packed, missing, exponent)
+  // Unless it is empty, the maps are of changes. It is an encoded list of partners: see pairing.h.
+  SharedText partners;
+  QUORRA_FIELDS(packed, missing, exponent, partners)
 };
 
 }  // namespace quorra::estimator

@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "estimator/exact_series.h"
+#include "estimator/pairing.h"
 #include "estimator/weighted_series.h"
 #include "rank/kept_scan.h"
 
@@ -96,8 +97,12 @@ template <class Real>
 void fill_weighted_maps(const wire::Read& read, KeptScan& scan, uint32_t runs, const Maps& maps) {
   using Series = estimator::WeightedSeries<Real>;
   const std::vector<estimator::Statistic>& statistics = maps.question.statistics;
-  const auto dry = estimator::to_key(static_cast<Real>(scan.dry()));
-  Series weighted(maps.question, read.weighting.value(), runs);
+  const estimator::Weighting& weighting = read.weighting.value();
+  Series weighted(maps.question, weighting, runs);
+  std::optional<estimator::Pairing<Real>> pairing;
+  if (const ByteView partners = bytes_of(weighting.partners.view()); !partners.empty())
+    pairing.emplace(decode<std::vector<uint32_t>>(partners), weighted, runs, Real(scan.dry()));
+  const auto dry = estimator::to_key(pairing ? 0 : static_cast<Real>(scan.dry()));
   weighted.assign({}, dry);
   std::vector<std::pair<size_t, typename Series::Figures>>
       wanted;  // each with a dry series' answer
@@ -109,8 +114,13 @@ void fill_weighted_maps(const wire::Read& read, KeptScan& scan, uint32_t runs, c
   for (auto window = scan.next(); !window.empty(); window = scan.next()) {
     for (const KeptScan::Series& series : window) slots[series.slot()].clear();
     scan.for_each_wet<Real>([&](size_t slot, uint32_t run, Real value) {
-      if (weighted.has_weight(run)) slots[slot].push_back({estimator::to_key(value), run});
+      if (pairing ? pairing->is_paired(run) : weighted.has_weight(run))
+        slots[slot].push_back({estimator::to_key(value), run});
     });
+    for (size_t i = 0; pairing && i < window.size(); ++i) {  // a series may be asked for twice
+      if (i == 0 || window[i].number != window[i - 1].number)
+        pairing->subtract(slots[window[i].slot()]);
+    }
     for (const KeptScan::Series& series : window) {
       const auto& wet = slots[series.slot()];
       if (!wet.empty()) weighted.assign(wet, dry);

@@ -54,7 +54,7 @@ class Answers {
         aim(questions_[i], steps[(done + i) / read_.rows], (done + i) % read_.rows);
       size_t start = out_.size();
       for (const size_t end : arithmetic_.estimator(index).answer(
-               bundle, state, std::span(questions_).first(count), out_)) {
+               bundle, state.scenario(read_.scenario), std::span(questions_).first(count), out_)) {
         Extent& extent = extents_[steps[done++ / read_.rows]];
         extent = {end, extent.size + end - std::exchange(start, end)};
       }
@@ -173,13 +173,17 @@ void Reads::answer(protocol::ChannelId reader, wire::Read read) {
   const study::Layout& layout = context_.config.layout;
   const protocol::LedgerState& ledger = context_.appended();
   if (read.shard >= layout.shards() || read.field >= layout.fields.size() ||
+      read.scenario >= layout.scenarios.count() ||
       read.rows > layout.place_of(read.field).shard_cells ||
       std::ranges::any_of(read.steps,
                           [&](uint32_t step) { return step >= layout.fields[read.field].steps; })) {
-    return refuse(Status::kBadQuestion, "no such shard, field or step");
+    return refuse(Status::kBadQuestion, "no such shard, field, scenario or step");
   }
   if (read.weighting && !layout.fields[read.field].keep_values)
     return refuse(Status::kBadQuestion, "only kept values can be weighted");
+  if (layout.scenarios.count() > 1 && !read.weighting && has_exact_maps(layout, read)) {
+    return refuse(Status::kBadQuestion, "that map would mix scenarios");
+  }
   if (inbound_.queued_bytes(reader) > kMostQueuedBytes) return inbound_.dismiss(reader);
   const auto found = shards_.find(read.shard);
   if (found == shards_.end() || !ledger.appended(read.epoch, read.proposal)) {

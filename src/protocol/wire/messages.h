@@ -527,8 +527,10 @@ struct Read {
   std::optional<KeptRange> values;
   // For the maps of such a field. Ranks store no weights.
   std::optional<estimator::Weighting> weighting;
-  QUORRA_FIELDS(id, epoch, proposal, shard, field, steps, question, rows, row_pitch, values,
-                weighting)
+  // Whose state answers. Kept values have none, so their maps need a weighting that says the same.
+  uint32_t scenario = 0;
+  QUORRA_FIELDS(id, epoch, proposal, shard, field, scenario, steps, question, rows, row_pitch,
+                values, weighting)
 };
 
 // The payload is the estimator's answer for each step, joined.
