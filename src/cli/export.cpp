@@ -84,10 +84,10 @@ Command::Action define(CLI::App& app) {
   const auto directory = add_directory_option(app);
   const auto options = std::make_shared<api::ExportOptions>();
   const auto if_stale = std::make_shared<bool>();
-  CLI::Option* const file = app.add_option(
-      "file", options->file,
-      "NAME.nc for NetCDF, NAME.tif for GeoTIFF, NAME.gpkg for outlines, or NAME.xmf "
-      "for ParaView (default: the study's maps.nc)");
+  CLI::Option* const file = app.add_option("file", options->file,
+                                           "NAME.nc for NetCDF, NAME.tif for GeoTIFF, NAME.gpkg "
+                                           "for outlines, NAME.csv for the gauges, or NAME.xmf "
+                                           "for ParaView (default: the study's maps.nc)");
   CLI::Option* const choices[] = {
       file,
       app.add_flag("--gis", options->for_gis, "Lay NAME.nc out for a GIS: as a raster, or as UGRID")
@@ -97,6 +97,8 @@ Command::Action define(CLI::App& app) {
       app.add_option("--above", options->levels, "Outline where each --map is above these values")
           ->delimiter(',')
           ->allow_extra_args(false),
+      app.add_flag("--each-run", options->each_run,
+                   "In NAME.csv, each run's values in place of the percentiles"),
       app.add_option("--step", options->step, "Only this step, counting from 0")->needs(file),
       app.add_option("--field", options->fields, "Only these fields")
           ->delimiter(',')
@@ -113,7 +115,7 @@ Command::Action define(CLI::App& app) {
       app.add_flag("--sampling-error", options->sampling_error,
                    "Also the 95% confidence interval for each true percentile"),
       app.add_flag("--without-values", options->without_values,
-                   "Leave out each run's values (keep_values)")
+                   "Leave out each run's values (keep_values and gauges)")
           ->needs(file),
       app.add_option("--exceed", options->thresholds,
                      "Also the probability of exceeding these values")

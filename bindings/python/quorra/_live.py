@@ -336,7 +336,9 @@ def _maps(snapshot: Snapshot, study: Any, field: Any) -> tuple[dict[str, Any], d
         in_units = statistic in _IN_FIELD_UNITS and suffix != "_rank_error"
         units = field["units"] if in_units else "1"
         read_live = functools.partial(read, plane, statistics, bool(axis))
-        labels = field["thresholds"] if statistic == "threshold" else ()
+        labels = {"threshold": field["thresholds"], "percentile": study["percentiles"]}.get(
+            statistic, ()
+        )
         read_lasting = snapshot.lasting(name + suffix, read_live, labels)
         array = _LazyArray(tuple(shape.values()), field["precision"], read_lasting)
         variables[name + suffix] = array.variable(tuple(shape), meaning.format(name), units)
@@ -354,12 +356,29 @@ def _maps(snapshot: Snapshot, study: Any, field: Any) -> tuple[dict[str, Any], d
         shape = {"percentile": len(study["percentiles"]), **dict(list(sizes.items())[:-1])}
         shape[gauge] = len(field["gauges"])
         read_lasting = snapshot.lasting(
-            f"{name}_at_gauges", functools.partial(_read_gauges, snapshot, study, field)
+            f"{name}_at_gauges",
+            functools.partial(_read_gauges, snapshot, study, field),
+            study["percentiles"],
         )
         array = _LazyArray(tuple(shape.values()), field["precision"], read_lasting)
         meaning = f"exact percentile of {name} over the runs"
         variables[f"{name}_at_gauges"] = array.variable(tuple(shape), meaning, field["units"])
+        shape = {
+            gauge: len(field["gauges"]),
+            "run": len(snapshot.manifest),
+            **dict(list(sizes.items())[:-1]),
+        }
+        each = f"{name}_values_at_gauges"
+        read_lasting = snapshot.lasting(each, functools.partial(_read_at_gauges, snapshot, field))
+        array = _LazyArray(tuple(shape.values()), field["precision"], read_lasting)
+        variables[each] = array.variable(tuple(shape), f"{name} in each run", field["units"])
     return variables, own_axes
+
+
+def _read_at_gauges(snapshot: Snapshot, field: Any, gauges: Indices, *indices: Indices) -> Any:
+    """The other indices are as for _read_kept()."""
+    cells = np.array(field["gauges"])[gauges, None]
+    return np.stack([_read_kept(snapshot, field, *indices, cell)[..., 0] for cell in cells])
 
 
 def _read_gauges(snapshot: Snapshot, study: Any, field: Any, *indices: Indices) -> Any:
@@ -373,6 +392,7 @@ def _read_gauges(snapshot: Snapshot, study: Any, field: Any, *indices: Indices) 
             answer = snapshot.api.json(
                 f"/v1/gauges/{field['name']}?epoch={snapshot.epoch}&cell={cell}&manifest=digest"
                 f"&steps={cover.start}:{cover.stop}:{cover.step}"
+                f"&percentiles={','.join(map(str, study['percentiles']))}"
             )
             read = read_gauge(answer, snapshot.epoch, cell, (len(study["percentiles"]), len(cover)))
             picked = (steps[piece] - cover.start) // cover.step
@@ -500,11 +520,14 @@ def _add_verdict(snapshot: Snapshot, labels: dict[str, Any]) -> None:
 
 
 class LiveStudy(BackendEntrypoint):
-    open_dataset_parameters = ("filename_or_obj", "drop_variables")
+    open_dataset_parameters = ("filename_or_obj", "drop_variables", "percentiles")
 
-    def open_dataset(self, filename_or_obj: Any, drop_variables: Any = None, **_: Any) -> Any:
+    def open_dataset(
+        self, filename_or_obj: Any, drop_variables: Any = None, percentiles: Any = None, **_: Any
+    ) -> Any:
         api: Api = filename_or_obj
         study = api.json("/v1/study")
+        study["percentiles"] = percentiles or study["percentiles"]
         snapshot = Snapshot(api, study)
         variables = _parameters(snapshot, study)
         axes = _axes(snapshot, study)

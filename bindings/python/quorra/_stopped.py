@@ -8,9 +8,12 @@ import hashlib
 import json
 import mmap
 import os
+import shutil
 import subprocess
+import tempfile
 import threading
 import warnings
+import weakref
 from pathlib import Path
 from typing import Any, Sequence
 
@@ -27,6 +30,7 @@ from quorra.errors import Expired, QuorraError, Unavailable
 
 # NetCDF is not safe for threads, and xarray's own lock covers only the reading of values.
 _NETCDF = threading.RLock()
+_OUTSIDE_STATED_ERROR = 3  # an exit code, with which the file is written and has the warning
 
 
 def _quorra(directory: Path, *arguments: str) -> str:
@@ -38,7 +42,7 @@ def _quorra(directory: Path, *arguments: str) -> str:
         )
     command = [program, *arguments, "--dir", str(directory)]
     done = subprocess.run(command, capture_output=True, text=True, stdin=subprocess.DEVNULL)
-    if done.returncode != 0:
+    if done.returncode not in (0, _OUTSIDE_STATED_ERROR):
         raise QuorraError(done.stderr.strip().removeprefix("error: "))
     for line in done.stderr.splitlines():
         if line.startswith("warning: "):
@@ -117,7 +121,8 @@ def _open_maps(file: Path, **options: Any) -> xr.Dataset:
     return dataset
 
 
-def _read_part(variable: xr.Variable, *indices: Indices) -> NDArray[Any]:
+def _read_part(_file: object, variable: xr.Variable, *indices: Indices) -> NDArray[Any]:
+    """It is given the file's name, which may be a _Scratch, only to keep that."""
     whole = (slice(one[0], one[-1] + 1) for one in indices)
     keys = (cut if cut.stop - cut.start == one.size else one for cut, one in zip(whole, indices))
     with _NETCDF:
@@ -139,7 +144,9 @@ class _SavedStudy(xr.backends.BackendEntrypoint):
         lazy = {}
         for name, one in saved.variables.items():
             if one.ndim and name not in saved.dims:
-                array = LazyArray(one.shape, one.dtype, functools.partial(_read_part, one))
+                array = LazyArray(
+                    one.shape, one.dtype, functools.partial(_read_part, filename_or_obj, one)
+                )
                 lazy[name] = xr.Variable(one.dims, Selection(array), one.attrs, one.encoding)
         maps = xr.Dataset({**saved.variables, **lazy}, attrs=saved.attrs).set_coords(saved.coords)
         maps.encoding = saved.encoding
@@ -147,10 +154,28 @@ class _SavedStudy(xr.backends.BackendEntrypoint):
         return maps
 
 
-def current_maps(directory: Path) -> xr.Dataset:
+def current_maps(directory: Path, percentiles: Sequence[float] = ()) -> xr.Dataset:
     _quorra(directory, "export", "--if-stale")
     with _NETCDF:
-        return xr.open_dataset(directory / "maps.nc", engine=_SavedStudy)
+        maps = xr.open_dataset(directory / "maps.nc", engine=_SavedStudy)
+    if {*percentiles} <= {*maps.percentile.values}:
+        return maps.sel(percentile=percentiles) if percentiles else maps
+    maps.close()
+    folder = Path(tempfile.mkdtemp(prefix="quorra-percentiles-"))
+    file = _Scratch(folder / "maps.nc")
+    weakref.finalize(file, _remove, folder, os.getpid())
+    _quorra(directory, "export", file, f"--percentile={','.join(map(str, percentiles))}")
+    with _NETCDF:
+        return xr.open_dataset(file, engine=_SavedStudy)
+
+
+class _Scratch(str):
+    """The name of a file that lasts as long as this does."""
+
+
+def _remove(folder: Path, maker: int) -> None:
+    if os.getpid() == maker:  # and not a forked worker
+        shutil.rmtree(folder, ignore_errors=True)
 
 
 @functools.lru_cache(maxsize=64)

@@ -5,7 +5,7 @@ from __future__ import annotations
 import ctypes
 import os
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any, Sequence
 
 import numpy as np
 
@@ -23,6 +23,7 @@ def open(
     token: str | None = None,
     authority: str | os.PathLike[str] | None = None,
     patience: float = 30.0,
+    percentiles: float | Sequence[float] = (),
 ) -> xarray.Dataset:
     """Opens a study at its newest epoch, and stays there. Only what is sliced is read.
 
@@ -36,6 +37,10 @@ def open(
     have it too, a certificate from `authority`, a copy of the study's authority.pem.
     A stopped study is read from its maps.nc, which is first written afresh if it is out of date.
 
+    `percentiles` may be any, in place of the study's. Each has its own bounds, but a stated error
+    covers only the study's. For those that maps.nc lacks, a stopped study's servers are started
+    for a moment, and write a temporary file.
+
     A read that still fails after `patience` seconds raises Unavailable, and one whose epoch has
     been let go raises Expired. No failure ever reads as NaN. If the study stops, reads go on
     from its maps.nc if that holds the same epoch, and otherwise raise at once.
@@ -47,6 +52,9 @@ def open(
     from quorra._live import LiveStudy
     from quorra._stopped import current_maps
 
+    chosen = np.unique(np.asarray(percentiles, float)).tolist()
+    if not all(0 < one < 100 for one in chosen):
+        raise QuorraError(f"percentiles lie between 0 and 100, and {chosen} do not.")
     if isinstance(study, str) and study.startswith(("http://", "https://")):
         api = Api.of_link(study, token, Path(authority) if authority else None, patience)
     else:
@@ -58,16 +66,17 @@ def open(
             )
         _check(library().quorra_check_directory(bytes(directory)))
         if _is_copy(directory):
-            return current_maps(directory)
+            return current_maps(directory, chosen)
         api = Api.of_directory(directory, patience)
         if not api.is_running():
-            return current_maps(directory)
+            return current_maps(directory, chosen)
     try:
-        return xarray.open_dataset(api, engine=LiveStudy)  # type: ignore[arg-type]
+        source: Any = api
+        return xarray.open_dataset(source, engine=LiveStudy, percentiles=chosen)
     except Stopped:  # just now
         if api.directory is None:
             raise
-        return current_maps(api.directory)
+        return current_maps(api.directory, chosen)
 
 
 def _check(status: int) -> None:

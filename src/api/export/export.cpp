@@ -63,6 +63,7 @@ struct Format {
   decltype(&create_netcdf) create;
   bool flat = true;  // see flat_maps.h
 
+  bool has_maps() const { return create != create_csv; }
   bool is_xdmf() const { return create == create_xdmf_arrays; }
 };
 
@@ -70,11 +71,13 @@ Format format_of(const ExportOptions& options) {
   const fs::path type = options.file.extension();
   if (type == ".nc") return {options.for_gis ? create_gis_netcdf : create_netcdf, options.for_gis};
   if (type == ".tif" || type == ".tiff") return {create_geotiff};
+  if (type == ".csv") return {create_csv, false};
   if (type == ".gpkg") return {create_geopackage};
   if (type == ".xmf" || type == ".xdmf") return {create_xdmf_arrays};
   throw UserError(
       fmt::format("cannot tell which format {} should have.\n  End its name in .nc for NetCDF, "
-                  "in .tif for GeoTIFF, in .gpkg for outlines, or in .xmf for ParaView.",
+                  "in .tif for GeoTIFF, in .gpkg for outlines, in .csv for the gauges, or in .xmf "
+                  "for ParaView.",
                   options.file.string()));
 }
 
@@ -141,6 +144,9 @@ uint64_t map_bytes(const Contents& contents) {
     bytes += estimator::value_bytes(field.precision) *
              (field.keep_values ? contents.manifest.size() : 0) *
              contents.study.place_of(field).cells * field.steps;
+    bytes += estimator::value_bytes(field.precision) *
+             (contents.gauge_values ? contents.manifest.size() : 0) * field.gauges.size() *
+             field.steps;
     for (const Variable& variable : kVariables) {
       bytes += estimator::value_bytes(field.precision) * contents.count(field, variable) *
                contents.study.place_of(field).cells * field.steps;
@@ -181,6 +187,16 @@ void add_vertices(study::Mesh& mesh) {
   }
 }
 
+void keep_fields_with_gauges(Contents& contents) {
+  const size_t others =
+      std::erase_if(contents.fields, [](const auto& field) { return field.gauges.empty(); });
+  if (contents.fields.empty() || (others > 0 && !contents.options.fields.empty())) {
+    throw UserError(
+        "a CSV file holds only fields that have gauges, so nothing was exported.\n  Choose others "
+        "with --field. Python reads any cell's percentiles.");
+  }
+}
+
 // All that does not depend on the epoch.
 Contents plan_contents(const study::StudyDirectory& directory, const study::Study& study,
                        const ExportOptions& options, const Format& format) {
@@ -196,6 +212,9 @@ Contents plan_contents(const study::StudyDirectory& directory, const study::Stud
     field.sampling_error |= options.sampling_error;
     field.keep_values &= !format.flat && !options.without_values;
   }
+  contents.gauge_values =
+      format.has_maps() ? !format.flat && !options.without_values : options.each_run;
+  if (!format.has_maps()) keep_fields_with_gauges(contents);
   if (format.flat) choose_maps(contents, options.maps);
   for (study::FieldSpec& field : contents.fields) {
     if (options.step) cut_down_to_step(field, *options.step);
@@ -203,7 +222,7 @@ Contents plan_contents(const study::StudyDirectory& directory, const study::Stud
   if (format.flat)
     keep_fields_that_share_axes(contents, !options.fields.empty() || !options.maps.empty());
   contents.meshes.resize(study.places.size());
-  for (uint32_t place = 0; place < study.places.size(); ++place) {
+  for (uint32_t place = 0; place < study.places.size() && format.has_maps(); ++place) {
     if (format.flat && place != contents.fields.front().place) continue;
     std::optional<study::Mesh>& mesh = contents.meshes[place];
     mesh = load_mesh(directory, study, place, format.flat);
@@ -257,7 +276,7 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   snapshot.at("epoch").get_to(contents.epoch);
   snapshot.at("manifest").get_to(contents.manifest);
   const fs::path arrays = as_xdmf ? fs::path(options.file).replace_extension(".h5") : options.file;
-  make_room(arrays, map_bytes(contents));
+  make_room(arrays, format.has_maps() ? map_bytes(contents) : 0);
   snapshot.at("planned_runs").get_to(contents.planned_runs);
   snapshot.at("uncounted_runs").get_to(contents.uncounted_runs);
   snapshot.at("failed").get_to(contents.failed);
@@ -277,8 +296,8 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   if (model.at("digest").is_string()) contents.model = model["digest"];
   contents.model_statement = model.at("statement");
   contents.sensitivity_warning = fetch_sensitivity_warning(client, contents);
-  if (options.fields.empty() && options.percentiles.empty() && !options.step && !format.flat &&
-      !options.without_values && !contents.lacks_parameters) {
+  if (options.fields.empty() && options.percentiles.empty() && !options.step &&
+      format.create == create_netcdf && !options.without_values && !contents.lacks_parameters) {
     contents.study_id = directory.id();
     contents.made_from =
         digest_of_sources(directory, study, {contents.planned_runs, contents.failed});
@@ -307,11 +326,12 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
       std::async(std::launch::async, [&] { return fetch_accuracy(directory, contents, hurry); });
   const Draft draft(arrays);
   const auto file = with_only_chosen_maps(contents, format.create(draft.path(), contents));
-  fetch_maps(directory, contents, *file, options.progress, hurry);
+  if (contents.gauge_values) fetch_gauge_values(client, contents, *file);
+  if (format.has_maps()) fetch_maps(directory, contents, *file, options.progress, hurry);
   const nlohmann::json accuracy = judged.get();
   contents.verdict = {accuracy.at("statement"), accuracy.at("verdict"), accuracy.at("outside")};
   file->close();
-  if (!format.flat) draft.seal();
+  if (format.create == create_netcdf) draft.seal();
   draft.sync();
   if (format.create == create_netcdf && version_of(options.file) != replaces &&
       has_sound_seal(options.file) && netcdf_is_later(options.file, contents)) {
@@ -350,6 +370,8 @@ void check_options(const ExportOptions& options) {
             "--field and --percentile.");
   refuse_if(options.resolution && format.create != create_geotiff,
             "--resolution is for a GeoTIFF.\n  End the file's name in .tif.");
+  refuse_if(options.each_run && format.has_maps(),
+            "--each-run is for the gauges.\n  End the file's name in .csv.");
   const double resolution = options.resolution.value_or(1);
   refuse_if(!(resolution > 0 && std::isfinite(resolution)),
             "--resolution must be a positive number: the width of a pixel.");

@@ -27,7 +27,8 @@ struct ExportOptions {
   // --sampling-error: study::FieldSpec::sampling_error has its gain, and why it is off. Turn it on
   // if one export needs the intervals. See journal/sampling-error.md.
   bool sampling_error = false;  // for every field, and not only those that ask for it
-  bool without_values = false;  // leaves out those of keep_values
+  bool without_values = false;  // leaves out those of keep_values and of the gauges
+  bool each_run = false;        // in a CSV file, in place of the percentiles
   // Gets the share that is done, from one thread at a time. May throw, to give the export up.
   std::function<void(double)> progress;
   // Asked often while an answer is late, from any thread. Gives a reason to stop waiting for good,

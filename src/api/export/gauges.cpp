@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "api/client/decoding.h"
+
 namespace quorra::api {
 namespace {
 
@@ -49,6 +51,34 @@ std::vector<double> fetch_gauges(ApiClient& client, const Contents& contents,
   return values;
 } catch (const nlohmann::json::exception& fault) {
   throw ApiError::bad_answer("/v1/gauges", fault.what());
+}
+
+void fetch_gauge_values(ApiClient& client, const Contents& contents, MapFile& file) try {
+  const size_t runs = contents.manifest.size();
+  if (runs == 0) return;
+  const size_t steps_at_once = kValuesAtOnce / runs + 1;
+  for (const study::FieldSpec& field : contents.fields) {
+    for (size_t gauge = 0; gauge < field.gauges.size(); ++gauge) {
+      for (size_t step = 0; step < field.steps; step += steps_at_once) {
+        if (const std::string why = contents.options.why_give_up(); !why.empty())
+          throw std::runtime_error(why);
+        const size_t steps = std::min(steps_at_once, field.steps - step);
+        const size_t first = contents.steps_skipped(field) + step;
+        const std::string answer = client.get_bytes(
+            fmt::format("/v1/values/{}?epoch={}&cells={}&steps={}:{}", field.name, contents.epoch,
+                        field.gauges[gauge], first, first + steps));
+        const ByteView values =
+            read_map(bytes_of(answer), {{"field", field.name},
+                                        {"epoch", contents.epoch},
+                                        {"run_ids", contents.manifest},
+                                        {"dtype", estimator::name_of(field.precision)},
+                                        {"shape", {runs, steps, 1}}});
+        file.write_gauge({field, step, steps, gauge, 1, 0, runs}, values.data());
+      }
+    }
+  }
+} catch (const CorruptData& fault) {
+  throw ApiError::bad_answer("/v1/values", fault.what());
 }
 
 }  // namespace quorra::api

@@ -119,6 +119,7 @@ struct Contents {
   std::optional<uint32_t> only_step;  // of the fields that have several, which are cut down to it
   std::map<std::string, std::vector<double>> at_gauges;  // by field: [percentile][step][gauge]
   std::vector<std::string> only_maps;                    // as in ExportOptions
+  bool gauge_values = false;                             // whether it has each run's
   Verdict verdict;
   std::string sensitivity_warning;  // of all the fields
   std::string tolerance_verdict;
@@ -244,6 +245,9 @@ class MapFile {
                      const std::byte* values) = 0;
   // `values` are [run][step][cell]. The flat formats have no place for them.
   virtual void write_kept(const Block&, const std::byte* /*values*/) { QUORRA_CHECK(false); }
+  // Each run's values at one gauge, whose place in the field's list is the block's `first_cell`.
+  // `values` are [run][step]. It is called only if the contents have `gauge_values`.
+  virtual void write_gauge(const Block&, const std::byte* /*values*/) { QUORRA_CHECK(false); }
   // The contents' verdict need not be known before this.
   virtual void close() = 0;
 };
@@ -254,6 +258,8 @@ std::unique_ptr<MapFile> create_netcdf(const std::filesystem::path& path, const 
 std::string netcdf_bookmark(const std::filesystem::path& path, const std::string& made_from);
 // Whether it has more runs, or as many and more that have failed.
 bool netcdf_is_later(const std::filesystem::path& path, const Contents& contents);
+// A table of the gauges alone.
+std::unique_ptr<MapFile> create_csv(const std::filesystem::path& path, const Contents& contents);
 // The rest need contents as flat_maps.h prepares them. The first three throw UserError if the mesh
 // does not suit them.
 std::unique_ptr<MapFile> create_geotiff(const std::filesystem::path& path,

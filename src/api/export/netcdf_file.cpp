@@ -38,6 +38,13 @@ class NetcdfFile final : public NetcdfWriter {
     put_values(map, start, count, values);
   }
 
+  void write_gauge(const Block& block, const std::byte* values) override {
+    const auto& [map, has_steps, axes] = maps_.at(block.field.name + "_values_at_gauges");
+    std::vector<size_t> start = {block.first_cell, block.first_run}, count = {1, block.runs};
+    if (has_steps) start.push_back(block.first_step), count.push_back(block.steps);
+    put_values(map, start, count, values);
+  }
+
  private:
   void put_thresholds(const std::string& name, const std::vector<double>& thresholds) {
     if (thresholds.empty()) return;
@@ -138,6 +145,14 @@ class NetcdfFile final : public NetcdfWriter {
              fmt::format("{0}_lower {0}_upper {0}_rank_error", field.name));
     if (field.never) put_text(estimate, "comment", "Infinity stands for never.");
     put_gauges(contents, field, has_steps ? step : "");
+    if (contents.gauge_values && !field.gauges.empty()) {
+      std::vector<std::string> dimensions = {gauge_axis(contents, field), "run"};
+      if (has_steps) dimensions.push_back(step);
+      const std::string name = field.name + "_values_at_gauges";
+      maps_[name] = {
+          define(name, type_of(field), dimensions, field.name + " in each run", field.units),
+          has_steps};
+    }
   }
 
   struct Map {

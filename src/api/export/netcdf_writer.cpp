@@ -142,11 +142,15 @@ void NetcdfWriter::put_provenance(const Contents& contents, const char* conventi
            contents.failed, contents.failed_parameters);
 }
 
+std::string NetcdfWriter::gauge_axis(const Contents& contents, const study::FieldSpec& field) {
+  const bool shared = field.place == 0 && field.gauges == contents.study.estimator.gauges;
+  return shared ? "gauge" : field.name + "_gauges";
+}
+
 void NetcdfWriter::put_gauges(const Contents& contents, const study::FieldSpec& field,
                               const std::string& steps) {
   if (field.gauges.empty()) return;
-  const bool shared = field.place == 0 && field.gauges == contents.study.estimator.gauges;
-  const std::string axis = shared ? "gauge" : field.name + "_gauges";
+  const std::string axis = gauge_axis(contents, field);
   if (nc_inq_dimid(id_, axis.c_str(), nullptr) != NC_NOERR) {
     fill(define_axis(axis, field.gauges.size(), NC_INT64, "id of the gauge's cell or node"),
          field.gauges.size(), [&](size_t i) { return field.gauges[i]; });

@@ -41,6 +41,7 @@ class NetcdfWriter : public MapFile {
   int put_grid_mapping(const std::string& name, const std::string& wkt);
   // The global attributes, the percentiles, and the runs with their parameters.
   void put_provenance(const Contents& contents, const char* conventions);
+  static std::string gauge_axis(const Contents& contents, const study::FieldSpec& field);
   // `steps` names the field's dimension, or is empty if it has none.
   void put_gauges(const Contents& contents, const study::FieldSpec& field,
                   const std::string& steps);

@@ -23,8 +23,9 @@ class ValuesQuery final : public Query {
         cells_(selection_.rows.at(0)),
         runs_text_(call.text("runs")) {
     if (field_.keep_values) return;
-    throw http::Error(404, fmt::format("{} does not keep its values. Only its gauges do: see "
-                                       "/v1/gauges, or keep_values in the study file.",
+    if (cells_.count == 1 && std::ranges::binary_search(field_.gauges, cells_.first)) return;
+    throw http::Error(404, fmt::format("{} does not keep its values. Only its gauges do: ask for "
+                                       "one of those, or see keep_values in the study file.",
                                        field_.name));
   }
 
@@ -55,6 +56,7 @@ class ValuesQuery final : public Query {
 
     std::vector<wire::Read> parts;
     const study::Place& place = layout_.place_of(index_);
+    if (!field_.keep_values) return plan_for_gauge(runs, snapshot.manifest.size());
     for (uint64_t done = 0, cells; done < cells_.count && steps > 0; done += cells) {
       const uint64_t first = cells_.at(done);
       const ShardId shard = place.shard_of(first);
@@ -77,6 +79,8 @@ class ValuesQuery final : public Query {
   }
 
   void take(size_t part, size_t step_index, ByteView answer) override {
+    if (!field_.keep_values)
+      return take_from_gauge(part * gauge_.steps_in_part + step_index, answer);
     const auto& [range, first_run, position] = targets_[part];
     const size_t bytes = range.cells * width_;
     if (answer.size() != range.runs * bytes) throw CorruptData("kept values have the wrong size");
@@ -98,6 +102,36 @@ class ValuesQuery final : public Query {
     uint64_t position;
   };
 
+  // A gauge's values are in its estimator, which gives those of all the runs.
+  std::vector<wire::Read> plan_for_gauge(Range runs, size_t all_runs) {
+    std::vector<wire::Read> parts;
+    if (runs.count == 0) return parts;
+    gauge_ = {runs, all_runs, kPartBytes / (all_runs * sizeof(double)) + 1};
+    for (size_t i = 0; i < selection_.steps.size(); ++i) {
+      if (i % gauge_.steps_in_part == 0) {
+        parts.push_back({.shard = layout_.place_of(index_).shard_of(cells_.first),
+                         .field = index_,
+                         .question = estimator::KeptQuestion{cells_.first, cells_.first + 1}});
+      }
+      parts.back().steps.push_back(selection_.steps[i]);
+    }
+    return parts;
+  }
+
+  void take_from_gauge(size_t step_index, ByteView answer) {
+    const auto kept = decode<std::vector<estimator::KeptSeries>>(answer);
+    if (kept.size() != 1 || kept[0].values.size() != gauge_.all_runs)
+      throw CorruptData("a gauge lacks runs");
+    for (size_t run = 0; run < gauge_.runs.count; ++run) {
+      const double wide = kept[0].values[gauge_.runs.at(run)];
+      const auto narrow = static_cast<float>(wide);
+      std::byte* to = values_ + (run * selection_.steps.size() + step_index) * width_;
+      width_ == sizeof wide ? std::memcpy(to, &wide, sizeof wide)
+                            : std::memcpy(to, &narrow, sizeof narrow);
+      study::show_never(field_, {to, width_});
+    }
+  }
+
   Range runs_in(const Snapshot& snapshot) const {
     const size_t size = snapshot.manifest.size();
     const Range runs = runs_text_ ? parse_range(*runs_text_, "runs", size) : Range{0, size};
@@ -115,6 +149,11 @@ class ValuesQuery final : public Query {
   Buffer body_;
   std::byte* values_ = nullptr;
   std::vector<Target> targets_;
+  struct {
+    Range runs;
+    size_t all_runs = 0;
+    size_t steps_in_part = 0;
+  } gauge_;
 };
 
 }  // namespace

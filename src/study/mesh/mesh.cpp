@@ -173,6 +173,15 @@ void visit_points(const Mesh& mesh, size_t id, Visit visit) {
 
 }  // namespace
 
+void Mesh::list_points(size_t id, std::vector<uint32_t>& listed) const {
+  listed.clear();
+  visit_points(*this, id,
+               [&](const double* point) { listed.push_back((point - points.data()) / 3); });
+  if (types[id] != kPolyhedron) return;
+  std::ranges::sort(listed);
+  listed.erase(std::ranges::unique(listed).begin(), listed.end());
+}
+
 std::array<double, 3> Mesh::centre(size_t id) const {
   std::array<double, 3> sum{};
   size_t count = 0;
@@ -214,10 +223,14 @@ Mesh read_mesh(const std::filesystem::path& file, uint64_t cells, bool at_nodes)
   }
   return mesh;
 } catch (const CorruptData& error) {
+  refuse_mesh(file, error.what());
+}
+
+void refuse_mesh(const std::filesystem::path& file, std::string_view why) {
   throw UserError(fmt::format(
-      "cannot use the mesh {}: {}.\n  Maps cannot be drawn on it. Point mesh.file at a VTK "
-      "unstructured grid (.vtu) with the solver's cells, in the order of their ids.",
-      file.string(), error.what()));
+      "cannot use the mesh {}: {}.\n  Maps cannot be drawn on it. Point mesh.file at a file of "
+      "the solver's that has its cells, in the order of their ids.",
+      file.string(), why));
 }
 
 }  // namespace quorra::study

@@ -37,6 +37,8 @@ struct Mesh {
   std::span<const uint32_t> cell(size_t id) const {
     return std::span(connectivity).subspan(offsets[id], offsets[id + 1] - offsets[id]);
   }
+  // Replaces `listed` with its points. A polyhedron's come once each, in no particular order.
+  void list_points(size_t id, std::vector<uint32_t>& listed) const;
   // The mean of its points.
   std::array<double, 3> centre(size_t id) const;
   // Where value `id` belongs: at a cell's centre, or at a point.
@@ -53,5 +55,6 @@ struct Mesh {
 // Reads a VTK unstructured grid (.vtu) or surface (.vtp) that must have so many cells, or nodes.
 // Throws UserError.
 Mesh read_mesh(const std::filesystem::path& file, uint64_t cells, bool at_nodes = false);
+[[noreturn]] void refuse_mesh(const std::filesystem::path& file, std::string_view why);
 
 }  // namespace quorra::study

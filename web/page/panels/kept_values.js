@@ -1,4 +1,4 @@
-// For a field that keeps its values: saves those of the chosen cell, beside each run's parameters.
+// For a gauge, or a field that keeps its values: saves those of the chosen cell, beside each run's parameters.
 import { unframe } from "../data/api.js";
 import { byId, download } from "../dom.js";
 
@@ -10,7 +10,8 @@ function quoted(value) {
 
 export function offerKeptValues({ field, choice, epoch, runs }, study, api) {
   const button = byId("cell-save");
-  button.hidden = !field.keep_values || choice.cell === null || runs === 0;
+  const isKept = field.keep_values || field.gauges.includes(choice.cell);
+  button.hidden = !isKept || choice.cell === null || runs === 0;
   button.onclick = async () => {
     const [answer, listed] = await Promise.all([
       api.bytes(`values/${field.name}`, { epoch, cells: choice.cell }),

@@ -11,11 +11,12 @@ from typing import Any, Iterator
 import numpy as np
 
 from quorra.errors import BadInput
-from quorra.feed import classic_netcdf, names, quantities
+from quorra.feed import array_meshes, classic_netcdf, names, quantities
 from quorra.feed.beside import Places, cells_before_ghosts
 from quorra.feed.decoding import Surroundings, Variable, attributes_of_hdf5
 from quorra.feed.grid import Dimension, Grid
 from quorra.feed.hdf5_sources import is_hdf5
+from quorra.feed.meshes import Mesh, Sought, mesh_of_grid
 from quorra.feed.output import Output, Step, Wanted, from_here
 from quorra.feed.timeline import times_of
 
@@ -107,6 +108,43 @@ class _ArrayFile(Output):
                 row=row,
                 is_classes=is_classes,
             )
+
+    def meshes(self, sought: Sought) -> Iterator[Mesh]:
+        every = [*filter(None, map(self._find, self._names()))]
+        declared: Any = [
+            (self._find(name, one), one)
+            for one in every
+            if (name := one.text("face_node_connectivity"))
+        ]
+        tables: Any = declared or [
+            (one, None) for one in every if array_meshes.may_list_corners(one)
+        ]
+        found: list[Mesh] = []
+        for table, topology in (pair for pair in tables if pair[0]):
+            found += array_meshes.by_table(self._surroundings(table), topology, sought)
+        if not any(one.fits(sought) for one in found):
+            for x in filter(array_meshes.may_be_x_of_corners, every):
+                found += array_meshes.by_bounds(self._surroundings(x))
+        return iter(found) if found else self._rasters(every, sought)
+
+    def _rasters(self, arrays: list[Variable], sought: Sought) -> Iterator[Mesh]:
+        """Of each pair of axes that has an x and a y, and the study's size."""
+        seen = set()
+        for array in (one for one in arrays if one.is_numeric):
+            sizes = [one for one in self._dimensions(array) if one.size > 1 and one.role != "time"][
+                -2:
+            ]
+            name = " by ".join(one.name or str(one.size) for one in sizes)
+            if len(sizes) < 2 or sizes[0].size * sizes[1].size != sought.size or name in seen:
+                continue
+            around, wanted = self._surroundings(array), Wanted(array.name, sought.size)
+            places = Places(around, sizes, None, 0, wanted)
+            grid = Grid(sizes, places.found, wanted)
+            if {"x", "y"} <= places.found.keys() and not grid.doubt:
+                seen.add(name)
+                x, centres = places.found["x"], grid.centres().reshape(*grid.shape(), -1)
+                units = array_meshes.units_of(around, x.name, x.in_degrees)
+                yield mesh_of_grid(centres, sought.at_nodes)._replace(name=name, units=units)
 
     def _grid(self, sizes: list[Dimension], places: Places, wanted: Wanted) -> Grid:
         grid = Grid(sizes, places.found, wanted)

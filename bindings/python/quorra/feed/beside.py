@@ -53,11 +53,22 @@ def _means(points: Any, corners: Any) -> Any:
 
 def cells_before_ghosts(around: Surroundings, size: int) -> int:
     """HEC-RAS ends its cells with one for each face of the boundary, which has only two corners."""
-    for table in around.closest_first():
+    for table in around.array, *around.closest_first():
         if table.name == "Cells FacePoint Indexes" and table.stored.shape[0] == size:
             is_cell = (table.read() >= 0).sum(1) > 2
             return int(is_cell.sum()) if is_cell[: is_cell.sum()].all() else size
     return size
+
+
+def first_index(table: Variable, corners: Any, points: int, is_declared: bool) -> int | None:
+    """From which a table counts so many points; or None, if it is not one of those.
+
+    Unless it is declared, it must reach the last point, which shows how it counts.
+    """
+    first = corners.max() + 1 - points
+    if is_declared or "start_index" in table.attributes:
+        first = int(float(table.text("start_index") or 0)) if first <= 1 else first
+    return first if first in (0, 1) and corners.max() - first < points else None
 
 
 class Places:
@@ -81,6 +92,7 @@ class Places:
         self._sizes = tuple(one.size for one in places)
         self._named = around.named
         self.unread = ""
+        self._indices: set[str] = set()
         self.found = own = self._own()
         known = [role for role, one in own.items() if not are_indices(one.values.ravel())]
         if not places or {*"xy"[: len(places)]} <= {*known}:
@@ -171,6 +183,13 @@ class Places:
             one for one in variables if one.size > 1 and one.is_numeric and one.name != counted
         )
         return [self._list(one) for one in usable if names.role_of(one.name, one) == role]
+
+    def pairs_in(self, variables: list[Variable], is_declared: bool) -> list[tuple[_List, _List]]:
+        """Each x and y. If two are declared to be coordinates, they need not be called so."""
+        if is_declared and len(variables) == 2:
+            if not any(names.role_of(one.name, one) for one in variables):
+                return [(self._list(variables[0]), self._list(variables[1]))]
+        return [*self._pairs_among(variables)]
 
     def _pairs_among(self, variables: list[Variable]) -> Iterator[tuple[_List, _List]]:
         """FVCOM fills the kind that it does not use with zeros."""
@@ -283,9 +302,7 @@ class Places:
         def pairs_of(location: str) -> list[tuple[_List, _List]]:
             assert mesh
             listed = [*filter(None, map(find, mesh.text(f"{location}_coordinates").split()))]
-            if len(listed) == 2 and not any(names.role_of(one.name, one) for one in listed):
-                return [(self._list(listed[0]), self._list(listed[1]))]
-            return [*self._pairs_among(listed)]
+            return self.pairs_in(listed, is_declared=True)
 
         location = array.text("location")
         yield from self._fitted(pairs_of(location))
@@ -295,7 +312,6 @@ class Places:
     def _by_corners(
         self, pairs: list[tuple[_List, _List]], tables: list[Variable], is_declared: bool = False
     ) -> Iterator[Found]:
-        """Unless it is declared, a table must reach the last point, which shows how it counts."""
         for table, along in itertools.product(tables, (0, 1)):
             shape: Any = table.stored.shape or ()
             axes = table.axes
@@ -309,10 +325,8 @@ class Places:
             numbers = np.nan_to_num(table.numbers(), nan=-1).reshape(shape)
             corners = np.moveaxis(numbers, along, 0).astype(int)
             for x, y in (one for one in pairs if one[0].values.shape == one[1].values.shape):
-                first = corners.max() + 1 - len(x.values)
-                if is_declared or "start_index" in table.attributes:
-                    first = int(float(table.text("start_index") or 0)) if first <= 1 else first
-                if x.values.ndim == 1 and first in (0, 1) and corners.max() - first < len(x.values):
+                first = first_index(table, corners, len(x.values), is_declared)
+                if x.values.ndim == 1 and first is not None:
                     name = f"{x.name} and {table.name}"
                     means = (_means(one.values, corners - first) for one in (x, y))
                     yield {

@@ -218,4 +218,4 @@ class Surroundings:
         return [*filter(None, [self.array, mapping, self.as_variable(), *scalars])]
 
     def is_sww(self) -> bool:
-        return any("number_of_volumes" in one.axes for one in self.near)
+        return any("number_of_volumes" in one.axes for one in (self.array, *self.near))

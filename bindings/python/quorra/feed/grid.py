@@ -78,6 +78,10 @@ class Grid:
         columns = [np.broadcast_to(self._found[role].values, self._shape) for role in roles]
         return self._turned(np.stack(columns, axis=-1))
 
+    def shape(self) -> list[int]:
+        """Once it is turned."""
+        return [self._shape[axis] for axis in self._axes]
+
     def directions(self) -> dict[str, str]:
         """Of its axes once it is turned, from the slowest, as far as their coordinates say."""
         return {

@@ -9,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from quorra.errors import BadInput
+from quorra.feed.meshes import Mesh, Sought
 
 _ROUND_OFF = 1e-5  # of a text file with six digits
 
@@ -79,6 +80,10 @@ class Output:
 
     def steps(self, wanted: Wanted) -> Iterator[Step]:
         """Raises BadInput if the file cannot be read, or has no such array."""
+        raise NotImplementedError
+
+    def meshes(self, sought: Sought) -> Iterator[Mesh]:
+        """Those that may be the study's, with their cells and nodes in the order of steps()."""
         raise NotImplementedError
 
     def close(self) -> None:

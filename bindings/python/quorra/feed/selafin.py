@@ -16,6 +16,7 @@ import numpy as np
 
 from quorra.errors import BadInput
 from quorra.feed import clock
+from quorra.feed.meshes import Block, Mesh, Sought, mesh_of
 from quorra.feed.output import Output, Step, Wanted, When
 
 _BYTE_ORDERS = {(80).to_bytes(4, "big"): ">", (80).to_bytes(4, "little"): "<"}  # the title's length
@@ -81,7 +82,7 @@ class Selafin(Output):
         self._time_units = "s"
         if parameters[9] == 1:
             self._time_units += " since {}-{}-{} {}:{}:{}".format(*self._integers(), *[0] * 6)
-        self._nodes = int(self._integers()[1])
+        self._nodes, self._corners_each = map(int, self._integers()[1:3])
         self._elements = self._file.tell()
         self._record(skip=True)
         self._record(skip=True)  # the boundary
@@ -123,6 +124,14 @@ class Selafin(Output):
         with self.path.open("rb") as self._file:
             self._file.seek(self._elements)
             return self._integers()
+
+    def meshes(self, sought: Sought) -> Iterator[Mesh]:
+        points, has_prisms = self._centres(), self._corners_each == 6
+        if has_prisms:  # TELEMAC-3D's first variable is the elevation
+            points = np.c_[points, self._reals_at(self._start + self._time_bytes)]
+        yield mesh_of(
+            points, Block(self._corners().reshape(-1, self._corners_each) - 1, has_prisms)
+        )
 
     def steps(self, wanted: Wanted) -> Iterator[Step]:
         if wanted.name not in self._names:

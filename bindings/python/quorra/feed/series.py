@@ -83,6 +83,24 @@ def _written_again(file: Path) -> BadInput:
     )
 
 
+def open_output(path: Path, ids: str = "", progress: selafin.Progress | None = None) -> Output:
+    """`progress` is what has been read of it while it grew."""
+    suffix = path.suffix.lower()
+    if suffix in vtk_files.SUFFIXES:
+        return vtk_files.Vtk(path, ids)
+    if suffix in xdmf.SUFFIXES:
+        return xdmf.Xdmf(path, ids)
+    if suffix in NETCDF_SUFFIXES:
+        return Netcdf(path, ids)
+    if suffix in HDF5_SUFFIXES:
+        return Hdf5(path, ids)
+    if selafin.is_selafin(path):
+        return selafin.Selafin(progress or selafin.Progress(path))
+    if reader := reader_by_content(path):
+        return reader(path, ids)
+    raise BadInput(f"{path} is not VTK or XDMF by its name, nor NetCDF, HDF5 or SELAFIN.")
+
+
 class Series:
     """The files that match one pattern, in the order of the numbers in their names.
 
@@ -342,24 +360,12 @@ class Series:
             progress.frames = output.end
 
     def _open(self, path: Path) -> Output:
-        suffix = path.suffix.lower()
-        if suffix in vtk_files.SUFFIXES:
+        if path.suffix.lower() in vtk_files.SUFFIXES:
             self._check_ending(path)
-            return vtk_files.Vtk(path, self._ids)
-        if suffix in xdmf.SUFFIXES:
-            return xdmf.Xdmf(path, self._ids)
-        if suffix in NETCDF_SUFFIXES:
-            return Netcdf(path, self._ids)
-        if suffix in HDF5_SUFFIXES:
-            return Hdf5(path, self._ids)
-        if selafin.is_selafin(path):
-            progress, self._growing = self._growing or selafin.Progress(path), None
-            if not progress.is_unchanged():
-                raise _written_again(path)
-            return selafin.Selafin(progress)
-        if reader := reader_by_content(path):
-            return reader(path, self._ids)
-        raise BadInput(f"{path} is not VTK or XDMF by its name, nor NetCDF, HDF5 or SELAFIN.")
+        progress, self._growing = self._growing, None
+        if progress and not progress.is_unchanged():
+            raise _written_again(path)
+        return open_output(path, self._ids, progress)
 
     def _check_ending(self, path: Path) -> None:
         """Some writers end with no newline, but then they always do."""

@@ -15,6 +15,7 @@ import numpy as np
 
 from quorra.errors import BadInput
 from quorra.feed import vtk_xml
+from quorra.feed.meshes import Mesh, Sought
 from quorra.feed.names import is_time
 from quorra.feed.output import Output, Part, Step, Wanted, When, from_here
 from quorra.feed.vtk_xml import GHOSTS
@@ -124,6 +125,20 @@ def _read(path: Path) -> Any:
     return reader.GetOutputDataObject(0)
 
 
+def _as_vtu(cells: Any) -> bytes:
+    from vtkmodules.vtkIOXML import vtkXMLUnstructuredGridWriter
+
+    with tempfile.NamedTemporaryFile() as file:
+        writer = vtkXMLUnstructuredGridWriter()
+        writer.SetInputData(cells)
+        writer.SetFileName(file.name)
+        writer.SetCompressorTypeToNone()
+        writer.EncodeAppendedDataOff()
+        if not writer.Write():
+            raise BadInput(f"VTK cannot write {file.name}")
+        return file.read()
+
+
 def _misread(file: Path, array: vtk_xml.Array, fault: str) -> BadInput:
     return BadInput(
         f"VTK would misread {file}: its array '{array.name}' {fault}.\n  Did the solver diverge? "
@@ -212,6 +227,20 @@ class Vtk(Output):
         tables = map(self._data.GetAttributes, (_CELLS, _POINTS))
         names = (one.GetArrayName(i) for one in tables for i in range(one.GetNumberOfArrays()))
         raise self.lacks(wanted, names)
+
+    def meshes(self, sought: Sought) -> Iterator[Mesh]:
+        from vtkmodules.vtkFiltersCore import vtkAppendFilter
+
+        bare, joiner = self._data.NewInstance(), vtkAppendFilter()
+        bare.CopyStructure(self._data)
+        joiner.SetOutputPointsPrecision(joiner.DOUBLE_PRECISION)
+        joiner.SetInputData(bare)
+        joiner.Update()
+        cells, ghosts = joiner.GetOutput(), self._data.GetCellData().GetArray(GHOSTS)
+        if ghosts and not (sought.at_nodes or self._pieces):
+            cells.GetCellData().AddArray(ghosts)
+            cells.RemoveGhostCells()
+        yield Mesh(cells.GetNumberOfCells(), cells.GetNumberOfPoints(), lambda: _as_vtu(cells))
 
     def _corners(self) -> Any:
         from vtkmodules.util.numpy_support import vtk_to_numpy

@@ -15,6 +15,7 @@ import numpy as np
 
 from quorra.errors import BadInput
 from quorra.feed.decoding import Variable
+from quorra.feed.meshes import Block, Mesh, Sought, mesh_of
 from quorra.feed.output import Output, Part, Step, Wanted, When, from_here
 from quorra.feed.vtk_xml import with_plain_numbers
 
@@ -23,6 +24,7 @@ _KINDS = {"Float": "f", "Int": "i", "UInt": "u", "Char": "i", "UChar": "u"}
 _BYTE_ORDERS = {"Native": "=", "Big": ">", "Little": "<"}
 _INCLUDED_MESH = re.compile(r"xpointer\(/(?:Xdmf)?(.*)/(?:\*|Geometry)[^/]*\)")
 _CORNERS = {"triangle": 3, "quadrilateral": 4, "tetrahedron": 4, "wedge": 6, "hexahedron": 8}
+_SOLIDS = "tet", "pyramid", "wedge", "hex"
 _OPERATORS = {
     ast.Add: np.ma.add,
     ast.Sub: np.ma.subtract,
@@ -184,7 +186,21 @@ class Xdmf(Output):
         topology = grid.find("Topology")
         return None if topology is None else np.asarray(self._read(self._followed(topology)))
 
+    def meshes(self, sought: Sought) -> Iterator[Mesh]:
+        for number, whole in enumerate(self._root.iterfind("Domain/Grid")):
+            if (grid := whole.find(".//Geometry/..")) is not None:
+                if any(re.search(r"\d$", _type_of(one)) for one in grid.iter("Topology")):
+                    raise BadInput("its cells are not linear")
+                points, blocks = self._points_and_cells(grid, True)
+                yield mesh_of(points, *blocks)._replace(name=f"grid {number}")
+
     def _centres(self, grid: Element, at_cells: bool) -> Any:
+        points, blocks = self._points_and_cells(grid, at_cells)
+        return (
+            np.concatenate([points[one.corners].mean(1) for one in blocks]) if at_cells else points
+        )
+
+    def _points_and_cells(self, grid: Element, with_cells: bool) -> tuple[Any, list[Block]]:
         geometry, topology = grid.find("Geometry"), grid.find("Topology")
         if geometry is not None and topology is not None:
             geometry, topology = self._followed(geometry), self._followed(topology)
@@ -195,15 +211,17 @@ class Xdmf(Output):
         points = np.stack([*map(np.ravel, map(np.asarray, lists))], -1).reshape(-1, len(axes))
         if origin := _words_in(geometry.get("Origin")):
             points = points + np.array(origin, float)[: len(axes)]
-        if not at_cells:
-            return points
+        if not with_cells:
+            return points, []
+        kinds = [_type_of(topology).lower()]
         blocks = [np.asarray(self._read(topology), int)]
         if _type_of(topology) == "Mixed":
             from meshio import ReadError
             from meshio.xdmf.common import translate_mixed_cells
 
             try:
-                blocks = [block.data for block in translate_mixed_cells(blocks[0].ravel())]
+                mixed = translate_mixed_cells(blocks[0].ravel())
+                blocks, kinds = [one.data for one in mixed], [one.type for one in mixed]
             except (ReadError, KeyError):
                 raise self._unread("it mixes kinds of cell that meshio does not know") from None
         elif blocks[0].ndim == 1:
@@ -213,7 +231,9 @@ class Xdmf(Output):
             )
             blocks = [blocks[0].reshape(int(count.split()[0]), int(each) if count == "-1" else -1)]
         first = int(topology.get("BaseOffset", 0))
-        return np.concatenate([points[block - first].mean(axis=1) for block in blocks])
+        return points, [
+            Block(one - first, kind.startswith(_SOLIDS)) for one, kind in zip(blocks, kinds)
+        ]
 
     def _followed(self, item: Element) -> Element:
         if not (reference := item.get("Reference")):

@@ -1,0 +1,85 @@
+"""A mesh that a solver's file has, as the VTK unstructured grid that the servers read."""
+
+from __future__ import annotations
+
+from typing import Any, Callable, NamedTuple
+
+import numpy as np
+
+_POLYGON = 7  # this and the rest are VTK's numbers, by the number of corners
+_FLAT = {1: 1, 2: 3, 3: 5, 4: 9}
+_SOLID = {4: 10, 5: 14, 6: 13, 8: 12}
+
+
+class Sought(NamedTuple):
+    """What the study says of its mesh."""
+
+    size: int
+    at_nodes: bool
+    units: str
+
+    @property
+    def in_degrees(self) -> bool:
+        return self.units.startswith("degree")
+
+
+class Mesh(NamedTuple):
+    cells: int
+    nodes: int
+    as_vtu: Callable[[], bytes]
+    name: str = "its mesh"
+    units: str = ""  # if the file says
+
+    def fits(self, sought: Sought) -> bool:
+        return sought.size == (self.nodes if sought.at_nodes else self.cells)
+
+
+class Block(NamedTuple):
+    """`corners` has a row for each cell, which is padded with negative numbers."""
+
+    corners: Any
+    is_solid: bool = False
+
+
+def mesh_of(points: Any, *blocks: Block) -> Mesh:
+    """`points` has a row of x and y for each, and perhaps z."""
+    cells = sum(len(one.corners) for one in blocks)
+    return Mesh(cells, len(points), lambda: _vtu(points, blocks))
+
+
+def mesh_of_grid(places: Any, at_nodes: bool) -> Mesh:
+    """`places` are [row, column, x or y], of its nodes or else of its cells' centres."""
+    if not at_nodes:
+        beyond = np.pad(places, [(1, 1), (1, 1), (0, 0)], "reflect", reflect_type="odd")
+        between = (beyond[1:] + beyond[:-1]) / 2
+        places = (between[:, 1:] + between[:, :-1]) / 2
+    ids = np.arange(places[..., 0].size).reshape(places.shape[:2])
+    quads = np.stack([ids[:-1, :-1], ids[:-1, 1:], ids[1:, 1:], ids[1:, :-1]], -1)
+    return mesh_of(places.reshape(ids.size, -1), Block(quads.reshape(-1, 4)))
+
+
+def _types(counts: Any, is_solid: bool) -> Any:
+    known = _SOLID if is_solid else _FLAT
+    return np.array([known.get(count, _POLYGON) for count in range(counts.max() + 1)])[counts]
+
+
+def _vtu(points: Any, blocks: tuple[Block, ...]) -> bytes:
+    counts = [(one.corners >= 0).sum(1) for one in blocks]
+    data: list[bytes] = []
+
+    def array(name: str, kind: str, parts: list[Any]) -> str:
+        offset, values = sum(map(len, data)), np.concatenate(parts).astype(kind.lower())
+        data.extend([values.nbytes.to_bytes(8, "little"), values.tobytes()])
+        return (
+            f'<DataArray Name="{name}" type="{kind}" format="appended" offset="{offset}" '
+            f'NumberOfComponents="{values[0].size}"/>'
+        )
+
+    head = f"""<VTKFile type="UnstructuredGrid" byte_order="LittleEndian" header_type="UInt64">
+<UnstructuredGrid><Piece NumberOfPoints="{len(points)}" NumberOfCells="{sum(map(len, counts))}">
+<Points>{array("Points", "Float64", [np.pad(points, [(0, 0), (0, 3 - points.shape[1])])])}</Points>
+<Cells>{array("connectivity", "Int64", [one.corners[one.corners >= 0] for one in blocks])}
+{array("offsets", "Int64", [np.concatenate(counts).cumsum()])}
+{array("types", "UInt8", [_types(its, one.is_solid) for its, one in zip(counts, blocks)])}</Cells>
+</Piece></UnstructuredGrid><AppendedData encoding="raw">_"""
+    return b"".join([head.encode(), *data, b"\n</AppendedData></VTKFile>\n"])

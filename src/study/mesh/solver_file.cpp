@@ -1,0 +1,86 @@
+#include "study/mesh/solver_file.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <mutex>
+
+#include "platform/os/descriptor.h"
+#include "platform/os/descriptor_limit.h"
+#include "platform/os/files.h"
+#include "platform/os/process.h"
+#include "study/mesh/mesh.h"
+
+namespace quorra::study {
+namespace {
+
+// The package is that of a build, or of an installation, or else the Python's own. A solver
+// inherits the environment, so PYTHONPATH is left alone. The work directory is not searched.
+constexpr char kProgram[] = R"(import sys
+sys.path[:] = [sys.argv[1] + "/python", sys.argv[1] + "/lib/python3/dist-packages",
+               *filter(None, sys.path)]
+from quorra.feed.{} import main
+sys.exit(main(*sys.argv[2:])))";
+
+constexpr char kProbe[] = R"(import sys
+sys.path[:] = filter(None, sys.path)
+import importlib.util
+assert importlib.util.find_spec("numpy"))";
+
+constexpr size_t kHeadBytes = 1 << 16;
+
+std::string choose_python() {
+  if (const char* const chosen = std::getenv("QUORRA_PYTHON")) return chosen;
+  for (const char* python : {"python3", "/usr/bin/python3"}) {
+    if (run_tool({python, "-c", kProbe}, own_environment(), std::chrono::minutes(5)).succeeded) {
+      return python;
+    }
+  }
+  throw UserError(
+      "reading a solver's files needs a Python with NumPy, and python3 is not one.\n  Set "
+      "QUORRA_PYTHON to one that is.");
+}
+
+bool needs_no_python(std::string_view head) {
+  const auto has = [&](std::string_view word) { return head.find(word) != head.npos; };
+  return (has("<UnstructuredGrid") || has("<PolyData")) && !has("BigEndian") && !has("vtkLZ");
+}
+
+}  // namespace
+
+std::vector<std::string> feed_command(const std::string& module) {
+  return {choose_python(), "-c", fmt::format(kProgram, module),
+          own_program().parent_path().parent_path()};
+}
+
+std::shared_ptr<const std::string> mesh_as_vtu(const MeshSpec& spec, uint64_t cells) {
+  const Descriptor file(open_file(spec.file.c_str(), O_RDONLY | O_NONBLOCK));
+  std::string head(kHeadBytes, ' ');
+  struct stat facts = {};
+  if (!file || ::fstat(file.get(), &facts) != 0 ||
+      ::pread(file.get(), head.data(), head.size(), 0) < 0)
+    refuse_mesh(spec.file, error_text());
+  if (needs_no_python(head))
+    return std::make_shared<std::string>(read_file(spec.file).value_or(""));
+
+  // A start asks several times, and Python takes a second or more.
+  using Key = std::tuple<std::vector<std::string>, ino_t, time_t, long>;
+  static std::mutex mutex;
+  static std::pair<Key, std::shared_ptr<const std::string>> last;
+  const std::vector<std::string> words = {spec.file, std::to_string(cells),
+                                          spec.at_nodes ? "nodes" : "cells", spec.units};
+  const Key key = {words, facts.st_ino, facts.st_ctim.tv_sec, facts.st_ctim.tv_nsec};
+  const std::lock_guard lock(mutex);
+  if (last.first == key) return last.second;
+  std::vector<std::string> command = feed_command("mesh_file");
+  command.insert(command.end(), words.begin(), words.end());
+  ToolResult result = run_tool(command, own_environment(), std::chrono::hours(1));
+  const size_t start = result.output.find("<VTKFile");  // Python may warn of something first
+  if (!result.succeeded || start == result.output.npos)
+    refuse_mesh(spec.file, result.output.substr(0, start));
+  last = {key, std::make_shared<std::string>(std::move(result.output.erase(0, start)))};
+  return last.second;
+}
+
+}  // namespace quorra::study
