@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "platform/env/network.h"
 #include "study/timeouts.h"
 
 namespace quorra::coordinator {
@@ -20,7 +21,7 @@ class Backlog {
     const Duration elapsed = now - std::exchange(noted_at_, now);
     const Duration of_loop = std::min(elapsed - 2 * study::kLeaderTick, study::kLeaderPausedAfter);
     span_ = std::clamp<Duration>(std::max({of_network, of_loop, span_ - elapsed}), 0s,
-                                 study::kLongestBacklog);
+                                 kLongestLine);
   }
   Duration span() const { return span_; }
 

@@ -119,8 +119,8 @@ static_assert(kLeaderSilence + kLongestLeaderRedialPause < kLeaderSearchAfter + 
 constexpr Duration kBusyAfter = 500ms;
 constexpr Duration kBusyNotePeriod = 500ms;
 constexpr Duration kBusyExcuse = 1500ms;
-// No more is allowed for, so that an endless flood of callers cannot hide the dead for ever.
-constexpr Duration kLongestBacklog = 2min;
+// Solvers that keep coming back put off the fencing of the others for this long at most.
+constexpr Duration kStragglersAwaited = 2min;
 
 static_assert(2 * kBusyNotePeriod + kUrgentPollPeriod < std::min(kBusyExcuse, kComplaintsToDepose),
               "One late note must not cost a busy leader its post.");

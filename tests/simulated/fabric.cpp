@@ -61,6 +61,7 @@ class Endpoint : public std::enable_shared_from_this<Endpoint> {
   size_t in_flight_bytes_ = 0;
   Time last_arrival_;
   Time last_heard_;
+  Time last_held_;  // by the other machine, while this end waits to be greeted
   Link::Wait wait_ = Link::Wait::kNone;
   Duration patience_ = kOpeningDeadline;
   bool in_line_ = false;
@@ -84,7 +85,7 @@ class Endpoint::Handle final : public Link {
   size_t queued_bytes() const override { return end_->queued_bytes_; }
   Time last_heard() const override { return end_->last_heard_; }
   Wait wait() const override { return end_->wait_; }
-  void set_patience(Duration patience) override { end_->patience_ = patience; }
+  void keep_place() override { end_->patience_ = kLongestLine; }
 
  private:
   std::shared_ptr<Endpoint> end_;
@@ -174,9 +175,16 @@ void Endpoint::begin_waiting() {
 
 void Endpoint::check_opening() {
   if (opened_ || closed_) return;
-  const Duration left = last_heard_ + patience_ - node_.now();
+  // As the kernel's probes would show.
+  const Node* const target = fabric_.find(remote_);
+  if (!black_ && fabric_.reaches(local_, remote_) && fabric_.reaches(remote_, local_) && target &&
+      target->powered()) {
+    last_held_ = node_.now();
+  }
+  const Duration left =
+      std::min(last_heard_ + patience_, std::max(last_heard_, last_held_) + kOpeningDeadline) - node_.now();
   if (left <= 0s) return notify_closed("the peer did not answer in time");
-  node_.after(left, [end = weak_from_this()] {
+  node_.after(std::min(left, kOpeningDeadline / 2), [end = weak_from_this()] {
     if (const auto self = end.lock()) self->check_opening();
   });
 }

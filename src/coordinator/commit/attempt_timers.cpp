@@ -124,7 +124,7 @@ Time Attempts::fence_if_overdue(Token token, const Watch& watch) {
   const Duration stall =
       std::max(config.step_timeout, watch.sealed_at ? 10 * config.silence_timeout : Duration{});
   const bool stalled = context_.now() - watch.last_progress > stall;
-  const Duration grace = context_.now() < stragglers_until_ ? study::kLongestBacklog : 0s;
+  const Duration grace = context_.now() < stragglers_until_ ? study::kStragglersAwaited : 0s;
   if (silence_of(watch) > config.silence_timeout + grace) {
     fence_for_silence(token, watch);
   } else if (watch.sealed_at && stalled) {

@@ -24,6 +24,8 @@ constexpr Duration kReassurancePeriod = 500ms;
 constexpr Duration kOpeningDeadline = 10s;
 // It is closed after this long in any case, since a relay can forge the notes that say to wait.
 constexpr Duration kLongestOpening = 1min;
+// In place of both, for a link that keeps its place. No longer backlog is allowed for.
+constexpr Duration kLongestLine = 15min;
 
 // An ordered, authenticated connection between two nodes of one study. It may break at any time,
 // or go silent without breaking. Destroying it closes it and drops what is unsent; no handler is
@@ -57,8 +59,8 @@ class Link {
   // When bytes last arrived, even part of a frame; at first, when the link was made.
   virtual Time last_heard() const = 0;
   virtual Wait wait() const = 0;
-  // Takes the place of kOpeningDeadline, once the peer's machine has taken the call.
-  virtual void set_patience(Duration patience) = 0;
+  // Once the peer's machine has taken the call, it waits for as long as that machine holds it.
+  virtual void keep_place() = 0;
 };
 
 class Network {

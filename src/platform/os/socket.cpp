@@ -132,6 +132,12 @@ void Socket::set_patience(Duration patience) {
   set_option(number_, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(patience / 1ms));
 }
 
+void Socket::probe_within(Duration patience) {
+  set_patience(patience);
+  set_option(number_, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+  set_option(number_, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(patience / 2s));
+}
+
 void Socket::set_low_water(size_t bytes) {
   if (std::exchange(low_water_, bytes) != bytes)
     set_option(number_, SOL_SOCKET, SO_RCVLOWAT, bytes);

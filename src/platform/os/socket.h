@@ -47,6 +47,8 @@ class Socket final : public Stream {
 
   // The connection fails if what was written goes unacknowledged for this long. At first, a minute.
   void set_patience(Duration patience);
+  // Likewise, and it also fails if it is idle and the peer's machine stops holding it for so long.
+  void probe_within(Duration patience);
   // Makes the socket readable only once so many bytes have arrived.
   void set_low_water(size_t bytes);
   size_t unread_bytes() const;

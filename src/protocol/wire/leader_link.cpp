@@ -8,6 +8,7 @@ namespace quorra::protocol {
 namespace {
 
 constexpr Duration kFirstPause = 10ms;
+constexpr uint32_t kMostDoublings = 8;
 
 Duration any_up_to(Loop& loop, Duration most) {
   return Duration(loop.random() % (most.count() + 1));
@@ -18,10 +19,15 @@ Duration any_up_to(Loop& loop, Duration most) {
 LeaderLink::LeaderLink(Loop& loop, Network& network, Contacts& contacts, Handlers handlers,
                        Caller caller)
     : loop_(loop),
-      network_(network),
       contacts_(contacts),
       handlers_(std::move(handlers)),
       caller_(caller),
+      calls_(loop, network,
+             {std::bind_front(&LeaderLink::receive, this),
+              [this](const Address& from, const std::string& reason) {
+                if (channel_ && from == address_) hang_up(reason);
+              }},
+             /*is_patient=*/caller != Caller::kRank),
       watchdog_(loop, study::kLeaderLinkTick, [this] { watch(); }) {
   loop_.after({}, lifetime_.guard([this] { dial(); }));
 }
@@ -38,11 +44,16 @@ void LeaderLink::watch() {
   if (channel_ && lateness > 0s) excused_until_ = std::min(now, now - silence() + lateness);
   if (resting_) return;
   const Link::Wait wait = channel_ ? channel_->wait() : Link::Wait::kNone;
-  if (channel_ && wait == Link::Wait::kNone && silence() > study::kLeaderSilence + 3 * spread_)
+  // If all gave up before their turn each time, the leader would answer only those who had gone.
+  const Duration patience =
+      (study::kLeaderSilence + 3 * spread_) * (1 << std::min(mute_links_, kMostDoublings));
+  if (channel_ && wait == Link::Wait::kNone && silence() > patience) {
+    mute_links_ += caller_ != Caller::kRank && !trouble_.empty() && calls_.was_greeted(address_);
     hang_up("no answer");
+  }
   // A standby that answers at once does not count, nor the link on which the leader last spoke.
-  const bool is_kept_waiting = !trouble_.empty() && now - dialled_at_ > study::kLeaderLinkTick &&
-                               (is_in_line() || was_greeted());
+  const bool is_kept_waiting = channel_ && !trouble_.empty() && now - turned_at_ > study::kLeaderLinkTick &&
+      (wait != Link::Wait::kNone || calls_.was_greeted(address_));
   ticks_untaken_ = is_kept_waiting ? 0 : ticks_untaken_ + 1;
   // A coordinator that says to wait is alive and within reach, and more calls would only slow it.
   if (wait == Link::Wait::kGreeted && caller_ != Caller::kRank &&
@@ -57,32 +68,16 @@ Duration LeaderLink::silence() const {
   return loop_.now() - std::max(channel_->last_heard(), excused_until_);
 }
 
-// For longer than any link takes to open.
-bool LeaderLink::is_in_line() const {
-  return channel_ && channel_->wait() != Link::Wait::kNone &&
-         loop_.now() - dialled_at_ > study::kLeaderLinkTick;
-}
-
-bool LeaderLink::was_greeted() const { return channel_ && channel_->last_heard() > dialled_at_; }
-
 void LeaderLink::search() {
-  const bool may_dial = loop_.now() >= finder_may_dial_at_;
-  if (may_dial) finder_may_dial_at_ = loop_.now() + courtesy();
+  const bool may_dial = loop_.now() >= search_may_dial_at_;
+  if (may_dial) search_may_dial_at_ = loop_.now() + courtesy();
   if (!may_dial && caller_ == Caller::kRequest) return;
-  if (!finder_) {
-    finder_.emplace(network_, std::bind_front(&LeaderLink::hear_of, this),
-                    /*is_patient=*/caller_ != Caller::kRank);
-  }
-  const auto others = [this] {
-    std::vector<Address> known = contacts_.coordinators();
-    if (trouble_.empty() || (is_in_line() && caller_ != Caller::kRank)) std::erase(known, address_);
-    return known;
-  };
   const bool votes =
       handlers_.vote && ticks_without_leader_ >= study::kVoteAfter / study::kLeaderLinkTick;
-  if (may_dial) finder_->dial(others, patience_);
-  finder_->ask(caller_ == Caller::kAttempt, ticks_untaken_ * study::kLeaderLinkTick,
-               votes ? handlers_.vote() : std::nullopt);
+  if (may_dial) calls_.call_all([this] { return contacts_.coordinators(); }, channel_ ? address_ : "");
+  calls_.ask_all_but(trouble_.empty() ? address_ : "", caller_ == Caller::kAttempt,
+                     ticks_untaken_ * study::kLeaderLinkTick,
+                     votes ? handlers_.vote() : std::nullopt);
 }
 
 // The least pause between two calls.
@@ -100,7 +95,8 @@ void LeaderLink::hear_of(const Address& leader, bool first_hand) {
   if (!channel_ || leader == address_ || (trouble_.empty() && !first_hand)) return;
   suggested_ = leader;
   failures_ = 0;
-  hang_up("another leads");
+  // A link on which a leader has fallen silent is no place in line.
+  trouble_.empty() ? hang_up("another leads") : move_on("another leads");
 }
 
 void LeaderLink::note(const Head& published) {
@@ -111,27 +107,36 @@ void LeaderLink::dial() {
   address_ = std::exchange(suggested_, {});
   if (address_.empty()) {
     const std::vector<Address> known = contacts_.coordinators();
-    if (known.empty()) return hang_up("none is listed in the study's directory");
+    if (known.empty()) return move_on("none is listed in the study's directory");
     address_ = known[turn_++ % known.size()];
   }
-  std::unique_ptr<Link> link = network_.connect(address_);
-  link->set_patience(patience_);
-  channel_.emplace(std::move(link),
-                   Channel::Handlers{[this](wire::Message& message, Buffer) { receive(message); },
-                                     [this](const std::string& reason) { hang_up(reason); }});
-  dialled_at_ = loop_.now();
+  channel_ = &calls_.call(address_);
+  turned_at_ = loop_.now();
+  if (!calls_.owes_answer(address_)) excused_until_ = turned_at_;
   Task(handlers_.on_connected)();
 }
 
-void LeaderLink::receive(wire::Message& message) {
-  if (const auto* redirect = std::get_if<wire::Redirect>(&message)) {
+void LeaderLink::receive(const Address& from, wire::Message& message) {
+  const bool is_in_use = channel_ && from == address_;
+  const auto* redirect = std::get_if<wire::Redirect>(&message);
+  if (!redirect && is_in_use) return hear_leader(message);
+  if (!redirect) {
+    // It answers what the owner said before moving on, and would not say all that again.
+    calls_.hang_up(from);
+    hear_of(from, /*first_hand=*/true);
+  } else if (is_in_use && redirect->leader != from) {
     suggested_ = redirect->leader;
-    return hang_up("it does not lead");
+    move_on("it does not lead");
+  } else if (!redirect->leader.empty()) {
+    hear_of(redirect->leader, redirect->leader == from);
   }
+}
+
+void LeaderLink::hear_leader(wire::Message& message) {
   ticks_without_leader_ = 0;  // even one that is behind is no cause for complaint to the standbys
   ticks_untaken_ = 0;
-  patience_ = kOpeningDeadline;
-  finder_.reset();
+  mute_links_ = 0;
+  calls_.keep_only(address_);
   if (std::holds_alternative<wire::Behind>(message)) {
     return hang_up("it is behind what this run has seen, as if the study had been rolled back");
   }
@@ -155,15 +160,14 @@ void LeaderLink::receive(wire::Message& message) {
 }
 
 void LeaderLink::hang_up(const std::string& reason) {
+  move_on(reason);
+  calls_.hang_up(address_);
+}
+
+void LeaderLink::move_on(const std::string& reason) {
   trouble_ = "coordinator " + address_ + ": " + reason;
   // A call that nobody took has cost nothing.
-  const bool was_taken = was_greeted();
-  // If all gave up before their turn each time, the leader would greet only those who had gone.
-  if (channel_ && !was_taken && suggested_.empty() && loop_.now() - dialled_at_ >= patience_) {
-    patience_ = kLongestOpening;
-    suggested_ = address_;  // The search goes on, and will find any other leader.
-  }
-  channel_.reset();
+  const bool was_taken = std::exchange(channel_, nullptr) && calls_.was_greeted(address_);
   resting_ = false;
   const Duration pause =
       std::min(study::kLongestLeaderRedialPause, kFirstPause * (1 << std::min(failures_++, 10u)));

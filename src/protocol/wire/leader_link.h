@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "platform/env/contacts.h"
-#include "protocol/wire/leader_finder.h"
+#include "protocol/wire/coordinator_calls.h"
 
 namespace quorra::protocol {
 
@@ -41,24 +41,25 @@ class LeaderLink {
  private:
   void watch();
   Duration silence() const;
-  bool is_in_line() const;
-  bool was_greeted() const;
   void search();
   void hear_of(const Address& leader, bool first_hand);
   void note(const Head& published);
   Duration courtesy();
   void dial();
-  void receive(wire::Message& message);
+  void receive(const Address& from, wire::Message& message);
+  void hear_leader(wire::Message& message);
+  // Both turn to another coordinator, but the first keeps its place with this one.
+  void move_on(const std::string& reason);
   void hang_up(const std::string& reason);
 
   Loop& loop_;
-  Network& network_;
   Contacts& contacts_;
   Handlers handlers_;
   const Caller caller_;
-  std::optional<Channel> channel_;
+  CoordinatorCalls calls_;
+  Channel* channel_ = nullptr;  // the one of those on which the owner speaks
   Address address_;
-  Time dialled_at_;
+  Time turned_at_;  // to that address
   Duration spread_{};        // over which the solvers of this study spread their calls
   Duration search_delay_{};  // this one's place in that
   Address suggested_;
@@ -67,9 +68,8 @@ class LeaderLink {
   Time last_tick_ = loop_.now();
   uint32_t ticks_without_leader_ = 0;
   uint32_t ticks_untaken_ = 0;  // since then, or since a call was last seen to wait its turn
-  Duration patience_ = kOpeningDeadline;  // in a coordinator's line
-  std::optional<LeaderFinder> finder_;
-  Time finder_may_dial_at_;
+  uint32_t mute_links_ = 0;  // since then: they opened, and had no answer in time
+  Time search_may_dial_at_;
   std::vector<Address> learnt_;
   Head seen_;
   uint64_t turn_ = 0;

@@ -3,7 +3,6 @@
 
 #include <ranges>
 
-#include "sim/known_issue.h"
 #include "sim/simulated_study.h"
 
 namespace quorra::simulated {
@@ -77,15 +76,28 @@ TEST_F(Crowds, ThatWaitForLongerThanALinkHasToOpenLoseNoRun) {
 }
 
 TEST_F(Crowds, ThatWaitForAMinuteToBeGreetedLoseNoRun) {
-  known_issue("a line of about a minute at the leader's door can still cost runs", [&] {
-    gather();
-    study.fabric.greeting_price = 330ms;
-    study.leader()->node().kill();
-    study.world.run_for(400s);
-    study.fabric.greeting_price = 0s;
-    finish_all();
-  });
+  gather();
+  study.fabric.greeting_price = 330ms;
+  study.leader()->node().kill();
+  study.world.run_for(400s);
+  study.fabric.greeting_price = 0s;
+  finish_all();
+  EXPECT_EQ(terms.size(), 2);
 }
+
+class LongLines : public Crowds, public testing::WithParamInterface<int> {};
+
+// The price stays, so the ranks have lines too when the runs finish.
+TEST_P(LongLines, AtEveryDoorLoseNoRunAndUnseatNobody) {
+  gather();
+  study.fabric.greeting_price = GetParam() * 1ms;
+  study.leader()->node().kill();
+  study.world.run_for(400s);
+  finish_all();
+  EXPECT_EQ(terms.size(), 2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Milliseconds, LongLines, testing::Values(130, 200, 500, 1000, 2000, 4000));
 
 // As on machines that are short of cores. The leader has no backlog.
 TEST_F(Crowds, ThatAreSlowToComeBackLoseNoRun) {
