@@ -90,7 +90,7 @@ On two cores the leader competed with forty sending threads, and lost its lease.
 On four cores, passes over every attempt led its profile: `Attempts::serve`, `link_room`, `follow_ledger` and the status. The next step is to visit only what has changed.
 
 A tester who had not written it found three causes at a smaller scale. The first two had 1,400 runs, a kill of the leader, and processes that were stopped for all but 5 ms of every 300 or 400. Each figure is one trial, and
-the mends were measured together. **10,000 runs on two cores have not been tried again.**
+the mends were measured together.
 
 | Cause | Mend | Before | After |
 |---|---|---|---|
@@ -98,4 +98,17 @@ the mends were measured together. **10,000 runs on two cores have not been tried
 | With slow solvers too, they came back over longer than `silence_timeout` (8 s), and the leader had no backlog | Those who come back put off the fencing of the rest | 113 runs lost | 0 |
 | In the simulation, at 100 ms a greeting, callers left the line after 10 s and joined it again | They then wait a minute | 2 elections, 1 run lost | 1 and 0 |
 
-Doubling the callers' patience did not help at 330 ms. [A line of about a minute](bugs/a-minutes-line-costs-runs.md) still costs runs.
+Doubling the callers' patience did not help at 330 ms, and [a line of about a minute](bugs/a-minutes-line-costs-runs.md) still cost runs.
+
+## One call in each line
+
+Every mend so far had left a clock on which callers gave up their places, and each longer clock only moved the size. The leader's rule, that timers lag by the backlog, is exact only if nobody leaves the line. So now:
+
+- **A caller has one link to each coordinator** (`CoordinatorCalls`). A redirect keeps it, and the link on which a standby was asked serves the attempt when that standby is elected. No line can outgrow the crowd.
+- **A call waits for as long as the peer's machine holds it.** The kernel's probes tell that within 10 s, as the clock did, and cost the busy process nothing. Links to primaries do the same.
+  The bound of 15 minutes is for a relay that holds a call and passes nothing on.
+- **A link that opens and stays mute doubles the next one's time.** That may be a lost flow, so it cannot simply be kept.
+
+In the simulation no run is lost, and there is one election, from 130 ms to 4 s a greeting at every door: a line of four minutes.
+
+`scripts/bench crowd --cores 2 --seconds 120` has 10,000 runs, on two cores that they shared with a load of about 55: **one election, and no run lost.** All had attached after 100 s, and were back 21 s after the kill.

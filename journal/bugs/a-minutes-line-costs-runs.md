@@ -1,8 +1,8 @@
-# A line of about a minute at the leader's door can cost runs
+# A line of about a minute at the leader's door could cost runs
 
-**Open.** The test is `Crowds.ThatWaitForAMinuteToBeGreetedLoseNoRun`. It has been seen only in the simulation.
+**Mended.** The tests are `Crowds.ThatWaitForAMinuteToBeGreetedLoseNoRun` and `LongLines`.
 
-When 60 solvers lose their leader and a greeting costs 330 ms, they make about 150 calls to each coordinator in the first 10 s, since each also searches and follows redirects.
-The line then outlasts the minute for which a link may wait, and 4 runs are fenced as silent. From 130 ms there is one needless election. No map is wrong, and the runs are run again.
+When 60 simulated solvers lost their leader and a greeting cost 330 ms, they made about 150 calls to each coordinator in the first 10 s, since each also searched and followed redirects.
+The line then outlasted the minute for which a link might wait, and 4 runs were fenced as silent. From 130 ms there was one needless election. No map was wrong, and the runs were run again.
 
-A mend would let a solver have only one call in line at each coordinator, by handing the search's link over to the attempt. [Crowds](../crowds.md) has the rest.
+A solver now has [one call in each line](../crowds.md#one-call-in-each-line), and keeps its place.

@@ -20,8 +20,8 @@ class Backlog {
   void note(Time now, Duration of_network) {
     const Duration elapsed = now - std::exchange(noted_at_, now);
     const Duration of_loop = std::min(elapsed - 2 * study::kLeaderTick, study::kLeaderPausedAfter);
-    span_ = std::clamp<Duration>(std::max({of_network, of_loop, span_ - elapsed}), 0s,
-                                 kLongestLine);
+    span_ =
+        std::clamp<Duration>(std::max({of_network, of_loop, span_ - elapsed}), 0s, kLongestLine);
   }
   Duration span() const { return span_; }
 

@@ -182,7 +182,8 @@ void Endpoint::check_opening() {
     last_held_ = node_.now();
   }
   const Duration left =
-      std::min(last_heard_ + patience_, std::max(last_heard_, last_held_) + kOpeningDeadline) - node_.now();
+      std::min(last_heard_ + patience_, std::max(last_heard_, last_held_) + kOpeningDeadline) -
+      node_.now();
   if (left <= 0s) return notify_closed("the peer did not answer in time");
   node_.after(std::min(left, kOpeningDeadline / 2), [end = weak_from_this()] {
     if (const auto self = end.lock()) self->check_opening();

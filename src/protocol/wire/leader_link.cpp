@@ -52,8 +52,9 @@ void LeaderLink::watch() {
     hang_up("no answer");
   }
   // A standby that answers at once does not count, nor the link on which the leader last spoke.
-  const bool is_kept_waiting = channel_ && !trouble_.empty() && now - turned_at_ > study::kLeaderLinkTick &&
-      (wait != Link::Wait::kNone || calls_.was_greeted(address_));
+  const bool is_kept_waiting = channel_ && !trouble_.empty() &&
+                               now - turned_at_ > study::kLeaderLinkTick &&
+                               (wait != Link::Wait::kNone || calls_.was_greeted(address_));
   ticks_untaken_ = is_kept_waiting ? 0 : ticks_untaken_ + 1;
   // A coordinator that says to wait is alive and within reach, and more calls would only slow it.
   if (wait == Link::Wait::kGreeted && caller_ != Caller::kRank &&
@@ -74,7 +75,8 @@ void LeaderLink::search() {
   if (!may_dial && caller_ == Caller::kRequest) return;
   const bool votes =
       handlers_.vote && ticks_without_leader_ >= study::kVoteAfter / study::kLeaderLinkTick;
-  if (may_dial) calls_.call_all([this] { return contacts_.coordinators(); }, channel_ ? address_ : "");
+  if (may_dial)
+    calls_.call_all([this] { return contacts_.coordinators(); }, channel_ ? address_ : "");
   calls_.ask_all_but(trouble_.empty() ? address_ : "", caller_ == Caller::kAttempt,
                      ticks_untaken_ * study::kLeaderLinkTick,
                      votes ? handlers_.vote() : std::nullopt);

@@ -59,7 +59,7 @@ class LeaderLink {
   CoordinatorCalls calls_;
   Channel* channel_ = nullptr;  // the one of those on which the owner speaks
   Address address_;
-  Time turned_at_;  // to that address
+  Time turned_at_;           // to that address
   Duration spread_{};        // over which the solvers of this study spread their calls
   Duration search_delay_{};  // this one's place in that
   Address suggested_;
@@ -68,7 +68,7 @@ class LeaderLink {
   Time last_tick_ = loop_.now();
   uint32_t ticks_without_leader_ = 0;
   uint32_t ticks_untaken_ = 0;  // since then, or since a call was last seen to wait its turn
-  uint32_t mute_links_ = 0;  // since then: they opened, and had no answer in time
+  uint32_t mute_links_ = 0;     // since then: they opened, and had no answer in time
   Time search_may_dial_at_;
   std::vector<Address> learnt_;
   Head seen_;

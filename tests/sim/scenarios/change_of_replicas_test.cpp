@@ -236,7 +236,10 @@ TEST(ChangeOfReplicas, LoweringThemTakesTheLargerQuorum) {
   study.ranks[2].start_elsewhere();
   study.complete_runs(2, 3);
   study.await_rest();
-  EXPECT_EQ(copies_on_disk(study), 2 * study.shape.shards);
+  // A shared file is tidied at the rank's next tick, which rest does not wait for.
+  study.await(
+      "the extra copies to go", [&] { return copies_on_disk(study) == 2 * study.shape.shards; },
+      1s);
 }
 
 }  // namespace

@@ -110,7 +110,9 @@ TEST(SharedLog, ShardWhoseLogHardlyGrowsDoesNotKeepTheOthersRecords) {
 }
 
 TEST(Resuming, PowerMayFailAtAnyStepOfAStop) {
-  for (uint32_t steps = 0, crashes = 1; crashes > 0; ++steps) {
+  // Some seeds have just had their checkpoints, and so stop in few steps.
+  uint32_t latest_crash = 0;
+  for (uint32_t steps = 0, crashes = 1; crashes > 0 || steps < 24; ++steps) {
     SimulatedStudy study({.seed = steps + 1,
                           .ranks = 2,
                           .runs = 40,
@@ -121,11 +123,12 @@ TEST(Resuming, PowerMayFailAtAnyStepOfAStop) {
     crashes = 0;
     for (RankMachine& rank : study.ranks) rank.disk().crash_after(steps, [&] { ++crashes; });
     stop(study);
-    ASSERT_TRUE(crashes > 0 || steps > 10) << "the stop wrote no checkpoints";
+    if (crashes > 0) latest_crash = steps;
     ASSERT_TRUE(Autopsy(study).fully_replicated()) << steps;
     study.start_all();
     ASSERT_EQ(study.query().maps, before.maps) << steps;
   }
+  EXPECT_GT(latest_crash, 10) << "the stop wrote no checkpoints";
 }
 
 // A stop gives every primary a checkpoint, and the backups then fetch them all.
