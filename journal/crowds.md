@@ -111,4 +111,5 @@ Every mend so far had left a clock on which callers gave up their places, and ea
 
 In the simulation no run is lost, and there is one election, from 130 ms to 4 s a greeting at every door: a line of four minutes.
 
-`scripts/bench crowd --cores 2 --seconds 120` has 10,000 runs, on two cores that they shared with a load of about 55: **one election, and no run lost.** All had attached after 100 s, and were back 21 s after the kill.
+`scripts/bench crowd --cores 2 --seconds 120` has 10,000 runs, on two cores of a machine at a load of 55 to 140. Both trials had **one election, and lost no run.** All had attached after 100 and 75 s, and were back 21 and 5 s after the kill.
+But so did the build before this change (84 s and 5 s), so the last section's mends had been enough for that.
