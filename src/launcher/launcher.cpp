@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 #include <fmt/core.h>
 #include <spdlog/spdlog.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 
@@ -32,6 +33,13 @@ constexpr uint32_t kDoubtsOfASuspect = protocol::kMostDoubtfulExcuses - 2;
 constexpr size_t kRunLengthsKept = 20;
 constexpr size_t kLogLinesInReason = 4;
 constexpr size_t kLogLinesInEnding = 25;
+
+// A job that reached its time limit, or whose exit code was lost, is taken to have asked too.
+bool asks_to_continue(const JobStatus& status, const std::vector<uint64_t>& codes) {
+  if (!status.wait_status || status.out_of_time) return !codes.empty();
+  const int how = *status.wait_status;
+  return WIFEXITED(how) && std::ranges::count(codes, uint64_t(WEXITSTATUS(how))) > 0;
+}
 
 }  // namespace
 
@@ -190,6 +198,8 @@ void Launcher::watch(const Jobs& jobs) {
     if (status.state == State::kEnded && !seen.ended) {
       seen.ended = now_;
       next_follow_ = now_;
+      if (book_.committed(id) || !asks_to_continue(status, config_.runs.continue_codes)) continue;
+      seen.continues = workspace_.may_continue(id);
     }
   }
 }
@@ -302,7 +312,7 @@ bool Launcher::late_to_attach(const Watch& seen) const {
 
 std::optional<Launcher::Excuse> Launcher::excuse_for(JobId id, const JobStatus& status) const {
   const Watch& seen = watched_.at(id);
-  if (seen.changed_input) return Excuse::kSure;
+  if (seen.changed_input || seen.continues) return Excuse::kSure;
   // It ended while it waited for the servers, or they used up a good part of its time.
   if (seen.waited_as || (status.out_of_time && 10 * seen.outages > status.ran_for))
     return Excuse::kSure;
@@ -322,6 +332,15 @@ void Launcher::reset_blameless_failures(const Jobs& jobs) {
     if (const auto excuse = excuse_for(id, status))
       resets.push_back(excused(id, "the solver " + status.how, *excuse));
   }
+  // No launcher may have seen how these ended.
+  const bool looks_back = is_first() && !has_looked_back_ && !config_.runs.continue_codes.empty();
+  for (RunId run = 0; looks_back && run < book_.settings().run_count; ++run) {
+    const JobId id = {run, book_[run].attempts};
+    if (id.attempt > 0 && book_.just_failed(id) && !jobs.contains(id) &&
+        workspace_.may_continue(id))
+      resets.push_back(excused(id, "the solver ended while Quorra was down", Excuse::kSure));
+  }
+  has_looked_back_ |= resets.empty();
   if (resets.empty()) return;
   servers_.fence(resets);
   book_.reread(servers_);
@@ -401,7 +420,10 @@ void Launcher::end_jobs_without_attempts(const Jobs& jobs) {
       entry = watched_.erase(entry);
     } else {
       if (!seen.attempt_ended) seen.attempt_ended = now_;
-      const auto grace = book_.committed(id) ? config_.runs.exit_timeout : kTimeForLastWords;
+      // A solver may let go of its run, and only then write its checkpoint and ask to be continued.
+      const bool may_have_work =
+          book_.committed(id) || (!config_.runs.continue_codes.empty() && book_.just_failed(id));
+      const auto grace = may_have_work ? config_.runs.exit_timeout : kTimeForLastWords;
       if (now_ - *seen.attempt_ended >= grace) {
         if (book_.committed(id) && !std::exchange(seen.timed_out, true))
           workspace_.note_exit_timeout(id);
@@ -572,7 +594,10 @@ void Launcher::start(const std::vector<protocol::Attempt>& granted) {
   for (auto attempt = granted.begin(); attempt != granted.end(); ++attempt) {
     const JobId id = {attempt->run, attempt->number};
     try {
-      JobSpec spec = workspace_.prepare(id);
+      const uint32_t slot = scheduler_.slot_for(id.run);
+      JobSpec spec = workspace_.prepare_in(slot, id);
+      spec.slot = slot;
+      spec.environment[kSlotVariable] = std::to_string(slot);
       spec.environment[study::kNotifyVariable] = config_.notify;
       scheduler_.start(id, spec);
     } catch (const StartRefused& refusal) {

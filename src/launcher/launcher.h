@@ -66,6 +66,7 @@ class Launcher {
     std::optional<TimePoint> running;
     std::optional<TimePoint> ended;
     bool explained = false;  // its status says who was to blame for its end
+    bool continues = false;  // it has asked for another job, and has earned it
     std::optional<TimePoint> attempt_ended;
     bool timed_out = false;                    // by exit_timeout
     std::optional<std::string> changed_input;  // see Workspace
@@ -141,6 +142,7 @@ class Launcher {
   std::optional<TimePoint> last_outage_;  // when it ended
   bool in_outage_ = false;
   bool may_have_leftovers_ = true;
+  bool has_looked_back_ = false;
   std::optional<StartRefused> refusal_;  // of the last start
   LauncherClock::duration backoff_{};
   TimePoint next_start_;

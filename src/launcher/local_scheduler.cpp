@@ -59,6 +59,16 @@ std::set<pid_t> sessions_of(const std::vector<pid_t>& pids, const std::set<pid_t
   return sessions;
 }
 
+uint32_t slot_of(const std::vector<pid_t>& pids) {
+  const std::string start = '\0' + std::string(kSlotVariable) + '=';
+  for (const pid_t pid : pids) {
+    const std::string environment = '\0' + proc_file(pid, "environ");
+    if (const size_t found = environment.find(start); found != environment.npos)
+      return std::atoi(environment.c_str() + found + start.size());
+  }
+  return 0;
+}
+
 StartRefused refusal_for(const std::system_error& error) {
   static const std::map<int, std::string_view> kRemedies = {
       {ENOENT,
@@ -73,12 +83,20 @@ StartRefused refusal_for(const std::system_error& error) {
 
 }  // namespace
 
-LocalScheduler::LocalScheduler(const std::string& tag, Environment environment)
-    : tag_prefix_(tag + ":"), environment_(std::move(environment)) {
+LocalScheduler::LocalScheduler(const std::string& tag, Environment environment, Gpus gpus)
+    : tag_prefix_(tag + ":"), environment_(std::move(environment)), gpus_(std::move(gpus)) {
   sweep();
 }
 
-size_t LocalScheduler::room() const { return kMostStartsAtOnce; }
+size_t LocalScheduler::room() const {
+  return std::min(kMostStartsAtOnce, gpus_.slots() - std::min(gpus_.slots(), held_slots_.size()));
+}
+
+uint32_t LocalScheduler::slot_for(RunId /*run*/) const {
+  std::vector<uint32_t> held;
+  for (const auto& [id, slot] : held_slots_) held.push_back(slot);
+  return lowest_slot_but(held);
+}
 
 // The runs that took the others' places may not have grown yet, so their memory still seems spare.
 bool LocalScheduler::give_way(JobId id, const study::FinishNotice& notice) {
@@ -86,6 +104,7 @@ bool LocalScheduler::give_way(JobId id, const study::FinishNotice& notice) {
   for (const auto& [other, its_ranks] : waiting_ranks_) ranks += its_ranks;
   if (ranks > notice.spare_ranks) return false;
   waiting_ranks_[id] = notice.ranks;
+  held_slots_.erase(id);
   return true;
 }
 
@@ -96,6 +115,7 @@ void LocalScheduler::start(JobId id, const JobSpec& spec) {
                       .work_dir = spec.work_dir,
                       .own_session = true,
                       .default_signals = true};
+  process.environment.merge(gpus_.variables_of(spec.slot));
   process.environment.insert(environment_.begin(), environment_.end());
   process.environment["QUORRA_JOB"] = fmt::format("{}{}:{}", tag_prefix_, id.run, id.attempt);
   // Each mpirun believes that it has the machine, and would bind its ranks to the same first cores.
@@ -113,6 +133,7 @@ void LocalScheduler::start(JobId id, const JobSpec& spec) {
     throw refusal_for(error);
   }
   jobs_[id] = {JobStatus::State::kRunning};
+  held_slots_[id] = spec.slot;
 }
 
 const std::map<JobId, JobStatus>* LocalScheduler::poll() {
@@ -153,6 +174,7 @@ void LocalScheduler::sweep() {
   for (const auto& [id, pids] : members) {
     if (!jobs_.emplace(id, JobStatus{JobStatus::State::kRunning}).second) continue;
     trees_.emplace(id, Tree{});
+    held_slots_[id] = slot_of(pids);
   }
   for (auto& [id, tree] : trees_) {
     if (tree.root == 0) tree.sessions = sessions_of(members[id], tree.sessions);
@@ -218,6 +240,8 @@ void LocalScheduler::conclude(JobId id, const Tree& tree) {
   int status = 0;
   const bool ours = tree.root != 0 && ::waitpid(tree.root, &status, 0) == tree.root;
   jobs_[id] = {JobStatus::State::kEnded, ours ? describe_exit(status) : "ended"};
+  if (ours) jobs_[id].wait_status = status;
+  held_slots_.erase(id);
 }
 
 }  // namespace quorra::launcher

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 
+#include "launcher/gpus.h"
 #include "launcher/scheduler.h"
 
 namespace quorra::launcher {
@@ -17,9 +18,13 @@ namespace quorra::launcher {
 class LocalScheduler : public Scheduler {
  public:
   // `tag` begins its jobs' tags, and `environment` is what their own variables are added to.
-  explicit LocalScheduler(const std::string& tag, Environment environment = own_environment());
+  explicit LocalScheduler(const std::string& tag, Environment environment = own_environment(),
+                          Gpus gpus = {});
 
   size_t room() const override;
+  uint32_t slot_for(RunId run) const override;
+  // Of the jobs that hold one.
+  const std::map<JobId, uint32_t>& held_slots() const { return held_slots_; }
   bool give_way(JobId id, const study::FinishNotice& notice) override;
   void start(JobId id, const JobSpec& spec) override;
   const std::map<JobId, JobStatus>* poll() override;
@@ -47,6 +52,8 @@ class LocalScheduler : public Scheduler {
 
   std::string tag_prefix_;
   Environment environment_;
+  Gpus gpus_;
+  std::map<JobId, uint32_t> held_slots_;
   std::map<JobId, JobStatus> jobs_;
   std::map<JobId, Tree> trees_;              // of the jobs that have not ended
   std::map<JobId, uint32_t> waiting_ranks_;  // of the jobs that have given way

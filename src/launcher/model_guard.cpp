@@ -25,14 +25,14 @@ void hold_to_one_model(Templates& templates, const study::StudyDirectory& direct
                        const std::atomic<bool>& stop) {
   const auto api = std::make_shared<api::ApiClient>(api::api_access(directory), 0ms,
                                                     [&stop] { return stop.load(); });
-  templates.before_each_copy([&templates, api, path = directory.path(),
-                              ask_at = std::optional<Clock::time_point>()]() mutable {
-    if (ask_at && Clock::now() < *ask_at) return;
+  templates.approve_with([&templates, api, name = std::string(), path = directory.path(),
+                          ask_at = std::optional<Clock::time_point>()]() mutable {
+    if (ask_at && Clock::now() < *ask_at) return name;
     nlohmann::json answer;
     try {
       answer = api::offer_model(*api, {templates.model()});
     } catch (const api::ApiError& error) {
-      if (ask_at) return;
+      if (ask_at) return name;
       throw StartRefused(std::string("its model could not be recorded: ") + error.what(),
                          !error.temporary());
     }
@@ -44,6 +44,7 @@ void hold_to_one_model(Templates& templates, const study::StudyDirectory& direct
       if (!objection.empty()) throw UserError(objection);
     }
     if (answer.at("runs") > 0) ask_at = Clock::now() + kAskAgainAfter;
+    return name = answer.at("versions").at(0).at("digest").get<std::string>();
   });
 }
 

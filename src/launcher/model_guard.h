@@ -9,7 +9,7 @@
 namespace quorra::launcher {
 
 // From now on `templates` are copied only if the ledger has their model, with the command's.
-// Otherwise copy_into() throws UserError; or StartRefused, if the servers cannot be asked.
+// Otherwise approve() throws UserError; or StartRefused, if the servers cannot be asked.
 //
 // The attempt has been claimed by then, and the ledger takes no other model unasked while one is
 // open. So whatever several launchers read, and whenever, the runs that count have one model.

@@ -138,7 +138,8 @@ class Shift {
     const std::string timeline = directory_.timeline();
     switch (runs.scheduler) {
       case study::SchedulerKind::kLocal:
-        return std::make_unique<LocalScheduler>(timeline);
+        return std::make_unique<LocalScheduler>(timeline, own_environment(),
+                                                Gpus(runs, own_environment()));
       case study::SchedulerKind::kSlurm:
         return std::make_unique<SlurmScheduler>(timeline, runs.slurm);
       case study::SchedulerKind::kPacked:
@@ -147,7 +148,7 @@ class Shift {
             further_ ? timeline + "-" + allocation.name : timeline, runs.packed, allocation,
             [this](JobId id) { return work_dirs_.work_dir(id); },
             directory_.path() / study::Entry::kLauncher / "checks" / allocation.name,
-            work_dirs_.are_guarded()});
+            work_dirs_.are_guarded(), Gpus(runs, own_environment())});
     }
     QUORRA_CHECK(false);
   }

@@ -82,7 +82,8 @@ std::vector<std::string> words_to_run_rank_script(const JobSpec& spec) {
 PackedScheduler::PackedScheduler(Config config)
     : config_(std::move(config)),
       launch_(launch_words(config_)),
-      pool_(config_.allocation.nodes, config_.spec.ranks, config_.spec.cores_per_rank),
+      pool_(config_.gpus.fit(config_.allocation.nodes, config_.spec), config_.spec.ranks,
+            config_.spec.cores_per_rank),
       processes_(config_.tag, environment_for_launch(config_.allocation.system)),
       checks_(config_.tag, environment_for_launch(config_.allocation.system),
               [this](const std::string& node) { return check_of(node); }) {}
@@ -106,6 +107,20 @@ NodePool::Names PackedScheduler::and_the_unusable(NodePool::Names nodes) const {
 
 NodePool::Names PackedScheduler::avoided_by(RunId run) const {
   return and_the_unusable(record_.to_avoid(run, LauncherClock::now(), can_do_without()));
+}
+
+uint32_t PackedScheduler::slot_for(RunId run) const {
+  const NodePool::Names avoided = avoided_by(run);
+  return pool_.room(avoided) == 0 ? 0 : slot_on(pool_.choose(avoided));
+}
+
+uint32_t PackedScheduler::slot_on(const NodePool::Placement& placement) const {
+  const auto is_shared = [&](const auto& part) { return placement.contains(part.first); };
+  std::vector<uint32_t> held;
+  for (const auto& [id, slot] : processes_.held_slots()) {
+    if (std::ranges::any_of(steps_.at(id).placement, is_shared)) held.push_back(slot);
+  }
+  return lowest_slot_but(held);
 }
 
 std::vector<JobId> PackedScheduler::learn_from(JobId id, bool counted) {
@@ -150,16 +165,24 @@ void PackedScheduler::start(JobId id, const JobSpec& spec) {
                        true);
   }
   const NodePool::Placement placement = pool_.choose(avoided_by(id.run));
+  if (slot_on(placement) != spec.slot)
+    throw StartRefused("a node came back while it was being prepared for another", false);
   std::vector<std::string> words = launch_on(placement, spec.work_dir / kNodeFile);
-  JobSpec step = spec;
+  const Environment gpus = config_.gpus.variables_of(spec.slot);
+  JobSpec ranks = spec;
+  ranks.environment.insert(gpus.begin(), gpus.end());
+  JobSpec step = ranks;
   // No launch command knows which of a node's cores the other runs have.
   if (!pool_.fills_its_nodes(placement) || config_.spec.cores_per_rank > 1) {
     step.environment.insert({{"SLURM_CPU_BIND", "none"}, {"I_MPI_PIN", "0"}});
   }
   if (config_.spec.script) {
+    // srun would show each rank all of its node's GPUs.
+    for (const auto& [name, unused] : gpus)
+      words.insert(words.end(), {"env", name + "=" + ranks.environment[name]});
     step.environment["QUORRA_LAUNCH"] = fmt::format("{}", fmt::join(words, " "));
   } else {
-    write_input(spec.work_dir / kRankScript, rank_script(spec));
+    write_input(spec.work_dir / kRankScript, rank_script(ranks));
     std::ranges::copy(words_to_run_rank_script(spec), std::back_inserter(words));
     step.command = std::move(words);
   }

@@ -19,12 +19,14 @@ class PackedScheduler : public Scheduler {
     std::function<std::filesystem::path(JobId)> work_dir;
     std::filesystem::path checks_dir;  // which the nodes share, for NodeChecks' files
     bool guarded = false;              // whether jobs have a JobSpec::guarded_entry
+    Gpus gpus;
   };
 
   explicit PackedScheduler(Config config);
 
   size_t room() const override;
   size_t room_for(RunId run) const override { return pool_.room(avoided_by(run)); }
+  uint32_t slot_for(RunId run) const override;
   std::optional<size_t> slots() const override { return pool_.slots(checks_.lost()); }
   std::optional<StartRefused> obstacle() const override;
   bool give_way(JobId id, const study::FinishNotice& notice) override;
@@ -51,6 +53,7 @@ class PackedScheduler : public Scheduler {
   NodePool::Names and_the_unusable(NodePool::Names nodes) const;
   NodePool::Names avoided_by(RunId run) const;
   Step& adopted(JobId id);
+  uint32_t slot_on(const NodePool::Placement& placement) const;
   void vacate(Step& step);
 
   Config config_;

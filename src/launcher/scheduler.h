@@ -1,6 +1,7 @@
 // What the launcher needs from whatever runs its jobs.
 #pragma once
 
+#include <algorithm>
 #include <chrono>
 #include <compare>
 #include <filesystem>
@@ -32,6 +33,7 @@ struct JobSpec {
   // Another machine can find `work_dir` only by its name. If strangers can change where that leads,
   // this line for the shell goes there, and exits unless it has come to the right folder.
   std::string guarded_entry;
+  uint32_t slot = 0;  // see Scheduler::slot_for()
 };
 
 struct JobStatus {
@@ -42,8 +44,9 @@ struct JobStatus {
   bool blameless = false;          // the machine or the scheduler ended it, not the solver
   std::chrono::seconds ran_for{};  // from a scheduler that queues
   bool lost_a_node = false;
-  bool out_of_time = false;  // it reached its time limit
-  bool cancelled = false;    // by someone else, who may be the job itself
+  bool out_of_time = false;        // it reached its time limit
+  bool cancelled = false;          // by someone else, who may be the job itself
+  std::optional<int> wait_status;  // if that is known
 };
 
 // A job was not started. If `lasting`, trying again will not help until the user acts.
@@ -65,6 +68,14 @@ inline void check_program(const JobSpec& spec) {
                      true);
 }
 
+constexpr char kSlotVariable[] = "QUORRA_SLOT";
+
+inline uint32_t lowest_slot_but(const std::vector<uint32_t>& held) {
+  std::vector<char> is_held(held.size() + 1);
+  for (const uint32_t slot : held) is_held[std::min<size_t>(slot, held.size())] = true;
+  return std::ranges::find(is_held, false) - is_held.begin();
+}
+
 // Finds its study's jobs by itself, including those that an earlier launcher started.
 class Scheduler {
  public:
@@ -74,6 +85,9 @@ class Scheduler {
   virtual size_t room() const = 0;
   // The same, away from the nodes on which this run has failed, if there are others.
   virtual size_t room_for(RunId /*run*/) const { return SIZE_MAX; }
+  // For the job that is started next: the lowest number that no other holds on its machines. A job
+  // holds its slot until it ends or gives way. One that is an allocation of its own has slot 0.
+  virtual uint32_t slot_for(RunId /*run*/) const { return 0; }
   // How many jobs its allocation has cores for, if it has one.
   virtual std::optional<size_t> slots() const { return std::nullopt; }
   // Why no job would start, even if every running one had ended.

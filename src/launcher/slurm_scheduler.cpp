@@ -142,6 +142,7 @@ JobStatus slurm_job_status(const std::string& slurm_id, const std::string& state
   } else if (state != "COMPLETED" && state != "FAILED") {
     return {State::kQueued};
   }
+  status.wait_status = wait_status;
   status.lost_a_node = state == "NODE_FAIL";
   status.out_of_time = state == "TIMEOUT";
   status.cancelled = state == "CANCELLED";

@@ -223,7 +223,7 @@ std::string Templates::bytes_of(const File& file) const {
 }
 
 void Templates::copy_into(const fs::path& work_dir, const study::Placeholders& values) const {
-  if (check_) check_();
+  approve();
   for (const File& file : files()) {
     const fs::path to = work_dir / file.place;
     fs::create_directories(reach(file.is_folder ? to : to.parent_path()));

@@ -24,8 +24,10 @@ class Templates {
   // on where the study is, on the ends of lines, or on logs and the like among the templates.
   protocol::Model model() const;
 
-  // copy_into() first calls `check`, which may throw.
-  void before_each_copy(std::function<void()> check) { check_ = std::move(check); }
+  // Call it before each copy_into(). It may throw, and returns a name for the model which stays the
+  // same through any change that the user has declared harmless.
+  std::string approve() const { return check_ ? check_() : ""; }
+  void approve_with(std::function<std::string()> check) { check_ = std::move(check); }
   // So that they are read again.
   void forget() { files_.reset(); }
 
@@ -50,7 +52,7 @@ class Templates {
 
   study::Study study_;
   std::filesystem::path study_dir_;
-  std::function<void()> check_;
+  std::function<std::string()> check_;
   mutable std::optional<std::vector<File>> files_;
   mutable size_t bytes_kept_ = 0;
 };

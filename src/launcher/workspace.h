@@ -13,6 +13,8 @@ class Workspace {
 
   // Makes the attempt's work directory. Throws StartRefused.
   virtual JobSpec prepare(JobId id) = 0;
+  // The same, for a job that has a slot: see Scheduler::slot_for().
+  virtual JobSpec prepare_in(uint32_t /*slot*/, JobId id) { return prepare(id); }
   // If not, the job has surely never been started, by this launcher or by an earlier one.
   virtual bool was_prepared(JobId id) const = 0;
   // Whether the job has said that it will attach only once its solver has written something.
@@ -24,6 +26,9 @@ class Workspace {
   // Why the attempt must not count, if it has missed an input, or one that it shares has been
   // written.
   virtual std::optional<std::string> changed_input(JobId /*id*/) { return std::nullopt; }
+  // For a job that has asked to be continued: whether its run has got further, so that this costs
+  // no attempt. If not, the job's log is told why.
+  virtual bool may_continue(JobId /*id*/) { return false; }
   // The attempt has ended, and its last process has gone.
   virtual void release(JobId id, bool counted) = 0;
   // Those of any launcher whose release has not been completed.

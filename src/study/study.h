@@ -79,6 +79,11 @@ struct RunsSpec {
   bool stop_early = true;         // when the solver fails on every run
   std::chrono::nanoseconds exit_timeout = std::chrono::minutes(1);  // after the acknowledgment
   uint32_t max_attempts = 5;
+  // Exit codes that ask for another job at no cost. With any, each run has a restart folder.
+  std::vector<uint64_t> continue_codes;
+  uint32_t max_continuations = 100;
+  uint32_t gpus_per_run = 0;
+  uint32_t gpus_per_node = 0;  // 0: as many as the launcher finds
   std::chrono::nanoseconds silence_timeout = kDefaultSilenceTimeout;
   std::chrono::nanoseconds step_timeout = std::chrono::hours(1);
   uint64_t client_memory = uint64_t{1} << 30;  // the most that one solver process keeps

@@ -35,6 +35,20 @@ TEST(Launcher, RunsThatNeverSucceedUseUpTheirAttemptsAndTheStudyStillEnds) {
             "the solver exited with code 1 without finishing its run.\nits last words");
 }
 
+TEST(Launcher, AJobThatAsksToBeContinuedCostsNoAttemptUnlessItGotNoFurther) {
+  for (const uint64_t code : {1, 75}) {
+    ModelStudy study({3, 3, 1});
+    study.config.runs.continue_codes = {code};
+    study.fate = [](JobId id) {
+      return Fate{id.run > 0 && id.attempt < 15 ? Fate::kCrashes : Fate::kFinishes};
+    };
+    study.gets_further = [](JobId id) { return id.run == 1 || id.attempt < 3; };
+    EXPECT_EQ(outcome_of(study), Outcome::kSomeFailed);
+    EXPECT_EQ(study.committed(), code == 1 ? 2 : 1);
+    EXPECT_EQ(study.ledger.attempts_at(2).size(), code == 1 ? 3 : 1);
+  }
+}
+
 TEST(Launcher, KeepsToTheWindowThroughRetriesRestartsAnExtensionAndMoreConcurrency) {
   ModelStudy study({60, 4, 3});
   study.config.window = 6;

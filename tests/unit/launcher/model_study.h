@@ -94,6 +94,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
   size_t refused = 0;
   size_t most_jobs = 0;
   std::vector<double> acknowledgment_waits;
+  std::function<bool(JobId)> gets_further = [](JobId) { return true; };
 
  private:
   static constexpr auto kTick = 100ms;
@@ -119,6 +120,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
       if (status.state == JobStatus::State::kEnded || solver.sealed || now_ < solver.due) continue;
       if (solver.fate.kind == Fate::kCrashes) {
         status = {JobStatus::State::kEnded, "exited with code 1"};
+        status.wait_status = 1 << 8;
       } else if (solver.fate.kind == Fate::kKillsItsNode) {
         status = {.state = JobStatus::State::kEnded, .blameless = true, .lost_a_node = true};
       } else if (solver.fate.kind != Fate::kHangsBeforeAttaching) {
@@ -231,6 +233,7 @@ class ModelStudy : Servers, Scheduler, Workspace {
   JobSpec prepare(JobId) override { return {}; }
   bool attaches_late(JobId) const override { return false; }
   bool was_prepared(JobId id) const override { return solvers_.contains(id); }
+  bool may_continue(JobId id) override { return gets_further(id); }
   void release(JobId, bool) override {}
   std::string describe_parameters(RunId) override { return {}; }
   std::string quote_log(JobId, size_t) const override { return "\nits last words"; }

@@ -1,0 +1,93 @@
+#include "launcher/gpus.h"
+
+#include <fmt/format.h>
+
+#include <regex>
+#include <span>
+#include <sstream>
+
+#include "launcher/scheduler.h"
+#include "platform/os/files.h"
+
+namespace quorra::launcher {
+namespace {
+
+constexpr char kCuda[] = "CUDA_VISIBLE_DEVICES";
+constexpr char kHip[] = "HIP_VISIBLE_DEVICES";
+constexpr char kRocr[] = "ROCR_VISIBLE_DEVICES";
+
+std::vector<std::string> numbers_below(size_t count) {
+  std::vector<std::string> names;
+  while (names.size() < count) names.push_back(std::to_string(names.size()));
+  return names;
+}
+
+// As CUDA reads it: the list ends before a word such as -1 or NoDevFiles.
+std::vector<std::string> names_in(const std::string& list) {
+  static const std::regex kName(R"(\s*(\d+|(GPU|MIG)-\S+)\s*)");
+  std::vector<std::string> names;
+  std::istringstream words(list);
+  std::smatch match;
+  for (std::string word; std::getline(words, word, ',') && std::regex_match(word, match, kName);)
+    names.push_back(match[1]);
+  return names;
+}
+
+}  // namespace
+
+Gpus::Gpus(const study::RunsSpec& runs, const Environment& environment,
+           const std::filesystem::path& devices)
+    : per_slot_(runs.gpus_per_run) {
+  if (per_slot_ == 0) return;
+  for (const char* variable : {kHip, kCuda, kRocr}) {
+    if (!environment.contains(variable)) continue;
+    names_ = names_in(environment.at(variable));
+    // The first two choose among those that AMD's runtime shows, which it numbers afresh.
+    if (variable == kRocr) names_ = numbers_below(names_.size());
+    if (runs.gpus_per_node) names_.resize(std::min<size_t>(names_.size(), runs.gpus_per_node));
+    return;
+  }
+  static const std::regex kDevice(R"(nvidia\d+)");
+  const auto is_gpu = [](const std::filesystem::path& file) {
+    return std::regex_match(file.filename().string(), kDevice);
+  };
+  names_ = numbers_below(runs.gpus_per_node ? runs.gpus_per_node
+                                            : std::ranges::count_if(list_folder(devices), is_gpu));
+}
+
+size_t Gpus::slots() const {
+  return per_slot_ == 0 ? SIZE_MAX : std::max<size_t>(names_.size() / per_slot_, 1);
+}
+
+std::vector<NodeCores> Gpus::fit(std::vector<NodeCores> nodes, const study::PackedSpec& packed) {
+  if (per_slot_ == 0 || names_.empty()) return nodes;
+  // A serial number means nothing on another machine.
+  if (nodes.size() > 1 && !std::isdigit(names_[0][0])) names_ = numbers_below(names_.size());
+  uint32_t ranks = packed.ranks;  // of one run on one node
+  for (uint32_t spread = 2; per_slot_ > names_.size() && spread <= ranks; ++spread) {
+    if (ranks % spread != 0 || per_slot_ != spread * names_.size()) continue;
+    ranks /= spread;
+    per_slot_ /= spread;
+  }
+  const uint32_t cores = ranks * packed.cores_per_rank;
+  for (NodeCores& node : nodes) node.cores = std::min<size_t>(node.cores / cores, slots()) * cores;
+  return nodes;
+}
+
+Environment Gpus::variables_of(uint32_t slot) const {
+  if (per_slot_ == 0) return {};
+  if (per_slot_ > names_.size()) {
+    throw StartRefused(
+        fmt::format("runs.gpus_per_run is {}, but a machine shows {}.\n  Ask the batch system for "
+                    "GPUs, list them in {}, or set runs.gpus_per_node. A packed run may also take "
+                    "all those of several nodes, if its ranks divide evenly among them",
+                    per_slot_, names_.size(), kCuda),
+        true);
+  }
+  if (slot >= slots()) throw StartRefused("no GPU was free for it after all", false);
+  const std::string own = fmt::to_string(
+      fmt::join(std::span(names_).subspan(size_t{slot} * per_slot_, per_slot_), ","));
+  return {{kCuda, own}, {kHip, own}};
+}
+
+}  // namespace quorra::launcher

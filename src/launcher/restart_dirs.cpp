@@ -1,0 +1,116 @@
+#include "launcher/restart_dirs.h"
+
+#include <fmt/core.h>
+
+#include "platform/base/codec.h"
+#include "platform/os/files.h"
+#include "platform/os/held_folder.h"
+#include "study/directory/saves.h"
+
+namespace quorra::launcher {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kPrefix[] = "restart-";
+constexpr char kRecord[] = ".continuations";
+
+// How far a run has got, as its restart folder shows.
+struct Mark {
+  int64_t checkpoint = -1;  // the highest that has been saved
+  uint32_t attempt = 0;     // that saved it
+  bool is_repeated = false;
+  uint64_t files = 0;  // a digest of the solver's own, which counts only if there is no save
+  QUORRA_FIELDS(checkpoint, attempt, is_repeated, files)
+
+  // A solver that was killed between a save and its own checkpoint must reach that number again.
+  bool is_beyond(const Mark& earlier) const {
+    if (checkpoint != earlier.checkpoint) return checkpoint > earlier.checkpoint;
+    return checkpoint < 0 ? files != earlier.files
+                          : attempt > earlier.attempt && !earlier.is_repeated;
+  }
+};
+
+Mark mark_of(const fs::path& folder) {
+  Mark mark;
+  for (const fs::path& file : list_folder(folder / study::kSavesFolder)) {
+    const auto name = study::SaveName::of(file.filename());
+    if (name && std::tie(name->checkpoint, name->attempt) > std::tie(mark.checkpoint, mark.attempt))
+      mark = {name->checkpoint, name->attempt};
+  }
+  if (mark.checkpoint >= 0 || !is_there(folder)) return mark;
+  for (const fs::directory_entry& file : fs::recursive_directory_iterator(
+           reach(folder), fs::directory_options::skip_permission_denied)) {
+    std::error_code gone;
+    if (!file.is_regular_file(gone)) continue;
+    mark.files +=
+        checksum(bytes_of(file.path().filename().native()),
+                 file.file_size(gone) + file.last_write_time(gone).time_since_epoch().count());
+  }
+  return mark;
+}
+
+}  // namespace
+
+struct RestartDirs::Record {
+  struct Start {
+    uint32_t attempt = 0;
+    Mark mark;
+    QUORRA_FIELDS(attempt, mark)
+  };
+  std::string folder;
+  std::vector<Start> starts;  // the first, and each that began further on than all before it
+  QUORRA_FIELDS(folder, starts)
+};
+
+RestartDirs::Record RestartDirs::record_of(RunId run) const try {
+  return decode<Record>(bytes_of(read_file(folder_of(run) / kRecord).value_or("")));
+} catch (const CorruptData&) {
+  return {};
+}
+
+fs::path RestartDirs::open(JobId id, const std::string& model) const {
+  fs::path folder = folder_of(id.run) / (kPrefix + model);
+  Record record = record_of(id.run);
+  const bool was_refused = is_there_now(folder / study::kSavesFolder / study::kRefusedMark);
+  if (was_refused)
+    fs::rename(reach(folder), reach(fmt::format("{}.refused-{}", folder.string(), id.attempt - 1)));
+  if (was_refused || record.folder != folder.filename()) record = {folder.filename()};
+  if (!make_folder(folder)) throw FileError("create", folder, errno);
+  Mark mark = mark_of(folder);
+  mark.is_repeated =
+      !record.starts.empty() && record.starts.back().mark.checkpoint == mark.checkpoint;
+  if (record.starts.empty() || mark.is_beyond(record.starts.back().mark)) {
+    record.starts.push_back({id.attempt, mark});
+    replace_hint(folder_of(id.run) / kRecord, text_of(encode(record)));
+  }
+  return folder;
+}
+
+std::optional<std::string> RestartDirs::objection_to_continuing(JobId id) const {
+  const auto [name, starts] = record_of(id.run);
+  const fs::path folder = folder_of(id.run) / name;
+  // Another launcher may have begun the next attempt already.
+  const auto next = std::ranges::upper_bound(starts, id.attempt, {}, &Record::Start::attempt);
+  if (next == starts.begin()) return "It was started without a restart folder.";
+  if (next - starts.begin() > max_continuations_) {
+    return fmt::format("It has been continued {} times, which is runs.max_continuations.",
+                       max_continuations_);
+  }
+  const Mark& began = next[-1].mark;
+  if (next != starts.end() || mark_of(folder).is_beyond(began)) return std::nullopt;
+  if (began.checkpoint >= 0)
+    return fmt::format("It got no further: it saved no checkpoint beyond {}.", began.checkpoint);
+  return fmt::format("It got no further: it wrote nothing in {}.", folder.string());
+}
+
+void RestartDirs::close(RunId run, bool whole) const {
+  for (const fs::path& folder : list_folder(folder_of(run))) {
+    if (!folder.filename().native().starts_with(kPrefix)) continue;
+    fs::remove_all(reach(whole ? folder : folder / study::kSavesFolder));
+    ::rmdir(reach(folder).c_str());
+  }
+  remove_file(folder_of(run) / kRecord);
+}
+
+}  // namespace quorra::launcher

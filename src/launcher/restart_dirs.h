@@ -1,0 +1,33 @@
+#pragma once
+
+#include "launcher/scheduler.h"
+
+namespace quorra::launcher {
+
+// Each run's restart folder, runs/RUN/restart-MODEL, which lasts from one attempt to the next; and
+// a record beside it of how far the run had got when each began. Another model gets another folder,
+// so not even the solver's own checkpoint passes from one to the other.
+//
+// All of a study's launchers share the records. Calls throw FileError or filesystem_error.
+class RestartDirs {
+ public:
+  RestartDirs(std::filesystem::path runs, uint32_t max_continuations)
+      : runs_(std::move(runs)), max_continuations_(max_continuations) {}
+
+  // Returns the folder. If the library has refused what it held, that is set aside first.
+  std::filesystem::path open(JobId id, const std::string& model) const;
+  // Why the end of this job is no free continuation; or nothing, if it has got further.
+  std::optional<std::string> objection_to_continuing(JobId id) const;
+  // The run has counted. Deletes Quorra's saves, or if `whole` the solver's files too.
+  void close(RunId run, bool whole) const;
+
+ private:
+  struct Record;
+  std::filesystem::path folder_of(RunId run) const { return runs_ / std::to_string(run); }
+  Record record_of(RunId run) const;
+
+  std::filesystem::path runs_;
+  uint32_t max_continuations_;
+};
+
+}  // namespace quorra::launcher

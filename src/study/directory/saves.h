@@ -1,0 +1,35 @@
+// What the launcher and the solver's library both know of a run's restart folder.
+#pragma once
+
+#include <cinttypes>
+#include <cstdio>
+#include <optional>
+#include <string>
+
+namespace quorra::study {
+
+constexpr char kRestartDirVariable[] = "QUORRA_RESTART_DIR";
+// Any text that changes with the model or the run's parameters. A save is good only under the same.
+constexpr char kModelVariable[] = "QUORRA_MODEL";
+
+// In the restart folder: all that Quorra writes there.
+constexpr char kSavesFolder[] = ".quorra-saves";
+// In that: a resume was refused, so the launcher is to give the next attempt an empty folder.
+constexpr char kRefusedMark[] = "refused";
+
+// The name of the file that is written last of a save, and says that it is whole.
+struct SaveName {
+  uint32_t attempt = 0;
+  int64_t checkpoint = 0;
+  auto operator<=>(const SaveName&) const = default;
+
+  std::string stem() const { return std::to_string(attempt) + "-" + std::to_string(checkpoint); }
+  std::string text() const { return stem() + ".save"; }
+  static std::optional<SaveName> of(const std::string& file) {
+    SaveName name;
+    std::sscanf(file.c_str(), "%9" SCNu32 "-%19" SCNd64, &name.attempt, &name.checkpoint);
+    return name.text() == file ? std::optional(name) : std::nullopt;
+  }
+};
+
+}  // namespace quorra::study
