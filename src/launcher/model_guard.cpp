@@ -25,7 +25,8 @@ void hold_to_one_model(Templates& templates, const study::StudyDirectory& direct
                        const std::atomic<bool>& stop) {
   const auto api = std::make_shared<api::ApiClient>(api::api_access(directory), 0ms,
                                                     [&stop] { return stop.load(); });
-  templates.approve_with([&templates, api, name = std::string(), path = directory.path(),
+  templates.approve_with([&templates, api, name = std::string(), timeline = directory.timeline(),
+                          path = directory.path(),
                           ask_at = std::optional<Clock::time_point>()]() mutable {
     if (ask_at && Clock::now() < *ask_at) return name;
     nlohmann::json answer;
@@ -44,7 +45,7 @@ void hold_to_one_model(Templates& templates, const study::StudyDirectory& direct
       if (!objection.empty()) throw UserError(objection);
     }
     if (answer.at("runs") > 0) ask_at = Clock::now() + kAskAgainAfter;
-    return name = answer.at("versions").at(0).at("digest").get<std::string>();
+    return name = timeline + answer.at("versions").at(0).at("digest").get<std::string>();
   });
 }
 

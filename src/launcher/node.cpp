@@ -140,8 +140,12 @@ class Shift {
       case study::SchedulerKind::kLocal:
         return std::make_unique<LocalScheduler>(timeline, own_environment(),
                                                 Gpus(runs, own_environment()));
-      case study::SchedulerKind::kSlurm:
-        return std::make_unique<SlurmScheduler>(timeline, runs.slurm);
+      case study::SchedulerKind::kSlurm: {
+        study::SlurmSpec slurm = runs.slurm;
+        if (runs.gpus_per_run > 0)  // first, so that the user's own option wins
+          slurm.options.insert(slurm.options.begin(), fmt::format("--gpus={}", runs.gpus_per_run));
+        return std::make_unique<SlurmScheduler>(timeline, slurm);
+      }
       case study::SchedulerKind::kPacked:
         // Two allocations may share a machine, and must not adopt each other's jobs.
         return std::make_unique<PackedScheduler>(PackedScheduler::Config{

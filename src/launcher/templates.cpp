@@ -223,7 +223,6 @@ std::string Templates::bytes_of(const File& file) const {
 }
 
 void Templates::copy_into(const fs::path& work_dir, const study::Placeholders& values) const {
-  approve();
   for (const File& file : files()) {
     const fs::path to = work_dir / file.place;
     fs::create_directories(reach(file.is_folder ? to : to.parent_path()));

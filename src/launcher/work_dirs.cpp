@@ -14,6 +14,7 @@
 #include "platform/os/process.h"
 #include "study/directory/claim.h"
 #include "study/directory/entries.h"
+#include "study/directory/saves.h"
 #include "study/directory/trust.h"
 
 namespace quorra::launcher {
@@ -94,11 +95,14 @@ WorkDirs::WorkDirs(study::Study study, fs::path study_dir, Credentials credentia
       lists_(study_dir_, results_, meant_to_be_shared(study_)),
       large_(study_dir_ / study::Entry::kRuns) {
   own_program();  // before an upgrade can replace it
+  if (study_.design.has_built_in("restart_dir") || !study_.runs.continue_codes.empty())
+    restarts_.emplace(study_dir_ / study::Entry::kRuns, study_.runs.max_continuations);
 }
 
-JobSpec WorkDirs::prepare(JobId id) try {
+JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   const auto began = LauncherClock::now();
-  const study::Placeholders values = placeholders_for(id);
+  study::Placeholders values = placeholders_for(id);
+  if (study_.design.has_built_in("slot")) values["slot"] = std::to_string(slot);
   JobSpec spec = {.work_dir = work_dir(id), .log = work_dir(id) / kLogName};
   if (!make_folder(spec.work_dir.parent_path())) {
     throw fs::filesystem_error("cannot create", spec.work_dir, {errno, std::generic_category()});
@@ -110,6 +114,11 @@ JobSpec WorkDirs::prepare(JobId id) try {
   }
   prepared_.insert(spec.work_dir);
   fs::create_directory(reach(spec.work_dir));
+  const std::string model = spec.environment[study::kModelVariable] = fmt::format(
+      "{:016x}", checksum(bytes_of(templates_.approve() + describe_parameters(id.run))));
+  if (restarts_)
+    values.emplace("restart_dir", spec.environment[study::kRestartDirVariable] =
+        restarts_->open(id, model));
   templates_.copy_into(spec.work_dir, values);
   Mirror mirror(spec.work_dir, large_);
   // A stranger could lead a full path elsewhere, once the job is under way.
@@ -225,7 +234,23 @@ std::optional<study::InputFault> WorkDirs::learn_from_inputs(JobId id) try {
   return std::nullopt;  // nor can the attempt count
 }
 
+bool WorkDirs::may_continue(JobId id) try {
+  const auto objection = restarts_.value().objection_to_continuing(id);
+  if (!objection) return true;
+  std::ofstream(reach(work_dir(id) / kLogName), std::ios::app)
+      << "\nquorra: this job earns no continuation. " << *objection << '\n';
+  return false;
+} catch (const std::runtime_error& error) {
+  spdlog::warn("run {}: cannot tell whether it got further: {}", id.run, error.what());
+  return false;
+}
+
 void WorkDirs::release(JobId id, bool counted) {
+  try {
+    if (counted && restarts_) restarts_->close(id.run, study_.runs.remove_work_dirs);
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("run {}: its restart folder stays: {}", id.run, error.what());
+  }
   prepared_.erase(work_dir(id));
   const auto fault = counted ? learn_from_inputs(id) : std::nullopt;
   if (fault && !fault->missed.empty()) {

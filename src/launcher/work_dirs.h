@@ -6,6 +6,7 @@
 #include "launcher/collector.h"
 #include "launcher/input_lists.h"
 #include "launcher/large_inputs.h"
+#include "launcher/restart_dirs.h"
 #include "launcher/templates.h"
 #include "launcher/workspace.h"
 #include "platform/os/credentials.h"
@@ -20,12 +21,14 @@ class WorkDirs : public Workspace {
   WorkDirs(study::Study study, std::filesystem::path study_dir, Credentials credentials,
            uint32_t planned_runs);
 
-  JobSpec prepare(JobId id) override;
+  JobSpec prepare(JobId id) override { return prepare_in(0, id); }
+  JobSpec prepare_in(uint32_t slot, JobId id) override;
   bool was_prepared(JobId id) const override;
   bool attaches_late(JobId id) const override;
   size_t room() const override;
   bool watch_inputs() override;
   std::optional<std::string> changed_input(JobId id) override;
+  bool may_continue(JobId id) override;
   void release(JobId id, bool counted) override;
   std::vector<JobId> unreleased() const override { return collector_.expected(); }
   void note_exit_timeout(JobId id) override;
@@ -56,6 +59,7 @@ class WorkDirs : public Workspace {
   Collector collector_;
   InputLists lists_;
   LargeInputs large_;
+  std::optional<RestartDirs> restarts_;
   std::set<std::filesystem::path> flags_;
   LauncherClock::time_point next_watch_;
   LauncherClock::duration took_to_prepare_ = std::chrono::milliseconds(125);  // a guess at first

@@ -113,7 +113,7 @@ void read_design(TomlTable design, TomlTable parameters,
 
 void check_placeholders(const TomlTable& runs, const Study& study) {
   std::vector<std::string> known = draw_parameters(study.design, 0, 0).names;
-  known.insert(known.end(), kBuiltInPlaceholders.begin(), kBuiltInPlaceholders.end());
+  known.insert(known.end(), study.design.built_ins.begin(), study.design.built_ins.end());
   const auto check = [&](const std::string& key, const std::string& text) {
     if (text.find_first_of(" \n") != text.npos) return;  // a script, with braces of its own
     for (const Braces& braces : braces_in(text)) {

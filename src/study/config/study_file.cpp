@@ -14,6 +14,7 @@
 #include "study/config/scenario_keys.h"
 #include "study/config/stop_keys.h"
 #include "study/config/toml_table.h"
+#include "study/sampling/placeholders.h"
 
 namespace quorra::study {
 namespace {
@@ -63,6 +64,12 @@ RunsSpec read_runs(TomlTable table) {
   table.get("stop_early", runs.stop_early);
   table.get("exit_timeout", runs.exit_timeout);
   table.get("max_attempts", runs.max_attempts, 1, 1'000'000);
+  table.get("continue_codes", runs.continue_codes);
+  if (std::ranges::any_of(runs.continue_codes, [](uint64_t code) { return code > 255; }))
+    table.refuse("continue_codes", "must be exit codes, from 0 to 255.");
+  table.get("max_continuations", runs.max_continuations, 1, 1'000'000);
+  table.get("gpus_per_run", runs.gpus_per_run, 0, 100'000);
+  table.get("gpus_per_node", runs.gpus_per_node, 1, 1024);
   table.get("silence_timeout", runs.silence_timeout);
   if (runs.silence_timeout < 2 * kSolverHeartbeat) {
     table.refuse("silence_timeout",
@@ -81,6 +88,29 @@ RunsSpec read_runs(TomlTable table) {
         "is missing.\n  Give the most runs that may go at once, in all allocations together.");
   }
   return runs;
+}
+
+// {slot} and {restart_dir} are filled in only if the study file asks for them, since a template may
+// have those braces for ends of its own, and a parameter those names.
+void add_built_ins(TomlTable runs, Study& study) {
+  std::vector<std::string> texts = study.runs.command;
+  texts.insert(texts.end(), study.runs.links.begin(), study.runs.links.end());
+  for (const auto& [name, value] : study.runs.environment) texts.push_back(value);
+  Design& design = study.design;
+  const auto add = [&](const std::string& name, bool is_wanted) {
+    for (const std::string& text : texts) {
+      is_wanted |=
+          !has_format_strings(text) && std::ranges::count(braces_in(text), name, &Braces::name) > 0;
+    }
+    if (is_wanted && std::ranges::count(design.not_placeholders, "{" + name + "}") == 0 &&
+        std::ranges::count(draw_parameters(design, 0, 0).names, name) == 0)
+      design.built_ins.push_back(name);
+  };
+  add("slot", study.runs.gpus_per_run > 0);
+  add("restart_dir", !study.runs.continue_codes.empty());
+  // A solver that waits in finish still has its GPU's memory, or whatever else its slot stands for.
+  if (!runs.has("overlap") && (study.runs.gpus_per_run > 0 || design.has_built_in("slot")))
+    study.runs.overlap = false;
 }
 
 ServerSpec read_server(TomlTable table) {
@@ -161,6 +191,7 @@ Study parse_study(const std::string& text, const std::string& file,
   read_design(design, parameters, table_text, study);
   read_scenarios(top, study);
   plan_run_counts(runs, study);
+  add_built_ins(runs, study);
   check_placeholders(runs, study);
   study.server = read_server(server);
   study.estimator.planned_runs = study.design.scenarios.draws(study.runs.count);

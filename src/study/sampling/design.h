@@ -1,6 +1,7 @@
 // The design of experiments: which parameters each run gets, and in what order runs start.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <string>
@@ -11,6 +12,9 @@
 #include "study/sampling/table.h"
 
 namespace quorra::study {
+
+// No parameter may have one of these names.
+inline const std::vector<std::string> kBuiltInPlaceholders = {"run", "attempt", "home"};
 
 enum class Sampling : uint8_t { kMonteCarlo, kLatinHypercube, kSobol };
 
@@ -34,6 +38,10 @@ struct Design {
   estimator::Scenarios scenarios;
   std::string scenario_column;  // of `given`, if one assigns them
   ParameterTable settings;      // what each scenario gives its runs
+  // The names that the launcher fills in besides the parameters'. Some studies have more.
+  std::vector<std::string> built_ins = kBuiltInPlaceholders;
+
+  bool has_built_in(std::string_view name) const { return std::ranges::count(built_ins, name) > 0; }
 };
 
 // The parameter that has a run's scenario.

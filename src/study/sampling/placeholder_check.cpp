@@ -70,7 +70,7 @@ struct PlaceholderCheck::Text {
 };
 
 PlaceholderCheck::PlaceholderCheck(const Design& design, uint32_t runs)
-    : allowed_(design.not_placeholders) {
+    : allowed_(design.not_placeholders), built_ins_(design.built_ins) {
   // Every draw is a number, so one stands for them all.
   table_ = draw_parameters(design, 1, design.given.names.empty() ? design.scenarios.count() : runs);
   // Its name is only a label, if a scenario has more to give.
@@ -90,7 +90,7 @@ void PlaceholderCheck::add_template(const std::string& file, std::string_view te
 void PlaceholderCheck::add(const Text& text) {
   for (const Braces& braces : braces_in(text.text)) {
     const bool is_parameter = std::ranges::count(table_.names, braces.name) > 0;
-    if (!is_parameter && std::ranges::count(kBuiltInPlaceholders, braces.name) == 0) {
+    if (!is_parameter && std::ranges::count(built_ins_, braces.name) == 0) {
       if (!is_allowed(braces.whole)) check_unknown(text, braces);
       continue;
     }
@@ -145,7 +145,7 @@ void PlaceholderCheck::check_format(const Text& text, const Braces& braces) try 
   if (braces.format.empty() || !tried_.emplace(braces.whole).second) return;
   const size_t column = std::ranges::find(table_.names, braces.name) - table_.names.begin();
   if (column == table_.names.size()) {
-    formatted(braces, braces.name == "home" ? "/" : "0");
+    formatted(braces, braces.name == "home" || braces.name == "restart_dir" ? "/" : "0");
     return;
   }
   for (const auto& row : table_.rows) formatted(braces, row[column]);

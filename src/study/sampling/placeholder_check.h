@@ -13,9 +13,6 @@
 
 namespace quorra::study {
 
-// The names that the launcher fills in besides the parameters'.
-inline const std::vector<std::string> kBuiltInPlaceholders = {"run", "attempt", "home"};
-
 // Give it every text that a solver gets, and then call finish(). Any call may throw UserError,
 // which names the place and the remedy.
 class PlaceholderCheck {
@@ -44,7 +41,7 @@ class PlaceholderCheck {
   bool is_allowed(std::string_view mark) const;
 
   ParameterTable table_;
-  std::vector<std::string> allowed_;
+  std::vector<std::string> allowed_, built_ins_;
   std::set<std::string, std::less<>> used_, tried_;
   // Refusals that hold if a parameter turns out to have no placeholder: that one, or any.
   std::map<std::string, std::string, std::less<>> if_unused_;
