@@ -18,10 +18,12 @@ module quorra
     integer :: steps = 0
   contains
     procedure, private :: attach_64, attach_32, place_64, place_32, send_64, send_32
+    procedure, private :: send_at_64, send_at_32
     generic :: attach => attach_64, attach_32
     generic :: attach_place => place_64, place_32
     generic :: send => send_64, send_32
-    procedure :: finish, abandon, detach, field_steps, field_cells
+    generic :: send_at => send_at_64, send_at_32
+    procedure :: finish, abandon, detach, field_steps, field_cells, step_times
   end type
 
   abstract interface
@@ -41,6 +43,13 @@ module quorra
       integer(c_int64_t), value :: step
       integer(c_size_t), value :: count
     end function
+    integer(c_int) function c_sender_at(handle, field, time, values, count) bind(c)
+      import
+      type(c_ptr), value :: handle, values
+      character(kind=c_char), intent(in) :: field(*)
+      real(c_double), value :: time
+      integer(c_size_t), value :: count
+    end function
   end interface
   procedure(c_getter), bind(c, name="quorra_run_id") :: c_run_id
   procedure(c_getter), bind(c, name="quorra_attempt") :: c_attempt
@@ -51,6 +60,8 @@ module quorra
   procedure(c_field_getter), bind(c, name="quorra_field_cells") :: c_field_cells
   procedure(c_sender), bind(c, name="quorra_send_f64") :: c_send_64
   procedure(c_sender), bind(c, name="quorra_send_f32") :: c_send_32
+  procedure(c_sender_at), bind(c, name="quorra_send_at_f64") :: c_send_at_64
+  procedure(c_sender_at), bind(c, name="quorra_send_at_f32") :: c_send_at_32
 
   interface
     integer(c_int) function c_attach(comm, dir, run, cell_ids, count, centres, axes, handle) &
@@ -69,6 +80,14 @@ module quorra
       character(kind=c_char), intent(in) :: place(*)
       integer(c_int64_t), intent(in) :: cell_ids(*)
       integer(c_size_t), value :: count, axes
+    end function
+    integer(c_int) function c_step_times(handle, field, times, count) &
+      bind(c, name="quorra_step_times")
+      import
+      type(c_ptr), value :: handle
+      character(kind=c_char), intent(in) :: field(*)
+      real(c_double), intent(out) :: times(*)
+      integer(c_size_t), intent(out) :: count
     end function
     integer(c_int) function c_finish(handle) bind(c, name="quorra_finish")
       import
@@ -176,7 +195,7 @@ contains
     is_empty = dimensions > 0 .and. elements <= 0
   end function
 
-  ! These two copy ids, which have one dimension. Their rank is assumed for the reason at send_64.
+  ! These two copy ids, which have one dimension. Their rank is assumed for the reason at locate_64.
   function ids_64(cell_ids) result(copy)
     integer(c_int64_t), intent(in), target :: cell_ids(..)
     integer(c_int64_t), allocatable :: copy(:)
@@ -263,18 +282,15 @@ contains
     if (transfer(second, 0_c_intptr_t) - transfer(first, 0_c_intptr_t) == bits/8) if_adjacent = first
   end function
 
-  ! `values` has one dimension. If it were declared so, gfortran would lose the stride of some
-  ! arguments: see journal/bugs/fortran-row-is-sent-with-its-neighbours.md.
-  subroutine send_64(self, field, step, values, status)
-    class(quorra_run), intent(in) :: self
-    character(*), intent(in) :: field
-    integer, intent(in) :: step
+  ! These two give the address of the values, or of a contiguous `copy` of them. `values` has one
+  ! dimension. If it were declared so, gfortran would lose the stride of some arguments:
+  ! see journal/bugs/fortran-row-is-sent-with-its-neighbours.md.
+  subroutine locate_64(values, copy, address)
     real(c_double), intent(in), target :: values(..)
-    integer, intent(out), optional :: status
+    real(c_double), allocatable, target, intent(out) :: copy(:)
+    type(c_ptr), intent(out) :: address
     real(c_double), pointer :: row(:)
-    real(c_double), allocatable, target :: copy(:)
     real(c_double), target :: nothing(0)
-    type(c_ptr) :: address
 
     if (is_empty(rank(values), size(values))) then
       row => nothing
@@ -294,8 +310,59 @@ contains
       copy(:size(row)) = row
       address = c_loc(copy)
     end if
-    call settle(c_send_64(self%handle, trim(field)//c_null_char, int(step, c_int64_t), &
-                          address, size(row, kind=c_size_t)), status)
+  end subroutine
+
+  subroutine locate_32(values, copy, address)
+    real(c_float), intent(in), target :: values(..)
+    real(c_float), allocatable, target, intent(out) :: copy(:)
+    type(c_ptr), intent(out) :: address
+    real(c_float), pointer :: row(:)
+    real(c_float), target :: nothing(0)
+
+    if (is_empty(rank(values), size(values))) then
+      row => nothing
+    else
+      select rank (values)
+      rank (1)
+        row => values
+      rank default
+        error stop "quorra: send takes an array of one dimension"
+      end select
+    end if
+    address = c_null_ptr
+    if (size(row) > 1) address = if_adjacent(c_loc(row(lbound(row, 1))), &
+                                             c_loc(row(lbound(row, 1) + 1)), storage_size(row))
+    if (.not. c_associated(address)) then
+      allocate (copy(max(size(row), 1)))
+      copy(:size(row)) = row
+      address = c_loc(copy)
+    end if
+  end subroutine
+
+  subroutine send_64(self, field, step, values, status)
+    class(quorra_run), intent(in) :: self
+    character(*), intent(in) :: field
+    integer, intent(in) :: step
+    real(c_double), intent(in), target :: values(..)
+    integer, intent(out), optional :: status
+    real(c_double), allocatable, target :: copy(:)
+    type(c_ptr) :: address
+    call locate_64(values, copy, address)
+    call settle(c_send_64(self%handle, trim(field)//c_null_char, int(step, c_int64_t), address, &
+                          max(size(values, kind=c_size_t), 0_c_size_t)), status)
+  end subroutine
+
+  subroutine send_at_64(self, field, time, values, status)
+    class(quorra_run), intent(in) :: self
+    character(*), intent(in) :: field
+    real(c_double), intent(in) :: time
+    real(c_double), intent(in), target :: values(..)
+    integer, intent(out), optional :: status
+    real(c_double), allocatable, target :: copy(:)
+    type(c_ptr) :: address
+    call locate_64(values, copy, address)
+    call settle(c_send_at_64(self%handle, trim(field)//c_null_char, time, address, &
+                             max(size(values, kind=c_size_t), 0_c_size_t)), status)
   end subroutine
 
   subroutine send_32(self, field, step, values, status)
@@ -304,32 +371,36 @@ contains
     integer, intent(in) :: step
     real(c_float), intent(in), target :: values(..)
     integer, intent(out), optional :: status
-    real(c_float), pointer :: row(:)
     real(c_float), allocatable, target :: copy(:)
-    real(c_float), target :: nothing(0)
     type(c_ptr) :: address
-
-    if (is_empty(rank(values), size(values))) then
-      row => nothing
-    else
-      select rank (values)
-      rank (1)
-        row => values
-      rank default
-        error stop "quorra: send takes an array of one dimension"
-      end select
-    end if
-    address = c_null_ptr
-    if (size(row) > 1) address = if_adjacent(c_loc(row(lbound(row, 1))), &
-                                             c_loc(row(lbound(row, 1) + 1)), storage_size(row))
-    if (.not. c_associated(address)) then
-      allocate (copy(max(size(row), 1)))
-      copy(:size(row)) = row
-      address = c_loc(copy)
-    end if
-    call settle(c_send_32(self%handle, trim(field)//c_null_char, int(step, c_int64_t), &
-                          address, size(row, kind=c_size_t)), status)
+    call locate_32(values, copy, address)
+    call settle(c_send_32(self%handle, trim(field)//c_null_char, int(step, c_int64_t), address, &
+                          max(size(values, kind=c_size_t), 0_c_size_t)), status)
   end subroutine
+
+  subroutine send_at_32(self, field, time, values, status)
+    class(quorra_run), intent(in) :: self
+    character(*), intent(in) :: field
+    real(c_double), intent(in) :: time
+    real(c_float), intent(in), target :: values(..)
+    integer, intent(out), optional :: status
+    real(c_float), allocatable, target :: copy(:)
+    type(c_ptr) :: address
+    call locate_32(values, copy, address)
+    call settle(c_send_at_32(self%handle, trim(field)//c_null_char, time, address, &
+                             max(size(values, kind=c_size_t), 0_c_size_t)), status)
+  end subroutine
+
+  ! Empty if the field has no times.
+  function step_times(self, field) result(times)
+    class(quorra_run), intent(in) :: self
+    character(*), intent(in) :: field
+    real(c_double), allocatable :: times(:)
+    integer(c_size_t) :: count
+    allocate (times(self%field_steps(field)))
+    call settle(c_step_times(self%handle, trim(field)//c_null_char, times, count))
+    times = times(:count)
+  end function
 
   subroutine finish(self, status)
     class(quorra_run), intent(inout) :: self

@@ -222,6 +222,13 @@ class QuorraStream : public fvMeshFunctionObject {
         for (Source& source : sources_) send(source);
       });
     }
+    // With after_end, the study would take this for a short run.
+    if (run_ && !steady_ && was_stopped()) {
+      or_stop([this] {
+        throw Mistake("it was stopped at " + time_.timeName() +
+                      ", before its endTime. For a shorter run, lower that before it starts");
+      });
+    }
     if (run_) finish();  // if it is too early, Quorra explains
     return true;
   }
@@ -287,6 +294,8 @@ class QuorraStream : public fvMeshFunctionObject {
     return index;
   }
 
+  bool was_stopped() const { return time_.value() < end_time_ - time_.deltaTValue() / 2; }
+
   // An early end proves nothing: a guard against divergence or a limit on the clock brings one too.
   void check_converged() const {
     // mustConverge keeps unconverged runs out of the maps; the gain was not measured. Off because
@@ -294,7 +303,7 @@ class QuorraStream : public fvMeshFunctionObject {
     // Turn it on for a steady case that has one. See
     // journal/bugs/mustconverge-takes-any-stop-for-convergence.md.
     if (!settings_.lookupOrDefault("mustConverge", false) || has_converged(mesh_)) return;
-    if (time_.value() < end_time_ - time_.deltaTValue() / 2) {
+    if (was_stopped()) {
       throw Mistake("it was stopped at " + time_.timeName() +
                     ", before it had met the residualControl in fvSolution. If that stop means "
                     "that it has converged, remove mustConverge");

@@ -135,11 +135,22 @@ QUORRA_API quorra_status quorra_send_f64(quorra_run* run, const char* field, int
 QUORRA_API quorra_status quorra_send_f32(quorra_run* run, const char* field, int64_t step,
                                          const float* values, size_t count);
 
+/* Collective. Like quorra_send_f64, but as often as the solver likes: `time` is in the units of the
+ * field's [time], and later than that of its last send. Derived fields see every send. If the field
+ * itself is kept, each of its steps is interpolated linearly between the sends on either side.
+ * Within a run, a field is sent either by step or by time. */
+QUORRA_API quorra_status quorra_send_at_f64(quorra_run* run, const char* field, double time,
+                                            const double* values, size_t count);
+/* quorra_send_at_f64, for floats. */
+QUORRA_API quorra_status quorra_send_at_f32(quorra_run* run, const char* field, double time,
+                                            const float* values, size_t count);
+
 /* Collective, in place of a send. For a binding that finds this rank's values unfit to pass on: all
  * ranks get QUORRA_BAD_INPUT, and `reason`, which should read well after "run 7 was refused: ". */
 QUORRA_API quorra_status quorra_refuse_send(quorra_run* run, const char* reason);
 
-/* Collective. Call after the last step of every field. Waits for the acknowledgment.
+/* Collective. Says that the run has ended well, and waits for the acknowledgment. Call it after the
+ * last step or time of every field; or earlier, if the fields have `after_end`.
  * QUORRA_OK: every cell reflects this run exactly once, from now on. */
 QUORRA_API quorra_status quorra_finish(quorra_run* run);
 
@@ -172,12 +183,21 @@ QUORRA_API quorra_status quorra_directory_is_copy(const char* dir, int* is_copy)
 QUORRA_API quorra_status quorra_check_centres(const char* dir, const char* place,
                                               const double* centres, size_t count, size_t axes);
 
+/* For `quorra feed`: works out a formula that the `quorra` program has encoded, for `count` cells.
+ * `inputs` has `count` values for each of the formula's names in turn. */
+QUORRA_API quorra_status quorra_evaluate(const void* formula, size_t formula_bytes,
+                                         const double* inputs, size_t count, double* results);
+
 /* Explains this thread's last failed call. Valid until its next one. */
 QUORRA_API const char* quorra_error(void);
 
 /* The QUORRA_VERSION of the library that is loaded, which may be newer than this header's. */
 QUORRA_API const char* quorra_version(void);
 
+/* The study's directory, as an absolute path. Valid until quorra_detach. */
+QUORRA_API const char* quorra_directory(const quorra_run* run);
+/* The `patience_s` that holds for this run. */
+QUORRA_API double quorra_patience(const quorra_run* run);
 /* The run's id, from 0. */
 QUORRA_API int64_t quorra_run_id(const quorra_run* run);
 /* Which attempt at the run this is: 1, 2, ... */
@@ -202,6 +222,9 @@ QUORRA_API int64_t quorra_field_cells(const quorra_run* run, const char* field);
 QUORRA_API const char* quorra_field_place(const quorra_run* run, const char* field);
 /* 1 if the study says what NaN stands for in it, so that NaN may be sent. */
 QUORRA_API int quorra_field_takes_nan(const quorra_run* run, const char* field);
+/* Like the next, but in the units of the field's [time], which quorra_send_at_f64 takes. */
+QUORRA_API quorra_status quorra_step_times(const quorra_run* run, const char* field, double* times,
+                                           size_t* count);
 /* Gives the times at which the maps show a field's steps: in seconds, or as the study's file has
  * them if their units are not known. `seconds` needs room for quorra_field_steps values. `*count`
  * becomes that many, or 0 if the field has no times. Not collective: it reads the study's

@@ -70,6 +70,20 @@ class Run {
     send_elements(field, step, values, 0);
   }
 
+  // Collective. Like send(), but at any time, in the units of the field's [time].
+  void send_at(const std::string& field, double time, const double* values, size_t count) {
+    check(quorra_send_at_f64(run_.get(), field.c_str(), time, values, count));
+  }
+  // The same, for floats.
+  void send_at(const std::string& field, double time, const float* values, size_t count) {
+    check(quorra_send_at_f32(run_.get(), field.c_str(), time, values, count));
+  }
+  // The same, for whatever send() takes.
+  template <class Values>
+  void send_at(const std::string& field, double time, const Values& values) {
+    send_elements(field, time, values, 0);
+  }
+
   // Collective. Returns once the run counts, with the epoch from which it does.
   int64_t finish() {
     check(quorra_finish(run_.get()));
@@ -101,11 +115,11 @@ class Run {
   }
   // The times at which the maps show that field's steps, in seconds; empty if it has none.
   std::vector<double> times(const std::string& field) const {
-    std::vector<double> seconds(static_cast<size_t>(steps(field)));
-    size_t count = 0;
-    check(quorra_field_times(run_.get(), field.c_str(), seconds.data(), &count));
-    seconds.resize(count);
-    return seconds;
+    return times_from(quorra_field_times, field);
+  }
+  // The same in the units of the field's [time], which send_at() takes.
+  std::vector<double> step_times(const std::string& field) const {
+    return times_from(quorra_step_times, field);
   }
   // The study's own number of steps, and the time of the last, or NaN.
   std::pair<int64_t, double> study_end() const {
@@ -128,29 +142,47 @@ class Run {
   template <class Values>
   using Packed = std::vector<typename std::decay<decltype(*std::declval<Values&>().data())>::type>;
 
-  template <class Values>
-  auto send_elements(const std::string& field, int64_t step, const Values& values, int)
+  std::vector<double> times_from(decltype(quorra_step_times)* call,
+                                 const std::string& field) const {
+    std::vector<double> found(static_cast<size_t>(steps(field)));
+    size_t count = 0;
+    check(call(run_.get(), field.c_str(), found.data(), &count));
+    found.resize(count);
+    return found;
+  }
+
+  template <class Value>
+  void put(const std::string& field, int64_t step, const Value* values, size_t count) {
+    send(field, step, values, count);
+  }
+  template <class Value>
+  void put(const std::string& field, double time, const Value* values, size_t count) {
+    send_at(field, time, values, count);
+  }
+
+  template <class When, class Values>
+  auto send_elements(const std::string& field, When when, const Values& values, int)
       -> decltype(void(values.outerStride())) {
     const int64_t lines = values.outerSize(), length = values.innerSize();
     if (values.innerStride() == 1 && (lines == 1 || values.outerStride() == length))
-      return send(field, step, values.data(), static_cast<size_t>(lines * length));
+      return put(field, when, values.data(), static_cast<size_t>(lines * length));
     Packed<Values> packed;
     for (int64_t line = 0; line < lines; ++line) {
       for (int64_t at = 0; at < length; ++at)
         packed.push_back(values.data()[line * values.outerStride() + at * values.innerStride()]);
     }
-    send(field, step, packed.data(), packed.size());
+    put(field, when, packed.data(), packed.size());
   }
 
-  template <class Values>
-  void send_elements(const std::string& field, int64_t step, const Values& values, long) {
+  template <class When, class Values>
+  void send_elements(const std::string& field, When when, const Values& values, long) {
     size_t count = 0;
     bool is_packed = true;
     for (const auto& value : values) is_packed &= &value == values.data() + count++;
-    if (is_packed) return send(field, step, values.data(), count);
+    if (is_packed) return put(field, when, values.data(), count);
     Packed<Values> packed;
     for (const auto& value : values) packed.push_back(value);
-    send(field, step, packed.data(), count);
+    put(field, when, packed.data(), count);
   }
 
   static void check(quorra_status status) {

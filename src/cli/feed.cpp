@@ -12,6 +12,7 @@
 #include "platform/base/errors.h"
 #include "platform/os/descriptor.h"
 #include "platform/os/process.h"
+#include "study/config/expression.h"
 #include "study/config/study_file.h"
 #include "study/directory/directory.h"
 #include "study/mesh/study_fingerprint.h"
@@ -44,6 +45,7 @@ struct FeedOptions {
   std::vector<std::string> sources;
   std::vector<std::string> command;
   std::string ids;
+  std::string ended;
   std::string study_file;
   bool preview = false;
   bool remove = false;
@@ -83,6 +85,7 @@ nlohmann::json describe_source(size_t index, const study::Study& study,
   field["units"] = kept == study.fields.end() ? "" : kept->units;
   field["is_single"] =
       kept != study.fields.end() && estimator::value_bytes(kept->precision) == sizeof(float);
+  field["may_end_early"] = source.may_end_early();
   field["takes_nan"] = source.missing.has_value();
   if (source.fill_value) field["fill_value"] = *source.fill_value;
   if (place.mesh) field["in_degrees"] = place.mesh->in_degrees();
@@ -94,6 +97,29 @@ nlohmann::json describe_source(size_t index, const study::Study& study,
                      {"units", time->units}};
   }
   return field;
+}
+
+// Whether its result is in the units of its inputs, as a difference is.
+bool keeps_units(const study::Formula& formula) {
+  using enum study::Formula::Operation;
+  constexpr std::array kKeeping = {kInput, kAdd, kSubtract, kNegate, kAbs, kHypot, kMin, kMax};
+  return std::ranges::all_of(formula.program, [&](const study::Formula::Instruction& one) {
+    return one.operation == kNumber ? one.operand == 0
+                                    : std::ranges::count(kKeeping, one.operation) > 0;
+  });
+}
+
+// Of FIELD=FILES:=EXPRESSION[@STEPS]. Null for any other --field.
+nlohmann::json describe_formula(const std::string& source) try {
+  const size_t colon = source.find(':');
+  if (colon == source.npos || source[colon + 1] != '=') return nullptr;
+  const std::string rest = source.substr(colon + 2);
+  const study::Formula formula = study::parse_expression(rest.substr(0, rest.rfind('@')));
+  if (formula.names.empty()) throw UserError("names no array.\n  Name one of the files'.");
+  return {
+      {"names", formula.names}, {"code", encode(formula)}, {"keeps_units", keeps_units(formula)}};
+} catch (const UserError& mistake) {
+  throw UserError(fmt::format("--field {} {}", source, mistake.what()));
 }
 
 // A descriptor for Python to inherit, with the x, y and z of each id of a mesh that is in a file.
@@ -143,6 +169,8 @@ int feed(const std::string& path, const FeedOptions& options) {
   const bool has_file = !options.study_file.empty();
   if (path.empty() && !has_file)
     throw UserError("--dir is required.\n  Or, with --preview, give the study file with --study.");
+  nlohmann::json formulas;
+  for (const std::string& source : options.sources) formulas[source] = describe_formula(source);
   const std::string python = choose_python();
   const study::StudyDirectory directory(
       has_file ? scratch_directory_for(study::read_study(fs::path(options.study_file)))
@@ -151,6 +179,8 @@ int feed(const std::string& path, const FeedOptions& options) {
   nlohmann::json job = {
       {"dir", directory.path()},
       {"sources", options.sources},
+      {"formulas", formulas},
+      {"ended", options.ended},
       {"command", options.command},
       {"ids", options.ids},
       {"delete", options.remove},
@@ -163,8 +193,10 @@ int feed(const std::string& path, const FeedOptions& options) {
   job["start_timeout"] = options.start_timeout.value_or(usual_start_timeout(study).count());
   job["step_timeout"] = Seconds(study.runs.step_timeout).count();
   job["close_timeout"] = std::min<Seconds>(kMostTimeToClose, study.runs.step_timeout).count();
-  for (size_t index = 0; index < study.sources.size(); ++index)
-    job["fields"][study.sources[index].name] = describe_source(index, study, options);
+  for (size_t index = 0; index < study.sources.size(); ++index) {
+    if (study.sources[index].is_sent())
+      job["fields"][study.sources[index].name] = describe_source(index, study, options);
+  }
   // A raster of another size still follows the mesh's order, which no fingerprint can then tell.
   for (size_t place = 0; options.any_mesh && place < study.places.size(); ++place) {
     const auto& [name, cells, mesh] = study.places[place];
@@ -185,7 +217,8 @@ Command::Action define(CLI::App& app) {
   const auto options = std::make_shared<FeedOptions>();
   app.add_option("--field", options->sources,
                  "Where a field's values are, such as 'depth=out-*.vtu:H'. FILES may have {run}. "
-                 "ARRAY may be U[0], |U| or |U,V|. STEPS may be FIRST:STOP:STRIDE or last")
+                 "ARRAY may be U[0], |U|, |U,V| or =EXPRESSION. STEPS may be FIRST:STOP:STRIDE, "
+                 "last, or times, to send all at their own times")
       ->type_name("FIELD=FILES[:ARRAY][@STEPS]")
       ->allow_extra_args(false)
       ->required();
@@ -198,6 +231,9 @@ Command::Action define(CLI::App& app) {
                    "Show what would be sent, and what each check finds. Sends and deletes nothing");
   app.add_option("--study", options->study_file, "For --preview: a study file, in place of --dir")
       ->needs(preview);
+  app.add_option("--ended", options->ended,
+                 "What the solver writes only at a good end. A run that ends early needs it")
+      ->type_name("FILE[:TEXT]");
   app.add_option("--ids", options->ids, "The array of a VTK or XDMF file that has the cells' ids");
   // A .vtu of a million cells then took 0.45 s a step for 1.1, on a busy machine. Off because
   // misplaced values would count unnoticed. Turn it on only if the check refuses files that you

@@ -12,5 +12,5 @@ set_target_properties(quorra_shared PROPERTIES OUTPUT_NAME quorra EXPORT_NAME qu
                       VERSION ${PROJECT_VERSION} SOVERSION 0 QUORRA_STATIC_OPENSSL ON)
 quorra_final_rpath(quorra_shared)
 
-# Its loops become vector code only with these, and run where nothing traps (journal/fields.md).
-set_source_files_properties(derived.cpp PROPERTIES COMPILE_OPTIONS "-O3;-fno-trapping-math")
+# Their loops become vector code only with these, and run where nothing traps (journal/fields.md).
+set_source_files_properties(derived.cpp workings.cpp PROPERTIES COMPILE_OPTIONS "-O3;-fno-trapping-math")

@@ -7,7 +7,7 @@
 #include "platform/os/files.h"
 #include "study/directory/spare.h"
 #include "study/directory/trust.h"
-#include "study/time_units.h"
+#include "study/step_times.h"
 
 struct quorra_run : quorra::client::RunWriter {
   using RunWriter::RunWriter;
@@ -59,13 +59,33 @@ quorra_status answer_about_directory(Call call) try {
 
 const quorra::study::Source* source_of(const quorra_run* run, const char* field) {
   for (const quorra::study::Source& source : run->layout().sources) {
-    if (field && source.name == field) return &source;
+    if (field && source.name == field && source.is_sent()) return &source;
   }
   return nullptr;
 }
 
-double seconds_at(const quorra::study::TimeSpec& time, uint32_t step) {
-  return time.at(step) * quorra::study::TimeUnits(time.units).seconds.value_or(1);
+template <class Value>
+quorra_status send(quorra_run* run, const char* field, quorra::client::When when,
+                   const Value* values, size_t count) {
+  return answer(run, [&] { return run->send(field, when, std::span(values, values ? count : 0)); });
+}
+
+quorra_status give_times(const quorra_run* run, const char* field, bool in_seconds, double* times,
+                         size_t* count) {
+  return answer_about_directory([&] {
+    if (!run || !count) throw quorra::UserError("an argument is NULL.");
+    *count = 0;
+    const auto* source = source_of(run, field);
+    if (!source) return;
+    auto time = quorra::study::read_definition(run->study_path())
+                    .times.of_sources.at(source - run->layout().sources.data());
+    if (!time) return;
+    if (!times) throw quorra::UserError("an argument is NULL.");
+    if (!in_seconds) time->units.clear();
+    const quorra::client::DefaultArithmetic arithmetic;
+    std::ranges::copy(quorra::study::seconds_of(*time, source->steps), times);
+    *count = source->steps;
+  });
 }
 
 }  // namespace
@@ -87,12 +107,22 @@ quorra_status quorra_attach_place(quorra_run* run, const char* place, const int6
 
 quorra_status quorra_send_f64(quorra_run* run, const char* field, int64_t step,
                               const double* values, size_t count) {
-  return answer(run, [&] { return run->send(field, step, values, count); });
+  return send(run, field, {step}, values, count);
 }
 
 quorra_status quorra_send_f32(quorra_run* run, const char* field, int64_t step, const float* values,
                               size_t count) {
-  return answer(run, [&] { return run->send(field, step, values, count); });
+  return send(run, field, {step}, values, count);
+}
+
+quorra_status quorra_send_at_f64(quorra_run* run, const char* field, double time,
+                                 const double* values, size_t count) {
+  return send(run, field, {.time = time}, values, count);
+}
+
+quorra_status quorra_send_at_f32(quorra_run* run, const char* field, double time,
+                                 const float* values, size_t count) {
+  return send(run, field, {.time = time}, values, count);
 }
 
 quorra_status quorra_refuse_send(quorra_run* run, const char* reason) {
@@ -143,10 +173,25 @@ quorra_status quorra_check_centres(const char* dir, const char* place, const dou
   });
 }
 
+quorra_status quorra_evaluate(const void* formula, size_t formula_bytes, const double* inputs,
+                              size_t count, double* results) {
+  return answer_about_directory([&] {
+    const auto decoded = quorra::decode<quorra::study::Formula>(
+        {static_cast<const std::byte*>(formula), formula_bytes});
+    std::vector<quorra::study::CellValues> arrays;
+    while (arrays.size() < decoded.names.size())
+      arrays.emplace_back(std::span(inputs + arrays.size() * count, count));
+    const quorra::client::DefaultArithmetic arithmetic;
+    decoded.evaluate(arrays, 0, {results, count});
+  });
+}
+
 const char* quorra_error(void) { return last_error; }
 
 const char* quorra_version(void) { return QUORRA_VERSION; }
 
+const char* quorra_directory(const quorra_run* run) { return run->study_path().c_str(); }
+double quorra_patience(const quorra_run* run) { return run->patience_s(); }
 int64_t quorra_run_id(const quorra_run* run) { return run->run(); }
 int64_t quorra_attempt(const quorra_run* run) { return run->attempt(); }
 int64_t quorra_epoch(const quorra_run* run) { return run->epoch(); }
@@ -162,7 +207,7 @@ int64_t quorra_step_count(const quorra_run* run) {
 
 const char* quorra_field_name(const quorra_run* run, size_t index) {
   const std::vector<quorra::study::Source>& sources = run->layout().sources;
-  return index < sources.size() ? sources[index].name.c_str() : nullptr;
+  return index < sources.size() && sources[index].is_sent() ? sources[index].name.c_str() : nullptr;
 }
 
 int64_t quorra_field_steps(const quorra_run* run, const char* field) {
@@ -185,20 +230,14 @@ int quorra_field_takes_nan(const quorra_run* run, const char* field) {
   return source && source->missing;
 }
 
+quorra_status quorra_step_times(const quorra_run* run, const char* field, double* times,
+                                size_t* count) {
+  return give_times(run, field, false, times, count);
+}
+
 quorra_status quorra_field_times(const quorra_run* run, const char* field, double* seconds,
                                  size_t* count) {
-  return answer_about_directory([&] {
-    if (!run || !count) throw quorra::UserError("an argument is NULL.");
-    *count = 0;
-    const auto* source = source_of(run, field);
-    if (!source) return;
-    const auto times = quorra::study::read_definition(run->study_path()).times;
-    const auto& time = times.of_sources.at(source - run->layout().sources.data());
-    if (!time) return;
-    if (!seconds) throw quorra::UserError("an argument is NULL.");
-    for (uint32_t step = 0; step < source->steps; ++step) seconds[step] = seconds_at(*time, step);
-    *count = source->steps;
-  });
+  return give_times(run, field, true, seconds, count);
 }
 
 quorra_status quorra_study_end(const quorra_run* run, int64_t* steps, double* seconds) {
@@ -206,7 +245,8 @@ quorra_status quorra_study_end(const quorra_run* run, int64_t* steps, double* se
     if (!run || !steps || !seconds) throw quorra::UserError("an argument is NULL.");
     const auto times = quorra::study::read_definition(run->study_path()).times;
     *steps = times.steps;
-    *seconds = times.of_study ? seconds_at(*times.of_study, times.steps - 1) : NAN;
+    *seconds =
+        times.of_study ? quorra::study::seconds_of(*times.of_study, times.steps).back() : NAN;
   });
 }
 

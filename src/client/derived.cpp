@@ -1,5 +1,7 @@
 #include "client/derived.h"
 
+#include <fmt/core.h>
+
 #include "client/convert.h"
 
 namespace quorra::client {
@@ -7,10 +9,9 @@ namespace {
 
 using Kind = study::Derivation::Kind;
 
-double before_any_step(const study::Field& field) {
-  if (field.never) return field.never->stored;
-  if (field.derived->is_time()) return 0;
-  return field.derived->kind == Kind::kPeak ? -INFINITY : INFINITY;
+double before_any_step(const study::Field& field, Kind kind) {
+  if (field.never || kind == Kind::kLowest) return INFINITY;
+  return kind == Kind::kPeak ? -INFINITY : 0;
 }
 
 // A step stands for half of the time to each of its neighbours.
@@ -26,23 +27,50 @@ study::DecimalScale scale_of(std::span<const double> times) {
 
 }  // namespace
 
-Derived::Derived(const study::Layout& layout, uint32_t field, size_t count)
-    : field_(field),
-      how_(layout.fields[field].derived.value()),
+Derived::Derived(const study::Layout& layout, uint32_t field)
+    : field_(layout.fields[field]),
+      how_(field_.derived.value()),
       times_(layout.sources[how_.source].times),
-      scale_(scale_of(times_)),
-      result_(count, before_any_step(layout.fields[field])) {
-  if (how_.kind == Kind::kTimeOfPeak) peak_.assign(count, how_.above.value_or(-INFINITY));
+      scale_(scale_of(times_)) {}
+
+double Derived::time_of(When when) const {
+  if (!how_.is_time()) return 0;
+  if (!when.time) return times_[when.step];
+  if (!field_.never) return *when.time;
+  if (*when.time <= times_.back() + round_off(times_.front(), times_.back(), times_.size()))
+    return std::min(*when.time, times_.back());
+  throw UserError(fmt::format(
+      "it sent the time {}, and \"{}\" can show none after the study's last, {}. Send times in the "
+      "units of [time], and stop at its last, or give the study enough steps for its longest run",
+      *when.time, field_.name, times_.back()));
 }
 
-template <class Value>
-void Derived::add(uint32_t step, const Value* values) {
+void Derived::add(When when, study::CellValues values, study::CellValues leading) {
   const DefaultArithmetic arithmetic;
-  const auto update = [values, result = result_.data(), count = result_.size()](auto rule) {
+  const double now = time_of(when);
+  const size_t count = study::size_of(values);
+  QUORRA_CHECK(study::size_of(leading) == count && (!last_time_ || result_.size() == count));
+  result_.resize(count, before_any_step(field_, how_.kind));
+  std::visit([&](auto own, auto other) { add(when, now, own.data(), other.data()); }, values,
+             leading);
+  last_time_ = now;
+}
+
+template <class Value, class Leading>
+void Derived::add(When when, double now, const Value* values, const Leading* leading) {
+  const size_t count = result_.size();
+  const auto update = [values, count, result = result_.data()](auto rule) {
     for (size_t i = 0; i < count; ++i) result[i] = rule(result[i], values[i]);
   };
+  const auto note_at_peak = [&](auto noted) {
+    beside_.resize(count, how_.above.value_or(-INFINITY));
+    for (size_t i = 0; i < count; ++i) {
+      const double value = leading[i], peak = beside_[i], old = result_[i], fresh = noted(i);
+      result_[i] = value > peak ? fresh : old;
+      beside_[i] = value > peak ? value : peak;
+    }
+  };
   const double above = how_.above.value_or(0);
-  const double now = how_.is_time() ? times_[step] : 0;
   switch (how_.kind) {
     case Kind::kPeak:
       return update([](double peak, double value) { return value > peak ? value : peak; });
@@ -51,40 +79,44 @@ void Derived::add(uint32_t step, const Value* values) {
     case Kind::kArrivalTime:
       return update(
           [=](double time, double value) { return std::min(time, value > above ? now : time); });
+    case Kind::kTimeOfPeak:
+      return note_at_peak([now](size_t) { return now; });
+    case Kind::kAtPeak:
+      return note_at_peak([values](size_t i) { return values[i]; });
     case Kind::kTimeAbove:
-      update([above, duration = duration_of(times_, step, scale_)](double sum, double value) {
+      if (when.time) {
+        beside_.resize(count);
+        const double half = (now - last_time_.value_or(now)) / 2;
+        for (size_t i = 0; i < count; ++i) {
+          const double is_above = values[i] > above ? 1.0 : 0.0;
+          result_[i] += (beside_[i] + is_above) * half;
+          beside_[i] = is_above;
+        }
+        return;
+      }
+      update([above, duration = duration_of(times_, when.step, scale_)](double sum, double value) {
         return sum + (value > above ? duration : 0);
       });
-      if (step + 1 == times_.size())
+      if (when.step + 1 == std::ssize(times_))
         update([this](double sum, double) { return scale_.number(sum); });
-      return;
-    case Kind::kTimeOfPeak:
-      for (size_t i = 0; i < result_.size(); ++i) {
-        const double value = values[i], peak = peak_[i], time = result_[i];
-        result_[i] = value > peak ? now : time;
-        peak_[i] = value > peak ? value : peak;
-      }
   }
 }
 
-template void Derived::add(uint32_t, const float*);
-template void Derived::add(uint32_t, const double*);
+std::vector<double> Derived::take_result() {
+  beside_ = std::vector<double>();
+  return std::move(result_);
+}
 
 // A solver's floats hold the fill value rounded, and may have been widened since.
-template <class Value>
-void fill_missing(const study::Source& source, std::span<const Value> values,
-                  std::vector<double>& filled) {
+void fill_missing(const study::Source& source, study::CellValues values, std::span<double> filled) {
   const DefaultArithmetic arithmetic;
   const double missing = source.missing.value();
   const double fill = source.fill_value.value_or(NAN);
   const double rounded = fits<float>(fill) ? static_cast<float>(fill) : fill;
-  filled.resize(values.size());
-  std::ranges::transform(values, filled.begin(), [=](double value) {
+  const auto rule = [=](double value) {
     return std::isnan(value) || value == fill || value == rounded ? missing : value;
-  });
+  };
+  std::visit([&](auto span) { std::ranges::transform(span, filled.begin(), rule); }, values);
 }
-
-template void fill_missing(const study::Source&, std::span<const float>, std::vector<double>&);
-template void fill_missing(const study::Source&, std::span<const double>, std::vector<double>&);
 
 }  // namespace quorra::client

@@ -3,38 +3,45 @@
 #include <span>
 #include <vector>
 
+#include "client/step_order.h"
 #include "study/decimal_scale.h"
-#include "study/layout.h"
 
 namespace quorra::client {
 
 // One MPI rank's values of a derived field, which it works out from its own cells as the source's
-// steps go by. docs/reference/study-file.md defines each kind.
+// steps go by. docs/guide/fields.md defines each kind. Its encoding is its running state.
 class Derived {
  public:
-  // `layout` must outlive this object. `count` includes ghost cells, whose results mean nothing.
-  Derived(const study::Layout& layout, uint32_t field, size_t count);
+  // `layout` must outlive this object.
+  Derived(const study::Layout& layout, uint32_t field);
 
-  // Takes the source's steps in order.
-  template <class Value>
-  void add(uint32_t step, const Value* values);
+  // Takes the source's sends in order. `leading` is the field whose peak matters, which is `values`
+  // but for kAtPeak. Both include ghost cells, whose results mean nothing. Throws UserError for a
+  // time that could not be told from never.
+  void add(When when, study::CellValues values, study::CellValues leading);
 
-  uint32_t field() const { return field_; }
-  // After the last step.
-  const double* result() const { return result_.data(); }
+  // After the last add(). Never is infinity.
+  std::vector<double> take_result();
 
  private:
-  uint32_t field_;
+  template <class Value, class Leading>
+  void add(When when, double now, const Value* values, const Leading* leading);
+  double time_of(When when) const;
+
+  const study::Field& field_;
   study::Derivation how_;
   std::span<const double> times_;
-  study::DecimalScale scale_;  // in which durations are summed
+  study::DecimalScale scale_;  // in which the durations of steps are summed
   std::vector<double> result_;
-  std::vector<double> peak_;  // for the time of the peak
+  std::vector<double> beside_;  // the peak; or whether the cell was above at `last_time_`
+  std::optional<double> last_time_;
+
+ public:
+  QUORRA_FIELDS(result_, beside_, last_time_)
 };
 
-// Copies `values`, with what the source says that NaN and its fill value stand for.
-template <class Value>
-void fill_missing(const study::Source& source, std::span<const Value> values,
-                  std::vector<double>& filled);
+// Copies `values` to `filled`, which may be the same, with what the source says that NaN and its
+// fill value stand for.
+void fill_missing(const study::Source& source, study::CellValues values, std::span<double> filled);
 
 }  // namespace quorra::client

@@ -9,6 +9,7 @@
 #include "client/notify.h"
 #include "study/directory/entries.h"
 #include "study/directory/shared_inputs.h"
+#include "study/rules.h"
 #include "study/step_times.h"
 
 namespace quorra::client {
@@ -19,6 +20,7 @@ constexpr int64_t kFinishCall = -1;
 constexpr int64_t kDeclareTimesCall = -2;
 constexpr int64_t kDeclareOrderCall = -3;
 constexpr int64_t kAttachPlaceCall = -4;  // less the place
+constexpr uint32_t kByTime = UINT32_MAX;  // in place of the step
 constexpr char kNoIds[] = "it gave no usable cell ids. Pass an array of integers";
 constexpr Duration kReportTimeout = 5s;
 constexpr Duration kRoomPoll = 50ms;
@@ -46,7 +48,9 @@ class Turn {
   const bool taken_;
 };
 
-int64_t call_of(Send send) { return int64_t{send.source} << 32 | send.step; }
+int64_t call_of(Send send) {
+  return int64_t{send.source} << 32 | (send.when.time ? kByTime : send.when.step);
+}
 
 }  // namespace
 
@@ -96,14 +100,17 @@ RunWriter::Result RunWriter::attach(const int64_t* cell_ids, size_t count) {
     agree_on_config();
     blocks_.emplace(layout(), group_.size());
     step_order_.emplace(layout());
-    for (const study::Source& source : layout().sources)
-      uses_.push_back({layout().kept_as(source)});
+    workings_.emplace(layout(), group_, config_.memory_bytes, outlet());
     group_.agree(failure_of([&] {
       if (sends()) transport_.emplace(directory());
       if (!cell_ids && count > 0) throw UserError(kNoIds);
     }));
     // The ledger compares it with the other runs' meshes, at admission.
     config_.attempt.mesh = plan_shuffle(0, std::span(cell_ids, count), options_);
+    for (const study::Source& source : layout().sources) {
+      if (source.rule.total_over && !shuffles_.contains(source.place))
+        plan_shuffle(source.place, std::vector<int64_t>(first()), {});
+    }
     get_admitted();
   });
 }
@@ -117,7 +124,10 @@ void RunWriter::agree_on_config() {
   });
   group_.broadcast(run_);
   group_.agree(failure);
+  study::Rules rules = study::Rules::of(layout());
   group_.broadcast(config_);
+  group_.broadcast(rules);
+  rules.add_to(config_.layout);
 }
 
 const study::StudyDirectory& RunWriter::directory() {
@@ -132,6 +142,7 @@ std::optional<study::MeshFingerprint> RunWriter::plan_shuffle(uint32_t place,
   group_.agree(failure_of([&] {
     if (mesh) check_against_study(*mesh, place, directory());
   }));
+  workings_->attach_place(place, cell_ids);
   return mesh;
 }
 
@@ -183,9 +194,7 @@ RunWriter::Result RunWriter::declare_times(const char* field, const double* seco
       }
     });
     agree_on_call(failure, kDeclareTimesCall);
-    const std::string key = std::string(study::kTimesOf) + name;
-    std::erase_if(place_meshes_, [&](const auto& given) { return given.place == key; });
-    place_meshes_.push_back({key, study::fingerprint_of_times(times)});
+    declare({std::string(study::kTimesOf) + name, study::fingerprint_of_times(times)});
   });
 }
 
@@ -194,9 +203,13 @@ RunWriter::Result RunWriter::declare_order(std::string_view what, std::string_vi
     wait_for_room();  // to keep in step with any rank that has strayed into send()
     agree_on_call({}, kDeclareOrderCall);
     const std::string key = fmt::format("{}{}", study::kOrderOf, what.substr(0, kLongestReason));
-    std::erase_if(place_meshes_, [&](const auto& given) { return given.place == key; });
-    place_meshes_.push_back({key, study::fingerprint_of_order(order)});
+    declare({key, study::fingerprint_of_order(order)});
   });
+}
+
+void RunWriter::declare(const protocol::PlaceMesh& used) {
+  std::erase_if(place_meshes_, [&](const auto& given) { return given.place == used.place; });
+  place_meshes_.push_back(used);
 }
 
 Shuffle& RunWriter::shuffle_for(const study::Source& source) {
@@ -238,45 +251,64 @@ void RunWriter::get_admitted() {
                                               .concurrency = admitted.concurrency});
 }
 
-template <class Value>
-RunWriter::Result RunWriter::send(const char* field, int64_t step, const Value* values,
-                                  size_t count) {
+RunWriter::Result RunWriter::send(const char* field, When when, study::CellValues values) {
   return guarded([&] {
     wait_for_room();
     Send send;
     std::optional<Packed> packed;
-    Result failure = failure_of([&] {
+    const Result failure = failure_of([&] {
       if (transport_ && transport_->is_over()) check_not_refused(*transport_);
-      send = step_order_->check_next(field ? field : "", step);
-      check_length(send, values, count);
-      const study::Source& source = layout().sources[send.source];
-      if (source.missing) fill_missing(source, std::span(values, count), filled_);
-      packed = source.missing ? take(send, filled_.data()) : take(send, values);
+      send = step_order_->check_next(field ? field : "", when);
+      check_length(send, study::size_of(values));
+      if (const study::Source& source = layout().sources[send.source]; source.missing) {
+        filled_.resize(study::size_of(values));
+        fill_missing(source, values, filled_);
+        values = std::span<const double>(filled_);
+      }
+      packed = take(send, values);
     });
     hand_over(failure, call_of(send), std::move(packed));
+    if (when.time) agree_on_time(send);
     step_order_->note_sent(send);
-    if (send.step + 1 < layout().sources[send.source].steps) return;
-    for (const Derived& derived : std::exchange(uses_[send.source].derived, {})) {
-      wait_for_room();
-      std::optional<Packed> result;
-      failure = failure_of([&] { result = pack(derived.field(), 0, derived.result()); });
-      hand_over(failure, call_of(send), std::move(result));
-    }
+    workings_->take(send, values);
   });
 }
 
-template <class Value>
-std::optional<RunWriter::Packed> RunWriter::take(Send send, const Value* values) {
-  const Shuffle& shuffle = shuffle_for(layout().sources[send.source]);
-  auto& [kept_as, derived] = uses_[send.source];
-  for (uint32_t field = 0; send.step == 0 && field < layout().fields.size(); ++field) {
-    const std::optional<study::Derivation>& how = layout().fields[field].derived;
-    if (how && how->source == send.source)
-      derived.emplace_back(layout(), field, shuffle.value_count());
-  }
-  for (Derived& one : derived) one.add(send.step, values);
-  if (kept_as) return pack(*kept_as, send.step, values);
-  if (const auto bad = shuffle.check(values)) refuse_value(step_order_->describe(send), *bad);
+void RunWriter::agree_on_time(Send send) {
+  const double time = send.when.time.value();
+  const auto agreement = group_.agree({}, time == 0 ? 0 : std::bit_cast<int64_t>(time));
+  if (agreement.lowest_call == agreement.highest_call) return;
+  throw SharedFailure{
+      {QUORRA_BAD_INPUT,
+       fmt::format(
+           "one rank sent \"{}\" at the time {} while another sent it at {}. Give every rank "
+           "the very same time",
+           layout().sources[send.source].name, std::bit_cast<double>(agreement.lowest_call),
+           std::bit_cast<double>(agreement.highest_call))}};
+}
+
+Workings::Outlet RunWriter::outlet() {
+  const auto hand_over_result = [this](auto make) {
+    wait_for_room();
+    std::optional<Packed> packed;
+    const Result failure = failure_of([&] { packed = make(); });
+    hand_over(failure, 0, std::move(packed));
+  };
+  return {[=, this](Send send, study::CellValues values) {
+            hand_over_result([&] { return take(send, values); });
+          },
+          [=, this](uint32_t field, uint32_t step, study::CellValues values) {
+            hand_over_result([&] { return pack(field, step, values); });
+          },
+          std::bind_front(&RunWriter::directory, this)};
+}
+
+std::optional<RunWriter::Packed> RunWriter::take(Send send, study::CellValues values) {
+  const std::optional<uint32_t> kept_as = workings_->kept_as(send.source);
+  if (kept_as && !send.when.time) return pack(*kept_as, send.when.step, values);
+  const Shuffle& shuffle = shuffles_.at(layout().sources[send.source].place);
+  if (const auto bad = std::visit([&](auto span) { return shuffle.check(span.data()); }, values))
+    refuse_value(step_order_->describe(send), *bad);
   return std::nullopt;
 }
 
@@ -293,9 +325,6 @@ void RunWriter::hand_over(const Result& failure, int64_t call, std::optional<Pac
   const bool urgent = ++slabs_sent_ == layout().slabs() || config_.attempt.unbuffered;
   if (sends()) transport_->add({packed->slab, std::move(packed->values)}, urgent);
 }
-
-template RunWriter::Result RunWriter::send(const char*, int64_t, const float*, size_t);
-template RunWriter::Result RunWriter::send(const char*, int64_t, const double*, size_t);
 
 RunWriter::Result RunWriter::refuse_send(std::string_view reason) {
   return guarded([&] {
@@ -333,23 +362,25 @@ void RunWriter::wait_for_room() {
   }
 }
 
-void RunWriter::check_length(Send send, const void* values, size_t count) {
+void RunWriter::check_length(Send send, size_t count) {
   const size_t ids = shuffle_for(layout().sources[send.source]).value_count();
-  if (count == ids && (values || count == 0)) return;
+  if (count == ids) return;
   throw UserError(
       fmt::format("{} has the wrong length on rank {}: {} values for {} cell ids. Send one value "
                   "for each id given to attach, ghost cells included",
-                  step_order_->describe(send), group_.rank(), values ? count : 0, ids));
+                  step_order_->describe(send), group_.rank(), count, ids));
 }
 
-template <class Value>
-RunWriter::Packed RunWriter::pack(uint32_t field, uint32_t step, const Value* values) {
+RunWriter::Packed RunWriter::pack(uint32_t field, uint32_t step, study::CellValues values) {
   const study::Field& kept = layout().fields[field];
   Shuffle& shuffle = shuffles_.at(kept.place);
   const size_t width = estimator::value_bytes(kept.precision);
   Buffer block = store_->take(shuffle.block_cells() * width);
-  const auto bad = width == sizeof(float) ? shuffle.pack(values, values_in<float>(block))
-                                          : shuffle.pack(values, values_in<double>(block));
+  const auto pack_block = [&](auto span) {
+    return width == sizeof(float) ? shuffle.pack(span.data(), values_in<float>(block))
+                                  : shuffle.pack(span.data(), values_in<double>(block));
+  };
+  const auto bad = std::visit(pack_block, values);
   if (bad) refuse_value(fmt::format("step {} of \"{}\"", step, kept.name), *bad);
   return {{layout().slab_index(field, step), std::move(block)},
           field,
@@ -388,8 +419,9 @@ std::string RunWriter::describe_call(int64_t call) const {
   if (call == kDeclareOrderCall) return "declared an order";
   if (call < 0)
     return fmt::format("attached \"{}\"", layout().places[kAttachPlaceCall - call].name);
-  return "sent " +
-         step_order_->describe({static_cast<uint32_t>(call >> 32), static_cast<uint32_t>(call)});
+  const auto source = static_cast<uint32_t>(call >> 32), step = static_cast<uint32_t>(call);
+  if (step == kByTime) return fmt::format("sent \"{}\" by time", layout().sources[source].name);
+  return "sent " + step_order_->describe({source, {step}});
 }
 
 RunWriter::Result RunWriter::finish() {
@@ -401,6 +433,8 @@ RunWriter::Result RunWriter::finish() {
       if (first() && config_.attempt.claim != 0) check_inputs_were_own();
     });
     agree_on_call(failure, kFinishCall);
+    workings_->finish(*step_order_);
+    for (const protocol::PlaceMesh& used : workings_->declarations()) declare(used);
     if (first()) transport_->seal(rounded_fields_, place_meshes_);
     give_notice();
     epoch_ = wait_for_outcome();
@@ -482,7 +516,7 @@ void RunWriter::end(const Failure& failure) {
   transport_.reset();
   directory_.reset();
   shuffles_.clear();
-  uses_.clear();
+  workings_.reset();
   filled_ = std::vector<double>();
   store_.reset();
 }

@@ -2,12 +2,12 @@
 
 #include <atomic>
 
-#include "client/derived.h"
 #include "client/own_process.h"
 #include "client/shuffle.h"
 #include "client/slab_store.h"
 #include "client/step_order.h"
 #include "client/waiter.h"
+#include "client/workings.h"
 
 namespace quorra::client {
 
@@ -25,8 +25,7 @@ class RunWriter {
                       const double* centres, size_t axes);
   Result declare_times(const char* field, const double* seconds, size_t count);
   Result declare_order(std::string_view what, std::string_view order);
-  template <class Value>
-  Result send(const char* field, int64_t step, const Value* values, size_t count);
+  Result send(const char* field, When when, study::CellValues values);
   Result refuse_send(std::string_view reason);
   Result finish();
   // During another call, as from a signal handler, it only asks that call to do so.
@@ -41,6 +40,7 @@ class RunWriter {
   int64_t run() const { return run_; }
   uint32_t attempt() const { return attempt_; }
   bool unbuffered() const { return config_.attempt.unbuffered; }
+  double patience_s() const { return config_.patience_s; }
   Epoch epoch() const { return epoch_; }
   const std::string& study_path() const { return config_.dir; }
   const study::Layout& layout() const { return config_.layout; }
@@ -52,11 +52,6 @@ class RunWriter {
   struct Packed : SlabValues {
     uint32_t field = 0;
     bool newly_rounded = false;  // of its field's values, these are the first that were
-  };
-  // What becomes of one of the layout's sources.
-  struct Uses {
-    std::optional<uint32_t> kept_as;
-    std::vector<Derived> derived;  // from its first step to its last
   };
 
   bool first() const { return group_.rank() == 0; }
@@ -74,6 +69,7 @@ class RunWriter {
   std::optional<study::MeshFingerprint> plan_shuffle(uint32_t place,
                                                      std::span<const int64_t> cell_ids,
                                                      const quorra_options& options);
+  void declare(const protocol::PlaceMesh& used);
   Shuffle& shuffle_for(const study::Source& source);
   void get_admitted();
   // SolverGroup::agree, for an admitted attempt. It also passes the leader's directions on.
@@ -85,14 +81,14 @@ class RunWriter {
   // Returns whether `claim` holds on every rank.
   bool agree_on_call(const Result& failure, int64_t call, bool claim = true);
   std::string describe_call(int64_t call) const;
-  // Nothing if the source is not kept.
-  template <class Value>
-  std::optional<Packed> take(Send send, const Value* values);
-  template <class Value>
-  Packed pack(uint32_t field, uint32_t step, const Value* values);
+  void agree_on_time(Send send);
+  Workings::Outlet outlet();
+  // Nothing unless it is a step of a field that is kept.
+  std::optional<Packed> take(Send send, study::CellValues values);
+  Packed pack(uint32_t field, uint32_t step, study::CellValues values);
   // Collective. Throws the `failure` of any rank.
   void hand_over(const Result& failure, int64_t call, std::optional<Packed> packed);
-  void check_length(Send send, const void* values, size_t count);
+  void check_length(Send send, size_t count);
   [[noreturn]] void refuse_value(const std::string& what, Shuffle::BadValue bad) const;
   void report(const std::string& reason, bool bad_input = false);
   void end(const Failure& failure);
@@ -116,8 +112,8 @@ class RunWriter {
   std::optional<Blocks> blocks_;
   std::optional<StepOrder> step_order_;
   std::map<uint32_t, Shuffle> shuffles_;  // by place
-  std::vector<Uses> uses_;                // by source
-  std::vector<double> filled_;            // a step, with its missing values filled in
+  std::optional<Workings> workings_;
+  std::vector<double> filled_;  // a step, with its missing values filled in
   std::optional<SlabStore> store_;
   std::optional<AsyncTransport> transport_;  // on senders, of which the first rank is one
 };

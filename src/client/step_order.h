@@ -3,41 +3,68 @@
 #include <string_view>
 #include <utility>
 
-#include "study/layout.h"
+#include "study/study.h"
 
 namespace quorra::client {
 
-// One step of one of the layout's sources.
-struct Send {
-  uint32_t source = 0;
-  uint32_t step = 0;
+// A field is sent by its steps or, as often as the solver likes, by time.
+struct When {
+  int64_t step = 0;            // 0 if there is a time
+  std::optional<double> time;  // in the units of the field's [time]
+  bool operator==(const When&) const = default;
+  QUORRA_FIELDS(step, time)
+
+  // Such as "step 3", or "time 0.25".
+  std::string describe() const;
 };
 
-// Which steps a run has sent, and which it may send next.
+// One step or time of one of the layout's sources.
+struct Send {
+  uint32_t source = 0;
+  When when;
+};
+
+// How far a solver's clock, which is a long sum, may be from a step's time and still mean it.
+double round_off(double first, double last, size_t steps);
+double round_off(const study::TimeSpec& time, uint32_t steps);
+
+using TimesOfSources = std::vector<std::optional<study::TimeSpec>>;
+
+// What a run has sent, and what it may send next. Its encoding is its running state.
 class StepOrder {
  public:
   // `layout` must outlive this object.
   explicit StepOrder(const study::Layout& layout)
-      : layout_(layout), next_step_(layout.sources.size()), follower_(layout.sources.size()) {}
+      : layout_(layout), last_sent_(layout.sources.size()), follower_(layout.sources.size()) {}
 
-  // Throws UserError unless this is the next step of a source of the study.
-  Send check_next(std::string_view field, int64_t step) const;
+  // Throws UserError unless this is the next step of a field that solvers send, or a later time.
+  Send check_next(std::string_view field, When when) const;
   void note_sent(Send send) {
-    ++next_step_[send.source];
+    last_sent_[send.source] = send.when;
     follower_[std::exchange(last_, send.source)] = send.source;
   }
-  // Throws UserError unless every step has been sent.
-  void check_complete() const;
+  // Whether every step has been sent, as a step. Throws UserError if the run cannot have ended.
+  bool check_complete() const;
+  // If it returned false: the sends that stand for the time after the run's end, field by field in
+  // turn. Throws UserError if the run has ended too early, or some fields before the others.
+  std::vector<Send> after_end(const TimesOfSources& times) const;
 
   // Such as: step 3 of "depth".
   std::string describe(Send send) const;
 
  private:
+  uint32_t find(std::string_view field) const;
+  void check_none_went_on(Send missing, const TimesOfSources& times) const;
+  std::vector<When> after_end(uint32_t source, const TimesOfSources& times) const;
+
   const study::Layout& layout_;
-  std::vector<uint32_t> next_step_;
+  std::vector<std::optional<When>> last_sent_;
   // A solver keeps to an order, so the source that followed the last one before is tried first.
   std::vector<uint32_t> follower_;
   uint32_t last_ = 0;
+
+ public:
+  QUORRA_FIELDS(last_sent_)
 };
 
 }  // namespace quorra::client

@@ -10,13 +10,26 @@
 
 #include "estimator/estimator.h"
 #include "platform/base/codec.h"
+#include "study/formula.h"
 #include "study/ids.h"
 #include "study/sampling/inputs.h"
 
 namespace quorra::study {
 
-// A field as the solver sends it. It is kept if the study has a Field of the same name.
+// A field as the solver sends it, or as its library computes it from others. It is kept if the
+// study has a Field of the same name.
 struct Source {
+  struct Rule {
+    std::optional<Formula> formula;      // of other fields, and of the cells' measures
+    std::optional<uint32_t> total_over;  // the place whose cells that is summed over
+    // Either of these lets a run end early; there is no gain to measure. They are off because only
+    // the user knows what holds afterwards. Set one if runs differ in length. See
+    // journal/runs-of-any-length.md.
+    std::optional<double> after_end;
+    bool holds_last = false;
+    QUORRA_FIELDS(formula, total_over, after_end, holds_last)
+  };
+
   std::string name;
   uint32_t place = 0;
   uint32_t steps = 1;
@@ -27,21 +40,28 @@ struct Source {
   std::optional<double> fill_value;  // stands for the same
   std::vector<double> times;         // of its steps, if a field that is a time is derived from it
   QUORRA_FIELDS(name, place, steps, missing, fill_value, times)
+  Rule rule;  // see rules.h
+
+  bool is_sent() const { return !rule.formula; }
+  bool may_end_early() const { return rule.after_end || rule.holds_last; }
 };
 
 // How the solver's library makes one value for each cell from all the steps of a source.
 struct Derivation {
-  enum class Kind : uint8_t { kPeak, kLowest, kTimeOfPeak, kArrivalTime, kTimeAbove };
-  static constexpr const char* kNames[] = {"peak", "lowest", "time_of_peak", "arrival_time",
-                                           "time_above"};
+  enum class Kind : uint8_t { kPeak, kLowest, kTimeOfPeak, kArrivalTime, kTimeAbove, kAtPeak };
+  static constexpr const char* kNames[] = {"peak",         "lowest",     "time_of_peak",
+                                           "arrival_time", "time_above", "at_peak"};
 
   Kind kind = Kind::kPeak;
   uint32_t source = 0;
   std::optional<double> above;
   QUORRA_FIELDS(kind, source, above)
+  uint32_t peak_of = 0;  // the other source of kAtPeak; see rules.h
 
   const char* name() const { return kNames[static_cast<size_t>(kind)]; }
-  bool is_time() const { return kind != Kind::kPeak && kind != Kind::kLowest; }
+  bool is_time() const {
+    return kind != Kind::kPeak && kind != Kind::kLowest && kind != Kind::kAtPeak;
+  }
 };
 
 // The time of something that may not happen. The estimators need finite values, so they are given

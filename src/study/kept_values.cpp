@@ -25,6 +25,7 @@ Kept kept_of(const Layout& layout, uint32_t runs) {
   }
   double sent = 0;
   for (const Source& source : layout.sources) {
+    if (!source.is_sent()) continue;
     const std::optional<uint32_t> own = layout.kept_as(source);
     const size_t width = own ? value_bytes(layout.fields[*own].precision) : sizeof(float);
     sent += double(layout.places[source.place].cells) * source.steps * double(width);

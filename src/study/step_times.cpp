@@ -3,7 +3,16 @@
 #include <algorithm>
 #include <cmath>
 
+#include "study/time_units.h"
+
 namespace quorra::study {
+
+std::vector<double> seconds_of(const TimeSpec& time, uint32_t steps) {
+  const double unit = TimeUnits(time.units).seconds.value_or(1);
+  std::vector<double> seconds(steps);
+  for (uint32_t step = 0; step < steps; ++step) seconds[step] = time.at(step) * unit;
+  return seconds;
+}
 
 MeshFingerprint fingerprint_of_times(std::span<const double> times) {
   Fingerprinter fingerprinter;

@@ -58,6 +58,7 @@ class Options(ctypes.Structure):
 
 
 _SEND = (c_int, [c_void_p, c_char_p, c_int64, c_void_p, c_size_t])
+_SEND_AT = (c_int, [c_void_p, c_char_p, c_double, c_void_p, c_size_t])
 _SIGNATURES: dict[str, tuple[type | None, list]] = {
     "attach": (
         c_int,
@@ -70,6 +71,10 @@ _SIGNATURES: dict[str, tuple[type | None, list]] = {
     "declare_order": (c_int, [c_void_p, c_char_p, c_char_p]),
     "send_f32": _SEND,
     "send_f64": _SEND,
+    "send_at_f32": _SEND_AT,
+    "send_at_f64": _SEND_AT,
+    "step_times": (c_int, [c_void_p, c_char_p, c_void_p, POINTER(c_size_t)]),
+    "evaluate": (c_int, [c_char_p, c_size_t, c_void_p, c_size_t, c_void_p]),
     "refuse_send": (c_int, [c_void_p, c_char_p]),
     "finish": (c_int, [c_void_p]),
     "abandon": (None, [c_void_p, c_char_p]),
@@ -79,6 +84,8 @@ _SIGNATURES: dict[str, tuple[type | None, list]] = {
     "directory_is_copy": (c_int, [c_char_p, POINTER(c_int)]),
     "error": (c_char_p, []),
     "version": (c_char_p, []),
+    "directory": (c_char_p, [c_void_p]),
+    "patience": (c_double, [c_void_p]),
     "run_id": (c_int64, [c_void_p]),
     "attempt": (c_int64, [c_void_p]),
     "epoch": (c_int64, [c_void_p]),

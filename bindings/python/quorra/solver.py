@@ -6,6 +6,7 @@ import itertools
 import operator
 import os
 import weakref
+from pathlib import Path
 from types import TracebackType
 from typing import Any, Callable
 
@@ -16,6 +17,13 @@ from quorra import _native
 from quorra._arrays import Cells
 from quorra._callbacks import Relay
 from quorra.errors import BadInput, OutcomeUnknown, QuorraError
+
+_SENDS = {
+    ("step", 4): "quorra_send_f32",
+    ("step", 8): "quorra_send_f64",
+    ("time", 4): "quorra_send_at_f32",
+    ("time", 8): "quorra_send_at_f64",
+}
 
 
 class _Source:
@@ -93,6 +101,8 @@ class Run:
         names = (library.quorra_field_name(handle, index) for index in itertools.count())
         self.fields: list[str] = [name.decode() for name in itertools.takewhile(bool, names)]
         self.epoch: int | None = None
+        self._dir = Path(os.fsdecode(library.quorra_directory(handle)))
+        self._patience: float = library.quorra_patience(handle)
         self._sends_call_back = bool(library.quorra_sends_may_wait(handle)) or (
             comm is not None and comm.Get_size() > 1
         )
@@ -123,21 +133,40 @@ class Run:
         """How many values each of those steps has, over all ranks."""
         return self._sources[field].cells
 
+    def times_of(self, field: str) -> npt.NDArray[np.float64]:
+        """The times of those steps, in the units of the field's [time]. Empty if it has none."""
+        times, count = np.empty(self.steps_of(field)), ctypes.c_size_t()
+        arguments = self._live_handle(), field.encode(), times.ctypes.data, ctypes.byref(count)
+        self._call(self._library.quorra_step_times, *arguments, calls_back=False)
+        return times[: count.value]
+
+    @functools.cached_property
+    def times(self) -> npt.NDArray[np.float64]:
+        """The times of the run's `steps`, as `times_of` gives them."""
+        first, *others = (
+            self.times_of(it) for it in self.fields if self.steps_of(it) == self.steps
+        )
+        if first.size and all(np.array_equal(first, other) for other in others):
+            return first
+        raise BadInput(
+            "the study's fields have no times in common.\n  Give it a [time] table, or ask for one "
+            "field's with run.times_of(field)."
+        )
+
+    @functools.cached_property
+    def parameters(self) -> dict[str, Any]:
+        """The run's parameters, by name. The first use asks the study, and is not collective."""
+        from quorra._api import Api
+
+        return Api.of_directory(self._dir, self._patience).json(f"/v1/runs/{self.id}")["parameters"]
+
     def send(self, field: str, step: int, values: npt.ArrayLike) -> None:
         """Copies one step of one field, ordered like the cell ids, without waiting for a server."""
-        handle, step = self._live_handle(), operator.index(step)
-        try:
-            if "\0" in field or abs(step) >= 2**63:  # C would see another
-                raise ValueError("is not in the study. Check the field's name and the step")
-            array = self._plain(field, values)
-        except ValueError as mistake:
-            reason = f'step {step} of "{field}", on rank {self._rank}, {mistake}'
-            reason = reason.replace("\0", "\\0")
-            return self._call(self._library.quorra_refuse_send, handle, reason.encode())
-        single = array.itemsize == 4
-        send = self._library.quorra_send_f32 if single else self._library.quorra_send_f64
-        arguments = handle, field.encode(), step, array.ctypes.data, array.size
-        self._call(send, *arguments, calls_back=self._sends_call_back)
+        self._send(field, "step", operator.index(step), values)
+
+    def send_at(self, field: str, time: float, values: npt.ArrayLike) -> None:
+        """Like `send`, but as often as you like. `time` is in the units of the field's [time]."""
+        self._send(field, "time", float(time), values)
 
     def finish(self) -> int:
         """Waits for the acknowledgment, and returns the epoch from which the run counts."""
@@ -208,6 +237,20 @@ class Run:
         except BadInput as error:
             raise BadInput(f"{error}{mistake}") from None
         self._places[place] = cells
+
+    def _send(self, field: str, by: str, when: float, values: npt.ArrayLike) -> None:
+        handle = self._live_handle()
+        try:
+            if "\0" in field or (by == "step" and abs(when) >= 2**63):  # C would see another
+                raise ValueError(f"is not in the study. Check the field's name and the {by}")
+            array = self._plain(field, values)
+        except ValueError as mistake:
+            reason = f'{by} {when} of "{field}", on rank {self._rank}, {mistake}'
+            reason = reason.replace("\0", "\\0")
+            return self._call(self._library.quorra_refuse_send, handle, reason.encode())
+        send = getattr(self._library, _SENDS[by, array.itemsize])
+        arguments = handle, field.encode(), when, array.ctypes.data, array.size
+        self._call(send, *arguments, calls_back=self._sends_call_back)
 
     def _plain(self, field: str, values: npt.ArrayLike) -> npt.NDArray[Any]:
         source = self._sources.get(field)

@@ -19,7 +19,8 @@ Json attempt_json(const protocol::Attempt& attempt, const coordinator::Health& h
   if (attempt.open() && health.kept_waiting.contains(attempt.run)) json["kept_waiting"] = true;
   if (attempt.state == protocol::Attempt::State::kLive) {
     const auto sent = health.slabs_sent.find(attempt.run);
-    json["progress"] = sent == health.slabs_sent.end() ? 0.0 : 1.0 * sent->second / slabs;
+    json["progress"] =
+        sent == health.slabs_sent.end() ? 0.0 : std::min(1.0, 1.0 * sent->second / slabs);
     if (health.slow_runs.contains(attempt.run)) json["slowness"] = health.slow_runs.at(attempt.run);
   } else if (attempt.state == protocol::Attempt::State::kCommitted) {
     json["epoch"] = attempt.epoch;

@@ -53,7 +53,7 @@ Json slow_runs_json(const coordinator::Health& health, uint32_t slabs) {
   for (const auto& [run, slowness] : health.slow_runs) {
     runs.push_back({{"run", run},
                     {"slowness", slowness},
-                    {"progress", 1.0 * health.slabs_sent.at(run) / slabs}});
+                    {"progress", std::min(1.0, 1.0 * health.slabs_sent.at(run) / slabs)}});
   }
   return runs;
 }

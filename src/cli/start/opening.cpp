@@ -12,6 +12,7 @@
 #include "study/config/study_file.h"
 #include "study/directory/high_water_mark.h"
 #include "study/directory/trust.h"
+#include "study/mesh/measuring.h"
 #include "study/mesh/mesh.h"
 #include "study/mesh/study_fingerprint.h"
 #include "study/sizing/memory.h"
@@ -36,6 +37,17 @@ std::optional<study::MeshFingerprint> take_mesh(const study::StudyDirectory& dir
     spdlog::warn("{}\n  Until then, the study keeps the mesh as it last was.", error.what());
     return last;
   }
+}
+
+void take_measures(const study::StudyDirectory& directory, study::PlaceSpec place, uint32_t index,
+                   const std::optional<study::MeshFingerprint>& mesh) try {
+  for (const std::string& name : study::measures_used(directory.layout(), index)) {
+    place.mesh = directory.recorded_mesh(place.mesh.value(), mesh);
+    const study::CellMeasure measure = study::measure_cells(place, name);
+    study::store_measure(directory, mesh.value(), name, measure);
+  }
+} catch (const UserError& error) {
+  spdlog::warn("{}\n  Runs that start from this directory may be refused.", error.what());
 }
 
 void check_vacant(const fs::path& path, const study::Study& study) {
@@ -255,6 +267,10 @@ study::StudyDirectory open_or_create(const fs::path& path, const study::Study& s
     if (mesh && !mesh->is_grid()) study::read_mesh(mesh->file, cells, mesh->at_nodes);
   }
   const study::Layout layout = study.fresh_layout();
+  for (uint32_t place = 0; place < study.places.size(); ++place) {
+    for (const std::string& name : study::measures_used(layout, place))
+      study::measure_cells(study.places[place], name);
+  }
   study::check_run_count(layout, study.runs.count);
   check_room_to_begin(path, study, layout, host_options);
   check_options(path, study, host_options);
@@ -313,8 +329,10 @@ study::Proposal store_study(study::StudyDirectory& directory, const cluster::Ros
   study::Definition file{study.text, study.table_text, {}, study.source_times};
   if (pending || cache) file.meshes = (pending ? pending->definition : cache->definition).meshes;
   file.meshes.resize(study.places.size());
-  for (size_t place = 0; place < file.meshes.size(); ++place)
+  for (size_t place = 0; place < file.meshes.size(); ++place) {
     file.meshes[place] = take_mesh(directory, study.places[place], file.meshes[place]);
+    take_measures(directory, study.places[place], place, file.meshes[place]);
+  }
   if (is_first_start(roster) && cache && cache->mark.revision == 0)
     directory.store(cache.emplace(study::Cache{file}));
   const bool is_an_edit = pending || !cache || cache->definition != file;

@@ -6,7 +6,9 @@
 
 #include "estimator/kept_series.h"
 #include "study/config/error_keys.h"
+#include "study/config/expression.h"
 #include "study/config/geometry.h"
+#include "study/directory/cell_measure.h"
 #include "study/time_units.h"
 
 namespace quorra::study {
@@ -17,6 +19,7 @@ using Kind = Derivation::Kind;
 constexpr size_t kMostFields = 1000;
 constexpr double kMostSeries = 1e13;
 constexpr double kLatestTime = 1e30;
+constexpr char kPlaceOfTotals[] = "total";
 // The maps name their variables after the fields and the places, beside these.
 const std::set<std::string> kReservedNames = {"cell",       "cell_x",    "cell_y",     "cell_z",
                                               "failed_run", "gauge",     "percentile", "run",
@@ -155,21 +158,20 @@ void read_options(TomlTable& table, const Study& study, FieldSpec& field) {
   }
 }
 
-// Adds it to the study's sources, and to its fields if it is kept.
-FieldSpec read_sent(const std::string& name, TomlTable table, Study& study) {
-  FieldSpec field{{.name = name, .steps = study.steps, .thresholds = study.estimator.thresholds}};
-  table.get_choice("place", field.place, names_of(study.places));
-  if (field.place == 0) field.gauges = study.estimator.gauges;
-  table.get("steps", field.steps, 1, kMostSteps);
-  if (field.steps == study.steps) field.time = study.time;
-  if (table.has("time")) field.time = read_time_table(table.subtable("time"), field.steps);
-  const Source source{name, field.place, field.steps, read_number(table, "missing"),
-                      read_number(table, "fill_value")};
+// Adds it to the study's sources, and to its fields if it is kept. `field` has its shape.
+FieldSpec read_source(FieldSpec field, const Source::Rule& rule, TomlTable& table, Study& study) {
+  const Source source{.name = field.name,
+                      .place = field.place,
+                      .steps = field.steps,
+                      .missing = read_number(table, "missing"),
+                      .fill_value = rule.formula ? std::nullopt : read_number(table, "fill_value"),
+                      .rule = rule};
   bool keep = true;
   // `keep = false` maps only what is derived from the field: for Lockgate's peak and arrival time,
   // `quorra plan` gave 4.16 GB of state for 250, before 0.4.0. It is not the default because the
   // field's own maps are then lost. Set it if you need none of them. See journal/fields.md.
   table.get("keep", keep);
+  field.keep_values &= keep;
   read_precision(table, field);
   read_options(table, study, field);
   if (source.fill_value && !source.missing) {
@@ -183,6 +185,23 @@ FieldSpec read_sent(const std::string& name, TomlTable table, Study& study) {
   study.source_times.of_sources.push_back(field.time);
   if (keep) study.fields.push_back(field);
   return field;
+}
+
+FieldSpec read_sent(const std::string& name, TomlTable table, Study& study) {
+  FieldSpec field{{.name = name, .steps = study.steps, .thresholds = study.estimator.thresholds}};
+  table.get_choice("place", field.place, names_of(study.places));
+  if (field.place == 0) field.gauges = study.estimator.gauges;
+  table.get("steps", field.steps, 1, kMostSteps);
+  if (field.steps == study.steps) field.time = study.time;
+  if (table.has("time")) field.time = read_time_table(table.subtable("time"), field.steps);
+  Source::Rule rule;
+  rule.holds_last = table.is_text("after_end");
+  if (size_t choice = 0; rule.holds_last) {
+    table.get_choice("after_end", choice, {"last"});
+  } else {
+    rule.after_end = read_number(table, "after_end");
+  }
+  return read_source(field, rule, table, study);
 }
 
 void note_times(const TomlTable& table, const FieldSpec& from, Source& source) {
@@ -201,24 +220,139 @@ void note_times(const TomlTable& table, const FieldSpec& from, Source& source) {
   }
 }
 
-// `sent` has an entry for each of the study's sources.
-FieldSpec read_derived(const std::string& name, TomlTable table, const std::vector<FieldSpec>& sent,
-                       Study& study) {
+// Reads each field after those that it is made from.
+class FieldReader {
+ public:
+  FieldReader(TomlTable& tables, Study& study) : tables_(tables), study_(study) {
+    for (const std::string& name : names_) {
+      TomlTable table = tables_.subtable(name);
+      if (!table.has("derive")) sources_.push_back(name);
+      if (!(table.has("derive") || table.has("expression") || table.has("total")))
+        read_[name] = read_sent(name, table, study_);
+    }
+  }
+
+  const FieldSpec& read(const std::string& name) {
+    if (!read_.try_emplace(name).second) {
+      if (const auto& found = read_[name]) return *found;
+      tables_.refuse(name, "is made from itself.\n  Make it from fields that the solver sends.");
+    }
+    TomlTable table = tables_.subtable(name);
+    const FieldSpec field =
+        table.has("derive") ? read_derived(name, table) : read_computed(name, table);
+    return read_[name].emplace(field);
+  }
+
+ private:
+  FieldSpec read_computed(const std::string& name, TomlTable& table);
+  FieldSpec read_derived(const std::string& name, TomlTable& table);
+  const FieldSpec& shape_of(const Formula& formula, const TomlTable& table, const std::string& key);
+  uint32_t choose_source(TomlTable& table, const std::string& key);
+  uint32_t place_of_totals(const TomlTable& table);
+
+  TomlTable& tables_;
+  Study& study_;
+  const std::vector<std::string> names_ = tables_.keys();
+  std::vector<std::string> sources_;
+  std::map<std::string, std::optional<FieldSpec>> read_;  // empty while it is being read
+  std::optional<uint32_t> totals_;
+};
+
+void check_alike(const FieldSpec& one, const FieldSpec& other, bool one_step_lasts,
+                 const TomlTable& table, const std::string& key) {
+  const bool same_steps = one.steps == other.steps && one.time == other.time;
+  if (one.place == other.place &&
+      (same_steps || (one_step_lasts && std::min(one.steps, other.steps) == 1))) {
+    return;
+  }
+  table.refuse(
+      key,
+      fmt::format("combines {} and {}, which differ in their {}.\n  Give them the same.", one.name,
+                  other.name, one.place == other.place ? "steps or times" : "place"));
+}
+
+// The input whose place and steps the result has.
+const FieldSpec& FieldReader::shape_of(const Formula& formula, const TomlTable& table,
+                                       const std::string& key) {
+  const FieldSpec* shape = nullptr;
+  std::string measure;
+  for (const std::string& name : formula.names) {
+    if (std::ranges::count(names_, name)) {
+      const FieldSpec& input = read(name);
+      if (shape) check_alike(*shape, input, true, table, key);
+      if (!shape || input.steps > shape->steps || shape->derived) shape = &input;
+    } else if (std::ranges::count(kCellMeasures, name)) {
+      measure = name;
+    } else {
+      table.refuse(key, fmt::format("has the unknown name \"{}\".\n  Use any of: {}, {}.", name,
+                                    fmt::join(names_, ", "), fmt::join(kCellMeasures, ", ")));
+    }
+  }
+  if (!shape) table.refuse(key, "has no field in it, so all runs would be alike.\n  Name one.");
+  if (!measure.empty() && !study_.place_of(*shape).mesh) {
+    table.refuse(key, fmt::format("has {}, and the place of {} has no mesh.\n  Give it one, or let "
+                                  "the solver send that, as a field with steps = 1.",
+                                  measure, shape->name));
+  }
+  return *shape;
+}
+
+uint32_t FieldReader::place_of_totals(const TomlTable& table) {
+  if (totals_) return *totals_;
+  if (std::ranges::count(study_.places, kPlaceOfTotals, &PlaceSpec::name))
+    table.refuse("total", "needs the name of [places.total] for itself.\n  Rename that place.");
+  study_.places.push_back({kPlaceOfTotals, 1});
+  return totals_.emplace(study_.places.size() - 1);
+}
+
+FieldSpec FieldReader::read_computed(const std::string& name, TomlTable& table) {
+  const std::string key = table.has("total") ? "total" : "expression";
+  std::string text;
+  table.get(key, text);
+  Source::Rule rule;
+  try {
+    rule.formula = parse_expression(text);
+  } catch (const UserError& mistake) {
+    table.refuse(key, mistake.what());
+  }
+  const FieldSpec& shape = shape_of(rule.formula.value(), table, key);
+  FieldSpec field{{.name = name, .place = shape.place, .steps = shape.steps}};
+  field.time = shape.time;
+  if (key == "total") rule.total_over = std::exchange(field.place, place_of_totals(table));
+  if (field.place == 0) field.gauges = study_.estimator.gauges;
+  field.keep_values = field.place == totals_;
+  if (field.place != totals_) field.thresholds = study_.estimator.thresholds;
+  return read_source(field, rule, table, study_);
+}
+
+uint32_t FieldReader::choose_source(TomlTable& table, const std::string& key) {
+  if (!table.has(key) || sources_.empty())
+    table.refuse("derive", fmt::format("needs `{}`, to name a field that the solver sends.", key));
+  size_t choice = 0;
+  table.get_choice(key, choice, sources_);
+  read(sources_[choice]);
+  return std::ranges::find(study_.sources, sources_[choice], &Source::name) -
+         study_.sources.begin();
+}
+
+FieldSpec FieldReader::read_derived(const std::string& name, TomlTable& table) {
   Derivation how;
   table.get_choice("derive", how.kind,
                    {std::begin(Derivation::kNames), std::end(Derivation::kNames)});
-  if (!table.has("from") || sent.empty()) {
-    table.refuse("derive", "needs `from`, to name a field that the solver sends.");
+  how.source = choose_source(table, "from");
+  const FieldSpec& from = read(study_.sources[how.source].name);
+  if (how.kind == Kind::kAtPeak) {
+    how.peak_of = choose_source(table, "peak_of");
+    check_alike(from, read(study_.sources[how.peak_of].name), false, table, "peak_of");
   }
-  table.get_choice("from", how.source, names_of(sent));
   if (how.is_time()) how.above = read_number(table, "above");
   if (!how.above && (how.kind == Kind::kArrivalTime || how.kind == Kind::kTimeAbove)) {
     table.refuse("derive", "needs `above`, such as 0.1 for a depth that counts as wet.");
   }
-  const FieldSpec& from = sent[how.source];
   FieldSpec field{{.name = name, .place = from.place, .derived = how, .gauges = from.gauges}};
+  field.keep_values = field.place == totals_;
   if (how.is_time()) {
-    Source& source = study.sources[how.source];
+    Source& source = study_.sources[how.source];
     note_times(table, from, source);
     field.units = TimeUnits(from.time.value_or(TimeSpec()).units).plain;
     // Many runs share each time. If that were rounded, they could not be told from near misses.
@@ -232,8 +366,9 @@ FieldSpec read_derived(const std::string& name, TomlTable table, const std::vect
   }
   read_precision(table, field);
   if (how.above && how.kind != Kind::kTimeAbove)
-    field.never = Never::after(study.sources[how.source].times, field.precision);
-  read_options(table, study, field);
+    field.never = Never::after(study_.sources[how.source].times, field.precision);
+  read_options(table, study_, field);
+  study_.fields.push_back(field);
   return field;
 }
 
@@ -241,9 +376,15 @@ void check_all_used(const TomlTable& table, const Study& study) {
   for (uint32_t index = 0; index < study.sources.size(); ++index) {
     const std::string& name = study.sources[index].name;
     const auto uses = [&](const Field& field) {
-      return field.derived ? field.derived->source == index : field.name == name;
+      const std::optional<Derivation>& how = field.derived;
+      if (!how) return field.name == name;
+      return how->source == index || (how->kind == Kind::kAtPeak && how->peak_of == index);
     };
-    if (std::ranges::any_of(study.fields, uses)) continue;
+    const auto names = [&](const Source& other) {
+      return other.rule.formula && std::ranges::count(other.rule.formula->names, name);
+    };
+    if (std::ranges::any_of(study.fields, uses) || std::ranges::any_of(study.sources, names))
+      continue;
     table.refuse(name, "is not kept, and no field is derived from it.\n  Remove it, or keep it.");
   }
 }
@@ -274,16 +415,9 @@ void read_fields(TomlTable& top, Study& study) {
     top.refuse("fields",
                fmt::format("must hold from 1 to {} tables, such as [fields.depth].", kMostFields));
   }
-  std::vector<FieldSpec> sent;
-  std::vector<std::string> derived;
-  for (const std::string& name : names) {
-    check_name(table, name);
-    TomlTable entry = table.subtable(name);
-    entry.has("derive") ? derived.push_back(name) : sent.push_back(read_sent(name, entry, study));
-  }
-  for (const std::string& name : derived) {
-    study.fields.push_back(read_derived(name, table.subtable(name), sent, study));
-  }
+  for (const std::string& name : names) check_name(table, name);
+  FieldReader reader(table, study);
+  for (const std::string& name : names) reader.read(name);
   std::ranges::sort(study.fields, {}, &Field::name);
   check_all_used(table, study);
 

@@ -48,6 +48,11 @@ Facts facts_of_fields(const Study& study) {
     if (source.steps != study.steps) facts[key + ".steps"] = fmt::to_string(source.steps);
     facts[key + ".missing"] = shown(source.missing);
     facts[key + ".fill_value"] = shown(source.fill_value);
+    facts[key + ".after_end"] = source.rule.holds_last ? "last" : shown(source.rule.after_end);
+    if (const std::optional<Formula>& formula = source.rule.formula) {
+      std::erase(facts[key + (source.rule.total_over ? ".total" : ".expression")] = formula->text,
+                 ' ');
+    }
     if (source.times.empty()) continue;
     facts["the time of " + key] =
         fmt::format("{} to {} (digest {:08x})", source.times.front(), source.times.back(),
@@ -69,6 +74,8 @@ Facts facts_of_fields(const Study& study) {
     facts[key + ".derive"] = field.derived->name();
     facts[key + ".from"] = study.sources[field.derived->source].name;
     facts[key + ".above"] = shown(field.derived->above);
+    if (field.derived->kind == Derivation::Kind::kAtPeak)
+      facts[key + ".peak_of"] = study.sources[field.derived->peak_of].name;
   }
   return facts;
 }

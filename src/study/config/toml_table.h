@@ -19,6 +19,7 @@ class TomlTable {
 
   bool has(const std::string& key);
   bool is_list(const std::string& key) const { return table_[key].is_array(); }
+  bool is_text(const std::string& key) const { return table_[key].is_string(); }
   std::vector<std::string> keys();  // sorted
   std::vector<std::string> keys_as_written();
   // A number, a text, true or false, as a solver would be given it. The key must be there.

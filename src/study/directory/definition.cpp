@@ -5,6 +5,7 @@
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
+#include "study/directory/checksummed.h"
 #include "study/directory/spare.h"
 
 namespace quorra::study {
@@ -25,21 +26,6 @@ struct Record {
   Contents contents;
   Copies copies;
 };
-
-std::string checksummed(const auto&... members) {
-  Bytes bytes;
-  (Encoder(bytes).put(members), ...);
-  Encoder(bytes).put(checksum(bytes));
-  return std::string(text_of(bytes));
-}
-
-std::optional<Decoder> if_sound(const std::optional<std::string>& contents) {
-  if (!contents || contents->size() <= sizeof(uint64_t)) return std::nullopt;
-  const ByteView bytes = bytes_of(*contents);
-  const ByteView body = bytes.first(bytes.size() - sizeof(uint64_t));
-  if (checksum(body) != decode<uint64_t>(bytes.last(sizeof(uint64_t)))) return std::nullopt;
-  return Decoder(body);
-}
 
 std::optional<Record<Cache>> cache_in(const fs::path& study_path) {
   const std::optional<std::string> contents = read_with_spare(study_path, Entry::kDefinition);

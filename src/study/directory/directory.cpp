@@ -16,6 +16,7 @@
 #include "study/directory/origin.h"
 #include "study/directory/spare.h"
 #include "study/directory/trust.h"
+#include "study/rules.h"
 
 namespace quorra::study {
 namespace {
@@ -68,6 +69,7 @@ void write_identity(const fs::path& path, const Identity& identity) {
   Bytes bytes = encode(identity);
   Encoder(bytes).put(identity.layout.bundling);
   Encoder(bytes).put(identity.layout.scenarios);
+  Encoder(bytes).put(Rules::of(identity.layout));
   Encoder(bytes).put(checksum(bytes));
   store_with_spare(path, Entry::kIdentity, fmt::format("{}{}", kIdentityHeading, text_of(bytes)));
 }
@@ -94,6 +96,7 @@ Identity read_identity(const fs::path& path) {
       auto identity = decoder.next<Identity>();
       if (!decoder.rest().empty()) decoder.get(identity.layout.bundling);
       if (!decoder.rest().empty()) decoder.get(identity.layout.scenarios);
+      if (!decoder.rest().empty()) decoder.next<Rules>().add_to(identity.layout);
       return identity;
     }
   }

@@ -72,7 +72,9 @@ class Times:
     def __init__(self, files: str, field: str, steps: int, time: dict[str, Any] | None) -> None:
         self._files, self._field = files, field
         self._units = time["units"] if time else ""
-        self._studys = time and (time["times"] or time["start"] + time["step"] * np.arange(steps))
+        self._studys: Any = time and (
+            time["times"] or time["start"] + time["step"] * np.arange(steps)
+        )
         self._found: dict[int, When] = {}  # by step
         self._doubt = ""
         self._steps = 0
@@ -83,6 +85,27 @@ class Times:
             self._found[self._steps] = when
         self._doubt = self._doubt or when.doubt
         self._steps += 1
+
+    def as_studys(self, when: When, any_times: bool) -> float:
+        """A file's time in the study's units, and from its date if both have one."""
+        if self._studys is None:
+            raise BadInput(
+                f"'{self._field}' is sent @times, and has none.\n  Give it a [time] table."
+            )
+        time = when.time if any_times else self._converted(when)
+        if time is None:
+            raise BadInput(
+                f"the times of '{self._field}' in {self._files} cannot be had in {self._units}.\n  "
+                f"{_READABLE} If they are in the study's units as they are, add --any-times."
+            )
+        return time
+
+    def shortfall(self, last: float) -> str:
+        """Of a run sent by time. Within a step's thousandth of the end, libquorra judges."""
+        assert self._studys is not None
+        end = self._studys[-1]
+        is_short = last < end - np.ptp(self._studys) / len(self._studys) / 1000
+        return f"the times up to {last:g} of the {end:g} {self._units}" if is_short else ""
 
     def rise_throughout(self) -> bool:
         """Whether every step has a time, which is later than the one before."""
@@ -100,6 +123,8 @@ class Times:
         )
         found = f"{times[0]:g} to {times[-1]:g} {first.units}".strip()
         found += f", by '{first.name}'" * bool(first.name)
+        if not only_last:
+            self._check_start()
         if len(np.unique(times)) < 2:
             if len(times) > 1 and not only_last and _is_a_moment(first):
                 raise self._unchecked(f"its steps are all at the time {times[0]:g}", _RISING)
@@ -110,9 +135,27 @@ class Times:
             return f"{found}; the last is the latest"
         # Days since 1858 in single precision are 5.6 minutes apart, so two steps may share one.
         self._check_rise(times, may_repeat=np.ptp(times) / (len(times) - 1) < 2 * round_off)
-        if self._studys is None or self._steps != len(self._studys):
+        if self._studys is None or self._steps > len(self._studys):
             return f"{found}; they rise, and the study has none to compare"
         return f"{found}; {self._check_intervals(first, times, round_off)}"
+
+    def _converted(self, when: When) -> float | None:
+        (word, moment), (ours, our_moment) = map(clock.split_units, (when.units, self._units))
+        if moment and our_moment:
+            return _in_units_of(when, When(units=self._units)).time
+        return _in_units_of(when._replace(units=word), When(units=ours)).time
+
+    def _check_start(self) -> None:
+        """In a short run, no count shows a step that is missing, or one too many, at the start."""
+        if self._studys is None or self._steps >= len(self._studys):
+            return
+        start, due = self._converted(self._found.get(0, When())), self._studys[0]
+        if start is not None and abs(start - due) > _MOST_LATENESS * (self._studys[1] - due):
+            raise BadInput(
+                f"{self._files} begins at {start:g} {self._units}, and the maps of '{self._field}' "
+                f"at {due:g}.\n  A run that ends early must begin with the study. Correct [time], "
+                "or choose the steps, as with @1:. If they are right, add --any-times."
+            )
 
     def _unchecked(self, why: str, remedy: str = _READABLE) -> BadInput:
         return BadInput(

@@ -17,6 +17,7 @@ import numpy as np
 from quorra.errors import BadInput, QuorraError
 from quorra.feed.array_files import HDF5_SUFFIXES, NETCDF_SUFFIXES
 from quorra.feed.child import STOP_SIGNALS, Child, SolverFailed
+from quorra.feed.ending import Ending
 from quorra.feed.ownership import Afterwards, Ownership, Reserved, with_run
 from quorra.feed.preview import Preview
 from quorra.feed.sender import Sender, misfit_of
@@ -40,7 +41,10 @@ def _read_sources(job: dict[str, Any]) -> list[Source]:
             positions = np.frombuffer(stream.read()).reshape(-1, 3)
         for field in (one for one in job["fields"].values() if one["place"] == place):
             field["positions"] = positions
-    sources = [Source(text, job["fields"], any_mesh, misfit) for text in job["sources"]]
+    sources = [
+        Source(text, job["fields"], any_mesh, misfit, job["formulas"][text])
+        for text in job["sources"]
+    ]
     sources.sort(
         key=lambda source: (
             source.place != job["own_place"]["name"],
@@ -61,8 +65,7 @@ def _send_whole(series: Series, sources: list[Source], sender: Sender, ended: bo
     try:
         for output in series.whole_outputs(ended):
             found = True
-            for source in sources:
-                sender.send_from(source, output)
+            sender.send_from(sources, output)
         for source in sources if series.exhausted else []:
             for values in source.steps_at_end():
                 sender.send(source, values)
@@ -189,14 +192,14 @@ def _feed(job: dict[str, Any], sender: Sender) -> None:
         sources[Series(pattern, since=since, arrays=arrays, **options)] = its_own
     if job["command"] and (stale := [path for series in sources for path in series.unread()]):
         raise BadInput(f"{stale[0]} is there before the solver has begun. Remove it.")
-    child = Child()
+    child, ending = Child(), Ending(job)
     try:
         child.start(job["command"])
         # Our locks could stop the solver from opening its own files. It keeps its own setting.
         os.environ["HDF5_USE_FILE_LOCKING"] = "FALSE"
         os.environ["NCRCENV_IGNORE"] = "1"  # or NetCDF takes settings from the current folder
         _watch(job, sources, child, sender, ownership)
-        if any(source.only_last for source in all_sources):
+        if any(it.only_last or (it.may_end_early and sender.is_short(it)) for it in all_sources):
             _check_solver_is_over(job, list(sources), child)
     except BadInput:
         child.has_ended()  # if it has failed, that is the cause
@@ -210,7 +213,7 @@ def _feed(job: dict[str, Any], sender: Sender) -> None:
         if not job["by_name"]:
             taken = {path for source in its_own for path in source.taken}
             series.check_order(taken, any(one.is_in_order_by_own_times() for one in its_own))
-    sender.finish(all_sources)
+    sender.finish(all_sources, ending)
     # Files that were there already may be the only copy of a run, so they stay until it counts.
     if job["delete"] and not job["command"]:
         _spare_unsent(sources)

@@ -25,26 +25,26 @@ class _Row:
     written: str
     time: str
     step: int | None = None  # of the study, unless it is left out
+    sent_at: float | None = None  # if it is sent by time
     least: float = np.nan
     greatest: float = np.nan
     missing: int = 0
 
 
 class _Watched(Output):
-    """Adds a row for each step of one array, as it is read."""
+    """Adds a row for each step, as the first of its arrays is read."""
 
-    def __init__(self, output: Output, array: str, rows: list[_Row]) -> None:
+    def __init__(self, output: Output, rows: list[_Row]) -> None:
         super().__init__(output.path, output.ids)
-        self._output, self._array, self._rows = output, array, rows
+        self._output, self._rows, self._first = output, rows, len(rows)
 
     def steps(self, wanted: Wanted) -> Iterator[Step]:
         written = datetime.datetime.fromtimestamp(self.path.stat().st_mtime)
-        for step in self._output.steps(wanted):
-            if wanted.name == self._array:
-                time = "-" if step.when.time is None else _time(step.when.time, step.when.units)
-                self._rows.append(
-                    _Row(str(self.path), written.isoformat(" ", "milliseconds"), time)
-                )
+        for at, step in enumerate(self._output.steps(wanted), self._first):
+            if at == len(self._rows):
+                self._rows.append(_Row(str(self.path), written.isoformat(" ", "milliseconds"), "-"))
+            if step.when.time is not None:
+                self._rows[at].time = _time(step.when.time, step.when.units)
             yield step
 
 
@@ -52,10 +52,11 @@ def _time(value: float, units: str) -> str:
     return f"{value:.10g} {units}".strip()
 
 
-def _studys_time(time: dict[str, Any] | None, step: int) -> str:
+def _studys_time(time: dict[str, Any] | None, step: int, at: float | None) -> str:
     if not time:
         return "-"
-    at = time["times"][step] if time["times"] else time["start"] + time["step"] * step
+    if at is None:
+        at = time["times"][step] if time["times"] else time["start"] + time["step"] * step
     return _time(at, time["units"])
 
 
@@ -76,20 +77,20 @@ class Preview(Sender):
         self._rows = {source: [] for source in sources}
         self._cells = {source: Cells(np.arange(source.cells)) for source in sources}
 
-    def send_from(self, source: Source, output: Output) -> None:
-        super().send_from(source, _Watched(output, source.arrays[0], self._rows[source]))
+    def _steps_in(self, source: Source, output: Output) -> Iterator[Any]:
+        return source.steps_in(_Watched(output, self._rows[source]))
 
     def send(self, source: Source, values: Any) -> None:
         row, step = self._rows[source][-1], self._sent[source.field]
-        if step < source.steps:
-            row.step = step
+        if step < source.steps or source.by_time:
+            row.step, row.sent_at = step, source.time
             self._measure(source, row, values)
         super().send(source, values)
 
     def abandon(self, reason: str) -> None:
         self._report(f"The feed would refuse this run, and check no further: {reason}")
 
-    def _pass_on(self, source: Source, step: int, values: Any) -> None:
+    def _pass_on(self, source: Source, when: float, values: Any) -> None:
         self._places.add(source.place)
 
     def _commit(self, sources: list[Source]) -> None:
@@ -144,7 +145,7 @@ class Preview(Sender):
         for row in rows:
             sent = ["-", "", "", "", ""]
             if row.step is not None:
-                sent = [str(row.step), _studys_time(field.get("time"), row.step)]
+                sent = [str(row.step), _studys_time(field.get("time"), row.step, row.sent_at)]
                 sent += [f"{row.least:g}", f"{row.greatest:g}", str(row.missing)]
             table.append([row.file, row.written, row.time, *sent])
         return _aligned(table) if rows else iter(["No step was read."])

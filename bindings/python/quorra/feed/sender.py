@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import os
-from typing import Any
+from typing import Any, Iterator
 
 import numpy as np
 
@@ -11,6 +11,7 @@ import quorra
 from quorra import _native
 from quorra.errors import BadInput
 from quorra.feed.agreement import are_ordered_unlike
+from quorra.feed.ending import Ending
 from quorra.feed.output import Output
 from quorra.feed.source import Source
 
@@ -39,7 +40,7 @@ class Sender:
         self._places: set[str] = set()
         self._placed: dict[str, Source] = {}  # for each place, the first source that had centres
         self._sent = dict.fromkeys(job["fields"], 0)  # or held back
-        self._held: list[tuple[Source, int, Any]] = []
+        self._held: list[tuple[Source, float, Any]] = []
         self._held_bytes = 0
 
     def has_begun(self) -> bool:
@@ -57,19 +58,28 @@ class Sender:
     def begin(self, sources: list[Source]) -> None:
         """Call before any is read."""
 
-    def send_from(self, source: Source, output: Output) -> None:
-        for values in source.steps_in(output):
-            self.send(source, values)
+    def send_from(self, sources: list[Source], output: Output) -> None:
+        """Step by step, so that none need wait in memory for another that it is combined with."""
+        unspent = {source: self._steps_in(source, output) for source in sources}
+        while unspent:
+            for source, steps in list(unspent.items()):
+                if (values := next(steps, None)) is None:
+                    del unspent[source]
+                else:
+                    self.send(source, values)
+
+    def _steps_in(self, source: Source, output: Output) -> Iterator[Any]:
+        return source.steps_in(output)
 
     def send(self, source: Source, values: Any) -> None:
-        if self._sent[source.field] == source.steps:
+        if self._sent[source.field] == source.steps and not source.by_time:
             raise BadInput(
                 f"{source.files} holds more than the {source.steps} steps of '{source.field}'.\n"
                 "  Correct the study's steps, or choose some: @1: leaves out the first."
             )
         if self._sent[source.field] == 0 and source.centres is not None:
             self._check_mesh(source)
-        step = self._sent[source.field]
+        step = self._sent[source.field] if source.time is None else source.time
         self._sent[source.field] += 1
         if self._may_hold_back(source):
             self._held.append((source, step, values.copy()))
@@ -83,13 +93,17 @@ class Sender:
         if self.has_attached() or not self._job["command"] or all(self._sent.values()):
             return False
         most = max(field["steps"] for field in self._job["fields"].values())
-        return source.steps == 1 or (source.steps < most and self._held_bytes < _MOST_HELD_BYTES)
+        is_rare = source.steps < most and self._held_bytes < _MOST_HELD_BYTES
+        return (source.steps == 1 or is_rare) and not source.by_time
 
-    def _pass_on(self, source: Source, step: int, values: Any) -> None:
+    def _pass_on(self, source: Source, when: float, values: Any) -> None:
         if source.place not in self._places:
             self._attach(source)
         assert self.run
-        self.run.send(source.field, step, values)
+        if source.by_time:
+            self.run.send_at(source.field, when, values)
+        else:
+            self.run.send(source.field, int(when), values)
 
     def is_on_own_place(self, source: Source) -> bool:
         return source.place == self._job["own_place"]["name"]
@@ -118,13 +132,17 @@ class Sender:
                 "\n  Name an array of their ids with --ids."
             )
 
-    def finish(self, sources: list[Source]) -> None:
+    def is_short(self, source: Source) -> bool:
+        return bool(source.shortfall(self._sent[source.field]))
+
+    def finish(self, sources: list[Source], ending: Ending) -> None:
         for source in sources:
-            if (sent := self._sent[source.field]) < source.steps:
-                raise BadInput(
-                    f"the solver has ended, and {source.files} held {sent} of the {source.steps} "
-                    f"steps of '{source.field}'."
-                )
+            if part := source.shortfall(sent := self._sent[source.field]):
+                fact = f"the solver has ended, and {source.files} held {part} of '{source.field}'."
+                if not (sent and source.may_end_early):
+                    raise BadInput(fact)
+                if doubt := ending.doubt():
+                    raise BadInput(f"{fact}\n  {doubt}")
             source.check_times()
         self._commit(sources)
 

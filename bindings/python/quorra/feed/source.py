@@ -11,25 +11,27 @@ import numpy as np
 
 from quorra._arrays import holds
 from quorra.errors import BadInput
-from quorra.feed import quantities
+from quorra.feed import formula, quantities
 from quorra.feed.agreement import Times, are_ordered_unlike, is_renumbered
 from quorra.feed.output import Output, Step, Wanted
 
 _SYNTAX = re.compile(
     r"""(?P<field>[\w.]+) = (?P<files>[^:]+?)
-        (?: : (?: \| (?P<norm>.+) \| | (?P<array>.+?) (?: \[ (?P<component>\d+) \] )? ) )?
-        (?: @ (?: (?P<last>last) | (?P<first>\d*) : (?P<stop>\d*) (?: : (?P<stride>[1-9]\d*) )? ) )?
+        (?: : (?: = .+? | \| (?P<norm>.+) \| | (?P<array>.+?) (?: \[ (?P<component>\d+) \] )? ) )?
+        (?: @ (?: (?P<last>last) | (?P<times>times)
+                | (?P<first>\d*) : (?P<stop>\d*) (?: : (?P<stride>[1-9]\d*) )? ) )?
     """,
     re.VERBOSE,
 )
 
 
 class Source:
-    """`fields` is what src/cli/feed.cpp says of each field that a run must send.
+    """`fields` and `arithmetic` are what src/cli/feed.cpp says of the fields, and of `text`.
 
     Attributes:
         centres: those of the first step that it has given, if its files say and they matter.
         directions: those of the last, if it is a raster.
+        time: that of the last, in the study's units, if it is sent by time.
         taken: the files from which it has given a step, in order.
         left_out: the files that have a step which it has not given.
     """
@@ -40,6 +42,7 @@ class Source:
         fields: dict[str, dict],
         any_mesh: bool = False,
         misfit: Callable[[str, Any], str] = lambda place, centres: "",
+        arithmetic: dict[str, Any] | None = None,
     ) -> None:
         if not (parts := _SYNTAX.fullmatch(text)):
             raise BadInput(f"--field {text} is not like FIELD=FILES or FIELD=FILES:ARRAY.")
@@ -52,6 +55,9 @@ class Source:
         self.place: str = field["place"]
         self.steps: int = field["steps"]
         self.only_last = bool(parts["last"])
+        self.by_time = bool(parts["times"])
+        self.time: float | None = None
+        self.may_end_early: bool = field.get("may_end_early", False) and not self.only_last
         self.centres: Any = None
         self.directions: dict[str, str] = {}
         self.taken: list[Path] = []
@@ -59,7 +65,8 @@ class Source:
         self._norm = bool(parts["norm"])
         self.component = int(parts["component"]) if parts["component"] else None
         names = parts["norm"].split(",") if self._norm else [parts["array"] or self.field]
-        self.arrays = [name.strip() for name in names]
+        self.arrays = arithmetic["names"] if arithmetic else [name.strip() for name in names]
+        self._formula = arithmetic
         vector = len(names) == 1 and (self._norm or self.component is not None)
         facts = field.get("fill_value"), tuple(field.get("grid", ())), field.get("in_degrees")
         checks = any_mesh, functools.partial(misfit, self.place), field.get("positions")
@@ -79,21 +86,24 @@ class Source:
 
     def steps_in(self, output: Output) -> Iterator[Any]:
         """The values of those to send now."""
-        for arrays in zip(*map(output.steps, self._wanted), strict=True):
+        for arrays in formula.side_by_side([*map(output.steps, self._wanted)]):
+            first = min(arrays, key=lambda one: one.when.is_beside)
             self._seen += 1
-            self._times_seen.add(arrays[0].when)
+            self._times_seen.add(first.when)
             if not (self.only_last or self._seen - 1 in self._chosen):
                 self.left_out.add(output.path)
                 continue
             if self.only_last and self.taken:
                 self.left_out.add(self.taken.pop())
             self.taken.append(output.path)
-            self._times.add(arrays[0].when)
+            self._times.add(first.when)
+            if self.by_time:
+                self.time = self._times.as_studys(first.when, self._any_times)
             for name, step in zip(self.arrays, arrays):
                 self._check_meaning(name, output, step)
-            self.directions = arrays[0].directions
-            self._check_cells(output, arrays[0])
-            self._findings.setdefault("cells", self._verdict_on_cells(arrays[0]))
+            self.directions = first.directions
+            self._check_cells(output, first)
+            self._findings.setdefault("cells", self._verdict_on_cells(first))
             if self.only_last:  # its file may be gone by the end
                 self._newest = [self._combined(arrays)]
             else:
@@ -104,8 +114,16 @@ class Source:
 
     def check_times(self) -> None:
         """Call once all its steps have been given."""
-        if not self._any_times:
+        if self.by_time:
+            self._findings["times"] = "sent as the files have them"
+        elif not self._any_times:
             self._findings["times"] = self._times.check(only_last=self.only_last)
+
+    def shortfall(self, sent: int) -> str:
+        """How much of a whole run so many steps are, unless they are all of it."""
+        if self.time is not None:
+            return self._times.shortfall(self.time)
+        return f"{sent} of the {self.steps} steps" if sent < self.steps else ""
 
     def is_in_order_by_own_times(self) -> bool:
         return not self._any_times and self._times_seen.rise_throughout()
@@ -145,7 +163,8 @@ class Source:
                     f"mapped as {self._units or step.units}.\n  Send an array of the values "
                     'themselves. To map the numbers, give the field units = "class".'
                 )
-        if quantities.are_unlike(step.units, self._units):
+        keeps_units = not self._formula or self._formula["keeps_units"]
+        if keeps_units and quantities.are_unlike(step.units, self._units):
             raise BadInput(
                 f"{what} is in {step.units}, and the maps would show it as {self._units}.\n  Give "
                 f"'{self.field}' units = \"{step.units}\", or let the solver write {self._units}."
@@ -176,11 +195,15 @@ class Source:
 
     def _combined(self, arrays: tuple[Step, ...]) -> Any:
         values = arrays[0].values
-        if self._norm:
+        if self._norm or self._formula:
             parts = np.ma.hstack([one.values.reshape(self.cells, -1) for one in arrays])
             missing = np.ma.getmaskarray(parts) | holds(parts.data, [self._wanted[0].fill_value])
-            squares = np.square(np.where(missing, 0, parts.data), dtype=float)
-            values = np.ma.array(np.sqrt(sum(squares.T)), mask=missing.any(axis=1))
+            known = np.where(missing, 0, parts.data).T
+            if self._formula:
+                values = formula.evaluate(self._formula, known)
+            else:
+                values = np.sqrt(sum(np.square(known, dtype=float)))
+            values = np.ma.array(values, mask=missing.any(axis=1))
         elif self.component is not None:
             if self.component >= values.shape[1]:
                 raise BadInput(f"'{self._wanted[0].name}' has only {values.shape[1]} components.")

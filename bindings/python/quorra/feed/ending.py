@@ -1,0 +1,48 @@
+"""Whether a run with fewer steps than the study was meant to end there.
+
+An exit code of 0 does not show that: Fortran's STOP gives it, and so does many a script whose
+solver has crashed. For a whole run, the count of steps catches those.
+See journal/runs-of-any-length.md.
+"""
+
+from __future__ import annotations
+
+import os
+from pathlib import Path
+from typing import Any
+
+from quorra.errors import BadInput
+
+
+class Ending:
+    """The argument of --ended. Make it before the solver starts."""
+
+    def __init__(self, job: dict[str, Any]) -> None:
+        name, _, self._text = job["ended"].partition(":")
+        self._file = Path(name) if name else None
+        self._folder = Path(job.get("launch", {}).get("work_dir", ".")).resolve()
+        if self._file and job["command"] and not self.doubt():
+            raise BadInput(
+                f"{name} says that the solver has ended, before it has begun.\n  Remove it, or "
+                "give --ended something that only a good end writes."
+            )
+
+    def doubt(self) -> str:
+        """Why the solver may have crashed, and the remedy. Empty if it has said that it did not."""
+        if not self._file:
+            return (
+                "To tell a short run from a crash, name what a good end writes: --ended FILE:TEXT."
+            )
+        if not self._file.resolve().is_relative_to(self._folder):
+            raise BadInput(
+                f"{self._file} is outside the run's work directory, so another run could write "
+                "it.\n  Give --ended a file of this run's own."
+            )
+        try:
+            if os.fsencode(self._text) in self._file.read_bytes():
+                return ""
+            return f'{self._file} does not say "{self._text}", so the solver may have crashed.'
+        except OSError as error:
+            return (
+                f"{self._file} cannot be read ({error.strerror}), so the solver may have crashed."
+            )

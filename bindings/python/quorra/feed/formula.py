@@ -1,0 +1,34 @@
+"""Arithmetic on a file's arrays. The `quorra` program has parsed it, and libquorra works it out."""
+
+from __future__ import annotations
+
+import itertools
+from typing import Any, Iterator
+
+import numpy as np
+
+from quorra import _native
+from quorra.errors import QuorraError
+from quorra.feed.output import Step
+
+
+def evaluate(formula: dict[str, Any], inputs: Any) -> Any:
+    """`formula` is as src/cli/feed.cpp describes it. `inputs` has a row for each of its names."""
+    library, code = _native.library(), bytes(formula["code"])
+    inputs, results = np.ascontiguousarray(inputs, float), np.empty(inputs.shape[1])
+    assert len(inputs) == len(formula["names"])
+    if library.quorra_evaluate(code, len(code), inputs.ctypes, results.size, results.ctypes):
+        raise QuorraError(library.quorra_error().decode(errors="replace"))
+    return results
+
+
+def side_by_side(arrays: list[Iterator[Step]]) -> Iterator[tuple[Step, ...]]:
+    """Each step of them all. One that has no axis of time, such as the bed, is in every step."""
+    firsts = [list(itertools.islice(steps, 1)) for steps in arrays]
+    lasting = {at: one[0] for at, one in enumerate(firsts) if one and one[0].when.is_beside}
+    if len(lasting) == len(arrays):
+        lasting = {}
+    moving = [at for at in range(len(arrays)) if at not in lasting]
+    for steps in zip(*(itertools.chain(firsts[at], arrays[at]) for at in moving), strict=True):
+        found = lasting | dict(zip(moving, steps))
+        yield tuple(found[at] for at in range(len(arrays)))

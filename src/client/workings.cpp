@@ -1,0 +1,373 @@
+#include "client/workings.h"
+
+#include <fmt/core.h>
+
+#include <numeric>
+
+#include "client/convert.h"
+#include "study/directory/cell_measure.h"
+#include "study/step_times.h"
+
+namespace quorra::client {
+namespace {
+
+using study::CellValues;
+using Doubles = std::span<const double>;
+
+constexpr size_t kCellsSummedAtOnce = 8192;
+constexpr size_t kMeasuresBroadcastAtOnce = 1 << 20;
+
+// For a mistake that every rank finds for itself.
+[[noreturn]] void refuse(std::string reason) {
+  throw SharedFailure{{QUORRA_BAD_INPUT, std::move(reason)}};
+}
+
+auto refusing_mistakes(auto work) try { return work(); } catch (const UserError& mistake) {
+  refuse(mistake.what());
+}
+
+// Collective. Only the first rank has `whole`, and the others never hold all of it.
+std::vector<double> own_share(SolverGroup& group, const study::CellMeasure& whole,
+                              std::span<const int64_t> cell_ids) {
+  uint64_t size = whole.values.size(), stride = whole.stride;
+  group.broadcast(size);
+  group.broadcast(stride);
+  std::vector<double> own(cell_ids.size()), piece;
+  for (uint64_t first = 0; first < size; first += kMeasuresBroadcastAtOnce) {
+    const uint64_t end = std::min(size, first + kMeasuresBroadcastAtOnce);
+    if (group.rank() == 0) piece.assign(whole.values.data() + first, whole.values.data() + end);
+    group.broadcast(piece);
+    for (size_t i = 0; i < own.size(); ++i) {
+      const uint64_t at = cell_ids[i] / stride % size;
+      if (cell_ids[i] >= 0 && first <= at && at < end) own[i] = piece[at - first];
+    }
+  }
+  return own;
+}
+
+void evaluate(const study::Source& source, std::span<const CellValues> inputs, size_t first,
+              std::span<double> out) {
+  const DefaultArithmetic arithmetic;
+  source.rule.formula.value().evaluate(inputs, first, out);
+  if (source.missing) fill_missing(source, Doubles(out), out);
+}
+
+}  // namespace
+
+Workings::Workings(const study::Layout& layout, SolverGroup& group, uint64_t memory_bytes,
+                   Outlet outlet)
+    : layout_(layout),
+      group_(group),
+      memory_bytes_(memory_bytes),
+      outlet_(std::move(outlet)),
+      cells_(layout.places.size()) {
+  for (const study::Source& source : layout.sources)
+    nodes_.push_back({source.name, source.place, &source, layout.kept_as(source)});
+  for (uint32_t index = 0; index < layout.fields.size(); ++index) {
+    const study::Field& field = layout.fields[index];
+    if (field.derived)
+      nodes_.push_back({field.name, field.place, nullptr, index, Derived(layout, index)});
+  }
+  for (Node& node : nodes_) {
+    if (!node.source) {
+      const study::Derivation& how = layout.fields[node.field.value()].derived.value();
+      node.inputs = {&nodes_[how.source]};
+      if (how.kind == study::Derivation::Kind::kAtPeak) node.inputs.push_back(&nodes_[how.peak_of]);
+    } else if (const auto& formula = node.source->rule.formula) {
+      for (const std::string& name : formula->names) {
+        const auto found = std::ranges::find(nodes_, name, &Node::name);
+        node.inputs.push_back(found == nodes_.end() ? nullptr : &*found);
+      }
+    }
+    for (Node* const input : node.inputs) {
+      if (input) input->users.push_back(&node);
+    }
+  }
+}
+
+void Workings::attach_place(uint32_t place, std::span<const int64_t> cell_ids) {
+  Cells& cells = cells_[place];
+  cells.count = cell_ids.size();
+  const bool has_total = std::ranges::any_of(
+      layout_.sources, [&](const auto& source) { return source.rule.total_over == place; });
+  for (size_t i = 0; has_total && i < cell_ids.size(); ++i) {
+    if (cell_ids[i] < 0) cells.ghosts.push_back(i);
+  }
+  for (const std::string& name : study::measures_used(layout_, place)) {
+    study::CellMeasure whole;
+    group_.agree(failure_of([&] {
+      if (group_.rank() != 0) return;
+      whole = study::read_measure(outlet_.directory(), place, name);
+      note_measured({fmt::format("{}cells on \"{}\", or their {},", study::kOrderOf,
+                                 layout_.places[place].name, name),
+                     study::fingerprint_of_order(text_of(std::as_bytes(std::span(whole.values))))});
+    }));
+    cells.measures[name] = own_share(group_, whole, cell_ids);
+  }
+}
+
+void Workings::note_measured(const protocol::PlaceMesh& measure) {
+  const auto known = std::ranges::find(measured_, measure.place, &protocol::PlaceMesh::place);
+  if (known == measured_.end()) return measured_.push_back(measure);
+  if (encode(*known) == encode(measure)) return;
+  throw UserError("the study's mesh has been edited since it was saved. Begin the run afresh");
+}
+
+const TimesOfSources& Workings::times() {
+  if (!times_.empty()) return times_;
+  group_.agree(failure_of([this] {
+    if (group_.rank() == 0) times_ = outlet_.directory().definition().times.of_sources;
+  }));
+  group_.broadcast(times_);
+  QUORRA_CHECK(times_.size() == layout_.sources.size());
+  return times_;
+}
+
+void Workings::take(Send send, CellValues values) {
+  Node& node = nodes_[send.source];
+  if (send.when.time && !times()[send.source]) {
+    refuse(fmt::format(
+        "it sent \"{}\" by time, and the study has no times for that field. Give it a [time] table",
+        node.name));
+  }
+  publish(node, {send.when, values});
+}
+
+Workings::Sample Workings::Node::sample(uint64_t index) const {
+  const uint64_t age = lasts ? 1 : made - index;
+  if (current && age == 1) return *current;
+  const Held& found = held.at(held.size() + current.has_value() - age);
+  return {found.when, Doubles(found.values)};
+}
+
+void Workings::publish(Node& node, Sample sample) {
+  if (sample.when.time && node.field) keep_steps_up_to(node, sample);
+  node.lasts = !sample.when.time && (!node.source || node.source->steps == 1);
+  ++node.made;
+  node.current = sample;
+  for (Node* const user : node.users) advance(*user);
+  node.current.reset();
+  hold(node, sample);
+}
+
+uint64_t Workings::Node::needed(bool is_timed) const {
+  uint64_t most = (is_timed && field) || (source && source->rule.holds_last);
+  for (const Node* const user : users)
+    most = std::max(most, lasts ? !user->lasts : made - user->taken);
+  return most;
+}
+
+// Copies the sample only if it will be needed again.
+void Workings::hold(Node& node, Sample sample) {
+  const uint64_t needed = node.needed(sample.when.time.has_value());
+  release(node, needed);
+  if (needed == 0) return node.held.clear();
+  if (node.held.size() == needed) {
+    std::ranges::rotate(node.held, node.held.begin() + 1);  // the oldest gives its memory
+  } else {
+    if (!node.held.empty()) waiting_cells_ += layout_.places[node.place].cells;
+    node.held.emplace_back();
+  }
+  if (waiting_cells_ * sizeof(double) / group_.size() > memory_bytes_) {
+    refuse(fmt::format(
+        "\"{}\" is {} sends ahead of a field that it is combined with, which takes more than "
+        "runs.client_memory. Send all the fields of a step before the next step, or raise that",
+        node.name, needed));
+  }
+  const DefaultArithmetic arithmetic;
+  Held& copy = node.held.back();
+  copy.when = sample.when;
+  std::visit([&](auto values) { copy.values.assign(values.begin(), values.end()); }, sample.values);
+}
+
+// It leaves one sample in any case, whose memory the next can use.
+void Workings::release(Node& node, uint64_t needed) {
+  const uint64_t spent = node.held.size() - std::min(node.held.size(), std::max<size_t>(needed, 1));
+  node.held.erase(node.held.begin(), node.held.begin() + spent);
+  waiting_cells_ -= spent * layout_.places[node.place].cells;
+}
+
+// Works out as much of the node as its inputs allow.
+void Workings::advance(Node& node) {
+  const auto has_come = [&](const Node* input) {
+    return !input || input->lasts || input->made > node.taken;
+  };
+  while (!node.lasts && std::ranges::all_of(node.inputs, has_come)) {
+    const Node* pacer = nullptr;
+    When when;
+    node.arguments.clear();
+    for (const Node* const input : node.inputs) {
+      if (!input) {
+        const study::Source::Rule& rule = node.source->rule;
+        const auto& measures = cells_[rule.total_over.value_or(node.place)].measures;
+        node.arguments.emplace_back(
+            Doubles(measures.at(rule.formula.value().names[node.arguments.size()])));
+        continue;
+      }
+      const Sample sample = input->sample(node.taken);
+      node.arguments.push_back(sample.values);
+      if (input->lasts) continue;
+      if (pacer && sample.when != when) {
+        refuse(fmt::format(
+            "\"{}\" would combine {} of \"{}\" with {} of \"{}\". Send both at the same times",
+            node.name, when.describe(), pacer->name, sample.when.describe(), input->name));
+      }
+      pacer = input, when = sample.when;
+    }
+    ++node.taken;
+    if (!node.derived) {
+      compute(node, when);
+      continue;
+    }
+    refusing_mistakes(
+        [&] { node.derived->add(when, node.arguments.front(), node.arguments.back()); });
+    if (when == When{node.inputs[0]->source->steps - 1}) conclude(node);
+  }
+  for (Node* const input : node.inputs) {
+    if (input && input->held.size() > 1) release(*input, input->needed(false));
+  }
+}
+
+void Workings::compute(Node& node, When when) {
+  if (node.source->rule.total_over) {
+    const std::vector<double> parts = group_.gather(sum(*node.source, node.arguments));
+    const DefaultArithmetic arithmetic;
+    node.result.assign(group_.rank() == 0, std::reduce(parts.begin(), parts.end()));
+  } else {
+    node.result.resize(study::size_of(node.arguments.front()));
+    evaluate(*node.source, node.arguments, 0, node.result);
+  }
+  outlet_.pass_on({index_of(node), when}, Doubles(node.result));
+  publish(node, {when, Doubles(node.result)});
+}
+
+double Workings::sum(const study::Source& source, std::span<const CellValues> inputs) {
+  const DefaultArithmetic arithmetic;
+  const std::vector<size_t>& ghosts = cells_[source.rule.total_over.value()].ghosts;
+  const size_t count = study::size_of(inputs.front());
+  double total = 0;
+  auto ghost = ghosts.begin();
+  scratch_.resize(std::max(scratch_.size(), kCellsSummedAtOnce));
+  for (size_t first = 0; first < count; first += kCellsSummedAtOnce) {
+    const auto terms = std::span(scratch_).first(std::min(kCellsSummedAtOnce, count - first));
+    evaluate(source, inputs, first, terms);
+    for (; ghost != ghosts.end() && *ghost < first + terms.size(); ++ghost)
+      terms[*ghost - first] = 0;
+    total += std::reduce(terms.begin(), terms.end());
+  }
+  return total;
+}
+
+// Each step lies on the line between the sends before and after its time.
+void Workings::keep_steps_up_to(Node& node, Sample sample) {
+  const study::TimeSpec& time = times()[index_of(node)].value();
+  const double now = sample.when.time.value();
+  const auto values_of = [&](uint32_t step) -> std::optional<CellValues> {
+    const DefaultArithmetic arithmetic;
+    const double due = time.at(step), allowed = round_off(time, node.source->steps);
+    if (due > now + allowed) return std::nullopt;
+    if (due >= now - allowed) return sample.values;
+    if (node.held.empty()) {
+      refuse(fmt::format(
+          "\"{}\" began at the time {}, and its first map is at {} {}. Send the state at the start "
+          "too, in the units of [time]",
+          node.name, now, due, time.units));
+    }
+    const auto& [then, before] = node.held.back();
+    const double share = (due - then.time.value()) / (now - then.time.value());
+    scratch_.resize(std::max(scratch_.size(), before.size()));
+    std::visit(
+        [&, &before = before](auto after) {
+          for (size_t i = 0; i < after.size(); ++i)
+            scratch_[i] = before[i] + share * (after[i] - before[i]);
+        },
+        sample.values);
+    return Doubles(scratch_).first(before.size());
+  };
+  for (; node.steps_kept < node.source->steps; ++node.steps_kept) {
+    const std::optional<CellValues> values = values_of(node.steps_kept);
+    if (!values) return;
+    outlet_.keep(node.field.value(), node.steps_kept, *values);
+  }
+}
+
+// A derived field has seen all of its source.
+void Workings::conclude(Node& node) {
+  std::vector<double> result = node.derived.value().take_result();
+  publish(node, {{}, Doubles(result)});
+  if (const auto& never = layout_.fields[node.field.value()].never) {
+    const DefaultArithmetic arithmetic;
+    std::ranges::replace(result, double{INFINITY}, never->stored);
+  }
+  outlet_.keep(node.field.value(), 0, Doubles(result));
+}
+
+void Workings::close(Node& node, std::vector<bool>& closed) {
+  if (closed[index_of(node)]) return;
+  closed[index_of(node)] = true;
+  for (Node* const input : node.inputs) {
+    if (input) close(*input, closed);
+  }
+  for (const Node* const input : node.inputs) {
+    if (!input || input->lasts || input->made == node.taken) continue;
+    refuse(fmt::format(
+        "it sent {} of \"{}\", but not of all that \"{}\" combines it with. Send those fields at "
+        "the same times",
+        input->sample(node.taken).when.describe(), input->name, node.name));
+  }
+  if (node.derived && !node.lasts) conclude(node);
+}
+
+void Workings::finish(const StepOrder& order) {
+  if (order.check_complete()) return;
+  const TimesOfSources& known = times();
+  for (const Send& send : refusing_mistakes([&] { return order.after_end(known); })) {
+    Node& node = nodes_[send.source];
+    if (node.result.empty()) {
+      const std::optional<double>& number = node.source->rule.after_end;
+      node.result =
+          number ? std::vector(cells_[node.place].count, *number) : node.held.back().values;
+    }
+    outlet_.pass_on(send, Doubles(node.result));
+    publish(node, {send.when, Doubles(node.result)});
+  }
+  std::vector<bool> closed(nodes_.size());
+  for (Node& node : nodes_) close(node, closed);
+}
+
+std::vector<protocol::PlaceMesh> Workings::declarations() const {
+  const DefaultArithmetic arithmetic;
+  std::vector<protocol::PlaceMesh> declared = measured_;
+  for (const Node& node : nodes_) {
+    if (node.steps_kept == 0) continue;
+    const auto seconds = study::seconds_of(times_[index_of(node)].value(), node.steps_kept);
+    declared.push_back(
+        {std::string(study::kTimesOf) + node.name, study::fingerprint_of_times(seconds)});
+  }
+  return declared;
+}
+
+Bytes Workings::save() const {
+  Bytes saved = encode(measured_);
+  Encoder encoder(saved);
+  encoder.put(times_);
+  encoder.put(waiting_cells_);
+  for (const Node& node : nodes_) {
+    encoder.put(node);
+    if (node.derived) encoder.put(*node.derived);
+  }
+  return saved;
+}
+
+void Workings::restore(ByteView saved) {
+  Decoder decoder(saved);
+  for (const auto& measure : decoder.next<decltype(measured_)>()) note_measured(measure);
+  decoder.get(times_);
+  decoder.get(waiting_cells_);
+  for (Node& node : nodes_) {
+    decoder.get(node);
+    if (node.derived) decoder.get(*node.derived);
+  }
+}
+
+}  // namespace quorra::client

@@ -1,0 +1,71 @@
+// Arithmetic on whole arrays. config/expression.h makes a Formula from a user's text.
+#pragma once
+
+#include <span>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "platform/base/codec.h"
+
+namespace quorra::study {
+
+// One value for each cell, in the type that the solver has.
+using CellValues = std::variant<std::span<const float>, std::span<const double>>;
+
+inline size_t size_of(const CellValues& values) {
+  return std::visit([](auto span) { return span.size(); }, values);
+}
+
+struct Formula {
+  // These numbers are stored, so add new ones at the end.
+  enum class Operation : uint8_t {
+    kNumber,
+    kInput,
+    kAdd,
+    kSubtract,
+    kMultiply,
+    kDivide,
+    kPower,
+    kNegate,
+    kLess,
+    kAtMost,
+    kGreater,
+    kAtLeast,
+    kEqual,
+    kUnequal,
+    kAnd,
+    kOr,
+    kNot,
+    kAbs,
+    kSqrt,
+    kExp,
+    kLog,
+    kLog10,
+    kSin,
+    kCos,
+    kAtan2,
+    kFloor,
+    kHypot,
+    kMin,
+    kMax,
+    kWhere
+  };
+  struct Instruction {
+    Operation operation = Operation::kNumber;
+    double operand = 0;  // the number, or the input's place in `names`
+    QUORRA_FIELDS(operation, operand)
+  };
+
+  std::string text;
+  std::vector<std::string> names;    // of its inputs
+  std::vector<Instruction> program;  // for a stack, in postfix order
+  QUORRA_FIELDS(text, names, program)
+
+  // Fills `out` with the results for the cells from `first` on. `inputs` are ordered like `names`.
+  // The arithmetic is NumPy's on float64, with 1 for true, so the caller must not be trapping.
+  // Throws CorruptData if the program is not one that the parser could have made.
+  void evaluate(std::span<const CellValues> inputs, size_t first, std::span<double> out) const;
+};
+
+}  // namespace quorra::study

@@ -1,0 +1,30 @@
+// The members of sources and derivations that came with format 10. They are encoded apart from the
+// rest of a Layout, so that an older study's identity is still read as it is.
+#pragma once
+
+#include "study/layout.h"
+
+namespace quorra::study {
+
+struct Rules {
+  std::vector<Source::Rule> of_sources;
+  std::vector<uint32_t> peaks_of;  // for each field
+  QUORRA_FIELDS(of_sources, peaks_of)
+
+  static Rules of(const Layout& layout) {
+    Rules rules;
+    for (const Source& source : layout.sources) rules.of_sources.push_back(source.rule);
+    for (const Field& field : layout.fields)
+      rules.peaks_of.push_back(field.derived ? field.derived->peak_of : 0);
+    return rules;
+  }
+
+  void add_to(Layout& layout) const {
+    for (size_t i = 0; i < layout.sources.size(); ++i) layout.sources[i].rule = of_sources.at(i);
+    for (size_t i = 0; i < layout.fields.size(); ++i) {
+      if (auto& derived = layout.fields[i].derived) derived->peak_of = peaks_of.at(i);
+    }
+  }
+};
+
+}  // namespace quorra::study

@@ -1,0 +1,175 @@
+"""Runs that end early or send by time, and the expressions and totals that are made from them."""
+
+import sys
+from typing import Any
+
+import meshio
+import numpy as np
+import pytest
+import xarray
+
+import quorra
+from support import storm
+from support.cluster import MakeCluster
+from support.given_values import counted_runs
+from support.solvers import compile_solver, mpirun, run_solver
+
+SMALL: dict[str, Any] = {
+    "cells": 2,
+    "steps": 4,
+    "time": {"step": 2, "units": "min"},
+    "fields": {
+        "depth": {"after_end": 0},
+        "arrival": {"derive": "arrival_time", "from": "depth", "above": 2},
+    },
+    "runs": {"count": 30},
+}
+# The last rank goes on, or gives another time, where the others end the run.
+DISAGREEING = """
+import os, pytest, quorra
+from mpi4py import MPI
+comm = MPI.COMM_WORLD
+for id, (how, mine, words) in enumerate([
+        ("send", [0, 1][:1 + comm.rank], "called finish while another sent step 1"),
+        ("send_at", [0, 1][:1 + comm.rank], "called finish while another sent .* by time"),
+        ("send_at", [0, 1 + comm.rank], "at the time 1 while another sent it at 2"),
+        (["send", "send_at"][comm.rank], [0], "sent step 0 .* while another")]):
+    run = quorra.attach([comm.rank], comm, run=id)
+    with pytest.raises(quorra.BadInput, match=words), run:
+        for when in mine:
+            getattr(run, how)("depth", when, [1])
+"""
+DYING = "import os, quorra; run = quorra.attach([0, 1]); run.send('depth', 0, [1, 1]); "
+
+
+def test_storms_of_any_length_agree_with_numpy(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(storm.STUDY).up()
+    mpirun(cluster, 4, sys.executable, storm.__file__, *range(6))
+    storm.play(6, dir=cluster.dir)
+    storm.play(7, dir=cluster.dir, memory=4096)  # too little to keep the run
+    with quorra.attach(range(storm.CELLS), dir=cluster.dir, run=10) as run:  # field after field
+        for name, steps in zip(("depth", "speed", "bed"), (*storm.sent(10)[1:], [storm.BED])):
+            for step, values in enumerate(steps):
+                run.send(name, step, values)
+    storm.assert_agrees(cluster.dir, [*range(8), 10])
+    cluster.quorra("export", cluster.home / "maps.nc")
+    with xarray.open_dataset(cluster.home / "maps.nc", decode_timedelta=False) as saved:
+        xarray.testing.assert_equal(saved, quorra.open(cluster.dir).load())
+
+
+@pytest.mark.parametrize("source", ["by_time.cpp", "by_time.f90"])
+def test_compiled_solvers_send_by_time(make_cluster: MakeCluster, source: str) -> None:
+    cluster = make_cluster(SMALL).up()
+    run_solver(cluster, 0, compile_solver(source, cluster.home))
+    maps = quorra.open(cluster.dir)
+    assert maps.depth_max.values.tolist() == [[0, 0], [4, -4], [8, -8], [0, 0]]
+    assert maps.arrival_max.values.tolist() == [1.5, np.inf]
+
+
+def test_a_run_that_dies_or_whose_ranks_disagree_is_no_short_run(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(SMALL).up()
+    mpirun(cluster, 2, sys.executable, "-c", DISAGREEING)
+    for run, ending in enumerate(["os._exit(0)", "exit(0)", "pass"], 10):
+        run_solver(cluster, run, sys.executable, "-c", DYING + ending)
+    run_solver(cluster, 20, sys.executable, "-c", DYING + "run.finish()")
+    assert list(counted_runs(cluster)) == [20]
+
+
+def test_an_end_or_a_time_that_would_give_a_wrong_map_is_refused(make_cluster: MakeCluster) -> None:
+    fields: dict[str, Any] = {"u": {"after_end": "last"}, "flow": {"expression": "depth / u"}}
+    fields["rain"] = {"steps": 2, "time": {"step": 1, "units": "min"}}
+    cluster = make_cluster(SMALL | {"fields": SMALL["fields"] | fields}).up()
+    # Whole numbers are steps, and the others are times.
+    mistakes: list[tuple[dict[str, list[float]], str]] = [
+        ({"depth": [0, 1]}, 'after step 1 of "depth", but without step 1 of "u"'),
+        ({"rain": [0.0, 4.0]}, 'after time 4 of "rain", but without step 1'),
+        ({"u": []}, 'after 0 of the 4 steps of "u"'),
+        ({"rain": [0]}, "give the field after_end"),
+        ({"rain": [0.0, 0.9]}, "up to the study's last time, 1 min"),
+        ({"rain": [0.5]}, "began at the time 0.5"),
+        ({"rain": [0.0, 0.0]}, "each later than the one before"),
+        ({"rain": [np.nan]}, "Send finite times"),
+        ({"rain": [0, 1.0]}, "by step or by time, not both"),
+        ({"depth": [0.0, 360.0]}, '"arrival" can show none after'),
+        ({"depth": [0.0, 1.0], "u": [0.0, 1.5]}, 'time 1 of "depth" with time 1.5 of "u"'),
+        ({"depth": [0.0, 1.0], "u": [0.0]}, "at the same times"),
+        ({"depth": [0.0, 6.0], "u": [0.0, 6.0, 7.0]}, 'time 7 of "u", but not of all'),
+        ({"depth": [0.0]}, 'time 0 of "depth" with step 0 of "u"'),
+        ({"depth": [0, 1, 2], "u": [0, 1, 2]}, 'step 2 of "flow", at cell 1 .* is NaN'),
+        ({"depth": [0, 1, 2, 3]}, '"depth" is 4 sends ahead'),
+        ({"flow": [0]}, "Quorra derives itself"),
+    ]
+    for run_id, (sends, words) in enumerate(mistakes):
+        attempt = quorra.attach([0, 1], dir=cluster.dir, run=run_id, memory=40)
+        with pytest.raises(quorra.BadInput, match=words), attempt as run:
+            for name, whens in ({"depth": [0], "u": [0], "rain": [0, 1]} | sends).items():
+                for when in whens:
+                    send: Any = run.send if isinstance(when, int) else run.send_at
+                    send(name, when, [1.0, when != 2])
+    assert not counted_runs(cluster)
+
+
+def test_a_clock_that_is_a_long_sum_reaches_the_last_step(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(SMALL).up()
+    clocks = [np.r_[0, np.cumsum([6 / count] * count)] for count in (60, 30)]
+    assert clocks[0][-1] < 6 < clocks[1][-1]
+    for run_id, times in enumerate(clocks):
+        with quorra.attach([0, 1], dir=cluster.dir, run=run_id) as run:
+            for time in times:
+                run.send_at("depth", time, [1, 3 * (time == times[-1])])
+    maps = quorra.open(cluster.dir)
+    assert maps.depth_min[-1].values.tolist() == [1, 3] and maps.arrival_max[1] == 6
+
+
+@pytest.mark.parametrize("edit", [{"mesh": {"spacing": [2, 2]}}, {"time": {"step": 3}}])
+def test_runs_from_either_side_of_an_edit_are_not_mixed(
+    make_cluster: MakeCluster, edit: dict[str, Any]
+) -> None:
+    fields = {"depth": {}, "volume": {"total": "cell_area * depth"}}
+    cluster = make_cluster(SMALL | {"fields": fields, "mesh": {"shape": [2, 1]}}).up()
+
+    def play(run_id: int) -> None:
+        with quorra.attach([0, 1], dir=cluster.dir, run=run_id) as run:
+            run.send_at("depth", 0, [0, 0])
+            run.send_at("depth", 10, [1, 1])
+
+    play(0)
+    cluster.down()
+    cluster.revise(edit)
+    cluster.up()
+    with pytest.raises(quorra.Refused, match="run 0"):
+        play(1)
+
+
+def test_a_python_run_knows_its_parameters_and_times(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(SMALL | {"design": {"table": "storms.csv"}, "runs": {"count": 2}})
+    (cluster.home / "storms.csv").write_text("rain,hours,name\n0.5,3,Ada\n1.25,7,Bo\n")
+    run = quorra.attach([0, 1], dir=cluster.up().dir, run=1)
+    assert run.parameters == {"rain": 1.25, "hours": 7, "name": "Bo"}
+    assert run.times.tolist() == [0, 2, 4, 6] and run.fields == ["depth"]
+    run.abandon("it has been asked")
+
+
+def test_cells_and_nodes_have_their_true_areas(make_cluster: MakeCluster) -> None:
+    earth = {"shape": [4, 3], "origin": [-180, -90], "spacing": [90, 60], "units": "degrees"}
+    places: dict[str, Any] = {
+        "faces": {"cells": 2, "mesh": {"file": "mesh.vtu"}},
+        "points": {"nodes": 5, "mesh": {"file": "mesh.vtu"}},
+        "lattice": {"nodes": 6, "mesh": {"shape": [2, 1], "spacing": [2, 4]}},
+        "earth": {"cells": 12, "mesh": earth},
+    }
+    fields: dict[str, Any] = {f"{name}_one": {"place": name} for name in places}
+    fields |= {f"{name}_area": {"expression": f"{name}_one * cell_area"} for name in places}
+    cluster = make_cluster({"cells": 1, "steps": 1, "places": places, "fields": fields})
+    # A sloping rectangle and a clockwise triangle, in map coordinates.
+    points = np.add([[0, 0, 0], [4, 0, 9], [4, 3, 9], [0, 3, 0], [6, 0, 0]], [4e5, 6e6, 0])
+    cells = [("quad", [[0, 1, 2, 3]]), ("triangle", [[1, 2, 4]])]
+    meshio.write_points_cells(cluster.home / "mesh.vtu", points, cells)
+    with quorra.attach([0], dir=cluster.up().dir, run=0) as run:
+        for name in run.fields:
+            run.send(name, 0, np.ones(run.cells_of(name)))
+    maps = quorra.open(cluster.dir)
+    areas = {name: maps[f"{name}_area_max"].values.ravel().tolist() for name in places}
+    assert areas["faces"] == [12, 3] and areas["points"] == [3, 4, 4, 3, 1]
+    assert areas["lattice"] == [2, 4, 2] * 2
+    assert sum(areas["earth"]) == pytest.approx(510_065_622e6, 1e-6)  # of WGS 84

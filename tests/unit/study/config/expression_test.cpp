@@ -1,0 +1,118 @@
+#include "study/config/expression.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+
+#include "study/config/revision.h"
+#include "study/config/study_file.h"
+
+namespace quorra::study {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+// The names get these values, in the order in which they first appear.
+double value_of(const std::string& text, const std::vector<double>& values = {}) {
+  std::vector<CellValues> inputs;
+  inputs.reserve(values.size());
+  for (const double& value : values) inputs.emplace_back(std::span(&value, 1));
+  double result = 0;
+  parse_expression(text).evaluate(inputs, 0, {&result, 1});
+  return result;
+}
+
+Study study_with(const std::string& fields) {
+  return parse_study(
+      "name = 'x'\ncells = 4\nsteps = 3\nruns.count = 9\nplaces.wall.cells = 2\n[fields]\n" +
+          fields,
+      "study.toml", "/");
+}
+
+TEST(Expression, BindsAsPythonDoes) {
+  const std::pair<std::string, double> cases[] = {
+      {"1 + 2 * 3", 7},
+      {"8 - 3 - 2", 3},
+      {"8 / 4 / 2", 1},
+      {"-2^2", -4},
+      {"2^-1", 0.5},
+      {"2**3**2", 512},
+      {"2 * -3", -6},
+      {"1 - -1", 2},
+      {"(1 + 2) * 3", 9},
+      {"1 + 1 > 1", 1},
+      {"not 1 > 2", 1},
+      {"1 or 0 and 0", 1},
+      {"2 and 3", 1},
+      {"2 <= 2", 1},
+      {"2 >= 3", 0},
+      {"2 == 2", 1},
+      {"2 != 2", 0},
+      {"2 < 2", 0},
+      {" .5e1\n", 5},
+      {"min(3, max(1, 2))", 2},
+      {"where(0, 1 / 0, 4)", 4},
+      {"hypot(3, 4) + abs(-1) + sqrt(4) + floor(-0.5)", 7},
+      {"log10(100) + log(exp(0)) + cos(0) + sin(0)", 3},
+      {"atan2(0, -1)", M_PI}};
+  for (const auto& [text, value] : cases) EXPECT_EQ(value_of(text), value) << text;
+}
+
+TEST(Expression, ANumberIsTheNearestDouble) {
+  EXPECT_EQ(value_of("0.30000000000000004"), 0.30000000000000004);
+  EXPECT_EQ(value_of("1.7e-30"), 1.7e-30);
+}
+
+TEST(Expression, ANameMayBeginLikeAWordOrANumberOrBeQuoted) {
+  EXPECT_EQ(value_of("inflow - notch - order - nano - U.x - 'FREE  SURFACE' + inflow",
+                     {50, 1, 2, 3, 4, 5}),
+            85);
+  EXPECT_THAT(parse_expression("'FREE  SURFACE' - 'höhe' + max").names,
+              testing::ElementsAre("FREE  SURFACE", "höhe", "max"));
+}
+
+TEST(Expression, MinAndMaxDoNotHideANaN) {
+  for (const char* text : {"min(a, 1)", "min(1, a)", "max(a, 1)", "max(1, a)"})
+    EXPECT_TRUE(std::isnan(value_of(text, {NAN}))) << text;
+}
+
+TEST(Expression, WhatCouldBeMisreadIsRefused) {
+  for (const char* text :
+       {"", "0 < a < 1", "a = 1", "0,5 * a", "2 a", "a +", "(a", "a)", "a & b", "max(a)",
+        "max(a, b, c)", "max(a,)", "f(a)", "1e999", "a − b", "''", "a ? b : c", "a // 2", "1e"}) {
+    EXPECT_THROW(parse_expression(text), UserError) << text;
+  }
+  EXPECT_THROW(parse_expression(std::string(1000, '(')), UserError);
+}
+
+TEST(Expression, AFieldThatCannotBeWorkedOutIsRefusedWithItsStudy) {
+  const std::pair<std::string, std::string> cases[] = {
+      {"e.expression = 'h * dpeth'", "unknown name \"dpeth\""},
+      {"e.expression = 'h + f'\nf = {derive = 'peak', from = 'e'}", "is made from itself"},
+      {"e.expression = '1'", "has no field in it"},
+      {"p.place = 'wall'\ne.expression = 'h + p'", "differ in their place"},
+      {"p.steps = 2\ne.total = 'h + p'", "differ in their steps"},
+      {"e.total = 'h * cell_area'", "has no mesh"},
+      {"e = {expression = 'h', total = 'h'}", "expression"},
+      {"e = {expression = 'h', after_end = 0}", "not a known key"},
+      {"e.after_end = 'dry'", "cannot be \"dry\""},
+      {"e = {derive = 'at_peak', from = 'h'}", "needs `peak_of`"}};
+  for (const auto& one : cases) {
+    EXPECT_THAT([&] { study_with("h = {}\n" + one.first); },
+                ThrowsMessage<UserError>(HasSubstr(one.second)));
+  }
+}
+
+TEST(Expression, ARuleCannotBeEditedOnceRunsHaveFollowedIt) {
+  const Study before = study_with("h.after_end = 0\ne.expression = 'h + 1'");
+  const auto revise = [&](const std::string& fields) {
+    check_revision(before, study_with(fields), before.fresh_layout(), 0, "/");
+  };
+  revise("h.after_end = 0.0\ne.expression = 'h+1'");
+  EXPECT_THROW(revise("h.after_end = 0\ne.expression = 'h + 2'"), UserError);
+  EXPECT_THROW(revise("h.after_end = 'last'\ne.expression = 'h + 1'"), UserError);
+}
+
+}  // namespace
+}  // namespace quorra::study
