@@ -21,8 +21,17 @@ PEAK = {"depth": UNKEPT, "peak": {"derive": "peak", "from": "depth"}}
 CASES: dict[str, dict[str, Any]] = {
     "peak": PEAK,
     "time_above": {"depth": UNKEPT, "d": {"derive": "time_above", "from": "depth", "above": 0.1}},
-    "at_peak": {"depth": UNKEPT, "u": UNKEPT, "d": {"derive": "at_peak", "from": "u", "peak_of": "depth"}},
-    "hazard": {"depth": UNKEPT, "u": UNKEPT, "h": UNKEPT | {"expression": "depth * (u + 0.5)"}, "d": {"derive": "peak", "from": "h"}},
+    "at_peak": {
+        "depth": UNKEPT,
+        "u": UNKEPT,
+        "d": {"derive": "at_peak", "from": "u", "peak_of": "depth"},
+    },
+    "hazard": {
+        "depth": UNKEPT,
+        "u": UNKEPT,
+        "h": UNKEPT | {"expression": "depth * (u + 0.5)"},
+        "d": {"derive": "peak", "from": "h"},
+    },
     "area": {"depth": UNKEPT, "d": {"total": "cell_area * (depth > 0.1)"}},
 }
 
@@ -42,19 +51,35 @@ def measure(home: Path) -> None:
     for language, by in ("cpp", "step"), ("cpp", "time"), ("f90", "time"):
         (folder := home / f"{language}-{by}").mkdir()
         source = Path(__file__).resolve().with_name(f"sends.{language}")
-        ways[folder.name] = [str(compile_solver(str(source), folder, "-O2", *["-std=c++20"] * (language == "cpp"))), by]
+        ways[folder.name] = [
+            str(compile_solver(str(source), folder, "-O2", *["-std=c++20"] * (language == "cpp"))),
+            by,
+        ]
     for name, fields in CASES.items():
         for cells in 2000, 4_000_000:
-            study = {"cells": cells, "steps": 100, "time": {"step": 1}, "fields": fields, "mesh": {"shape": [cells // 100, 100]}}
+            study = {
+                "cells": cells,
+                "steps": 100,
+                "time": {"step": 1},
+                "fields": fields,
+                "mesh": {"shape": [cells // 100, 100]},
+            }
             with Cluster(home / f"{name}-{cells}", study) as cluster:
                 seconds = {}
                 cluster.up()
                 for run, way in enumerate([*ways][: 3 if fields is PEAK else 2]):
                     settings = os.environ | {"QUORRA_DIR": str(cluster.dir), "QUORRA_RUN": str(run)}
-                    seconds[way] = float(subprocess.check_output([*ways[way], str(cells)], env=settings))
+                    seconds[way] = float(
+                        subprocess.check_output([*ways[way], str(cells)], env=settings)
+                    )
                 if fields is PEAK:
                     seconds["python-time"] = in_python(cluster, cells)
-                print(name, cells, {way: f"{1e6 * it:.1f} us" for way, it in seconds.items()}, flush=True)
+                print(
+                    name,
+                    cells,
+                    {way: f"{1e6 * it:.1f} us" for way, it in seconds.items()},
+                    flush=True,
+                )
 
 
 if __name__ == "__main__":

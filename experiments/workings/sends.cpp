@@ -21,7 +21,8 @@ int main(int, char** argv) {
       by_time ? run.send_at(field, step, &values[step], ids.size())
               : run.send(field, step, &values[step], ids.size());
     }
-    seconds.push_back(std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count());
+    seconds.push_back(
+        std::chrono::duration<double>(std::chrono::steady_clock::now() - began).count());
   }
   run.finish();
   std::ranges::sort(seconds);

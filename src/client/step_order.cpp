@@ -16,7 +16,7 @@ std::string When::describe() const {
 }
 
 double round_off(double first, double last, size_t steps) {
-  return steps > 1 ? (last - first) * std::min(1e-6, 1e-3 / steps) : std::abs(last) * 1e-9;
+  return steps > 1 ? (last - first) / steps / 1000 : std::abs(last) * 1e-9;
 }
 
 double round_off(const study::TimeSpec& time, uint32_t steps) {

@@ -24,7 +24,8 @@ struct Send {
   When when;
 };
 
-// How far a solver's clock, which is a long sum, may be from a step's time and still mean it.
+// How far a solver's clock, which is a long sum, may be from a step's time and still mean it:
+// about a thousandth of a step.
 double round_off(double first, double last, size_t steps);
 double round_off(const study::TimeSpec& time, uint32_t steps);
 

@@ -14,6 +14,7 @@ namespace {
 using study::CellValues;
 using Doubles = std::span<const double>;
 
+constexpr double kNearEnough = 1e-6;  // of round_off(), for a send to be taken as it is
 constexpr size_t kCellsSummedAtOnce = 8192;
 constexpr size_t kMeasuresBroadcastAtOnce = 1 << 20;
 
@@ -141,7 +142,7 @@ Workings::Sample Workings::Node::sample(uint64_t index) const {
 }
 
 void Workings::publish(Node& node, Sample sample) {
-  if (sample.when.time && node.field) keep_steps_up_to(node, sample);
+  if (sample.when.time && node.field) keep_steps_up_to(node, sample, false);
   node.lasts = !sample.when.time && (!node.source || node.source->steps == 1);
   ++node.made;
   node.current = sample;
@@ -212,6 +213,13 @@ void Workings::advance(Node& node) {
             "\"{}\" would combine {} of \"{}\" with {} of \"{}\". Send both at the same times",
             node.name, when.describe(), pacer->name, sample.when.describe(), input->name));
       }
+      if (node.taken == 0 && node.source && sample.when.time &&
+          times()[index_of(node)] != times()[index_of(*input)]) {
+        refuse(
+            fmt::format("it sent \"{}\" by time, and the other fields in \"{}\" have another "
+                        "[time]. Give them the same",
+                        input->name, node.name));
+      }
       pacer = input, when = sample.when;
     }
     ++node.taken;
@@ -237,7 +245,13 @@ void Workings::compute(Node& node, When when) {
     node.result.resize(study::size_of(node.arguments.front()));
     evaluate(*node.source, node.arguments, 0, node.result);
   }
-  outlet_.pass_on({index_of(node), when}, Doubles(node.result));
+  try {
+    outlet_.pass_on({index_of(node), when}, Doubles(node.result));
+  } catch (SharedFailure& failure) {
+    if (failure.status == QUORRA_BAD_INPUT)
+      failure.reason += ". If its expression can divide by 0, guard that with where()";
+    throw;
+  }
   publish(node, {when, Doubles(node.result)});
 }
 
@@ -258,13 +272,16 @@ double Workings::sum(const study::Source& source, std::span<const CellValues> in
   return total;
 }
 
-// Each step lies on the line between the sends before and after its time.
-void Workings::keep_steps_up_to(Node& node, Sample sample) {
+// Each step lies on the line between the sends before and after its time. The first and the last
+// send have no neighbour on one side, so they stand for any step that is within round_off().
+void Workings::keep_steps_up_to(Node& node, Sample sample, bool is_last) {
   const study::TimeSpec& time = times()[index_of(node)].value();
   const double now = sample.when.time.value();
   const auto values_of = [&](uint32_t step) -> std::optional<CellValues> {
     const DefaultArithmetic arithmetic;
-    const double due = time.at(step), allowed = round_off(time, node.source->steps);
+    const double due = time.at(step);
+    const double allowed =
+        round_off(time, node.source->steps) * (is_last || node.held.empty() ? 1 : kNearEnough);
     if (due > now + allowed) return std::nullopt;
     if (due >= now - allowed) return sample.values;
     if (node.held.empty()) {
@@ -289,6 +306,11 @@ void Workings::keep_steps_up_to(Node& node, Sample sample) {
     if (!values) return;
     outlet_.keep(node.field.value(), node.steps_kept, *values);
   }
+}
+
+void Workings::keep_last_step(Node& node) {
+  if (node.field && !node.held.empty() && node.held.back().when.time)
+    keep_steps_up_to(node, node.sample(node.made - 1), true);
 }
 
 // A derived field has seen all of its source.
@@ -316,12 +338,15 @@ void Workings::close(Node& node, std::vector<bool>& closed) {
         input->sample(node.taken).when.describe(), input->name, node.name));
   }
   if (node.derived && !node.lasts) conclude(node);
+  keep_last_step(node);
 }
 
 void Workings::finish(const StepOrder& order) {
   if (order.check_complete()) return;
   const TimesOfSources& known = times();
-  for (const Send& send : refusing_mistakes([&] { return order.after_end(known); })) {
+  const std::vector<Send> rest = refusing_mistakes([&] { return order.after_end(known); });
+  for (Node& node : nodes_) keep_last_step(node);
+  for (const Send& send : rest) {
     Node& node = nodes_[send.source];
     if (node.result.empty()) {
       const std::optional<double>& number = node.source->rule.after_end;

@@ -95,7 +95,8 @@ class Workings {
   void advance(Node& node);
   void compute(Node& node, When when);
   double sum(const study::Source& source, std::span<const study::CellValues> inputs);
-  void keep_steps_up_to(Node& node, Sample sample);
+  void keep_steps_up_to(Node& node, Sample sample, bool is_last);
+  void keep_last_step(Node& node);
   void conclude(Node& node);
   void close(Node& node, std::vector<bool>& closed);
   const TimesOfSources& times();

@@ -111,14 +111,14 @@ def test_an_end_or_a_time_that_would_give_a_wrong_map_is_refused(make_cluster: M
 
 def test_a_clock_that_is_a_long_sum_reaches_the_last_step(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(SMALL).up()
-    clocks = [np.r_[0, np.cumsum([6 / count] * count)] for count in (60, 30)]
-    assert clocks[0][-1] < 6 < clocks[1][-1]
+    clocks = [np.r_[0, np.cumsum([6 / count] * count, dtype="f4")] for count in (1200, 1300)]
+    assert min(it[-1] for it in clocks) < 6 - 1e-5 and max(it[-1] for it in clocks) > 6 + 1e-5
     for run_id, times in enumerate(clocks):
         with quorra.attach([0, 1], dir=cluster.dir, run=run_id) as run:
             for time in times:
                 run.send_at("depth", time, [1, 3 * (time == times[-1])])
     maps = quorra.open(cluster.dir)
-    assert maps.depth_min[-1].values.tolist() == [1, 3] and maps.arrival_max[1] == 6
+    assert maps.depth_min[-1, 0] == 1 and maps.arrival_max[1] == 6
 
 
 @pytest.mark.parametrize("edit", [{"mesh": {"spacing": [2, 2]}}, {"time": {"step": 3}}])

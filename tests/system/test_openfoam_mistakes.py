@@ -11,6 +11,7 @@ import quorra
 from support.cluster import ROOT
 from support.given_values import counted_runs
 from support.openfoam import dam_break, edit_controls, keep_own_output, own_output
+from support.solvers import attempts_at
 
 
 def steady_study(home: Path, runs: list[str], must_converge: bool) -> list[int]:
@@ -171,3 +172,25 @@ def test_an_edit_of_the_times_does_not_mix_two_times_in_a_map(
         cluster.revise({"time": {"start": 50, "step": 50, "units": "ms"}, "runs": {"count": 3}})
         cluster.run(check=False)
         assert counted_runs(cluster.up()) == [0, 2]
+
+
+@pytest.mark.timeout(900)
+def test_an_openfoam_run_may_be_short_but_not_stopped(tmp_path: Path) -> None:
+    guard = (
+        'guard { type runTimeControl; libs ("libutilityFunctionObjects.so"); timeStart 0.06; '
+        "conditions { slow { type minTimeStep; minValue 1; } } }"
+    )
+    runs = [
+        "sed -i 's/^endTime.*/endTime 0.05;/' system/controlDict; interFoam",
+        f"sed -i 's|^    quorra$|{guard} quorra|' system/controlDict; interFoam",
+    ]
+    script = 'cd case && blockMesh >log && setFields >>log && eval "${@:QUORRA_RUN+1:1}"'
+    limits: Any = {"count": 2, "max_attempts": 1, "stop_early": False}
+    limits["command"] = ["bash", "-c", script, "solve", *runs]
+    with dam_break(tmp_path, {"steps": 4, "runs": limits}) as cluster:
+        for field in cluster.study["fields"].values():
+            field |= {} if "derive" in field else {"after_end": 0}
+        cluster.revise({})
+        cluster.run(check=False)
+        assert counted_runs(cluster.up()) == [0]
+        assert "before its endTime" in attempts_at(cluster, 1)[0]["reason"]
