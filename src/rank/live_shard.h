@@ -43,8 +43,7 @@ class LiveShard {
   void unload();
   // The files must rebuild label(), which can then no longer be undone.
   void leave_on_disk();
-  // What its series hold beyond their plan, to keep a stated error, even if they are on disk.
-  // What all its markers together take beyond their plan.
+  // What all its markers together take beyond their plan, even if they are on disk.
   uint64_t overflow_bytes() const;
 
   // Folds the runs of the epoch after label(), which can then no longer be undone. If their codes
@@ -56,6 +55,7 @@ class LiveShard {
   // Says that label() will never be undone. Slabs whose round or counts are due are then settled,
   // so that no acknowledgment waits for that.
   void published(Label label);
+  bool awaits_publication() const { return last_ && !settled_; }
   // A hint, which changes no bit: these whole or nearly whole runs are likely to be folded next, in
   // this order.
   void foresee(const std::vector<RunValues>& staged);

@@ -40,6 +40,11 @@ class Shard {
   // In the last fold, even if it overflowed.
   uint64_t record_bytes_per_run() const { return record_bytes_per_run_; }
   uint64_t overflow_bytes() const { return live_.overflow_bytes(); }
+  // Whether that may fall without another epoch, since a committed state has yet to be settled.
+  bool may_shrink() const {
+    return live_.busy() ||
+           (live_.awaits_publication() && live_.label() == loaded(context_.appended()));
+  }
   // It counts as loaded, but its state is rebuilt for each fold.
   bool on_disk() const { return live_.on_disk(); }
   // Checks and stores records, or archives, from another holder. `done` is told whether they were

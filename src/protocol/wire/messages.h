@@ -399,6 +399,7 @@ struct Report {
   uint32_t most_primaries = UINT32_MAX;   // for which it has memory, with those that it loads ahead
   std::vector<ShardId> without_memory;    // beyond those, and so not loaded; ascending
   bool overflow_spent = false;            // its states take more than it has room for
+  bool may_shrink = false;                // but some have yet to be settled
   bool disk_exhausted = false;            // it takes no records
   bool ledger_refused = false;            // nor is there room for its ledger
   bool disk_hangs = false;                // a write or a check of its ledger has not returned
@@ -412,9 +413,9 @@ struct Report {
   QUORRA_FIELDS(promised, confirmation_round, sequence, question, head, persisted,
                 promised_while_empty, caught_up, holdings, whole, handoffs, handoffs_shut, folded,
                 prepared, refused, record_budget, record_bytes_per_run, most_senders,
-                most_primaries, without_memory, overflow_spent, disk_exhausted, ledger_refused,
-                disk_hangs, room_for_copies, without_room, unreachable, problem, history, stats,
-                heartbeat)
+                most_primaries, without_memory, overflow_spent, may_shrink, disk_exhausted,
+                ledger_refused, disk_hangs, room_for_copies, without_room, unreachable, problem,
+                history, stats, heartbeat)
 };
 
 // The rank computes on the test payload, syncs it to its disk, and sends the message back without
