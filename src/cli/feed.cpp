@@ -1,5 +1,4 @@
-// The readers of solvers' files are large libraries, which this program must not need. So the work
-// is done in Python, by bindings/python/quorra/feed.
+// Reads the command line and the study, and leaves the rest to bindings/python/quorra/feed.
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
@@ -11,29 +10,16 @@
 #include "launcher/work_dirs.h"
 #include "platform/base/errors.h"
 #include "platform/os/descriptor.h"
-#include "platform/os/process.h"
 #include "study/config/expression.h"
 #include "study/config/study_file.h"
 #include "study/directory/directory.h"
+#include "study/mesh/solver_file.h"
 #include "study/mesh/study_fingerprint.h"
 
 namespace quorra::cli {
 namespace {
 
 namespace fs = std::filesystem;
-
-// The package is that of a build, or of an installation, or else the Python's own. The solver
-// inherits the environment, so PYTHONPATH is left alone. The work directory is not searched.
-constexpr char kProgram[] = R"(import sys
-sys.path[:] = [sys.argv[1] + "/python", sys.argv[1] + "/lib/python3/dist-packages",
-               *filter(None, sys.path)]
-from quorra.feed.main import main
-sys.exit(main(sys.argv[2])))";
-
-constexpr char kProbe[] = R"(import sys
-sys.path[:] = filter(None, sys.path)
-import importlib.util
-assert importlib.util.find_spec("numpy"))";
 
 using Seconds = std::chrono::duration<double>;
 
@@ -55,18 +41,6 @@ struct FeedOptions {
   bool by_name = false;
   std::optional<double> start_timeout;
 };
-
-std::string choose_python() {
-  if (const char* const chosen = std::getenv("QUORRA_PYTHON")) return chosen;
-  for (const char* python : {"python3", "/usr/bin/python3"}) {
-    if (run_tool({python, "-c", kProbe}, own_environment(), std::chrono::minutes(5)).succeeded) {
-      return python;
-    }
-  }
-  throw UserError(
-      "`quorra feed` needs a Python with NumPy, and python3 is not one.\n  Set QUORRA_PYTHON to "
-      "one that is.");
-}
 
 // A solver with one file for all its steps shows nothing until it ends. So it gets as long as a
 // linked one could take to attach, to send each step, and to finish.
@@ -171,7 +145,7 @@ int feed(const std::string& path, const FeedOptions& options) {
     throw UserError("--dir is required.\n  Or, with --preview, give the study file with --study.");
   nlohmann::json formulas;
   for (const std::string& source : options.sources) formulas[source] = describe_formula(source);
-  const std::string python = choose_python();
+  std::vector<std::string> command = study::feed_command("main");
   const study::StudyDirectory directory(
       has_file ? scratch_directory_for(study::read_study(fs::path(options.study_file)))
                : fs::path(path));
@@ -205,10 +179,12 @@ int feed(const std::string& path, const FeedOptions& options) {
   }
   if (const auto work_dir = launcher::announce_late_attach(directory.path()))
     job["launch"] = describe_launch(*work_dir, study);
-  const fs::path prefix = own_program().parent_path().parent_path();
-  ::execlp(python.c_str(), python.c_str(), "-c", kProgram, prefix.c_str(), job.dump().c_str(),
-           nullptr);
-  throw UserError(fmt::format("cannot run {}: {}.\n  Check QUORRA_PYTHON.", python, error_text()));
+  command.push_back(job.dump());
+  std::vector<char*> words(command.size() + 1);
+  std::ranges::transform(command, words.begin(), [](std::string& word) { return word.data(); });
+  ::execvp(words[0], words.data());
+  throw UserError(
+      fmt::format("cannot run {}: {}.\n  Check QUORRA_PYTHON.", command[0], error_text()));
 }
 
 Command::Action define(CLI::App& app) {

@@ -8,6 +8,7 @@
 #include "estimator/estimator.h"
 #include "platform/base/codec.h"
 #include "study/field.h"
+#include "study/gauge.h"
 #include "study/ids.h"
 
 namespace quorra::study {
@@ -55,9 +56,10 @@ struct Layout {
   uint32_t shard_count = 0;
   uint32_t home_ranks = 0;  // the number of ranks when the study began
   QUORRA_FIELDS(places, fields, sources, estimator, shard_count, home_ranks)
-  // Solvers need neither of these. They are stored after the rest of the Identity.
+  // Solvers need none of these. They are stored after the rest of the Identity.
   Bundling bundling;
   estimator::Scenarios scenarios;
+  std::vector<GaugePoint> gauge_points;
 
   // Either of these completes a layout whose first four members are set.
   void cut_into_shards(uint32_t ranks, uint64_t fewest_shards = 1);

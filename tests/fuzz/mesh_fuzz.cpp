@@ -46,9 +46,7 @@ Bytes compressed(std::string_view raw) {
 }
 
 study::Mesh read(ByteView input) {
-  const std::filesystem::path file = fresh_folder() / "mesh.vtu";
-  write_file(file, input);
-  return study::read_mesh(file, kCells);
+  return study::mesh_in(std::string(text_of(input)), "mesh.vtu", kCells, false);
 }
 
 }  // namespace

@@ -13,7 +13,7 @@
 #include "study/directory/high_water_mark.h"
 #include "study/directory/trust.h"
 #include "study/mesh/measuring.h"
-#include "study/mesh/mesh.h"
+#include "study/mesh/solver_file.h"
 #include "study/mesh/study_fingerprint.h"
 #include "study/sizing/memory.h"
 
@@ -31,7 +31,8 @@ std::optional<study::MeshFingerprint> take_mesh(const study::StudyDirectory& dir
   if (last && !place.mesh->fingerprint.empty()) return last;
   try {
     const study::MeshFingerprint fingerprint = study::fingerprint_of(*place.mesh, place.cells);
-    if (!place.mesh->is_grid()) directory.store_mesh(place.mesh->file, fingerprint);
+    if (!place.mesh->is_grid())
+      directory.store_mesh(*study::mesh_as_vtu(*place.mesh, place.cells), fingerprint);
     return fingerprint;
   } catch (const UserError& error) {
     spdlog::warn("{}\n  Until then, the study keeps the mesh as it last was.", error.what());
@@ -264,7 +265,7 @@ study::StudyDirectory open_or_create(const fs::path& path, const study::Study& s
   }
   check_vacant(path, study);
   for (const auto& [name, cells, mesh] : study.places) {
-    if (mesh && !mesh->is_grid()) study::read_mesh(mesh->file, cells, mesh->at_nodes);
+    if (mesh && !mesh->is_grid()) study::read_checked_mesh(*mesh, cells);
   }
   const study::Layout layout = study.fresh_layout();
   for (uint32_t place = 0; place < study.places.size(); ++place) {

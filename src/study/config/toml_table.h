@@ -18,6 +18,7 @@ class TomlTable {
   TomlTable(const toml::table& table, std::string file, std::string prefix = {});
 
   bool has(const std::string& key);
+  bool is_table(const std::string& key) const { return table_[key].is_table(); }
   bool is_list(const std::string& key) const { return table_[key].is_array(); }
   bool is_text(const std::string& key) const { return table_[key].is_string(); }
   std::vector<std::string> keys();  // sorted

@@ -70,6 +70,7 @@ void write_identity(const fs::path& path, const Identity& identity) {
   Encoder(bytes).put(identity.layout.bundling);
   Encoder(bytes).put(identity.layout.scenarios);
   Encoder(bytes).put(Rules::of(identity.layout));
+  Encoder(bytes).put(identity.layout.gauge_points);
   Encoder(bytes).put(checksum(bytes));
   store_with_spare(path, Entry::kIdentity, fmt::format("{}{}", kIdentityHeading, text_of(bytes)));
 }
@@ -97,6 +98,7 @@ Identity read_identity(const fs::path& path) {
       if (!decoder.rest().empty()) decoder.get(identity.layout.bundling);
       if (!decoder.rest().empty()) decoder.get(identity.layout.scenarios);
       if (!decoder.rest().empty()) decoder.next<Rules>().add_to(identity.layout);
+      if (!decoder.rest().empty()) decoder.get(identity.layout.gauge_points);
       return identity;
     }
   }
@@ -290,12 +292,9 @@ MeshFingerprints StudyDirectory::mesh_fingerprints() const {
   }
 }
 
-void StudyDirectory::store_mesh(const fs::path& file, const MeshFingerprint& fingerprint) const {
+void StudyDirectory::store_mesh(const std::string& vtu, const MeshFingerprint& fingerprint) const {
   const fs::path copy = mesh_copy(path_, encode(fingerprint));
-  if (file == copy) return;
-  const std::optional<std::string> contents = read_file(file);
-  if (!contents) throw FileError("read", file, ENOENT);
-  if (try_read_file(copy) != contents) replace_file(copy, *contents);
+  if (try_read_file(copy) != vtu) replace_file(copy, vtu);
 }
 
 MeshSpec StudyDirectory::recorded_mesh(MeshSpec mesh, uint32_t place) const {

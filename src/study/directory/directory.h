@@ -80,7 +80,7 @@ class StudyDirectory {
   void withdraw(const Proposal& proposal) const;
   void renew_mesh_fingerprints() const;
   // Keeps a copy of a mesh's file, which has this fingerprint.
-  void store_mesh(const std::filesystem::path& file, const MeshFingerprint& fingerprint) const;
+  void store_mesh(const std::string& vtu, const MeshFingerprint& fingerprint) const;
 
   static std::string new_secret();
   // Makes the directory an original, of this timeline. Open it again afterwards. Its nodes may take

@@ -4,12 +4,10 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstring>
 #include <map>
 #include <utility>
 
 #include "platform/base/errors.h"
-#include "platform/os/files.h"
 #include "study/mesh/vtu_file.h"
 
 namespace quorra::study {
@@ -213,10 +211,9 @@ std::array<std::array<double, 3>, 2> Mesh::bounds() const {
   return {low, high};
 }
 
-Mesh read_mesh(const std::filesystem::path& file, uint64_t cells, bool at_nodes) try {
-  std::optional<std::string> contents = try_read_file(file);
-  if (!contents) throw CorruptData(std::strerror(errno));
-  Mesh mesh = parse_mesh(VtuFile(std::move(*contents)));
+Mesh mesh_in(std::string contents, const std::filesystem::path& file, uint64_t cells,
+             bool at_nodes) try {
+  Mesh mesh = parse_mesh(VtuFile(std::move(contents)));
   if (const size_t found = at_nodes ? mesh.points.size() / 3 : mesh.types.size(); found != cells) {
     throw CorruptData(
         fmt::format("it has {} {}, and the study {}", found, at_nodes ? "nodes" : "cells", cells));

@@ -52,9 +52,10 @@ struct Mesh {
   std::array<std::array<double, 3>, 2> bounds() const;
 };
 
-// Reads a VTK unstructured grid (.vtu) or surface (.vtp) that must have so many cells, or nodes.
-// Throws UserError.
-Mesh read_mesh(const std::filesystem::path& file, uint64_t cells, bool at_nodes = false);
+// From the contents of a VTK unstructured grid (.vtu) or surface (.vtp), which must have so many
+// cells, or nodes. Throws UserError, which names `file`.
+Mesh mesh_in(std::string contents, const std::filesystem::path& file, uint64_t cells,
+             bool at_nodes);
 [[noreturn]] void refuse_mesh(const std::filesystem::path& file, std::string_view why);
 
 }  // namespace quorra::study

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "platform/base/errors.h"
+#include "study/mesh/solver_file.h"
 
 namespace quorra::study {
 namespace {
@@ -28,16 +29,19 @@ MeshFingerprint fingerprint_of_mesh(const Mesh& mesh, uint64_t cells, bool at_no
   return fingerprinter.finish(low[2] == high[2] ? 2 : 3);
 }
 
+Mesh read_mesh(const MeshSpec& spec, uint64_t cells) {
+  return mesh_in(*mesh_as_vtu(spec, cells), spec.file, cells, spec.at_nodes);
+}
+
 }  // namespace
 
 MeshFingerprint fingerprint_of(const MeshSpec& spec, uint64_t cells) {
   return spec.is_grid() ? fingerprint_of_grid(spec, cells)
-                        : fingerprint_of_mesh(read_mesh(spec.file, cells, spec.at_nodes), cells,
-                                              spec.at_nodes);
+                        : fingerprint_of_mesh(read_mesh(spec, cells), cells, spec.at_nodes);
 }
 
 Mesh read_checked_mesh(const MeshSpec& spec, uint64_t cells) {
-  Mesh mesh = read_mesh(spec.file, cells, spec.at_nodes);
+  Mesh mesh = read_mesh(spec, cells);
   if (spec.fingerprint.empty() ||
       spec.fingerprint == text_of(encode(fingerprint_of_mesh(mesh, cells, spec.at_nodes)))) {
     return mesh;

@@ -44,7 +44,8 @@ def by_table(around: Surroundings, topology: Variable | None, sought: Sought) ->
     corners = corners.T if is_turned else corners
     pairs = Places(around, [], None, 0, Wanted("", 0)).pairs_in(variables, bool(topology))
     for x, y in sorted(pairs, key=lambda pair: pair[0].in_degrees == (not sought.in_degrees)):
-        if x.values.ndim != 1 or x.values.shape != y.values.shape:
+        is_of_cells = "cent" in x.name.lower() or bool({*x.axes} & {*table.axes} - {""})
+        if is_of_cells or x.values.ndim != 1 or x.values.shape != y.values.shape:
             continue
         if (first := first_index(table, corners, len(x.values), bool(topology))) is None:
             continue
