@@ -1,5 +1,5 @@
-"""Unbuffered runs, which are too big for their solvers to keep, share scarce staging with ordinary
-ones. The options and figures call them "pinned"."""
+"""Unbuffered runs, which their solvers can neither keep nor spill, share scarce staging with
+ordinary ones. The options and figures call them "pinned"."""
 
 import time
 from dataclasses import dataclass
@@ -27,6 +27,7 @@ def start_both_kinds(study: Study, workload: UnbufferedRuns) -> tuple[Hosts, Hos
         **timing,
     )
     study.environment["QUORRA_MEMORY_MB"] = str(workload.memory_mib)
+    study.environment["QUORRA_SPILL_DIR"] = "/dev/null"
     # Like the launcher, it does not give a run up for losses that are the fault of the servers.
     unbuffered = study.start_runs(
         range(workload.pinned_runs), workload.pinned_concurrency, max_attempts=100, **timing

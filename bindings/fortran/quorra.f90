@@ -23,7 +23,15 @@ module quorra
     generic :: attach_place => place_64, place_32
     generic :: send => send_64, send_32
     generic :: send_at => send_at_64, send_at_32
-    procedure :: finish, abandon, detach, field_steps, field_cells, step_times
+    procedure :: finish, abandon, detach, field_steps, field_cells, step_times, save, resume
+  end type
+
+  ! Where an array's values lie. Only their addresses can be believed, because gfortran takes some
+  ! arrays for contiguous that are not.
+  type, bind(c) :: row
+    integer(c_int) :: dimensions, width
+    integer(c_size_t) :: count = 0
+    type(c_ptr) :: first = c_null_ptr, last = c_null_ptr
   end type
 
   abstract interface
@@ -36,20 +44,6 @@ module quorra
       type(c_ptr), value :: handle
       character(kind=c_char), intent(in) :: field(*)
     end function
-    integer(c_int) function c_sender(handle, field, step, values, count) bind(c)
-      import
-      type(c_ptr), value :: handle, values
-      character(kind=c_char), intent(in) :: field(*)
-      integer(c_int64_t), value :: step
-      integer(c_size_t), value :: count
-    end function
-    integer(c_int) function c_sender_at(handle, field, time, values, count) bind(c)
-      import
-      type(c_ptr), value :: handle, values
-      character(kind=c_char), intent(in) :: field(*)
-      real(c_double), value :: time
-      integer(c_size_t), value :: count
-    end function
   end interface
   procedure(c_getter), bind(c, name="quorra_run_id") :: c_run_id
   procedure(c_getter), bind(c, name="quorra_attempt") :: c_attempt
@@ -58,10 +52,6 @@ module quorra
   procedure(c_getter), bind(c, name="quorra_step_count") :: c_step_count
   procedure(c_field_getter), bind(c, name="quorra_field_steps") :: c_field_steps
   procedure(c_field_getter), bind(c, name="quorra_field_cells") :: c_field_cells
-  procedure(c_sender), bind(c, name="quorra_send_f64") :: c_send_64
-  procedure(c_sender), bind(c, name="quorra_send_f32") :: c_send_32
-  procedure(c_sender_at), bind(c, name="quorra_send_at_f64") :: c_send_at_64
-  procedure(c_sender_at), bind(c, name="quorra_send_at_f32") :: c_send_at_32
 
   interface
     integer(c_int) function c_attach(comm, dir, run, cell_ids, count, centres, axes, handle) &
@@ -88,6 +78,29 @@ module quorra
       character(kind=c_char), intent(in) :: field(*)
       real(c_double), intent(out) :: times(*)
       integer(c_size_t), intent(out) :: count
+    end function
+    integer(c_int) function c_send(handle, field, values, step, time) &
+      bind(c, name="quorra_fortran_send")
+      import
+      type(c_ptr), value :: handle
+      character(kind=c_char), intent(in) :: field(*)
+      type(row), intent(in) :: values
+      integer(c_int64_t), intent(in), optional :: step
+      real(c_double), intent(in), optional :: time
+    end function
+    integer(c_int) function c_save(handle, checkpoint, folder) bind(c, name="quorra_save")
+      import
+      type(c_ptr), value :: handle
+      integer(c_int64_t), value :: checkpoint
+      character(kind=c_char), intent(in) :: folder(*)
+    end function
+    integer(c_int) function c_resume(handle, checkpoint, folder, found) &
+      bind(c, name="quorra_resume")
+      import
+      type(c_ptr), value :: handle
+      integer(c_int64_t), value :: checkpoint
+      character(kind=c_char), intent(in) :: folder(*)
+      integer(c_int64_t), intent(out) :: found
     end function
     integer(c_int) function c_finish(handle) bind(c, name="quorra_finish")
       import
@@ -273,71 +286,33 @@ contains
     field_cells = c_field_cells(self%handle, trim(field)//c_null_char)
   end function
 
-  ! `first` if `second` follows it directly, and otherwise null. Addresses are compared because
-  ! gfortran takes some arrays for contiguous that are not.
-  type(c_ptr) function if_adjacent(first, second, bits)
-    type(c_ptr), intent(in) :: first, second
-    integer, intent(in) :: bits
-    if_adjacent = c_null_ptr
-    if (transfer(second, 0_c_intptr_t) - transfer(first, 0_c_intptr_t) == bits/8) if_adjacent = first
+  ! `values` has one dimension. If it were declared so, gfortran would lose the stride of some
+  ! arguments: see journal/bugs/fortran-row-is-sent-with-its-neighbours.md.
+  type(row) function row_64(values)
+    real(c_double), intent(in), target :: values(..)
+    real(c_double), pointer :: each(:)
+    row_64 = row(rank(values), 8)
+    if (is_empty(rank(values), size(values))) return
+    select rank (values)
+    rank (1)
+      each => values
+      row_64 = row(1, 8, size(each, kind=c_size_t), c_loc(each(lbound(each, 1))), &
+                   c_loc(each(ubound(each, 1))))
+    end select
   end function
 
-  ! These two give the address of the values, or of a contiguous `copy` of them. `values` has one
-  ! dimension. If it were declared so, gfortran would lose the stride of some arguments:
-  ! see journal/bugs/fortran-row-is-sent-with-its-neighbours.md.
-  subroutine locate_64(values, copy, address)
-    real(c_double), intent(in), target :: values(..)
-    real(c_double), allocatable, target, intent(out) :: copy(:)
-    type(c_ptr), intent(out) :: address
-    real(c_double), pointer :: row(:)
-    real(c_double), target :: nothing(0)
-
-    if (is_empty(rank(values), size(values))) then
-      row => nothing
-    else
-      select rank (values)
-      rank (1)
-        row => values
-      rank default
-        error stop "quorra: send takes an array of one dimension"
-      end select
-    end if
-    address = c_null_ptr
-    if (size(row) > 1) address = if_adjacent(c_loc(row(lbound(row, 1))), &
-                                             c_loc(row(lbound(row, 1) + 1)), storage_size(row))
-    if (.not. c_associated(address)) then
-      allocate (copy(max(size(row), 1)))
-      copy(:size(row)) = row
-      address = c_loc(copy)
-    end if
-  end subroutine
-
-  subroutine locate_32(values, copy, address)
+  type(row) function row_32(values)
     real(c_float), intent(in), target :: values(..)
-    real(c_float), allocatable, target, intent(out) :: copy(:)
-    type(c_ptr), intent(out) :: address
-    real(c_float), pointer :: row(:)
-    real(c_float), target :: nothing(0)
-
-    if (is_empty(rank(values), size(values))) then
-      row => nothing
-    else
-      select rank (values)
-      rank (1)
-        row => values
-      rank default
-        error stop "quorra: send takes an array of one dimension"
-      end select
-    end if
-    address = c_null_ptr
-    if (size(row) > 1) address = if_adjacent(c_loc(row(lbound(row, 1))), &
-                                             c_loc(row(lbound(row, 1) + 1)), storage_size(row))
-    if (.not. c_associated(address)) then
-      allocate (copy(max(size(row), 1)))
-      copy(:size(row)) = row
-      address = c_loc(copy)
-    end if
-  end subroutine
+    real(c_float), pointer :: each(:)
+    row_32 = row(rank(values), 4)
+    if (is_empty(rank(values), size(values))) return
+    select rank (values)
+    rank (1)
+      each => values
+      row_32 = row(1, 4, size(each, kind=c_size_t), c_loc(each(lbound(each, 1))), &
+                   c_loc(each(ubound(each, 1))))
+    end select
+  end function
 
   subroutine send_64(self, field, step, values, status)
     class(quorra_run), intent(in) :: self
@@ -345,11 +320,7 @@ contains
     integer, intent(in) :: step
     real(c_double), intent(in), target :: values(..)
     integer, intent(out), optional :: status
-    real(c_double), allocatable, target :: copy(:)
-    type(c_ptr) :: address
-    call locate_64(values, copy, address)
-    call settle(c_send_64(self%handle, trim(field)//c_null_char, int(step, c_int64_t), address, &
-                          max(size(values, kind=c_size_t), 0_c_size_t)), status)
+    call settle(c_send(self%handle, trim(field)//c_null_char, row_64(values), step=int(step, c_int64_t)), status)
   end subroutine
 
   subroutine send_at_64(self, field, time, values, status)
@@ -358,11 +329,7 @@ contains
     real(c_double), intent(in) :: time
     real(c_double), intent(in), target :: values(..)
     integer, intent(out), optional :: status
-    real(c_double), allocatable, target :: copy(:)
-    type(c_ptr) :: address
-    call locate_64(values, copy, address)
-    call settle(c_send_at_64(self%handle, trim(field)//c_null_char, time, address, &
-                             max(size(values, kind=c_size_t), 0_c_size_t)), status)
+    call settle(c_send(self%handle, trim(field)//c_null_char, row_64(values), time=time), status)
   end subroutine
 
   subroutine send_32(self, field, step, values, status)
@@ -371,11 +338,7 @@ contains
     integer, intent(in) :: step
     real(c_float), intent(in), target :: values(..)
     integer, intent(out), optional :: status
-    real(c_float), allocatable, target :: copy(:)
-    type(c_ptr) :: address
-    call locate_32(values, copy, address)
-    call settle(c_send_32(self%handle, trim(field)//c_null_char, int(step, c_int64_t), address, &
-                          max(size(values, kind=c_size_t), 0_c_size_t)), status)
+    call settle(c_send(self%handle, trim(field)//c_null_char, row_32(values), step=int(step, c_int64_t)), status)
   end subroutine
 
   subroutine send_at_32(self, field, time, values, status)
@@ -384,11 +347,7 @@ contains
     real(c_double), intent(in) :: time
     real(c_float), intent(in), target :: values(..)
     integer, intent(out), optional :: status
-    real(c_float), allocatable, target :: copy(:)
-    type(c_ptr) :: address
-    call locate_32(values, copy, address)
-    call settle(c_send_at_32(self%handle, trim(field)//c_null_char, time, address, &
-                             max(size(values, kind=c_size_t), 0_c_size_t)), status)
+    call settle(c_send(self%handle, trim(field)//c_null_char, row_32(values), time=time), status)
   end subroutine
 
   ! Empty if the field has no times.
@@ -401,6 +360,34 @@ contains
     call settle(c_step_times(self%handle, trim(field)//c_null_char, times, count))
     times = times(:count)
   end function
+
+  function text_or_nothing(text) result(terminated)
+    character(*), intent(in), optional :: text
+    character(:, c_char), allocatable :: terminated
+    terminated = c_null_char
+    if (present(text)) terminated = trim(text)//c_null_char
+  end function
+
+  subroutine save(self, checkpoint, folder, status)
+    class(quorra_run), intent(in) :: self
+    integer, intent(in) :: checkpoint
+    character(*), intent(in), optional :: folder
+    integer, intent(out), optional :: status
+    call settle(c_save(self%handle, int(checkpoint, c_int64_t), text_or_nothing(folder)), status)
+  end subroutine
+
+  ! Without `checkpoint` it takes the newest, and `found` is -1 if there is none.
+  subroutine resume(self, checkpoint, folder, found, status)
+    class(quorra_run), intent(in) :: self
+    integer, intent(in), optional :: checkpoint
+    character(*), intent(in), optional :: folder
+    integer, intent(out), optional :: found, status
+    integer(c_int64_t) :: wanted, taken
+    wanted = -1
+    if (present(checkpoint)) wanted = checkpoint
+    call settle(c_resume(self%handle, wanted, text_or_nothing(folder), taken), status)
+    if (present(found)) found = int(taken)
+  end subroutine
 
   subroutine finish(self, status)
     class(quorra_run), intent(inout) :: self

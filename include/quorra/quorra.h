@@ -86,8 +86,7 @@ typedef struct quorra_options {
   /* How long to wait for a study that does not answer at all. 0: $QUORRA_PATIENCE_S, or an hour. */
   double patience_s;
   /* The most that one rank may keep for resending. 0: $QUORRA_MEMORY_MB, or the study's
-   * runs.client_memory. A run that needs more still works, but its sends may wait, and a server
-   * fault may cost the attempt. */
+   * runs.client_memory. The rest is spilled to a local disk, for which sends may wait. */
   uint64_t memory_bytes;
   /* Optional. Polled during long waits; a nonzero result ends the wait with QUORRA_UNKNOWN.
    * It has no gain to measure, and is off because only the solver knows when to give up. Set it if
@@ -148,6 +147,23 @@ QUORRA_API quorra_status quorra_send_at_f32(quorra_run* run, const char* field, 
 /* Collective, in place of a send. For a binding that finds this rank's values unfit to pass on: all
  * ranks get QUORRA_BAD_INPUT, and `reason`, which should read well after "run 7 was refused: ". */
 QUORRA_API quorra_status quorra_refuse_send(quorra_run* run, const char* reason);
+
+/* Collective. Call it with each of the solver's own checkpoints, so that a later attempt can go on
+ * from there. `checkpoint` is the solver's number for it, from 0, which must never fall. It returns
+ * once all that the run has sent is on disk. The last three saves are kept.
+ * `folder` is this run's alone, and all ranks must reach it. NULL: the one that this attempt has
+ * used before, or else $QUORRA_RESTART_DIR. See docs/guide/long-runs.md. */
+QUORRA_API quorra_status quorra_save(quorra_run* run, int64_t checkpoint, const char* folder);
+
+/* For quorra_resume: whichever checkpoint was saved last, if any was. */
+#define QUORRA_NEWEST (-1)
+
+/* Collective. Takes up what an earlier attempt saved, as if this one had sent it. Call it before
+ * any send, and after attaching the same ids on every rank and place. `*found`, unless NULL,
+ * becomes the checkpoint from which the solver must go on; or -1, if QUORRA_NEWEST found none.
+ * QUORRA_BAD_INPUT if the save is missing or damaged, or is of another run, study or model. */
+QUORRA_API quorra_status quorra_resume(quorra_run* run, int64_t checkpoint, const char* folder,
+                                       int64_t* found);
 
 /* Collective. Says that the run has ended well, and waits for the acknowledgment. Call it after the
  * last step or time of every field; or earlier, if the fields have `after_end`.

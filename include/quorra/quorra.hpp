@@ -84,6 +84,16 @@ class Run {
     send_elements(field, time, values, 0);
   }
 
+  // Collective. Saves what has been sent, with the solver's own checkpoint of this number.
+  void save(int64_t checkpoint, const std::string& folder = "") {
+    check(quorra_save(run_.get(), checkpoint, folder.c_str()));
+  }
+  // Collective. Returns the checkpoint from which to go on, or -1 if there is no newest.
+  int64_t resume(int64_t checkpoint = QUORRA_NEWEST, const std::string& folder = "") {
+    check(quorra_resume(run_.get(), checkpoint, folder.c_str(), &checkpoint));
+    return checkpoint;
+  }
+
   // Collective. Returns once the run counts, with the epoch from which it does.
   int64_t finish() {
     check(quorra_finish(run_.get()));

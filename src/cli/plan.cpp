@@ -53,13 +53,12 @@ json plan_of(const study::Study& study, const Options& options) {
   const uint32_t senders = layout.senders(solver_ranks);
   const uint32_t at_once = std::min(study.runs.concurrency, study.runs.count);
   const double runs_per_s = at_once / options.run_time_s;
-  const bool unbuffered = needs.run / senders > double(study.runs.client_memory);
   const study::MemoryPlan memory(study, layout, study.runs.count);
   const uint32_t primaries = memory.primaries_among(ranks);
   const auto staging = [&](uint32_t among) {
     const double pays = memory.buffered_staging(primaries);
     const double full = memory.slot(memory.primaries_among(among)) * at_once;
-    return study.server.staging_memory ? pays : unbuffered ? full : std::min(pays, full);
+    return study.server.staging_memory ? pays : std::min(pays, full);
   };
   study::Machine roomy = study::this_machine(".");
   roomy.memory = kAmple;
@@ -181,8 +180,7 @@ void print_plan(const study::Study& study, const Options& options, const json& p
       shown(plan["solver_ranks"]), size("solver_rank_memory_bytes"));
   if (plan["solver_rank_memory_bytes"] > study.runs.client_memory) {
     fmt::print(
-        "  That is over runs.client_memory ({}), so a run will wait for staging of its own,\n"
-        "  and be resubmitted if a server fails.\n",
+        "  That is over runs.client_memory ({}), so the rest is spilled to the solver's disk.\n",
         readable_bytes(study.runs.client_memory));
   }
   Table errors = {{"percentile", "expected", "guaranteed"}};

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include <future>
+
 #include "client/failure.h"
 #include "client/outbox.h"
 #include "client/transport/attempt_link.h"
@@ -107,6 +109,15 @@ void AsyncTransport::start_sending(const wire::Routes& routes, Sender::Options o
   options.on_dropped = [this](size_t bytes) {
     update_news([&](News& news) { news.dropped_bytes += bytes; });
   };
+  if (options.spill) {
+    options.spill->on_freed = options.on_dropped;
+    options.spill->on_failed = [this](const std::string& why) {
+      std::fprintf(stderr,
+                   "quorra: %s. The rest of this run stays in memory, beyond runs.client_memory.\n",
+                   why.c_str());
+      update_news([](News& news) { news.spill_failed = true; });
+    };
+  }
   post([this, routes, options] {
     links_->sender.emplace(links_->loop, links_->network.value(), links_->contacts, links_->layout,
                            routes, options);
@@ -135,6 +146,19 @@ void AsyncTransport::follow(Directions directions) {
   post([this, directions = std::move(directions)] {
     if (links_->sender) links_->sender->follow(directions);
   });
+}
+
+std::vector<KeptSlab> AsyncTransport::kept_from(uint32_t sequence) {
+  const auto list = std::make_shared<std::packaged_task<std::vector<KeptSlab>()>>([=, this] {
+    std::vector<KeptSlab> slabs;
+    links_->outbox.empty_out();
+    for (uint32_t next = sequence; links_->sender && next < links_->sender->retention().end();)
+      slabs.push_back(links_->sender->retention()[next++]);
+    return slabs;
+  });
+  std::future slabs = list->get_future();
+  post([list] { (*list)(); });
+  return slabs.get();
 }
 
 void AsyncTransport::abandon(const wire::Abandon& abandon) {

@@ -10,14 +10,15 @@
 namespace quorra::client {
 
 // Does one MPI rank's talking to the servers, on a background thread. The solver's thread only
-// queues requests, and reads the News. Nothing but wait() and the destructor ever blocks.
+// queues requests, and reads the News. Only wait(), kept_from() and the destructor block.
 class AsyncTransport {
  public:
   struct News {
     std::optional<wire::Admitted> admitted;
     std::optional<wire::Outcome> outcome;
     std::optional<Directions> directions;  // until they are taken
-    uint64_t dropped_bytes = 0;
+    uint64_t dropped_bytes = 0;            // from memory
+    bool spill_failed = false;
     std::string trouble;      // why no leader answers, as of a moment ago; empty while one does
     bool study_gone = false;  // its directory has been deleted or replaced
   };
@@ -40,6 +41,9 @@ class AsyncTransport {
   void start_sending(const wire::Routes& routes, Sender::Options options);
   void add(SlabValues slab, bool urgent);
   void follow(Directions directions);
+  // The slabs that have been added, from this one on; or none, if the attempt is over. It waits for
+  // the background thread. Not for an unbuffered attempt.
+  std::vector<KeptSlab> kept_from(uint32_t sequence);
 
   // For any MPI rank. The leader's answer arrives as News::outcome.
   void abandon(const wire::Abandon& abandon);

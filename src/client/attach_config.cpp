@@ -8,6 +8,7 @@
 #include "client/failure.h"
 #include "platform/os/credentials.h"
 #include "study/directory/claim.h"
+#include "study/directory/saves.h"
 #include "study/finish_notice.h"
 
 namespace quorra::client {
@@ -125,10 +126,11 @@ AttachConfig make_attach_config(const quorra_options& options,
     config.patience_s =
         number_from_environment<double>("QUORRA_PATIENCE_S").value_or(kDefaultPatienceSeconds);
   }
-  config.attempt = {.run = run,
-                    .token = random_token(),
-                    .claim = choose_claim(options, run, directory),
-                    .unbuffered = largest_block_bytes(config.layout, ranks) > config.memory_bytes};
+  config.attempt = {
+      .run = run, .token = random_token(), .claim = choose_claim(options, run, directory)};
+  config.over_memory = largest_block_bytes(config.layout, ranks) > config.memory_bytes;
+  config.timeline = directory.timeline();
+  if (const char* model = std::getenv(study::kModelVariable)) config.model = model;
   if (config.attempt.claim != 0)
     config.claim_token = study::claim_for(directory.credentials(), run, config.attempt.claim);
   // Any other run that the job sends says nothing about the job's end.

@@ -18,7 +18,11 @@ struct AttachConfig {
   uint64_t memory_bytes = 0;
   std::string notify;        // where the FinishNotice goes, or empty
   uint32_t claim_token = 0;  // of attempt.claim
-  QUORRA_FIELDS(dir, layout, attempt, patience_s, memory_bytes, notify, claim_token)
+  bool over_memory = false;  // the run must be spilled, or else be unbuffered
+  std::string timeline;
+  std::string model;  // see study::kModelVariable
+  QUORRA_FIELDS(dir, layout, attempt, patience_s, memory_bytes, notify, claim_token, over_memory,
+                timeline, model)
 };
 
 // Accepts null, and the options of any version of the header.

@@ -129,6 +129,17 @@ quorra_status quorra_refuse_send(quorra_run* run, const char* reason) {
   return answer(run, [&] { return run->refuse_send(reason ? reason : "no reason was given"); });
 }
 
+quorra_status quorra_save(quorra_run* run, int64_t checkpoint, const char* folder) {
+  return answer(run, [&] { return run->save(folder, checkpoint); });
+}
+
+quorra_status quorra_resume(quorra_run* run, int64_t checkpoint, const char* folder,
+                            int64_t* found) {
+  const quorra_status status = answer(run, [&] { return run->resume(folder, checkpoint); });
+  if (found) *found = status == QUORRA_OK ? checkpoint : -1;
+  return status;
+}
+
 quorra_status quorra_finish(quorra_run* run) {
   return answer(run, [&] { return run->finish(); });
 }
@@ -195,7 +206,7 @@ double quorra_patience(const quorra_run* run) { return run->patience_s(); }
 int64_t quorra_run_id(const quorra_run* run) { return run->run(); }
 int64_t quorra_attempt(const quorra_run* run) { return run->attempt(); }
 int64_t quorra_epoch(const quorra_run* run) { return run->epoch(); }
-int quorra_sends_may_wait(const quorra_run* run) { return run->unbuffered(); }
+int quorra_sends_may_wait(const quorra_run* run) { return run->over_memory(); }
 int64_t quorra_cell_count(const quorra_run* run) { return run->layout().places[0].cells; }
 
 int64_t quorra_step_count(const quorra_run* run) {

@@ -24,9 +24,10 @@ class Outbox {
 
   // Any one thread may call it. An `urgent` slab waits for nothing, and takes earlier ones along.
   void put(SlabValues slab, bool urgent);
+  // On the loop. Delivers all that waits.
+  void empty_out();
 
  private:
-  void empty_out();
   void keep_watch();
 
   Loop& loop_;

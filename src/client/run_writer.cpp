@@ -7,6 +7,7 @@
 
 #include "client/centres.h"
 #include "client/notify.h"
+#include "client/spill_file.h"
 #include "study/directory/entries.h"
 #include "study/directory/shared_inputs.h"
 #include "study/rules.h"
@@ -19,7 +20,9 @@ namespace {
 constexpr int64_t kFinishCall = -1;
 constexpr int64_t kDeclareTimesCall = -2;
 constexpr int64_t kDeclareOrderCall = -3;
-constexpr int64_t kAttachPlaceCall = -4;  // less the place
+constexpr int64_t kSaveCall = -4;
+constexpr int64_t kResumeCall = -5;
+constexpr int64_t kAttachPlaceCall = -6;  // less the place
 constexpr uint32_t kByTime = UINT32_MAX;  // in place of the step
 constexpr char kNoIds[] = "it gave no usable cell ids. Pass an array of integers";
 constexpr Duration kReportTimeout = 5s;
@@ -143,6 +146,8 @@ std::optional<study::MeshFingerprint> RunWriter::plan_shuffle(uint32_t place,
     if (mesh) check_against_study(*mesh, place, directory());
   }));
   workings_->attach_place(place, cell_ids);
+  id_digests_.resize(layout().places.size());
+  id_digests_[place] = checksum(std::as_bytes(cell_ids)) | 1;
   return mesh;
 }
 
@@ -228,7 +233,29 @@ Shuffle& RunWriter::shuffle_for(const study::Source& source) {
   return shuffles_.at(source.place);
 }
 
+// Unless every sender has a disk, the attempt is unbuffered.
+std::optional<Spiller::Options> RunWriter::agree_on_spill() {
+  if (!config_.over_memory) return std::nullopt;
+  Spiller::Options spill = {.above = store_->spill_above()};
+  const Result failure = failure_of([&] {
+    if (sends()) spill.file = open_spill_file(store_->most_spilled());
+  });
+  if (failure) {
+    std::fprintf(
+        stderr,
+        "quorra: this run is over runs.client_memory, and has no disk to spill to: %s.\n  It "
+        "goes on, but a server's fault would make it start again. Set QUORRA_SPILL_DIR.\n",
+        failure->reason.c_str());
+  }
+  config_.attempt.unbuffered = !group_.agree({}, 0, !failure).ready;
+  return config_.attempt.unbuffered ? std::nullopt : std::optional(spill);
+}
+
 void RunWriter::get_admitted() {
+  const study::ShardRange block = blocks_->of(group_.rank());
+  store_.emplace(layout(), block,
+                 config_.over_memory ? std::optional(config_.memory_bytes) : std::nullopt);
+  const std::optional<Spiller::Options> spill = agree_on_spill();
   wire::Admitted admitted;
   group_.agree(failure_of([&] {
     if (!first()) return;
@@ -241,14 +268,13 @@ void RunWriter::get_admitted() {
   }));
   group_.broadcast(admitted);
   attempt_ = admitted.attempt;
-  const study::ShardRange block = blocks_->of(group_.rank());
-  store_.emplace(layout(), block,
-                 config_.attempt.unbuffered ? std::optional(config_.memory_bytes) : std::nullopt);
   if (!sends()) return;
-  transport_->start_sending(admitted.routes, {.token = config_.attempt.token,
-                                              .block = block,
-                                              .keep_bytes = store_->keep_bytes(),
-                                              .concurrency = admitted.concurrency});
+  transport_->start_sending(admitted.routes,
+                            {.token = config_.attempt.token,
+                             .block = block,
+                             .keep_bytes = spill ? std::nullopt : store_->keep_bytes(),
+                             .concurrency = admitted.concurrency,
+                             .spill = spill});
 }
 
 RunWriter::Result RunWriter::send(const char* field, When when, study::CellValues values) {
@@ -260,6 +286,7 @@ RunWriter::Result RunWriter::send(const char* field, When when, study::CellValue
       if (transport_ && transport_->is_over()) check_not_refused(*transport_);
       send = step_order_->check_next(field ? field : "", when);
       check_length(send, study::size_of(values));
+      if (when.time && last_ == Last::kNothing && first()) check_begins_as_before(send);
       if (const study::Source& source = layout().sources[send.source]; source.missing) {
         filled_.resize(study::size_of(values));
         fill_missing(source, values, filled_);
@@ -270,6 +297,7 @@ RunWriter::Result RunWriter::send(const char* field, When when, study::CellValue
     hand_over(failure, call_of(send), std::move(packed));
     if (when.time) agree_on_time(send);
     step_order_->note_sent(send);
+    last_ = Last::kSend;
     workings_->take(send, values);
   });
 }
@@ -321,8 +349,8 @@ void RunWriter::hand_over(const Result& failure, int64_t call, std::optional<Pac
   estimator::value_bytes(field.precision) == sizeof(float)
       ? shuffle.complete(values_in<float>(packed->values))
       : shuffle.complete(values_in<double>(packed->values));
-  // An unbuffered attempt has room for more only when this has been sent.
-  const bool urgent = ++slabs_sent_ == layout().slabs() || config_.attempt.unbuffered;
+  // A run that is over its memory has room for more only when this has been spilled or sent.
+  const bool urgent = ++slabs_sent_ == layout().slabs() || config_.over_memory;
   if (sends()) transport_->add({packed->slab, std::move(packed->values)}, urgent);
 }
 
@@ -346,11 +374,11 @@ SolverGroup::Agreement RunWriter::agree(const Result& failure, int64_t call, boo
 
 // The ranks wait together, so that all of them notice if the attempt ends meanwhile.
 void RunWriter::wait_for_room() {
-  if (!config_.attempt.unbuffered) return;
+  if (!config_.over_memory) return;
   std::optional<Waiter> waiter;
   if (first()) waiter.emplace(*transport_, config_, options_, asked_to_abandon_);
   const auto has_room = [this](const AsyncTransport::News& news) {
-    return store_->has_room(news.dropped_bytes);
+    return news.spill_failed || store_->has_room(news.dropped_bytes);
   };
   for (bool all_ready = false; !all_ready;) {
     bool ready = true;
@@ -415,6 +443,8 @@ bool RunWriter::agree_on_call(const Result& failure, int64_t call, bool claim) {
 
 std::string RunWriter::describe_call(int64_t call) const {
   if (call == kFinishCall) return "called finish";
+  if (call == kSaveCall) return "saved";
+  if (call == kResumeCall) return "resumed";
   if (call == kDeclareTimesCall) return "declared times";
   if (call == kDeclareOrderCall) return "declared an order";
   if (call < 0)
@@ -424,12 +454,33 @@ std::string RunWriter::describe_call(int64_t call) const {
   return "sent " + step_order_->describe({source, {step}});
 }
 
+RunWriter::Result RunWriter::save(const char* folder, int64_t checkpoint) {
+  return guarded([&] {
+    wait_for_room();  // to keep in step with any rank that has strayed into send()
+    agree_on_call({}, kSaveCall);
+    agree_on_saves(folder, checkpoint, false);
+    write_save(checkpoint);
+  });
+}
+
+RunWriter::Result RunWriter::resume(const char* folder, int64_t& checkpoint) {
+  return guarded([&] {
+    wait_for_room();
+    agree_on_call({}, kResumeCall);
+    checkpoint = std::max<int64_t>(checkpoint, QUORRA_NEWEST);
+    agree_on_saves(folder, checkpoint, true);
+    if (saves_) read_save(checkpoint);
+  });
+}
+
 RunWriter::Result RunWriter::finish() {
   if (epoch_ != 0) return std::nullopt;
   return guarded([&] {
     wait_for_room();  // to keep in step with any rank that has strayed into send()
     const Result failure = failure_of([this] {
       step_order_->check_complete();
+      check_is_no_pause();
+      keep_to_saved_meshes();
       if (first() && config_.attempt.claim != 0) check_inputs_were_own();
     });
     agree_on_call(failure, kFinishCall);
@@ -519,6 +570,7 @@ void RunWriter::end(const Failure& failure) {
   workings_.reset();
   filled_ = std::vector<double>();
   store_.reset();
+  saves_.reset();
 }
 
 }  // namespace quorra::client

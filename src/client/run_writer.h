@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "client/own_process.h"
+#include "client/saves.h"
 #include "client/shuffle.h"
 #include "client/slab_store.h"
 #include "client/step_order.h"
@@ -27,6 +28,8 @@ class RunWriter {
   Result declare_order(std::string_view what, std::string_view order);
   Result send(const char* field, When when, study::CellValues values);
   Result refuse_send(std::string_view reason);
+  Result save(const char* folder, int64_t checkpoint);
+  Result resume(const char* folder, int64_t& checkpoint);
   Result finish();
   // During another call, as from a signal handler, it only asks that call to do so.
   void abandon(std::string_view reason);
@@ -39,8 +42,8 @@ class RunWriter {
   // Negative until it is known.
   int64_t run() const { return run_; }
   uint32_t attempt() const { return attempt_; }
-  bool unbuffered() const { return config_.attempt.unbuffered; }
   double patience_s() const { return config_.patience_s; }
+  bool over_memory() const { return config_.over_memory; }
   Epoch epoch() const { return epoch_; }
   const std::string& study_path() const { return config_.dir; }
   const study::Layout& layout() const { return config_.layout; }
@@ -71,6 +74,7 @@ class RunWriter {
                                                      const quorra_options& options);
   void declare(const protocol::PlaceMesh& used);
   Shuffle& shuffle_for(const study::Source& source);
+  std::optional<Spiller::Options> agree_on_spill();
   void get_admitted();
   // SolverGroup::agree, for an admitted attempt. It also passes the leader's directions on.
   SolverGroup::Agreement agree(const Result& failure, int64_t call, bool ready = true);
@@ -93,6 +97,21 @@ class RunWriter {
   void report(const std::string& reason, bool bad_input = false);
   void end(const Failure& failure);
 
+  // These are in run_saving.cpp.
+  struct Saved;
+  void agree_on_saves(const char* folder, int64_t checkpoint, bool is_resuming);
+  void write_save(int64_t checkpoint);
+  void read_save(int64_t& checkpoint);
+  void restore(const Saved& saved);
+  // SolverGroup::agree, for `work` on the files. It may throw all that Saves does.
+  void agree_on_files(const Task& work, bool is_resuming);
+  // Returns the remedy, for the end of a message.
+  std::string ask_for_fresh_start(const std::string& folder);
+  // These three throw UserError. The first also adds what only an earlier attempt declared.
+  void keep_to_saved_meshes();
+  void check_begins_as_before(Send send);
+  void check_is_no_pause();
+
   const OwnProcess process_;
   const Time began_ = Clock::now();
   Duration in_calls_{};           // those that have returned, if a launcher is to be told
@@ -113,7 +132,12 @@ class RunWriter {
   std::optional<StepOrder> step_order_;
   std::map<uint32_t, Shuffle> shuffles_;  // by place
   std::optional<Workings> workings_;
-  std::vector<double> filled_;  // a step, with its missing values filled in
+  std::vector<double> filled_;        // a step, with its missing values filled in
+  std::vector<uint64_t> id_digests_;  // by place; 0 until it is attached
+  enum class Last : uint8_t { kNothing, kSend, kSave } last_ = Last::kNothing;  // a resume sends
+  std::string saves_folder_;
+  std::optional<Saves> saves_;
+  std::vector<protocol::PlaceMesh> saved_meshes_;
   std::optional<SlabStore> store_;
   std::optional<AsyncTransport> transport_;  // on senders, of which the first rank is one
 };

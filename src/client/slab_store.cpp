@@ -13,14 +13,17 @@ size_t round_up(size_t size, size_t grain) { return (size + grain - 1) / grain *
 
 SlabStore::SlabStore(const study::Layout& layout, study::ShardRange block,
                      std::optional<uint64_t> budget) {
-  uint64_t largest = 0;
   for (const study::Field& field : layout.fields) {
     const uint64_t size =
         layout.places[field.place].cells_in(block) * estimator::value_bytes(field.precision);
-    largest = std::max(largest, size);
+    largest_ = std::max(largest_, size);
     run_bytes_ += round_up(size, kCacheLine) * field.steps;
   }
-  if (budget) keep_bytes_ = *budget - std::min(*budget, largest);
+  if (budget) keep_bytes_ = *budget - std::min(*budget, largest_);
+}
+
+uint64_t SlabStore::most_spilled() const {
+  return std::min(run_bytes_, run_bytes_ + largest_ - std::min(run_bytes_, spill_above()));
 }
 
 // Slabs that are kept to the end share one buffer, which the kernel fills as it is written. A huge

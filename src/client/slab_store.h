@@ -10,17 +10,22 @@ namespace quorra::client {
 // Allocates the memory for a sender's block of each slab, and counts it against the budget.
 class SlabStore {
  public:
-  // `budget` is set for an unbuffered attempt only.
+  // `budget` is set only for a run that is over it.
   SlabStore(const study::Layout& layout, study::ShardRange block, std::optional<uint64_t> budget);
 
   // What the Sender may keep, so that one more slab stays within the budget.
   std::optional<uint64_t> keep_bytes() const { return keep_bytes_; }
   bool has_room(uint64_t dropped_bytes) const { return taken_ - dropped_bytes <= *keep_bytes_; }
 
+  // A spill begins below keep_bytes(), so that the solver need not wait for each write.
+  uint64_t spill_above() const { return *keep_bytes_ - *keep_bytes_ / 8; }
+  uint64_t most_spilled() const;
+
   Buffer take(size_t size);
 
  private:
   uint64_t taken_ = 0;
+  uint64_t largest_ = 0;  // slab
   std::optional<uint64_t> keep_bytes_;
   Buffer run_;                         // that all slabs share, unless there is a budget
   size_t run_bytes_ = 0, filled_ = 0;  // of run_

@@ -42,7 +42,8 @@ Mark mark_of(const fs::path& folder) {
   for (const fs::directory_entry& file : fs::recursive_directory_iterator(
            reach(folder), fs::directory_options::skip_permission_denied)) {
     std::error_code gone;
-    if (!file.is_regular_file(gone)) continue;
+    if (!file.is_regular_file(gone) || file.path().parent_path().filename() == study::kSavesFolder)
+      continue;
     mark.files +=
         checksum(bytes_of(file.path().filename().native()),
                  file.file_size(gone) + file.last_write_time(gone).time_since_epoch().count());

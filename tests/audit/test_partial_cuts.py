@@ -15,7 +15,10 @@ from audit.lab.scenario import assert_promises_hold
     ],
     ids=["two_hosts", "three_replicas", "largest_host", "unbuffered"],
 )
-def test_runs_count_when_solvers_cannot_reach_one_host(tmp_path, ranks, options, fault):
+def test_runs_count_when_solvers_cannot_reach_one_host(
+    tmp_path, monkeypatch, ranks, options, fault
+):
+    monkeypatch.setenv("QUORRA_SPILL_DIR", "/dev/null")
     assert_promises_hold(tmp_path, ranks, options, fault)
 
 

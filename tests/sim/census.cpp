@@ -144,6 +144,11 @@ Tally Census::tally() const {
   note("that shed a rank", seen_.shed);
   note("in which a late primary woke during its replacement", seen_.primary_woke);
   note("in which a run too big to keep met a late shard", seen_.unbuffered_waited);
+  const auto any_solver = [this](auto is_so) { return std::ranges::any_of(study_.solvers, is_so); };
+  note("that counted a run which was sent again from its spill",
+       any_solver([](const Solver& one) { return one.counted() && one.disk.bytes_read > 0; }));
+  note("that counted a run whose spill filled its disk",
+       any_solver([](const Solver& one) { return one.counted() && one.spill_failed(); }));
   note("that waited for a full handoff budget", seen_.budget_full);
   note("in which a rank refused a record as too large", seen_.record_refused);
   note("with overflow", seen_.overflow);

@@ -32,7 +32,8 @@ study::MeshFingerprint fingerprint_of(const study::Layout& layout, MeshId mesh) 
 }  // namespace
 
 Solver::Solver(Cluster& cluster, Checker& checker, RunId run, Options options)
-    : cluster_(cluster),
+    : disk(cluster.world),
+      cluster_(cluster),
       checker_(checker),
       run_(run),
       options_(options),
@@ -57,7 +58,13 @@ void Solver::begin(const wire::Admitted& admitted) {
     client::Sender::Options options{token_, layout.block(part, options_.senders)};
     // Half of the solvers take the study for a large one, and call no rank until they are due.
     options.concurrency = token_ & 2 ? 1000 : admitted.concurrency;
-    if (options_.unbuffered) options.keep_bytes = layout.run_bytes(options.block) / layout.slabs();
+    const uint64_t slab_bytes = layout.run_bytes(options.block) / layout.slabs();
+    if (options_.unbuffered) {
+      options.keep_bytes = slab_bytes;
+    } else if (options_.spills) {
+      options.spill = {.file = disk.create(std::to_string(part)), .above = slab_bytes};
+      options.spill->on_failed = [this](const std::string&) { spill_failed_ = true; };
+    }
     if (options_.spread && part > 0)
       machines_.push_back(&cluster_.add_node(fmt::format("run-{}-part-{}", run_, part)));
     Node& node = *machines_.back();

@@ -12,6 +12,7 @@ class Solver {
   struct Options {
     uint32_t claim = 0;
     bool unbuffered = false;     // keeps only about one slab
+    bool spills = false;         // likewise, and the others on `disk`, unless it is unbuffered
     std::optional<MeshId> mesh;  // if it gives a fingerprint
     uint32_t senders = 2;
     bool spread =
@@ -42,6 +43,9 @@ class Solver {
   uint32_t steps_sent() const { return steps_sent_; }
   const std::optional<wire::Outcome>& outcome() const { return outcome_; }
   bool counted() const { return outcome_ && outcome_->counted; }
+  bool spill_failed() const { return spill_failed_; }
+
+  SimulatedDisk disk;  // with a file for each sender, under its number
 
  private:
   void begin(const wire::Admitted& admitted);
@@ -65,6 +69,7 @@ class Solver {
   uint32_t steps_sent_ = 0;
   uint32_t slabs_sent_ = 0;
   bool computing_ = false;
+  bool spill_failed_ = false;
   std::optional<wire::Outcome> outcome_;
 };
 

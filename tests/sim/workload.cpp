@@ -120,11 +120,26 @@ void Workload::launch(RunId run, uint32_t claim) {
   World& world = study_.world;
   latest_[run] = &study_.launch(run, {.claim = claim,
                                       .unbuffered = world.chance(options_.unbuffered_share),
+                                      .spills = run % 3 == 1,
                                       .mesh = pick_mesh(),
                                       .senders = world.between(1, 3),
                                       .spread = options_.spread,
                                       .step_time = options_.step_time,
                                       .steady = options_.steady});
+  if (run % 3 == 1) harm_spill(*latest_[run]);
+}
+
+// A full disk must cost nothing. A damaged one may cost the attempt, but never a value.
+void Workload::harm_spill(Solver& solver) {
+  World& world = study_.world;
+  const study::Layout& layout = study_.layout;
+  if (world.chance(0.25))
+    solver.disk.capacity = world.below(layout.run_bytes({0, layout.shards()}));
+  if (!world.chance(0.15)) return;
+  solver.node().after(options_.step_time * (1 + world.below(study_.shape.steps)),
+                      [&study = study_, &solver] {
+                        if (solver.disk.flip_bit("0")) study.checker.excuse(solver.token());
+                      });
 }
 
 void Workload::browse(const View& view) {

@@ -40,6 +40,7 @@ class Workload {
   // for one of the slots that unbuffered attempts may have.
   const Solver* solver_in_the_way() const;
   std::optional<MeshId> pick_mesh();
+  void harm_spill(Solver& solver);
   void launch(RunId run, uint32_t claim);
   void browse(const View& view);
 

@@ -99,6 +99,7 @@ with quorra.attach(numpy.arange(100_000)) as writer:
     runs = {"count": 3, "client_memory": "1 MiB", "step_timeout": "6s", "max_attempts": 2}
     runs["command"] = [sys.executable, "solver.py"]
     cluster = make_cluster({"cells": 100_000, "runs": runs, "server": {"staging_memory": "2 MB"}})
+    cluster.environment["QUORRA_SPILL_DIR"] = "/dev/null"
     (cluster.home / "solver.py").write_text(solver)
     cluster.environment["OPENBLAS_NUM_THREADS"] = "1"
     cluster.run(check=False)

@@ -148,7 +148,10 @@ def test_send_waits_for_no_server_and_the_run_outlives_them_all(make_cluster: Ma
     assert_maps_hold_exactly(cluster, [0])
 
 
-def test_run_too_big_to_keep_is_blameless_if_a_server_loses_it(make_cluster: MakeCluster):
+def test_run_too_big_to_keep_is_blameless_if_a_server_loses_it(
+    make_cluster: MakeCluster, monkeypatch: pytest.MonkeyPatch
+):
+    monkeypatch.setenv("QUORRA_SPILL_DIR", "/dev/null")
     cluster = make_cluster(STUDY).up()
     with pytest.raises(quorra.Refused):
         with quorra.attach(ALL_CELLS, dir=cluster.dir, run=0, memory=1) as run:

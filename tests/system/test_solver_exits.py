@@ -272,7 +272,7 @@ def test_python_leaves_signals_as_they_were(make_cluster: MakeCluster, setup: st
 @pytest.mark.parametrize("cells", [1000, 2_000_000], ids=["finish", "unbuffered send"])
 def test_an_exception_on_a_later_rank_ends_any_wait(make_cluster: MakeCluster, cells: int) -> None:
     cluster = make_cluster(ONE_RANK | {"cells": cells, "steps": 8}).up()
-    cluster.environment |= {"QUORRA_MEMORY_MB": "8"}
+    cluster.environment |= {"QUORRA_MEMORY_MB": "8", "QUORRA_SPILL_DIR": "/dev/null"}
     rank = cluster.nodes("rank")[0]["pid"]
     solver = """
         import os, sys, numpy, quorra

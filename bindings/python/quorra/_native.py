@@ -76,6 +76,8 @@ _SIGNATURES: dict[str, tuple[type | None, list]] = {
     "step_times": (c_int, [c_void_p, c_char_p, c_void_p, POINTER(c_size_t)]),
     "evaluate": (c_int, [c_char_p, c_size_t, c_void_p, c_size_t, c_void_p]),
     "refuse_send": (c_int, [c_void_p, c_char_p]),
+    "save": (c_int, [c_void_p, c_int64, c_char_p]),
+    "resume": (c_int, [c_void_p, c_int64, c_char_p, POINTER(c_int64)]),
     "finish": (c_int, [c_void_p]),
     "abandon": (None, [c_void_p, c_char_p]),
     "detach": (None, [c_void_p]),

@@ -168,6 +168,27 @@ class Run:
         """Like `send`, but as often as you like. `time` is in the units of the field's [time]."""
         self._send(field, "time", float(time), values)
 
+    def save(self, checkpoint: int, folder: str | os.PathLike[str] = "") -> None:
+        """Saves what has been sent, with the solver's own checkpoint of this number. Collective.
+
+        `folder` is this run's alone; by default $QUORRA_RESTART_DIR. See docs/guide/long-runs.md.
+        """
+        number = _within(checkpoint, 2**63, "checkpoint")
+        self._call(self._library.quorra_save, self._live_handle(), number, os.fsencode(folder))
+
+    def resume(
+        self, checkpoint: int | None = None, folder: str | os.PathLike[str] = ""
+    ) -> int | None:
+        """Takes up an earlier attempt's save, by default its newest. Collective, before any send.
+
+        Returns the checkpoint from which the solver must go on, or None if there is no newest.
+        """
+        number = -1 if checkpoint is None else _within(checkpoint, 2**63, "checkpoint")
+        found = ctypes.c_int64()
+        arguments = self._live_handle(), number, os.fsencode(folder), ctypes.byref(found)
+        self._call(self._library.quorra_resume, *arguments)
+        return None if found.value < 0 else found.value
+
     def finish(self) -> int:
         """Waits for the acknowledgment, and returns the epoch from which the run counts."""
         if self.epoch is None:
@@ -288,7 +309,7 @@ def _within(number: int, limit: int, name: str) -> int:
     """ctypes would wrap a number that is too large for its C type."""
     if 0 <= operator.index(number) < limit:
         return operator.index(number)
-    raise BadInput(f"{name} is {number}, so nothing was attached. Give one from 0 to {limit - 1}.")
+    raise BadInput(f"{name} is {number}, so nothing was done. Give one from 0 to {limit - 1}.")
 
 
 def _detach(handle: ctypes.c_void_p, _callbacks: object) -> None:

@@ -18,8 +18,9 @@ class RankStream {
     std::function<void(const wire::Routes&)> on_routes = [](const auto&) {};
     // The slabs of `shard` below `sequence` have left this process.
     std::function<void(ShardId shard, uint32_t sequence)> on_flushed = [](auto, auto) {};
-    // The rank wants values that are no longer kept.
-    Task on_lost = [] {};
+    // The rank wants values that are no longer kept, or cannot be read. The latter `counts`
+    // against the run, as any fault of its machine does.
+    std::function<void(const std::string& reason, bool counts)> on_lost = [](const auto&, bool) {};
     Task on_closed = [] {};
   };
 
@@ -51,6 +52,7 @@ class RankStream {
   void receive(wire::Message& message);
   void accept(const wire::Grant& grant);
   size_t send_frame();
+  bool read_back(Retention::Frame& frame);
 
   Loop& loop_;
   Network& network_;
@@ -62,6 +64,8 @@ class RankStream {
   std::vector<Cursor> cursors_;  // by shard
   uint32_t failures_ = 0;        // since the rank last spoke
   bool has_spoken_ = false;
+  std::shared_ptr<Retention::Frame> spilled_;  // that is being read, or has been
+  bool reading_ = false;
   Lifetime lifetime_;
 };
 

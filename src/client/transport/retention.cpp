@@ -16,6 +16,21 @@ constexpr size_t kGatheredBytes = 128 << 10;
 // A run's slabs lie one after another, and another core wrote them.
 constexpr size_t kSlabsAhead = 8;
 
+template <class Iterator>
+Buffer gather(Iterator first, Iterator end, size_t first_part, size_t end_part, size_t size) {
+  Buffer payload = Buffer::allocate(size);
+  size_t filled = 0;
+  for (; first != end; ++first) {
+    const KeptSlab& kept = *first;
+    const size_t start = wire::Values::start_after(filled), from = kept.start_of(first_part);
+    std::fill(payload.data() + filled, payload.data() + start, std::byte{});
+    if (!kept.file) __builtin_prefetch(kept.values.data() + from + kSlabsAhead * kept.dense_bytes);
+    kept.copy(first_part, end_part, payload.data() + start);
+    filled = start + kept.start_of(end_part) - from;
+  }
+  return payload;
+}
+
 }  // namespace
 
 // The parts move up against each other, so that neighbours can still be sent as one piece.
@@ -23,8 +38,8 @@ void Retention::add(SlabValues slab) {
   thread_local Bytes scratch;
   const uint32_t field = layout_.field_of(slab.slab);
   const size_t width = estimator::value_bytes(layout_.fields[field].precision);
-  std::vector<size_t> starts;
-  if (protocol::seems_sparse(slab.values.view(), width)) {
+  std::vector<uint64_t>& starts = slab.starts;
+  if (starts.empty() && protocol::seems_sparse(slab.values.view(), width)) {
     starts.reserve(block_.end - block_.first + 1);
     starts.push_back(0);
     ByteView rest = slab.values.view();
@@ -39,8 +54,12 @@ void Retention::add(SlabValues slab) {
     }
   }
   bytes_ += slab.values.size();
-  kept_.push_back(
-      {std::move(slab), layout_.place_of(field).shard_cells * width, std::move(starts)});
+  kept_.push_back({.slab = slab.slab,
+                   .parts = block_.end - block_.first,
+                   .dense_bytes = slab.values.size(),
+                   .part_bytes = layout_.place_of(field).shard_cells * width,
+                   .starts = std::move(starts),
+                   .values = std::move(slab.values)});
 }
 
 size_t Retention::drop_oldest() {
@@ -51,38 +70,40 @@ size_t Retention::drop_oldest() {
   return freed;
 }
 
+size_t Retention::replace_oldest(std::vector<KeptSlab> spilled) {
+  const uint64_t before = bytes_;
+  for (KeptSlab& slab : spilled) {
+    QUORRA_CHECK(slab.file && slab.slab == kept_.at(spilled_).slab);
+    bytes_ -= slab.dense_bytes;
+    kept_[spilled_++] = std::move(slab);
+  }
+  return before - bytes_;
+}
+
 Retention::Frame Retention::frame(uint32_t sequence, study::ShardRange shards) const {
   wire::Values head{shards, sequence};
-  const auto list = [&](const Kept& kept) {
-    head.slabs.push_back(kept.slab);
-    size_t start = start_of(kept, shards.first);
-    for (ShardId shard = shards.first; shard < shards.end; ++shard) {
-      const size_t end = start_of(kept, shard + 1);
-      head.sizes.push_back(static_cast<uint32_t>(end - std::exchange(start, end)));
-    }
-  };
-  auto kept = kept_.begin() + (sequence - first_);
-  if (const size_t size = extent(*kept, shards).size();
-      size >= kOwnFrameFrom || kept + 1 == kept_.end()) {
-    list(*kept);
-    return {std::move(head), kept->values.slice(start_of(*kept, shards.first), size)};
-  }
-
-  thread_local Bytes room(kGatheredBytes + kOwnFrameFrom);
-  std::byte* const out = room.data();
+  const size_t first_part = shards.first - block_.first, end_part = shards.end - block_.first;
+  const auto first = kept_.begin() + (sequence - first_);
+  auto end = first;
   size_t filled = 0;
-  for (; kept != kept_.end() && filled + head.sizes.size() * sizeof(uint32_t) < kGatheredBytes;
-       ++kept) {
-    const ByteView parts = extent(*kept, shards);
-    if (parts.size() >= kOwnFrameFrom) break;
-    list(*kept);
-    const size_t start = wire::Values::start_after(filled);
-    std::fill(out + filled, out + start, std::byte{});
-    __builtin_prefetch(parts.data() + kSlabsAhead * kept->values.size());
-    std::copy_n(parts.data(), parts.size(), out + start);
-    filled = start + parts.size();
+  for (; end != kept_.end() && filled + head.sizes.size() * sizeof(uint32_t) < kGatheredBytes;) {
+    const size_t size = end->start_of(end_part) - end->start_of(first_part);
+    if (size >= kOwnFrameFrom && end != first) break;
+    head.slabs.push_back(end->slab);
+    for (size_t part = first_part; part < end_part; ++part)
+      head.sizes.push_back(static_cast<uint32_t>(end->start_of(part + 1) - end->start_of(part)));
+    filled = wire::Values::start_after(filled) + size;
+    ++end;
+    if (size >= kOwnFrameFrom) break;
   }
-  return {std::move(head), Buffer::copy_of({out, filled})};
+  if (first->file) {
+    return {std::move(head), {}, [=, slabs = std::vector(first, end)] {
+              return gather(slabs.begin(), slabs.end(), first_part, end_part, filled);
+            }};
+  }
+  return {std::move(head), first + 1 == end
+                               ? first->values.slice(first->start_of(first_part), filled)
+                               : gather(first, end, first_part, end_part, filled)};
 }
 
 }  // namespace quorra::client

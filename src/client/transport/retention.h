@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "client/transport/kept_slab.h"
 #include "protocol/wire/messages.h"
 
 namespace quorra::client {
@@ -10,59 +11,57 @@ namespace quorra::client {
 struct SlabValues {
   SlabIndex slab;
   Buffer values;
+  std::vector<uint64_t> starts = {};  // if they were once a KeptSlab's
 };
 
 // One sender's block of each slab of a run, by sequence number, kept for sending and resending.
+// The oldest may have been spilled to a file, or else dropped.
 class Retention {
  public:
   struct Frame {
     wire::Values head;
     Buffer payload;
+    // For spilled slabs, in place of the payload. Any thread may call it: see KeptSlab::copy().
+    std::function<Buffer()> read = {};
   };
 
   // `layout` must outlive this object.
   Retention(const study::Layout& layout, study::ShardRange block)
       : layout_(layout), block_(block) {}
 
-  // Rewrites the values where they lie, as a part for each shard (protocol/wire/sparse.h).
+  // Rewrites the values where they lie, as a part for each shard.
   void add(SlabValues slab);
-  // Returns the bytes freed.
+  // These return the bytes freed. `spilled` are the oldest that were in memory.
   size_t drop_oldest();
+  size_t replace_oldest(std::vector<KeptSlab> spilled);
 
   study::ShardRange block() const { return block_; }
   // Sequence numbers from first() up to end() are kept.
   uint32_t first() const { return first_; }
+  uint32_t first_in_memory() const { return first_ + spilled_; }
   uint32_t end() const { return first_ + static_cast<uint32_t>(kept_.size()); }
+  const KeptSlab& operator[](uint32_t sequence) const { return kept_[sequence - first_]; }
+  // In memory.
   uint64_t bytes() const { return bytes_; }
 
   // The size of one slab's parts.
   size_t bytes_of(uint32_t sequence, study::ShardRange shards) const {
-    return extent(kept_[sequence - first_], shards).size();
+    const KeptSlab& kept = (*this)[sequence];
+    return start_of(kept, shards.end) - start_of(kept, shards.first);
   }
   // The slab `sequence`, and if it is small, the small ones that follow it.
   Frame frame(uint32_t sequence, study::ShardRange shards) const;
 
  private:
-  struct Kept : SlabValues {
-    size_t shard_bytes;  // of a dense part, unless the place ends in it or before it
-    // Of each shard's part, and the end of the last. Empty if all are dense.
-    std::vector<size_t> starts;
-  };
-
-  size_t start_of(const Kept& kept, ShardId shard) const {
-    const size_t index = shard - block_.first;
-    return kept.starts.empty() ? std::min(index * kept.shard_bytes, kept.values.size())
-                               : kept.starts[index];
-  }
-  ByteView extent(const Kept& kept, study::ShardRange shards) const {
-    const size_t start = start_of(kept, shards.first);
-    return kept.values.view().subspan(start, start_of(kept, shards.end) - start);
+  size_t start_of(const KeptSlab& kept, ShardId shard) const {
+    return kept.start_of(shard - block_.first);
   }
 
   const study::Layout& layout_;
   const study::ShardRange block_;
-  std::deque<Kept> kept_;
+  std::deque<KeptSlab> kept_;
   uint32_t first_ = 0;
+  uint32_t spilled_ = 0;
   uint64_t bytes_ = 0;
 };
 

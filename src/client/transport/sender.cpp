@@ -35,6 +35,8 @@ Sender::Sender(Loop& loop, Network& network, Contacts& contacts, const study::La
       routes_version_(routes.version),
       dropper_(loop, [this] { drop_surplus(); }),
       watchdog_(loop, kCheckEvery, [this] { check_streams(); }) {
+  QUORRA_CHECK(!options_.spill || !options_.keep_bytes);
+  if (options_.spill) spiller_.emplace(loop, retention_, *options_.spill);
   route(routes);
 }
 
@@ -51,6 +53,7 @@ void Sender::add(std::vector<SlabValues> slabs) {
     if (error > kCloseEnough + remaining / 4) stream.repeat_opening();
     stream.pump();
   }
+  if (spiller_) spiller_->pump();
 }
 
 void Sender::follow_forecast() {
@@ -101,7 +104,8 @@ void Sender::hand_off(const wire::HandOff& order) {
   for (const auto& [keeper, shards] : wanted) {
     const wire::OpenStream opening{options_.token, options_.block, 0, shards};
     handoffs_.try_emplace({keeper, shards}, loop_, network_, keeper, retention_, false,
-                          RankStream::Handlers{.make_opening = [opening] { return opening; }});
+                          RankStream::Handlers{.make_opening = [opening] { return opening; },
+                                               .on_lost = std::bind_front(&Sender::give_up, this)});
   }
 }
 
@@ -122,7 +126,7 @@ RankStream::Handlers Sender::primary_handlers() {
     if (routes.version > routes_version_) route(routes);
   };
   handlers.on_flushed = [this](ShardId shard, uint32_t sequence) { note_flushed(shard, sequence); };
-  handlers.on_lost = [this] { give_up(); };
+  handlers.on_lost = std::bind_front(&Sender::give_up, this);
   handlers.on_closed = [this] { ask_for_routes(); };
   return handlers;
 }
@@ -198,14 +202,9 @@ void Sender::drop_surplus() {
   }
 }
 
-void Sender::give_up() {
+void Sender::give_up(const std::string& reason, bool counts) {
   if (std::exchange(gave_up_, true)) return;
-  const wire::Abandon abandon{
-      .token = options_.token,
-      .reason =
-          "a server lost values that the solver no longer kept. It will be run again; raise "
-          "runs.client_memory to let runs survive server faults",
-      .counts = false};
+  const wire::Abandon abandon{.token = options_.token, .reason = reason, .counts = counts};
   abandon_request_.emplace(loop_, network_, contacts_, abandon,
                            [this](const wire::Outcome&) { abandon_request_.reset(); });
 }

@@ -8,6 +8,7 @@
 #include "client/transport/forecast.h"
 #include "client/transport/leader_request.h"
 #include "client/transport/rank_stream.h"
+#include "client/transport/spiller.h"
 
 namespace quorra::client {
 
@@ -24,7 +25,8 @@ class Sender {
     std::optional<uint64_t> keep_bytes;
     // Optional. Told the size of each dropped slab. Must not destroy the sender.
     std::function<void(size_t bytes)> on_dropped;
-    uint32_t concurrency = 0;  // see Forecast
+    uint32_t concurrency = 0;                    // see Forecast
+    std::optional<Spiller::Options> spill = {};  // never for an unbuffered attempt
   };
 
   // `layout` must outlive the sender. `routes` are those of the admission.
@@ -33,6 +35,7 @@ class Sender {
 
   // Whether some rank that it should be sending to is not answering.
   bool lacks_a_link() const;
+  const Retention& retention() const { return retention_; }
 
   // Every sender of a run is given the slabs in the same order. Those of one call share writes.
   void add(std::vector<SlabValues> slabs);
@@ -50,7 +53,7 @@ class Sender {
   void send_scout(const wire::Routes& routes);
   void note_flushed(ShardId shard, uint32_t sequence);
   void drop_surplus();
-  void give_up();
+  void give_up(const std::string& reason, bool counts);
 
   Loop& loop_;
   Network& network_;
@@ -62,6 +65,7 @@ class Sender {
   const uint32_t longest_fields_;
   uint32_t their_slabs_ = 0;
   Retention retention_;
+  std::optional<Spiller> spiller_;
   Forecast forecast_;
   bool due_;
   Time announced_finish_;

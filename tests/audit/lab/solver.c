@@ -224,6 +224,7 @@ int main(int argc, char** argv) {
   size = (int[]){1, 2, 3, 7}[mix(nonce) % 4];
   plan = mix(nonce + 1) % 1000 < 1000 * misbehaving ? 1 + mix(nonce + 2) % 4 : HONEST;
   if (inflow > fails_above) plan = ABANDONS;
+  if (plan == UNBUFFERED) setenv("QUORRA_SPILL_DIR", "/dev/null", 1);
   pthread_barrier_init(&barrier, NULL, size);
   note("started", NULL, 0);
   unfinished = getpid();

@@ -15,6 +15,7 @@ from typing import Any
 import numpy as np
 
 from quorra.errors import BadInput, QuorraError
+from quorra.feed import continued
 from quorra.feed.array_files import HDF5_SUFFIXES, NETCDF_SUFFIXES
 from quorra.feed.child import STOP_SIGNALS, Child, SolverFailed
 from quorra.feed.ending import Ending
@@ -177,8 +178,28 @@ def _spare_unsent(sources: dict[Series, list[Source]]) -> None:
         series.spare(unsent)
 
 
+def _run_to_its_end(job: dict[str, Any], child: Child, sender: Sender) -> None:
+    """Afterwards, the job is like one that never had a command."""
+    patience, written = Patience(job), 0.0
+    try:
+        child.start(job["command"])
+        while not child.has_ended(patience.pause()):
+            if written < (written := continued.last_write()):
+                patience.note_progress()
+            patience.check_solver(sender)
+    except BaseException:
+        child.end()
+        raise
+    job["command"] = []
+
+
 def _feed(job: dict[str, Any], sender: Sender) -> None:
     all_sources = _read_sources(job)
+    child, ending = Child(), Ending(job)
+    for source in (one for one in all_sources if not one.only_last):
+        continued.check_lasts(with_run(source.files))
+    if any(continued.lasts(with_run(source.files)) for source in all_sources):
+        _run_to_its_end(job, child, sender)
     since = time_on_disk() if job["command"] else 0
     ownership = _ownership(job, {source.field: source.files for source in all_sources}, since)
     for source in all_sources:
@@ -192,7 +213,6 @@ def _feed(job: dict[str, Any], sender: Sender) -> None:
         sources[Series(pattern, since=since, arrays=arrays, **options)] = its_own
     if job["command"] and (stale := [path for series in sources for path in series.unread()]):
         raise BadInput(f"{stale[0]} is there before the solver has begun. Remove it.")
-    child, ending = Child(), Ending(job)
     try:
         child.start(job["command"])
         # Our locks could stop the solver from opening its own files. It keeps its own setting.

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any, Iterator
 
 from quorra.errors import BadInput
+from quorra.feed.continued import lasts
 from quorra.feed.sharing import Reservations, clock_ahead, is_since
 
 _WILDCARD = re.compile(r"\*|\?|\[.+?\]")
@@ -88,6 +89,8 @@ class Afterwards(Ownership):
 
     def check_is_own(self, file: Path) -> None:
         real = file.resolve()
+        if lasts(real):
+            return
         if self._is_stale(real):
             self._stale.add(file)
         elif self._is_own(real):

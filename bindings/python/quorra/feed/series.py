@@ -19,6 +19,7 @@ from xml.etree import ElementTree
 from quorra.errors import BadInput
 from quorra.feed import selafin, vtk_files, xdmf
 from quorra.feed.array_files import HDF5_SUFFIXES, NETCDF_SUFFIXES, Hdf5, Netcdf, reader_by_content
+from quorra.feed.continued import lasts
 from quorra.feed.hdf5_sources import arrays_behind
 from quorra.feed.order import OrderUnknown, check_end_is_not_older, check_writing, in_order
 from quorra.feed.output import Output, Part
@@ -336,7 +337,7 @@ class Series:
         """A solver may write to its inputs too, so a new time does not make a file an output."""
         real = file.resolve()
         if not self._since:
-            return was_sent and real.is_relative_to(Path.cwd())
+            return was_sent and (real.is_relative_to(Path.cwd()) or lasts(real))
         is_near = any(map(real.is_relative_to, (Path.cwd(), step.parent.resolve())))
         if not is_near or real in self._there_before:
             return False

@@ -1,0 +1,43 @@
+"""A run that may take several jobs. journal/continued-runs.md says why it is read only at its end.
+
+Its files lie in its restart folder, where an earlier job may have left some torn, or beyond the
+checkpoint from which this one goes on.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import os
+from pathlib import Path
+
+from quorra.errors import BadInput
+
+
+def restart_dir() -> Path | None:
+    folder = os.environ.get("QUORRA_RESTART_DIR")
+    return Path(folder).resolve() if folder else None
+
+
+def lasts(path: str | Path) -> bool:
+    """Whether it is where every attempt at this run writes, and no other run."""
+    folder = restart_dir()
+    return folder is not None and Path(path).resolve().is_relative_to(folder)
+
+
+def check_lasts(pattern: str) -> None:
+    """Otherwise a later job's first file would pass for the run's first step."""
+    if restart_dir() and not lasts(pattern):
+        raise BadInput(
+            f"{pattern} is not in the run's restart folder, so the steps of its earlier jobs would "
+            "be missing.\n  Let the solver write them in {restart_dir}, and name that in --field."
+        )
+
+
+def last_write() -> float:
+    """When any file in the restart folder last changed."""
+    times = [0.0]
+    for folder, _, names in os.walk(restart_dir() or ""):
+        for name in names:
+            with contextlib.suppress(OSError):
+                times.append(os.lstat(os.path.join(folder, name)).st_ctime)
+    return max(times)

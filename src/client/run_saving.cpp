@@ -1,0 +1,228 @@
+// RunWriter's save() and resume(): what the MPI ranks agree on, around the files of saves.h.
+#include <fmt/core.h>
+
+#include "client/run_writer.h"
+#include "client/shared_folder.h"
+#include "platform/os/files.h"
+#include "study/rules.h"
+
+namespace quorra::client {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string restart_dir() {
+  const char* const folder = std::getenv(study::kRestartDirVariable);
+  return folder && *folder ? fs::absolute(folder).string() : "";
+}
+
+}  // namespace
+
+// What a rank saves besides its slabs.
+struct RunWriter::Saved {
+  uint32_t slabs_sent = 0;
+  std::vector<uint32_t> rounded_fields;
+  std::vector<protocol::PlaceMesh> meshes;
+  std::vector<uint64_t> id_digests;
+  Bytes step_order;
+  Bytes workings;
+  QUORRA_FIELDS(slabs_sent, rounded_fields, meshes, id_digests, step_order, workings)
+};
+
+void RunWriter::write_save(int64_t checkpoint) {
+  group_.agree(failure_of([&] {
+    if (checkpoint < saves_->checkpoint()) {
+      throw UserError(
+          fmt::format("it saved checkpoint {}, which is below {}. Number the "
+                      "checkpoints upwards from 0, as by the solver's own step",
+                      checkpoint, saves_->checkpoint()));
+    }
+    if (config_.attempt.unbuffered) {
+      throw DiskError(
+          "it cannot be saved, because it is over runs.client_memory and has no disk to spill "
+          "to. Set QUORRA_SPILL_DIR");
+    }
+    keep_to_saved_meshes();
+  }));
+  agree_on_files(
+      [&] {
+        std::vector<KeptSlab> slabs;
+        if (sends()) {
+          slabs = transport_->kept_from(saves_->slabs().size());
+          check_not_refused(*transport_);
+          if (saves_->slabs().size() + slabs.size() != slabs_sent_)
+            throw Failure{QUORRA_REFUSED, "its attempt was given up before it could be saved"};
+        }
+        Saved saved = {slabs_sent_, rounded_fields_,      saved_meshes_,
+                       id_digests_, encode(*step_order_), workings_->save()};
+        saves_->write(checkpoint, std::move(slabs), encode(saved));
+      },
+      false);
+  agree_on_files([&] { first() ? saves_->commit() : void(); }, false);
+  if (last_ == Last::kSend) last_ = Last::kSave;
+}
+
+void RunWriter::read_save(int64_t& checkpoint) {
+  const auto agree_on_reading = [this](const Task& read) { agree_on_files(read, true); };
+  std::optional<Saves::Head> head;
+  agree_on_reading([&] {
+    if (first()) head = saves_->find(checkpoint < 0 ? std::nullopt : std::optional(checkpoint));
+  });
+  group_.broadcast(head);
+  if (!head) return;
+  Saved saved;
+  agree_on_reading([&] { saved = decode<Saved>(saves_->read(*head)); });
+  group_.agree(failure_of([&] {
+    for (const study::Source& source : layout().sources) {
+      if (saved.id_digests.at(source.place) != 0) shuffle_for(source);
+    }
+  }));
+  agree_on_reading([&] { restore(saved); });
+  // A rank that fails goes on through the others' waits, so that they need not agree each time.
+  std::exception_ptr failure;
+  for (; slabs_sent_ < saved.slabs_sent; ++slabs_sent_) {
+    wait_for_room();
+    if (!sends() || failure) continue;
+    try {
+      const KeptSlab& kept = saves_->slabs().at(slabs_sent_);
+      const Buffer values = store_->take(kept.dense_bytes);
+      kept.copy(0, kept.parts, values.data());
+      transport_->add({kept.slab, values, kept.starts}, config_.over_memory);
+    } catch (const std::exception&) {
+      failure = std::current_exception();
+    }
+  }
+  agree_on_reading([&] { failure ? std::rethrow_exception(failure) : void(); });
+  agree_on_reading([&] { first() ? saves_->drop_later() : void(); });
+  last_ = Last::kSend;
+  checkpoint = head->checkpoint;
+}
+
+void RunWriter::restore(const Saved& saved) {
+  for (size_t place = 0; place < id_digests_.size(); ++place) {
+    if (saved.id_digests[place] == 0 || saved.id_digests[place] == id_digests_[place]) continue;
+    throw UserError(
+        fmt::format("rank {} had other cells when it was saved, or another order", group_.rank()));
+  }
+  saved_meshes_ = saved.meshes;
+  keep_to_saved_meshes();
+  rounded_fields_ = saved.rounded_fields;
+  Decoder(saved.step_order).get(*step_order_);
+  workings_->restore(saved.workings);
+}
+
+void RunWriter::keep_to_saved_meshes() {
+  std::vector<protocol::PlaceMesh> given = place_meshes_;
+  if (config_.attempt.mesh) given.push_back({layout().places[0].name, *config_.attempt.mesh});
+  for (const protocol::PlaceMesh& saved : saved_meshes_) {
+    const auto now = std::ranges::find(given, saved.place, &protocol::PlaceMesh::place);
+    if (now == given.end()) {
+      given.push_back(saved);
+      if (saved.place != layout().places[0].name) place_meshes_.push_back(saved);
+    } else if (study::mesh_mismatch(saved.mesh, now->mesh)) {
+      throw UserError(
+          fmt::format("the centres, times or order of \"{}\" are not those with which it was saved",
+                      saved.place));
+    }
+  }
+  saved_meshes_ = std::move(given);
+}
+
+void RunWriter::agree_on_saves(const char* folder, int64_t checkpoint, bool is_resuming) {
+  std::string path;
+  group_.agree(failure_of([&] {
+    path = folder && *folder ? fs::absolute(folder).string()
+           : saves_          ? saves_folder_
+                             : restart_dir();
+  }));
+  group_.broadcast(path);
+  const SolverGroup::Agreement numbers = group_.agree({}, std::max<int64_t>(checkpoint, -1));
+  const auto refuse = [](const std::string& why) { throw SharedFailure{{QUORRA_BAD_INPUT, why}}; };
+  if (numbers.lowest_call != numbers.highest_call) {
+    refuse(fmt::format("one rank is at checkpoint {}, and another at {}. Give the same number on "
+                       "every rank, or let resume choose it",
+                       numbers.lowest_call, numbers.highest_call) +
+           (is_resuming ? ask_for_fresh_start(path) : ""));
+  }
+  if (is_resuming && (saves_ || last_ != Last::kNothing))
+    refuse("it resumed late. Do so once, before any send or save");
+  if (saves_ && path != saves_folder_)
+    refuse(fmt::format("it saved in {} after using {}. Keep to one folder", path, saves_folder_));
+  if (path.empty() && (!is_resuming || checkpoint >= 0)) {
+    refuse(fmt::format("it has no folder for its saves. Set runs.continue_codes or {}, or name one",
+                       study::kRestartDirVariable));
+  }
+  if (saves_ || path.empty()) return;
+  saves_folder_ = path;
+  saves_.emplace(open_shared_folder(fs::path(path) / study::kSavesFolder),
+                 SaveOwner{config_.timeline, config_.attempt.run, config_.model,
+                           checksum(encode(layout()), checksum(encode(study::Rules::of(layout())))),
+                           static_cast<uint32_t>(group_.size())},
+                 attempt_, config_.attempt.token, group_.rank());
+}
+
+void RunWriter::agree_on_files(const Task& work, bool is_resuming) {
+  const auto failure = [&](quorra_status status, const std::string& why) {
+    return Failure{status,
+                   fmt::format("it cannot be {} {}: {}", is_resuming ? "resumed from" : "saved in",
+                               saves_folder_, why)};
+  };
+  try {
+    group_.agree(failure_of([&] {
+      try {
+        work();
+      } catch (const FileError& error) {
+        throw failure(QUORRA_FAILED, error.what());
+      } catch (const DiskError& error) {
+        throw failure(QUORRA_FAILED, error.what());
+      } catch (const Unreadable& error) {  // which may pass
+        throw failure(QUORRA_FAILED, error.what());
+      } catch (const CorruptData& error) {
+        throw failure(QUORRA_BAD_INPUT, std::string("the save is damaged: ") + error.what());
+      } catch (const UserError& error) {
+        throw failure(QUORRA_BAD_INPUT, error.what());
+      }
+    }));
+  } catch (SharedFailure& shared) {
+    if (is_resuming && shared.status == QUORRA_BAD_INPUT)
+      shared.reason += ask_for_fresh_start(saves_folder_);
+    throw;
+  }
+}
+
+// Steps must begin at 0, but nothing says when times begin. So a solver that went on from its own
+// checkpoint without resuming would be given the peak of only its last job.
+void RunWriter::check_begins_as_before(Send send) {
+  if (restart_dir().empty()) return;
+  const fs::path note = fs::path(restart_dir()) / study::kSavesFolder / "began";
+  const std::optional<std::string> began = read_file(note);
+  if (!began) return replace_file(note, text_of(encode(*send.when.time)));
+  if (began->size() == sizeof(double) && *send.when.time <= decode<double>(bytes_of(*began)))
+    return;
+  throw UserError(fmt::format(
+      "it began with {}, later than an earlier attempt did. A solver that goes on from its own "
+      "checkpoint must save with it, and resume{}",
+      step_order_->describe(send), ask_for_fresh_start(restart_dir())));
+}
+
+// A run may end early, and so one that leaves its loop to be continued would count as it stands.
+void RunWriter::check_is_no_pause() {
+  if (last_ != Last::kSave || step_order_->check_complete() ||
+      step_order_->after_end(directory().definition().times.of_sources).empty())
+    return;
+  throw UserError(
+      "it finished early, straight after a save. To be continued, exit without finishing. If the "
+      "run has ended, finish without saving");
+}
+
+// Otherwise every later attempt would be refused in the same way.
+std::string RunWriter::ask_for_fresh_start(const std::string& folder) {
+  if (folder.empty() || fs::path(folder) / "" != fs::path(restart_dir()) / "")
+    return ". Empty that folder to begin the run afresh";
+  failure_of([&] {
+    if (first()) replace_file(fs::path(folder) / study::kSavesFolder / study::kRefusedMark, "");
+  });
+  return ". Quorra's launcher will begin the run afresh";
+}
+
+}  // namespace quorra::client

@@ -1,0 +1,56 @@
+#include "client/spill_file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/magic.h>
+#include <sys/resource.h>
+#include <sys/vfs.h>
+
+#include "platform/base/readable.h"
+#include "platform/os/os_file.h"
+#include "study/directory/saves.h"
+
+namespace quorra::client {
+namespace {
+
+// Of a disk that nobody chose, a tenth is left to the solvers and the system, up to this much.
+constexpr uint64_t kMostLeftFree = uint64_t{4} << 30;
+
+std::shared_ptr<File> open_in(const std::string& folder, uint64_t bytes, bool was_chosen) {
+  std::string name = folder + "/quorra-spill-XXXXXX";
+  Descriptor descriptor(::mkostemp(name.data(), O_CLOEXEC));
+  struct statfs disk = {};
+  if (!descriptor || ::unlink(name.c_str()) != 0 || ::fstatfs(descriptor.get(), &disk) != 0)
+    throw_disk_error("write in", folder, errno);
+  if (!was_chosen && (disk.f_type == TMPFS_MAGIC || disk.f_type == RAMFS_MAGIC))
+    throw DiskError(folder + " is memory, and no disk");
+  const uint64_t room = disk.f_bavail * disk.f_bsize;
+  const uint64_t spare = std::min<uint64_t>(disk.f_blocks * disk.f_bsize / 10, kMostLeftFree);
+  if (room < bytes + (was_chosen ? 0 : spare))
+    throw DiskFull(fmt::format("{} has only {} free", folder, readable_bytes(room)));
+  std::shared_ptr<File> file = make_os_file(std::move(descriptor), name);
+  file->reserve(bytes);
+  return file;
+}
+
+}  // namespace
+
+std::shared_ptr<File> open_spill_file(uint64_t bytes) {
+  if (rlimit limit = {}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < bytes)
+    throw DiskFull("`ulimit -f` allows no file of " + readable_bytes(bytes));
+  const char* const chosen = std::getenv("QUORRA_SPILL_DIR");
+  std::vector<const char*> folders = {chosen};
+  if (!chosen || !*chosen) folders = {std::getenv("TMPDIR"), "/tmp", "/var/tmp"};
+  folders.push_back(std::getenv(study::kRestartDirVariable));
+  std::vector<std::string> faults;
+  for (const char* const folder : folders) {
+    try {
+      if (folder && *folder) return open_in(folder, bytes, folder == chosen);
+    } catch (const DiskError& error) {
+      faults.emplace_back(error.what());
+    }
+  }
+  throw DiskError(fmt::to_string(fmt::join(faults, "; ")));
+}
+
+}  // namespace quorra::client

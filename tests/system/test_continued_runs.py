@@ -1,0 +1,165 @@
+"""docs/guide/long-runs.md: runs that outlast a job."""
+
+import sys
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+import xarray
+
+import quorra
+from support.cluster import Argument, Cluster, MakeCluster
+from support.launched import attempts_started
+from support.slurm import Slurm
+from support.solvers import MPI_ENVIRONMENT, SOLVERS, compile_solver
+from system.solvers import file_writer
+
+PYTHON = [sys.executable, str(SOLVERS / "continued.py")]
+STUDY: dict[str, Any] = {
+    "steps": 12,
+    "time": {"step": 1},
+    "fields": {
+        "depth": {},
+        "peak": {"from": "depth", "derive": "peak"},
+        "wet": {"from": "depth", "derive": "time_above", "above": 0},
+    },
+    "runs": {"count": 2, "max_attempts": 1, "continue_codes": [75]},
+}
+
+
+def study_of(make_cluster: MakeCluster, *command: Argument, **runs: Any) -> Cluster:
+    cluster = make_cluster(STUDY)
+    cluster.revise({"runs": {"command": list(map(str, command)), **runs}})
+    cluster.environment |= MPI_ENVIRONMENT | {"OPENBLAS_NUM_THREADS": "1"}
+    return cluster
+
+
+def assert_both_runs_are_whole(cluster: Cluster, jobs: int) -> None:
+    step, cell = np.indices((12, cluster.study["cells"]))
+    depth = np.maximum((cell + 5 * step) % 12 - step, 0)
+    maps = xarray.load_dataset(cluster.dir / "maps.nc", decode_timedelta=False)
+    assert sorted(maps["run"].values) == [0, 1]
+    np.testing.assert_array_equal(maps["depth_min"], depth)
+    np.testing.assert_array_equal(maps["depth_max"], 2 * depth)
+    np.testing.assert_array_equal(maps["peak_max"], 2 * depth.max(axis=0))
+    np.testing.assert_array_equal(maps["wet_min"], np.trapz(1.0 * (depth > 0), axis=0))
+    assert attempts_started(cluster) == [(run, 1 + job) for run in (0, 1) for job in range(jobs)]
+    assert not list(cluster.dir.glob("runs/*/restart-" + "?" * 16 + "/.quorra-saves"))
+
+
+@pytest.mark.parametrize("source", ["continued.cpp", "continued.f90"])
+def test_a_run_of_three_jobs_counts_once_and_costs_no_attempt(
+    make_cluster: MakeCluster, tmp_path: Path, source: str
+) -> None:
+    cluster = study_of(make_cluster, compile_solver(source, tmp_path))
+    cluster.run()
+    assert_both_runs_are_whole(cluster, jobs=3)
+
+
+def test_slurm_continues_it_too(slurm: Slurm, make_cluster: MakeCluster) -> None:
+    cluster = study_of(
+        make_cluster, *PYTHON, "own", scheduler="slurm", slurm={"poll_interval": 0.3}
+    )
+    cluster.environment |= slurm.variables
+    cluster.run()
+    assert_both_runs_are_whole(cluster, jobs=3)
+
+
+@pytest.mark.parametrize("order, ranks", [("save", 1), ("own", 3)])
+def test_a_kill_between_the_two_checkpoints_loses_only_the_steps_since_the_last(
+    make_cluster: MakeCluster, order: str, ranks: int
+) -> None:
+    """The run is also over its memory, so its saves come from its spill."""
+    dies = "(run.attempt, step, rank) == (2, 8, ranks - 1) and os.kill(os.getpid(), 9)"
+    mpirun = ["mpirun", "-n", str(ranks), "--oversubscribe"] * (ranks > 1)
+    cluster = study_of(make_cluster, *mpirun, *PYTHON, order, dies, client_memory=200_000)
+    cluster.revise({"cells": 30_000, "runs": {"max_attempts": 2}})
+    cluster.environment["CELLS"] = "30000"
+    cluster.run()
+    assert_both_runs_are_whole(cluster, jobs=4)
+
+
+def test_a_damaged_save_is_refused_and_the_run_begins_afresh(make_cluster: MakeCluster) -> None:
+    tears = "(run.attempt, step) == (1, 4) and os.truncate(folder / '.quorra-saves/1-values.0', 99)"
+    cluster = study_of(make_cluster, *PYTHON, "save", tears, max_attempts=2)
+    cluster.run()
+    assert "the save is damaged" in (cluster.dir / "runs/0/2/solver.log").read_text()
+    assert_both_runs_are_whole(cluster, jobs=5)
+
+
+def test_a_run_that_gets_no_further_fails_and_says_why(make_cluster: MakeCluster) -> None:
+    stalls = "step == 6 and sys.exit(75)"
+    cluster = study_of(make_cluster, *PYTHON, "own", stalls, count=1, max_attempts=2)
+    result = cluster.run(check=False)
+    assert "saved no checkpoint beyond 4" in result.stdout + result.stderr
+    assert len(attempts_started(cluster)) == 3
+
+
+def test_a_save_that_does_not_fit_the_attempt_is_refused(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    cluster, cells = make_cluster(STUDY | {"runs": {"max_attempts": 20}}).up(), np.arange(1000)
+    saved = quorra.attach(cells, dir=cluster.dir, run=0, centres=cells[:, None])
+    saved.send("depth", 0, cells)
+    saved.save(1, tmp_path)
+    with pytest.raises(quorra.BadInput, match="below 1"):
+        saved.save(0, tmp_path)
+    cases = {
+        "a save of run 0": (1, cells, None, 1),
+        "had other cells": (0, cells[::-1], None, 1),
+        "not those with which it was saved": (0, cells, cells[::-1, None], 1),
+        "no save for checkpoint 2, but only for 1": (0, cells, None, 2),
+    }
+    for why, (run, ids, centres, checkpoint) in cases.items():
+        with pytest.raises(quorra.BadInput, match=why):
+            quorra.attach(ids, None, cluster.dir, run, centres=centres).resume(checkpoint, tmp_path)
+    late = quorra.attach(cells, dir=cluster.dir, run=0)
+    late.send("depth", 0, cells)
+    with pytest.raises(quorra.BadInput, match="resumed late"):
+        late.resume(1, tmp_path)
+
+
+def test_a_run_that_is_sent_by_time_cannot_count_for_only_some_of_its_jobs(
+    make_cluster: MakeCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    fields = STUDY["fields"] | {"depth": {"after_end": 0}}
+    cluster = make_cluster(STUDY | {"fields": fields, "runs": {}}).up()
+    monkeypatch.setenv("QUORRA_RESTART_DIR", str(tmp_path))
+
+    def attach() -> quorra.Run:
+        return quorra.attach(np.arange(1000), dir=cluster.dir, run=0)
+
+    with pytest.raises(quorra.BadInput, match="straight after a save"), attach() as run:
+        for time, depth in [(0, 1), (0.5, 9), (2.5, 3)]:
+            run.send_at("depth", time, np.full(1000, depth))
+        run.save(1)
+    with pytest.raises(quorra.BadInput, match="later than an earlier attempt"), attach() as run:
+        run.send_at("depth", 3.5, np.ones(1000))
+    with attach() as run:
+        assert run.resume() == 1
+        run.send_at("depth", 3.5, np.ones(1000))
+    maps = quorra.open(cluster.dir)
+    assert set(maps["peak_max"].values) == {9}
+    assert set(maps["depth_max"][3].values) == {2}  # between one job's last and the next's first
+
+
+@pytest.mark.parametrize("folder", ["{restart_dir}", "."])
+def test_the_feed_takes_a_continued_runs_files_only_from_its_restart_folder(
+    make_cluster: MakeCluster, folder: str
+) -> None:
+    """The first job leaves its last file torn, and the second writes only that one again."""
+    write = f"{sys.executable} {file_writer.__file__} vtu"
+    script = (
+        f"{write}; last=$(ls -v out-* | tail -1); if [ {{attempt}} = 1 ]; then echo > $last; "
+        f"mv out-* {folder}; exit 75; fi; mv $last {folder}"
+    )
+    command = ["quorra", "feed", f"--field=depth={folder}/out-*.vtu:H", "--delete", "--"]
+    runs = STUDY["runs"] | {"count": 1, "command": [*command, "sh", "-c", script]}
+    cluster = make_cluster({"cells": 20, "steps": 3, "mesh": {"shape": [5, 4]}, "runs": runs})
+    result = cluster.run(check=folder != ".")
+    if folder == ".":
+        assert "is not in the run's restart folder" in result.stdout + result.stderr
+    else:
+        assert attempts_started(cluster) == [(0, 1), (0, 2)]
+        assert not list(cluster.dir.glob("runs/0/restart-*/*.vtu"))
