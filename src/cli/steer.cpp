@@ -92,12 +92,22 @@ Command::Action define_cancel(CLI::App& app) {
   return [runs, path = add_directory_option(app)] {
     return steer(*path, "start it with `quorra run` first", [&](api::ApiClient& api) {
       const json answer = api.post("/v1/cancellations", {{"runs", *runs}});
+      std::vector<RunId> counted;
       for (const json& run : answer.at("runs")) {
-        fmt::print("Run {} {}.\n", run.at("run").dump(),
-                   run.at("state") == "committed"
-                       ? "had been counted already, and stays in the maps"
-                       : "is given up, and listed as failed. `quorra retry` takes that back");
+        if (run.at("state") == "committed") {
+          counted.push_back(run.at("run"));
+        } else {
+          fmt::print("Run {} is given up, and listed as failed. `quorra retry` takes that back.\n",
+                     run.at("run").dump());
+        }
       }
+      if (counted.empty()) return;
+      throw UserError(fmt::format(
+          "run {0} had been counted already, and stays in the maps.\n  To take it out of the "
+          "fields "
+          "that keep their values, put withdrawn = [{0}] under [weights] in the study file, and "
+          "give that to `quorra up`.",
+          fmt::join(counted, ", ")));
     });
   };
 }

@@ -76,6 +76,10 @@ constexpr KindOfStatistic about(Statistic::Kind kind) {
   return {};
 }
 
+constexpr bool has_threshold(Statistic::Kind kind) {
+  return kind == Statistic::Kind::kExceedance || kind == Statistic::Kind::kRate;
+}
+
 constexpr auto kStatisticKinds = [] {
   std::array<Statistic::Kind, size_t(Statistic::Kind::kRate) + 1> kinds{};
   for (size_t i = 0; i < kinds.size(); ++i) kinds[i] = static_cast<Statistic::Kind>(i);

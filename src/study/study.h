@@ -13,6 +13,7 @@
 #include "study/layout.h"
 #include "study/sampling/design.h"
 #include "study/timeouts.h"
+#include "study/weights.h"
 
 namespace quorra::study {
 
@@ -205,7 +206,7 @@ struct Study {
   std::string name;
   std::filesystem::path home;     // absolute: the folder that the file's relative paths start from
   std::string text;               // the file, as written
-  std::string table_text;         // the CSV file that design.table names, or empty
+  std::string table_text;         // the CSV files that it names: see kBetweenTables
   std::vector<PlaceSpec> places;  // the study's own, and then the others by name
   uint32_t steps = 0;             // with `time`, of the fields that have none of their own
   std::optional<TimeSpec> time;
@@ -214,6 +215,7 @@ struct Study {
   SourceTimes source_times;
   estimator::EstimatorSpec estimator;  // its seed is the study's `seed`
   Design design;                       // its seed is the same
+  Weights weights;
   RunsSpec runs;
   ServerSpec server;
 

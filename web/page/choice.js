@@ -6,7 +6,11 @@ import { readNumber } from "./numbers.js";
 export const statisticsOf = (study) => study.percentiles.map((percentile) => `p${percentile}`);
 
 const hasOption = (field, option) =>
-  ({ moments: field.moments, sensitivity: field.sensitivity.length > 0 })[option] ?? true;
+  ({
+    moments: field.moments,
+    sensitivity: field.sensitivity.length > 0,
+    rates: field.periods.length > 0,
+  })[option] ?? true;
 
 export const quantitiesOf = (study, field) =>
   Object.entries(QUANTITIES)
@@ -39,12 +43,16 @@ export function firstChoice(study, surfaces) {
   const statistics = statisticsOf(study);
   const within = (low, high) => (value) => value >= low && value <= high;
   const plain = study.fields.find(({ place, derived }) => place === "mesh" && !derived);
-  const field = fieldNamed(study, given.get("field")) ?? plain ?? study.fields[0];
+  const rated = study.fields.find(({ periods }) => periods.length > 0);
+  const { sets, return_periods: periods } = study.weighting;
+  const field = fieldNamed(study, given.get("field")) ?? rated ?? plain ?? study.fields[0];
   const view = firstView(field, surfaces);
   return {
     field: field.name,
     quantity: among("quantity", quantitiesOf(study, field)),
     input: among("input", field.sensitivity) ?? null,
+    weights: among("weights", sets) ?? null,
+    period: among("period", periods, periods.includes(100) ? 100 : periods[0]) ?? null,
     statistic: among(
       "statistic",
       statistics,

@@ -50,6 +50,8 @@ export function connectControls(page) {
     high: null,
   }));
   on("input", "change", ({ value }) => ({ input: value }));
+  on("weights", "change", ({ value }) => ({ weights: value }));
+  on("period", "change", ({ value }) => ({ period: Number(value) }));
   on("reference", "change", ({ value }) => ({ reference: Number(value) }));
   for (const id of ["step", "turn", "tilt"])
     on(id, "input", (input) => ({ [id]: input.valueAsNumber }));
@@ -116,6 +118,12 @@ export function showControls(page) {
     choice.axis,
   );
   offer(byId("input"), named(field.sensitivity), choice.input);
+  offer(byId("weights"), named(field.sets), choice.weights);
+  offer(
+    byId("period"),
+    named(field.periods, (years) => `${years} years`),
+    choice.period,
+  );
   offerButtons(byId("statistic"), named(statisticsOf(study)), choice.statistic, (statistic) =>
     page.choose({ statistic }),
   );
@@ -126,7 +134,8 @@ export function showControls(page) {
   }
 
   byId("statistic").hidden = !needs.includes("statistic");
-  for (const id of ["input", "threshold", "reference"])
+  byId("weights").parentElement.hidden = field.sets.length < 2;
+  for (const id of ["input", "period", "threshold", "reference"])
     byId(id).parentElement.hidden = !needs.includes(id);
   for (const id of ["play", "step"]) byId(id).hidden = field.steps === 1;
   byId("step").max = field.steps - 1;

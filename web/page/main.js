@@ -8,6 +8,7 @@ import { Frames } from "./data/frames.js";
 import { History, isExpiry } from "./data/history.js";
 import { Monitor } from "./data/monitor.js";
 import { QUANTITIES } from "./data/quantities.js";
+import { withWeights } from "./data/weights.js";
 import { byId } from "./dom.js";
 import { MapView } from "./map/map_view.js";
 import { counted } from "./numbers.js";
@@ -116,7 +117,7 @@ class Page {
   // address keeps the view.
   async #reloadIfRevised() {
     const facts = ({ definition, ...study }) => JSON.stringify(study);
-    if (facts(await this.#api.json("study")) === facts(this.study)) return;
+    if (facts(withWeights(await this.#api.json("study"))) === facts(this.study)) return;
     this.#record();
     if (this.#api.origin === location.origin) location.reload();
     else location.replace(this.#api.linkAt(this.#api.origin) + location.hash);
@@ -124,7 +125,7 @@ class Page {
   }
 
   async #openStudy() {
-    const study = (this.study = await this.#api.json("study"));
+    const study = (this.study = withWeights(await this.#api.json("study")));
     document.title = `${study.name} · Quorra`;
     byId("name").textContent = study.name;
     const size = counted(study.cells, study.places[0].at.slice(0, -1));

@@ -9,6 +9,7 @@ from quorra.errors import (
     Refused,
     Unavailable,
 )
+from quorra.hazard import hazard_curve
 from quorra.results import at_resolution, open
 from quorra.solver import Run, attach
 
@@ -23,6 +24,7 @@ __all__ = [
     "Unavailable",
     "at_resolution",
     "attach",
+    "hazard_curve",
     "open",
 ]
 

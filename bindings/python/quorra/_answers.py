@@ -31,6 +31,10 @@ def _text(value: Any) -> bool:
     return isinstance(value, str)
 
 
+def _name(value: Any) -> bool:
+    return _text(value) and value.isascii() and f"_{value}".isidentifier()
+
+
 def _one_of(*choices: Any) -> Test:
     return lambda value: value in choices
 
@@ -122,6 +126,15 @@ def _snapshot(snapshot: Any) -> bool:
         planned_runs=_whole(0, _MOST_RUNS),
         uncounted_runs=_whole(0, _MOST_RUNS),
         failed=_list(_whole(0, _MOST_RUNS - 1)),
+        weighting=_object(
+            digest=_name,
+            sets=_list(_name),
+            fields=_list(_text),
+            return_periods=_list(_real(0)),
+            withdrawn=_list(_whole(0, _MOST_RUNS - 1)),
+            statement=_text,
+            confidence_warning=_text,
+        ),
     )(snapshot)
 
 
@@ -144,6 +157,11 @@ def _manifest(part: Any) -> bool:
     )
 
 
+def _weights(answer: Any) -> bool:
+    totals = [answer.get(name, 0) for name in ("counted_rate", "missing_rate")]
+    return _list(_list(_real(0)))([answer.get("run_weight"), totals])
+
+
 def _node(node: Any) -> bool:
     return isinstance(node, dict) and _text(node.get("url", ""))
 
@@ -160,6 +178,7 @@ _ROUTES: dict[str, Test] = {
     "/v1/status": _object(nodes=_list(_node)),
     "/v1/study": _study,
     "/v1/tolerances": _object(verdict=_text),
+    "/v1/weights": _weights,
 }
 
 

@@ -20,6 +20,7 @@ from quorra._api import Api, Stopped
 from quorra._lazy import Indices, LazyArray, Selection
 from quorra._manifests import fetch_manifest
 from quorra._stopped import read_saved
+from quorra._weights import describe_weights, read_over, splits_of
 from quorra.errors import QuorraError, Unavailable
 
 _REQUEST_BYTES = 128 << 20
@@ -97,7 +98,26 @@ _SENSITIVITY = [
         "index of the input with the largest share of the variance of {}",
     ),
 ]
-_IN_FIELD_UNITS = {"percentile", "min", "max", "mean", "sd"}
+_RATES = [
+    ("_level", "level", "estimate", "return level of {}"),
+    (
+        "_level_upper",
+        "level",
+        "upper",
+        "the most that missing runs could make the return level of {}",
+    ),
+    *(
+        (
+            f"_level_confidence_{end}",
+            "level",
+            f"confidence_{end}",
+            end + " end of the approximate 95% confidence interval for the return level of {}",
+        )
+        for end in ("lower", "upper")
+    ),
+    ("_rate", "rate", "estimate", "annual rate at which {} is above the threshold"),
+]
+_IN_FIELD_UNITS = {"percentile", "min", "max", "mean", "sd", "level"}
 
 
 class Snapshot:
@@ -111,6 +131,8 @@ class Snapshot:
         self.uncounted_runs: int = answer["uncounted_runs"]
         self.failed: list[int] = answer["failed"]
         self._identity = {"study_id": study["study_id"], "bookmark": answer["epoch_bookmark"]}
+        self.weighting = answer["weighting"]
+        self._identity["weights_digest"] = self.weighting["digest"]
         closed = threading.Event()
         self.close = weakref.finalize(self, closed.set)
         # Often enough that a new leader, which knows no pins, soon hears of it.
@@ -167,6 +189,7 @@ def _covers(cells: Indices, most: int, strided: bool = True) -> Iterator[tuple[s
 def _read_maps(
     snapshot: Snapshot,
     field: dict[str, str],
+    query: str,
     plane: str,
     statistics: list[str],
     chosen: Indices,
@@ -176,7 +199,7 @@ def _read_maps(
     values = np.empty((chosen.size, steps.size, cells.size), field["precision"])
     common = (
         f"/v1/maps/{field['name']}?epoch={snapshot.epoch}&manifest=false&planes={plane}"
-        f"&statistics={','.join(statistics[i] for i in chosen)}"
+        f"&statistics={','.join(statistics[i] for i in chosen)}{query}"
     )
     fill = functools.partial(_fill, values, steps, cells, common, field["name"], snapshot.epoch)
     return _by_the_quickest_way(snapshot, values, fill)
@@ -298,6 +321,10 @@ def _maps(snapshot: Snapshot, study: Any, field: Any) -> tuple[dict[str, Any], d
     has_steps = bool(sizes)
     place = next(one for one in study["places"] if one["name"] == field["place"])
     sizes[_prefix(place["name"]) + "cell"] = place["cells"]
+    weighting = snapshot.weighting
+    splits = splits_of(weighting, name)
+    leading = {axis: len(labels) for axis, labels in splits.items()}
+    same_weights = f"&weights_digest={weighting['digest']}" if field["keep_values"] else ""
     threshold = "threshold"
     if field["thresholds"] != study["thresholds"]:
         threshold = f"{name}_thresholds"
@@ -311,20 +338,26 @@ def _maps(snapshot: Snapshot, study: Any, field: Any) -> tuple[dict[str, Any], d
             threshold,
             [quote(f"exceed:{value}") for value in field["thresholds"]],
         ),
+        "level": ("return_period", [quote(f"level:{one}") for one in weighting["return_periods"]]),
+        "rate": (threshold, [quote(f"rate:{value}") for value in field["thresholds"]]),
         "input": (f"{name}_inputs", [f"sensitivity:{one}" for one in field["sensitivity"]]),
     }
     listed = _VARIABLES + (_MOMENTS if field["moments"] else [])
+    if name in weighting["fields"] and weighting["return_periods"]:
+        listed += _RATES
     if field["sensitivity"]:
         listed += _SENSITIVITY
         own_axes[f"{name}_inputs"] = (f"{name}_inputs", field["sensitivity"], _labels("input"))
 
-    def read(plane: str, statistics: list[str], has_axis: bool, *indices: Indices) -> Any:
+    def read(
+        plane: str, statistics: list[str], has_axis: bool, query: str, *indices: Indices
+    ) -> Any:
         only = np.array([0])
         chosen, steps = (
             indices[0] if has_axis else only,
             indices[-2] if has_steps else only,
         )
-        values = _read_maps(snapshot, field, plane, statistics, chosen, steps, indices[-1])
+        values = _read_maps(snapshot, field, query, plane, statistics, chosen, steps, indices[-1])
         return values.reshape([one.size for one in indices])
 
     variables = {}
@@ -332,12 +365,13 @@ def _maps(snapshot: Snapshot, study: Any, field: Any) -> tuple[dict[str, Any], d
         axis, statistics = axes.get(statistic, (None, [statistic]))
         if not statistics or plane.startswith("confidence") and not field["sampling_error"]:
             continue
-        shape = {axis: len(statistics), **sizes} if axis else sizes
+        shape = leading | ({axis: len(statistics)} if axis else {}) | sizes
         in_units = statistic in _IN_FIELD_UNITS and suffix != "_rank_error"
-        units = field["units"] if in_units else "1"
-        read_live = functools.partial(read, plane, statistics, bool(axis))
-        labels = {"threshold": field["thresholds"], "percentile": study["percentiles"]}.get(
-            statistic, ()
+        units = field["units"] if in_units else "year-1" if statistic == "rate" else "1"
+        read_one = functools.partial(read, plane, statistics, bool(axis))
+        read_live = functools.partial(read_over, splits, same_weights, read_one)
+        labels = {threshold: field["thresholds"], "percentile": study["percentiles"]}.get(
+            axis or "", ()
         )
         read_lasting = snapshot.lasting(name + suffix, read_live, labels)
         array = _LazyArray(tuple(shape.values()), field["precision"], read_lasting)
@@ -353,11 +387,19 @@ def _maps(snapshot: Snapshot, study: Any, field: Any) -> tuple[dict[str, Any], d
         shared = field["place"] == "mesh" and field["gauges"] == study["gauges"]
         gauge = "gauge" if shared else f"{name}_gauges"
         own_axes[gauge] = (gauge, field["gauges"], _labels("id of the gauge's cell or node"))
-        shape = {"percentile": len(study["percentiles"]), **dict(list(sizes.items())[:-1])}
+        shape = leading | {
+            "percentile": len(study["percentiles"]),
+            **dict(list(sizes.items())[:-1]),
+        }
         shape[gauge] = len(field["gauges"])
         read_lasting = snapshot.lasting(
             f"{name}_at_gauges",
-            functools.partial(_read_gauges, snapshot, study, field),
+            functools.partial(
+                read_over,
+                splits,
+                same_weights,
+                functools.partial(_read_gauges, snapshot, study, field),
+            ),
             study["percentiles"],
         )
         array = _LazyArray(tuple(shape.values()), field["precision"], read_lasting)
@@ -381,7 +423,7 @@ def _read_at_gauges(snapshot: Snapshot, field: Any, gauges: Indices, *indices: I
     return np.stack([_read_kept(snapshot, field, *indices, cell)[..., 0] for cell in cells])
 
 
-def _read_gauges(snapshot: Snapshot, study: Any, field: Any, *indices: Indices) -> Any:
+def _read_gauges(snapshot: Snapshot, study: Any, field: Any, query: str, *indices: Indices) -> Any:
     """The indices are of percentiles, of steps if the field has that axis, and of gauges."""
     percentiles, gauges = indices[0], indices[-1]
     steps = indices[1] if len(indices) == 3 else np.array([0])
@@ -392,7 +434,7 @@ def _read_gauges(snapshot: Snapshot, study: Any, field: Any, *indices: Indices) 
             answer = snapshot.api.json(
                 f"/v1/gauges/{field['name']}?epoch={snapshot.epoch}&cell={cell}&manifest=digest"
                 f"&steps={cover.start}:{cover.stop}:{cover.step}"
-                f"&percentiles={','.join(map(str, study['percentiles']))}"
+                f"&percentiles={','.join(map(str, study['percentiles']))}{query}"
             )
             read = read_gauge(answer, snapshot.epoch, cell, (len(study["percentiles"]), len(cover)))
             picked = (steps[piece] - cover.start) // cover.step
@@ -543,6 +585,12 @@ class LiveStudy(BackendEntrypoint):
         labels["planned_runs"] = snapshot.planned_runs
         if any(field["sampling_error"] for field in study["fields"]):
             labels["uncounted_runs"] = snapshot.uncounted_runs
+        weights = describe_weights(
+            api, snapshot.epoch, len(snapshot.manifest), snapshot.weighting, study["fields"]
+        )
+        variables |= {str(name): one.variable for name, one in weights.data_vars.items()}
+        axes |= {str(name): one.variable for name, one in weights.coords.items()}
+        labels |= weights.attrs
         if snapshot.failed:
             labels["warning"] = (
                 f"{len(snapshot.failed)} of the {snapshot.planned_runs} planned runs failed: see "

@@ -89,12 +89,15 @@ def _open_netcdf(file: Path) -> Any:
     return netCDF4.Dataset(file.name, memory=memory)
 
 
+def _is_labelled(axis: Any) -> bool:
+    return axis == "percentile" or axis.endswith(("threshold", "_thresholds"))
+
+
 def _digest(maps: Any) -> str:
     """Of all that gives meaning to a position in the file: its epoch, source and labels."""
     facts = [getattr(maps, name, None) for name in ("study_id", "bookmark", "made_from", "epoch")]
     for name, axis in maps.dimensions.items():
-        is_labelled = name == "percentile" or name.endswith(("threshold", "_thresholds"))
-        facts.append((name, maps[name][:].tolist() if is_labelled else axis.size))
+        facts.append((name, maps[name][:].tolist() if _is_labelled(name) else axis.size))
     return hashlib.sha256(repr(facts).encode()).hexdigest()
 
 
@@ -194,9 +197,9 @@ def read_saved(
 ) -> NDArray[Any]:
     """Part of a variable of maps.nc, if that holds this very epoch. Otherwise says what to do.
 
-    `identity` has the `study_id` and `bookmark` that the file must have. The epoch's number and
+    `identity` has the attributes that the file must have. The epoch's number and
     manifest would not do: a study that is restored can reach both again, with other values.
-    `labels` are those of the dataset's first axis, if an export may have added to that.
+    `labels` are the variable's percentiles or thresholds, since an export may have added to those.
     """
     if directory is None:
         raise Unavailable(
@@ -208,13 +211,19 @@ def read_saved(
         with _NETCDF, _open_maps(file, drop_variables="cell") as saved:
             if saved.attrs.get("study_id") == identity["study_id"] and name in saved.variables:
                 if saved.epoch == epoch and saved.attrs.get("bookmark") == identity["bookmark"]:
+                    if saved.attrs.get("weights_digest", "none") != identity["weights_digest"]:
+                        raise Expired(
+                            "the study has stopped, and its maps.nc has other weights than this "
+                            f"dataset.\n  Open the study again: quorra.open({str(directory)!r})"
+                        )
                     status = file.stat()
                     _check_once(directory, status.st_ino, status.st_ctime_ns)
                     variable = saved.variables[name]
                     if labels:
-                        in_file = saved[variable.dims[0]].values.tolist()
+                        axis = next(i for i, one in enumerate(variable.dims) if _is_labelled(one))
+                        in_file = saved[variable.dims[axis]].values.tolist()
                         places = np.array([in_file.index(label) for label in labels])
-                        indices = (places[indices[0]], *indices[1:])
+                        indices = (*indices[:axis], places[indices[axis]], *indices[axis + 1 :])
                     return variable[indices].values
                 if saved.epoch > epoch:
                     raise Expired(

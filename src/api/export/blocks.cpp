@@ -79,8 +79,10 @@ std::vector<Block> plan_blocks(const Contents& contents, const study::Layout& la
     const size_t steps = std::max<size_t>(series / cells, 1);
     for (size_t cell = 0; cell < all_cells; cell += cells) {
       for (size_t step = 0; step < field.steps; step += steps) {
-        blocks.push_back({field, step, std::min(steps, field.steps - step), cell,
-                          std::min(cells, all_cells - cell)});
+        Block block{field, step, std::min(steps, field.steps - step), cell,
+                    std::min(cells, all_cells - cell)};
+        for (; block.split < places_in(contents.splits(field)); ++block.split)
+          blocks.push_back(block);
       }
     }
     if (field.keep_values)
@@ -185,10 +187,10 @@ class BlockFetcher {
     }
     return fmt::format(
         "/v1/maps/{}?epoch={}&manifest=false&statistics={}"
-        "&planes={}&steps={}:{}&cells={}:{}",
+        "&planes={}&steps={}:{}&cells={}:{}{}",
         block.field.name, contents_.epoch, fmt::join(statistics_of(contents_, block.field), ","),
         fmt::join(planes_of(block.field), ","), step, step + block.steps, block.first_cell,
-        block.first_cell + block.cells);
+        block.first_cell + block.cells, contents_.query(block.field, block.split));
   }
 
   ByteView values_in(const Buffer& answer, const Block& block) const try {
@@ -219,11 +221,13 @@ class BlockFetcher {
     const size_t layer_bytes =
         block.steps * block.cells * estimator::value_bytes(block.field.precision);
     for (const Variable& variable : kVariables) {
-      for (size_t i = 0; i < contents_.count(block.field, variable); ++i) {
+      const size_t count =
+          contents_.count(block.field, variable) / places_in(contents_.splits(block.field));
+      for (size_t i = 0; i < count; ++i) {
         const size_t statistic = first_of(variable.kind, contents_, block.field) + i;
         const size_t layer =
             statistic * planes_of(block.field).size() + static_cast<size_t>(variable.plane);
-        file_.write(block, variable, i, values.data() + layer * layer_bytes);
+        file_.write(block, variable, block.split * count + i, values.data() + layer * layer_bytes);
       }
     }
   }

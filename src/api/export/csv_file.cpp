@@ -32,8 +32,12 @@ class CsvFile final : public MapFile {
     if (!file_) throw std::runtime_error(error_text());
     if (!is_ascii()) put("\xEF\xBB\xBF");  // or Excel would not take it for UTF-8
     put("field,units,gauge,id,step,time,time_units,epoch,runs,failed_runs,");
-    put(contents.gauge_values ? "run,value\n"
-                              : fmt::format("p{}\n", fmt::join(contents.percentiles, ",p")));
+    put(contents.gauge_values ? "run,value"
+                              : fmt::format("p{}{}", fmt::join(contents.percentiles, ",p"),
+                                            sets_ > 0 ? ",weights,withdrawn_runs" : ""));
+    for (size_t set = 0; set < sets_ && contents.gauge_values; ++set)
+      put(",run_weight" + labels_at(contents.weight_axes, set));
+    put("\n");
   }
 
   void write(const Block&, const Variable&, size_t, const std::byte*) override {
@@ -47,8 +51,13 @@ class CsvFile final : public MapFile {
           start_of_row(block.field, block.first_cell, block.first_step + step);
       std::string rows;
       for (size_t run = 0; run < block.runs; ++run) {
-        rows += fmt::format("{},{},{}\n", start, contents_.manifest[block.first_run + run],
+        rows += fmt::format("{},{},{}", start, contents_.manifest[block.first_run + run],
                             as_number(numbers[run * block.steps + step], block.field));
+        for (size_t set = 0; set < sets_; ++set)
+          rows += fmt::format(
+              ",{}",
+              contents_.run_weights[set * contents_.manifest.size() + block.first_run + run]);
+        rows += '\n';
       }
       put(rows);
     }
@@ -57,7 +66,10 @@ class CsvFile final : public MapFile {
   void close() override {
     if (contents_.gauge_values) return;
     for (const study::FieldSpec& field : contents_.fields) {
-      for (size_t gauge = 0; gauge < field.gauges.size(); ++gauge) put_bands(field, gauge);
+      for (size_t gauge = 0; gauge < field.gauges.size(); ++gauge) {
+        for (size_t split = 0; split < places_in(contents_.splits(field)); ++split)
+          put_bands(field, gauge, split);
+      }
     }
   }
 
@@ -80,16 +92,29 @@ class CsvFile final : public MapFile {
                        contents_.epoch, contents_.manifest.size(), contents_.failed.size());
   }
 
-  void put_bands(const study::FieldSpec& field, size_t gauge) {
-    const std::vector<double>& values = contents_.at_gauges.at(field.name);
-    const size_t series = field.steps * field.gauges.size();
-    QUORRA_CHECK(values.size() == series * contents_.percentiles.size());
+  // The set that weights a row's percentiles, and how many runs they leave out.
+  std::string end_of_row(const study::Field& field, size_t split) const {
+    const study::Study& study = contents_.study;
+    const study::Weights& weights = study.weights;
+    if (weights.empty()) return "\n";
+    const bool kept = std::ranges::find(study.fields, field.name, &study::Field::name)->keep_values;
+    return fmt::format(
+        ",{},{}\n", weights.apply_to(field.name) ? weights.sets[split % weights.sets.size()] : "",
+        kept ? weights.withdrawn.size() : 0);
+  }
+
+  void put_bands(const study::FieldSpec& field, size_t gauge, size_t split) {
+    const std::vector<double>& all = contents_.at_gauges.at(field.name);
+    const size_t series = field.steps * field.gauges.size(),
+                 each = series * contents_.percentiles.size();
+    QUORRA_CHECK(all.size() == each * places_in(contents_.splits(field)));
+    const auto values = std::span(all).subspan(split * each, each);
     std::string rows;
     for (size_t step = 0; step < field.steps; ++step) {
       rows += start_of_row(field, gauge, step);
       for (size_t at = step * field.gauges.size() + gauge; at < values.size(); at += series)
         rows += "," + as_number(values[at], field);
-      rows += '\n';
+      rows += end_of_row(field, split);
     }
     put(rows);
   }
@@ -99,6 +124,7 @@ class CsvFile final : public MapFile {
   }
 
   const Contents& contents_;
+  const size_t sets_ = contents_.study.weights.empty() ? 0 : places_in(contents_.weight_axes);
   const Descriptor file_;
   uint64_t end_ = 0;
 };

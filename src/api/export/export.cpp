@@ -247,6 +247,24 @@ std::string fetch_sensitivity_warning(ApiClient& client, const Contents& content
   return fmt::format("{}", fmt::join(all, " "));
 }
 
+void fetch_weights(ApiClient& client, Contents& contents) {
+  const study::Weights& weights = contents.study.weights;
+  if (weights.empty()) return;
+  const study::Field weighted{weights.fields.empty() ? "" : weights.fields.front()};
+  contents.weight_axes = contents.splits(weighted);
+  for (size_t split = 0; split < places_in(contents.weight_axes); ++split) {
+    const nlohmann::json answer = client.get(fmt::format(
+        "/v1/weights?epoch={}&manifest=false{}", contents.epoch, contents.query(weighted, split)));
+    const std::vector<double> of_runs = answer.at("run_weight");
+    if (of_runs.size() != contents.manifest.size())
+      throw ApiError::bad_answer("/v1/weights", "it lacks runs");
+    std::ranges::copy(of_runs, std::back_inserter(contents.run_weights));
+    if (weights.sets.empty()) continue;
+    contents.counted_rates.push_back(answer.at("counted_rate"));
+    contents.missing_rates.push_back(answer.at("missing_rate"));
+  }
+}
+
 Exported write_files(const study::StudyDirectory& directory, const study::Study& study,
                      const ExportOptions& options) {
   const Format format = format_of(options);
@@ -263,6 +281,8 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   if (snapshot.value("definition", "") != study::digest_of(study)) {
     const std::optional<study::Cache> published = fetch_definition(client, std::nullopt);
     if (published) edited = study::study_of(published->definition, directory);
+    if (edited && edited->weights.digest != study.weights.digest)
+      return write_files(directory, *edited, options);
     contents.lacks_parameters = !published;
   }
   // The maps need no table. But maps.nc may have the last record of the runs' parameters.
@@ -286,6 +306,7 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
     contents.parameters = parameters_of(contents.manifest, of_runs, planned);
     contents.failed_parameters = parameters_of(contents.failed, of_runs, planned);
   }
+  fetch_weights(client, contents);
   for (const study::FieldSpec& field : contents.fields) {
     contents.at_gauges[field.name] = fetch_gauges(client, contents, field);
     if (!field.tolerance || !contents.tolerance_verdict.empty()) continue;

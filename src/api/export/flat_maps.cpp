@@ -43,11 +43,7 @@ class ChosenMaps final : public MapFile {
 
 std::string flat_name(const Contents& contents, const study::FieldSpec& field,
                       const Variable& variable, size_t index) {
-  const std::vector<Axis> axes = contents.axes(field, variable);
-  std::string name = field.name;
-  for (size_t axis = 0; const size_t place : places_along(axes, index))
-    name += "_" + axes[axis++].labels[place];
-  return name + variable.suffix;
+  return field.name + labels_at(contents.axes(field, variable), index) + variable.suffix;
 }
 
 std::vector<FlatMap> flat_maps(const Contents& contents) {

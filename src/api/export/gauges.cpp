@@ -15,10 +15,8 @@ double number_in(const nlohmann::json& value) {
   return value == "never" ? INFINITY : value.get<double>();
 }
 
-}  // namespace
-
-std::vector<double> fetch_gauges(ApiClient& client, const Contents& contents,
-                                 const study::FieldSpec& field) try {
+std::vector<double> fetch_split(ApiClient& client, const Contents& contents,
+                                const study::FieldSpec& field, size_t split) try {
   const size_t percentiles = contents.percentiles.size(), gauges = field.gauges.size();
   const size_t series = std::max<size_t>(
       1, kValuesAtOnce / (contents.manifest.size() + kValuesPerPercentile * percentiles));
@@ -33,7 +31,8 @@ std::vector<double> fetch_gauges(ApiClient& client, const Contents& contents,
       const nlohmann::json answer = client.get(
           fmt::format("/v1/gauges/{}?epoch={}&percentiles={}&gauges={}:{}&steps={}:{}", field.name,
                       contents.epoch, fmt::join(contents.percentiles, ","), gauge,
-                      gauge + some_gauges, skipped + step, skipped + step + some_steps));
+                      gauge + some_gauges, skipped + step, skipped + step + some_steps) +
+          contents.query(field, split));
       for (size_t g = 0; g < some_gauges; ++g) {
         const nlohmann::json& one = answer.at("gauges").at(g);
         if (answer.at("epoch") != contents.epoch || one.at("cell") != field.gauges[gauge + g]) {
@@ -51,6 +50,16 @@ std::vector<double> fetch_gauges(ApiClient& client, const Contents& contents,
   return values;
 } catch (const nlohmann::json::exception& fault) {
   throw ApiError::bad_answer("/v1/gauges", fault.what());
+}
+
+}  // namespace
+
+std::vector<double> fetch_gauges(ApiClient& client, const Contents& contents,
+                                 const study::FieldSpec& field) {
+  std::vector<double> values;
+  for (size_t split = 0; split < places_in(contents.splits(field)); ++split)
+    std::ranges::copy(fetch_split(client, contents, field, split), std::back_inserter(values));
+  return values;
 }
 
 void fetch_gauge_values(ApiClient& client, const Contents& contents, MapFile& file) try {

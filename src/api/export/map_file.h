@@ -1,6 +1,6 @@
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <functional>
 #include <map>
@@ -28,6 +28,7 @@ struct Variable {
   std::string units(const study::FieldSpec& field) const {
     const bool in_ranks =
         plane == estimator::Plane::kRankErrorBound && about(kind).needs == estimator::Option::kNone;
+    if (kind == estimator::Statistic::Kind::kRate) return "year-1";
     return in_ranks || about(kind).unitless ? "1" : field.units;
   }
 };
@@ -82,6 +83,18 @@ constexpr Variable kVariables[] = {
      "share of the variance of {} that no input explains alone"},
     {"_main_input", estimator::Statistic::Kind::kMainInput, estimator::Plane::kEstimate,
      "index of the input with the largest share of the variance of {}"},
+    {"_level", estimator::Statistic::Kind::kLevel, estimator::Plane::kEstimate,
+     "return level of {}"},
+    {"_level_upper", estimator::Statistic::Kind::kLevel, estimator::Plane::kUpper,
+     "the most that missing runs could make the return level of {}"},
+    {"_level_confidence_lower", estimator::Statistic::Kind::kLevel,
+     estimator::Plane::kConfidenceLower,
+     "lower end of the approximate 95% confidence interval for the return level of {}"},
+    {"_level_confidence_upper", estimator::Statistic::Kind::kLevel,
+     estimator::Plane::kConfidenceUpper,
+     "upper end of the approximate 95% confidence interval for the return level of {}"},
+    {"_rate", estimator::Statistic::Kind::kRate, estimator::Plane::kEstimate,
+     "annual rate at which {} is above the threshold"},
 };
 
 // A dimension of a variable, other than its steps and cells.
@@ -90,6 +103,12 @@ struct Axis {
   std::vector<std::string> labels;  // as the names of flat maps have them, such as "p95"
 };
 
+inline size_t places_in(const std::vector<Axis>& axes) {
+  size_t places = 1;
+  for (const Axis& axis : axes) places *= axis.labels.size();
+  return places;
+}
+
 // The place along each axis of a variable's map number `index`. The last varies fastest.
 inline std::vector<size_t> places_along(const std::vector<Axis>& axes, size_t index) {
   std::vector<size_t> places(axes.size());
@@ -97,6 +116,14 @@ inline std::vector<size_t> places_along(const std::vector<Axis>& axes, size_t in
     places[axis] = index % axes[axis].labels.size();
   QUORRA_CHECK(index == 0);
   return places;
+}
+
+// The labels of those places, each after an underscore.
+inline std::string labels_at(const std::vector<Axis>& axes, size_t index) {
+  std::string text;
+  for (size_t axis = 0; const size_t place : places_along(axes, index))
+    text += "_" + axes[axis++].labels[place];
+  return text;
 }
 
 // All that goes into a file, apart from the maps.
@@ -117,9 +144,14 @@ struct Contents {
   std::vector<std::optional<study::Mesh>> meshes;  // by place, for those that have a file;
                                                    // and in XDMF, for any
   std::optional<uint32_t> only_step;  // of the fields that have several, which are cut down to it
-  std::map<std::string, std::vector<double>> at_gauges;  // by field: [percentile][step][gauge]
-  std::vector<std::string> only_maps;                    // as in ExportOptions
-  bool gauge_values = false;                             // whether it has each run's
+  std::map<std::string, std::vector<double>>
+      at_gauges;                       // by field: [split][percentile][step][gauge]
+  std::vector<std::string> only_maps;  // as in ExportOptions
+  bool gauge_values = false;           // whether it has each run's
+  // Empty unless the study has weights, or has withdrawn runs. The last two need weights.
+  std::vector<Axis> weight_axes;
+  std::vector<double> run_weights;                   // [place along those][run]
+  std::vector<double> counted_rates, missing_rates;  // [place along those]
   Verdict verdict;
   std::string sensitivity_warning;  // of all the fields
   std::string tolerance_verdict;
@@ -131,9 +163,13 @@ struct Contents {
 
   // One for each map of this kind that a field has at each step.
   std::vector<double> arguments(const study::Field& field, estimator::Statistic::Kind kind) const {
-    if (!field.has(about(kind).needs)) return {};
+    const estimator::Option needs = about(kind).needs;
+    if (needs == estimator::Option::kRates ? !study.weights.give_rates_to(field.name)
+                                           : !field.has(needs))
+      return {};
+    if (kind == estimator::Statistic::Kind::kLevel) return study.weights.return_periods;
     if (kind == estimator::Statistic::Kind::kPercentile) return percentiles;
-    if (kind == estimator::Statistic::Kind::kExceedance) return field.thresholds;
+    if (has_threshold(kind)) return field.thresholds;
     std::vector<double> indices(about(kind).argument ? field.inputs.size() : 1);
     std::iota(indices.begin(), indices.end(), 0);
     return indices;
@@ -147,17 +183,36 @@ struct Contents {
   size_t count(const study::Field& field, estimator::Statistic::Kind kind) const {
     return arguments(field, kind).size();
   }
+  // The axes along which the field's maps are of different runs or weights, and so come in
+  // different answers. Each has the name of the request's parameter.
+  std::vector<Axis> splits(const study::Field& field) const {
+    const study::Weights& weights = study.weights;
+    std::vector<Axis> axes;
+    if (weights.apply_to(field.name) && weights.sets.size() > 1)
+      axes.push_back({"weights", weights.sets});
+    return axes;
+  }
+  // What a request adds, for one place along those.
+  std::string query(const study::Field& field, size_t split) const {
+    const std::vector<Axis> axes = splits(field);
+    std::string text = "&weights_digest=" + study.weights.digest;
+    for (size_t axis = 0; const size_t place : places_along(axes, split))
+      text += fmt::format("&{}={}", axes[axis].name, axes[axis].labels[place]), ++axis;
+    return text;
+  }
   // The slowest first. Every format lays out, names and chooses its maps by these alone.
   std::vector<Axis> axes(const study::FieldSpec& field, const Variable& variable) const {
     using enum estimator::Statistic::Kind;
-    std::vector<Axis> axes;
+    std::vector<Axis> axes = splits(field);
     if (const char* name = variable.axis()) {
       const auto kind = variable.kind;
       const bool own =
-          kind == kSensitivity || (kind == kExceedance && field.thresholds != thresholds);
+          kind == kSensitivity || (has_threshold(kind) && field.thresholds != thresholds);
       axes.push_back({own ? fmt::format("{}_{}s", field.name, name) : name});
       for (size_t i = 0, end = count(field, kind); i < end; ++i)
-        axes.back().labels.push_back((kind == kPercentile ? "p" : "") +
+        axes.back().labels.push_back((kind == kPercentile ? "p"
+                                      : kind == kLevel    ? "rp"
+                                                          : "") +
                                      argument_text(field, kind, i));
     }
     return axes;
@@ -165,9 +220,7 @@ struct Contents {
   // Of its maps at each step.
   size_t count(const study::FieldSpec& field, const Variable& variable) const {
     if (is_confidence(variable.plane) && !field.sampling_error) return 0;
-    size_t maps = count(field, variable.kind) > 0;
-    for (const Axis& axis : axes(field, variable)) maps *= axis.labels.size();
-    return maps;
+    return count(field, variable.kind) > 0 ? places_in(axes(field, variable)) : 0;
   }
   // How many of the field's steps in the study come before its first in the file.
   uint32_t steps_skipped(const study::Field& field) const {
@@ -205,6 +258,20 @@ inline Facts facts_about_step(const Contents& contents) {
   return facts;
 }
 
+inline Facts facts_about_weights(const Contents& contents) {
+  const study::Weights& weights = contents.study.weights;
+  if (weights.empty()) return {};
+  const std::vector<study::Field> fields(contents.study.fields.begin(),
+                                         contents.study.fields.end());
+  Facts facts = {{"weights_digest", weights.digest},
+                 {"weights_statement", weights_statement(weights, fields)}};
+  if (std::ranges::any_of(contents.fields, [&](const study::FieldSpec& field) {
+        return field.sampling_error && weights.apply_to(field.name);
+      }))
+    facts.emplace_back("confidence_warning", study::kConfidenceWarning);
+  return facts;
+}
+
 // For the formats that take only names and texts.
 inline Facts facts_about(const Contents& contents) {
   Facts facts = {{"epoch", std::to_string(contents.epoch)},
@@ -218,6 +285,12 @@ inline Facts facts_about(const Contents& contents) {
                  {"model", contents.model},
                  {"model_statement", contents.model_statement}};
   for (const auto& fact : facts_about_step(contents)) facts.push_back(fact);
+  for (const auto& fact : facts_about_weights(contents)) facts.push_back(fact);
+  for (size_t split = 0; split < contents.counted_rates.size(); ++split) {
+    const std::string labels = labels_at(contents.weight_axes, split);
+    facts.emplace_back("counted_rate" + labels, fmt::to_string(contents.counted_rates[split]));
+    facts.emplace_back("missing_rate" + labels, fmt::to_string(contents.missing_rates[split]));
+  }
   std::erase_if(facts, [](const auto& fact) { return fact.second.empty(); });
   return facts;
 }
@@ -232,6 +305,7 @@ struct Block {
   // If there are any, the block is of these runs' kept values, and not of the maps.
   size_t first_run = 0;
   size_t runs = 0;
+  size_t split = 0;  // of the maps: see Contents::splits()
 };
 
 // Everything throws std::runtime_error. One thread at a time may use all such files.

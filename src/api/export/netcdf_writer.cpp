@@ -140,6 +140,41 @@ void NetcdfWriter::put_provenance(const Contents& contents, const char* conventi
   put_runs("", "run id, in commit order", "run", contents.manifest, contents.parameters);
   put_runs("failed_", "id of a run that failed, and is not in the maps", "failed run",
            contents.failed, contents.failed_parameters);
+  if (!contents.study.weights.empty()) put_weights(contents);
+}
+
+void NetcdfWriter::put_weights(const Contents& contents) {
+  const study::Weights& weights = contents.study.weights;
+  for (const auto& [name, text] : facts_about_weights(contents))
+    put_text(NC_GLOBAL, name.c_str(), text);
+  if (weights.sets.size() > 1) {
+    std::vector<const char*> names;
+    for (const std::string& name : weights.sets) names.push_back(name.c_str());
+    check(nc_put_var_string(id_, define_axis("weights", names.size(), NC_STRING, "set of weights"),
+                            names.data()));
+  }
+  if (const size_t count = weights.return_periods.size()) {
+    fill(define_axis("return_period", count, NC_DOUBLE, "return period", "year"), count,
+         [&](size_t i) { return weights.return_periods[i]; });
+  }
+  if (const size_t count = weights.withdrawn.size()) {
+    fill(define_axis("withdrawn_run", count, NC_INT64,
+                     "id of a run that is withdrawn from the kept fields"),
+         count, [&](size_t i) { return weights.withdrawn[i]; });
+  }
+  std::vector<std::string> dimensions;
+  for (const Axis& axis : contents.weight_axes) dimensions.push_back(axis.name);
+  const auto put = [&](const char* name, const char* meaning, const std::vector<double>& values) {
+    const int variable = define(name, NC_DOUBLE, dimensions, meaning);
+    if (!values.empty()) check(nc_put_var_double(id_, variable, values.data()));
+  };
+  if (!weights.sets.empty()) {
+    put("counted_rate", "total weight of the runs in the maps", contents.counted_rates);
+    put("missing_rate", "total weight of the runs that failed, are withdrawn or are to come",
+        contents.missing_rates);
+  }
+  dimensions.emplace_back("run");
+  put("run_weight", "weight of each run", contents.run_weights);
 }
 
 std::string NetcdfWriter::gauge_axis(const Contents& contents, const study::FieldSpec& field) {
@@ -155,7 +190,9 @@ void NetcdfWriter::put_gauges(const Contents& contents, const study::FieldSpec& 
     fill(define_axis(axis, field.gauges.size(), NC_INT64, "id of the gauge's cell or node"),
          field.gauges.size(), [&](size_t i) { return field.gauges[i]; });
   }
-  std::vector<std::string> dimensions = {"percentile", steps, axis};
+  std::vector<std::string> dimensions;
+  for (const Axis& one : contents.axes(field, kVariables[0])) dimensions.push_back(one.name);
+  dimensions.insert(dimensions.end(), {steps, axis});
   std::erase(dimensions, "");
   const int variable = define(field.name + "_at_gauges", type_of(field), dimensions,
                               "exact percentile of " + field.name + " over the runs", field.units);
@@ -183,7 +220,9 @@ void NetcdfWriter::put_identity(const Contents& contents) {
   put_text(NC_GLOBAL, "bookmark", contents.bookmark);
   put_text(NC_GLOBAL, "estimator", estimator::name_of(study.estimator.kind));
   put_text(NC_GLOBAL, "comment",
-           study.estimator.kind == estimator::EstimatorKind::kCompact
+           !study.weights.sets.empty() ? "With weights, the percentile p is the lowest value that "
+                                         "has p% of the counted weight at or below it."
+           : study.estimator.kind == estimator::EstimatorKind::kCompact
                ? "The compact estimator has no guarantee: its bounds are only the extremes."
                : "The exact percentile p of n runs, their ceil(p n / 100)-th smallest value, is "
                  "guaranteed to lie between the lower and upper bounds.");

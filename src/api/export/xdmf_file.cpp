@@ -113,8 +113,11 @@ class XdmfArrays final : public MapFile {
   void put_gauges(const study::FieldSpec& field) {
     if (field.gauges.empty()) return;
     put(field.name + "_gauges", H5T_NATIVE_UINT64, {field.gauges.size()}, field.gauges.data());
-    put(field.name + "_at_gauges", H5T_NATIVE_DOUBLE,
-        {contents_.percentiles.size(), field.steps, field.gauges.size()},
+    std::vector<hsize_t> shape;
+    for (const Axis& axis : contents_.axes(field, kVariables[0]))
+      shape.push_back(axis.labels.size());
+    shape.insert(shape.end(), {field.steps, field.gauges.size()});
+    put(field.name + "_at_gauges", H5T_NATIVE_DOUBLE, shape,
         contents_.at_gauges.at(field.name).data());
   }
 

@@ -3,8 +3,10 @@
 #include <fmt/core.h>
 
 #include "api/client/access.h"
+#include "api/client/definition.h"
 #include "api/service/bookmark.h"
 #include "api/service/routes.h"
+#include "api/service/weights.h"
 
 namespace quorra::api {
 namespace {
@@ -31,7 +33,8 @@ std::shared_ptr<const Placement> placement_in(const Json& answer, const study::L
 
 MapReader::MapReader(const study::StudyDirectory& directory, const StudyInfo& study_info,
                      std::function<bool()> hurry)
-    : study_info_(study_info),
+    : directory_(directory),
+      study_info_(study_info),
       hurry_(std::move(hurry)),
       leader_(api_access(directory), kLeaderTimeout, hurry_),
       refresher_(api_access(directory), kLeaderTimeout, hurry_),
@@ -49,7 +52,15 @@ void MapReader::learn_of(Epoch epoch, const std::string& bookmark) {
                .proposal = answer.at("proposal"),
                .manifest = Manifest(answer.at("manifest").get<std::vector<RunId>>()),
                .rounded_fields = answer.at("rounded_fields"),
-               .uncounted = answer.at("uncounted_runs")};
+               .uncounted = answer.at("uncounted_runs"),
+               .weights = weights_named(answer.value("weights_digest", study::Weights().digest))};
+}
+
+// The directory's may be older than the ledger's, or an edit that it has yet to take.
+std::shared_ptr<const study::Weights> MapReader::weights_named(const std::string& digest) {
+  const study::Weights& known = study_info_.study.weights;
+  return std::make_shared<study::Weights>(
+      known.digest == digest ? known : published_study(leader_, directory_).weights);
 }
 
 // Any placement will do, even a stale one, because a rank answers only from the state that is
@@ -93,6 +104,7 @@ Buffer MapReader::get(const std::string& target) try {
     learn_of(*epoch, call.text(kBookmarkParameter).value_or(""));
   }
 
+  check_weights_digest(call, *snapshot_->weights);
   const std::unique_ptr<Query> query = make_query(study_info_, call);
   std::optional<http::Error> failure;
   gatherer_.start({.epoch = snapshot_->epoch,

@@ -26,8 +26,10 @@ class MapReader {
 
  private:
   void learn_of(Epoch epoch, const std::string& bookmark);
+  std::shared_ptr<const study::Weights> weights_named(const std::string& digest);
   void refresh_placement();
 
+  const study::StudyDirectory directory_;
   const StudyInfo& study_info_;
   const std::function<bool()> hurry_;
   bool cut_short_ = false;

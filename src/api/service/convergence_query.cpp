@@ -68,6 +68,8 @@ class ConvergenceQuery final : public Query {
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
     answer_ = snapshot.describe();
     runs_ = snapshot.manifest.size();
+    // It would show how unweighted percentiles converge, which such a field does not have.
+    if (snapshot.weights->apply_to(layout_.fields[field_].name)) return {};
     const study::Place& place = layout_.place_of(field_);
     const uint64_t width = std::min<uint64_t>(period_, place.shard_cells);
     const uint64_t per_shard = place.shard_cells / width;

@@ -1,4 +1,5 @@
 #include "api/service/routes.h"
+#include "api/service/weights.h"
 
 namespace quorra::api {
 namespace {
@@ -31,7 +32,8 @@ void show_manifest(RouteContext& context, const CallPtr& call,
                              .uncounted = ledger.at(epoch).uncounted};
   context.offload(call, [&context, call, snapshot, count = ledger.settings().run_count] {
     const std::span<const RunId> runs = part_asked(*call, snapshot.manifest);
-    std::string text = text_with_runs(snapshot.describe(), "run_ids", runs);
+    std::string text =
+        text_with_runs(context.with_weights(snapshot, *call).describe(), "run_ids", runs);
     if (call->flag("parameters", false)) {
       text.back() = ',';
       text += "\"parameters\":" + columns_text(*context.study_info.parameters(count), runs) + "}";
@@ -66,8 +68,10 @@ void get_snapshot(RouteContext& context, const CallPtr& call) {
                     {"failed", context.tally.failed(ledger)}};
     context.offload(call, [&context, call, with_manifest, snapshot = std::move(snapshot),
                            members = std::move(members)] {
-      Json answer = snapshot.describe();
+      const Snapshot weighed = context.with_weights(snapshot, *call);
+      Json answer = weighed.describe();
       answer.update(members);
+      answer["weighting"] = weighting_json(*weighed.weights, context.study_info.layout.fields);
       answer.update(context.study_info.name_definition(members["planned_runs"]));
       call->reply(http::Response{.text = snapshot.text_of(answer, with_manifest)});
     });
@@ -77,8 +81,8 @@ void get_snapshot(RouteContext& context, const CallPtr& call) {
 void get_holders(RouteContext& context, const CallPtr& call) {
   context.read(call, [&context, call](const protocol::LedgerState& ledger) {
     const Snapshot snapshot = context.snapshot(*call, ledger, kBriefPin);
-    context.offload(call, [call, snapshot, placement = context.share_placement(ledger)] {
-      Json answer = snapshot.describe();
+    context.offload(call, [&context, call, snapshot, placement = context.share_placement(ledger)] {
+      Json answer = context.with_weights(snapshot, *call).describe();
       answer.update({{"proposal", snapshot.proposal},
                      {"rounded_fields", snapshot.rounded_fields},
                      {"placement_version", placement->version},

@@ -2,7 +2,9 @@
 
 #include "api/service/routes.h"
 #include "api/service/selection.h"
+#include "api/service/weights.h"
 #include "estimator/accuracy.h"
+#include "estimator/weighted_series.h"
 #include "platform/http/text.h"
 
 namespace quorra::api {
@@ -19,6 +21,7 @@ class GaugeQuery final : public Query {
         cells_(layout_.fields[field_].gauges),
         steps_{0, layout_.fields[field_].steps},
         percentiles_(layout_.estimator.percentiles),
+        choice_(layout_.fields[field_], call),
         with_values_(call.flag("values", false)),
         with_manifest_(wants_whole_manifest(call)) {
     if (const auto text = call.text("steps")) steps_ = parse_range(*text, "steps", steps_.count);
@@ -52,6 +55,8 @@ class GaugeQuery final : public Query {
     answer_ = snapshot.describe();
     values_.assign(cells_.size(), Series(steps_.count));
     runs_ = snapshot.manifest.size();
+    if (const std::optional<RunWeights> weights = choice_.at(snapshot, answer_))
+      weighted_.emplace(estimator::MapQuestion(), weights->weighting(), runs_);
     std::vector<wire::Read> parts;
     for (size_t gauge = 0; gauge < cells_.size() && runs_ > 0; ++gauge) {
       const uint64_t cell = cells_[gauge];
@@ -72,9 +77,6 @@ class GaugeQuery final : public Query {
     auto kept = decode<std::vector<estimator::KeptSeries>>(answer);
     if (kept.size() != 1 || kept[0].values.size() != runs_) throw CorruptData("a gauge lacks runs");
     const auto [gauge, first_step] = targets_[part];
-    if (const std::optional<study::Never>& never = layout_.fields[field_].never) {
-      for (double& value : kept[0].values) value = never->shown(value);
-    }
     values_[gauge][first_step + step_index] = std::move(kept[0].values);
   }
 
@@ -85,13 +87,10 @@ class GaugeQuery final : public Query {
       for (std::vector<double>& values : values_[gauge]) {
         if (with_values_) {
           Json& row = one["values"].emplace_back(Json::array());
-          for (const double value : values) row.push_back(value_json(value));
+          for (const double value : values) row.push_back(shown(value));
         }
-        std::ranges::sort(values);
-        for (size_t i = 0; i < percentiles_.size(); ++i) {
-          one["quantiles"][i].push_back(
-              value_json(runs_ > 0 ? estimator::exact_quantile(values, percentiles_[i]) : NAN));
-        }
+        for (size_t i = 0; const double quantile : quantiles_of(values))
+          one["quantiles"][i++].push_back(shown(quantile));
       }
       answer_["gauges"].push_back(std::move(one));
     }
@@ -100,16 +99,39 @@ class GaugeQuery final : public Query {
 
  private:
   using Series = std::vector<std::vector<double>>;  // [step][run]
+  using Weighted = estimator::WeightedSeries<double>;
+
+  Json shown(double value) const {
+    const std::optional<study::Never>& never = layout_.fields[field_].never;
+    return value_json(never ? never->shown(value) : value);
+  }
+
+  std::vector<double> quantiles_of(std::vector<double>& values) {
+    std::vector<Weighted::Wet> all;
+    for (uint32_t run = 0; weighted_ && run < values.size(); ++run) {
+      if (weighted_->has_weight(run)) all.push_back({estimator::to_key(values[run]), run});
+    }
+    weighted_ ? weighted_->assign(all, 0) : void(std::ranges::sort(values));
+    std::vector<double> quantiles;
+    for (const double p : percentiles_) {
+      quantiles.push_back(weighted_   ? weighted_->read({.argument = p})[0]
+                          : runs_ > 0 ? estimator::exact_quantile(values, p)
+                                      : NAN);
+    }
+    return quantiles;
+  }
 
   const study::Layout& layout_;
   const uint32_t field_;
   std::vector<uint64_t> cells_;
   Range steps_;
   std::vector<double> percentiles_;
+  const WeightChoice choice_;
   const bool with_values_;
   const bool with_manifest_;
   const Snapshot* snapshot_ = nullptr;
   size_t runs_ = 0;
+  std::optional<Weighted> weighted_;
   std::vector<std::pair<size_t, uint32_t>> targets_;  // each part's gauge and first step
   std::vector<Series> values_;
   Json answer_;

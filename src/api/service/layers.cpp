@@ -7,29 +7,48 @@ namespace quorra::api {
 using estimator::Plane;
 using Kind = estimator::Statistic::Kind;
 
+namespace {
+
+// Kish's count of equal runs that are as good as the counted ones; and the uncounted, at that rate.
+std::pair<uint32_t, uint32_t> effective_runs(const RunWeights& weights, uint32_t uncounted) {
+  const double counted = weights.counted_rate();
+  if (counted == 0) return {0, 0};
+  double squares = 0;
+  for (const double rate : weights.counted) squares += (rate / counted) * (rate / counted);
+  const double runs = std::round(1 / squares);
+  const double missing = std::min(std::ceil(runs * weights.missing_rate() / counted), 1e9);
+  return {uint32_t(runs), uint32_t(missing) + (weights.set ? 0 : uncounted)};
+}
+
+}  // namespace
+
 // One end of a confidence interval is the same end of the guaranteed interval of another rank.
 LayerPlan plan_layers(const Selection& selection, const Snapshot& snapshot, uint32_t field,
-                      const study::Design& design) {
-  const auto runs = static_cast<uint32_t>(snapshot.manifest.size());
+                      const study::Design& design, const std::optional<RunWeights>& weights) {
+  const auto [runs, uncounted] =
+      weights ? effective_runs(*weights, snapshot.uncounted)
+              : std::pair(uint32_t(snapshot.manifest.size()), snapshot.uncounted);
   const bool rounded = snapshot.rounded_fields.contains(field);
   LayerPlan::Question own{{.statistics = selection.statistics, .rounded = rounded}};
   LayerPlan::Question lower{{.planes = {Plane::kLower}, .rounded = rounded}};
   LayerPlan::Question upper{{.planes = {Plane::kUpper}, .rounded = rounded}};
-  std::ranges::remove_copy_if(selection.planes, std::back_inserter(own.map.planes),
-                              estimator::is_confidence);
+  LayerPlan::Question of_levels;
+  std::ranges::partition_copy(selection.planes, std::back_inserter(of_levels.map.planes),
+                              std::back_inserter(own.map.planes), estimator::is_confidence);
+  std::ranges::copy_if(selection.statistics, std::back_inserter(of_levels.map.statistics),
+                       [](const estimator::Statistic& one) { return one.kind == Kind::kLevel; });
   LayerPlan plan;
   for (size_t layer = 0; layer < selection.layers(); ++layer) {
     const estimator::Statistic& statistic = selection.statistics[layer / selection.planes.size()];
     const Plane plane = selection.planes[layer % selection.planes.size()];
-    if (!is_confidence(plane)) {
-      own.layers.push_back(layer);
+    if (!is_confidence(plane) || statistic.kind == Kind::kLevel) {
+      (is_confidence(plane) ? of_levels : own).layers.push_back(layer);
       continue;
     }
-    const auto ranks =
-        statistic.kind == Kind::kPercentile
-            ? estimator::confidence_ranks(statistic.argument, runs, snapshot.uncounted,
-                                          study::runs_per_draw(design))
-            : estimator::ConfidenceRanks{};
+    const auto ranks = statistic.kind == Kind::kPercentile
+                           ? estimator::confidence_ranks(statistic.argument, runs, uncounted,
+                                                         study::runs_per_draw(design))
+                           : estimator::ConfidenceRanks{};
     const bool is_lower = plane == Plane::kConfidenceLower;
     if (const uint32_t rank = is_lower ? ranks.lower : ranks.upper; rank > 0) {
       LayerPlan::Question& side = is_lower ? lower : upper;
@@ -39,7 +58,7 @@ LayerPlan plan_layers(const Selection& selection, const Snapshot& snapshot, uint
       plan.constants.push_back({layer, runs == 0 ? NAN : is_lower ? -INFINITY : INFINITY});
     }
   }
-  plan.questions = {own, lower, upper};
+  plan.questions = {own, lower, upper, of_levels};
   std::erase_if(plan.questions, [](const auto& question) { return question.layers.empty(); });
   return plan;
 }

@@ -1,9 +1,10 @@
 // A map's answer has a layer for each statistic and plane. This says how to get them from the
-// ranks, which know nothing of confidence intervals.
+// ranks, which know nothing of percentiles' confidence intervals.
 #pragma once
 
 #include "api/service/query.h"
 #include "api/service/selection.h"
+#include "api/service/weights.h"
 
 namespace quorra::api {
 
@@ -23,6 +24,6 @@ struct LayerPlan {
 };
 
 LayerPlan plan_layers(const Selection& selection, const Snapshot& snapshot, uint32_t field,
-                      const study::Design& design);
+                      const study::Design& design, const std::optional<RunWeights>& weights = {});
 
 }  // namespace quorra::api

@@ -45,6 +45,7 @@ class MapQuery final : public Query {
         field_(study_info.field_named(call.argument)),
         width_(estimator::value_bytes(layout_.fields[field_].precision)),
         selection_(parse_selection(study_info, layout_.fields[field_], call)),
+        choice_(layout_.fields[field_], call),
         with_manifest_(wants_whole_manifest(call)),
         as_json_(
             parse_choice(call.text("format").value_or("binary"), "format", {"binary", "json"})) {}
@@ -79,14 +80,18 @@ class MapQuery final : public Query {
          {"steps", selection_.steps},
          {"shape",
           {selection_.statistics.size(), selection_.planes.size(), steps, selection_.cells()}}});
-    layers_ = plan_layers(selection_, snapshot, field_, study_info_.study.design);
-    if (std::ranges::any_of(selection_.statistics, [](const estimator::Statistic& statistic) {
-          return about(statistic.kind).needs == estimator::Option::kSensitivity;
-        })) {
+    if (needs(estimator::Option::kRates)) require_rates(snapshot, layout_.fields[field_]);
+    const std::optional<RunWeights> weights = choice_.at(snapshot, header_);
+    if (weights) weighting_ = weights->weighting();
+    if (weights && weights->set && std::ranges::any_of(selection_.planes, estimator::is_confidence))
+      header_["confidence_warning"] = study::kConfidenceWarning;
+    layers_ = plan_layers(selection_, snapshot, field_, study_info_.study.design, weights);
+    if (needs(estimator::Option::kSensitivity)) {
       Sensitivity sensitivity = sensitivity_at(study_info_, field_, snapshot);
       if (!layers_.questions.empty()) {
         layers_.questions.front().map.regression = std::move(sensitivity.regression);
       }
+      if (weights) sensitivity.warnings.push_back("Sensitivity still includes the withdrawn runs.");
       header_["sensitivity_warnings"] = sensitivity.warnings;
     }
     const Bytes head =
@@ -142,6 +147,11 @@ class MapQuery final : public Query {
     std::span<const size_t> layers;
   };
 
+  bool needs(estimator::Option option) const {
+    return std::ranges::any_of(selection_.statistics,
+                               [&](const auto& one) { return about(one.kind).needs == option; });
+  }
+
   size_t cell_bytes() const { return selection_.layers() * width_; }
 
   bool may_be_never(size_t layer) const {
@@ -195,7 +205,8 @@ class MapQuery final : public Query {
                        .steps = {steps, steps + count},
                        .question = question,
                        .rows = patch.rows,
-                       .row_pitch = patch.pitch});
+                       .row_pitch = patch.pitch,
+                       .weighting = weighting_});
       targets_.push_back({patch, step, asked.layers});
     }
   }
@@ -216,6 +227,7 @@ class MapQuery final : public Query {
   const uint32_t field_;
   const size_t width_;
   const Selection selection_;
+  const WeightChoice choice_;
   const bool with_manifest_;
   const bool as_json_;
   const Snapshot* snapshot_ = nullptr;
@@ -223,6 +235,7 @@ class MapQuery final : public Query {
   Buffer body_;
   std::byte* values_ = nullptr;
   LayerPlan layers_;
+  std::optional<estimator::Weighting> weighting_;
   size_t series_in_part_ = 0;
   std::vector<Target> targets_;  // of each part
 };

@@ -5,6 +5,7 @@
 #include "api/service/call.h"
 #include "api/service/gatherer.h"
 #include "api/service/manifest.h"
+#include "study/weights.h"
 
 namespace quorra::api {
 
@@ -16,13 +17,18 @@ struct Snapshot {
   bool recent = false;  // ranks may still have it in memory
   std::set<uint32_t> rounded_fields;
   uint32_t uncounted = 0;  // as in protocol::EpochRecord
+  // As they are now, since they belong to no epoch.
+  std::shared_ptr<const study::Weights> weights = std::make_shared<study::Weights>();
 
   // The members that tell an answer's reader what it reflects.
   Json describe() const {
-    return {{"epoch", epoch},
-            {"runs", manifest.size()},
-            {"manifest_digest", manifest.digest()},
-            {"uncounted_runs", uncounted}};
+    Json members = {{"epoch", epoch},
+                    {"runs", manifest.size()},
+                    {"manifest_digest", manifest.digest()},
+                    {"uncounted_runs", uncounted}};
+    if (!weights->empty())
+      members.update({{"weights_digest", weights->digest}, {"withdrawn", weights->withdrawn}});
+    return members;
   }
   // The text of an answer that has those members.
   std::string text_of(const Json& answer, bool with_manifest) const {

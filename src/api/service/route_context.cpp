@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "api/service/bookmark.h"
+#include "api/service/weights.h"
 
 namespace quorra::api {
 namespace {
@@ -108,6 +109,12 @@ Snapshot RouteContext::snapshot(const Call& call, const protocol::LedgerState& l
           ledger.at(epoch).uncounted};
 }
 
+Snapshot RouteContext::with_weights(Snapshot snapshot, const Call& call) const {
+  snapshot.weights = study_info.weights();
+  check_weights_digest(call, *snapshot.weights);
+  return snapshot;
+}
+
 void RouteContext::keep_in_memory(const Snapshot& snapshot) {
   const Time now = coordinator_loop_.now();
   const bool has_just_asked = snapshot.epoch == kept_in_memory_ && now - kept_at_ < kBriefPin;
@@ -143,7 +150,8 @@ void RouteContext::gather(const CallPtr& call, MakeQuery make, Snapshot snapshot
     call->fail({503, "too many answers are being gathered or sent. Ask again, or for less."});
   };
   std::unique_ptr<Query> query = make(study_info, *call);
-  std::string question = question_of(call->request) + query->premises();
+  snapshot = with_weights(std::move(snapshot), *call);
+  std::string question = question_of(call->request) + snapshot.weights->digest + query->premises();
   if (call->text("box")) {  // which means other cells once the grid has been corrected
     for (const auto now = study_info.latest(); const study::PlaceSpec& place : now->places) {
       question += Json(place.mesh.value_or(study::MeshSpec()).value_shape()).dump();

@@ -36,6 +36,8 @@ class RouteContext {
   std::string bookmark(const protocol::LedgerState& ledger, Epoch epoch) const;
   // A snapshot of the epoch that the call names, or else of the newest. Pins that epoch.
   Snapshot snapshot(const Call& call, const protocol::LedgerState& ledger, Duration pin_lifetime);
+  // That, with the study's weights. They may have to be parsed, so keep it off the leader's loop.
+  Snapshot with_weights(Snapshot snapshot, const Call& call) const;
   // Asks the ranks to keep a recent epoch in memory, so that its readers need no replay of the log.
   void keep_in_memory(const Snapshot& snapshot);
   // Also tells the gatherer.

@@ -17,6 +17,9 @@ void get_snapshot(RouteContext& context, const CallPtr& call);
 void get_holders(RouteContext& context, const CallPtr& call);
 void get_epochs(RouteContext& context, const CallPtr& call);
 
+// weights.cpp
+void get_weights(RouteContext& context, const CallPtr& call);
+
 // run_routes.cpp
 void get_table(RouteContext& context, const CallPtr& call);
 void get_runs(RouteContext& context, const CallPtr& call);
@@ -43,6 +46,7 @@ std::unique_ptr<Query> map_query(const StudyInfo& study_info, const Call& call);
 std::unique_ptr<Query> accuracy_query(const StudyInfo& study_info, const Call& call);
 std::unique_ptr<Query> gauge_query(const StudyInfo& study_info, const Call& call);
 std::unique_ptr<Query> values_query(const StudyInfo& study_info, const Call& call);
+std::unique_ptr<Query> hazard_query(const StudyInfo& study_info, const Call& call);
 std::unique_ptr<Query> tolerance_query(const StudyInfo& study_info, const Call& call);
 std::unique_ptr<Query> convergence_query(const StudyInfo& study_info, const Call& call);
 

@@ -20,7 +20,7 @@ estimator::Statistic parse_statistic(std::string_view name, const study::Field& 
   for (const auto kind : estimator::kStatisticKinds) {
     const estimator::KindOfStatistic known = about(kind);
     if (known.argument ? !name.starts_with(known.name) : name != known.name) continue;
-    if (!field.has(known.needs)) {
+    if (known.needs != estimator::Option::kRates && !field.has(known.needs)) {
       throw http::Error(
           400, fmt::format("{} has no {}. That needs `{}` in its table of the study file, from the "
                            "study's start.",
@@ -31,7 +31,10 @@ estimator::Statistic parse_statistic(std::string_view name, const study::Field& 
     const std::string_view text = name.substr(known.name.size());
     if (kind == estimator::Statistic::Kind::kPercentile) return {kind, parse_percentile(text)};
     if (kind == estimator::Statistic::Kind::kSensitivity) return {kind, parse_input(text, field)};
-    return {kind, parse_real(text, fmt::format("the {}", known.argument))};
+    const double argument = parse_real(text, fmt::format("the {}", known.argument));
+    if (kind == estimator::Statistic::Kind::kLevel && argument <= 0)
+      throw http::Error(400, "a return period is a positive number of years, as in level:100.");
+    return {kind, argument};
   }
   throw http::Error(
       400, fmt::format("'{}' is not a statistic. Use one like p95, min, max or exceed:2.5.", name));
@@ -124,7 +127,7 @@ Selection parse_selection(const StudyInfo& study_info, const study::Field& field
     selection.statistics.push_back(parse_statistic(name, field));
     // "Never" is above every threshold.
     estimator::Statistic& last = selection.statistics.back();
-    if (field.never && last.kind == estimator::Statistic::Kind::kExceedance) {
+    if (field.never && has_threshold(last.kind)) {
       last.argument = std::min(last.argument, field.never->latest);
     }
   }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "api/service/verdict.h"
+#include "api/service/weights.h"
 #include "platform/http/framing.h"
 #include "study/config/reference_system.h"
 #include "study/config/revision.h"
@@ -148,6 +149,14 @@ std::shared_ptr<const study::Study> StudyInfo::study_of_runs() const {
   return started;
 }
 
+std::shared_ptr<const study::Weights> StudyInfo::weights() const {
+  if (std::ranges::none_of(layout.fields, &study::Field::keep_values))
+    return std::make_shared<study::Weights>();
+  const auto ledger = followed();
+  const auto now = ledger->revision.number > 0 ? study_of(ledger->revision) : last_started();
+  return {now, &now->weights};
+}
+
 Json StudyInfo::name_definition(uint32_t runs) const try {
   const auto now = study_of_runs();
   const std::lock_guard lock(name_mutex_);
@@ -210,6 +219,7 @@ Json StudyInfo::describe() const {
     description["fields"].push_back(field_json(*now, field));
   }
   description["thresholds"] = layout.estimator.thresholds;
+  description["weighting"] = weighting_json(now->weights, layout.fields);
   description["launches"] = !now->runs.command.empty();
   description["stop_at"] = study.runs.stop_at;
   description["definition"] = study::digest_of(*now);

@@ -28,6 +28,8 @@ class StudyInfo {
   std::shared_ptr<const study::Study> latest() const;
   // The last two that were asked for are kept. Throws UserError or CorruptData.
   std::shared_ptr<const study::Study> study_of(const protocol::Revision& revision) const;
+  // Those of the ledger that was last followed, or of the directory until that has a definition.
+  std::shared_ptr<const study::Weights> weights() const;
   std::filesystem::path path() const { return directory_ ? directory_->path() : study.home; }
 
   // Throws a 404 that lists the fields.

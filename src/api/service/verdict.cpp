@@ -34,11 +34,13 @@ protocol::Replicas replicas_of(const study::ServerSpec& server) {
 }
 
 protocol::Terms terms_of(const study::Study& study) {
+  const auto& rates = study.weights.rates;  // which are never for more rows than design.table has
+  const size_t rows = rates.empty() ? study.design.given.rows.size() : rates[0].size();
   // With stop_at, the launcher goes on from this count.
   return {.settings = {.run_count = study.runs.count_after(0),
                        .concurrency = study.runs.concurrency,
                        .max_attempts = study.runs.max_attempts},
-          .rows = static_cast<uint32_t>(study.design.given.rows.size()),
+          .rows = static_cast<uint32_t>(rows),
           .replicas = replicas_of(study.server)};
 }
 

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "platform/os/files.h"
+#include "study/config/weight_keys.h"
 #include "study/sampling/placeholder_check.h"
 #include "study/sampling/saved_table.h"
 
@@ -79,8 +80,8 @@ void read_table(TomlTable& design, const std::optional<std::string>& table_text,
                                        std::strerror(errno)));
   }
   design.get("text", study.design.text_columns);
-  study.table_text =
-      table_text ? *text : plain_csv(*text, file.string(), study.design.text_columns);
+  study.table_text = table_text ? design_table_in(*text)
+                                : plain_csv(*text, file.string(), study.design.text_columns);
   const ParameterTable& table = study.design.given = parse_csv(study.table_text, file.string());
   for (const std::string& column : table.names) {
     if (!contains(kBuiltInPlaceholders, column)) continue;
@@ -133,8 +134,9 @@ void check_placeholders(const TomlTable& runs, const Study& study) {
 
 void check_parameters_unchanged(const Study& before, const Study& after, uint32_t planned_runs,
                                 uint32_t runs) {
-  const ParameterTable old_table = draw_parameters(before.design, planned_runs, runs);
-  const ParameterTable new_table = draw_parameters(after.design, planned_runs, runs);
+  const auto [old_design, new_design] = designs_without_weights(before, after);
+  const ParameterTable old_table = draw_parameters(old_design, planned_runs, runs);
+  const ParameterTable new_table = draw_parameters(new_design, planned_runs, runs);
   for (uint32_t run = 0; run < runs; ++run) {
     if (old_table.describe(run) == new_table.describe(run)) continue;
     throw UserError(fmt::format(

@@ -132,6 +132,7 @@ void read_moments(TomlTable& table, const Design& design, Field& field) {
 void read_options(TomlTable& table, const Study& study, FieldSpec& field) {
   table.get("units", field.units);
   table.get("keep_values", field.keep_values);
+  table.has("weighted");  // for read_weights()
   field.tolerance = read_number(table, "tolerance");
   if (field.tolerance && !(*field.tolerance >= 0 && std::isfinite(*field.tolerance))) {
     table.refuse("tolerance", "must be a number from 0 up, in the field's units.");

@@ -15,7 +15,8 @@ namespace {
 namespace fs = std::filesystem;
 
 bool has_rows_that_would_go(const Study& stored) try {
-  const std::string plain = plain_csv(stored.table_text, "", stored.design.text_columns);
+  const std::string plain =
+      plain_csv(design_table_in(stored.table_text), "", stored.design.text_columns);
   return !plain.empty() && parse_csv(plain, "").rows != parse_csv(stored.table_text, "").rows;
 } catch (const UserError&) {
   return true;

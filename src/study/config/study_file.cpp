@@ -14,6 +14,7 @@
 #include "study/config/scenario_keys.h"
 #include "study/config/stop_keys.h"
 #include "study/config/toml_table.h"
+#include "study/config/weight_keys.h"
 #include "study/sampling/placeholders.h"
 
 namespace quorra::study {
@@ -178,6 +179,8 @@ Study parse_study(const std::string& text, const std::string& file,
   const TomlTable time = top.subtable("time");
   top.has("fields");
   top.has("scenarios");
+  top.has("weights");
+  top.has("return_periods");
   const TomlTable runs = top.subtable("runs");
   const TomlTable design = top.subtable("design");
   const TomlTable parameters = top.subtable("parameters");
@@ -197,6 +200,7 @@ Study parse_study(const std::string& text, const std::string& file,
   study.estimator.planned_runs = study.design.scenarios.draws(study.runs.count);
   read_gauges(top, study.estimator, study.places[0].cells, study.estimator.gauges);
   read_fields(top, study);
+  read_weights(top, table_text, study);
   check_stop_at(runs, study);
   return study;
 }
@@ -223,6 +227,10 @@ std::string warnings_about(const Study& study) {
         "warning: the sensitivity of {} needs at least {} runs, so its maps will be empty.\n"
         "  Raise runs.count, or list fewer parameters.\n",
         field.name, fewest);
+  }
+  if (!study.weights.withdrawn.empty() && !std::ranges::all_of(study.fields, &Field::keep_values)) {
+    const std::vector<Field> fields(study.fields.begin(), study.fields.end());
+    warnings += fmt::format("warning: {}\n", weights_statement(study.weights, fields));
   }
   const std::vector<double>& percentiles = study.estimator.percentiles;
   if (percentiles.back() >= 1 || percentiles.back() < 0.5) return warnings;

@@ -84,7 +84,8 @@ Copies renew_copies(const fs::path& study_path, const Definition& now) {
   }
   return {renew_copy(study_path / Entry::kStudyFile, old.copies.study_file, old.contents.study,
                      now.study),
-          renew_copy(study_path / Entry::kTable, old.copies.table, old.contents.table, now.table)};
+          renew_copy(study_path / Entry::kTable, old.copies.table,
+                     design_table_in(old.contents.table), design_table_in(now.table))};
 }
 
 std::string digest_of(const std::string& study, const std::string& table) {

@@ -6,6 +6,7 @@
 #include <regex>
 #include <set>
 #include <span>
+#include <utility>
 
 #include "platform/base/errors.h"
 #include "platform/base/text.h"
@@ -112,25 +113,32 @@ class Sheet {
     }
   }
 
-  void check_numbers(const std::vector<std::string>& text_columns) {
-    if (rows_.empty()) return;
+  // Returns the columns that hold numbers.
+  std::vector<size_t> mend_numbers(const std::vector<std::string>& text_columns) {
+    if (rows_.empty()) return {};
     std::vector<size_t> columns;
     for (size_t column = 0; column < names().size(); ++column) {
       if (std::ranges::count(text_columns, names()[column]) == 0 && holds_numbers(column))
         columns.push_back(column);
     }
+    if (separator_ != ',') use_decimal_points(columns);
+    return columns;
+  }
+
+  void check_numbers(const std::vector<std::string>& text_columns) {
+    const std::vector<size_t> columns = mend_numbers(text_columns);
     if (columns.empty()) return;
     if (const CsvRow& last = values().back();
         is_total(last) && std::ranges::count(text_columns, names()[0]) == 0)
       refuse(last, "holds totals, but would be a run",
              "Delete it, or name its first column in design.text.");
-    if (separator_ != ',') use_decimal_points(columns);
     for (const CsvRow& row : values()) check_row(row, columns);
   }
 
-  std::string text() const {
+  std::string text(bool keep_lines = false) const {
     std::string text;
-    for (const CsvRow& row : rows_) {
+    for (size_t line = 1; const CsvRow& row : rows_) {
+      if (keep_lines) text.append(row.line - std::exchange(line, row.line + 1), '\n');
       for (const std::string& field : row.fields) text += quoted(field) + ',';
       text.back() = '\n';
     }
@@ -250,6 +258,12 @@ std::string plain_csv(std::string_view bytes, std::string_view source,
   Sheet sheet(as_plain_text(bytes), source);
   sheet.check_numbers(text_columns);
   return sheet.is_how_it_reads(bytes) ? std::string(bytes) : sheet.text();
+}
+
+std::string plain_csv_of_numbers(std::string_view bytes, std::string_view source) {
+  Sheet sheet(as_plain_text(bytes), source);
+  sheet.mend_numbers({});
+  return sheet.text(/*keep_lines=*/true);
 }
 
 }  // namespace quorra::study

@@ -14,5 +14,8 @@ namespace quorra::study {
 // `text_columns` are left as they are written.
 std::string plain_csv(std::string_view bytes, std::string_view source,
                       const std::vector<std::string>& text_columns = {});
+// The same for a table that no solver is given, so the caller checks the values that it uses. Each
+// row stays on its line.
+std::string plain_csv_of_numbers(std::string_view bytes, std::string_view source);
 
 }  // namespace quorra::study

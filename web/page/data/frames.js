@@ -1,11 +1,13 @@
 // A frame is all that the page shows of one epoch: the map, the chosen cell and the manifest. It is
 // put together out of sight, and replaces the last one whole.
 import { paint } from "../map/paint.js";
+import { levelsAt } from "../panels/hazard.js";
 import { momentsAt } from "../panels/sensitivity.js";
 import { EpochReader } from "./epoch_reader.js";
 import { fieldNamed, nounOf, usualCutoff } from "./fields.js";
 import { Manifests } from "./manifests.js";
 import { QUANTITIES, evaluate } from "./quantities.js";
+import { describeWeights, runsChosen } from "./weights.js";
 
 const SAMPLED_CELLS = 8192;
 const SAMPLED_STEPS = 12;
@@ -34,7 +36,12 @@ export class Frames {
     const field = fieldNamed(this.#study, choice.field);
     const quantity = QUANTITIES[choice.quantity];
     const patches = await plane.patches(view);
-    const ask = (selection) => ({ field: field.name, ...quantity.ask(choice), ...selection });
+    const ask = (selection) => ({
+      field: field.name,
+      ...runsChosen(field, choice),
+      ...quantity.ask(choice),
+      ...selection,
+    });
     const maps = patches.map((patch) => ask(patch.select(choice.step)));
 
     // The range is chosen for all timesteps, and again only when the manifest is a tenth longer.
@@ -44,7 +51,7 @@ export class Frames {
     if (rescaling) maps.push(ask(this.#sample(field)));
 
     const isGauge = field.gauges.includes(choice.cell);
-    const [{ now, also, earlier, series, moments }] = await Promise.all([
+    const [{ now, also, earlier, series, moments, levels }] = await Promise.all([
       this.#read(maps, field, choice, newest, signal),
       isGauge && held === null && this.#exactAt(choice, newest.epoch, {}, signal),
     ]);
@@ -81,24 +88,46 @@ export class Frames {
     const title = quantity.title(choice, units, earlier[0]);
     const pictures = patches.map((patch, i) => paint(patch, readings[i], scale, choice.lines));
     const exact = isGauge ? await this.#exactAt(choice, epoch, { epoch }, signal) : null;
-    const caveat = quantity.caveat?.(pictures.at(-1).layers);
-    const about = { choice, field, noun: nounOf(field, this.#study), units, plane, title, caveat };
+    const caveat = [
+      describeWeights(now[0], field),
+      quantity.caveat?.(pictures.at(-1).layers, now[0]),
+    ]
+      .filter(Boolean)
+      .join("; ");
+    const hazard = levels && { levels, curve: await this.#curveAt(field, choice, epoch, signal) };
+    const about = {
+      choice,
+      field,
+      noun: nounOf(field, this.#study),
+      units,
+      plane,
+      title,
+      caveat,
+      hazard,
+    };
     const warnings = now[0].sensitivity_warnings;
     return { ...about, epoch, runs, manifest, scale, pictures, series, exact, moments, warnings };
   }
 
+  #curveAt(field, { cell, step, ...choice }, epoch, signal) {
+    const parameters = { cell, step, epoch, manifest: "digest", ...runsChosen(field, choice) };
+    return this.#api.json(`hazard/${field.name}`, parameters, signal);
+  }
+
   // A gauge's percentiles, as [percentile][step]. As with maps, the `parameters` name an epoch only
   // if a commit overtook the answer for the newest.
-  async #exactAt({ field, cell }, epoch, parameters, signal) {
-    if (String([field, cell, epoch]) !== this.#gauge.purpose) {
+  async #exactAt({ field, cell, ...choice }, epoch, parameters, signal) {
+    const runs = runsChosen(fieldNamed(this.#study, field), choice);
+    const purpose = (at) => JSON.stringify([field, cell, runs, at]);
+    if (purpose(epoch) !== this.#gauge.purpose) {
       const answer = await this.#api.json(
         `gauges/${field}`,
-        { cell, manifest: "digest", ...parameters },
+        { cell, manifest: "digest", ...runs, ...parameters },
         signal,
       );
       const asNumber = (value) => (value === "never" ? Infinity : value);
       const exact = answer.gauges[0].quantiles.map((steps) => steps.map(asNumber));
-      this.#gauge = { purpose: String([field, cell, answer.epoch]), exact };
+      this.#gauge = { purpose: purpose(answer.epoch), exact };
     }
     return this.#gauge.exact;
   }
@@ -106,14 +135,20 @@ export class Frames {
   async #read(maps, field, choice, newest, signal) {
     const { compares, askAlso } = QUANTITIES[choice.quantity];
     const earlier = compares ? await this.#earlier.readAt(maps, choice.reference, signal) : [];
-    const ofCell = choice.cell === null ? [] : [this.#series(choice), momentsAt(field, choice)];
+    const ofCell =
+      choice.cell === null
+        ? []
+        : [this.#series(choice), momentsAt(field, choice), levelsAt(field, choice)];
     const others = askAlso ? maps.map((map) => ({ ...map, ...askAlso })) : [];
-    const wanted = [...maps, ...others, ...ofCell.filter(Boolean)];
+    const ofRuns = (selection) => ({ ...selection, ...runsChosen(field, choice) });
+    const wanted = [...maps, ...others, ...ofCell.filter(Boolean).map(ofRuns)];
     const now = await (choice.held === null
       ? this.#current.readNewest(wanted, newest.epoch, signal)
       : this.#current.readAt(wanted, choice.held, signal));
     const also = now.splice(maps.length, others.length);
-    return { now, also, earlier, series: now[maps.length], moments: now[maps.length + 1] };
+    const rest = now.slice(maps.length);
+    const [series, moments, levels] = ofCell.map((asked) => asked && rest.shift());
+    return { now, also, earlier, series, moments, levels };
   }
 
   // The stride shares no factor with the number of cells, or it could follow one column of a grid.

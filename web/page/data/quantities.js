@@ -3,7 +3,7 @@
 //   askAlso   optionally, others, which have other planes
 //   value     a cell's value, from those layers and then, if it `compares`, the earlier epoch's
 //   isBound   whether that is an upper bound, and so must not be rounded down
-//   caveat    optionally, what the caption must say, given the layers on screen
+//   caveat    optionally, what the caption must say, given the layers on screen and their answer
 //   apart     optionally, whether a cell is left out when the colour bar's range is chosen
 //   infinity  what an infinite value means, unless it is "never"
 //   minusInfinity  optionally, what that value means
@@ -73,7 +73,40 @@ const SHARE = {
   range: () => [0, 100],
 };
 
+const level = (plane, meaning) => ({
+  option: "rates",
+  needs: ["period"],
+  ask: ({ period }) => ({ statistics: `level:${period}`, planes: plane }),
+  value: (i, [value]) => value[i],
+  caveat: ([values]) => (values.every(Number.isNaN) ? "the runs' rates add up to too little" : ""),
+  title: ({ field, period }) => `${field}, ${meaning}1-in-${period}-year level`,
+  palette: (field) => (isDepth(field) ? "water" : "viridis"),
+  range: roundRange,
+});
+
 export const QUANTITIES = {
+  level: { ...level("estimate", ""), label: "Return level" },
+  levelUpper: {
+    ...level("upper", "the most that missing runs could make the "),
+    label: "Return level, at most",
+    isBound: true,
+    infinity: "no limit",
+  },
+  rate: {
+    label: "Annual rate of exceeding",
+    legend: "rate",
+    option: "rates",
+    needs: ["threshold"],
+    ask: ({ threshold }) => ({ statistics: `rate:${threshold},min,max` }),
+    unitless: 1,
+    value: (i, [rate]) => rate[i],
+    remark: (i, [rate]) => (rate[i] > 0 ? `once in ${figure(1 / rate[i], 3)} years` : ""),
+    title: ({ field, threshold }, units) =>
+      `${field}, annual rate of exceeding ${withUnits(figure(threshold, 15), units)}`,
+    units: "a year",
+    palette: () => "ember",
+    range: fromZero,
+  },
   percentile: {
     label: "Percentile",
     needs: ["statistic"],
@@ -152,6 +185,7 @@ export const QUANTITIES = {
     value: (i, [estimate, lower, upper]) =>
       Math.max(upper[i] - estimate[i], estimate[i] - lower[i]),
     infinity: "no limit",
+    caveat: (_, answer) => (answer.confidence_warning ? "approximate, and may be too small" : ""),
     title: ({ field, statistic }) =>
       `${field}, how far the true ${statisticName(statistic)} may be, with 95% confidence`,
     palette: () => "ember",

@@ -12,9 +12,13 @@ import {
   upperBound,
 } from "../numbers.js";
 import { Chart } from "./chart.js";
+import { hazardParts } from "./hazard.js";
 import { momentsTables } from "./sensitivity.js";
 
-export function showCell({ series, exact, moments, choice, field, noun, units, runs }, surface) {
+export function showCell(
+  { series, exact, moments, hazard, choice, field, noun, units, runs },
+  surface,
+) {
   fill(byId("cell-noun"), exact ? "Gauge" : { cell: "Cell", node: "Node" }[noun]);
   fill(byId("cell-place"), series ? surface.describe(choice.cell) : "");
   if (!series || runs === 0) {
@@ -28,9 +32,11 @@ export function showCell({ series, exact, moments, choice, field, noun, units, r
   const label = axisLabel(field.name, units);
   fill(
     byId("cell-body"),
+    ...(hazard ? hazardParts(hazard, field) : []),
     field.steps > 1 ? bands(percentiles, timeAxis(field), choice.step, label) : "",
     figures(percentiles, field, choice.step),
     field.sampling_error ? trueFigures(percentiles, series.uncounted_runs, choice.step) : "",
+    series.confidence_warning && !hazard ? note(series.confidence_warning) : "",
     ...(moments ? momentsTables(moments, field) : []),
   );
 }

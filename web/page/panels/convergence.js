@@ -23,7 +23,10 @@ export class ConvergencePanel {
     const answer = this.#answers.find((one) => this.#suits(one) && one.epoch <= frame.epoch);
     const known = answer?.runs.length > 1 && answer.spread > 0;
     fill(byId("convergence-basis"), known ? `mean of ${count(answer.series)} exact series` : "");
-    fill(byId("convergence-body"), ...(known ? describe(answer, frame) : [note(excuse(answer))]));
+    fill(
+      byId("convergence-body"),
+      ...(known ? describe(answer, frame) : [note(excuse(answer, frame.field))]),
+    );
   }
 
   // `runs` are the status's counts.
@@ -52,7 +55,8 @@ export class ConvergencePanel {
   }
 }
 
-function excuse(answer) {
+function excuse(answer, field) {
+  if (field.sets.length > 0) return "With weights, see the map of the sampling error.";
   if (!answer) return "Loading…";
   if (answer.runs.length > 1) return "The sampled series do not vary from run to run.";
   return "This needs a few runs, and some series that keep their values.";

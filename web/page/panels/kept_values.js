@@ -1,5 +1,6 @@
 // For a gauge, or a field that keeps its values: saves those of the chosen cell, beside each run's parameters.
 import { unframe } from "../data/api.js";
+import { runsChosen } from "../data/weights.js";
 import { byId, download } from "../dom.js";
 
 // A spreadsheet would take some texts for formulas.
@@ -13,18 +14,21 @@ export function offerKeptValues({ field, choice, epoch, runs }, study, api) {
   const isKept = field.keep_values || field.gauges.includes(choice.cell);
   button.hidden = !isKept || choice.cell === null || runs === 0;
   button.onclick = async () => {
-    const [answer, listed] = await Promise.all([
+    const [answer, listed, weighed] = await Promise.all([
       api.bytes(`values/${field.name}`, { epoch, cells: choice.cell }),
       api.json("runs", { state: "committed" }),
+      study.weighting.statement && api.json("weights", { epoch, ...runsChosen(field, choice) }),
     ]);
     const { header, array } = unframe(answer);
     const values = array(header);
     const parameters = new Map(listed.runs.map((one) => [one.run, one.parameters]));
     const { steps } = header;
     const columns = steps.length > 1 ? steps.map((step) => `${field.name}_${step}`) : [field.name];
+    if (weighed) columns.unshift("run_weight");
     const rows = header.run_ids.map((run, i) => [
       run,
       ...study.parameters.map((name) => quoted(parameters.get(run)[name])),
+      ...(weighed ? [weighed.run_weight[i]] : []),
       ...values.subarray(i * steps.length, (i + 1) * steps.length),
     ]);
     const lines = [["run", ...study.parameters, ...columns].map(quoted), ...rows].map(

@@ -9,11 +9,13 @@ export function showManifest({ epoch, runs, manifest }, study, total) {
   const wanted = String([epoch, total, canvas.clientWidth]);
   if (wanted === shown) return;
   shown = wanted;
+  const { withdrawn, statement } = study.weighting;
   fill(byId("manifest-size"), `${counted(runs, "run")}, epoch ${epoch}`);
-  fill(byId("manifest-runs"), asRanges(manifest));
-  drawSquares(canvas, new Set(manifest), total);
+  fill(byId("manifest-runs"), [asRanges(manifest), statement].filter(Boolean).join(". "));
+  drawSquares(canvas, new Set(manifest), new Set(withdrawn), total);
   byId("manifest-save").onclick = () => {
-    const text = JSON.stringify({ study: study.name, epoch, manifest: [...manifest] });
+    const weighting = statement ? study.weighting : undefined;
+    const text = JSON.stringify({ study: study.name, epoch, manifest: [...manifest], weighting });
     download(`${study.name}-epoch${epoch}-manifest.json`, new Blob([text]));
   };
 }
@@ -28,7 +30,7 @@ function asRanges(manifest) {
   return ranges.map(({ first, last }) => (first === last ? first : `${first}–${last}`)).join(", ");
 }
 
-function drawSquares(canvas, included, total) {
+function drawSquares(canvas, included, withdrawn, total) {
   const [width, height] = [canvas.clientWidth, canvas.clientHeight];
   const context = sharpContext(canvas, width, height);
   context.clearRect(0, 0, width, height);
@@ -37,7 +39,7 @@ function drawSquares(canvas, included, total) {
   const pitch = width / columns;
   const side = pitch > 4 ? pitch - 1 : pitch;
   for (let run = 0; run < total; ++run) {
-    context.fillStyle = included.has(run) ? "#2f83c5" : "#e3e8ed";
+    context.fillStyle = withdrawn.has(run) ? "#c5572f" : included.has(run) ? "#2f83c5" : "#e3e8ed";
     context.fillRect((run % columns) * pitch, Math.floor(run / columns) * pitch, side, side);
   }
 }

@@ -1,0 +1,26 @@
+#include "study/weights.h"
+
+#include <fmt/format.h>
+
+namespace quorra::study {
+
+std::string weights_statement(const Weights& weights, std::span<const Field> fields) {
+  std::vector<std::string> sentences, unweighted, kept, others;
+  for (const Field& field : fields) {
+    if (!weights.sets.empty() && !weights.apply_to(field.name)) unweighted.push_back(field.name);
+    if (!weights.withdrawn.empty()) (field.keep_values ? kept : others).push_back(field.name);
+  }
+  const auto say = [&](const std::vector<std::string>& names, const std::string& fact) {
+    if (!names.empty())
+      sentences.push_back(fmt::format("The maps of {} {}.", fmt::join(names, ", "), fact));
+  };
+  say(weights.fields, fmt::format("are weighted by {}{}",
+                                  weights.return_periods.empty() ? "" : "the annual rates in ",
+                                  fmt::join(weights.sets, " or ")));
+  say(unweighted, "are unweighted");
+  say(kept, fmt::format("leave out the withdrawn runs: {}", fmt::join(weights.withdrawn, ", ")));
+  say(others, "still include them, since their values were not kept");
+  return fmt::to_string(fmt::join(sentences, " "));
+}
+
+}  // namespace quorra::study

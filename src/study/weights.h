@@ -1,0 +1,46 @@
+// [weights] and `return_periods`. They may change at any time, since only reads use them
+// (journal/weights.md).
+#pragma once
+
+#include <algorithm>
+#include <string>
+#include <vector>
+
+#include "platform/base/codec.h"
+#include "study/field.h"
+
+namespace quorra::study {
+
+struct Weights {
+  std::vector<std::string> sets;           // named after their columns
+  std::vector<std::vector<double>> rates;  // [set][run], for all the table's rows
+  std::vector<std::string> fields;         // those that the sets apply to
+  std::vector<double> return_periods;      // ascending; with any, the weights are annual rates
+  std::vector<RunId> withdrawn;            // ascending; from every kept field
+  QUORRA_FIELDS(sets, rates, fields, return_periods, withdrawn)
+  std::string digest = "none";  // of those
+  bool in_design_table = false;
+
+  bool empty() const { return sets.empty() && withdrawn.empty(); }
+  bool apply_to(const std::string& field) const { return std::ranges::count(fields, field) > 0; }
+  bool give_rates_to(const std::string& field) const {
+    return apply_to(field) && !return_periods.empty();
+  }
+  bool withdraw(RunId run) const { return std::ranges::binary_search(withdrawn, run); }
+};
+
+constexpr char kConfidenceWarning[] =
+    "With weights, confidence intervals are approximate. They are too narrow where a cell's value "
+    "hardly follows the variable by which the events were chosen.";
+
+// Which fields' maps are weighted, and which lack the withdrawn runs. Empty if the weights are.
+std::string weights_statement(const Weights& weights, std::span<const Field> fields);
+
+// The text of a study's tables is design.table's, and then, after this, that of weights.table if
+// there is one. No table can hold it. So whatever stores or compares the one has the other too.
+constexpr char kBetweenTables = '\0';
+inline std::string design_table_in(const std::string& tables) {
+  return tables.substr(0, tables.find(kBetweenTables));
+}
+
+}  // namespace quorra::study

@@ -1,0 +1,108 @@
+"""A weighted study's maps are those that NumPy makes of its values and rates, for every reader."""
+
+import numpy as np
+import pytest
+from osgeo import gdal
+
+import quorra
+from quorra import _live
+from support.cluster import TIMEOUT_S, MakeCluster
+from support.exports import export
+from support.given_values import csv, saved, send_runs
+from support.hazard import DEPTH, RATES, RUNS, VALUES, check_maps, hazard_study, level, percentile
+
+
+@pytest.mark.parametrize("precision", ["float32"])
+def test_maps_are_exact_while_it_runs_after_a_kill_and_once_it_has_stopped(
+    make_cluster: MakeCluster, precision: str
+) -> None:
+    server = {"ranks": 3, "checkpoint_log_ratio": 0.1}
+    fields = {"depth": {**DEPTH, "precision": precision}}
+    cluster = hazard_study(make_cluster, server=server, fields=fields).up()
+    failed = np.argsort(RATES["today"])[75]
+    runs = np.delete(np.arange(RUNS), failed)
+    send_runs(cluster, VALUES, runs[:50])
+    early = quorra.open(cluster.dir, patience=TIMEOUT_S)
+    cluster.kill(cluster.nodes("rank")[0]["name"])
+    check_maps(early)
+    cluster.kill(cluster.leader()["name"])
+    send_runs(cluster, VALUES, runs[50:])
+    cluster.quorra("cancel", failed)
+
+    live = quorra.open(cluster.dir, patience=TIMEOUT_S)
+    check_maps(live)
+    at_100 = live.sel(weights="today", return_period=100)
+    assert 0 < (at_100.depth_level_upper - at_100.depth_level).max() < np.inf
+    unread = quorra.open(cluster.dir)
+    cluster.quorra("export", "--exceed", "0.5")
+    cluster.down()
+    check_maps(unread)
+    stopped = quorra.open(cluster.dir)
+    check_maps(stopped)
+    assert set(stopped.variables) == set(live.variables)
+    for name, variable in live.variables.items():
+        assert variable.dims == stopped[name].dims
+        assert variable.attrs.items() <= stopped[name].attrs.items()
+    for name in ("warning", "weights_statement", "weights_digest"):
+        assert live.attrs[name] == stopped.attrs[name]
+    curve = quorra.hazard_curve(stopped, "depth", cell=250, step=1, weights="today")
+    reached = [RATES["today"][runs][VALUES[runs, 1, 250] >= x].sum() for x in curve.level.values]
+    np.testing.assert_allclose(curve.rate, reached)
+    np.testing.assert_allclose(curve.rate_upper, reached + RATES["today"][failed])
+    with pytest.raises(quorra.QuorraError, match="give one step= and one weights="):
+        quorra.hazard_curve(stopped, "depth", cell=250)
+
+
+def test_no_reader_is_given_a_map_of_earlier_weights(
+    make_cluster: MakeCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    cluster = hazard_study(make_cluster).up()
+    send_runs(cluster, VALUES)
+    cluster.quorra("export")
+    before = quorra.open(cluster.dir)
+    rates = {name: column[::-1] for name, column in RATES.items()}
+    (cluster.home / "rates.csv").write_text(csv(rates))
+    cluster.up()
+    (cluster.home / "rates.csv").unlink()
+
+    for bulk_bytes in (_live._BULK_BYTES, 0):  # through the leader, and straight from the ranks
+        monkeypatch.setattr(_live, "_BULK_BYTES", bulk_bytes)
+        with pytest.raises(quorra.Expired, match="weights have been changed"):
+            before.depth_level.load()
+        now = quorra.open(cluster.dir).depth_level.sel(weights="wetter", return_period=10)
+        np.testing.assert_array_equal(now, level(VALUES, rates["wetter"], 10))
+    raster = gdal.Open(export(cluster, "a.tif", "--step=1", "--map=depth_wetter_rp100_level"))
+    right = level(VALUES, rates["wetter"], 100)[1].reshape(20, 30)[::-1]
+    np.testing.assert_array_equal(raster.ReadAsArray(), right)
+    assert "annual rates" in raster.GetMetadata()["weights_statement"]
+    assert raster.GetMetadata()["missing_rate_wetter"] == "0"
+    cluster.down()
+    check_maps(quorra.open(cluster.dir), rates)
+    with pytest.raises(quorra.Expired, match="other weights"):
+        before.depth_level.load()
+
+
+def test_a_counted_run_cannot_be_cancelled_but_can_be_withdrawn(make_cluster: MakeCluster) -> None:
+    peak = {"derive": "peak", "from": "depth", "keep_values": True, "moments": True}
+    cluster = make_cluster(
+        {"cells": 600, "steps": 2, "fields": {"depth": {"units": "m"}, "peak": peak}}
+    ).up()
+    values = VALUES[:20].copy()
+    values[7] = 1e30
+    send_runs(cluster, values)
+    refusal = cluster.quorra("cancel", 7, check=False)
+    assert refusal.returncode != 0 and "withdrawn = [7]" in refusal.stderr
+
+    cluster.revise({"weights": {"withdrawn": [7]}})
+    assert "depth still include" in cluster.quorra("up", cluster.study_file).stderr
+    cluster.quorra("export")
+
+    good = np.delete(values, 7, axis=0).max(axis=1)
+    for maps in (quorra.open(cluster.dir), saved(cluster)):
+        assert maps.run.size == 20 and maps.withdrawn_run.values.tolist() == [7]
+        np.testing.assert_array_equal(maps.run_weight, maps.run != 7)
+        right = [percentile(good, np.ones(19), p) for p in maps.percentile.values]
+        np.testing.assert_array_equal(maps.peak, right)
+        np.testing.assert_allclose(maps.peak_mean, good.mean(axis=0), rtol=1e-6, atol=1e-15)
+        assert maps.peak_max.max() < 100 < maps.depth_max.max()
+        assert "depth still include" in maps.weights_statement

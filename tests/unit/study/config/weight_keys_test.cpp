@@ -1,0 +1,108 @@
+#include <gmock/gmock.h>
+
+#include "platform/os/files.h"
+#include "study/config/revision.h"
+#include "study/config/study_file.h"
+#include "unit/scratch.h"
+
+namespace quorra::study {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::HasSubstr;
+
+class WeightKeys : public ::testing::Test {
+ protected:
+  Study read() const {
+    replace_file(scratch.path / "rates.csv", rates);
+    replace_file(scratch.path / "events.csv", events);
+    replace_file(scratch.path / "a.toml",
+                 "name = 'a'\ncells = 9\nsteps = 1\ndesign.table = 'events.csv'\n"
+                 "fields.peak.keep_values = true\n" +
+                     more + "\n[weights]\n" + keys + "\n[runs]\n" + runs);
+    return read_study(scratch.path / "a.toml");
+  }
+
+  std::string refusal(const std::optional<Study>& before = {}) const try {
+    const Study study = read();
+    if (before) check_revision(*before, study, before->fresh_layout(), 3, "dir");
+    return "";
+  } catch (const UserError& error) {
+    return error.what();
+  }
+
+  const ScratchDirectory scratch;
+  std::string more, keys = "table = 'rates.csv'\ncolumns = ['rate']", runs = "count = 3";
+  std::string rates = "rate\n0.5\n0\n1e-6\n";
+  std::string events = "event,inflow,rate\na,1.5,1\nb,2.5,1\nc,3.5,1\n";
+};
+
+TEST_F(WeightKeys, ATableReadsAlikeHoweverItWasSaved) {
+  for (const char* saved :
+       {"rate\n0.5\n0\n1e-6", ",rate\n0,0.5\n1,0.0\n2,1e-06\n", "# rate\n+.5\n-0\n0.000001\n",
+        "\"\",\"event\",\"rate\"\n\"1\",\"a\",0.5\n\"2\",\"b\",0\n\"3\",\"c\",1e-06\n",
+        "\xEF\xBB\xBFinflow;rate;n\r\n1,50;0,5;NA\r\n2,50;0;1\r\n3,50;1,00E-06;2\r\n;;\r\n"}) {
+    rates = saved;
+    const Study study = read();
+    EXPECT_THAT(study.weights.rates, ElementsAre(ElementsAre(0.5, 0, 1e-6))) << saved;
+    EXPECT_EQ(parse_study(study.text, "", "/nowhere", study.table_text).weights.digest,
+              study.weights.digest);
+  }
+}
+
+TEST_F(WeightKeys, ABadWeightIsRefusedWithItsRow) {
+  for (const std::string bad : {"-1e-9", "nan", "NA", "", "inf", "1%", "#DIV/0!", "1/100"}) {
+    rates = "event,rate\n\na,1\nb," + bad + "\nc,1\n";
+    EXPECT_THAT(refusal(), HasSubstr("line 4 of"));
+    EXPECT_THAT(refusal(), HasSubstr("the row of run 1, has \"" + bad + "\" for rate"));
+  }
+}
+
+TEST_F(WeightKeys, RowsThatCouldBeOtherRunsAreRefused) {
+  for (const auto& [saved, why] : {std::pair{"rate\n1\n\n1\n", "has 2 rows"},
+                                   {"rate\n1\n1\n1\n3\n", "has 4 rows"},
+                                   {"rate\n", "has 0 rows"},
+                                   {"rate\n0\n0\n0\n", "0 in every row"},
+                                   {"event,rate\na,1\nc,1\nb,1\n", "run 1, has \"c\" for event"},
+                                   {"inflow,rate\n3.5,1\n2.5,1\n1.5,1\n", "design.table has \"1.5"},
+                                   {"rate,draw\n1,1\n1,2\n1,3\n", "it should have \"0\""}}) {
+    rates = saved;
+    EXPECT_THAT(refusal(), HasSubstr(why));
+  }
+}
+
+TEST_F(WeightKeys, ARowIsForItsDrawInEveryScenario) {
+  more = "scenarios.low.levee = 0\nscenarios.high.levee = 2", runs = "count = 6";
+  EXPECT_THAT(read().weights.rates, ElementsAre(ElementsAre(0.5, 0.5, 0, 0, 1e-6, 1e-6)));
+}
+
+TEST_F(WeightKeys, NoMapIsUnweightedByMistake) {
+  for (const auto& [lines, why] : {std::pair{"fields.depth = {}", "weighted = false"},
+                                   {"fields.peak.tolerance = 1", "assumes equal weights"},
+                                   {"fields.peak.sensitivity = true", "assumes equal weights"}}) {
+    more = lines;
+    EXPECT_THAT(refusal(), HasSubstr(why));
+  }
+  more = "fields.depth.weighted = false";
+  EXPECT_THAT(read().weights.fields, ElementsAre("peak"));
+  more = "return_periods = [100]", keys = "";
+  EXPECT_THAT(refusal(), HasSubstr("needs each run's annual rate"));
+  keys = "withdrawn = [3]";
+  EXPECT_THAT(refusal(), HasSubstr("the runs are 0 to 2"));
+}
+
+TEST_F(WeightKeys, AColumnOfTheDesignMayChangeOnlyIfItWasNothingButWeights) {
+  const auto may_change = [&](const char* first_keys) {
+    keys = first_keys;
+    const Study before = read();
+    keys = "columns = ['rate']", ++events[events.size() - 2];
+    return refusal(before).empty();
+  };
+  EXPECT_TRUE(may_change("columns = ['rate']"));
+  EXPECT_FALSE(may_change(""));
+  runs += "\ncommand = ['solver', '{rate}']";
+  EXPECT_FALSE(may_change("columns = ['rate']"));
+}
+
+}  // namespace
+}  // namespace quorra::study

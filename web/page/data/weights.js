@@ -1,0 +1,28 @@
+// What the page makes of a study's weights (docs/guide/hazard-maps.md).
+import { counted, figure } from "../numbers.js";
+
+// Gives each field its own `sets` of weights and `periods`, which are empty unless it is weighted.
+export function withWeights(study) {
+  const { fields, sets, return_periods: periods } = study.weighting;
+  const own = ({ name }) => (fields.includes(name) ? { sets, periods } : { sets: [], periods: [] });
+  return { ...study, fields: study.fields.map((field) => ({ ...field, ...own(field) })) };
+}
+
+// The parameters that say, in every request about the field, which runs count and by how much.
+export const runsChosen = (field, { weights }) => (field.sets.length > 0 ? { weights } : {});
+
+// For the caption of the map that is in this answer.
+export function describeWeights(answer, field) {
+  const { weights, withdrawn, missing_rate: missing } = answer;
+  if (!withdrawn) return "";
+  const lacking =
+    field.periods.length > 0 ? `a rate of ${figure(missing, 3)} a year` : "some weight";
+  const fate = field.keep_values ? "withdrawn" : "withdrawn, but still in this map";
+  return [
+    weights ? `weighted by ${weights}` : "unweighted",
+    missing > 0 && `${lacking} is missing`,
+    withdrawn.length > 0 && `${counted(withdrawn.length, "run")} ${fate}`,
+  ]
+    .filter(Boolean)
+    .join(", ");
+}
