@@ -12,3 +12,34 @@ One machine holds two ranks' share. Its trials left these open:
 
 The smallest cluster that shows these takes eight ranks' share: `bench/machines/sixth.toml`. Its machines have about 20 GB of disk, so there are 16 ranks of half the size,
 each on 2 cores and 8 GB. The whole study would have 96 of them, each with the same load.
+
+### The first
+
+It ran once, on `a1d23269`: 27 shared virtual machines with 90 cores, whose network is a tunnel that takes their own processor time. There were 1,000 five-minute runs of 11 solver ranks, 300 at once, and 46 attempts died halfway.
+All counted once. All 5,403 answers passed the audit, and no cell was outside its error.
+
+| | Measured | Bar |
+|---|---|---|
+| Solvers' time lost | 0.59% | 1% |
+| Wait for the acknowledgment: p50, p99 | 0.43 s, **5.9 s**; 3.1 s away from faults | 3 s |
+| The longest wait | **8.5 s** | 5 s |
+| A whole map: p50, p99 | 0.36 s, **6.4 s**; 7 were refused | 2 s |
+| A rank's peak | 4.3 GB, where the plan's least is 5.1 | 6.7 GB |
+| Server CPU | 49 ns a value, recovery and viewers included | |
+
+| Fault | Longest wait, s |
+|---|---|
+| A link slowed to 50 Mbit/s for 45 s | 8.5 |
+| A machine cut off for 30 s | 4.3 |
+| A rank's programs killed silently; its disk lost no writes | 1.5 |
+| A machine destroyed | 5.8 |
+| The leader's machine lost power, and its unsynced writes | 3.7 |
+| A join; a drain | 1.8; 1.5 |
+
+So the ranks keep the pace, at 27% of their machines, and memory is no worry. What it found:
+
+- **A healthy heir was shed.** It had inherited two shards from the slow rank, where the others had one. It was excused while it loaded them, but not while it worked off what had piled up meanwhile. Four seconds later
+  its 18 shards moved, and that caused the longest wait. An heir now has as long to catch up as it took to rebuild, up to 15 s.
+- **Maps wait for the heirs' loads.** A shard loads in 1.2 s on an idle machine, and took up to 11.5 s here. Those machines were 99% busy, half of it in the tunnel, with the lost rank's 32 copies. Loads have the lowest priority.
+  We left that, since acknowledgments would pay for a higher one, and among 96 ranks each heir copies a quarter as much.
+- **Single acknowledgments take 2.4 to 3.8 s with no fault.** Around run 130 the ranks were also writing twice as much as usual, so we suspect checkpoints that fall together.

@@ -165,6 +165,16 @@ TEST_F(ShedderTest, ARankWithAnExcuseIsSparedAndSoIsItsSource) {
   EXPECT_THAT(shed(), ElementsAre("a"));
 }
 
+TEST_F(ShedderTest, AnHeirHasAsLongToCatchUpAsItTookToRebuild) {
+  seen.ranks["a"].rebuilding = true;
+  watch(10s, {{"a", "", 9s}});
+  seen.ranks["a"].rebuilding = false;
+  watch(10s, {{"a", "", 9s}});
+  EXPECT_THAT(shed(), IsEmpty());
+  watch(5s, {{"a", "", 9s}});
+  EXPECT_THAT(shed(), ElementsAre("a"));
+}
+
 TEST_F(ShedderTest, APauseOfTheLeaderCountsAgainstNobody) {
   watch(1s, {{"a", "", 1s}});
   now += 1min;
