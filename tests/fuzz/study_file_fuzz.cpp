@@ -37,7 +37,10 @@ steps = 30
 gauges = [200]
 percentiles = [5, 99.5]
 estimator = "compact"
-fields.depth = {units = "m", precision = "float64"}
+fields.depth = {units = "m", precision = "float64", after_end = "last"}
+fields.hazard.expression = "where(depth > 1 and not 'peak' < 2, -depth^2, 0.5) / 3"
+fields.volume.total = "cell_area * hazard"
+fields.peak = {derive = "at_peak", from = "depth", peak_of = "depth"}
 mesh = {shape = [20, 20], origin = [0, 1], spacing = [1, 2]}
 time = {start = 1, step = 2}
 design = {table = "design.csv", sampling = "latin-hypercube"}

@@ -5,8 +5,9 @@ from typing import Any
 import netCDF4
 
 import quorra
-from support.cluster import Cluster, MakeCluster
+from support.cluster import QUORRA, Cluster, MakeCluster
 from support.given_values import counted_runs
+from support.solvers import attempts_at
 from system.test_feed_mistakes import feed, folder_of
 
 STUDY: dict[str, Any] = {
@@ -73,3 +74,16 @@ def test_a_crash_is_not_taken_for_a_short_run(make_cluster: MakeCluster) -> None
     write(cluster, 19, [0, 60], units="ft")
     assert "is in ft" in feed(cluster, 19, DEPTH, ended, "--", "sh", "-c", SOLVER).stderr
     assert not counted_runs(cluster)
+
+
+def test_a_trials_log_does_not_vouch_for_a_run(make_cluster: MakeCluster) -> None:
+    script = (
+        "cp {home}/run0/made.nc out.nc; touch -d yesterday log; test {run} = 1 || touch log; "
+        f'{QUORRA} feed "{DEPTH}" --ended log'
+    )
+    runs = {"count": 2, "max_attempts": 1, "stop_early": False, "command": ["sh", "-c", script]}
+    cluster = make_cluster(STUDY | {"runs": runs})
+    write(cluster, 0, [0, 60])
+    cluster.run(check=False)
+    assert counted_runs(cluster.up()) == [0]
+    assert "log is from before this attempt" in attempts_at(cluster, 1)[0]["reason"]

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from quorra.errors import BadInput
+from quorra.feed.sharing import is_since
 
 
 class Ending:
@@ -21,6 +22,8 @@ class Ending:
         name, _, self._text = job["ended"].partition(":")
         self._file = Path(name) if name else None
         self._folder = Path(job.get("launch", {}).get("work_dir", ".")).resolve()
+        is_launched = "launch" in job and not job["own_files"]
+        self._began = self._folder.parent.stat().st_mtime if is_launched else 0
         if self._file and job["command"] and not self.doubt():
             raise BadInput(
                 f"{name} says that the solver has ended, before it has begun.\n  Remove it, or "
@@ -39,6 +42,8 @@ class Ending:
                 "it.\n  Give --ended a file of this run's own."
             )
         try:
+            if not is_since(self._file.stat().st_mtime, self._began):
+                return f"{self._file} is from before this attempt, so the solver may have crashed."
             if os.fsencode(self._text) in self._file.read_bytes():
                 return ""
             return f'{self._file} does not say "{self._text}", so the solver may have crashed.'
