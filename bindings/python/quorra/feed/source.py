@@ -196,14 +196,14 @@ class Source:
     def _combined(self, arrays: tuple[Step, ...]) -> Any:
         values = arrays[0].values
         if self._norm or self._formula:
-            parts = np.ma.hstack([one.values.reshape(self.cells, -1) for one in arrays])
+            parts = np.ma.vstack([one.values.reshape(self.cells, -1).T for one in arrays])
             missing = np.ma.getmaskarray(parts) | holds(parts.data, [self._wanted[0].fill_value])
-            known = np.where(missing, 0, parts.data).T
+            known = np.where(missing, 0, parts.data)
             if self._formula:
                 values = formula.evaluate(self._formula, known)
             else:
                 values = np.sqrt(sum(np.square(known, dtype=float)))
-            values = np.ma.array(values, mask=missing.any(axis=1))
+            values = np.ma.array(values, mask=missing.any(axis=0))
         elif self.component is not None:
             if self.component >= values.shape[1]:
                 raise BadInput(f"'{self._wanted[0].name}' has only {values.shape[1]} components.")
