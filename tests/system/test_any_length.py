@@ -173,3 +173,17 @@ def test_cells_and_nodes_have_their_true_areas(make_cluster: MakeCluster) -> Non
     assert areas["faces"] == [12, 3] and areas["points"] == [3, 4, 4, 3, 1]
     assert areas["lattice"] == [2, 4, 2] * 2
     assert sum(areas["earth"]) == pytest.approx(510_065_622e6, 1e-6)  # of WGS 84
+
+
+def test_a_resumed_storm_agrees_with_numpy(make_cluster: MakeCluster) -> None:
+    cluster, ids = make_cluster(storm.STUDY).up(), np.arange(storm.CELLS)
+    for run_id in range(4):
+        folder = cluster.home / f"saves-{run_id}"
+        run = quorra.attach(ids, dir=cluster.dir, run=run_id)
+        storm.send(run, ids, slice(7))
+        run.save(7, folder)
+        storm.send(run, ids, slice(7, 9))
+        run.abandon("its job has ended")
+        with quorra.attach(ids, dir=cluster.dir, run=run_id) as run:
+            storm.send(run, ids, slice(run.resume(7, folder), None))
+    storm.assert_agrees(cluster.dir, [0, 1, 2, 3])
