@@ -34,8 +34,8 @@ class Options:
     scratch: str = str(BUILD)
 
 
-def build(language: str, home: Path) -> list[str]:
-    source = str(SOLVERS / f"timed.{language}")
+def build(language: str, home: Path, solver: str = "timed") -> list[str]:
+    source = str(SOLVERS / f"{solver}.{language}")
     if language == "py":
         return [sys.executable, source]
     (home / language).mkdir()

@@ -238,7 +238,10 @@ std::optional<Spiller::Options> RunWriter::agree_on_spill() {
   if (!config_.over_memory) return std::nullopt;
   Spiller::Options spill = {.above = store_->spill_above()};
   const Result failure = failure_of([&] {
-    if (sends()) spill.file = open_spill_file(store_->most_spilled());
+    if (!sends()) return;
+    const auto [file, room] = open_spill_file(store_->most_spilled(), store_->run_bytes());
+    spill.file = file;
+    if (room == store_->run_bytes()) spill.above = store_->spill_early_above();
   });
   if (failure) {
     std::fprintf(

@@ -6,6 +6,8 @@ namespace quorra::client {
 namespace {
 
 constexpr size_t kHugePage = 2 << 20;
+// Most slabs are sent before so many more bytes have come, and need not be read back.
+constexpr uint64_t kLatestBytes = 64 << 20;
 
 size_t round_up(size_t size, size_t grain) { return (size + grain - 1) / grain * grain; }
 
@@ -20,6 +22,10 @@ SlabStore::SlabStore(const study::Layout& layout, study::ShardRange block,
     run_bytes_ += round_up(size, kCacheLine) * field.steps;
   }
   if (budget) keep_bytes_ = *budget - std::min(*budget, largest_);
+}
+
+uint64_t SlabStore::spill_early_above() const {
+  return std::min(spill_above(), std::max(std::min(kLatestBytes, run_bytes_ / 16), largest_));
 }
 
 uint64_t SlabStore::most_spilled() const {

@@ -20,6 +20,10 @@ class SlabStore {
   // A spill begins below keep_bytes(), so that the solver need not wait for each write.
   uint64_t spill_above() const { return *keep_bytes_ - *keep_bytes_ / 8; }
   uint64_t most_spilled() const;
+  // Fresh memory fills several times more slowly than what a spill has freed. So if the disk has
+  // room for run_bytes(), the spill begins here (journal/spilled-runs.md).
+  uint64_t spill_early_above() const;
+  uint64_t run_bytes() const { return run_bytes_; }
 
   Buffer take(size_t size);
 

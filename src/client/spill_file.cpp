@@ -15,8 +15,10 @@ namespace {
 
 // Of a disk that nobody chose, a tenth is left to the solvers and the system, up to this much.
 constexpr uint64_t kMostLeftFree = uint64_t{4} << 30;
+// So that the first runs on a machine leave the others what they need.
+constexpr uint64_t kRoomForEachSpareByte = 4;
 
-std::shared_ptr<File> open_in(const std::string& folder, uint64_t bytes, bool was_chosen) {
+SpillFile open_in(const std::string& folder, uint64_t least, uint64_t most, bool was_chosen) {
   std::string name = folder + "/quorra-spill-XXXXXX";
   Descriptor descriptor(::mkostemp(name.data(), O_CLOEXEC));
   struct statfs disk = {};
@@ -26,18 +28,19 @@ std::shared_ptr<File> open_in(const std::string& folder, uint64_t bytes, bool wa
     throw DiskError(folder + " is memory, and no disk");
   const uint64_t room = disk.f_bavail * disk.f_bsize;
   const uint64_t spare = std::min<uint64_t>(disk.f_blocks * disk.f_bsize / 10, kMostLeftFree);
-  if (room < bytes + (was_chosen ? 0 : spare))
+  if (room < least + (was_chosen ? 0 : spare))
     throw DiskFull(fmt::format("{} has only {} free", folder, readable_bytes(room)));
   std::shared_ptr<File> file = make_os_file(std::move(descriptor), name);
+  const uint64_t bytes = room / kRoomForEachSpareByte >= most ? most : least;
   file->reserve(bytes);
-  return file;
+  return {file, bytes};
 }
 
 }  // namespace
 
-std::shared_ptr<File> open_spill_file(uint64_t bytes) {
-  if (rlimit limit = {}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < bytes)
-    throw DiskFull("`ulimit -f` allows no file of " + readable_bytes(bytes));
+SpillFile open_spill_file(uint64_t least, uint64_t most) {
+  if (rlimit limit = {}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < most)
+    throw DiskFull("`ulimit -f` allows no file of " + readable_bytes(most));
   const char* const chosen = std::getenv("QUORRA_SPILL_DIR");
   std::vector<const char*> folders = {chosen};
   if (!chosen || !*chosen) folders = {std::getenv("TMPDIR"), "/tmp", "/var/tmp"};
@@ -45,7 +48,7 @@ std::shared_ptr<File> open_spill_file(uint64_t bytes) {
   std::vector<std::string> faults;
   for (const char* const folder : folders) {
     try {
-      if (folder && *folder) return open_in(folder, bytes, folder == chosen);
+      if (folder && *folder) return open_in(folder, least, most, folder == chosen);
     } catch (const DiskError& error) {
       faults.emplace_back(error.what());
     }

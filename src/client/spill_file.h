@@ -4,10 +4,16 @@
 
 namespace quorra::client {
 
-// A file with room set aside for so many bytes. It has no name, so it goes with the process,
+struct SpillFile {
+  std::shared_ptr<File> file;
+  uint64_t room = 0;  // that has been set aside
+};
+
+// A file with room for `least` bytes; or for `most`, if that is little of what its disk has free.
+// It has no name, so it goes with the process,
 // however that ends. It is in $QUORRA_SPILL_DIR; or else in the first of $TMPDIR, /tmp and /var/tmp
 // that is a disk, and would not be left nearly full; or failing those, in the run's restart folder.
 // Throws DiskError, which says what was wrong with each.
-std::shared_ptr<File> open_spill_file(uint64_t bytes);
+SpillFile open_spill_file(uint64_t least, uint64_t most);
 
 }  // namespace quorra::client
