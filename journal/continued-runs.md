@@ -1,0 +1,47 @@
+# Runs that outlast a job
+
+## The problem
+
+A solver that restarted from its own checkpoint was told that step 0 was skipped, and each planned exit cost an attempt.
+
+## Where the first part waits
+
+It could have stayed on the servers, as an attempt that sleeps. That is new state in the ledger and in every failover, and it holds staging while a job waits in a queue.
+We chose files beside the solver's checkpoint. The last attempt sends the whole run, so it counts exactly once for the reason that any run does. Only this design was built.
+
+## Two checkpoints that cannot be written at once
+
+A save has the solver's own number, and the last three are kept. Whichever is written first, one number is then whole on both sides after a kill.
+Each rank syncs its part, and only then does the first rank give the save its name. A unit test cuts the power or fills the disk at 3,600 random moments.
+Files carry their attempt's number, because a job that was given up may only be suspended.
+
+A refused save would be refused for ever, so the library leaves a mark, and the launcher sets the folder aside. The folder's name has the model's digest:
+a check inside the save would not have kept the solver's own checkpoint from passing to another model.
+
+Ranks must divide the cells as before. The slabs are in the cells' order, and could be dealt out afresh, but derived values are in each rank's own.
+
+Runs of any length opened two ways to a wrong map, which are now refused. A solver that sends by time and forgets to resume would get the peak of its last job;
+so the first time that a run sends is noted in its folder. And one that saves, leaves its loop and finishes would count as a short storm.
+
+## What earns a free job
+
+Exit codes alone would let a run loop for ever. Counting its sends would stop a solver that sends only at its end. So a job must save a higher number,
+or change a file if the solver never saves, and `max_continuations` bounds both. We first demanded a strictly higher number. But a solver that is killed between its save
+and its own checkpoint must reach that number again, so each may be repeated once.
+
+## The feed
+
+It does not save. It sees neither the solver's checkpoints nor which files a restart will write again, so it reads the restart folder when the last job has ended.
+That costs the disk for one run's output.
+
+## What it costs
+
+`scripts/bench saves`, on a machine with a load average of 50 to 70. Each range covers the medians of three in C, C++, Fortran and Python, which do not differ.
+
+| Cells × steps | Save, ms | Resume, ms | A plain write and sync of as many bytes, ms |
+|---|---|---|---|
+| 1,000 × 10 | 16 to 24 | 1 to 4 | 1 to 3 |
+| 64 × 10,000 | 40 to 42 | 14 to 23 | 4 to 9 |
+| 2,000,000 × 10 | 63 to 75 | 34 to 52 | 70 to 81 |
+
+A small save is five syncs. A later save writes only the new slabs, and the derived values again.
