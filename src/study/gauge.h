@@ -13,6 +13,7 @@ struct GaugePoint {
   std::string place;
   std::vector<double> at;
   uint64_t id = 0;
+  bool operator==(const GaugePoint&) const = default;
   QUORRA_FIELDS(place, at, id)
 };
 

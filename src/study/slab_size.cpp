@@ -42,6 +42,11 @@ Layout Study::fresh_layout() const {
                 .estimator = estimator,
                 .scenarios = design.scenarios};
   for (const PlaceSpec& place : places) layout.places.push_back({place.name, place.cells});
+  layout.gauge_points = gauge_labels.points;
+  for (const FieldSpec& field : fields) {
+    if (field.gauge_labels.points == gauge_labels.points) continue;
+    std::ranges::copy(field.gauge_labels.points, std::back_inserter(layout.gauge_points));
+  }
   layout.cut_into_shards(server.ranks, fewest_shards(layout));
   layout.bundling = fresh_bundling(estimator);
   return layout;

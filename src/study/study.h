@@ -195,6 +195,7 @@ struct SourceTimes {
 struct FieldSpec : Field {
   std::string units;
   std::optional<TimeSpec> time;
+  GaugeLabels gauge_labels;
   // Shows how far the true percentiles may lie from those of these runs: in a model, the 95%
   // interval covered them in at least 99.2% of trials. Off because the field's maps grow by 45%.
   // Turn it on if decisions rest on the outer percentiles. See journal/sampling-error.md.
@@ -216,6 +217,7 @@ struct Study {
   estimator::EstimatorSpec estimator;  // its seed is the study's `seed`
   Design design;                       // its seed is the same
   Weights weights;
+  GaugeLabels gauge_labels;  // of the estimator's gauges
   RunsSpec runs;
   ServerSpec server;
 

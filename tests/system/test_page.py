@@ -463,7 +463,9 @@ def test_surface_shows_its_nearest_face_from_any_side(
 def test_gauge_is_exact_and_the_dry_cutoff_can_be_set(
     make_cluster: MakeCluster, page: Browser
 ) -> None:
-    cluster = make_cluster(GRID | {"gauges": [123], "runs": {"count": 4000}}).up()
+    cluster = make_cluster(
+        GRID | {"gauges": {"<b>weir": 123, "z": 500}, "runs": {"count": 4000}}
+    ).up()
     values = np.random.default_rng(0).uniform(1, 2, (60, 1000)).astype("f4")
     for run_id, one in enumerate(values):
         with quorra.attach(np.arange(1000), dir=cluster.dir, run=run_id) as run:
@@ -473,6 +475,10 @@ def test_gauge_is_exact_and_the_dry_cutoff_can_be_set(
     shown = [number(row[1]) for row in page.rows("cell-body")][::-1]
     exact = np.percentile(2 * values[:, 123], [1, 5, 50, 95, 99], method="inverted_cdf")
     np.testing.assert_allclose(shown, exact, rtol=DIGITS)
+    place = "return document.getElementById('cell-place').textContent"
+    assert page.script(place).startswith("<b>weir, ")
+    page.enter("cell", "z")
+    assert page.script(place).startswith("z, ")
 
     assert reading_at(page, 0.7, 0.7).colour != DRY_COLOUR
     page.enter("cutoff", 4)

@@ -144,7 +144,7 @@ def test_a_study_runs_from_the_solvers_file_and_then_needs_it_no_more(
 ) -> None:
     feed = f"cp {{home}}/a.sww . && {QUORRA} feed --field depth=a.sww:stage_c"
     runs = {"count": 1, "command": ["sh", "-c", feed]}
-    gauges = [3]
+    gauges = {"bridge": (CORNER + [12, 9]).tolist()}
     cluster = make_cluster(
         {"cells": 5, "steps": 1, "mesh": {"file": "a.sww"}, "gauges": gauges, "runs": runs}
     )
@@ -154,7 +154,7 @@ def test_a_study_runs_from_the_solvers_file_and_then_needs_it_no_more(
     cluster.environment["QUORRA_PYTHON"] = "false"
     maps = quorra.open(cluster.up().dir)
     np.testing.assert_allclose(np.c_[maps.cell_x, maps.cell_y], POINTS[TRIANGLES].mean(1), 1e-12)
-    assert maps.depth_values_at_gauges.sel(gauge=3).item() == 3
+    assert maps.depth_values_at_gauges.sel(gauge="bridge").item() == 3
 
 
 def test_a_raster_comes_back_as_the_same_pixels(make_cluster: MakeCluster) -> None:

@@ -28,7 +28,9 @@ function connectNumbers(page) {
     byId(id).addEventListener("change", ({ target }) => {
       const { fits, wanted, empty = null } = rules()[id];
       const text = target.value.trim();
+      const gauge = id === "cell" ? page.field.gauge_names.indexOf(text) : -1;
       const number = readNumber(text);
+      if (gauge >= 0 && !fits(number, text)) return page.choose({ cell: page.field.gauges[gauge] });
       if (text === "" || fits(number, text)) return page.choose({ [id]: text ? number : empty });
       target.value = page.choice[id] ?? "";
       fill(byId("mistyped"), `"${text}" was not taken. Give ${wanted}.`);
@@ -148,7 +150,10 @@ export function showControls(page) {
   byId("lines").checked = choice.lines;
   fill(byId("axis-label"), surface.hollow ? "View along" : "Slice across");
   fill(byId("cutoff-label"), { dry: "Dry up to", zero: "Zero up to" }[zeroName(field)]);
-  fill(byId("gauges"), ...field.gauges.map((value) => html("option", { value }, "gauge")));
+  fill(
+    byId("gauges"),
+    ...field.gauges.map((value, i) => html("option", { value }, field.gauge_names[i] ?? "gauge")),
+  );
   byId("cutoff").placeholder = exactly(usualCutoff(field));
   byId("hold").ariaPressed = choice.held !== null;
   for (const id of NUMBERS) {

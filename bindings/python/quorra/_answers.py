@@ -97,6 +97,7 @@ def _study(study: Any) -> bool:
         keep_values=_one_of(True, False),
         tolerance=_optional(_real(0)),
         gauges=_list(_whole(0, _MOST_CELLS)),
+        gauge_names=_list(_text),
     )
     return (
         _object(
@@ -106,6 +107,7 @@ def _study(study: Any) -> bool:
             places=_list(lambda place: _place(place) and _text(place.get("name"))),
             fields=_list(lambda one: field(one) and _stepped(one)),
             gauges=_list(_whole(0, _MOST_CELLS)),
+            gauge_names=_list(_text),
             estimator=_text,
             error_statement=_text,
             parameters=_list(_text),

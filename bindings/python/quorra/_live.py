@@ -384,9 +384,14 @@ def _maps(snapshot: Snapshot, study: Any, field: Any) -> tuple[dict[str, Any], d
         meaning = f"{name} in each run"
         variables[f"{name}_values"] = array.variable(tuple(shape), meaning, field["units"])
     if field["gauges"]:
-        shared = field["place"] == "mesh" and field["gauges"] == study["gauges"]
+        shared = field["place"] == "mesh" and all(
+            field[key] == study[key] for key in ("gauges", "gauge_names")
+        )
         gauge = "gauge" if shared else f"{name}_gauges"
         own_axes[gauge] = (gauge, field["gauges"], _labels("id of the gauge's cell or node"))
+        if names := field["gauge_names"]:
+            variables[f"{gauge}_id"] = xr.Variable(*own_axes[gauge])
+            own_axes[gauge] = (gauge, np.array(names, object), _labels("gauge"))
         shape = leading | {
             "percentile": len(study["percentiles"]),
             **dict(list(sizes.items())[:-1]),

@@ -22,7 +22,8 @@ std::string as_number(double value, const study::Field& field) {
 }
 
 std::string name_of_gauge(const study::FieldSpec& field, size_t gauge) {
-  return fmt::to_string(field.gauges[gauge]);
+  const std::vector<std::string>& names = field.gauge_labels.names;
+  return names.empty() ? fmt::to_string(field.gauges[gauge]) : as_text(names[gauge]);
 }
 
 class CsvFile final : public MapFile {

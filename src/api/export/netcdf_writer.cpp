@@ -178,7 +178,8 @@ void NetcdfWriter::put_weights(const Contents& contents) {
 }
 
 std::string NetcdfWriter::gauge_axis(const Contents& contents, const study::FieldSpec& field) {
-  const bool shared = field.place == 0 && field.gauges == contents.study.estimator.gauges;
+  const bool shared = field.place == 0 && field.gauges == contents.study.estimator.gauges &&
+                      field.gauge_labels.names == contents.study.gauge_labels.names;
   return shared ? "gauge" : field.name + "_gauges";
 }
 
@@ -187,7 +188,13 @@ void NetcdfWriter::put_gauges(const Contents& contents, const study::FieldSpec& 
   if (field.gauges.empty()) return;
   const std::string axis = gauge_axis(contents, field);
   if (nc_inq_dimid(id_, axis.c_str(), nullptr) != NC_NOERR) {
-    fill(define_axis(axis, field.gauges.size(), NC_INT64, "id of the gauge's cell or node"),
+    define_dimension(axis, field.gauges.size());
+    std::vector<const char*> names;
+    for (const std::string& name : field.gauge_labels.names) names.push_back(name.c_str());
+    if (!names.empty())
+      check(nc_put_var_string(id_, define(axis, NC_STRING, {axis}, "gauge"), names.data()));
+    fill(define(names.empty() ? axis : axis + "_id", NC_INT64, {axis},
+                "id of the gauge's cell or node"),
          field.gauges.size(), [&](size_t i) { return field.gauges[i]; });
   }
   std::vector<std::string> dimensions;

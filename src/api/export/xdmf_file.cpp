@@ -110,6 +110,13 @@ class XdmfArrays final : public MapFile {
     put("mesh/topology", H5T_NATIVE_INT64, {topology.size()}, topology.data());
   }
 
+  static hid_t new_text_type() {
+    const hid_t text_type = H5Tcopy(H5T_C_S1);
+    Handle::check(H5Tset_size(text_type, H5T_VARIABLE));
+    Handle::check(H5Tset_cset(text_type, H5T_CSET_UTF8));
+    return text_type;
+  }
+
   void put_gauges(const study::FieldSpec& field) {
     if (field.gauges.empty()) return;
     put(field.name + "_gauges", H5T_NATIVE_UINT64, {field.gauges.size()}, field.gauges.data());
@@ -119,14 +126,16 @@ class XdmfArrays final : public MapFile {
     shape.insert(shape.end(), {field.steps, field.gauges.size()});
     put(field.name + "_at_gauges", H5T_NATIVE_DOUBLE, shape,
         contents_.at_gauges.at(field.name).data());
+    std::vector<const char*> names;
+    for (const std::string& name : field.gauge_labels.names) names.push_back(name.c_str());
+    if (!names.empty())
+      put(field.name + "_gauge_names", Handle(new_text_type()), {names.size()}, names.data());
   }
 
   void put_runs(const std::string& prefix, const std::vector<RunId>& ids,
                 const study::ParameterTable& table) {
     put(prefix + "run", H5T_NATIVE_UINT32, {ids.size()}, ids.data());
-    const Handle text_type = H5Tcopy(H5T_C_S1);
-    Handle::check(H5Tset_size(text_type, H5T_VARIABLE));
-    Handle::check(H5Tset_cset(text_type, H5T_CSET_UTF8));
+    const Handle text_type = new_text_type();
     for (size_t column = 0; column < table.names.size(); ++column) {
       const std::string name = prefix + "parameter_" + table.names[column];
       const hid_t types[] = {H5T_NATIVE_INT64, H5T_NATIVE_DOUBLE, text_type};

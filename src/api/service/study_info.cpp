@@ -49,6 +49,7 @@ Json field_json(const study::Study& study, const study::FieldSpec& field) {
                {"steps", field.steps},
                {"time", time_json(field.time)},
                {"gauges", field.gauges},
+               {"gauge_names", field.gauge_labels.names},
                {"thresholds", field.thresholds},
                {"sampling_error", field.sampling_error},
                {"moments", field.moments},
@@ -127,9 +128,9 @@ std::shared_ptr<const study::Study> StudyInfo::study_of(const protocol::Revision
   lock.unlock();  // a large proposal must not hold up the readers of the present revision
   const study::Definition definition = study::definition_in(revision.bytes());
   const auto parsed = std::make_shared<const study::Study>(
-      directory_
-          ? study::study_of(definition, *directory_)
-          : study::parse_study(definition.study, "study.toml", study.home, definition.table));
+      directory_ ? study::study_of(definition, *directory_)
+                 : study::parse_study(definition.study, "study.toml", study.home, definition.table,
+                                      study::locate_as_recorded(layout)));
   lock.lock();
   const bool first_is_present = parsed_[0].first == followed()->revision.digest;
   if (find() == parsed_.end()) parsed_[first_is_present] = {revision.digest, parsed};
@@ -205,6 +206,7 @@ Json StudyInfo::describe() const {
                       {"estimator", estimator::name_of(layout.estimator.kind)},
                       {"guaranteed", layout.estimator.kind != estimator::EstimatorKind::kCompact},
                       {"gauges", layout.estimator.gauges},
+                      {"gauge_names", now->gauge_labels.names},
                       {"parameters", parameters(0)->names},
                       {"time", time_json(now->time)}};
   const auto columns = parameters(0);

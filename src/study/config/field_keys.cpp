@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "estimator/kept_series.h"
 #include "study/config/error_keys.h"
 #include "study/config/expression.h"
 #include "study/config/geometry.h"
@@ -147,7 +146,7 @@ void read_options(TomlTable& table, const Study& study, FieldSpec& field) {
     table.refuse("wet_share", "matters only to a stated error.\n  Add error = 2, or remove it.");
   }
   table.get("sampling_error", field.sampling_error);
-  read_gauges(table, study.estimator, study.place_of(field).cells, field.gauges);
+  table.has("gauges");  // see gauge_keys.h
   read_thresholds(table, study.estimator.kind, field.thresholds);
   read_moments(table, study.design, field);
   table.finish();
@@ -191,7 +190,6 @@ FieldSpec read_source(FieldSpec field, const Source::Rule& rule, TomlTable& tabl
 FieldSpec read_sent(const std::string& name, TomlTable table, Study& study) {
   FieldSpec field{{.name = name, .steps = study.steps, .thresholds = study.estimator.thresholds}};
   table.get_choice("place", field.place, names_of(study.places));
-  if (field.place == 0) field.gauges = study.estimator.gauges;
   table.get("steps", field.steps, 1, kMostSteps);
   if (field.steps == study.steps) field.time = study.time;
   if (table.has("time")) field.time = read_time_table(table.subtable("time"), field.steps);
@@ -320,7 +318,6 @@ FieldSpec FieldReader::read_computed(const std::string& name, TomlTable& table) 
   FieldSpec field{{.name = name, .place = shape.place, .steps = shape.steps}};
   field.time = shape.time;
   if (key == "total") rule.total_over = std::exchange(field.place, place_of_totals(table));
-  if (field.place == 0) field.gauges = study_.estimator.gauges;
   field.keep_values = field.place == totals_;
   if (field.place != totals_) field.thresholds = study_.estimator.thresholds;
   return read_source(field, rule, table, study_);
@@ -350,7 +347,7 @@ FieldSpec FieldReader::read_derived(const std::string& name, TomlTable& table) {
   if (!how.above && (how.kind == Kind::kArrivalTime || how.kind == Kind::kTimeAbove)) {
     table.refuse("derive", "needs `above`, such as 0.1 for a depth that counts as wet.");
   }
-  FieldSpec field{{.name = name, .place = from.place, .derived = how, .gauges = from.gauges}};
+  FieldSpec field{{.name = name, .place = from.place, .derived = how}};
   field.keep_values = field.place == totals_;
   if (how.is_time()) {
     Source& source = study_.sources[how.source];
@@ -391,23 +388,6 @@ void check_all_used(const TomlTable& table, const Study& study) {
 }
 
 }  // namespace
-
-void read_gauges(TomlTable& table, const estimator::EstimatorSpec& spec, uint64_t cells,
-                 std::vector<uint64_t>& gauges) {
-  table.get("gauges", gauges);
-  const std::set<uint64_t> distinct(gauges.begin(), gauges.end());
-  gauges.assign(distinct.begin(), distinct.end());
-  if (!gauges.empty() && gauges.back() >= cells) {
-    table.refuse("gauges", fmt::format("names cell {}, but cell ids run from 0 to {}.",
-                                       gauges.back(), cells - 1));
-  }
-  if (gauges.empty()) return;
-  if (const uint64_t most = estimator::most_gauges(spec, cells); gauges.size() > most) {
-    table.refuse("gauges", fmt::format("names {} cells, and each keeps all of its values.\n"
-                                       "  Name at most {}, to stay within 1% of the state.",
-                                       gauges.size(), most));
-  }
-}
 
 void read_fields(TomlTable& top, Study& study) {
   TomlTable table = top.subtable("fields");

@@ -25,14 +25,14 @@ bool has_rows_that_would_go(const Study& stored) try {
 // With the number of runs that it had. Whatever is wrong with the directory or the files is for the
 // usual reading and start to report.
 std::optional<std::pair<Study, uint32_t>> read_as_it_began(const fs::path& file,
-                                                           const fs::path& directory) try {
-  if (!StudyDirectory::holds_study(directory)) return std::nullopt;
+                                                           const fs::path& directory,
+                                                           const Locator& locate) try {
   const Study stored = read_study(StudyDirectory(directory));
   if (!has_rows_that_would_go(stored)) return std::nullopt;
   const fs::path home = fs::absolute(file).lexically_normal().parent_path();
   const std::string text = read_file(file).value_or("");
   const fs::path table = home / toml::parse(text)["design"]["table"].value_or("");
-  Study study = parse_study(text, file, home, read_file(table).value_or(""));
+  Study study = parse_study(text, file, home, read_file(table).value_or(""), locate);
   const auto& rows = stored.design.given.rows;
   if (std::ranges::mismatch(rows, study.design.given.rows).in1 - rows.begin() < stored.runs.count)
     return std::nullopt;
@@ -46,8 +46,10 @@ std::optional<std::pair<Study, uint32_t>> read_as_it_began(const fs::path& file,
 }  // namespace
 
 Study read_study_to_start(const fs::path& study_file, const fs::path& directory) {
-  const auto old = read_as_it_began(study_file, directory);
-  if (!old) return read_study(study_file);
+  if (!StudyDirectory::holds_study(directory)) return read_study(study_file);
+  const Locator locate = locate_as_recorded_and_check(directory);
+  const auto old = read_as_it_began(study_file, directory, locate);
+  if (!old) return read_study(study_file, locate);
   const auto& [study, runs] = *old;
   for (uint32_t run = runs; run < study.runs.count; ++run) {
     if (!std::ranges::all_of(study.design.given.rows[run], &std::string::empty)) continue;

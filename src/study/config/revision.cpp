@@ -142,7 +142,7 @@ void refuse_if_any(const std::string& differences, const std::filesystem::path& 
 
 Study study_of(const Definition& definition, const StudyDirectory& directory) {
   Study study = parse_study(definition.study, directory.study_file(), directory.identity().home,
-                            definition.table);
+                            definition.table, locate_as_recorded(directory.layout()));
   for (uint32_t place = 0; place < study.places.size(); ++place) {
     std::optional<MeshSpec>& mesh = study.places[place].mesh;
     if (!mesh || mesh->is_grid()) continue;

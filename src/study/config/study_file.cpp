@@ -166,7 +166,8 @@ toml::table parse_toml(const std::string& text, const std::string& file) {
 }  // namespace
 
 Study parse_study(const std::string& text, const std::string& file,
-                  const std::filesystem::path& home, const std::optional<std::string>& table_text) {
+                  const std::filesystem::path& home, const std::optional<std::string>& table_text,
+                  const Locator& locate) {
   const toml::table table = parse_toml(text, file);
   TomlTable top(table, file);
   Study study{.home = home, .text = text};
@@ -175,7 +176,7 @@ Study parse_study(const std::string& text, const std::string& file,
   top.get("steps", study.steps, 1, kMostSteps);
   read_accuracy_keys(top, study.estimator);
   top.get("seed", study.estimator.seed, 0, INT64_MAX);
-  top.get("gauges", study.estimator.gauges);
+  top.has("gauges");
   const TomlTable time = top.subtable("time");
   top.has("fields");
   top.has("scenarios");
@@ -198,8 +199,8 @@ Study parse_study(const std::string& text, const std::string& file,
   check_placeholders(runs, study);
   study.server = read_server(server);
   study.estimator.planned_runs = study.design.scenarios.draws(study.runs.count);
-  read_gauges(top, study.estimator, study.places[0].cells, study.estimator.gauges);
   read_fields(top, study);
+  read_gauges(top, locate, study);
   read_weights(top, table_text, study);
   check_stop_at(runs, study);
   return study;
@@ -242,14 +243,14 @@ std::string warnings_about(const Study& study) {
                         fmt::join(percentiles, ", "), 100 * percentiles.back(), percentiles.back());
 }
 
-Study read_study(const std::filesystem::path& file) {
+Study read_study(const std::filesystem::path& file, const Locator& locate) {
   const std::optional<std::string> text = try_read_file(file);
   if (!text) {
     throw UserError(
         fmt::format("cannot read the study file {}: {}.", file.string(), std::strerror(errno)));
   }
-  Study study =
-      parse_study(*text, file, std::filesystem::absolute(file).lexically_normal().parent_path());
+  Study study = parse_study(
+      *text, file, std::filesystem::absolute(file).lexically_normal().parent_path(), {}, locate);
   check_places_and_times(study, file);
   return study;
 }
@@ -257,7 +258,7 @@ Study read_study(const std::filesystem::path& file) {
 Study read_study(const StudyDirectory& directory) {
   const Definition definition = directory.definition();
   Study study = parse_study(definition.study, directory.study_file(), directory.identity().home,
-                            definition.table);
+                            definition.table, locate_as_recorded(directory.layout()));
   for (uint32_t place = 0; place < study.places.size(); ++place) {
     std::optional<MeshSpec>& mesh = study.places[place].mesh;
     if (mesh && !mesh->is_grid()) mesh = directory.recorded_mesh(*mesh, place);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "study/config/gauge_keys.h"
 #include "study/directory/directory.h"
 #include "study/study.h"
 
@@ -13,8 +14,9 @@ namespace quorra::study {
 // `file` is only for messages. Relative paths in the text start from `home`, but the CSV file of
 // parameters is not read if its contents are given as `table`.
 Study parse_study(const std::string& text, const std::string& file,
-                  const std::filesystem::path& home, const std::optional<std::string>& table = {});
-Study read_study(const std::filesystem::path& file);
+                  const std::filesystem::path& home, const std::optional<std::string>& table = {},
+                  const Locator& locate = locate_by_meshes());
+Study read_study(const std::filesystem::path& file, const Locator& locate = locate_by_meshes());
 // The study as it was last started in this directory.
 Study read_study(const StudyDirectory& directory);
 

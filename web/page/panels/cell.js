@@ -20,7 +20,8 @@ export function showCell(
   surface,
 ) {
   fill(byId("cell-noun"), exact ? "Gauge" : { cell: "Cell", node: "Node" }[noun]);
-  fill(byId("cell-place"), series ? surface.describe(choice.cell) : "");
+  const gauge = field.gauge_names[field.gauges.indexOf(choice.cell)];
+  fill(byId("cell-place"), gauge ? `${gauge}, ` : "", series ? surface.describe(choice.cell) : "");
   if (!series || runs === 0) {
     return fill(byId("cell-body"), note(`Click the map to see a ${noun}'s percentiles.`));
   }
