@@ -41,9 +41,15 @@ Buffer Buffer::allocate(size_t size, size_t pooled_from) {
       pool().give_back({memory, taken});
     });
   } else if (size > 0) {
-    const std::align_val_t alignment{size % kDiskBlock == 0 ? kDiskBlock : kCacheLine};
-    buffer.data_.reset(static_cast<std::byte*>(operator new(size, alignment)),
-                       [alignment](std::byte* memory) { operator delete(memory, alignment); });
+    // The heap's own alignment is several times slower, and needs a second block for the count.
+    const size_t alignment = size % kDiskBlock == 0 ? kDiskBlock : kCacheLine;
+    // The heap searches through every size that it has free, so there should be few.
+    const size_t grain =
+        std::max(alignof(std::max_align_t), size_t(double(std::bit_floor(size)) * kBufferRounding));
+    auto block =
+        std::make_shared_for_overwrite<std::byte[]>((size + alignment + grain - 1) & -grain);
+    std::byte* const start = block.get() + -reinterpret_cast<uintptr_t>(block.get()) % alignment;
+    buffer.data_ = {std::move(block), start};
   }
   return buffer;
 }
