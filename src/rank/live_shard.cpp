@@ -223,8 +223,9 @@ void LiveShard::published(Label label) {
     if (slab.cells > 0 && arithmetic.estimator(index).should_settle(slab, last_->slabs[index]))
       due.push_back(index);
   }
-  // Until the next fold, the room that it may need can serve readers who are an epoch behind.
-  const double room = former_room_ + doubling_room_;
+  // Until the next fold, the room that it may need is shared between staging and readers who are an
+  // epoch behind.
+  const double room = former_room_ + doubling_room_ / 2;
   if (due.empty()) {
     forget_states_beyond(room, former_.size());
     return;

@@ -38,13 +38,30 @@ void Staging::choose(const Demand& demand, size_t capacity) {
        capacity - std::max(capacity / 8, std::min<size_t>(capacity / 4, 1)));
 }
 
+// Runs that wait make a long epoch, and each run of that takes about a slot's memory again, for its
+// records and for the slabs that it doubles. So staging makes way, unless all its budget was asked
+// for (journal/rank-memory.md).
+size_t Staging::lend_slots(const Demand& demand, size_t slots) {
+  constexpr size_t kMostLent = 5, kRunsOfALoan = 16;
+  if (slots == 0 || buffered_budget_ >= budget_) return 0;
+  const size_t most = std::min((slots - 1) / 2, kMostLent);
+  const size_t waiting = demand.sealed.size() + demand.folded.size();
+  const size_t needed = std::min(waiting - (waiting > 0), most);
+  // One long epoch is often followed by another, which would evict whoever had been let in between.
+  // The slot that always stays free need not be kept back.
+  if (last_slot_id_ >= loan_.until) loan_ = {};
+  if (needed > loan_.slots) loan_ = {needed - 1, last_slot_id_ + kRunsOfALoan};
+  return std::max(needed, std::min(loan_.slots, most));
+}
+
 void Staging::allot(std::vector<ShardId> primaries, const Demand& demand) {
   if (primaries != primaries_) change_primaries(std::move(primaries));
   const auto slots_in = [this](uint64_t bytes) {
     return primaries_.empty() ? 0 : std::max<uint64_t>(1, bytes / slot_bytes_);
   };
-  choose(demand,
-         std::min(slots_in(budget_), slots_in(buffered_budget_) + demand.unbuffered.size()));
+  const size_t buffered =
+      slots_in(buffered_budget_) - lend_slots(demand, slots_in(buffered_budget_));
+  choose(demand, std::min(slots_in(budget_), buffered + demand.unbuffered.size()));
   for (auto slot = slots_.begin(); slot != slots_.end();) {
     if (std::exchange(slot->second.chosen, false)) {
       ++slot;

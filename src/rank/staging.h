@@ -68,6 +68,8 @@ class Staging {
 
   // Sets `chosen` on the slots that stay, and makes the new ones.
   void choose(const Demand& demand, size_t capacity);
+  // Returns how many of so many slots must stay empty for now.
+  size_t lend_slots(const Demand& demand, size_t slots);
   void foresee(const Demand& demand);
   void change_primaries(std::vector<ShardId> primaries);
 
@@ -81,6 +83,10 @@ class Staging {
   uint64_t foresight_version_ = 0;
   uint64_t last_slot_id_ = 0;
   uint64_t evictions_ = 0;
+  struct {
+    size_t slots = 0;
+    uint64_t until = 0;  // a slot's id
+  } loan_;
 };
 
 }  // namespace quorra::rank

@@ -9,11 +9,11 @@
 namespace quorra::study {
 
 // States of recent epochs are kept for readers, while what they alone hold is within this share.
-constexpr double kFormerStatesShare = 1.0 / 32;
+constexpr double kFormerStatesShare = 1.0 / 64;
 
 // If a slab's round falls between two runs of an epoch, the slab exists twice until that epoch is
 // published. So many bytes of a rank's state may.
-constexpr double most_doubled(double state) { return std::min(state, std::max(state / 10, 256e6)); }
+constexpr double most_doubled(double state) { return std::min(state, std::max(state / 14, 180e6)); }
 
 // What a stated error's markers take now, with their backlog; and what is planned for a whole
 // field's, at their peak in an ordinary order. The plan is 0 for the other estimators.

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 namespace quorra::rank {
 namespace {
 
@@ -112,6 +114,38 @@ TEST_F(StagingTest, EachShardTakesFromAFrameTheSlabsThatItLacks) {
   EXPECT_EQ(staging.values(1, 1).part(0)[0], std::byte{1});
   EXPECT_EQ(staging.values(1, 0).part(1)[0], std::byte{2});
   EXPECT_EQ(staging.values(1, 1).part(1)[63], std::byte{3});
+}
+
+TEST_F(StagingTest, StagingMakesWayForALongEpochUnlessItsWholeBudgetWasAskedFor) {
+  const uint64_t run = layout.run_bytes({0, 2});
+  const auto staged = [&](uint64_t budget, size_t sealed) {
+    Staging own{layout, budget * run, 11 * run};
+    std::vector<Token> tokens(20);
+    std::iota(tokens.begin(), tokens.end(), 1);
+    own.allot({0, 1}, {.streaming = tokens});
+    own.allot({0, 1}, {.sealed = {tokens.begin(), tokens.begin() + ptrdiff_t(sealed)},
+                       .streaming = tokens});
+    EXPECT_NE(own.slot_id(1), 0);
+    return own.staged_bytes() / run;
+  };
+  EXPECT_EQ(staged(30, 2), 10) << "two runs often end together, and that evicts none";
+  EXPECT_EQ(staged(30, 4), 8);
+  EXPECT_EQ(staged(30, 16), 6);
+  EXPECT_EQ(staged(11, 16), 11);
+}
+
+TEST_F(StagingTest, LongEpochsThatComeAndGoEvictNoRunAfterTheFirst) {
+  Staging own{layout, 30 * layout.run_bytes({0, 2}), 11 * layout.run_bytes({0, 2})};
+  const auto allot = [&](Token first, ptrdiff_t sealed) {
+    std::vector<Token> tokens(20);
+    std::iota(tokens.begin(), tokens.end(), first);
+    own.allot({0, 1}, {.sealed = {tokens.begin(), tokens.begin() + sealed}, .streaming = tokens});
+  };
+  Token next = 1;
+  for (; next < 100; next += 6) allot(next, 8), allot(next + 6, 0);
+  EXPECT_EQ(own.evictions(), 0);
+  while (++next < 140) allot(next, 1);
+  EXPECT_EQ(own.staged_bytes(), 10 * layout.run_bytes({0, 2})) << "the slots must come back";
 }
 
 TEST_F(StagingTest, OnlyUnbufferedAttemptsMayUseTheWholeBudget) {
