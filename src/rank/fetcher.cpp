@@ -74,6 +74,13 @@ const RankName* Fetcher::source_for(ShardId shard) const {
                                                                                     : nullptr;
 }
 
+bool Fetcher::awaits_proposed_records() const {
+  const protocol::Commit* proposal = context_.proposal();
+  return proposal && std::ranges::any_of(fetches_, [&](const auto& entry) {
+           return entry.second.asked == proposal->proposal;
+         });
+}
+
 void Fetcher::reconcile(bool committing) {
   const auto is_new = [this](const wire::Copy& copy) {
     return !context_.appended().holds(context_.name(), copy.shard);
@@ -108,6 +115,7 @@ void Fetcher::reconcile(bool committing) {
     resume_download(id, fetch);
     ask_for_record(shard, fetch);
   }
+  context_.log.set_fetching(awaits_proposed_records());
   handoffs_.reconcile();
   std::erase_if(peers_, [this](const auto& peer) {
     const bool unneeded =
@@ -328,6 +336,7 @@ void Fetcher::receive(Fetch& fetch, const wire::Record& record, Buffer payload) 
                  sound ? ask_for_record(shard, fetch) : back_off(fetch);
                }));
   ask_for_record(shard, fetch);
+  context_.log.set_fetching(awaits_proposed_records());
 }
 
 void Fetcher::receive(Fetch& fetch, const wire::CheckpointPart& part, Buffer payload) {

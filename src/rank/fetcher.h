@@ -62,6 +62,7 @@ class Fetcher {
   };
 
   void find_copies_without_room();
+  bool awaits_proposed_records() const;
   const RankName* source_for(ShardId shard) const;
   protocol::Channel* channel_to(const RankName& rank);
   void hang_up(const RankName& rank);

@@ -8,7 +8,7 @@ namespace {
 // A file stays until the last of its shards has a later checkpoint. So the shards are divided
 // between this many files by how soon that will be, and the waste falls in proportion.
 constexpr size_t kQueues = 3;
-// No shard waits longer for another's fold.
+// No shard waits longer for another's record.
 constexpr Duration kLongestGathering = 20ms;
 // Larger records are better written side by side, and their syncs cost little beside their bytes.
 constexpr uint64_t kMostSharedBytes = 4 << 20;
@@ -44,10 +44,14 @@ void SharedLog::append(const Shard& shard, std::vector<Buffer> pieces, Check che
 }
 
 void SharedLog::start_when_due() {
-  const bool folding = context_.jobs_running[Lane::kCompute] > 0;
+  const bool more_to_come = fetching_ || context_.jobs_running[Lane::kCompute] > 0;
   for (const Queue& queue : queues_) {
-    if (queue.can_start()) starter_.request_by(folding ? queue.due : context_.loop.now());
+    if (queue.can_start()) starter_.request_by(more_to_come ? queue.due : context_.loop.now());
   }
+}
+
+void SharedLog::set_fetching(bool fetching) {
+  if (std::exchange(fetching_, fetching) && !fetching) start_when_due();
 }
 
 void SharedLog::start(Queue& queue) {

@@ -28,6 +28,8 @@ class SharedLog {
   // An append waits for the rank's other folds, since the commit does. Call this when one has
   // ended.
   void start_when_due();
+  // Likewise for the records of the proposal that have been asked for, while there are any.
+  void set_fetching(bool fetching);
   // Chooses which shards share a file, removes the files that nobody needs, and empties one if they
   // waste too much. Those with records of a shard that has left are emptied `at_rest`.
   void tidy(const std::map<ShardId, Shard>& shards, bool at_rest);
@@ -63,6 +65,7 @@ class SharedLog {
   RankContext& context_;
   std::deque<Queue> queues_;
   std::vector<uint8_t> queue_of_;  // by shard
+  bool fetching_ = false;
   bool emptying_ = false;
   Time empty_at_;
   uint64_t file_limit_ = 0;

@@ -6,7 +6,7 @@ namespace quorra::rank {
 namespace {
 
 // A record's sections may be a few bytes each, and reading them one by one costs far more.
-constexpr uint64_t kWindowBytes = 1 << 20;
+constexpr uint64_t kWindowBytes = 4 << 20;
 
 }  // namespace
 
