@@ -16,6 +16,7 @@ constexpr uint32_t kRunsPerReplay = 200;
 // The codes of so many runs take nearly as much memory as new counts do. So they are added up at
 // once, while they are still in the cache. A round waits for the publication, as ever.
 constexpr size_t kLongEpoch = 64;
+constexpr size_t kLinesOfHeading = 4;
 constexpr size_t kSavedAtOnce = 2 << 20;
 constexpr size_t kRunsOfSmallGroup = 256;
 
@@ -32,7 +33,15 @@ class SlabRuns final : public estimator::RunSource {
   bool is_slotted() const override { return !runs_.empty() && runs_.front().slotted; }
   const std::byte* values(size_t run, Bytes& scratch) const override {
     const RunValues& one = at(run);
-    if (layers_.size() == 1) return one.of(layers_[0], scratch);
+    if (layers_.size() == 1) {
+      // The next run's is asked for next, and a sparse part cannot be read without its heading.
+      if (const std::byte* next =
+              run + 1 < size() ? at(run + 1).part(layers_[0]).data() : nullptr) {
+        for (size_t line = 0; line < kLinesOfHeading; ++line)
+          __builtin_prefetch(next + line * kCacheLine);
+      }
+      return one.of(layers_[0], scratch);
+    }
     thread_local Bytes expanded;
     const size_t pitch = bundle_.start_of(1) * width_, bytes = bundle_.layer(0).cells * width_;
     scratch.resize(std::max(scratch.size(), layers_.size() * pitch));

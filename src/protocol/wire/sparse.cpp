@@ -24,6 +24,8 @@ enum class Kind : uint8_t {
 // Expanding a mixed group is slower than copying one, so it must save at least half.
 constexpr int kMostInMask = kGroup / 2;
 constexpr size_t kSampleStride = 1021;  // a prime, so as not to follow one column of a grid
+// A part that is expanded has long left the cache.
+constexpr size_t kFetchedAhead = 2 << 10, kGroupsCopiedAtOnce = 4;
 
 size_t kind_bytes(size_t cells) {
   return (cells / kGroup + sizeof(Mask) - 1) / sizeof(Mask) * sizeof(Mask);
@@ -122,20 +124,35 @@ void expand(ByteView part, size_t cells, W* out) {
   const std::byte* masks = part.data() + kind_bytes(cells);
   const auto* in =
       reinterpret_cast<const W*>(masks + count_of(Kind::kMixed, part, cells) * sizeof(Mask));
-  for (size_t group = 0; group < cells / kGroup; ++group, out += kGroup) {
-    const auto kind = static_cast<Kind>(part[group]);
-    if (kind == Kind::kDense) {
-      std::memcpy(out, in, kGroup * sizeof(W));
-      in += kGroup;
-      continue;
+  // Stretches of dense groups, and of dry ones, go to the C library, which has the widest vectors.
+  const size_t groups = cells / kGroup;
+  const auto is = [&](size_t group, Kind kind) {
+    return group < groups && Kind(part[group]) == kind;
+  };
+  const std::byte* fetched = part.data();
+  for (size_t group = 0, count; group < groups; group += count, out += count * kGroup) {
+    const auto* const next = reinterpret_cast<const std::byte*>(in);
+    for (fetched = std::max(fetched, next); fetched < next + kFetchedAhead; fetched += kCacheLine)
+      __builtin_prefetch(fetched);
+    count = 1;
+    if (is(group, Kind::kDense)) {
+      while (count < kGroupsCopiedAtOnce && is(group + count, Kind::kDense)) ++count;
+      std::memmove(out, in, count * kGroup * sizeof(W));
+      in += count * kGroup;
+    } else if (is(group, Kind::kConstant) && in->bits == 0) {
+      while (is(group + count, Kind::kConstant) && in[count].bits == 0) ++count;
+      std::memset(out, 0, count * kGroup * sizeof(W));
+      in += count;
+    } else {
+      const W common = *in++;
+#pragma GCC unroll 16
+      for (size_t i = 0; i < kGroup; ++i) out[i].bits = common.bits;
+      if (is(group, Kind::kConstant)) continue;
+      for (Mask mask = mask_at(masks); mask != 0; mask &= mask - 1) {
+        out[std::countr_zero(mask)] = *in++;
+      }
+      masks += sizeof(Mask);
     }
-    const W common = *in++;
-    for (size_t i = 0; i < kGroup; ++i) out[i].bits = common.bits;
-    if (kind == Kind::kConstant) continue;
-    for (Mask mask = mask_at(masks); mask != 0; mask &= mask - 1) {
-      out[std::countr_zero(mask)] = *in++;
-    }
-    masks += sizeof(Mask);
   }
   std::copy_n(in, cells % kGroup, out);
 }
