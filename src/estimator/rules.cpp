@@ -76,6 +76,7 @@ Rules<Real>::Moment Rules<Real>::moment(uint32_t runs) const {
           .per_run = 1 / Real(runs),
           .demand_scale = Real(bins) / Real(runs),
           .demand_table = era.demand.data(),
+          .last_bin = bins,
           .heavy_bottom = heavy(percentiles_.front()),
           .heavy_top = heavy(100 - percentiles_.back())};
 }

@@ -53,6 +53,7 @@ class Rules {
     Real per_run;
     Real demand_scale;
     const Real* demand_table;
+    int last_bin;  // of that
     // A new extreme makes a marker of the old one if its gap holds more than this.
     Real heavy_bottom, heavy_top;
 

@@ -133,17 +133,18 @@ class Backlog {
     } else if (store_.place(index).constant()) {
       kernel_.spread(plan_, store_.keys(index), escapes_of(index), now);
     } else {
-      if (const size_t next = index + ahead;
-          next < shape_.tiles && !store_.place(next).constant()) {
-        prefetch_lines(store_.keys(next), key_bytes());
-        prefetch_lines(settled_.counts.data() + store_.counts_offset(next), count_bytes());
-      }
       copy(store_.keys(index), key_bytes(), now);
       if (warm_) {
         copy(settled_.counts.data() + store_.counts_offset(index), count_bytes(),
              now + key_bytes());
       } else {
         count(index, now + key_bytes());
+      }
+      // Only now, or these would compete with the stores that stream out the last tile.
+      if (const size_t next = index + ahead;
+          next < shape_.tiles && !store_.place(next).constant()) {
+        prefetch_lines(store_.keys(next), key_bytes());
+        prefetch_lines(settled_.counts.data() + store_.counts_offset(next), count_bytes());
       }
     }
     if (warm_) {

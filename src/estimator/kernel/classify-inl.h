@@ -107,7 +107,8 @@ class Classifier {
         store_(shape, state.settled),
         values_(values) {
     QUORRA_CHECK(values.size() <= kMostClassified);
-    runs_.reserve(values.size());
+    runs_.clear();
+    runs_.reserve(kMostClassified);
     for (size_t run = 0; run < values.size(); ++run) {
       runs_.emplace_back(TiledValues<Real>(state.slab, values[run]), tiles_, nibbles(), codes[run]);
       ragged_[run] = runs_[run].values.of(whole_tiles_);
@@ -146,6 +147,11 @@ class Classifier {
     TiledValues<Real> values;
     CodeWriter writer;
   };
+
+  static std::vector<Run>& room_for_runs() {
+    thread_local std::vector<Run> runs;  // stays in the cache from one slab to the next
+    return runs;
+  }
 
   size_t nibbles() const { return nibbles_for(kernel_.codes()); }
 
@@ -338,7 +344,7 @@ class Classifier {
   const size_t tiles_, whole_tiles_;
   const TileStore store_;
   const std::span<const std::byte* const> values_;
-  std::vector<Run> runs_;
+  std::vector<Run>& runs_ = room_for_runs();
   const std::byte* ragged_[kMostClassified];  // each run's last tile, if the slab ends within it
   const std::byte* next_strip_[kMostClassified * kStrip];  // what to fetch during the first strip
   Bytes spread_;

@@ -189,10 +189,34 @@ HWY_INLINE Pack<T> only(Pack<KeyOf<T>> bits, Pack<T> value) {
   return reinterpret<T>(bits) & value;
 }
 
-// out[i] = table[index[i]]. Plain loads, a batch at a time, are faster than gather instructions.
+// out[i] = table[index[i]], where `last` is the highest index and a power of two. Plain loads, a
+// batch at a time, are faster than gather instructions. Shuffles are faster still, for the short
+// tables of a study's first rounds.
 template <size_t kCount, class Real>
-HWY_INLINE void look_up(const Real* table, const Pack<KeyOf<Real>> (&index)[kCount],
-                        Pack<Real>* out) {
+HWY_INLINE void look_up(const Real* table, [[maybe_unused]] int last,
+                        const Pack<KeyOf<Real>> (&index)[kCount], Pack<Real>* out) {
+#if HWY_TARGET <= HWY_AVX3
+  if constexpr (sizeof(Real) == 4) {
+    constexpr int kShuffled = 32, kLongestShuffled = 256;
+    if (last >= kShuffled && last <= kLongestShuffled) {
+      __m512 found[kCount];
+#pragma GCC unroll 16
+      for (size_t i = 0; i < kCount; ++i) found[i] = _mm512_set1_ps(table[last]);
+      for (int end = last; end > 0; end -= kShuffled) {
+        const __m512 low = _mm512_loadu_ps(table + end - kShuffled);
+        const __m512 high = _mm512_loadu_ps(table + end - kShuffled / 2);
+#pragma GCC unroll 16
+        for (size_t i = 0; i < kCount; ++i) {
+          found[i] = _mm512_mask_mov_ps(found[i], (index[i] < end).mask.raw,
+                                        _mm512_permutex2var_ps(low, index[i].v.raw, high));
+        }
+      }
+#pragma GCC unroll 16
+      for (size_t i = 0; i < kCount; ++i) out[i].v.raw = found[i];
+      return;
+    }
+  }
+#endif
   for (size_t i = 0; i < kCount; ++i) {
 #pragma GCC unroll 16
     for (size_t byte = 0; byte < sizeof(Pack<Real>); byte += sizeof(Real)) {
@@ -230,6 +254,8 @@ HWY_INLINE void store_bytes(Pack<Key> small, uint8_t* to) {
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
   if constexpr (sizeof(Key) == 4) {  // Highway takes two instructions
     return _mm_storeu_si128(reinterpret_cast<__m128i*>(to), _mm512_cvtepi32_epi8(small.v.raw));
+  } else if constexpr (sizeof(Key) == 8) {
+    return _mm_storel_epi64(reinterpret_cast<__m128i*>(to), _mm512_cvtepi64_epi8(small.v.raw));
   }
 #endif
   const hn::Rebind<uint8_t, std::remove_const_t<decltype(kTag<Key>)>> bytes;

@@ -53,7 +53,7 @@ class Prices {
     demands_[0] = now.demand(0), demands_[kTop] = now.demand(now.runs);
     Keys bins[kMarkers];
     for (int i = 1; i < kTop; ++i) bins[i - 1] = bin(markers_[i].rank);
-    look_up(now.demand_table, bins, &demands_[1]);
+    look_up(now.demand_table, now.last_bin, bins, &demands_[1]);
     value_range_ = half_value(markers_[kTop].key) - half_value(markers_[0].key);
     key_range_ = (markers_[kTop].key >> 1) - (markers_[0].key >> 1);
 
@@ -96,7 +96,7 @@ class Prices {
     Keys bins[7];
 #pragma GCC unroll 7
     for (int i = 0; i < 7; ++i) bins[i] = bin(ranks[i] = from + (to - from) * (Real(i + 1) / 8));
-    look_up(now_.demand_table, bins, middles);
+    look_up(now_.demand_table, now_.last_bin, bins, middles);
     Reals best = 0, least = std::numeric_limits<Real>::max();
 #pragma GCC unroll 8
     for (int i = 0; i < 7; ++i) {

@@ -50,9 +50,10 @@ HWY_INLINE uint32_t escaped_lanes(const Levels& levels) {
   const hn::CappedTag<uint8_t, kTileCells> d;
   uint32_t lanes = 0;
   for (size_t first = 0; first < kTileCells; first += hn::Lanes(d)) {
-    std::array<uint8_t, 8> bits{};
-    hn::StoreMaskBits(d, hn::LoadU(d, &levels[first]) == hn::Set(d, kEscape), bits.data());
-    lanes |= uint32_t(bits[0] | bits[1] << 8) << first;
+    uint64_t bits = 0;
+    hn::StoreMaskBits(d, hn::LoadU(d, &levels[first]) == hn::Set(d, kEscape),
+                      reinterpret_cast<uint8_t*>(&bits));
+    lanes |= uint32_t(bits) << first;
   }
   return lanes;
 }
@@ -191,22 +192,27 @@ class Summer {
 
   HWY_INLINE void read_levels() {
     const size_t bit = next_tile_++ % kTilesPerBlock, runs = runs_.size();
-    size_t escapes = 0;
-    for (size_t run = 0; run < runs; ++run) {
+    // Which runs have escapes cannot be predicted, so they are only noted at first.
+    static_assert(kRunsPerSettling <= 32);
+    uint32_t escaping = 0;
+    for (size_t run = runs; run-- > 0;) {
       Levels levels{};
       if (masks_[run] >> bit & 1) {
-        const std::byte* next = cursors_[run];
-        __builtin_prefetch(next + 4 * kCacheLine);
-        std::memcpy(&levels, next, sizeof levels);
-        next += sizeof levels;
-        for (uint32_t left = escaped_lanes(levels); left; left &= left - 1) {
-          Escape& escape = escapes_[escapes++] = {uint8_t(run), uint8_t(std::countr_zero(left))};
-          std::memcpy(&escape.value, next, sizeof(Real));
-          next += sizeof(Real);
-        }
-        cursors_[run] = next;
+        __builtin_prefetch(cursors_[run] + 4 * kCacheLine);
+        std::memcpy(&levels, cursors_[run], sizeof levels);
+        cursors_[run] += sizeof levels;
       }
       levels_[run] = levels;
+      escaping = 2 * escaping + (escaped_lanes(levels) != 0);
+    }
+    size_t escapes = 0;
+    for (; escaping != 0; escaping &= escaping - 1) {
+      const auto run = uint8_t(std::countr_zero(escaping));
+      for (uint32_t left = escaped_lanes(levels_[run]); left; left &= left - 1) {
+        Escape& escape = escapes_[escapes++] = {run, uint8_t(std::countr_zero(left))};
+        std::memcpy(&escape.value, cursors_[run], sizeof(Real));
+        cursors_[run] += sizeof(Real);
+      }
     }
     escape_count_ = escapes;
   }
@@ -239,19 +245,15 @@ class Summer {
     }
     if (escape_count_ > 0) rescale(ratio);
     const hn::CappedTag<double, kTileCells> d;
-    const hn::CappedTag<int32_t, kTileCells> words;
-    const hn::Rebind<uint8_t, decltype(words)> bytes;
-    const hn::Rebind<int32_t, decltype(d)> few_words;
-    for (size_t run = 0; run < runs_.size(); ++run) {
-      Lanes<int32_t> whole;
-      for (size_t lane = 0; lane < kTileCells; lane += hn::Lanes(words)) {
-        hn::StoreU(hn::PromoteTo(words, hn::LoadU(bytes, &levels_[run][lane])), words,
-                   &whole[lane]);
-      }
-      for (size_t lane = 0; lane < kTileCells; lane += hn::Lanes(d)) {
-        const auto level = hn::PromoteTo(d, hn::LoadU(few_words, &whole[lane]));
-        hn::StoreU(hn::LoadU(d, &base[lane]) + level * hn::LoadU(d, &step[lane]), d,
-                   &y_[run][lane]);
+    const hn::Rebind<int32_t, decltype(d)> words;
+    const hn::Rebind<uint8_t, decltype(d)> bytes;
+    const size_t runs = runs_.size();
+    for (size_t lane = 0; lane < kTileCells; lane += hn::Lanes(d)) {
+      const auto bases = hn::LoadU(d, &base[lane]), steps = hn::LoadU(d, &step[lane]);
+#pragma GCC unroll 4
+      for (size_t run = 0; run < runs; ++run) {
+        const auto level = hn::PromoteTo(words, hn::LoadU(bytes, &levels_[run][lane]));
+        hn::StoreU(bases + hn::PromoteTo(d, level) * steps, d, &y_[run][lane]);
       }
     }
     for (const auto& [run, lane, value] : std::span(escapes_).first(escape_count_)) {
@@ -281,6 +283,7 @@ class Summer {
     for (size_t lane = 0; lane < kTileCells; lane += hn::Lanes(d)) {
       auto first = hn::LoadU(d, &powers[0][lane]), second = hn::LoadU(d, &powers[1][lane]);
       auto third = hn::LoadU(d, &powers[2][lane]), fourth = hn::LoadU(d, &powers[3][lane]);
+#pragma GCC unroll 4
       for (size_t run = 0; run < runs_.size(); ++run) {
         const auto y = hn::LoadU(d, &y_[run][lane]), square = y * y;
         first += y, second += square, third += square * y, fourth += square * square;
