@@ -21,7 +21,7 @@ namespace {
 struct BacklogLimit {
   uint32_t runs, runs_to_near_round;
 };
-constexpr BacklogLimit kTiledBacklog{45, 15}, kStatedBacklog{68, 24};
+constexpr BacklogLimit kTiledBacklog{40, 14}, kStatedBacklog{68, 24};
 // So many runs of the warm-up share a buffer. It is then about as large as the keys, and the pool
 // can give its pages to those. Small buffers would leave holes that nothing fits.
 constexpr uint32_t kWarmRunsInBuffer = 17;

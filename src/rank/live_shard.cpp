@@ -225,7 +225,7 @@ void LiveShard::published(Label label) {
   }
   // Until the next fold, the room that it may need is shared between staging and readers who are an
   // epoch behind.
-  const double room = former_room_ + doubling_room_ / 2;
+  const double room = former_room_ + doubling_room_ / 3;
   if (due.empty()) {
     forget_states_beyond(room, former_.size());
     return;

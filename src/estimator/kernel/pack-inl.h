@@ -254,8 +254,6 @@ HWY_INLINE void store_bytes(Pack<Key> small, uint8_t* to) {
 #if HWY_ARCH_X86 && HWY_TARGET <= HWY_AVX3
   if constexpr (sizeof(Key) == 4) {  // Highway takes two instructions
     return _mm_storeu_si128(reinterpret_cast<__m128i*>(to), _mm512_cvtepi32_epi8(small.v.raw));
-  } else if constexpr (sizeof(Key) == 8) {
-    return _mm_storel_epi64(reinterpret_cast<__m128i*>(to), _mm512_cvtepi64_epi8(small.v.raw));
   }
 #endif
   const hn::Rebind<uint8_t, std::remove_const_t<decltype(kTag<Key>)>> bytes;

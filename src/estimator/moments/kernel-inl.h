@@ -283,7 +283,6 @@ class Summer {
     for (size_t lane = 0; lane < kTileCells; lane += hn::Lanes(d)) {
       auto first = hn::LoadU(d, &powers[0][lane]), second = hn::LoadU(d, &powers[1][lane]);
       auto third = hn::LoadU(d, &powers[2][lane]), fourth = hn::LoadU(d, &powers[3][lane]);
-#pragma GCC unroll 4
       for (size_t run = 0; run < runs_.size(); ++run) {
         const auto y = hn::LoadU(d, &y_[run][lane]), square = y * y;
         first += y, second += square, third += square * y, fourth += square * square;
