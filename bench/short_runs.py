@@ -1,19 +1,45 @@
 """How many runs the servers acknowledge each second, when runs take no time and the mesh is small.
 
-Each run is a thread, which attaches, sends and waits for its outcome.
+Each run is a thread, which attaches, sends and waits for its outcome. With --launcher it is a
+process, which `quorra run` starts, and all of --runs are played: try --launcher --runs 5000.
 """
 
 from dataclasses import dataclass
 
 from harness import Figures, Study, Workload, percentile, run_benchmark
+from harness.hosts import HOST, solver_arguments
 
 
 @dataclass(frozen=True)
 class ShortRuns(Workload):
     seconds: float = 20
+    launcher: bool = False
+
+
+def through_the_launcher(workload: ShortRuns) -> Figures:
+    study = Study(workload, {"server": {"coordinators": 2}}, show_progress=False)
+    record = study.home / "attempts-launched.jsonl"
+    study.cluster.revise({"runs": {"command": [HOST, *solver_arguments(workload, record=record)]}})
+    try:
+        study.cluster.quorra("run", study.cluster.study_file, timeout=3600)
+    finally:
+        study.cluster.close()
+    with study:
+        attempts = study.attempts()
+        lives = [each["ended"] - each["attach"]["began"] for each in attempts.counted]
+        return {
+            "runs_per_s": len(attempts.counted) / (attempts.ended - attempts.began),
+            "runs": len(attempts.counted),
+            "runs_lost": attempts.figures()["runs_lost"],
+            "attach_p50_s": percentile([each["attach"]["seconds"] for each in attempts.all], 50),
+            "run_p50_s": percentile(lives, 50),
+            **study.check(),
+        }
 
 
 def measure(workload: ShortRuns) -> Figures:
+    if workload.launcher:
+        return through_the_launcher(workload)
     with Study(workload, {"server": {"coordinators": 2}}) as study:
         hosts = study.start_runs(stop_after=workload.seconds)
         attempts = study.wait_for(hosts)

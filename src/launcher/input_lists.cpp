@@ -97,6 +97,8 @@ InputLists::InputLists(const fs::path& study_dir, ResultLists& results,
 
 // Any word of a command is tried as a path, so one that this user cannot follow is simply no path.
 bool InputLists::is_input(const fs::path& path) {
+  // Most words of a command name nothing, which one call can tell.
+  if (::access(reach(path).c_str(), F_OK) != 0 && errno == ENOENT) return false;
   std::error_code error;
   const fs::path real = fs::canonical(reach(path), error);
   if (error && may_pass(error.value())) throw fs::filesystem_error("cannot examine", path, error);

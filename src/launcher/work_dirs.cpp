@@ -104,7 +104,7 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   study::Placeholders values = placeholders_for(id);
   if (study_.design.has_built_in("slot")) values["slot"] = std::to_string(slot);
   JobSpec spec = {.work_dir = work_dir(id), .log = work_dir(id) / kLogName};
-  if (!make_folder(spec.work_dir.parent_path())) {
+  if (!make_unsynced_folder(spec.work_dir.parent_path())) {
     throw fs::filesystem_error("cannot create", spec.work_dir, {errno, std::generic_category()});
   }
   if (prepared_.contains(spec.work_dir)) {
@@ -117,8 +117,8 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   const std::string model = spec.environment[study::kModelVariable] = fmt::format(
       "{:016x}", checksum(bytes_of(templates_.approve() + describe_parameters(id.run))));
   if (restarts_)
-    values.emplace("restart_dir", spec.environment[study::kRestartDirVariable] =
-        restarts_->open(id, model));
+    values.emplace("restart_dir",
+                   spec.environment[study::kRestartDirVariable] = restarts_->open(id, model));
   templates_.copy_into(spec.work_dir, values);
   Mirror mirror(spec.work_dir, large_);
   // A stranger could lead a full path elsewhere, once the job is under way.

@@ -231,7 +231,9 @@ static bool is_within_an_opened_folder(fs::path folder, gid_t group) {
   return false;
 }
 
-bool make_folder(const fs::path& folder) {
+namespace {
+
+bool make_last_folder(const fs::path& folder, bool syncs) {
   if (look([&] { return ::access(reach(folder).c_str(), F_OK) == 0; })) return true;
   if (may_pass(errno)) return false;
   const fs::path above = folder_of(folder);
@@ -242,8 +244,14 @@ bool make_folder(const fs::path& folder) {
                       is_within_an_opened_folder(fs::absolute(above), status.st_gid);
   if (::mkdir(reach(folder).c_str(), shared ? kOpenToGroup : S_IRWXU) != 0) return errno == EEXIST;
   if (shared) drop_access_lists(folder);  // which a linked folder of another user's may hand down
-  return sync_name_of(folder);
+  return !syncs || sync_name_of(folder);
 }
+
+}  // namespace
+
+bool make_folder(const fs::path& folder) { return make_last_folder(folder, true); }
+
+bool make_unsynced_folder(const fs::path& folder) { return make_last_folder(folder, false); }
 
 bool is_there(const fs::path& path) { return status_of(path).has_value(); }
 

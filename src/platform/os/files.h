@@ -48,6 +48,8 @@ constexpr std::string_view kOpeningWords = "This study is open to the group ";
 // Creates the folder and those above it, if need be. They are private, unless they lie in one that
 // has been opened to a group. False if that fails; errno says why.
 bool make_folder(const std::filesystem::path& folder);
+// Likewise, but the folder itself may not outlast a loss of power.
+bool make_unsynced_folder(const std::filesystem::path& folder);
 
 // These follow links. Two paths are not the same file if either leads nowhere.
 bool is_there(const std::filesystem::path& path);
