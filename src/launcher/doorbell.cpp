@@ -3,12 +3,9 @@
 #include <fmt/core.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
-#include <sys/eventfd.h>
 #include <sys/socket.h>
 
 #include <array>
-#include <atomic>
-#include <csignal>
 #include <regex>
 
 #include "platform/env/loop.h"
@@ -20,14 +17,6 @@ namespace {
 // So that a stranger's flood cannot keep the launcher from its steps.
 constexpr int kMostDatagramsAtOnce = 1024;
 
-std::atomic<int> child_ended_descriptor = -1;
-
-void ring(int /*signal*/) {
-  const int interrupted_errno = errno;
-  ::eventfd_write(child_ended_descriptor, 1);
-  errno = interrupted_errno;
-}
-
 std::string random_key() {
   uint64_t key = 0;
   fill_random(std::as_writable_bytes(std::span(&key, 1)));
@@ -37,9 +26,7 @@ std::string random_key() {
 }  // namespace
 
 Doorbell::Doorbell(const std::string& host, const std::string& listen, const std::string& earlier)
-    : child_ended_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)), key_(random_key()) {
-  child_ended_descriptor = child_ended_.get();
-  std::signal(SIGCHLD, ring);
+    : key_(random_key()) {
   if (host.empty()) return;
   std::vector<Endpoint> endpoints = resolve({listen});
   if (std::smatch match; std::regex_match(earlier, match, std::regex(R"((\w+)@.*:(\d{1,5}))"))) {
@@ -57,15 +44,12 @@ Doorbell::Doorbell(const std::string& host, const std::string& listen, const std
   spdlog::warn("cannot listen at {}, so each run keeps its cores until its solver exits", listen);
 }
 
-Doorbell::~Doorbell() { std::signal(SIGCHLD, SIG_DFL); }
-
 std::vector<study::FinishNotice> Doorbell::wait(LauncherClock::duration longest) {
-  std::array<pollfd, 2> bells = {{{child_ended_.get(), POLLIN}, {socket_.get(), POLLIN}}};
+  std::array<pollfd, 2> bells = {{{child_ended_.descriptor(), POLLIN}, {socket_.get(), POLLIN}}};
   if (::poll(bells.data(), bells.size(), static_cast<int>(whole_milliseconds(longest))) == 0) {
     return {};
   }
-  eventfd_t rings = 0;
-  ::eventfd_read(child_ended_.get(), &rings);
+  child_ended_.hush();
   return receive();
 }
 

@@ -4,6 +4,7 @@
 
 #include "launcher/scheduler.h"
 #include "platform/os/address.h"
+#include "platform/os/child_bell.h"
 
 namespace quorra::launcher {
 
@@ -15,8 +16,6 @@ class Doorbell {
   // is empty, only children ring. It takes over the `earlier` target if it can, so that it hears
   // the jobs of the last launcher.
   Doorbell(const std::string& host, const std::string& listen, const std::string& earlier);
-  Doorbell(const Doorbell&) = delete;
-  ~Doorbell();
 
   // For study::kNotifyVariable; or empty.
   const std::string& target() const { return target_; }
@@ -25,7 +24,7 @@ class Doorbell {
  private:
   std::vector<study::FinishNotice> receive();
 
-  Descriptor child_ended_;
+  ChildBell child_ended_;
   Descriptor socket_;
   std::string key_;
   std::string target_;

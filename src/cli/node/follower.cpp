@@ -11,6 +11,7 @@ namespace quorra::cli {
 namespace {
 
 constexpr Duration kPeriod = 250ms;
+constexpr Duration kCalmPeriod = 1s;
 constexpr Duration kLongPause = 5s;
 
 }  // namespace
@@ -41,7 +42,7 @@ void Follower::work(const std::stop_token& stop) {
 Duration Follower::follow(const std::stop_token& stop) {
   roster_.map().refresh(cluster::Roster::kRevisionKey);
   if (followed_ == roster_.revision() && !study::has_proposal(roster_.directory().path()))
-    return kPeriod;
+    return kCalmPeriod;
   roster_.refresh();
   if (!acts_for_the_directory()) return kLongPause;
   const auto stops = [&] { return stop.stop_requested(); };

@@ -12,6 +12,7 @@
 #include "cluster/supervisor/processes.h"
 #include "platform/os/held_folder.h"
 #include "platform/os/os_file.h"
+#include "platform/os/tripwire.h"
 #include "study/directory/origin.h"
 #include "study/directory/trust.h"
 
@@ -88,6 +89,10 @@ void Node::hold_data_folder() const {
 
 bool Node::keeps_data() const {
   return spec_.role == cluster::Role::kRank || spec_.role == cluster::Role::kEtcd;
+}
+
+bool Node::follows_the_roster() const {
+  return spec_.role == cluster::Role::kCoordinator || spec_.role == cluster::Role::kEtcd;
 }
 
 void Node::take_data_dir() {
@@ -208,6 +213,8 @@ void Node::keep_house(const std::stop_token& stop) {
   const std::string supervisor = cluster::supervisor_name(spec_.host_config.host);
   const std::filesystem::path supervisor_lock = roster_.lock_file(supervisor);
   int misses = 0;
+  std::optional<int> supervisors_pid;
+  Tripwire tripwire({directory_.path(), directory_.path() / study::Entry::kRoster});
   Time next_check = Time::clock::now() + kCheckPeriod, next_error;
   while (!stop.stop_requested()) {
     await_round(stop);
@@ -221,14 +228,17 @@ void Node::keep_house(const std::stop_token& stop) {
       if (now < next_check || stop_requested_) continue;
       next_check = now + kCheckPeriod;
       note_progress_of_recovery();
-      if (abandoned()) {
+      if ((spec_.role == cluster::Role::kLauncher || tripwire.is_tripped()) && abandoned()) {
         ::kill(::getpid(), SIGTERM);
         continue;
       }
       if (spec_.role == cluster::Role::kSupervisor) continue;
       // It must be missed twice, so that whoever is killing everything gets to this node first.
       restarter.reap();
-      misses = roster_.is_running(supervisor) ? 0 : misses + 1;
+      // One that started this node is alive for as long as it is the parent.
+      if (supervisors_pid <= 1 || supervisors_pid != ::getppid())
+        supervisors_pid = cluster::NodeLock::holder(supervisor_lock);
+      misses = supervisors_pid ? 0 : misses + 1;
       if (misses >= 2 && (is_there(supervisor_lock) || misses >= kMissesWithoutFile)) {
         const std::lock_guard roster_lock(roster_mutex_);
         // That of a drained host would stop its other nodes, but has no use for a launcher.
@@ -249,15 +259,14 @@ void Node::await_round(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   const Time last = disturbed_;
   const bool calm = Time::clock::now() - last > kCalmAfter;
-  disturbance_.wait_for(lock, stop, calm ? kCalmRound : kQuickRound,
+  const Duration calm_round = follows_the_roster() ? kCalmRound : kCheckPeriod;
+  disturbance_.wait_for(lock, stop, calm ? calm_round : kQuickRound,
                         [&] { return disturbed_ != last; });
 }
 
 void Node::exchange_with_roster() {
   const std::lock_guard roster_lock(roster_mutex_);
-  const bool is_chosen =
-      spec_.role == cluster::Role::kCoordinator || spec_.role == cluster::Role::kEtcd;
-  if (is_chosen) roster_.refresh();
+  if (follows_the_roster()) roster_.refresh();
   std::unique_lock lock(mutex_);
   if (std::exchange(changes_seen_, roster_.map().changes()) != roster_.map().changes()) {
     disturbed_ = Time::clock::now();

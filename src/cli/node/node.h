@@ -63,6 +63,7 @@ class Node {
   void take_data_dir();
   void hold_data_folder() const;
   bool keeps_data() const;
+  bool follows_the_roster() const;
   bool abandoned();
   bool is_outdated();
 

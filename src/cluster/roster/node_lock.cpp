@@ -16,7 +16,7 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 using Clock = std::chrono::steady_clock;
 
-constexpr auto kBeat = 500ms;
+constexpr auto kBeat = 1s;
 constexpr auto kLongestSilence = 3s;
 constexpr auto kPoll = 50ms;
 // Long enough not to hinder the deletion of a whole study.
@@ -155,9 +155,9 @@ bool NodeLock::renew() {
   const auto began = Clock::now();
   FileLock::Facts facts = FileLock::examine(file_);
   // A process that was frozen just then may have been replaced since.
-  if (Clock::now() - began > kBeat) facts = FileLock::examine(file_);
-  const std::optional<Claim> claim = claim_in(facts);
-  if (claim && claim->process != self_ && claim->note != inherited_) return false;
+  if (Clock::now() - began > kBeat / 2.0) facts = FileLock::examine(file_);
+  if (ProcessId::parse(facts.note) != self_ && facts.note != inherited_ && claim_in(facts))
+    return false;
   // In this order, because NFS sends a file's writes to the server when it is locked.
   beat(facts);
   refusals_ = FileLock::renew(file_) ? 0 : refusals_ + 1;

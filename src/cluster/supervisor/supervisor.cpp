@@ -15,9 +15,8 @@ namespace quorra::cluster {
 namespace {
 
 constexpr size_t kHostsToldOfNews = 3;
-// A child's exit is seen at the next tick. While nothing changes, the rest is looked at less often.
 constexpr Duration kTick = 100ms;
-constexpr Duration kCalmPass = 500ms;
+constexpr Duration kCalmTick = 500ms;
 constexpr Duration kCalmAfter = 10s;
 constexpr Duration kHostSilence = 30s;
 constexpr Duration kSuspectAfter = 500ms;
@@ -48,7 +47,6 @@ Supervisor::Supervisor(Loop& loop, Network& network, study::StudyDirectory direc
       roster_(directory_),
       restarter_(directory_, roster_),
       gossip_(loop, network, roster_),
-      ticker_(loop, kTick, [this] { tick(); }),
       gossip_ticker_(loop, 1s,
                      [this] {
                        if (stopping_) return;
@@ -70,11 +68,18 @@ Supervisor::Supervisor(Loop& loop, Network& network, study::StudyDirectory direc
 
 void Supervisor::tick() {
   if (stopping_) return;
+  make_a_pass();
+  const Time now = loop_.now();
+  tick_.request_by(now + loop_.until_tick(now > disturbed_ + kCalmAfter ? kCalmTick : kTick));
+}
+
+// Not at once, since whoever has killed that child may be killing everything.
+void Supervisor::wake() { tick_.request_by(loop_.now() + kTick / 2); }
+
+void Supervisor::make_a_pass() {
   const Time now = loop_.now();
   const std::vector<std::string> endings = restarter_.reap();
   if (!endings.empty() || changes_followed_ != roster_.map().changes()) disturbed_ = now;
-  if (now > disturbed_ + kCalmAfter && now < last_pass_ + kCalmPass) return;
-  last_pass_ = now;
   roster_.refresh();
   if (!roster_.wants(host_)) return on_done_();
   for (const std::string& ending : endings) spdlog::warn(ending);

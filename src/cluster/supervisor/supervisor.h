@@ -25,9 +25,12 @@ class Supervisor {
   // Stops the host's nodes on another thread, which then calls `on_stopped`. If the loop runs
   // meanwhile the supervisor only answers calls, so that a slow stop is not taken for silence.
   std::future<void> stop_host(Task on_stopped);
+  // Call it when a child has ended, which it would otherwise notice only in half a second.
+  void wake();
 
  private:
   void tick();
+  void make_a_pass();
   void follow_roster();
   void follow_hosts_that_were_alone();
   void demote_silent_hosts();
@@ -53,11 +56,10 @@ class Supervisor {
   std::vector<std::string> to_stop_;
   std::map<std::string, Time> watched_since_;  // by host
   Time disturbed_;                             // by an exit, or a change of the roster
-  Time last_pass_;
   std::optional<ChildProcess> drain_;
   Time next_drain_;
   bool stopping_ = false;
-  Ticker ticker_;
+  Deferred tick_{loop_, [this] { tick(); }};
   Ticker gossip_ticker_;
   Ticker warning_ticker_;
   Ticker log_ticker_;

@@ -46,7 +46,7 @@ struct OsLoop::Parts {
 
   void schedule(Time due, Task task) {
     const auto position = timed_tasks.emplace(due, std::move(task));
-    if (position == timed_tasks.begin()) set_alarm();
+    if (position == timed_tasks.begin() && !is_releasing) set_alarm();
   }
 
   void set_alarm() {
@@ -61,7 +61,12 @@ struct OsLoop::Parts {
     while (!timed_tasks.empty() && timed_tasks.begin()->first <= now) {
       asio::post(context, std::move(timed_tasks.extract(timed_tasks.begin()).mapped()));
     }
-    if (!timed_tasks.empty()) set_alarm();
+    // Once, after those tasks, most of which ask for their next tick.
+    if (std::exchange(is_releasing, true)) return;
+    asio::post(context, [this] {
+      is_releasing = false;
+      if (!timed_tasks.empty()) set_alarm();
+    });
   }
 
   void offload(ThreadPool& pool, Task work, Task done) {
@@ -106,6 +111,7 @@ struct OsLoop::Parts {
   std::multimap<Time, Task> timed_tasks;        // Unlike Asio's timers, it keeps ties in order.
   std::list<std::pair<Time, Task>> long_tasks;  // each with when it was given
   bool awaits_turn = false;
+  bool is_releasing = false;
   ThreadPool lanes[6];  // by Lane
   ThreadPool lookups{"lookup", kLookupThreads};
 };

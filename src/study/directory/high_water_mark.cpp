@@ -101,6 +101,10 @@ void FileHighWaterMark::raise(uint64_t index) {
   }
   index = std::max({index, first, second});
   if (index == std::min(first, second) || directory_.is_replaced()) return;
+  // A new file takes several times the work. While both are sound, a torn one leaves its twin.
+  const auto overwrite = [&](const auto& file) { return overwrite_file(file, mark_of(index)); };
+  if (has_raised_ && std::min(first, second) > 1 && std::ranges::all_of(twins(file_), overwrite))
+    return;
   for (const auto& file : twins(file_)) {
     try {
       replace_file(file, mark_of(index));
@@ -109,6 +113,7 @@ void FileHighWaterMark::raise(uint64_t index) {
       if (!overwrite_file(file, mark_of(index))) throw;
     }
   }
+  has_raised_ = true;
   std::error_code ignored;
   for (const auto& file : twins(file_.parent_path() / kCreated))
     std::filesystem::remove(reach(file), ignored);

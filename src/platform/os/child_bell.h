@@ -1,0 +1,22 @@
+#pragma once
+
+#include "platform/os/descriptor.h"
+
+namespace quorra::inline platform {
+
+// A descriptor that becomes readable when a child process ends. It handles SIGCHLD, so a process
+// may have only one at a time.
+class ChildBell {
+ public:
+  ChildBell();
+  ChildBell(const ChildBell&) = delete;
+  ~ChildBell();
+
+  int descriptor() const { return event_.get(); }
+  void hush() const;
+
+ private:
+  Descriptor event_;
+};
+
+}  // namespace quorra::inline platform
