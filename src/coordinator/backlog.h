@@ -19,7 +19,8 @@ class Backlog {
   // those who found no room are waiting to call again.
   void note(Time now, Duration of_network) {
     const Duration elapsed = now - std::exchange(noted_at_, now);
-    const Duration of_loop = std::min(elapsed - 2 * study::kLeaderTick, study::kLeaderPausedAfter);
+    const Duration of_loop =
+        std::min(elapsed - study::kCalmLeaderTick - study::kLeaderTick, study::kLeaderPausedAfter);
     span_ =
         std::clamp<Duration>(std::max({of_network, of_loop, span_ - elapsed}), 0s, kLongestLine);
   }

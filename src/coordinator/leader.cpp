@@ -45,8 +45,14 @@ Leader::Leader(Loop& loop, protocol::InboundChannels& inbound, MetaStore& store,
       last_tick_(loop.now()),
       last_in_company_(loop.now()),
       step_(
-          loop, [this] { step(); }, step_delay(config.layout)),
-      ticker_(loop, study::kLeaderTick, [this] { tick(); }) {}
+          loop,
+          [this] {
+            step();
+            if (!is_calm()) tick_.request_by(context_.now() + study::kLeaderTick);
+          },
+          step_delay(config.layout)) {
+  tick_.request_by(loop.now() + loop.until_tick(study::kLeaderTick));
+}
 
 void Leader::request_step() {
   step_.request(epochs_.ranks_are_waiting()
@@ -111,7 +117,7 @@ void Leader::submit(std::vector<protocol::Operation> operations, Coordinator::Re
   if (!operations.empty() && !context_.serving()) {
     return context_.loop.after({}, [reader = std::move(reader)] { reader(nullptr); });
   }
-  Sequencer::Ticket ticket = 0;
+  Sequencer::Ticket ticket = sequencer_.hurry();  // a reader sees whoever has been admitted
   for (protocol::Operation& operation : operations)
     ticket = sequencer_.submit(std::move(operation));
   readers_.add(std::move(reader), ticket);
@@ -135,10 +141,33 @@ void Leader::tick() {
   }
   if (context_.serving()) attempts_.fence_the_dead();
   if (takeover_.complete() && founded()) stragglers_.tick(reach_);
-  if (++ticks_ % (study::kLeaderHeartbeat / study::kLeaderTick) == 0) send_heartbeats();
+  const Time next = context_.now() + until_next_tick();
+  tick_.request_by(next);
+  if (next - last_heartbeat_ > study::kLeaderHeartbeat + study::kLeaderTick / 2) send_heartbeats();
   if (was_paused) last_with_quorum_ = context_.now();
   yield_if_isolated();
   yield_if_without_quorum();
+}
+
+// Whatever happens asks for a step of its own. So ticks need be quick only while some clock is
+// running: a run waits for its copies, the study is being repaired, or a report or a renewal is
+// overdue.
+bool Leader::is_calm() const {
+  const auto is_punctual = [this](const auto& view) {
+    const RankView& rank = view.second;
+    return rank.down() || (rank.up() && context_.now() - rank.silent_since <
+                                            study::kReportPeriod + study::kLeaderTick / 2);
+  };
+  return context_.serving() && published_index() == context_.ledger.head().index &&
+         attempts_.sealed().empty() && placement_.settled() && placement_.fully_replicated() &&
+         sessions_.backlog() == 0s && election_.lease_is_fresh(study::kCalmLeaderTick) &&
+         std::ranges::all_of(sessions_.views(), is_punctual);
+}
+
+Duration Leader::until_next_tick() const {
+  if (!is_calm()) return context_.loop.until_tick(study::kLeaderTick);
+  const Duration wait = context_.loop.until_tick(study::kCalmLeaderTick);
+  return wait > study::kCalmLeaderTick ? wait - study::kCalmLeaderTick : wait;
 }
 
 void Leader::step() {
@@ -256,6 +285,7 @@ void Leader::direct_ranks(bool always) {
 }
 
 void Leader::send_heartbeats() {
+  last_heartbeat_ = context_.now();
   wire::Coordinators list{{context_.config.card.address}};
   if (context_.serving()) list.published = context_.published_head();
   for (const protocol::NodeCard& card : election_.coordinators()) {

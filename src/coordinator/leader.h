@@ -40,6 +40,8 @@ class Leader {
   bool may_publish(uint64_t index);
   void resign(const std::string& why, Duration pause = {});
   void tick();
+  bool is_calm() const;
+  Duration until_next_tick() const;
   void step();
   void step_after_takeover();
   void register_newcomers();
@@ -77,14 +79,14 @@ class Leader {
   uint64_t sequence_ = 0;
   std::map<RankName, Sequencer::Ticket> registrations_;  // the last of each
   Sequencer::Ticket timers_ticket_ = 0;
-  uint64_t ticks_ = 0;
+  Time last_heartbeat_ = context_.now();
   Time last_tick_;
   Time last_in_company_;
   Time last_with_quorum_ = context_.now();
   uint64_t head_with_quorum_ = 0;     // the ledger's length then
   std::vector<RankName> unreadable_;  // those of the last note_unreadable() that were up
   Deferred step_;
-  Ticker ticker_;
+  Deferred tick_{context_.loop, [this] { tick(); }};
 };
 
 }  // namespace quorra::coordinator

@@ -12,6 +12,7 @@ namespace quorra::study {
 // Heartbeats: how often a process speaks when it has nothing to say.
 
 constexpr Duration kLeaderTick = 100ms;
+constexpr Duration kCalmLeaderTick = 250ms;
 constexpr Duration kLeaderHeartbeat = 800ms;  // to solvers and ranks
 constexpr Duration kDirectivePeriod = 500ms;  // the leader repeats its directive to each rank
 constexpr Duration kRankTick = 250ms;
@@ -56,7 +57,7 @@ static_assert(kCalmPollPeriod < kEtcdSilence,
               "A coordinator must not think etcd silent merely because it has not asked.");
 static_assert(kLeaseLifetime + kCalmPollPeriod < kNoQuorumTimeout,
               "A leader must not make way on the word of a standby that has died.");
-static_assert(kLeaderTick < kLeaderPausedAfter,
+static_assert(2 * kCalmLeaderTick < kLeaderPausedAfter,
               "If every tick looked like a pause, no rank would ever be found silent.");
 static_assert(kLeaseLifetime + kUrgentPollPeriod < kAbstention,
               "A standby must see the post vacant before the leader that resigned stands again, "

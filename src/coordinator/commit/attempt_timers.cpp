@@ -24,7 +24,7 @@ void Attempts::hear(Watch& watch, protocol::ChannelId channel_id) {
   const Time now = context_.now();
   const Duration timeout = context_.config.silence_timeout;
   if (now - watch.silent_since > timeout / 2) stragglers_until_ = now + timeout / 4;
-  watch.channel_id = channel_id;
+  if (watch.channel_id != channel_id) attend_to(std::exchange(watch.channel_id, channel_id));
   watch.last_heard = watch.silent_since = now;
 }
 
@@ -97,7 +97,9 @@ void Attempts::fence_the_dead() {
   if (context_.now() >= next_look_) look_for_the_overdue();
   if (context_.now() - timers_saved_at_ >= kTimerPeriod) {
     timers_saved_at_ = context_.now();
+    mean_age_ = {};
     for (const auto& [token, watch] : watches_) {
+      mean_age_ += (timers_saved_at_ - watch.began) / std::ssize(watches_);
       if (!watch.resting_until && context_.inbound.queued_bytes(watch.channel_id) == 0)
         send_step_timer(watch);
     }

@@ -17,6 +17,7 @@ constexpr uint32_t kCallAgainMilliseconds = 1000;
 constexpr Duration kBetweenWarnings = 10min;
 // New runs wait while this many, or the study's concurrency, wait for their acknowledgment.
 constexpr uint32_t kLeastBacklog = 64;
+constexpr Duration kLeastAgeForLeisure = 2s, kLongestLeisure = 2s;
 constexpr size_t kLongestReason = 4000;
 constexpr char kNoDescriptors[] = "the servers have no file descriptors to spare";
 
@@ -41,8 +42,26 @@ void Attempts::receive(protocol::ChannelId channel_id, const wire::Attach& attac
   caller.told_to_wait.reset();
   caller.senders = attach.senders;
   caller.seen = attach.seen;
-  served_at_.reset();
+  attend_to(channel_id);
   context_.changed();
+}
+
+void Attempts::attend_to(protocol::ChannelId channel_id) {
+  if (!callers_.contains(channel_id)) return;
+  unsettled_.insert(channel_id);
+  served_at_.reset();
+}
+
+void Attempts::count_links(Caller& caller, uint32_t senders) {
+  const uint32_t before = std::exchange(caller.linked_senders, senders);
+  if (senders > 0) ++linked_[senders];
+  if (before > 0 && --linked_.at(before) == 0) linked_.erase(before);
+}
+
+void Attempts::drop_caller(protocol::ChannelId channel_id) {
+  count_links(callers_.at(channel_id), 0);
+  callers_.erase(channel_id);
+  unsettled_.erase(channel_id);
 }
 
 // Each live attempt has a descriptor set aside, even if it has yet to find this leader. Solvers
@@ -73,23 +92,18 @@ void Attempts::hang_up_on_silent_callers() {
   std::erase_if(turned_away_, [this](const auto& run) {
     return context_.now() - run.second > study::kTimeToReconnect;
   });
-  std::erase_if(callers_, [this](const auto& entry) {
-    const auto& [channel_id, caller] = entry;
-    const bool silent = caller.told_to_wait &&
-                        sessions_.heard_until() - *caller.told_to_wait > study::kSolverSilence;
-    if (silent) context_.inbound.dismiss(channel_id);
-    return silent;
-  });
+  for (const protocol::ChannelId channel_id : std::set(unsettled_)) {
+    const std::optional<Time> told = callers_.at(channel_id).told_to_wait;
+    if (!told || sessions_.heard_until() - *told <= study::kSolverSilence) continue;
+    context_.inbound.dismiss(channel_id);
+    drop_caller(channel_id);
+  }
 }
 
 LinkRoom& Attempts::link_room() {
   if (link_room_) return *link_room_;
   link_room_.emplace(context_, sessions_);
-  for (const auto& [channel_id, caller] : callers_) {
-    if (watches_.contains(caller.token) || admitting_.contains(caller.token)) {
-      link_room_->take(caller.senders);
-    }
-  }
+  for (const auto& [senders, attempts] : linked_) link_room_->take(senders, attempts);
   return *link_room_;
 }
 
@@ -108,7 +122,8 @@ void Attempts::receive(protocol::ChannelId channel_id, const wire::Abandon& aban
       callers_.try_emplace(channel_id, Caller{.told_to_wait = context_.now()}).first->second;
   caller.token = abandon.token;
   caller.abandon = abandon;
-  served_at_.reset();
+  sequencer_.hurry();
+  attend_to(channel_id);
   context_.changed();
 }
 
@@ -116,7 +131,10 @@ void Attempts::receive(protocol::ChannelId channel_id, const wire::Progress& pro
   const auto caller = callers_.find(channel_id);
   if (caller == callers_.end() || !context_.ledger.extends(caller->second.seen)) return;
   const auto found = watches_.find(caller->second.token);
-  if (found == watches_.end()) return;
+  if (found == watches_.end()) {
+    if (progress.sealed) sequencer_.hurry();  // It says so again when its admission is repeated.
+    return;
+  }
   Watch& watch = found->second;
   hear(watch, channel_id);
   if (progress.slabs_sent > watch.slabs_sent) {
@@ -144,8 +162,9 @@ void Attempts::receive(protocol::ChannelId channel_id, const wire::Progress& pro
 
 void Attempts::forget(protocol::ChannelId channel_id) {
   descriptors_taken_.reset();
-  const auto caller = callers_.extract(channel_id);
-  const auto found = caller ? watches_.find(caller.mapped().token) : watches_.end();
+  if (!callers_.contains(channel_id)) return;
+  const auto found = watches_.find(callers_.at(channel_id).token);
+  drop_caller(channel_id);
   if (found == watches_.end()) return;
   Time& silent_since = found->second.silent_since;
   silent_since = std::min(silent_since, context_.now());  // the rest of a rest is not owed
@@ -155,25 +174,61 @@ bool Attempts::waits_for_ranks(Token token) const {
   return std::ranges::count(sealed_, token) > 0 || std::ranges::count(unbuffered_, token) > 0;
 }
 
+void Attempts::watch(const protocol::Attempt& attempt) {
+  const Time now = context_.now();
+  const protocol::LedgerState& ledger = context_.appended();
+  const protocol::AttemptTimer timer = ledger.timer_of(attempt.token);
+  watches_.emplace(attempt.token, Watch{.began = now,
+                                        .admitted_here = admitting_.contains(attempt.token),
+                                        .silent_since = now - timer.silent_ms * 1ms,
+                                        .last_progress = now,
+                                        .slabs_sent = timer.slabs_sent});
+  if (!attempt.unbuffered) return;
+  const auto run_of = [&](Token token) { return ledger.find(token)->run; };
+  unbuffered_.insert(std::ranges::upper_bound(unbuffered_, attempt.run, {}, run_of), attempt.token);
+}
+
+// After the first time, it looks only at the attempts that have begun or ended.
 void Attempts::follow_ledger() {
   const protocol::LedgerState& ledger = context_.appended();
-  if (std::exchange(followed_index_, ledger.index()) == ledger.index()) return;
-  const Time now = context_.now();
-  unbuffered_.clear();
-  for (RunId run : ledger.running()) {
-    const protocol::Attempt& attempt = ledger.open_attempt(run);
-    if (attempt.unbuffered) unbuffered_.push_back(attempt.token);
-    if (attempt.token == 0 || watches_.contains(attempt.token)) continue;
-    const protocol::AttemptTimer timer = ledger.timer_of(attempt.token);
-    watches_.emplace(attempt.token, Watch{.began = now,
-                                          .admitted_here = admitting_.contains(attempt.token),
-                                          .silent_since = now - timer.silent_ms * 1ms,
-                                          .last_progress = now,
-                                          .slabs_sent = timer.slabs_sent});
+  const uint64_t followed = std::exchange(followed_index_, ledger.index());
+  if (followed == ledger.index()) return;
+  if (followed == 0) {
+    followed_ends_ = ledger.attempts_ended();
+    for (const RunId run : ledger.running()) {
+      if (ledger.open_attempt(run).token != 0) watch(ledger.open_attempt(run));
+    }
   }
-  std::erase_if(watches_, [&](const auto& watch) { return !ledger.find(watch.first)->open(); });
-  std::erase_if(sealed_, [&](Token token) { return !watches_.contains(token); });
-  std::erase_if(admitting_, [&](const auto& admit) { return ledger.find(admit.first); });
+  for (; followed_ends_ < ledger.attempts_ended(); ++followed_ends_) {
+    if (const auto ended = watches_.extract(ledger.ended(followed_ends_).token))
+      attend_to(ended.mapped().channel_id);
+  }
+  const auto has_ended = [this](Token token) { return !watches_.contains(token); };
+  std::erase_if(sealed_, has_ended);
+  std::erase_if(unbuffered_, has_ended);
+  std::erase_if(admitting_, [&](const auto& admit) {
+    const protocol::Attempt* attempt = ledger.find(admit.first);
+    if (attempt && attempt->open()) watch(*attempt);
+    return attempt != nullptr;
+  });
+  QUORRA_CHECK(watches_.size() == ledger.live_attempts());
+}
+
+void Attempts::serve_callers() {
+  turn_away_those_ahead();
+  for (auto next = unsettled_.begin(); next != unsettled_.end();) {
+    const protocol::ChannelId channel_id = *next++;
+    Caller& caller = callers_.at(channel_id);
+    if (serve(channel_id, caller)) {
+      drop_caller(channel_id);
+      continue;
+    }
+    const auto watch = watches_.find(caller.token);
+    const bool is_live = watch != watches_.end();
+    count_links(caller, is_live || admitting_.contains(caller.token) ? caller.senders : 0);
+    if (is_live && watch->second.channel_id == channel_id && !caller.told_to_wait)
+      unsettled_.erase(channel_id);
+  }
 }
 
 void Attempts::step() {
@@ -182,12 +237,7 @@ void Attempts::step() {
   descriptors_taken_.reset();
   // Only a caller's request, or the ledger, gives serve() anything to do.
   const std::pair indices(context_.appended().index(), context_.published().index());
-  if (std::exchange(served_at_, indices) != indices) {
-    turn_away_those_ahead();
-    for (auto it = callers_.begin(); it != callers_.end();) {
-      it = serve(it->first, it->second) ? callers_.erase(it) : std::next(it);
-    }
-  }
+  if (std::exchange(served_at_, indices) != indices) serve_callers();
   send_new_routes();
 }
 
@@ -210,13 +260,14 @@ void Attempts::send_new_routes() {
 }
 
 void Attempts::turn_away_those_ahead() {
-  std::erase_if(callers_, [this](const auto& each) {
-    const auto& [channel_id, caller] = each;
-    if (context_.ledger.extends(caller.seen)) return false;
+  for (auto next = unsettled_.begin(); next != unsettled_.end();) {
+    const protocol::ChannelId channel_id = *next++;
+    const protocol::Head seen = callers_.at(channel_id).seen;
+    if (context_.ledger.extends(seen)) continue;
     context_.inbound.send(channel_id, wire::Behind{});
-    seen_elsewhere_ = caller.seen;
-    return true;
-  });
+    seen_elsewhere_ = seen;
+    drop_caller(channel_id);
+  }
 }
 
 bool Attempts::serve(protocol::ChannelId channel_id, Caller& caller) {
@@ -239,10 +290,7 @@ bool Attempts::serve(protocol::ChannelId channel_id, Caller& caller) {
     hear(watch->second, channel_id);
     watch->second.order = {};
     watch->second.routes_version = context_.appended().placement_version();
-    context_.inbound.send(channel_id, wire::Admitted{context_.appended().find(caller.token)->number,
-                                                     protocol::routes_of(context_.appended()),
-                                                     context_.published_head(),
-                                                     context_.appended().settings().concurrency});
+    send_admission(channel_id, context_.appended().find(caller.token)->number);
   }
   if (auto abandon = std::exchange(caller.abandon, std::nullopt)) {
     fence(caller.token, {.reason = std::move(abandon->reason),
@@ -253,6 +301,12 @@ bool Attempts::serve(protocol::ChannelId channel_id, Caller& caller) {
 }
 
 void Attempts::consider(protocol::ChannelId channel_id, Caller& caller) {
+  // Whether this is a duplicate or a retry can be told once its rival is in the ledger.
+  const auto is_rival = [&](const auto& other) { return other.second.run == caller.request->run; };
+  if (sequencer_.owes_an_entry() && std::ranges::any_of(admitting_, is_rival)) {
+    sequencer_.hurry();
+    return;
+  }
   if (std::string reason = why_wait(caller); !reason.empty()) {
     turned_away_[caller.request->run] = context_.now();
     caller.request.reset();
@@ -265,7 +319,29 @@ void Attempts::consider(protocol::ChannelId channel_id, Caller& caller) {
   turned_away_.erase(caller.request->run);
   link_room().take(caller.senders);
   admitting_[caller.token] = *caller.request;
-  sequencer_.submit(*caller.request);
+  if (!admit_ahead_of_the_ledger(channel_id, caller)) sequencer_.submit(*caller.request);
+}
+
+// Where many long runs are under way, the ranks need not know of a new one for a while. So its
+// Admit can share the next Commit's entry (journal/cost-of-a-run.md).
+bool Attempts::admit_ahead_of_the_ledger(protocol::ChannelId channel_id, const Caller& caller) {
+  if (watches_.size() <= study::kRunsDue || mean_age_ < kLeastAgeForLeisure ||
+      caller.request->unbuffered || caller.abandon || !sequencer_.is_at_leisure() ||
+      !in_order_for(kLongestLeisure)) {
+    return false;
+  }
+  const std::optional<uint32_t> attempt = context_.appended().would_admit(*caller.request);
+  if (!attempt) return false;
+  sequencer_.submit_at_leisure(*caller.request, std::min(mean_age_ / 8, kLongestLeisure));
+  send_admission(channel_id, *attempt);
+  return true;
+}
+
+void Attempts::send_admission(protocol::ChannelId channel_id, uint32_t attempt) {
+  context_.inbound.send(
+      channel_id,
+      wire::Admitted{attempt, protocol::routes_of(context_.appended()), context_.published_head(),
+                     context_.appended().settings().concurrency});
 }
 
 // Unbuffered attempts may have half of the slots. A single slot is shared by taking turns.

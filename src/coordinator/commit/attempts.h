@@ -71,6 +71,7 @@ class Attempts {
     protocol::Head seen;
     std::optional<protocol::Admit> request;  // until it has been answered
     uint32_t senders = 0;
+    uint32_t linked_senders = 0;  // as it is counted in `linked_`
     Time first_asked;
     std::optional<Time> told_to_wait;      // until it asks again
     std::optional<wire::Abandon> abandon;  // until it has been submitted
@@ -115,6 +116,14 @@ class Attempts {
   LinkRoom& link_room();
   void warn_of_descriptors(const std::string& node);
   void follow_ledger();
+  void watch(const protocol::Attempt& attempt);
+  // Whatever gives serve() something to do for a caller, other than the ledger, calls this.
+  void attend_to(protocol::ChannelId channel_id);
+  void serve_callers();
+  void count_links(Caller& caller, uint32_t senders);
+  void drop_caller(protocol::ChannelId channel_id);
+  bool admit_ahead_of_the_ledger(protocol::ChannelId channel_id, const Caller& caller);
+  void send_admission(protocol::ChannelId channel_id, uint32_t attempt);
   // Returns whether the caller has been told its outcome.
   bool serve(protocol::ChannelId channel_id, Caller& caller);
   void send_new_routes();
@@ -153,7 +162,11 @@ class Attempts {
   std::optional<Time> launcher_replaced_;
   Sequencer& sequencer_;
   std::map<protocol::ChannelId, Caller> callers_;
+  // All the callers but those that have been answered, and are heard as a live attempt's solver.
+  std::set<protocol::ChannelId> unsettled_;
+  std::map<uint32_t, size_t> linked_;  // how many admitted callers have so many senders
   std::map<Token, Watch> watches_;
+  Duration mean_age_{};  // of those, at the last look
   std::map<Token, protocol::Admit> admitting_;
   std::map<RunId, Time> turned_away_;  // when each was last told to call again
   std::vector<Token> sealed_;
@@ -174,6 +187,7 @@ class Attempts {
   Time next_warning_;
   uint64_t seals_seen_ = 0;
   uint64_t followed_index_ = 0;
+  size_t followed_ends_ = 0;
   // The appended and published indices when the callers were last served, unless one has spoken
   // since.
   std::optional<std::pair<uint64_t, uint64_t>> served_at_;

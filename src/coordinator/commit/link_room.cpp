@@ -14,8 +14,8 @@ std::optional<RankName> LinkRoom::full_rank(uint32_t senders) {
   return std::nullopt;
 }
 
-void LinkRoom::take(uint32_t senders) {
-  for (const auto& [name, links] : links_of(senders)) taken_[name] += links;
+void LinkRoom::take(uint32_t senders, size_t attempts) {
+  for (const auto& [name, links] : links_of(senders)) taken_[name] += links * attempts;
 }
 
 const LinkRoom::Links& LinkRoom::links_of(uint32_t senders) {

@@ -16,7 +16,7 @@ class LinkRoom {
   // A rank without room for an attempt with so many senders, if there is one. The first attempt
   // always fits.
   std::optional<RankName> full_rank(uint32_t senders);
-  void take(uint32_t senders);
+  void take(uint32_t senders, size_t attempts = 1);
 
  private:
   using Links = std::map<RankName, uint64_t>;

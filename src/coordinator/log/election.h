@@ -65,7 +65,9 @@ class Election {
   bool in_touch() const;
   // False once the lease may have lapsed, by this process's clock. The leader key is not proof
   // enough, since an etcd that goes back to older data could bring it back.
-  bool lease_is_fresh() const { return lease_ != 0 && loop_.now() < lease_fresh_until_; }
+  bool lease_is_fresh(Duration ahead = {}) const {
+    return lease_ != 0 && loop_.now() + ahead < lease_fresh_until_;
+  }
   // The ledger is known to have been published this far.
   uint64_t published() const { return published_; }
 

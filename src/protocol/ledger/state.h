@@ -104,6 +104,9 @@ class LedgerState {
   std::optional<Attempt> attempt(RunId run, uint32_t number) const;
   // The attempt with this token, or null.
   const Attempt* find(Token token) const;
+  size_t live_attempts() const { return live_.size(); }
+  // The number that its attempt would have, if it came next and is sure to be live then.
+  std::optional<uint32_t> would_admit(const Admit& admit) const;
   // The timer that was last recorded for a live attempt; zeros if there is none.
   AttemptTimer timer_of(Token token) const;
   // The runs whose last attempt is open.

@@ -1,0 +1,78 @@
+// Among many long runs, a new one is admitted before the ledger has it.
+#include <gmock/gmock.h>
+
+#include "sim/simulated_study.h"
+
+namespace quorra::simulated {
+namespace {
+
+constexpr RunId kUnderWay = 50, kNew = 60;
+
+class AmongLongRuns : public testing::Test {
+ protected:
+  AmongLongRuns() {
+    for (RunId run = 0; run < kUnderWay; ++run) study.start_run(run, 1, {.mesh = 0, .senders = 1});
+    study.world.run_for(20s);
+  }
+
+  Solver& admit(RunId run) {
+    Solver& solver = study.launch(run, {.mesh = 0, .senders = 1, .stop_after_steps = 1});
+    study.await("its admission", [&] { return solver.admitted(); });
+    return solver;
+  }
+
+  SimulatedStudy study{{.coordinators = 2, .runs = 100}};
+};
+
+TEST_F(AmongLongRuns, OneEntryAdmitsARunAndCommitsAnother) {
+  const uint64_t before = study.status().published;
+  admit(kNew);
+  study.world.run_for(500ms);
+  ASSERT_TRUE(study.finish(study.solvers.front()).counted);
+  EXPECT_EQ(study.status().published, before + 1);
+  EXPECT_TRUE(study.status().slabs_sent.contains(kNew));
+}
+
+TEST_F(AmongLongRuns, AnAdmissionIsRecordedThoughNothingIsCommitted) {
+  admit(kNew);
+  study.world.run_for(3s);
+  EXPECT_TRUE(study.status().slabs_sent.contains(kNew));
+}
+
+TEST_F(AmongLongRuns, AReaderSeesWhoeverHasBeenAdmitted) {
+  admit(kNew);
+  EXPECT_EQ(study.state_of(kNew), protocol::RunState::kRunning);
+}
+
+TEST_F(AmongLongRuns, AShortOneIsNotKeptWaiting) {
+  Solver& solver = study.launch(kNew, {.senders = 1, .steady = true});
+  const Time began = study.world.now();
+  EXPECT_TRUE(study.finish(solver).counted);
+  EXPECT_LT(study.world.now() - began, 500ms);
+}
+
+TEST_F(AmongLongRuns, OneThatOnlyADeadLeaderKnewOfCounts) {
+  Solver& solver = admit(kNew);
+  study.leader()->node().kill();
+  EXPECT_TRUE(study.finish(solver).counted);
+}
+
+TEST_F(AmongLongRuns, ADuplicateOrAnotherMeshIsNeverAdmitted) {
+  admit(kNew);
+  for (Solver* solver : {&study.launch(kNew), &study.launch(kNew + 1, {.mesh = 1})}) {
+    bool was_admitted = false;
+    study.await("its refusal", [&] {
+      was_admitted |= solver->admitted();
+      return solver->outcome().has_value();
+    });
+    EXPECT_FALSE(was_admitted);
+  }
+}
+
+TEST_F(AmongLongRuns, ARetryOfOneThatDiedAtOnceCounts) {
+  admit(kNew).kill();
+  EXPECT_TRUE(study.finish(study.launch(kNew)).counted);
+}
+
+}  // namespace
+}  // namespace quorra::simulated
