@@ -2,7 +2,7 @@
 //
 // A lock may say that something runs, but its absence proves nothing: a file server may drop it,
 // and some grant it to each machine separately. So its holder also writes in the lock's file who it
-// is, and the time, twice a second. Its own machine can then look for the process, and others can
+// is, and the time, once a second. Its own machine can then look for the process, and others can
 // watch for that heartbeat. They may still take a frozen machine for a dead one, which is why a
 // node's disk is fenced as well (os_disk.h).
 #pragma once
