@@ -9,12 +9,19 @@ constexpr Duration kLongestIdle = 10min;  // as long as a pin lasts by default
 // One that was read this recently does not make way for another. If they do not all fit, taking
 // turns would have every one rebuilt for every map.
 constexpr Duration kInUse = 10s;
+constexpr Duration kShownFor = 30s;  // as long as a map pins its epoch
 constexpr size_t kMostKept = 4096;  // even if they are empty
 constexpr uint64_t kBookkeepingOfSlab = 512;
 
 // As if it shared nothing with the newest state, as it soon does not.
 uint64_t bytes_of_slab(const estimator::SlabState& slab) {
   return std::max(slab.bytes_apart_from({}), slab.backlog_bytes()) + kBookkeepingOfSlab;
+}
+
+uint64_t bytes_of_state(const ShardState& state) {
+  uint64_t bytes = 0;
+  for (const estimator::SlabState& slab : state.slabs) bytes += bytes_of_slab(slab);
+  return bytes;
 }
 
 }  // namespace
@@ -96,10 +103,26 @@ std::shared_ptr<PastState> PastStates::of(ShardId shard, Label label, Time now) 
 
 void PastStates::hold(ShardId shard, const ShardState& state, Time now) {
   if (!kept_.contains({shard, state.label.epoch, state.label.proposal})) {
-    for (const estimator::SlabState& slab : state.slabs) memory_->lacked += bytes_of_slab(slab);
+    memory_->lacked += bytes_of_state(state);
     trim(memory_->room, now);
   }
   of(shard, state.label, now - kInUse)->keep(state);
+}
+
+void PastStates::note_shown(ShardId shard, const ShardState& state, Time now) {
+  const Key key(shard, state.label.epoch, state.label.proposal);
+  auto& last = shown_[shard];
+  if (last.second == key || kept_.contains(key)) return;
+  if (by_use_.contains(last)) drop(last.second);
+  last = {now - kLongestIdle + kShownFor, key};
+  if (bytes() + bytes_of_state(state) <= memory_->room)
+    of(shard, state.label, last.first)->keep(state);
+}
+
+void PastStates::drop(Key key) {
+  const Kept kept = std::move(kept_.extract(key).mapped());
+  kept.state->close();
+  by_use_.erase({kept.used, key});
 }
 
 void PastStates::trim(uint64_t room, Time now) {
@@ -109,8 +132,7 @@ void PastStates::trim(uint64_t room, Time now) {
     const auto [used, key] = *by_use_.begin();
     const uint64_t wanted = bytes() + (now - used >= kInUse ? lacked : 0);
     if (wanted <= room && now - used < kLongestIdle && kept_.size() <= kMostKept) break;
-    kept_.extract(key).mapped().state->close();
-    by_use_.erase(by_use_.begin());
+    drop(key);
   }
   QUORRA_CHECK(kept_.size() == by_use_.size());
 }

@@ -218,6 +218,7 @@ void Reads::answer(protocol::ChannelId reader, wire::Read read) {
     }
     const Time now = context_.loop.now();
     if (state && read.steps.empty()) past_.hold(read.shard, *state, now);
+    if (state) past_.note_shown(read.shard, *state, now);
     const auto past = state ? nullptr : past_.of(read.shard, {read.epoch, read.proposal}, now);
     work = [&arithmetic = context_.arithmetic, read, state, past, recipe, reply] {
       compute(arithmetic, for_estimator(read), state, past.get(), *recipe, *reply);

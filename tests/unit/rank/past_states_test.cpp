@@ -72,6 +72,19 @@ TEST_F(PastEpochs, APinDisplacesOnlyWhatNobodyIsReading) {
   EXPECT_LE(past.bytes(), kRoomForTwo);
 }
 
+TEST_F(PastEpochs, OnlyTheLastThatWasShownIsKeptAndBrieflyUnlessItIsReadAgain) {
+  past.note_shown(0, {{1, 1}, {slab_of(0)}}, now);
+  past.note_shown(0, {{2, 1}, {slab_of(0)}}, now);
+  EXPECT_LT(past.bytes(), 2 * kSlabBytes);
+  EXPECT_THAT(read(at(2), {0}), IsEmpty());
+  past.note_shown(0, {{3, 1}, {slab_of(0)}}, now);
+  past.trim(kRoomForTwo, now += 1min);
+  EXPECT_LT(past.bytes(), 2 * kSlabBytes);
+  past.note_shown(0, {{4, 1}, {slab_of(0), slab_of(1)}}, now);
+  past.trim(kRoomForTwo, now);
+  EXPECT_THAT(read(at(2), {0}), IsEmpty());
+}
+
 TEST_F(PastEpochs, MemoryIsGivenBackAsSoonAsItIsNeededOrIdle) {
   read(at(1), {0, 1});
   past.trim(kSlabBytes, now);
