@@ -109,6 +109,7 @@ class Launcher {
   bool is_suspect(RunId run) const;
   std::vector<protocol::Claim> choose_runs();
   void start(const std::vector<protocol::Attempt>& granted);
+  void start_together(std::span<const protocol::Attempt> attempts);
   const char* how_it_gives_up() const;
   Ending refused(const StartRefused& refusal) const;
   std::optional<Ending> ending(const Jobs& jobs);

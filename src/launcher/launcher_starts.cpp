@@ -189,31 +189,49 @@ std::vector<protocol::Claim> Launcher::choose_runs() {
 }
 
 void Launcher::start(const std::vector<protocol::Attempt>& granted) {
-  for (auto attempt = granted.begin(); attempt != granted.end(); ++attempt) {
-    const JobId id = {attempt->run, attempt->number};
-    try {
+  std::vector<protocol::Fence> fences;
+  for (size_t first = 0; first < granted.size(); first += Scheduler::kStartedTogether) {
+    const auto some = std::span(granted).subspan(
+        first, std::min(Scheduler::kStartedTogether, granted.size() - first));
+    if (fences.empty()) start_together(some);
+    for (const protocol::Attempt& attempt : some) {
+      if (!watched_.contains({attempt.run, attempt.number}))
+        fences.push_back({attempt.run, attempt.number, refusal_.value().what(), false});
+    }
+  }
+  if (fences.empty()) return;
+  backoff_ = std::clamp(2 * backoff_, kShortestBackoff, kLongestBackoff);
+  next_start_ = now_ + backoff_;
+  spdlog::warn("run {} did not start, so none will for {}: {}", fences.front().run,
+               std::chrono::round<std::chrono::seconds>(backoff_), fences.front().reason);
+  servers_.fence(fences);
+  follow_the_ledger();
+}
+
+// Those that start are watched, and `refusal_` says why any did not.
+void Launcher::start_together(std::span<const protocol::Attempt> attempts) {
+  refusal_.reset();
+  std::vector<JobId> lined_up;
+  try {
+    for (const protocol::Attempt& attempt : attempts) {
+      const JobId id = {attempt.run, attempt.number};
       const uint32_t slot = scheduler_.slot_for(id.run);
       JobSpec spec = workspace_.prepare_in(slot, id);
       spec.slot = slot;
       spec.environment[kSlotVariable] = std::to_string(slot);
       spec.environment[study::kNotifyVariable] = config_.notify;
-      scheduler_.start(id, spec);
-    } catch (const StartRefused& refusal) {
-      refusal_ = refusal;
-      backoff_ = std::clamp(2 * backoff_, kShortestBackoff, kLongestBackoff);
-      next_start_ = now_ + backoff_;
-      spdlog::warn("run {} did not start, so none will for {}: {}", id.run,
-                   std::chrono::round<std::chrono::seconds>(backoff_), refusal.what());
-      std::vector<protocol::Fence> fences;
-      for (; attempt != granted.end(); ++attempt) {
-        fences.push_back({attempt->run, attempt->number, refusal.what(), false});
-      }
-      servers_.fence(fences);
-      return follow_the_ledger();
+      scheduler_.line_up(id, spec);
+      lined_up.push_back(id);
     }
+  } catch (const StartRefused& refusal) {
+    refusal_ = refusal;
+  }
+  const std::map<JobId, StartRefused> refusals = scheduler_.start_lined_up();
+  if (!refusals.empty()) refusal_ = refusals.begin()->second;
+  for (const JobId id : lined_up) {
+    if (refusals.contains(id)) continue;
     watched_[id] = {.known = now_};
     if (book_[id.run].failed_attempts == 0) streak_.started(id);
-    refusal_.reset();
     backoff_ = {};
   }
 }

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <future>
 #include <memory>
 #include <thread>
 
@@ -109,6 +110,44 @@ bool LocalScheduler::give_way(JobId id, const study::FinishNotice& notice) {
 }
 
 void LocalScheduler::start(JobId id, const JobSpec& spec) {
+  line_up(id, spec);
+  for (const auto& [refused, refusal] : start_lined_up()) throw refusal;
+}
+
+void LocalScheduler::line_up(JobId id, const JobSpec& spec) {
+  lined_up_[id] = spec;
+  held_slots_[id] = spec.slot;
+}
+
+std::map<JobId, StartRefused> LocalScheduler::start_lined_up() {
+  const std::map<JobId, JobSpec> specs = std::exchange(lined_up_, {});
+  std::map<JobId, std::future<pid_t>> roots;
+  for (const auto& job : specs) {
+    const auto task = std::make_shared<std::packaged_task<pid_t()>>(
+        [this, job] { return spawn(job.first, job.second); });
+    roots[job.first] = task->get_future();
+    try {
+      roots.size() == specs.size() ? (*task)() : starters_.submit([task] { (*task)(); });
+    } catch (const std::system_error&) {  // not even one thread could be had
+      starters_.finish();
+      (*task)();
+    }
+  }
+  std::map<JobId, StartRefused> refusals;
+  for (auto& [id, started] : roots) {
+    try {
+      const pid_t root = started.get();
+      trees_[id] = {.root = root, .sessions = {root}};
+      jobs_[id] = {JobStatus::State::kRunning};
+    } catch (const std::system_error& error) {
+      held_slots_.erase(id);
+      refusals.emplace(id, refusal_for(error));
+    }
+  }
+  return refusals;
+}
+
+pid_t LocalScheduler::spawn(JobId id, const JobSpec& spec) const {
   // In a session of its own, no signal that is meant for the launcher reaches it.
   ProcessSpec process{.command = spec.command,
                       .environment = spec.environment,
@@ -123,17 +162,10 @@ void LocalScheduler::start(JobId id, const JobSpec& spec) {
   process.environment.emplace("PRTE_MCA_hwloc_default_binding_policy", "none");  // Open MPI 5
   process.environment.emplace("I_MPI_PIN", "off");
   process.environment.emplace("MV2_ENABLE_AFFINITY", "0");
-  try {
-    const Descriptor log(open_file(spec.log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644));
-    if (!log) throw std::system_error(errno, std::generic_category(), spec.command.front());
-    process.output = log.get();
-    const pid_t root = start_process(process);
-    trees_[id] = {.root = root, .sessions = {root}};
-  } catch (const std::system_error& error) {
-    throw refusal_for(error);
-  }
-  jobs_[id] = {JobStatus::State::kRunning};
-  held_slots_[id] = spec.slot;
+  const Descriptor log(open_file(spec.log.c_str(), O_WRONLY | O_CREAT | O_APPEND, 0644));
+  if (!log) throw std::system_error(errno, std::generic_category(), spec.command.front());
+  process.output = log.get();
+  return start_process(process);
 }
 
 const std::map<JobId, JobStatus>* LocalScheduler::poll() {

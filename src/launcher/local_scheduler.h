@@ -7,6 +7,7 @@
 
 #include "launcher/gpus.h"
 #include "launcher/scheduler.h"
+#include "platform/os/thread_pool.h"
 
 namespace quorra::launcher {
 
@@ -27,6 +28,8 @@ class LocalScheduler : public Scheduler {
   const std::map<JobId, uint32_t>& held_slots() const { return held_slots_; }
   bool give_way(JobId id, const study::FinishNotice& notice) override;
   void start(JobId id, const JobSpec& spec) override;
+  void line_up(JobId id, const JobSpec& spec) override;
+  std::map<JobId, StartRefused> start_lined_up() override;
   const std::map<JobId, JobStatus>* poll() override;
   void cancel(JobId id) override;
   void forget(JobId id) override;
@@ -45,6 +48,7 @@ class LocalScheduler : public Scheduler {
   };
   using Process = std::pair<pid_t, ino_t>;  // the inode tells apart two owners of one id
 
+  pid_t spawn(JobId id, const JobSpec& spec) const;
   void sweep();
   std::map<JobId, std::vector<pid_t>> find_members();
   std::optional<JobId> tag_in(std::string_view environment) const;
@@ -59,6 +63,11 @@ class LocalScheduler : public Scheduler {
   std::map<JobId, uint32_t> waiting_ranks_;  // of the jobs that have given way
   std::set<Process> strangers_;              // known to have no tag
   LauncherClock::time_point swept_;
+  std::map<JobId, JobSpec> lined_up_;
+  // A start waits until the new process has had a turn on a core, which solvers may be keeping
+  // busy. These threads last, since a solver may ask to be killed when the one that started it
+  // ends.
+  ThreadPool starters_{"start", kStartedTogether};
 };
 
 }  // namespace quorra::launcher

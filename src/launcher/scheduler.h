@@ -79,6 +79,8 @@ inline uint32_t lowest_slot_but(const std::vector<uint32_t>& held) {
 // Finds its study's jobs by itself, including those that an earlier launcher started.
 class Scheduler {
  public:
+  static constexpr size_t kStartedTogether = 16;
+
   virtual ~Scheduler() = default;
 
   // The most jobs that should be started just now.
@@ -98,6 +100,10 @@ class Scheduler {
   virtual bool give_way(JobId /*id*/, const study::FinishNotice& /*notice*/) { return false; }
   // Throws StartRefused.
   virtual void start(JobId id, const JobSpec& spec) = 0;
+  // Likewise, but it may leave the job to start_lined_up(), which must be called before poll().
+  virtual void line_up(JobId id, const JobSpec& spec) { start(id, spec); }
+  // Returns those that did not start.
+  virtual std::map<JobId, StartRefused> start_lined_up() { return {}; }
   // Every job that has not been forgotten, or null until that is known. Cheap to call often.
   virtual const std::map<JobId, JobStatus>* poll() = 0;
   // For a job that has ended, though its run has not been counted. Returns whether its status now

@@ -10,7 +10,7 @@ constexpr Duration kLongestIdle = 10min;  // as long as a pin lasts by default
 // turns would have every one rebuilt for every map.
 constexpr Duration kInUse = 10s;
 constexpr Duration kShownFor = 30s;  // as long as a map pins its epoch
-constexpr size_t kMostKept = 4096;  // even if they are empty
+constexpr size_t kMostKept = 4096;   // even if they are empty
 constexpr uint64_t kBookkeepingOfSlab = 512;
 
 // As if it shared nothing with the newest state, as it soon does not.

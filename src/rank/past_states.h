@@ -59,7 +59,8 @@ class PastStates {
   // For an epoch that has been pinned, and may or may not be read.
   void hold(ShardId shard, const ShardState& state, Time now);
   // For the newest epoch, which has just been read, and which its viewer may yet decide to stay at.
-  // It is kept briefly, in place of the shard's last such, and only in room that nothing else wants.
+  // It is kept briefly, in place of the shard's last such, and only in room that nothing else
+  // wants.
   void note_shown(ShardId shard, const ShardState& state, Time now);
   // Lets go of those that are idle, and of any more that it must to stay within `room`.
   void trim(uint64_t room, Time now);
@@ -76,7 +77,7 @@ class PastStates {
 
   const std::shared_ptr<PastMemory> memory_ = std::make_shared<PastMemory>();
   std::map<Key, Kept> kept_;
-  std::set<std::pair<Time, Key>> by_use_;  // the same ones
+  std::set<std::pair<Time, Key>> by_use_;          // the same ones
   std::map<ShardId, std::pair<Time, Key>> shown_;  // as in by_use_, until it is used again
 };
 
