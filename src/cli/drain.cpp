@@ -4,6 +4,7 @@
 
 #include "api/client/access.h"
 #include "cli/command.h"
+#include "cluster/custody/roll_call.h"
 #include "cli/operate/handover.h"
 #include "cli/operate/original.h"
 #include "cli/operate/turn.h"
@@ -69,7 +70,7 @@ void check_enough_remain(const cluster::Roster& roster, const study::ServerSpec&
 }
 
 // Those hosts would lose their servers, though they are more likely to be serving than this one is.
-void check_not_cut_off(const cluster::Roster& roster, const RollCall& roll,
+void check_not_cut_off(const cluster::Roster& roster, const cluster::RollCall& roll,
                        const std::set<std::string>& suspended) {
   std::set<std::string> running = roll.silent;
   std::erase_if(running, [&](const std::string& host) {
@@ -195,13 +196,13 @@ void report_wait(api::ApiClient& api, std::set<std::string>& said) try {
 }
 
 // A host that a person has not named may be wanted back as it was. A lent one is soon drained too.
-void void_locks_of_the_suspended(const cluster::Roster& roster, const RollCall& roll,
+void void_locks_of_the_suspended(const cluster::Roster& roster, const cluster::RollCall& roll,
                                  const std::vector<cluster::NodeSpec>& leaving) {
-  for (const std::string& host : suspended_hosts(roster, roll)) {
+  for (const std::string& host : cluster::suspended_hosts(roster, roll)) {
     const cluster::NodeSpec supervisor = roster.spec(cluster::supervisor_name(host)).value();
     if (!supervisor.lent && !std::ranges::count(leaving, supervisor.name, &cluster::NodeSpec::name))
       continue;
-    void_locks_of(roster, host);
+    cluster::void_locks_of(roster, host);
     fmt::print("{} is suspended, so its locks no longer count\n", host);
   }
 }
@@ -222,9 +223,9 @@ void drain_ranks(const study::StudyDirectory& directory, cluster::Roster& roster
       } catch (const api::ApiError& error) {
         if (!error.temporary() || std::chrono::steady_clock::now() > deadline) throw;
       }
-      const RollCall roll = call_the_roll(directory, roster);
+      const cluster::RollCall roll = cluster::call_the_roll(directory, roster);
       void_locks_of_the_suspended(roster, roll, leaving);
-      if (!are_all_ranks(leaving)) pass_over_silent_hosts(roster, roll);
+      if (!are_all_ranks(leaving)) cluster::pass_over_silent_hosts(roster, roll);
       stand_in_for_the_dead(directory, roster, leaving, roll.up, decided);
     }
   };
@@ -317,7 +318,7 @@ int drain(const std::string& path, const std::vector<std::string>& names, Decide
   const study::StudyDirectory directory = open_original(path);
   study::check_owner(path);
   cluster::Roster roster(directory);
-  const RollCall roll = call_the_roll(directory, roster);
+  const cluster::RollCall roll = cluster::call_the_roll(directory, roster);
   const std::vector<cluster::NodeSpec> named = named_nodes(roster, names);
   std::vector<cluster::NodeSpec> leaving = named;
   std::erase_if(leaving, [](const cluster::NodeSpec& spec) {
@@ -327,7 +328,7 @@ int drain(const std::string& path, const std::vector<std::string>& names, Decide
   const uint32_t replicas = study::fewest_replicas(server);
   check_enough_remain(roster, server, leaving, replicas, "Nothing was drained.");
   check_some_answer(roster, roll.silent, leaving);
-  check_not_cut_off(roster, roll, suspended_hosts(roster, roll));
+  check_not_cut_off(roster, roll, cluster::suspended_hosts(roster, roll));
   await_live_ranks(directory, leaving, replicas, kShortTimeout, "Nothing was drained.");
 
   drain_ranks(directory, roster, leaving, replicas, decided);
@@ -338,8 +339,8 @@ int drain(const std::string& path, const std::vector<std::string>& names, Decide
   // The roster is about to choose coordinators and etcd members afresh.
   std::set<std::string> hosts_up;
   if (!are_all_ranks(leaving)) {
-    const RollCall latest = call_the_roll(directory, roster);
-    pass_over_silent_hosts(roster, latest);
+    const cluster::RollCall latest = cluster::call_the_roll(directory, roster);
+    cluster::pass_over_silent_hosts(roster, latest);
     hosts_up = latest.up;
   }
   // Supervisors last, or a command that was killed would leave nodes that no host can run.

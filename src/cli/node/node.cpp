@@ -8,7 +8,8 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <csignal>
 
-#include "cli/node/stamp.h"
+#include "cluster/custody/stamp.h"
+#include "rank/store/ledger_file.h"
 #include "cluster/supervisor/processes.h"
 #include "platform/os/held_folder.h"
 #include "platform/os/os_file.h"
@@ -55,6 +56,21 @@ bool has_an_heir(const study::DataOwner& us, const study::DataOwner& recorded,
   return false;
 }
 
+std::optional<protocol::Ledger> ledger_in(const std::filesystem::path& folder,
+                                          const study::StudyDirectory& directory,
+                                          const std::string& rank) try {
+  protocol::Ledger ledger(directory.layout().shards());
+  for (const char* name : {rank::LedgerFile::kName, rank::LedgerFile::kAsideName}) {
+    if (ledger.head().index > 0) break;
+    rank::LedgerFile::read(bytes_of(read_file(folder / name).value_or("")),
+                           directory.identity().study_id, rank, ledger);
+  }
+  return ledger;
+} catch (const FileError& error) {
+  if (!means_damage(error.code())) throw;
+  return std::nullopt;
+}
+
 }  // namespace
 
 Node::Node(const study::StudyDirectory& directory, const std::string& name)
@@ -67,7 +83,7 @@ Node::Node(const study::StudyDirectory& directory, const std::string& name)
       stop_requested_(cluster::catch_stop_signals()) {
   hold_data_folder();
   server_ = study_.server;
-  if (spec_.role == cluster::Role::kRank) check_stamp(roster_, spec_);
+  if (spec_.role == cluster::Role::kRank) cluster::check_stamp(roster_, spec_, [&] { return ledger_in(roster_.data_dir(spec_), roster_.directory(), spec_.name); });
   take_data_dir();
   // If it cannot be created, a role that needs the directory says so.
   if (spec_.role != cluster::Role::kLauncher) make_folder(data_dir_);
@@ -112,7 +128,7 @@ void Node::take_data_dir() {
   const study::DataOwner us{directory_.timeline(), study::Folder::at(directory_.path()),
                             study::Folder::at(place)};
   const std::optional<study::DataOwner> recorded = study::owner_of(place);
-  const std::optional<study::DataOwner> owner = recorded ? recorded : stamped_owner(place);
+  const std::optional<study::DataOwner> owner = recorded ? recorded : cluster::stamped_owner(place);
   const bool ours = owner && owner->timeline == us.timeline;
   // etcd keeps each timeline's keys apart, and may forget them, so its data needs no owner.
   const bool may_take = spec_.role == cluster::Role::kEtcd || !owner ||

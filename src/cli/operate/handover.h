@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/roster/roster.h"
+#include "cluster/custody/inheritance.h"
 
 namespace quorra::cli {
 
@@ -22,25 +22,6 @@ enum class Decided : uint8_t { kByAPerson, kByItsSilence };
 void stand_in_for_the_dead(const study::StudyDirectory& directory, cluster::Roster& roster,
                            const std::vector<cluster::NodeSpec>& leaving,
                            const std::set<std::string>& up, Decided decided);
-
-// Whose supervisors answer, and whose do not, though called again. Neither has a host if none
-// answers, since the study is then stopped, or it is this machine that is cut off.
-struct RollCall {
-  std::set<std::string> up;
-  std::set<std::string> silent;
-};
-RollCall call_the_roll(const study::StudyDirectory& directory, cluster::Roster& roster);
-
-// The silent hosts whose nodes all keep their locks in this directory without a heartbeat. A host
-// that is only cut off from the network still has one.
-std::set<std::string> suspended_hosts(const cluster::Roster& roster, const RollCall& roll);
-// Lets others take the nodes of such a host, with their data, as if it had died. That is safe for
-// the same reason as where locks are local: whoever opens a rank's folder fences its last user.
-void void_locks_of(const cluster::Roster& roster, const std::string& host);
-
-// Gives the coordinators and etcd members of silent hosts to spares, which those hosts undo by
-// answering again.
-void pass_over_silent_hosts(cluster::Roster& roster, const RollCall& roll);
 
 // Waits until none of the coordinators and etcd members among `nodes` answers, except those that
 // the roster still wants. Returns the names of any that still do. On `hosts_up`, one that says

@@ -5,7 +5,7 @@
 
 #include <thread>
 
-#include "cli/operate/handover.h"
+#include "cluster/custody/roll_call.h"
 #include "cli/operate/invitation.h"
 #include "cli/operate/stopping.h"
 #include "cli/operate/supervisors.h"
@@ -26,7 +26,7 @@ constexpr auto kLeavingTogether = 500ms;
 // given to a dead one. Hosts that have a member already are left to those that hear a majority.
 void pass_over_dead_spares(cluster::Roster& roster, const study::ServerSpec& server,
                            const std::string& own_host) {
-  std::set<std::string> silent = call_the_roll(roster.directory(), roster).silent;
+  std::set<std::string> silent = cluster::call_the_roll(roster.directory(), roster).silent;
   silent.erase(own_host);
   for (const cluster::NodeSpec& spec : roster.wanted_nodes(server)) {
     if (spec.role == cluster::Role::kEtcd) silent.erase(spec.host_config.host);
@@ -115,7 +115,7 @@ void take_leave(cluster::Roster& roster, Supervisors& supervisors, const std::st
   cluster::set_absent(roster, host, cluster::Absence::kLeft);
   cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
   std::this_thread::sleep_for(kLeavingTogether);
-  const std::set<std::string> up = call_the_roll(directory, roster).up;
+  const std::set<std::string> up = cluster::call_the_roll(directory, roster).up;
   roster.refresh();
   const auto stays = [&](const cluster::NodeSpec& rank) {
     const std::string& its_host = rank.host_config.host;

@@ -15,7 +15,7 @@ std::map<RankName, Rivals::Rival> Rivals::of(const LeaderContext& context) const
   std::erase_if(found, [&](const auto& rival) {
     const protocol::History& history = rival.second.history;
     return context.ledger.extends(history.published) || context.ledger.supersedes(history) ||
-           history.published.term / kTermsPerTimeline < context.config.earlier_timelines;
+           history.published.term / protocol::kTermsPerTimeline < context.config.earlier_timelines;
   });
   return found;
 }

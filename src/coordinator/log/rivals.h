@@ -2,13 +2,11 @@
 
 #include <map>
 
+#include "protocol/ledger/timelines.h"
 #include "coordinator/rank_sessions.h"
 
 namespace quorra::coordinator {
 
-// A restored study's terms begin above all of the timeline that it left, so that a rank which was
-// not restored can never seem to have the newest ledger.
-constexpr Term kTermsPerTimeline = Term{1} << 52;
 
 // The ranks that have seen entries published which a leader's ledger lacks. No leader serves while
 // it has one. A coordinator remembers them from term to term, until they report something else, or

@@ -4,12 +4,16 @@
 #pragma once
 
 #include "cluster/roster/roster.h"
+#include "protocol/ledger/ledger.h"
 #include "study/directory/origin.h"
 
-namespace quorra::cli {
+namespace quorra::cluster {
+
+// That of the rank's folder. Nothing if it cannot be read, and so may hold anything.
+using ReadsLedger = std::function<std::optional<protocol::Ledger>()>;
 
 // Throws UserError if the folder holds a history that this timeline does not descend from.
-void check_stamp(const cluster::Roster& roster, const cluster::NodeSpec& rank);
+void check_stamp(const Roster& roster, const NodeSpec& rank, const ReadsLedger& read_ledger);
 
 // Nothing if the stamp is missing or damaged.
 std::optional<study::DataOwner> stamped_owner(const std::filesystem::path& folder);
@@ -17,6 +21,6 @@ std::optional<study::DataOwner> stamped_owner(const std::filesystem::path& folde
 enum class Occasion : uint8_t { kStart, kStop };
 
 // For the process that has opened the folder. On a full disk the old stamp stays.
-void renew_stamp(cluster::Roster& roster, const cluster::NodeSpec& rank, Occasion occasion);
+void renew_stamp(Roster& roster, const NodeSpec& rank, Occasion occasion);
 
-}  // namespace quorra::cli
+}  // namespace quorra::cluster

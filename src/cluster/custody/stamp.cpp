@@ -1,4 +1,4 @@
-#include "cli/node/stamp.h"
+#include "cluster/custody/stamp.h"
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
@@ -6,35 +6,18 @@
 #include <ctime>
 #include <sstream>
 
-#include "coordinator/log/rivals.h"
+#include "protocol/ledger/timelines.h"
 #include "platform/os/files.h"
-#include "rank/store/ledger_file.h"
 #include "study/directory/high_water_mark.h"
 #include "study/directory/spare.h"
 #include "study/directory/stamp.h"
 
-namespace quorra::cli {
+namespace quorra::cluster {
 namespace {
 
 using study::kStampName;
 using study::Stamp;
 using study::stamp_in;
-
-// Nothing if it cannot be read, and so may hold anything.
-std::optional<protocol::Ledger> ledger_in(const std::filesystem::path& folder,
-                                          const study::StudyDirectory& directory,
-                                          const std::string& rank) try {
-  protocol::Ledger ledger(directory.layout().shards());
-  for (const char* name : {rank::LedgerFile::kName, rank::LedgerFile::kAsideName}) {
-    if (ledger.head().index > 0) break;
-    rank::LedgerFile::read(bytes_of(read_file(folder / name).value_or("")),
-                           directory.identity().study_id, rank, ledger);
-  }
-  return ledger;
-} catch (const FileError& error) {
-  if (!means_damage(error.code())) throw;
-  return std::nullopt;
-}
 
 bool counts_a_run_after(const protocol::Ledger& ledger, uint64_t index) {
   const protocol::LedgerState& state = ledger.appended();
@@ -42,7 +25,7 @@ bool counts_a_run_after(const protocol::Ledger& ledger, uint64_t index) {
 }
 
 // The mark alone cannot tell, since it trails the ledger if the study was not stopped cleanly.
-bool went_on_after_the_backup(const cluster::Roster& roster, const cluster::NodeSpec& rank,
+bool went_on_after_the_backup(const Roster& roster, const NodeSpec& rank,
                               const std::optional<Stamp>& stamp,
                               const std::optional<protocol::Ledger>& ledger) {
   const study::StudyDirectory& directory = roster.directory();
@@ -59,16 +42,17 @@ bool went_on_after_the_backup(const cluster::Roster& roster, const cluster::Node
 
 }  // namespace
 
-void check_stamp(const cluster::Roster& roster, const cluster::NodeSpec& rank) {
+void check_stamp(const Roster& roster, const NodeSpec& rank, const ReadsLedger& read_ledger) {
+  QUORRA_CHECK(rank.role == Role::kRank);
   const study::StudyDirectory& directory = roster.directory();
   const std::filesystem::path folder = roster.data_dir(rank);
   const std::optional<Stamp> stamp = stamp_in(folder);
   const std::vector<std::string> earlier = directory.earlier_timelines();
   if ((stamp ? stamp->owner.timeline == directory.timeline() : earlier.empty()) ||
-      roster.starts(rank.name) == cluster::Roster::kAnyStarts) {
+      roster.starts(rank.name) == Roster::kAnyStarts) {
     return;
   }
-  const std::optional<protocol::Ledger> ledger = ledger_in(folder, directory, rank.name);
+  const std::optional<protocol::Ledger> ledger = read_ledger();
   if (ledger && ledger->head().index == 0) return;
   if (stamp && !std::ranges::count(earlier, stamp->owner.timeline)) {
     throw UserError(
@@ -78,7 +62,7 @@ void check_stamp(const cluster::Roster& roster, const cluster::NodeSpec& rank) {
                     folder.string()));
   }
   const bool is_of_this_timeline =
-      !stamp && ledger && ledger->head().term / coordinator::kTermsPerTimeline >= earlier.size();
+      !stamp && ledger && ledger->head().term / protocol::kTermsPerTimeline >= earlier.size();
   if (is_of_this_timeline || !went_on_after_the_backup(roster, rank, stamp, ledger)) return;
   throw UserError(fmt::format(
       "{} {} runs that were counted after the backup that the study was restored from, so it was "
@@ -92,17 +76,18 @@ std::optional<study::DataOwner> stamped_owner(const std::filesystem::path& folde
   return stamp ? std::optional(stamp->owner) : std::nullopt;
 }
 
-void renew_stamp(cluster::Roster& roster, const cluster::NodeSpec& rank, Occasion occasion) try {
+void renew_stamp(Roster& roster, const NodeSpec& rank, Occasion occasion) try {
+  QUORRA_CHECK(rank.role == Role::kRank);
   const study::StudyDirectory& directory = roster.directory();
   const std::filesystem::path folder = roster.data_dir(rank);
   const uint64_t recorded = roster.starts(rank.name);
   const Stamp before = stamp_in(folder).value_or(Stamp());
   uint64_t starts =
-      1 + std::max(before.starts, recorded == cluster::Roster::kAnyStarts ? 0 : recorded);
+      1 + std::max(before.starts, recorded == Roster::kAnyStarts ? 0 : recorded);
   const bool is_same_folder = before.file.has_numbers_of(study::Folder::at(folder / kStampName)) &&
                               Stamp::folder_of(before.starts) == Stamp::folder_of(starts - 1);
   if (occasion == Occasion::kStart &&
-      (!is_same_folder || recorded == cluster::Roster::kAnyStarts)) {
+      (!is_same_folder || recorded == Roster::kAnyStarts)) {
     // By the clock too, since a forced restore forgets how far other folders have got.
     starts = Stamp::kStartsPerFolder *
              std::max<uint64_t>(Stamp::folder_of(starts) + 1, std::time(nullptr));
@@ -124,4 +109,4 @@ void renew_stamp(cluster::Roster& roster, const cluster::NodeSpec& rank, Occasio
   spdlog::warn(error.what());
 }
 
-}  // namespace quorra::cli
+}  // namespace quorra::cluster

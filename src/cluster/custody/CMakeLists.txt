@@ -1,0 +1,1 @@
+quorra_module(quorra_cluster_supervisor)
