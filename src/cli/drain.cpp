@@ -4,10 +4,10 @@
 
 #include "api/client/access.h"
 #include "cli/command.h"
-#include "cluster/custody/roll_call.h"
 #include "cli/operate/handover.h"
 #include "cli/operate/original.h"
 #include "cli/operate/turn.h"
+#include "cluster/custody/roll_call.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
 #include "cluster/roster/node_lock.h"

@@ -9,11 +9,11 @@
 #include <csignal>
 
 #include "cluster/custody/stamp.h"
-#include "rank/store/ledger_file.h"
 #include "cluster/supervisor/processes.h"
 #include "platform/os/held_folder.h"
 #include "platform/os/os_file.h"
 #include "platform/os/tripwire.h"
+#include "rank/store/ledger_file.h"
 #include "study/directory/origin.h"
 #include "study/directory/trust.h"
 
@@ -83,7 +83,10 @@ Node::Node(const study::StudyDirectory& directory, const std::string& name)
       stop_requested_(cluster::catch_stop_signals()) {
   hold_data_folder();
   server_ = study_.server;
-  if (spec_.role == cluster::Role::kRank) cluster::check_stamp(roster_, spec_, [&] { return ledger_in(roster_.data_dir(spec_), roster_.directory(), spec_.name); });
+  if (spec_.role == cluster::Role::kRank)
+    cluster::check_stamp(roster_, spec_, [&] {
+      return ledger_in(roster_.data_dir(spec_), roster_.directory(), spec_.name);
+    });
   take_data_dir();
   // If it cannot be created, a role that needs the directory says so.
   if (spec_.role != cluster::Role::kLauncher) make_folder(data_dir_);

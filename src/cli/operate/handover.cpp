@@ -74,7 +74,8 @@ std::optional<std::string> why_not_serving(const study::StudyDirectory& director
 }
 
 std::vector<cluster::MissingVote> missing_votes(const study::StudyDirectory& directory,
-                                       const cluster::Roster& roster, Decided decided) try {
+                                                const cluster::Roster& roster,
+                                                Decided decided) try {
   const nlohmann::json status = api::ApiClient(api::api_access(directory), 0ms).get("/v1/status");
   std::vector<cluster::MissingVote> missing;
   for (const nlohmann::json& vote : status.value("missing_votes", nlohmann::json::array())) {

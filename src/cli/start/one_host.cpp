@@ -5,13 +5,13 @@
 
 #include <thread>
 
-#include "cluster/custody/roll_call.h"
 #include "cli/operate/invitation.h"
 #include "cli/operate/stopping.h"
 #include "cli/operate/supervisors.h"
 #include "cli/operate/turn.h"
 #include "cli/start/host_start.h"
 #include "cli/start/opening.h"
+#include "cluster/custody/roll_call.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
 #include "platform/os/process.h"

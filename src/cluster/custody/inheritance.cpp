@@ -6,10 +6,10 @@
 #include <thread>
 
 #include "cluster/roster/assignment.h"
+#include "cluster/roster/node_lock.h"
 #include "cluster/supervisor/processes.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
-#include "cluster/roster/node_lock.h"
 
 namespace quorra::cluster {
 namespace {
@@ -21,9 +21,8 @@ bool is_among(const NodeSpec& spec, const std::vector<NodeSpec>& specs) {
 }
 
 // A host that is up and keeps a rank. This machine comes first, since what it can see is known.
-std::optional<HostConfig> choose_heir(const Roster& roster,
-                                               const std::set<std::string>& up,
-                                               const std::vector<NodeSpec>& leaving) {
+std::optional<HostConfig> choose_heir(const Roster& roster, const std::set<std::string>& up,
+                                      const std::vector<NodeSpec>& leaving) {
   std::optional<HostConfig> heir;
   for (const NodeSpec& rank : active(roster, Role::kRank)) {
     if (!up.contains(rank.host_config.host) || is_among(rank, leaving)) continue;
@@ -35,12 +34,10 @@ std::optional<HostConfig> choose_heir(const Roster& roster,
 }
 
 // For a rank whose host has stopped.
-bool finds_data(const Roster& roster, const std::string& heir,
-                const NodeSpec& rank) {
-  return uses_this_directory(roster, rank.host_config.host) &&
-         uses_this_directory(roster, heir) && sees_its_data(roster, rank) &&
-         (roster.outer_folder(rank).empty() ||
-          local_pid(roster, supervisor_name(heir)));
+bool finds_data(const Roster& roster, const std::string& heir, const NodeSpec& rank) {
+  return uses_this_directory(roster, rank.host_config.host) && uses_this_directory(roster, heir) &&
+         sees_its_data(roster, rank) &&
+         (roster.outer_folder(rank).empty() || local_pid(roster, supervisor_name(heir)));
 }
 
 // A host that has lost its network, but not the shared directory, would deny that it is absent.
@@ -65,8 +62,7 @@ void retire_servers_that_are_cut_off(Roster& roster, const std::set<std::string>
 // own.
 void set_aside_if_suspended(const Roster& roster, const NodeSpec& rank) {
   const std::string& heir = rank.host_config.host;
-  if (rank.home || !local_pid(roster, supervisor_name(heir)) ||
-      !roster.is_running(rank.name) ||
+  if (rank.home || !local_pid(roster, supervisor_name(heir)) || !roster.is_running(rank.name) ||
       roster.node_status(rank.name).address.starts_with(heir + ":")) {
     return;
   }
@@ -85,24 +81,22 @@ void set_aside_if_suspended(const Roster& roster, const NodeSpec& rank) {
 
 }  // namespace
 
-std::optional<HostConfig> claim_inheritance(Roster& roster, const std::vector<NodeSpec>& leaving, const std::set<std::string>& up) {
-    const auto stays_here = [&](const NodeSpec& spec) {
-      return up.contains(spec.host_config.host);
-    };
-    const auto is_cut_off = [&](const NodeSpec& spec) {
-      return !stays_here(spec) &&
-             roster.is_running(supervisor_name(spec.host_config.host));
-    };
-    const bool has_lost =
-        std::ranges::any_of(leaving, is_cut_off) &&
-        std::ranges::none_of(active(roster, Role::kCoordinator), stays_here);
-    std::optional<HostConfig> heir = has_lost ? std::nullopt : choose_heir(roster, up, leaving);
-    if (heir) retire_servers_that_are_cut_off(roster, up, leaving);
-return heir;
+std::optional<HostConfig> claim_inheritance(Roster& roster, const std::vector<NodeSpec>& leaving,
+                                            const std::set<std::string>& up) {
+  const auto stays_here = [&](const NodeSpec& spec) { return up.contains(spec.host_config.host); };
+  const auto is_cut_off = [&](const NodeSpec& spec) {
+    return !stays_here(spec) && roster.is_running(supervisor_name(spec.host_config.host));
+  };
+  const bool has_lost = std::ranges::any_of(leaving, is_cut_off) &&
+                        std::ranges::none_of(active(roster, Role::kCoordinator), stays_here);
+  std::optional<HostConfig> heir = has_lost ? std::nullopt : choose_heir(roster, up, leaving);
+  if (heir) retire_servers_that_are_cut_off(roster, up, leaving);
+  return heir;
 }
 
-void supply_votes(Roster& roster, std::vector<MissingVote> missing, const HostConfig& heir, const std::vector<NodeSpec>& leaving, const std::set<std::string>& up) {
-QUORRA_CHECK(up.contains(heir.host));
+void supply_votes(Roster& roster, std::vector<MissingVote> missing, const HostConfig& heir,
+                  const std::vector<NodeSpec>& leaving, const std::set<std::string>& up) {
+  QUORRA_CHECK(up.contains(heir.host));
   // No rank is given up while another that stands in is still starting, since that may be enough.
   bool one_is_starting = false;
   for (MissingVote& vote : missing) {
@@ -118,8 +112,7 @@ QUORRA_CHECK(up.contains(heir.host));
     }
     if (host == heir.host && vote.may_replace && is_among(rank, leaving))
       set_aside_if_suspended(roster, rank);
-    one_is_starting |=
-        rank.host_config.host == heir.host && (rank.home || is_among(rank, leaving));
+    one_is_starting |= rank.host_config.host == heir.host && (rank.home || is_among(rank, leaving));
   }
   std::optional<std::string> lost;  // one host's at most, or it would be more than a lost disk
   for (auto& [rank, may_replace] : missing) {

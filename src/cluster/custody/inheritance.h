@@ -14,9 +14,11 @@ struct MissingVote {
 
 // The host that is to inherit, unless those that are leaving have drained it first. Only for the
 // command whose turn it is.
-std::optional<HostConfig> claim_inheritance(Roster& roster, const std::vector<NodeSpec>& leaving, const std::set<std::string>& up);
+std::optional<HostConfig> claim_inheritance(Roster& roster, const std::vector<NodeSpec>& leaving,
+                                            const std::set<std::string>& up);
 
 // The heir borrows those ranks whose data it finds. Others, if they are leaving, start there empty.
-void supply_votes(Roster& roster, std::vector<MissingVote> missing, const HostConfig& heir, const std::vector<NodeSpec>& leaving, const std::set<std::string>& up);
+void supply_votes(Roster& roster, std::vector<MissingVote> missing, const HostConfig& heir,
+                  const std::vector<NodeSpec>& leaving, const std::set<std::string>& up);
 
 }  // namespace quorra::cluster

@@ -45,8 +45,7 @@ std::set<std::string> suspended_hosts(const Roster& roster, const RollCall& roll
 // The folders first, since without its locks the host is no longer known to be suspended.
 void void_locks_of(const Roster& roster, const std::string& host) {
   std::vector<NodeSpec> specs = roster.specs();
-  std::erase_if(specs,
-                [&](const NodeSpec& spec) { return spec.host_config.host != host; });
+  std::erase_if(specs, [&](const NodeSpec& spec) { return spec.host_config.host != host; });
   std::vector<std::filesystem::path> beside_data;  // which another copy of the study may hold
   for (const NodeSpec& spec : specs) {
     if (spec.role != Role::kRank || !sees_its_data(roster, spec)) continue;
@@ -60,8 +59,7 @@ void void_locks_of(const Roster& roster, const std::string& host) {
 
 void pass_over_silent_hosts(Roster& roster, const RollCall& roll) {
   for (const std::string& host : roll.silent) {
-    if (roster.absence(host) == Absence::kNone &&
-        !roster.is_running(supervisor_name(host))) {
+    if (roster.absence(host) == Absence::kNone && !roster.is_running(supervisor_name(host))) {
       set_absent(roster, host, Absence::kSilent);
     }
   }

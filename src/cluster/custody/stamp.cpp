@@ -6,8 +6,8 @@
 #include <ctime>
 #include <sstream>
 
-#include "protocol/ledger/timelines.h"
 #include "platform/os/files.h"
+#include "protocol/ledger/timelines.h"
 #include "study/directory/high_water_mark.h"
 #include "study/directory/spare.h"
 #include "study/directory/stamp.h"
@@ -82,12 +82,10 @@ void renew_stamp(Roster& roster, const NodeSpec& rank, Occasion occasion) try {
   const std::filesystem::path folder = roster.data_dir(rank);
   const uint64_t recorded = roster.starts(rank.name);
   const Stamp before = stamp_in(folder).value_or(Stamp());
-  uint64_t starts =
-      1 + std::max(before.starts, recorded == Roster::kAnyStarts ? 0 : recorded);
+  uint64_t starts = 1 + std::max(before.starts, recorded == Roster::kAnyStarts ? 0 : recorded);
   const bool is_same_folder = before.file.has_numbers_of(study::Folder::at(folder / kStampName)) &&
                               Stamp::folder_of(before.starts) == Stamp::folder_of(starts - 1);
-  if (occasion == Occasion::kStart &&
-      (!is_same_folder || recorded == Roster::kAnyStarts)) {
+  if (occasion == Occasion::kStart && (!is_same_folder || recorded == Roster::kAnyStarts)) {
     // By the clock too, since a forced restore forgets how far other folders have got.
     starts = Stamp::kStartsPerFolder *
              std::max<uint64_t>(Stamp::folder_of(starts) + 1, std::time(nullptr));

@@ -2,11 +2,10 @@
 
 #include <map>
 
-#include "protocol/ledger/timelines.h"
 #include "coordinator/rank_sessions.h"
+#include "protocol/ledger/timelines.h"
 
 namespace quorra::coordinator {
-
 
 // The ranks that have seen entries published which a leader's ledger lacks. No leader serves while
 // it has one. A coordinator remembers them from term to term, until they report something else, or
