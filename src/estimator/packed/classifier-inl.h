@@ -52,6 +52,7 @@ class Classifier {
 
  private:
   using Keys = Pack<Key>;
+  static constexpr size_t kGroupTiles = tiles_for(kGroupCells);
 
   struct Draft {
     const std::byte* values;    // from the current group's first cell
@@ -151,28 +152,33 @@ class Classifier {
       groups_.tile(index).unpack(tile_);
       for (size_t i = index % 4; i < records_.size(); i += 4)
         __builtin_prefetch(records_[i].data() + groups_.codes_of(index) + kGroupCells);
-      fetch_ahead(room_);
+      for (const RoomLine& line : room) fetch_ahead(&line);
       size_t run = 0;
       for (; run + kAtOnce <= drafts_.size(); run += kAtOnce)
-        search<Code, kAtOnce>(index, room, &drafts_[run]);
-      if (run < drafts_.size()) search<Code, 1>(index, room, &drafts_[run]);
+        search<Code, kAtOnce>(index, room, run);
+      if (run < drafts_.size()) search<Code, 1>(index, room, run);
       room_ += room.size();
     }
   }
 
   template <class Code, size_t kRuns>
-  HWY_INLINE void search(size_t index, std::span<const RoomLine> room, Draft* drafts) const {
+  HWY_INLINE void search(size_t index, std::span<const RoomLine> room, size_t run) const {
+    // The next group is fetched run by run, and not tile by tile. The same cells of all runs tend
+    // to share a set of the cache, and requests for those wait for each other.
+    for (size_t i = 0, turn = index * drafts_.size() + run; i < kRuns; ++i, ++turn)
+      fetch_next_group(drafts_[turn / kGroupTiles].values, turn % kGroupTiles * kTileCells);
+    Draft* const drafts = &drafts_[run];
+#pragma GCC unroll 2
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
       const size_t slot = index * kTileCells + lane;
       const Row<Key>* rows = tile_.rows();
       const auto start = [&](const Draft& draft) HWY_ATTR {
-        if (lane == 0) fetch_next_group(draft.values, slot);
         return Search<Real>(to_key(Pack<Real>::load(draft.searched + slot * sizeof(Real))), rows,
                             room[0], lane);
       };
       Search<Real> first = start(drafts[0]), last = start(drafts[kRuns - 1]);
       for (const RoomLine& line : room.subspan(1))
-        fetch_ahead(&line), rows += kSpareRows, Search<Real>::go_on(rows, line, lane, first, last);
+        rows += kSpareRows, Search<Real>::go_on(rows, line, lane, first, last);
       first.finish(codes<Code>(drafts[0]) + slot, rooms<Code>(drafts[0]) + slot);
       if (kRuns > 1) last.finish(codes<Code>(drafts[1]) + slot, rooms<Code>(drafts[1]) + slot);
     }
@@ -216,9 +222,9 @@ class Classifier {
   HWY_INLINE void find_claimants(Tag tag, size_t slot) {
     using Vector = hn::Vec<Tag>;
     constexpr size_t kAtOnce = 4, kSize = hn::MaxLanes(Tag());
-    alignas(kCacheLine) Code all[kMostClassified + kAtOnce][kSize], left[kSize];
+    alignas(kCacheLine) Code all[kMostClassified][kSize], left[kSize];
     const size_t runs = drafts_.size(), offset = groups_.codes_of(0) + slot * sizeof(Code);
-    for (size_t run = 0; run < runs + kAtOnce - 1; ++run)
+    for (size_t run = 0; run < (runs + 7) / 8 * 8; ++run)
       hn::Store(run < runs ? hn::LoadU(tag, codes<Code>(drafts_[run]) + slot) : hn::Zero(tag), tag,
                 all[run]);
     for (size_t first = 0; first < runs; first += kAtOnce) {
@@ -243,26 +249,34 @@ class Classifier {
         const uint64_t lanes = bits_of(tag, hn::AndNot(is_free, hn::Lt(room, equal[i])));
         if (lanes == 0) continue;
         hn::Store(hn::Sub(hn::Max(room, earlier[i]), earlier[i]), tag, left);
-        add_claimants(run, slot, lanes, all, left);
+        add_claimants(tag, run, slot, lanes, all, left);
       }
     }
   }
 
-  template <class Code, size_t kSize>
-  HWY_NOINLINE void add_claimants(size_t run, size_t first_slot, uint64_t lanes,
+  template <class Tag, class Code, size_t kSize>
+  HWY_NOINLINE void add_claimants(Tag tag, size_t run, size_t first_slot, uint64_t lanes,
                                   const Code (*codes)[kSize], const Code* left) {
+    alignas(kCacheLine) Code bytes[kMostClassified / 8][kSize];  // of each series' rivals
+    const auto own = hn::Load(tag, codes[run]);
+    for (size_t first = 0; first < kMostClassified; first += 8) {
+      auto bits = hn::Zero(tag);
+      if (first < drafts_.size()) {
+#pragma GCC unroll 8
+        for (size_t i = 1; i <= 8; ++i)
+          bits =
+              plus_one(tag, hn::Add(bits, bits), hn::Eq(own, hn::Load(tag, codes[first + 8 - i])));
+      }
+      hn::Store(bits, tag, bytes[first / 8]);
+    }
     const std::span<const uint8_t> cells = groups_.awake().cells();
     const std::byte* const values = drafts_[run].values;
     std::byte* next = next_claimant_[run];
-    for (const size_t runs = drafts_.size(); lanes != 0; lanes &= lanes - 1) {
+    for (; lanes != 0; lanes &= lanes - 1) {
       const size_t lane = std::countr_zero(lanes), slot = first_slot + lane;
       if (slot >= cells.size()) break;
-      uint32_t rivals = 0;
-      for (size_t first = 0; first < runs; first += 4) {
-        const auto is_rival = [&](size_t i) { return codes[first + i][lane] == codes[run][lane]; };
-        rivals |= uint32_t(is_rival(0) + 2 * is_rival(1) + 4 * is_rival(2) + 8 * is_rival(3))
-                  << first;
-      }
+      const auto byte = [&](size_t i) { return uint32_t{bytes[i][lane]} << 8 * i; };
+      const uint32_t rivals = byte(0) | byte(1) | byte(2) | byte(3);
       new (next) Claimant<Key>{to_key(load<Real>(values, cells[slot])), rivals, uint8_t(left[lane]),
                                uint8_t(slot)};
       next += sizeof(Claimant<Key>);
