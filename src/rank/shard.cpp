@@ -12,6 +12,8 @@ namespace {
 
 // Bounds the time to replay a log whose codes compress well.
 constexpr uint32_t kMostRunsInLog = 1024;
+// A state that is left on disk replays its log for every fold (journal/stated-error-plan.md).
+constexpr uint32_t kMostRunsInLogOnDisk = 32;
 
 Buffer zeros(size_t size) { return Buffer::copy_of(Bytes(size)); }
 
@@ -258,7 +260,9 @@ double Shard::runs_until_checkpoint() const {
   return std::min(-log_excess() * double(state_bytes()) / bytes_per_run, most_runs_in_log() - runs);
 }
 
-double Shard::most_runs_in_log() const { return kMostRunsInLog * (0.5 + stagger() / 2); }
+double Shard::most_runs_in_log() const {
+  return (on_disk() ? kMostRunsInLogOnDisk : kMostRunsInLog) * (0.5 + stagger() / 2);
+}
 
 bool Shard::log_overgrown() const { return log_excess() >= study::kMostLogExcess; }
 

@@ -66,6 +66,22 @@ TEST(ShortMemory, StudyThatNoLongerFitsGoesOnFromDiskUntilThereIsANewHost) {
   study.query();
 }
 
+TEST(ShortMemory, OnlyAStateOnDiskKeepsItsLogShortForEachFoldToReplay) {
+  for (const uint64_t budget : {uint64_t{0}, UINT64_MAX}) {
+    SimulatedStudy study({.runs = 100,
+                          .estimator = estimator::EstimatorKind::kStated,
+                          .rising = true,
+                          .from_disk = true,
+                          .overflow_bytes = budget,
+                          .checkpoint_log_ratio = 1000});
+
+    study.complete_runs(0, 80);
+
+    EXPECT_EQ(shards_on_disk(study) > 0, budget == 0);
+    EXPECT_EQ(study.status().ranks[0].stats.checkpoints > 0, budget == 0);
+  }
+}
+
 TEST(ShortMemory, StatesThatOutgrowTheirOverflowAreFoldedFromDiskThroughRestartsAndDamage) {
   constexpr uint64_t kBudget = 2000;
   SimulatedStudy study({.runs = 60,
