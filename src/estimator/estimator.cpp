@@ -69,9 +69,10 @@ class SlabEstimator final : public Estimator {
         classify(own, runs, run, foresight);
         coded = foresight.take(runs.id(run));
       }
-      confirm(own, prefix, runs, run, foresight, coded);
+      confirm(own, prefix, runs.size(), foresight, coded);
       codes.insert(codes.end(), coded.data(), coded.data() + coded.size());
       state = std::move(state).with(std::move(coded));
+      if (state.runs() == round) foresight.runs.clear(), foresight.spare = {};
     }
     return state;
   }
@@ -204,6 +205,24 @@ class SlabEstimator final : public Estimator {
     return parts;
   }
 
+  // Consecutive runs are read side by side, so each begins in another set of the cache.
+  static Buffer sealed_alone(ByteView coded, size_t run) {
+    const auto size = static_cast<RunSize>(coded.size());
+    QUORRA_CHECK(size == coded.size());
+    const size_t offset = size < kDiskBlock ? 0 : run * 5 % 16 * kCacheLine;
+    const Buffer own = Buffer::allocate_pooled(offset + size).slice(offset, size);
+    std::memcpy(own.data(), coded.data(), size);
+    std::memcpy(own.data(), &size, sizeof size);
+    return own;
+  }
+
+  // A stated error's keys are larger, and fit only into a buffer for most of the warm-up. Slabs
+  // take turns to get theirs, so that no epoch waits for the first touch of all those pages.
+  size_t warm_runs_in_buffer(const SketchState& state, size_t left) const {
+    if (spec_.kind != EstimatorKind::kStated) return std::min<size_t>(left, kWarmRunsInBuffer);
+    return state.runs() < state.slab.step % kWarmRunsInBuffer ? 1 : left;
+  }
+
   // Classifies the run `first`, and with it those that are likely to follow before the round, since
   // reading the keys costs far more than reading a run. Forgets the runs that are no longer to
   // come.
@@ -242,8 +261,14 @@ class SlabEstimator final : public Estimator {
                     sizeof(Real));
       }
     }
-    std::vector<Buffer> fresh = sealed(std::span(codes).first(values.size()), foresight.spare,
-                                       warm ? std::min<size_t>(room, kWarmRunsInBuffer) : 1);
+    std::vector<Buffer> fresh;
+    if (outlook.afresh && !warm) {  // those that are voided must not keep memory
+      for (const Bytes& coded : std::span(codes).first(values.size()))
+        fresh.push_back(sealed_alone(coded, state.runs() + fresh.size()));
+    } else {
+      fresh = sealed(std::span(codes).first(values.size()), foresight.spare,
+                     warm ? warm_runs_in_buffer(state, room) : 1);
+    }
     for (auto next = fresh.begin(); Foresight::Classified & run : known) {
       if (run.coded.empty()) run.coded = std::move(*next++);
     }
@@ -251,15 +276,18 @@ class SlabEstimator final : public Estimator {
     foresight.runs = std::move(known);
   }
 
-  void confirm(const SketchState& state, size_t prefix, const RunSource& runs, size_t run,
-               Foresight& foresight, Buffer& coded) const {
-    thread_local Bytes scratch, amended;
-    amended.assign(coded.data(), coded.data() + prefix);
-    const auto values = [&runs, run] { return runs.values(run, scratch); };
-    if (!sketch_->confirm(state, coded.view().subspan(prefix), values, foresight.notes, amended))
-      return;
-    Buffer none;
-    coded = sealed({&amended, 1}, none, 1)[0];
+  // Codes that shrink stay where they are, unless a backlog of them would waste more memory than
+  // the `staged` runs take.
+  void confirm(const SketchState& state, size_t prefix, size_t staged, Foresight& foresight,
+               Buffer& coded) const {
+    const auto size = static_cast<RunSize>(
+        prefix + sketch_->confirm(state, coded.writable().subspan(prefix), foresight.notes));
+    if (size == coded.size()) return;
+    std::memcpy(coded.data(), &size, sizeof size);
+    const size_t waste = (coded.size() - size) * (foresight.round - state.settled.runs);
+    coded = coded.slice(0, size);
+    if (waste > staged * state.slab.cells * sizeof(Real) && state.runs() >= warm_up(state.slab))
+      coded = sealed_alone(coded.view(), state.runs());
   }
 
   // Of all runs, as [run][kept cell].

@@ -108,12 +108,10 @@ class Sketch {
                         std::span<Bytes> codes, std::any& notes) const = 0;
 
   // The run that classify() gave `codes` is next in the manifest. If exact counts call for more
-  // escapes, this appends to `amended` all of the codes to log in their place, and returns true.
-  // `values` may have to unpack them, so it should be called only if they are needed.
-  virtual bool confirm(const SketchState& /*state*/, ByteView /*codes*/,
-                       const std::function<const std::byte*()>& /*values*/, std::any& /*notes*/,
-                       Bytes& /*amended*/) const {
-    return false;
+  // escapes, this amends them in place. Returns how many of their bytes are to be logged.
+  virtual size_t confirm(const SketchState& /*state*/, MutableBytes codes,
+                         std::any& /*notes*/) const {
+    return codes.size();
   }
 
   // Takes in the backlog, which is not empty, and then holds the round if one is due. It leaves

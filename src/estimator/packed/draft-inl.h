@@ -42,35 +42,33 @@ struct DraftTrailer {
   uint32_t record_bytes, run;
 };
 
-// Appends the record of the run that is next in the manifest.
+// Turns the draft of the run that is next in the manifest into its record, and returns that size.
+// An escape is shorter than a claimant, so the writing never overtakes the reading.
 template <class Key>
-void confirm(ByteView draft, Pass& pass, Bytes& record) {
+size_t confirm(MutableBytes draft, Pass& pass) {
   const auto [record_bytes, run] = load<DraftTrailer>(draft.last(sizeof(DraftTrailer)).data());
-  record.insert(record.end(), draft.begin(), draft.begin() + record_bytes);
-  std::byte* codes = record.data() + record.size() - record_bytes;
-  thread_local Writer scratch;
-  Writer& out = scratch;
-  out.clear();
+  std::byte *codes = draft.data(), *end = codes + record_bytes;
   for (Cursor in{draft.subspan(record_bytes)}; in.rest.size() > sizeof(DraftTrailer);) {
     const auto header = in.take<ClaimsHeader>();
     const std::byte* const claimants = in.skip(header.claimants * sizeof(Claimant<Key>));
-    with_code_type(
-        header.code_bytes, [&, header, codes, confirmed = pass.confirmed]<class Code>(Code) {
-          uint16_t count = 0;
-          std::byte* const to = out.room(sizeof count + header.claimants * sizeof(Key));
-          for (size_t i = 0; i < header.claimants; ++i) {  // no branch could be foreseen
-            const auto claimant = load<Claimant<Key>>(claimants, i);
-            const bool is_full = std::popcount(claimant.rivals & confirmed) >= claimant.room;
-            store(claimant.key, to + sizeof count, count);
-            store<Code>(load<Code>(codes, claimant.slot) & (is_full - 1), codes, claimant.slot);
-            count += is_full;
-          }
-          store(count, to), out.advance(sizeof count + count * sizeof(Key));
-        });
-    codes += size_t{header.tiles} * kTileCells * header.code_bytes;
+    const size_t code_bytes = size_t{header.tiles} * kTileCells * header.code_bytes;
+    for (size_t i = 0; i < code_bytes; i += kCacheLine) __builtin_prefetch(codes + i + 1024);
+    with_code_type(header.code_bytes, [&, header, codes, to = end,
+                                       confirmed = pass.confirmed]<class Code>(Code) {
+      uint16_t count = 0;
+      for (size_t i = 0; i < header.claimants; ++i) {  // no branch could be foreseen
+        const auto claimant = load<Claimant<Key>>(claimants, i);
+        const bool is_full = std::popcount(claimant.rivals & confirmed) >= claimant.room;
+        store(claimant.key, to + sizeof count, count);
+        store<Code>(load<Code>(codes, claimant.slot) & (is_full - 1), codes, claimant.slot);
+        count += is_full;
+      }
+      store(count, to), end += sizeof count + count * sizeof(Key);
+    });
+    codes += code_bytes;
   }
-  record.insert(record.end(), out.view().begin(), out.view().end());
   ++pass.runs, pass.confirmed |= 1u << run;
+  return end - draft.data();
 }
 
 }  // namespace quorra::estimator::packed::HWY_NAMESPACE

@@ -53,12 +53,10 @@ class TiledSketch final : public PackedSketch<Real> {
     notes = Classifier<Real>(model_, state, values).classify(codes, room);
   }
 
-  bool confirm(const SketchState& state, ByteView codes, const std::function<const std::byte*()>&,
-               std::any& notes, Bytes& amended) const override {
+  size_t confirm(const SketchState& state, MutableBytes codes, std::any& notes) const override {
     auto& pass = std::any_cast<Pass&>(notes);
     QUORRA_CHECK(pass.runs == state.runs());
-    HWY_NAMESPACE::confirm<Key>(codes, pass, amended);
-    return true;
+    return HWY_NAMESPACE::confirm<Key>(codes, pass);
   }
 
   Settled settle(const SketchState& state) const override {

@@ -49,6 +49,20 @@ TYPED_TEST(PackedPlan, CoversAFarTailWhichLeavesTheOtherRanksFree) {
   }
 }
 
+// Buffers of one run each would leave holes in the pool that no keys fit.
+TEST(PackedMemory, MostOfTheWarmUpLiesInOneBuffer) {
+  constexpr uint32_t kCells = 4096;
+  const Runs<float> all(100, std::vector<float>(kCells, 1));
+  for (uint32_t step = 0; step < 20; ++step) {
+    PackedSlab<float> folded(spec_of(2, 4000), {0, kCells, step});
+    while (folded.state.runs() < folded.estimator->next_round(step, 0)) folded.fold(all, 1, 7);
+
+    const std::vector<ByteView> runs = folded.state.backlog();
+    for (size_t run = runs.size() / 3; run + 1 < runs.size(); ++run)
+      ASSERT_LT(size_t(runs[run + 1].data() - runs[run].data()) - runs[run].size(), 16);
+  }
+}
+
 // The worst of 550 studies. A rank treats the excess as overflow.
 TYPED_TEST(PackedPlan, IsShortByLessThanAFifthForAnyOtherPercentiles) {
   for (const EstimatorSpec& spec :
