@@ -83,3 +83,13 @@ nothing else that lasts.
 
 Four tests count 4,000 or 6,000 runs, and had no bound but pytest's 300 s. They took up to 192 s on a busy machine, and up to 502 s under
 `scripts/shake`, without ever standing still. They now fail after 30 s without a counted run, and pytest gives them 900 s.
+
+## A remedy that was named too soon
+
+A study that outgrew `overflow_memory` named that setting at 152 runs, and a second later had counted 157. The test was right. The status
+repeated each rank's latest report, and that can be overtaken in two ways. A state is largest just before a block ends, and may be within its
+budget again once it has been settled. And the leader proposes the next epoch while the ranks settle the last, so one more may count after a
+settling that made the state larger. A simulated study that reads the status after every event showed both at once.
+
+A rank now also says whether its states may yet shrink. The remedy is named only if they cannot, its report knows the newest epoch, and nothing
+is proposed. Proposals stop just as early as before, so a rank still passes its budget by at most the epoch under way.

@@ -461,7 +461,13 @@ std::string Leader::waiting_for() const {
         "there are ranks enough; if not, start another rank or bring back {}",
         context_.replicas(), describe_shards(shards), absent_holders(shards));
   }
-  if (const auto ranks = epochs_.short_of_memory(); !ranks.empty()) {
+  if (auto ranks = epochs_.short_of_memory(); !ranks.empty()) {
+    // The remedy takes a restart, so it is named only once no run can count without it.
+    std::erase_if(ranks, [this](const RankName& name) {
+      const RankView& rank = sessions_.at(name);
+      return epochs_.proposal() || !sessions_.informed(rank) || rank.report.may_shrink;
+    });
+    if (ranks.empty()) return "ranks that are short of memory to compact their states";
     return fmt::format(
         "memory on {}, before more runs are acknowledged. Keeping the stated error takes more than "
         "was planned, as it does when runs finish in the order of their values. Add ranks, or "

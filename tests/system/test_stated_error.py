@@ -131,14 +131,16 @@ def test_a_study_that_outgrows_its_overflow_waits_and_names_the_remedy(make_clus
 
     with ThreadPoolExecutor() as pool:
         sent = pool.submit(send_runs, cluster, values)
-        cluster.wait_for(lambda status: "overflow_memory" in (status["waiting_for"] or ""), "why")
-        counted = quorra.open(cluster.dir).sizes["run"]  # reads go on meanwhile
-        with pytest.raises(TimeoutError):
-            sent.result(timeout=1)
-        assert quorra.open(cluster.dir).sizes["run"] == counted < 300
-        cluster.down()
-        cluster.revise({"server": {"overflow_memory": "100 MB"}})
-        cluster.up()
+        try:
+            cluster.wait_for(lambda told: "overflow_memory" in (told["waiting_for"] or ""), "why")
+            counted = quorra.open(cluster.dir).sizes["run"]  # reads go on meanwhile
+            with pytest.raises(TimeoutError):
+                sent.result(timeout=1)
+            assert quorra.open(cluster.dir).sizes["run"] == counted < 300
+        finally:  # only the remedy lets the sender end
+            cluster.down()
+            cluster.revise({"server": {"overflow_memory": "100 MB"}})
+            cluster.up()
         sent.result()
 
     assert_within(quorra.open(cluster.dir), values, [0.2, 0.5, 1, 0.5, 0.2])

@@ -109,6 +109,31 @@ TEST(ShortMemory, StatesThatOutgrowTheirOverflowAreFoldedFromDiskThroughRestarts
   study.await_rest();
 }
 
+// A state that is beyond its budget may be within it again once it is settled. And an epoch may
+// have been proposed just before a rank found that it had no memory left.
+TEST(ShortMemory, MoreOverflowIsAskedForOnlyOnceNoRunCanCountWithoutIt) {
+  for (uint64_t budget = 0; budget <= 4000; budget += 500) {
+    SimulatedStudy study({.runs = 300,
+                          .estimator = estimator::EstimatorKind::kStated,
+                          .rising = true,
+                          .overflow_bytes = budget});
+    const auto asks = [&] {
+      return study.complaint().find("overflow_memory") != std::string::npos;
+    };
+    for (RunId run = 0; !asks(); ++run) {
+      ASSERT_LT(run, 300) << budget;
+      const Solver& solver = study.launch(run);
+      study.await("the run to count, or the remedy", [&] { return solver.counted() || asks(); });
+    }
+    const Epoch epoch = study.status().epoch;
+
+    study.launch(RunId(study.solvers.size()));
+
+    EXPECT_FALSE(study.world.run_until([&] { return !asks(); }, 5s)) << budget;
+    EXPECT_EQ(study.status().epoch, epoch) << budget;
+  }
+}
+
 TEST(ShortMemory, ShardsThatWereLateTakeTurnsInMemoryUntilTheyCanBeRead) {
   SimulatedStudy study({.ranks = 4, .shards = 8, .loaded_shards = 2, .rank_timeout = 20s});
   study.complete_runs(0, 3);
