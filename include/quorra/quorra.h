@@ -5,7 +5,8 @@
  * A call marked "collective" is made by every rank of the run, and returns the same status and
  * message on all of them. After any status but QUORRA_OK the attempt is over, and further calls
  * repeat that status without communicating. A handle belongs to one thread at a time; different
- * handles are independent. The library never exits, throws or touches signal handlers.
+ * handles are independent. The library never exits or throws. It touches signal handlers only if a
+ * field has `after_end`: it then wraps the solver's own, to learn whether it was told to stop.
  *
  * An attempt belongs to the process that attached. In a forked child, an inherited handle holds no
  * connection: send and finish return QUORRA_BAD_INPUT, abandon and detach do nothing, and the
@@ -166,7 +167,8 @@ QUORRA_API quorra_status quorra_resume(quorra_run* run, int64_t checkpoint, cons
                                        int64_t* found);
 
 /* Collective. Says that the run has ended well, and waits for the acknowledgment. Call it after the
- * last step or time of every field; or earlier, if the fields have `after_end`.
+ * last step or time of every field; or earlier, if the fields have `after_end`, and no signal has
+ * told the solver to stop.
  * QUORRA_OK: every cell reflects this run exactly once, from now on. */
 QUORRA_API quorra_status quorra_finish(quorra_run* run);
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <cmath>
+#include <cstring>
 #include <numeric>
 
 #include "client/centres.h"
@@ -55,6 +56,15 @@ int64_t call_of(Send send) {
   return int64_t{send.source} << 32 | (send.when.time ? kByTime : send.when.step);
 }
 
+std::optional<Failure> cut_short_by(int signal) {
+  if (signal == 0) return std::nullopt;
+  return Failure{
+      QUORRA_FAILED,
+      fmt::format("it finished early after signal {} ({}), so it may have been cut short. "
+                  "If its job ran out of time, give it more",
+                  signal, ::strsignal(signal))};
+}
+
 }  // namespace
 
 template <class Call>
@@ -103,6 +113,8 @@ RunWriter::Result RunWriter::attach(const int64_t* cell_ids, size_t count) {
     agree_on_config();
     blocks_.emplace(layout(), group_.size());
     step_order_.emplace(layout());
+    if (std::ranges::any_of(layout().sources, &study::Source::may_end_early))
+      stop_signals_.emplace();
     workings_.emplace(layout(), group_, config_.memory_bytes, outlet());
     group_.agree(failure_of([&] {
       if (sends()) transport_.emplace(directory());
@@ -282,6 +294,7 @@ void RunWriter::get_admitted() {
 
 RunWriter::Result RunWriter::send(const char* field, When when, study::CellValues values) {
   return guarded([&] {
+    if (stop_signals_) StopSignals::watch();
     wait_for_room();
     Send send;
     std::optional<Packed> packed;
@@ -487,7 +500,8 @@ RunWriter::Result RunWriter::finish() {
       if (first() && config_.attempt.claim != 0) check_inputs_were_own();
     });
     agree_on_call(failure, kFinishCall);
-    workings_->finish(*step_order_);
+    const int signal = stop_signals_ ? stop_signals_->came() : 0;
+    if (workings_->finish(*step_order_)) group_.agree(cut_short_by(signal));
     for (const protocol::PlaceMesh& used : workings_->declarations()) declare(used);
     if (first()) transport_->seal(rounded_fields_, place_meshes_);
     give_notice();

@@ -7,6 +7,7 @@
 #include "client/shuffle.h"
 #include "client/slab_store.h"
 #include "client/step_order.h"
+#include "client/stop_signals.h"
 #include "client/waiter.h"
 #include "client/workings.h"
 
@@ -130,7 +131,8 @@ class RunWriter {
   std::atomic<bool> asked_to_abandon_ = false;
   std::optional<Blocks> blocks_;
   std::optional<StepOrder> step_order_;
-  std::map<uint32_t, Shuffle> shuffles_;  // by place
+  std::optional<StopSignals> stop_signals_;  // if the run may end early
+  std::map<uint32_t, Shuffle> shuffles_;     // by place
   std::optional<Workings> workings_;
   std::vector<double> filled_;        // a step, with its missing values filled in
   std::vector<uint64_t> id_digests_;  // by place; 0 until it is attached

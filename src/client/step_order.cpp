@@ -89,14 +89,16 @@ bool StepOrder::check_complete() const {
 // A run has one end. If another field went on, this one's values were lost, or never made.
 void StepOrder::check_none_went_on(Send missing, const TimesOfSources& times) const {
   const std::optional<study::TimeSpec>& own = times[missing.source];
+  const uint32_t own_steps = layout_.sources[missing.source].steps;
   for (uint32_t other = 0; other < last_sent_.size(); ++other) {
     const std::optional<When>& last = last_sent_[other];
     const std::optional<study::TimeSpec>& its = times[other];
     const uint32_t steps = layout_.sources[other].steps;
     if (!last || (steps == 1 && !last->time)) continue;
     if (own && its && own->units == its->units
-            ? last->time.value_or(its->at(last->step)) < own->at(missing.when.step)
-            : steps != layout_.sources[missing.source].steps || last->step < missing.when.step) {
+            ? last->time.value_or(its->at(last->step)) + round_off(*own, own_steps) <
+                  own->at(missing.when.step)
+            : steps != own_steps || last->step < missing.when.step) {
       continue;
     }
     throw UserError(fmt::format(
@@ -124,7 +126,9 @@ std::vector<When> StepOrder::after_end(uint32_t index, const TimesOfSources& tim
   }
   rest.push_back(last);  // so that the new value holds from the very end, and not from a later step
   for (uint32_t step = 0; step < source.steps; ++step) {
-    if (time.at(step) > reached) rest.push_back({.time = time.at(step)});
+    if (time.at(step) <= reached) continue;
+    if (rest.size() == 1) check_none_went_on({index, {step}}, times);
+    rest.push_back({.time = time.at(step)});
   }
   return rest;
 }

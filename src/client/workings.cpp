@@ -341,8 +341,8 @@ void Workings::close(Node& node, std::vector<bool>& closed) {
   keep_last_step(node);
 }
 
-void Workings::finish(const StepOrder& order) {
-  if (order.check_complete()) return;
+bool Workings::finish(const StepOrder& order) {
+  if (order.check_complete()) return false;
   const TimesOfSources& known = times();
   const std::vector<Send> rest = refusing_mistakes([&] { return order.after_end(known); });
   for (Node& node : nodes_) keep_last_step(node);
@@ -358,6 +358,7 @@ void Workings::finish(const StepOrder& order) {
   }
   std::vector<bool> closed(nodes_.size());
   for (Node& node : nodes_) close(node, closed);
+  return !rest.empty();
 }
 
 std::vector<protocol::PlaceMesh> Workings::declarations() const {

@@ -36,7 +36,8 @@ class Workings {
   // Takes a solver's send, which has been checked and passed on.
   void take(Send send, study::CellValues values);
   // The solver has said that the run is over. Afterwards, every slab has been kept.
-  void finish(const StepOrder& order);
+  // Returns whether the run has ended early.
+  bool finish(const StepOrder& order);
 
   // Layout::kept_as(), without the search.
   std::optional<uint32_t> kept_as(uint32_t source) const { return nodes_[source].field; }

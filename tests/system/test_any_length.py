@@ -1,5 +1,6 @@
 """Runs that end early or send by time, and the expressions and totals that are made from them."""
 
+import signal
 import sys
 from typing import Any
 
@@ -12,7 +13,7 @@ import quorra
 from support import storm
 from support.cluster import MakeCluster
 from support.given_values import counted_runs
-from support.solvers import compile_solver, mpirun, run_solver
+from support.solvers import attempts_at, compile_solver, mpirun, run_solver
 
 SMALL: dict[str, Any] = {
     "cells": 2,
@@ -38,6 +39,22 @@ for id, (how, mine, words) in enumerate([
     with pytest.raises(quorra.BadInput, match=words), run:
         for when in mine:
             getattr(run, how)("depth", when, [1])
+"""
+# Only the last rank gets the signal.
+TOLD_TO_STOP = """
+import pytest, quorra, signal
+from mpi4py import MPI
+comm, told = MPI.COMM_WORLD, []
+for id, number in enumerate([signal.SIGTERM, signal.SIGINT], 10):
+    run = quorra.attach([comm.rank], comm, run=id)
+    signal.signal(signal.SIGTERM, lambda *_: told.append(1))
+    with pytest.raises(quorra.QuorraError, match="cut short"), run:
+        try:
+            run.send_at("depth", 0, [1])
+            signal.raise_signal(number * comm.rank)
+        except KeyboardInterrupt:
+            told.append(1)
+assert len(told) == 2 * comm.rank
 """
 DYING = "import os, quorra; run = quorra.attach([0, 1]); run.send('depth', 0, [1, 1]); "
 
@@ -73,6 +90,36 @@ def test_a_run_that_dies_or_whose_ranks_disagree_is_no_short_run(make_cluster: M
         run_solver(cluster, run, sys.executable, "-c", DYING + ending)
     run_solver(cluster, 20, sys.executable, "-c", DYING + "run.finish()")
     assert list(counted_runs(cluster)) == [20]
+
+
+def test_a_solver_that_a_signal_has_stopped_is_no_short_run(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(SMALL).up()
+    solver = compile_solver("stoppable.cpp", cluster.home)
+    ways = [("plain", 0), ("whole", signal.SIGTERM), ("plain", signal.SIGUSR1)]
+    ways += [(how, signal.SIGTERM) for how in ("plain", "once", "chained", "blocked")]
+    for run, (how, number) in enumerate(ways):
+        run_solver(cluster, run, solver, how, int(number))
+    assert list(counted_runs(cluster)) == [0, 1]
+    assert "after signal 15" in attempts_at(cluster, 3)[0]["reason"]
+    mpirun(cluster, 2, sys.executable, "-c", TOLD_TO_STOP)
+    run_solver(cluster, 3, solver, "plain", 0)
+    assert list(counted_runs(cluster)) == [0, 1, 3]
+
+
+def test_fields_that_are_sent_by_time_must_end_together(make_cluster: MakeCluster) -> None:
+    fields = {"depth": {"after_end": 0}, "u": {"after_end": 0}}
+    cluster = make_cluster(SMALL | {"fields": fields}).up()
+
+    def play(run_id: int, **ends: float) -> None:
+        with quorra.attach([0, 1], dir=cluster.dir, run=run_id) as run:
+            for name, end in ends.items():
+                run.send_at(name, 0, [1, 1])
+                run.send_at(name, end, [1, 1])
+
+    play(0, depth=3.9, u=2.5)  # no map lies between them
+    for run_id, end in enumerate([6, 4 - 1e-6], 1):
+        with pytest.raises(quorra.BadInput, match='but without step 2 of "u"'):
+            play(run_id, depth=end, u=2.5)
 
 
 def test_an_end_or_a_time_that_would_give_a_wrong_map_is_refused(make_cluster: MakeCluster) -> None:

@@ -2,7 +2,9 @@
 
 from typing import Any
 
+import h5py
 import netCDF4
+import numpy as np
 
 import quorra
 from support.cluster import QUORRA, Cluster, MakeCluster
@@ -74,6 +76,26 @@ def test_a_crash_is_not_taken_for_a_short_run(make_cluster: MakeCluster) -> None
     write(cluster, 19, [0, 60], units="ft")
     assert "is in ft" in feed(cluster, 19, DEPTH, ended, "--", "sh", "-c", SOLVER).stderr
     assert not counted_runs(cluster)
+
+
+def test_a_short_run_that_lacks_a_middle_file_is_refused(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(STUDY).up()
+    for run, numbers in enumerate(["0 1 2", "0.0 0.52 1.01", "0 1 3", "0.0 1.0 1.5", "00 20 30"]):
+        for name in [*(f"out-{number}.h5" for number in numbers.split()), "log"]:
+            with h5py.File(folder_of(cluster, run) / name, "w") as file:
+                file["depth"] = np.ones(3)
+        done = feed(cluster, run, "--field=depth=out-*.h5", "--ended=log")
+        assert ("one may be missing between" in done.stderr) == (run > 1), done.stderr
+    assert counted_runs(cluster) == [0, 1]
+
+
+def test_arithmetic_hides_no_divergence(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(STUDY | {"steps": 1, "fields": {"depth": {}}}).up()
+    for run, value in enumerate([1, np.nan, np.inf]):
+        with h5py.File(folder_of(cluster, run) / "out.h5", "w") as file:
+            file["h"] = [0.0, 1.0, value]
+        feed(cluster, run, "--field=depth=out.h5:=where(h > 0.01, min(h, 9), 0)")
+    assert counted_runs(cluster) == [0]
 
 
 def test_a_trials_log_does_not_vouch_for_a_run(make_cluster: MakeCluster) -> None:

@@ -112,6 +112,10 @@ class Times:
         times = [one.time for one in self._found.values()]
         return len(times) == self._steps and bool((np.diff(np.array(times, float)) > 0).all())
 
+    def are_compared(self) -> bool:
+        """Whether check() compares every step's time with the study's."""
+        return self._studys is not None and self.rise_throughout()
+
     def check(self, only_last: bool) -> str:
         """Says what it found."""
         if self._doubt and self._steps > 1:

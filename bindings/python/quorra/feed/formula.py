@@ -19,6 +19,8 @@ def evaluate(formula: dict[str, Any], inputs: Any) -> Any:
     assert len(inputs) == len(formula["names"])
     if library.quorra_evaluate(code, len(code), inputs.ctypes, results.size, results.ctypes):
         raise QuorraError(library.quorra_error().decode(errors="replace"))
+    for row in inputs:  # or `depth > 0.1` would make dry land of a solver that has diverged
+        np.copyto(results, row, where=~np.isfinite(row))
     return results
 
 

@@ -182,6 +182,24 @@ def _are_copies_of_a_count(written: Mapping[Path, int]) -> bool:
     return is_count and falls > 1 and not counts_down
 
 
+def check_none_is_missing(paths: list[Path]) -> None:
+    """Of a short run's files, whose steps are neither counted nor timed."""
+    if len(paths) < 3:
+        return
+    odd = paths[:2]
+    for reading in filter(None, (_read(syntax, paths, "") for syntax in (_COUNTS, _REALS))):
+        rows = [reading.numbers[path] for path in paths]
+        gaps = [tuple(map(Decimal.__sub__, later, row)) for row, later in itertools.pairwise(rows)]
+        # Times in names may be a little late, but a missing file doubles a gap.
+        if all(2 * max(column) < 3 * min(column) for column in zip(*gaps)):
+            return
+        odd = paths[gaps.index(max(gaps)) :]
+    raise BadInput(
+        f"the run ended early, and its files are unevenly numbered, so one may be missing between "
+        f"{odd[0]} and {odd[1]}.\n  If they are the study's steps all the same, add --any-times."
+    )
+
+
 def check_end_is_not_older(written: Mapping[Path, int], taken: Collection[Path]) -> None:
     """Than all before it, but for an initial state. It would be the end of a longer run."""
     paths, times = list(written), list(written.values())

@@ -13,6 +13,7 @@ from quorra._arrays import holds
 from quorra.errors import BadInput
 from quorra.feed import formula, quantities
 from quorra.feed.agreement import Times, are_ordered_unlike, is_renumbered
+from quorra.feed.order import check_none_is_missing
 from quorra.feed.output import Output, Step, Wanted
 
 _SYNTAX = re.compile(
@@ -118,6 +119,8 @@ class Source:
             self._findings["times"] = "sent as the files have them"
         elif not self._any_times:
             self._findings["times"] = self._times.check(only_last=self.only_last)
+            if len(self.taken) < self.steps and not self._times.are_compared():
+                check_none_is_missing([*dict.fromkeys(self.taken)])
 
     def shortfall(self, sent: int) -> str:
         """How much of a whole run so many steps are, unless they are all of it."""
