@@ -79,6 +79,7 @@ void Census::look() {
   const coordinator::Health health = leader->health();
   const bool handoffs = !study_.keepers().empty();
   seen_.budget_full |= health.waiting_for.find("server.handoff_disk") != std::string::npos;
+  seen_.kept_disk_spent |= health.waiting_for.find("server.kept_disk") != std::string::npos;
   seen_.overflow_spent |= health.waiting_for.find("server.overflow_memory") != std::string::npos;
   for (const coordinator::RankHealth& rank : health.ranks) look_at(rank, handoffs);
   for (const Solver* solver : workload_.running_solvers()) {
@@ -153,6 +154,8 @@ Tally Census::tally() const {
   note("in which a rank refused a record as too large", seen_.record_refused);
   note("with overflow", seen_.overflow);
   note("with overflow and a fetched handoff", seen_.overflow && seen_.handoff_fetched);
+  note("with scenarios", study_.shape.scenarios > 1);
+  note("that waited for room for kept values", seen_.kept_disk_spent);
   note("that waited for memory for overflow", seen_.overflow_spent);
   note("whose export waited for a shard, and got it",
        std::ranges::any_of(workload_.exports(),

@@ -22,6 +22,7 @@ class Census {
     bool sparse_part = false, sparse_handoff = false;
     bool rest = false, new_leader_with_rests = false, new_leader_with_handoffs = false;
     bool shed = false, primary_woke = false, unbuffered_waited = false, host_lost = false;
+    bool kept_disk_spent = false;
     bool budget_full = false, record_refused = false, overflow = false, overflow_spent = false;
     bool snapshot_to_a_rank = false, snapshot_to_a_leader = false, snapshot_in_etcd = false;
   };

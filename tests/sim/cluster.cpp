@@ -55,6 +55,7 @@ void RankMachine::start() {
                      .waits_at_overflow = !from_disk};
                },
            .handoff_bytes = cluster_.shape.handoff_bytes,
+           .kept_disk = cluster_.shape.kept_disk,
            .checkpoint_log_ratio =
                checkpoint_log_ratio.value_or(cluster_.shape.checkpoint_log_ratio),
            .disk_reserve = disk_reserve.value_or(cluster_.shape.disk_reserve),

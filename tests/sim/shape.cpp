@@ -16,8 +16,11 @@ study::Layout Shape::layout() const {
   if (fields_swapped) std::ranges::reverse(layout.fields);
   layout.cut(shard_cells, ranks);
   layout.bundling = bundling;
+  while (scenarios > 1 && layout.scenarios.names.size() < scenarios)
+    layout.scenarios.names.push_back(std::to_string(layout.scenarios.names.size()));
+  const uint32_t draws = layout.estimator.planned_runs = layout.scenarios.draws(runs);
   // So few slots that even a short study has rounds, full gaps and overflow.
-  layout.estimator.stated = {.errors = {5, 10, 5}, .run_counts = {runs}, .slots = 3};
+  layout.estimator.stated = {.errors = {5, 10, 5}, .run_counts = {draws}, .slots = 3};
   if (estimator == estimator::EstimatorKind::kStated) layout.estimator.thresholds = {kThreshold};
   for (study::Field& field : layout.fields) field.thresholds = layout.estimator.thresholds;
   return layout;

@@ -41,6 +41,7 @@ struct Shape {
   bool rising = false;       // each run's values are above the last one's, so that series overflow
   bool moments = false;      // and the first field's sensitivity to one input
   bool keep_values = false;  // of every field
+  uint32_t scenarios = 1;
   uint32_t staged_runs = 8;  // each rank's budget, in runs of its share at the start
   // A host has memory for so many shards for each rank that it begins with; otherwise for all.
   std::optional<uint32_t> loaded_shards;
@@ -48,6 +49,7 @@ struct Shape {
   uint64_t overflow_bytes = UINT64_MAX;  // each rank's budget
   uint64_t record_bytes = 1 << 30;       // each rank's budget
   uint64_t handoff_bytes = 1 << 30;      // likewise
+  mutable uint64_t kept_disk = 0;        // of the ranks that start from now on
   uint64_t disk_reserve = 0;
   uint64_t disk_spare = 0;
   uint64_t ledger_log_bytes = protocol::kUsualLogBytes;

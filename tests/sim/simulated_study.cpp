@@ -179,6 +179,13 @@ void SimulatedStudy::cut_all_power() {
   for (CoordinatorMachine& machine : coordinators) machine.node().cut_power();
 }
 
+void SimulatedStudy::lift_kept_disk() {
+  shape.kept_disk = 0;
+  for (RankMachine& rank : ranks) {
+    if (rank.node().running()) rank.start();
+  }
+}
+
 void SimulatedStudy::upgrade() {
   shape.is_upgraded = true;
   for (RankMachine& rank : ranks) {

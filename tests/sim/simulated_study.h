@@ -64,6 +64,8 @@ class SimulatedStudy : public Cluster {
   void start_all();
   // From Shape::begins_slotted. The servers that are running start again.
   void upgrade();
+  // Removes Shape::kept_disk. The ranks that are running start again.
+  void lift_kept_disk();
 
   Checker checker{*this};
   Viewer viewer{*this, checker};

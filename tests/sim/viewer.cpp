@@ -41,7 +41,7 @@ void Viewer::read(const View& view, ShardId shard, uint32_t field, const Address
   wire::Read read{++reads_, view.epoch, view.proposal, shard, field};
   read.steps.resize(cluster_.layout.fields[field].steps);
   std::iota(read.steps.begin(), read.steps.end(), 0);
-  read.question = checker_.question(view.epoch, shard, field);
+  checker_.pose(read);
   if (kept_from) {
     const estimator::Slab slab = cluster_.layout.slab(shard, cluster_.layout.slab_index(field, 0));
     const uint32_t runs = std::min<uint32_t>(most_runs, view.manifest.size() - *kept_from);

@@ -220,6 +220,14 @@ std::vector<RankName> Epochs::short_of_memory() const {
   return names;
 }
 
+std::vector<RankName> Epochs::beyond_kept_disk() const {
+  std::vector<RankName> names;
+  for (const auto& [name, rank] : sessions_.views()) {
+    if (rank.up() && rank.report.kept_disk_spent) names.push_back(name);
+  }
+  return names;
+}
+
 std::vector<RankName> Epochs::overloaded() const {
   std::vector<RankName> names;
   for (const auto& [name, shards] : context_.appended().primaries()) {
@@ -240,7 +248,7 @@ void Epochs::propose_if_ready() {
   while (now - seal_counts_.front().first > 1s) seal_counts_.pop_front();
   const protocol::LedgerState& ledger = context_.appended();
   if (proposal_ || sequencer_.reshaping() || attempts_.sealed().empty() ||
-      !short_of_memory().empty() || !overloaded().empty() ||
+      !short_of_memory().empty() || !overloaded().empty() || !beyond_kept_disk().empty() ||
       context_.published().epoch() != ledger.epoch()) {
     return stalled_since_.reset();
   }

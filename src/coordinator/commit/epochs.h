@@ -31,6 +31,8 @@ class Epochs {
   // Those that are primary of more shards than they have memory for. Nothing is proposed while
   // there are any either, since it would leave those shards late, and so unreadable.
   std::vector<RankName> overloaded() const;
+  // Those whose kept values have used up server.kept_disk. Nothing is proposed then either.
+  std::vector<RankName> beyond_kept_disk() const;
   // Every rank has prepared an epoch, and has nothing to fold until it is published.
   bool ranks_are_waiting() const;
   // For each late primary, the handoffs that it should fetch now.
@@ -44,7 +46,7 @@ class Epochs {
   // No run could be committed now, even with handoffs.
   bool blocked() const {
     return !sound_ || plan_.short_of_keepers() || !short_of_memory().empty() ||
-           !overloaded().empty();
+           !overloaded().empty() || !beyond_kept_disk().empty();
   }
   // That, or some run has waited for longer than a hedge and its handoffs should take.
   bool held_up() const;

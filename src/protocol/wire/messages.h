@@ -401,6 +401,7 @@ struct Report {
   bool overflow_spent = false;            // its states take more than it has room for
   bool may_shrink = false;                // but some have yet to be settled
   bool disk_exhausted = false;            // it takes no records
+  bool kept_disk_spent = false;           // see rank::KeptDisk
   bool ledger_refused = false;            // nor is there room for its ledger
   bool disk_hangs = false;                // a write or a check of its ledger has not returned
   uint32_t room_for_copies = UINT32_MAX;  // of shards that are not among `holdings`
@@ -414,8 +415,8 @@ struct Report {
                 promised_while_empty, caught_up, holdings, whole, handoffs, handoffs_shut, folded,
                 prepared, refused, record_budget, record_bytes_per_run, most_senders,
                 most_primaries, without_memory, overflow_spent, may_shrink, disk_exhausted,
-                ledger_refused, disk_hangs, room_for_copies, without_room, unreachable, problem,
-                history, stats, heartbeat)
+                kept_disk_spent, ledger_refused, disk_hangs, room_for_copies, without_room,
+                unreachable, problem, history, stats, heartbeat)
 };
 
 // The rank computes on the test payload, syncs it to its disk, and sends the message back without

@@ -25,6 +25,31 @@ TEST(KeptValues, OutlastTheLogAndAPowerCutWithNoTraceOfADeadRun) {
   EXPECT_GT(before.maps.size(), 39 * study.layout.run_bytes({0, study.layout.shards()}));
 }
 
+TEST(KeptValues, ASpentBudgetStopsAcknowledgmentsEvenAfterAPowerCut) {
+  for (const double ratio : {0.01, 100.0}) {  // whether they are in archives or in records
+    Shape shape{.ranks = 2,
+                .runs = 20,
+                .shard_cells = 256,
+                .keep_values = true,
+                .checkpoint_log_ratio = ratio};
+    shape.kept_disk = 10 * shape.layout().kept_bytes({0, shape.shards});
+    SimulatedStudy study(shape);
+    study.complete_runs(0, 10);
+    study.query();
+    study.await_rest();
+    study.cut_all_power();
+    study.start_all();
+
+    Solver& waiting = study.launch(10);
+    study.world.run_for(600s);
+
+    EXPECT_THAT(study.complaint(), testing::HasSubstr("server.kept_disk"));
+    EXPECT_EQ(study.query().manifest.size(), 10);
+    study.lift_kept_disk();
+    EXPECT_TRUE(study.finish(waiting).counted);
+  }
+}
+
 TEST(KeptValues, ADamagedPrimaryIsRepairedFromItsBackupBeforeThatIsLost) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     SimulatedStudy study({.seed = seed, .keep_values = true, .checkpoint_log_ratio = 0.1});
