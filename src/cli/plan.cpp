@@ -120,7 +120,8 @@ json plan_of(const study::Study& study, const Options& options) {
           {"duration_s", study.runs.count / runs_per_s},
           {"errors", errors},
           {"stated_error", study::error_statement(layout.estimator)},
-          {"kept_values", study::kept_values_statement(layout, study.runs.count)},
+          {"kept_values", study::kept_values_statement(study, layout)},
+          {"rank_kept_disk_bytes", std::ceil(study::kept_disk_needed(study, layout))},
           {"scenarios", study::scenarios_statement(study)},
           {"stopping", study::stopping_statement(study)},
           {"why_not_on_this_machine", why_not_here(study, needs, memory)}};

@@ -3,58 +3,65 @@
 #include <fmt/format.h>
 
 #include "platform/base/readable.h"
+#include "study/kept_windows.h"
 
 namespace quorra::study {
 namespace {
 
-// A study may go beyond either of these, but not both.
-constexpr double kLargestShare = 0.01;
-constexpr double kMostBytes = 10e9;
-
-// One copy's.
-struct Kept {
-  std::string fields;
-  double bytes = 0;
-  double share = 0;  // of what the solvers send
-};
-
-Kept kept_of(const Layout& layout, uint32_t runs) {
-  std::vector<std::string> names;
-  for (const Field& field : layout.fields) {
-    if (field.keep_values) names.push_back(field.name);
-  }
-  double sent = 0;
-  for (const Source& source : layout.sources) {
-    if (!source.is_sent()) continue;
-    const std::optional<uint32_t> own = layout.kept_as(source);
-    const size_t width = own ? value_bytes(layout.fields[*own].precision) : sizeof(float);
-    sent += double(layout.places[source.place].cells) * source.steps * double(width);
-  }
-  const auto run = double(layout.kept_bytes({0, layout.shards()}));
-  return {fmt::to_string(fmt::join(names, ", ")), run * runs, run / sent};
-}
+// Beside the values (journal/kept-disk.md).
+constexpr double kShareForPositions = 0.125;
+constexpr double kBytesOfWindow = 24, kBytesOfBlock = 96;
 
 }  // namespace
 
-std::string kept_values_statement(const Layout& layout, uint32_t runs) {
-  const Kept kept = kept_of(layout, runs);
-  if (kept.fields.empty()) return "";
-  return fmt::format(
-      "Every run's values of {} are stored (keep_values): {} of each run, which is {:.3g}% of what "
-      "its solver sends. With {} runs, that is {} in each replica, and again in maps.nc.",
-      kept.fields, readable_bytes(kept.bytes / runs), 100 * kept.share, runs,
-      readable_bytes(kept.bytes));
+double wet_bytes(const Study& study, const Layout& layout, ShardRange shards) {
+  double bytes = 0;
+  for (const FieldSpec& field : study.fields) {
+    if (!field.keep_values) continue;
+    bytes += field.wet_share * double(layout.places[field.place].cells_in(shards)) * field.steps *
+             double(value_bytes(field.precision));
+  }
+  return bytes;
 }
 
-std::string why_too_many_kept_values(const Layout& layout, uint32_t runs) {
-  const Kept kept = kept_of(layout, runs);
-  if (kept.share <= kLargestShare || kept.bytes <= kMostBytes) return "";
+double kept_disk_needed(const Study& study, const Layout& layout) {
+  const uint32_t ranks = std::max(study.server.ranks - 1, 1u);
+  // The first shards are the largest.
+  const ShardRange held = {0,
+                           std::min(layout.keeping_shards(),
+                                    (layout.shards() * study.server.replicas + ranks - 1) / ranks)};
+  const double windows = double(layout.kept_bytes(held)) / sizeof(float) / kWindowSeries;
+  return study.runs.count * ((1 + kShareForPositions) * wet_bytes(study, layout, held) +
+                             kBytesOfWindow * windows + kBytesOfBlock * held.end);
+}
+
+std::string kept_values_statement(const Study& study, const Layout& layout) {
+  std::vector<std::string> fields;
+  for (const FieldSpec& field : study.fields) {
+    if (field.keep_values)
+      fields.push_back(fmt::format("{} (wet_share = {:g})", field.name, field.wet_share));
+  }
+  if (fields.empty()) return "";
+  const double run = wet_bytes(study, layout, {0, layout.shards()});
+  const auto budget = double(study.server.kept_disk);
   return fmt::format(
-      "with {} runs, keep_values would store {} of {}, which is {:.3g}% of what the solvers send. "
-      "Quorra stores at most {:g}% or {}, whichever is more.\n  Keep a smaller field, such as a "
-      "peak or a wall, or give this one gauges.",
-      runs, readable_bytes(kept.bytes), kept.fields, 100 * kept.share, 100 * kLargestShare,
-      readable_bytes(kMostBytes));
+      "Every run's wet values are stored (keep_values) for {}. That is {} of each run, and with {} "
+      "runs, {} in each replica. Each rank needs up to {} for them, or more if its part of the "
+      "mesh is wetter than the rest. The study waits once a rank {}.",
+      fmt::join(fields, ", "), readable_bytes(run), study.runs.count,
+      readable_bytes(run * study.runs.count), readable_bytes(kept_disk_needed(study, layout)),
+      budget > 0 ? fmt::format("has used its server.kept_disk of {}", readable_bytes(budget))
+                 : "has filled its disk, unless you set server.kept_disk");
+}
+
+std::string kept_disk_warning(const Study& study) {
+  const auto budget = double(study.server.kept_disk);
+  const double needed = budget > 0 ? kept_disk_needed(study, study.fresh_layout()) : 0;
+  if (needed <= budget) return "";
+  return fmt::format(
+      "warning: each rank's kept values may take {}, and the study will wait once they reach "
+      "server.kept_disk, which is {}.\n  Raise it, or give the fields' wet_share if it is lower.\n",
+      readable_bytes(needed), readable_bytes(budget));
 }
 
 }  // namespace quorra::study

@@ -1,16 +1,26 @@
-// What a study may keep of its runs with `keep_values`, and what it tells its user about that.
+// How much disk `keep_values` is expected to take, and what a study tells its user about that.
 #pragma once
 
 #include <string>
 
-#include "study/layout.h"
+#include "study/study.h"
 
 namespace quorra::study {
 
-// Empty if no field keeps its values.
-std::string kept_values_statement(const Layout& layout, uint32_t runs);
+// The bytes of one run's wet values in those shards, by each field's wet_share.
+double wet_bytes(const Study& study, const Layout& layout, ShardRange shards);
 
-// Why so many runs would amount to storing the study; or empty.
-std::string why_too_many_kept_values(const Layout& layout, uint32_t runs);
+inline double within_kept_disk(const Study& study, double bytes_of_rank) {
+  return study.server.kept_disk > 0 ? std::min(bytes_of_rank, double(study.server.kept_disk))
+                                    : bytes_of_rank;
+}
+
+// A server.kept_disk that should see the study through, even while a rank is out.
+double kept_disk_needed(const Study& study, const Layout& layout);
+
+// Empty if no field keeps its values.
+std::string kept_values_statement(const Study& study, const Layout& layout);
+// Empty unless server.kept_disk is less than is needed.
+std::string kept_disk_warning(const Study& study);
 
 }  // namespace quorra::study

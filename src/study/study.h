@@ -132,9 +132,13 @@ struct ServerSpec {
   // trust authority.pem; a map of 160 MB also took 0.21 s for 0.08, before 0.4.0. Turn it on where
   // you share machines with people whom you do not trust. See journal/trusting-coordinators.md.
   bool tls = false;
-  uint32_t threads = 0;             // folding threads of each rank; 0: a share of the host's cores
-  uint64_t staging_memory = 0;      // of each rank; 0: a share of the host's memory
-  uint64_t handoff_disk = 0;        // of each rank; 0: enough for a long fault
+  uint32_t threads = 0;         // folding threads of each rank; 0: a share of the host's cores
+  uint64_t staging_memory = 0;  // of each rank; 0: a share of the host's memory
+  uint64_t handoff_disk = 0;    // of each rank; 0: enough for a long fault
+  // Keeps a study from filling a disk that others share; there is no gain to measure. Off because
+  // only the user knows their share. Set it with keep_values on such a disk. See
+  // journal/kept-disk.md.
+  uint64_t kept_disk = 0;           // of each rank; 0: whatever is free
   uint64_t overflow_memory = 0;     // of each rank; 0: a share of the host's memory
   double checkpoint_log_ratio = 0;  // 0: the usual one, or as much as each rank's disk allows
   std::chrono::nanoseconds rank_timeout = kDefaultRankTimeout;
@@ -200,8 +204,17 @@ struct FieldSpec : Field {
   // interval covered them in at least 99.2% of trials. Off because the field's maps grow by 45%.
   // Turn it on if decisions rest on the outer percentiles. See journal/sampling-error.md.
   bool sampling_error = false;  // whether its files have confidence intervals
+  // Maps the change from this scenario, draw by draw. Off because only the user knows which is the
+  // baseline, and each map is another pass over the values. See journal/scenarios.md.
+  std::string compare_with;
   double wet_share = 1;  // of its series, those that are expected to vary; it only sizes the study
 };
+
+// Null if its change from a baseline can be mapped. Otherwise it follows "compare_with".
+inline const char* why_no_change_of(const Field& field) {
+  if (field.never) return "cannot be had, since a time that never comes has no difference.";
+  return field.keep_values ? nullptr : "needs keep_values, from the study's start.";
+}
 
 struct Study {
   std::string name;

@@ -1,5 +1,6 @@
 """Fields that keep every run's values."""
 
+import json
 import shutil
 import subprocess
 import sys
@@ -83,21 +84,37 @@ def test_an_old_epoch_has_its_own_runs_and_a_time_that_never_comes_is_infinite(m
 @pytest.mark.parametrize(
     "fields, runs, words",
     [
-        ({"depth": {}, "peak": FIELDS["peak"]}, 4000, "0.833% of what its solver sends"),
-        ({"depth": FIELDS["depth"]}, 2, "100% of what its solver sends"),
-        ({"depth": FIELDS["depth"]}, 3, "would store 11.5 GB of depth"),
+        ({"depth": {}, "peak": FIELDS["peak"]}, 4000, "128 GB in each replica"),
+        ({"depth": FIELDS["depth"]}, 3, "11.5 GB in each replica"),
+        ({"depth": FIELDS["depth"] | {"wet_share": 0.05}}, 4000, "768 GB in each replica"),
     ],
 )
-def test_the_plan_says_what_is_stored_and_refuses_to_store_the_runs(
-    make_cluster, fields, runs, words
-):
+def test_the_plan_says_what_is_stored_by_the_wet_share(make_cluster, fields, runs, words):
     size = {"cells": 8_000_000, "steps": 120, "runs": {"count": runs}, "server": {"ranks": 48}}
     cluster = make_cluster({**size, "fields": fields})
 
     plan = subprocess.run([QUORRA, "plan", cluster.study_file], capture_output=True, text=True)
 
     assert words in " ".join((plan.stdout + plan.stderr).split())
-    assert bool(plan.returncode) == ("would store" in words) and "never stored" not in plan.stdout
+    assert plan.returncode == 0 and "never stored" not in plan.stdout
+
+
+def test_a_spent_budget_stops_the_study_until_it_is_raised_to_the_plans(make_cluster):
+    changes = {"fields": FIELDS, "server": {"kept_disk": "100 kB"}}
+    cluster = make_cluster(synthetic_study(60, changes=changes))
+    running = cluster.start_run()
+    status = cluster.wait_for(lambda s: "server.kept_disk" in s["waiting_for"], "a spent budget")
+    assert status["committed"] < 40
+    waiting = quorra.open(cluster.dir)
+    check_values(waiting, waiting.sizes["run"])
+    cluster.down()
+    running.wait()
+
+    plan = json.loads(subprocess.check_output([QUORRA, "plan", cluster.study_file, "--json"]))
+    cluster.revise({"server": {"kept_disk": plan["rank_kept_disk_bytes"]}})
+
+    assert "kept_disk" not in cluster.run().stderr
+    check_values(quorra.open(cluster.dir), 60)
 
 
 def test_the_example_finds_what_drives_the_peak(make_cluster):

@@ -10,6 +10,8 @@ const hasOption = (field, option) =>
     moments: field.moments,
     sensitivity: field.sensitivity.length > 0,
     rates: field.periods.length > 0,
+    paired: field.compare_with !== null,
+    pairedRates: field.compare_with !== null && field.periods.length > 0,
   })[option] ?? true;
 
 export const quantitiesOf = (study, field) =>
@@ -51,6 +53,7 @@ export function firstChoice(study, surfaces) {
     field: field.name,
     quantity: among("quantity", quantitiesOf(study, field)),
     input: among("input", field.sensitivity) ?? null,
+    scenario: among("scenario", study.scenarios) ?? null,
     weights: among("weights", sets) ?? null,
     period: among("period", periods, periods.includes(100) ? 100 : periods[0]) ?? null,
     statistic: among(

@@ -52,6 +52,7 @@ export function connectControls(page) {
     high: null,
   }));
   on("input", "change", ({ value }) => ({ input: value }));
+  on("scenario", "change", ({ value }) => ({ scenario: value }));
   on("weights", "change", ({ value }) => ({ weights: value }));
   on("period", "change", ({ value }) => ({ period: Number(value) }));
   on("reference", "change", ({ value }) => ({ reference: Number(value) }));
@@ -120,6 +121,7 @@ export function showControls(page) {
     choice.axis,
   );
   offer(byId("input"), named(field.sensitivity), choice.input);
+  offer(byId("scenario"), named(study.scenarios), choice.scenario);
   offer(byId("weights"), named(field.sets), choice.weights);
   offer(
     byId("period"),
@@ -136,6 +138,7 @@ export function showControls(page) {
   }
 
   byId("statistic").hidden = !needs.includes("statistic");
+  byId("scenario").parentElement.hidden = study.scenarios.length < 2;
   byId("weights").parentElement.hidden = field.sets.length < 2;
   for (const id of ["input", "period", "threshold", "reference"])
     byId(id).parentElement.hidden = !needs.includes(id);

@@ -95,6 +95,7 @@ def _study(study: Any) -> bool:
         moments=_one_of(True, False),
         sensitivity=_list(_text),
         keep_values=_one_of(True, False),
+        compare_with=_optional(_text),
         tolerance=_optional(_real(0)),
         gauges=_list(_whole(0, _MOST_CELLS)),
         gauge_names=_list(_text),
@@ -111,6 +112,7 @@ def _study(study: Any) -> bool:
             estimator=_text,
             error_statement=_text,
             parameters=_list(_text),
+            scenarios=_list(_text),
             parameter_types=_list(_one_of("whole", "real", "text")),
         )(study)
         and _place(study)

@@ -20,7 +20,7 @@ from quorra._api import Api, Stopped
 from quorra._lazy import Indices, LazyArray, Selection
 from quorra._manifests import fetch_manifest
 from quorra._stopped import read_saved
-from quorra._weights import describe_weights, read_over, splits_of
+from quorra._weights import describe_weights, queries_of, read_over, splits_of
 from quorra.errors import QuorraError, Unavailable
 
 _REQUEST_BYTES = 128 << 20
@@ -116,6 +116,16 @@ _RATES = [
         for end in ("lower", "upper")
     ),
     ("_rate", "rate", "estimate", "annual rate at which {} is above the threshold"),
+]
+_CHANGES = [
+    ("_change", "percentile", "estimate", "percentile of the change of {} from {}"),
+    ("_change_level", "level", "estimate", "return level of the change of {} from {}"),
+    (
+        "_change_level_upper",
+        "level",
+        "upper",
+        "the most that missing draws could make the return level of the change of {} from {}",
+    ),
 ]
 _IN_FIELD_UNITS = {"percentile", "min", "max", "mean", "sd", "level"}
 
@@ -322,7 +332,7 @@ def _maps(snapshot: Snapshot, study: Any, field: Any) -> tuple[dict[str, Any], d
     place = next(one for one in study["places"] if one["name"] == field["place"])
     sizes[_prefix(place["name"]) + "cell"] = place["cells"]
     weighting = snapshot.weighting
-    splits = splits_of(weighting, name)
+    splits = splits_of(study, weighting, name)
     leading = {axis: len(labels) for axis, labels in splits.items()}
     same_weights = f"&weights_digest={weighting['digest']}" if field["keep_values"] else ""
     threshold = "threshold"
@@ -343,8 +353,10 @@ def _maps(snapshot: Snapshot, study: Any, field: Any) -> tuple[dict[str, Any], d
         "input": (f"{name}_inputs", [f"sensitivity:{one}" for one in field["sensitivity"]]),
     }
     listed = _VARIABLES + (_MOMENTS if field["moments"] else [])
-    if name in weighting["fields"] and weighting["return_periods"]:
+    if has_rates := name in weighting["fields"] and weighting["return_periods"]:
         listed += _RATES
+    if field["compare_with"]:
+        listed += _CHANGES if has_rates else _CHANGES[:1]
     if field["sensitivity"]:
         listed += _SENSITIVITY
         own_axes[f"{name}_inputs"] = (f"{name}_inputs", field["sensitivity"], _labels("input"))
@@ -369,13 +381,16 @@ def _maps(snapshot: Snapshot, study: Any, field: Any) -> tuple[dict[str, Any], d
         in_units = statistic in _IN_FIELD_UNITS and suffix != "_rank_error"
         units = field["units"] if in_units else "year-1" if statistic == "rate" else "1"
         read_one = functools.partial(read, plane, statistics, bool(axis))
-        read_live = functools.partial(read_over, splits, same_weights, read_one)
+        paired = f"&compare_with={quote(field['compare_with'])}" if "_change" in suffix else ""
+        read_live = functools.partial(read_over, splits, same_weights + paired, read_one)
         labels = {threshold: field["thresholds"], "percentile": study["percentiles"]}.get(
             axis or "", ()
         )
         read_lasting = snapshot.lasting(name + suffix, read_live, labels)
         array = _LazyArray(tuple(shape.values()), field["precision"], read_lasting)
-        variables[name + suffix] = array.variable(tuple(shape), meaning.format(name), units)
+        variables[name + suffix] = array.variable(
+            tuple(shape), meaning.format(name, field["compare_with"]), units
+        )
     if field["keep_values"]:
         shape = {"run": len(snapshot.manifest), **sizes}
         read_kept = functools.partial(_read_kept, snapshot, field)
@@ -540,10 +555,11 @@ def _axes(snapshot: Snapshot, study: Any) -> dict[str, Any]:
 def _sensitivity_warning(snapshot: Snapshot, study: Any) -> str:
     warnings: list[str] = []
     for field in study["fields"]:
-        if field["sensitivity"]:
+        splits = splits_of(study, snapshot.weighting, field["name"])
+        for query in queries_of(splits) if field["sensitivity"] else []:
             one_cell = snapshot.api.json(
                 f"/v1/maps/{field['name']}?epoch={snapshot.epoch}&manifest=false"
-                "&statistics=unexplained&steps=0&cells=0&format=json"
+                f"&statistics=unexplained&steps=0&cells=0&format=json{query}"
             )
             warnings += read_warnings(one_cell)
     return " ".join(dict.fromkeys(warnings))
@@ -578,6 +594,13 @@ class LiveStudy(BackendEntrypoint):
         snapshot = Snapshot(api, study)
         variables = _parameters(snapshot, study)
         axes = _axes(snapshot, study)
+        if len(study["scenarios"]) > 1:
+            require("scenario" in snapshot.columns, "/v1/study")
+            names, of_runs = study["scenarios"], snapshot.columns["scenario"]
+            axes["scenario"] = ("scenario", _column(names, "text"), _labels("scenario"))
+            variables["run_scenario"] = xr.Variable(
+                "run", _column(of_runs, "text"), _labels("scenario of each run")
+            )
         for field in study["fields"]:
             maps, own_axes = _maps(snapshot, study, field)
             variables |= maps
@@ -591,7 +614,7 @@ class LiveStudy(BackendEntrypoint):
         if any(field["sampling_error"] for field in study["fields"]):
             labels["uncounted_runs"] = snapshot.uncounted_runs
         weights = describe_weights(
-            api, snapshot.epoch, len(snapshot.manifest), snapshot.weighting, study["fields"]
+            api, snapshot.epoch, len(snapshot.manifest), snapshot.weighting, study
         )
         variables |= {str(name): one.variable for name, one in weights.data_vars.items()}
         axes |= {str(name): one.variable for name, one in weights.coords.items()}

@@ -81,8 +81,10 @@ std::vector<Block> plan_blocks(const Contents& contents, const study::Layout& la
       for (size_t step = 0; step < field.steps; step += steps) {
         Block block{field, step, std::min(steps, field.steps - step), cell,
                     std::min(cells, all_cells - cell)};
-        for (; block.split < places_in(contents.splits(field)); ++block.split)
+        for (; block.split < places_in(contents.splits(field)); ++block.split) {
           blocks.push_back(block);
+          if (!field.compare_with.empty()) blocks.emplace_back(block).of_change = true;
+        }
       }
     }
     if (field.keep_values)
@@ -187,10 +189,11 @@ class BlockFetcher {
     }
     return fmt::format(
         "/v1/maps/{}?epoch={}&manifest=false&statistics={}"
-        "&planes={}&steps={}:{}&cells={}:{}{}",
+        "&planes={}&steps={}:{}&cells={}:{}{}{}",
         block.field.name, contents_.epoch, fmt::join(statistics_of(contents_, block.field), ","),
         fmt::join(planes_of(block.field), ","), step, step + block.steps, block.first_cell,
-        block.first_cell + block.cells, contents_.query(block.field, block.split));
+        block.first_cell + block.cells, contents_.query(block.field, block.split),
+        block.of_change ? "&compare_with=" + block.field.compare_with : "");
   }
 
   ByteView values_in(const Buffer& answer, const Block& block) const try {
@@ -221,6 +224,7 @@ class BlockFetcher {
     const size_t layer_bytes =
         block.steps * block.cells * estimator::value_bytes(block.field.precision);
     for (const Variable& variable : kVariables) {
+      if (variable.of_change != block.of_change) continue;
       const size_t count =
           contents_.count(block.field, variable) / places_in(contents_.splits(block.field));
       for (size_t i = 0; i < count; ++i) {

@@ -33,6 +33,7 @@ class CsvFile final : public MapFile {
     if (!file_) throw std::runtime_error(error_text());
     if (!is_ascii()) put("\xEF\xBB\xBF");  // or Excel would not take it for UTF-8
     put("field,units,gauge,id,step,time,time_units,epoch,runs,failed_runs,");
+    if (contents.scenarios().count() > 1) put("scenario,");
     put(contents.gauge_values ? "run,value"
                               : fmt::format("p{}{}", fmt::join(contents.percentiles, ",p"),
                                             sets_ > 0 ? ",weights,withdrawn_runs" : ""));
@@ -52,7 +53,8 @@ class CsvFile final : public MapFile {
           start_of_row(block.field, block.first_cell, block.first_step + step);
       std::string rows;
       for (size_t run = 0; run < block.runs; ++run) {
-        rows += fmt::format("{},{},{}", start, contents_.manifest[block.first_run + run],
+        const RunId id = contents_.manifest[block.first_run + run];
+        rows += fmt::format("{}{},{},{}", start, scenario_cell(contents_.scenarios().of(id)), id,
                             as_number(numbers[run * block.steps + step], block.field));
         for (size_t set = 0; set < sets_; ++set)
           rows += fmt::format(
@@ -93,6 +95,11 @@ class CsvFile final : public MapFile {
                        contents_.epoch, contents_.manifest.size(), contents_.failed.size());
   }
 
+  std::string scenario_cell(size_t index) const {
+    return contents_.scenarios().count() > 1 ? "," + as_text(contents_.scenarios().names[index])
+                                             : "";
+  }
+
   // The set that weights a row's percentiles, and how many runs they leave out.
   std::string end_of_row(const study::Field& field, size_t split) const {
     const study::Study& study = contents_.study;
@@ -109,10 +116,12 @@ class CsvFile final : public MapFile {
     const size_t series = field.steps * field.gauges.size(),
                  each = series * contents_.percentiles.size();
     QUORRA_CHECK(all.size() == each * places_in(contents_.splits(field)));
+    const size_t scenario =
+        split * contents_.scenarios().count() / places_in(contents_.splits(field));
     const auto values = std::span(all).subspan(split * each, each);
     std::string rows;
     for (size_t step = 0; step < field.steps; ++step) {
-      rows += start_of_row(field, gauge, step);
+      rows += start_of_row(field, gauge, step) + scenario_cell(scenario);
       for (size_t at = step * field.gauges.size() + gauge; at < values.size(); at += series)
         rows += "," + as_number(values[at], field);
       rows += end_of_row(field, split);

@@ -236,12 +236,14 @@ std::string fetch_sensitivity_warning(ApiClient& client, const Contents& content
   std::vector<std::string> all;
   for (const study::FieldSpec& field : contents.fields) {
     if (field.inputs.empty()) continue;
-    const nlohmann::json one_cell = client.get(
-        fmt::format("/v1/maps/{}?epoch={}&manifest=false&statistics=unexplained&steps=0&cells=0"
-                    "&format=json",
-                    field.name, contents.epoch));
-    for (const nlohmann::json& warning : one_cell.at("sensitivity_warnings")) {
-      if (std::ranges::count(all, warning.get<std::string>()) == 0) all.push_back(warning);
+    for (size_t split = 0; split < places_in(contents.splits(field)); ++split) {
+      const nlohmann::json one_cell = client.get(
+          fmt::format("/v1/maps/{}?epoch={}&manifest=false&statistics=unexplained&steps=0&cells=0"
+                      "&format=json{}",
+                      field.name, contents.epoch, contents.query(field, split)));
+      for (const nlohmann::json& warning : one_cell.at("sensitivity_warnings")) {
+        if (std::ranges::count(all, warning.get<std::string>()) == 0) all.push_back(warning);
+      }
     }
   }
   return fmt::format("{}", fmt::join(all, " "));

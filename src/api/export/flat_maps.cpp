@@ -53,8 +53,7 @@ std::vector<FlatMap> flat_maps(const Contents& contents) {
       for (size_t i = 0, end = contents.count(field, variable); i < end; ++i) {
         const std::string name = flat_name(contents, field, variable, i);
         if (!is_chosen(contents, name)) continue;
-        maps.push_back(
-            {name, fmt::format(fmt::runtime(variable.meaning), field.name), field, variable});
+        maps.push_back({name, variable.long_name(field), field, variable});
       }
     }
   }

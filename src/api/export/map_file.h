@@ -21,8 +21,12 @@ struct Variable {
   const char* suffix;
   estimator::Statistic::Kind kind;
   estimator::Plane plane;
-  const char* meaning;  // with {} for the field's name
+  const char* meaning;     // with {} for the field's name
+  bool of_change = false;  // from the scenario that the field is compared with
 
+  std::string long_name(const study::FieldSpec& field) const {
+    return fmt::format(fmt::runtime(meaning), field.name, field.compare_with);
+  }
   // The name of that axis, or null.
   const char* axis() const { return about(kind).argument; }
   std::string units(const study::FieldSpec& field) const {
@@ -95,6 +99,12 @@ constexpr Variable kVariables[] = {
      "upper end of the approximate 95% confidence interval for the return level of {}"},
     {"_rate", estimator::Statistic::Kind::kRate, estimator::Plane::kEstimate,
      "annual rate at which {} is above the threshold"},
+    {"_change", estimator::Statistic::Kind::kPercentile, estimator::Plane::kEstimate,
+     "percentile of the change of {} from {}", true},
+    {"_change_level", estimator::Statistic::Kind::kLevel, estimator::Plane::kEstimate,
+     "return level of the change of {} from {}", true},
+    {"_change_level_upper", estimator::Statistic::Kind::kLevel, estimator::Plane::kUpper,
+     "the most that missing draws could make the return level of the change of {} from {}", true},
 };
 
 // A dimension of a variable, other than its steps and cells.
@@ -161,6 +171,7 @@ struct Contents {
   std::string made_from;  // a digest of all but the epoch
   std::string bookmark;   // of the entry that began the epoch
 
+  const estimator::Scenarios& scenarios() const { return study.design.scenarios; }
   // One for each map of this kind that a field has at each step.
   std::vector<double> arguments(const study::Field& field, estimator::Statistic::Kind kind) const {
     const estimator::Option needs = about(kind).needs;
@@ -188,6 +199,7 @@ struct Contents {
   std::vector<Axis> splits(const study::Field& field) const {
     const study::Weights& weights = study.weights;
     std::vector<Axis> axes;
+    if (scenarios().count() > 1) axes.push_back({"scenario", scenarios().names});
     if (weights.apply_to(field.name) && weights.sets.size() > 1)
       axes.push_back({"weights", weights.sets});
     return axes;
@@ -220,6 +232,7 @@ struct Contents {
   // Of its maps at each step.
   size_t count(const study::FieldSpec& field, const Variable& variable) const {
     if (is_confidence(variable.plane) && !field.sampling_error) return 0;
+    if (variable.of_change && field.compare_with.empty()) return 0;
     return count(field, variable.kind) > 0 ? places_in(axes(field, variable)) : 0;
   }
   // How many of the field's steps in the study come before its first in the file.
@@ -284,6 +297,13 @@ inline Facts facts_about(const Contents& contents) {
                  {"tolerance_verdict", contents.tolerance_verdict},
                  {"model", contents.model},
                  {"model_statement", contents.model_statement}};
+  const estimator::Scenarios& scenarios = contents.scenarios();
+  for (uint32_t i = 0; i < scenarios.names.size(); ++i) {
+    facts.emplace_back("runs_" + scenarios.names[i],
+                       std::to_string(scenarios.runs_of(i, contents.manifest).size()));
+  }
+  for (const study::FieldSpec& field : contents.fields)
+    facts.emplace_back(field.name + "_compare_with", field.compare_with);
   for (const auto& fact : facts_about_step(contents)) facts.push_back(fact);
   for (const auto& fact : facts_about_weights(contents)) facts.push_back(fact);
   for (size_t split = 0; split < contents.counted_rates.size(); ++split) {
@@ -305,7 +325,8 @@ struct Block {
   // If there are any, the block is of these runs' kept values, and not of the maps.
   size_t first_run = 0;
   size_t runs = 0;
-  size_t split = 0;  // of the maps: see Contents::splits()
+  size_t split = 0;        // of the maps: see Contents::splits()
+  bool of_change = false;  // as in Variable
 };
 
 // Everything throws std::runtime_error. One thread at a time may use all such files.

@@ -126,9 +126,8 @@ class NetcdfFile final : public NetcdfWriter {
       if (has_steps) dimensions.push_back(step);
       dimensions.push_back(place[0]);
       const std::string name = field.name + variable.suffix;
-      const int map =
-          define(name, type_of(field), dimensions,
-                 fmt::format(fmt::runtime(variable.meaning), field.name), variable.units(field));
+      const int map = define(name, type_of(field), dimensions, variable.long_name(field),
+                             variable.units(field));
       maps_[name] = {map, has_steps, axes};
       locate(map);
     }

@@ -140,7 +140,18 @@ void NetcdfWriter::put_provenance(const Contents& contents, const char* conventi
   put_runs("", "run id, in commit order", "run", contents.manifest, contents.parameters);
   put_runs("failed_", "id of a run that failed, and is not in the maps", "failed run",
            contents.failed, contents.failed_parameters);
+  if (contents.scenarios().count() > 1) put_scenarios(contents);
   if (!contents.study.weights.empty()) put_weights(contents);
+}
+
+void NetcdfWriter::put_scenarios(const Contents& contents) {
+  std::vector<const char*> names, of_runs;
+  for (const std::string& name : contents.scenarios().names) names.push_back(name.c_str());
+  for (const RunId run : contents.manifest) of_runs.push_back(names[contents.scenarios().of(run)]);
+  check(nc_put_var_string(id_, define_axis("scenario", names.size(), NC_STRING, "scenario"),
+                          names.data()));
+  const int variable = define("run_scenario", NC_STRING, {"run"}, "scenario of each run");
+  if (!of_runs.empty()) check(nc_put_var_string(id_, variable, of_runs.data()));
 }
 
 void NetcdfWriter::put_weights(const Contents& contents) {

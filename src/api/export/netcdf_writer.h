@@ -49,6 +49,7 @@ class NetcdfWriter : public MapFile {
  private:
   void add_checksums(int variable, const std::vector<int>& dimensions);
   void put_identity(const Contents& contents);
+  void put_scenarios(const Contents& contents);
   void put_weights(const Contents& contents);
   void put_verdict(const Contents& contents);
   void put_runs(const std::string& prefix, const char* meaning, const char* noun,

@@ -1,6 +1,7 @@
 #include <cmath>
 
 #include "api/service/routes.h"
+#include "api/service/scenarios.h"
 #include "estimator/accuracy.h"
 
 namespace quorra::api {
@@ -54,6 +55,7 @@ class ConvergenceQuery final : public Query {
   ConvergenceQuery(const StudyInfo& study_info, const Call& call)
       : layout_(study_info.layout),
         field_(study_info.field_named(call.argument)),
+        scenario_(layout_.scenarios, call),
         series_bytes_(std::max(1u, layout_.estimator.planned_runs) *
                       estimator::value_bytes(layout_.fields[field_].precision)),
         period_(std::min(series_bytes_, layout_.spec_of(layout_.fields[field_]).longest_period)),
@@ -67,7 +69,8 @@ class ConvergenceQuery final : public Query {
   // Windows at the same scattered places in every epoch, each expected to hold one kept series.
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
     answer_ = snapshot.describe();
-    runs_ = snapshot.manifest.size();
+    scenario_.describe(snapshot, /*with_manifest=*/false, answer_);
+    runs_ = scenario_.runs_in(snapshot).size();
     // It would show how unweighted percentiles converge, which such a field does not have.
     if (snapshot.weights->apply_to(layout_.fields[field_].name)) return {};
     const study::Place& place = layout_.place_of(field_);
@@ -87,7 +90,8 @@ class ConvergenceQuery final : public Query {
       parts.push_back({.shard = shard,
                        .field = field_,
                        .steps = {step},
-                       .question = estimator::KeptQuestion{first, first + width}});
+                       .question = estimator::KeptQuestion{first, first + width},
+                       .scenario = scenario_.index()});
     }
     kept_.resize(parts.size());
     return parts;
@@ -141,6 +145,7 @@ class ConvergenceQuery final : public Query {
 
   const study::Layout& layout_;
   const uint32_t field_;
+  const ScenarioChoice scenario_;
   const uint64_t series_bytes_;
   const uint64_t period_;  // about one cell in so many keeps its values
   const uint64_t wanted_;

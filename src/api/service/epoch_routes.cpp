@@ -32,8 +32,9 @@ void show_manifest(RouteContext& context, const CallPtr& call,
                              .uncounted = ledger.at(epoch).uncounted};
   context.offload(call, [&context, call, snapshot, count = ledger.settings().run_count] {
     const std::span<const RunId> runs = part_asked(*call, snapshot.manifest);
-    std::string text =
-        text_with_runs(context.with_weights(snapshot, *call).describe(), "run_ids", runs);
+    Json answer = context.with_weights(snapshot, *call).describe();
+    add_run_scenario(context.study_info.layout.scenarios, runs, answer);
+    std::string text = text_with_runs(answer, "run_ids", runs);
     if (call->flag("parameters", false)) {
       text.back() = ',';
       text += "\"parameters\":" + columns_text(*context.study_info.parameters(count), runs) + "}";

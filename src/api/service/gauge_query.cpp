@@ -21,6 +21,7 @@ class GaugeQuery final : public Query {
         cells_(layout_.fields[field_].gauges),
         steps_{0, layout_.fields[field_].steps},
         percentiles_(layout_.estimator.percentiles),
+        scenario_(layout_.scenarios, call),
         choice_(layout_.fields[field_], call),
         with_values_(call.flag("values", false)),
         with_manifest_(wants_whole_manifest(call)) {
@@ -54,9 +55,16 @@ class GaugeQuery final : public Query {
     snapshot_ = &snapshot;
     answer_ = snapshot.describe();
     values_.assign(cells_.size(), Series(steps_.count));
-    runs_ = snapshot.manifest.size();
-    if (const std::optional<RunWeights> weights = choice_.at(snapshot, answer_))
-      weighted_.emplace(estimator::MapQuestion(), weights->weighting(), runs_);
+    scenario_.describe(snapshot, with_manifest_, answer_);
+    runs_ = scenario_.runs_in(snapshot).size();
+    if (const std::optional<RunWeights> weights = choice_.at(snapshot, scenario_, answer_)) {
+      std::vector<double> own;  // a state has only its own scenario's values
+      for (size_t place = 0; place < snapshot.manifest.size(); ++place) {
+        if (scenario_.has(snapshot.manifest[place])) own.push_back(weights->counted[place]);
+      }
+      weighted_.emplace(estimator::MapQuestion(), estimator::Weighting::of(own, weights->missing),
+                        runs_);
+    }
     std::vector<wire::Read> parts;
     for (size_t gauge = 0; gauge < cells_.size() && runs_ > 0; ++gauge) {
       const uint64_t cell = cells_[gauge];
@@ -65,7 +73,8 @@ class GaugeQuery final : public Query {
           targets_.emplace_back(gauge, step);
           parts.push_back({.shard = layout_.place_of(field_).shard_of(cell),
                            .field = field_,
-                           .question = estimator::KeptQuestion{cell, cell + 1}});
+                           .question = estimator::KeptQuestion{cell, cell + 1},
+                           .scenario = scenario_.index()});
         }
         parts.back().steps.push_back(steps_.at(step));
       }
@@ -126,6 +135,7 @@ class GaugeQuery final : public Query {
   std::vector<uint64_t> cells_;
   Range steps_;
   std::vector<double> percentiles_;
+  const ScenarioChoice scenario_;
   const WeightChoice choice_;
   const bool with_values_;
   const bool with_manifest_;

@@ -74,9 +74,6 @@ void check_run_count(uint32_t count, const protocol::Settings& present,
     if (count > most)
       throw http::Error(400, fmt::format("a study can have {} runs at most.", most));
   }
-  if (const std::string why = why_too_many_kept_values(study_info.layout, count); !why.empty()) {
-    throw http::Error(400, why);
-  }
   if (const std::string why = why_slabs_too_large(study_info.layout, count); !why.empty()) {
     throw http::Error(400, why);
   }
@@ -87,6 +84,7 @@ void check_room_for_kept_values(uint32_t count, const protocol::LedgerState& led
                                 const RouteContext& context) {
   if (count <= ledger.settings().run_count) return;
   const double runs = count - ledger.at(ledger.epoch()).runs;
+  const auto study = context.study_info.latest();
   std::map<std::pair<std::string, std::string>, double> needs;
   for (const coordinator::RankHealth& rank : context.health().ranks) {
     const protocol::NodeCard& card = rank.card;
@@ -94,8 +92,10 @@ void check_room_for_kept_values(uint32_t count, const protocol::LedgerState& led
     const uint64_t disk = rank.stats.disk_identity;
     double& needed =
         needs[{disk ? std::to_string(disk) : card.host, card.dir.substr(0, card.dir.rfind('/'))}];
+    double own = 0;
     for (const ShardId shard : ledger.held_shards(card.name))
-      needed += runs * double(context.study_info.layout.kept_bytes({shard, shard + 1}));
+      own += runs * study::wet_bytes(*study, context.study_info.layout, {shard, shard + 1});
+    needed += study::within_kept_disk(*study, own);
     if (needed <= double(*rank.stats.free_bytes)) continue;
     throw http::Error(
         400,

@@ -13,6 +13,7 @@ class HazardQuery final : public Query {
       : index_(study_info.field_named(call.argument)),
         field_(study_info.layout.fields[index_]),
         place_(study_info.layout.place_of(index_)),
+        scenario_(study_info.layout.scenarios, call),
         choice_(field_, call),
         cell_(parse_whole(call.text("cell").value_or(""), "cell", place_.cells - 1)),
         step_(parse_whole(call.text("step").value_or(field_.steps > 1 ? "" : "0"), "step",
@@ -27,7 +28,8 @@ class HazardQuery final : public Query {
     require_rates(snapshot, field_);
     snapshot_ = &snapshot;
     answer_ = snapshot.describe();
-    rates_ = choice_.at(snapshot, answer_).value().counted;
+    scenario_.describe(snapshot, with_manifest_, answer_);
+    rates_ = choice_.at(snapshot, scenario_, answer_).value().counted;
     if (rates_.empty()) return {};
     return {{.shard = place_.shard_of(cell_),
              .field = index_,
@@ -69,6 +71,7 @@ class HazardQuery final : public Query {
   const uint32_t index_;
   const study::Field& field_;
   const study::Place& place_;
+  const ScenarioChoice scenario_;
   const WeightChoice choice_;
   const uint64_t cell_;
   const uint32_t step_;

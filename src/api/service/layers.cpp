@@ -23,12 +23,15 @@ std::pair<uint32_t, uint32_t> effective_runs(const RunWeights& weights, uint32_t
 }  // namespace
 
 // One end of a confidence interval is the same end of the guaranteed interval of another rank.
-LayerPlan plan_layers(const Selection& selection, const Snapshot& snapshot, uint32_t field,
-                      const study::Design& design, const std::optional<RunWeights>& weights) {
+LayerPlan plan_layers(const Selection& selection, const Snapshot& snapshot,
+                      const ScenarioChoice& scenario, uint32_t field, const study::Design& design,
+                      const std::optional<RunWeights>& weights) {
   const auto [runs, uncounted] =
       weights ? effective_runs(*weights, snapshot.uncounted)
-              : std::pair(uint32_t(snapshot.manifest.size()), snapshot.uncounted);
-  const bool rounded = snapshot.rounded_fields.contains(field);
+              : std::pair(uint32_t(scenario.runs_in(snapshot).size()), snapshot.uncounted);
+  // A change is that of the values as they are kept. One float either way would not bound any
+  // other.
+  const bool rounded = snapshot.rounded_fields.contains(field) && !scenario.compares();
   LayerPlan::Question own{{.statistics = selection.statistics, .rounded = rounded}};
   LayerPlan::Question lower{{.planes = {Plane::kLower}, .rounded = rounded}};
   LayerPlan::Question upper{{.planes = {Plane::kUpper}, .rounded = rounded}};

@@ -23,7 +23,8 @@ struct LayerPlan {
   std::vector<Constant> constants;  // the ends of confidence intervals that have no limit
 };
 
-LayerPlan plan_layers(const Selection& selection, const Snapshot& snapshot, uint32_t field,
-                      const study::Design& design, const std::optional<RunWeights>& weights = {});
+LayerPlan plan_layers(const Selection& selection, const Snapshot& snapshot,
+                      const ScenarioChoice& scenario, uint32_t field, const study::Design& design,
+                      const std::optional<RunWeights>& weights = {});
 
 }  // namespace quorra::api

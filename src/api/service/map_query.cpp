@@ -45,6 +45,7 @@ class MapQuery final : public Query {
         field_(study_info.field_named(call.argument)),
         width_(estimator::value_bytes(layout_.fields[field_].precision)),
         selection_(parse_selection(study_info, layout_.fields[field_], call)),
+        scenario_(layout_.scenarios, call),
         choice_(layout_.fields[field_], call),
         with_manifest_(wants_whole_manifest(call)),
         as_json_(
@@ -81,17 +82,20 @@ class MapQuery final : public Query {
          {"shape",
           {selection_.statistics.size(), selection_.planes.size(), steps, selection_.cells()}}});
     if (needs(estimator::Option::kRates)) require_rates(snapshot, layout_.fields[field_]);
-    const std::optional<RunWeights> weights = choice_.at(snapshot, header_);
+    scenario_.describe(snapshot, with_manifest_, header_);
+    const std::optional<RunWeights> weights = choice_.at(snapshot, scenario_, header_);
     if (weights) weighting_ = weights->weighting();
     if (weights && weights->set && std::ranges::any_of(selection_.planes, estimator::is_confidence))
       header_["confidence_warning"] = study::kConfidenceWarning;
-    layers_ = plan_layers(selection_, snapshot, field_, study_info_.study.design, weights);
+    layers_ =
+        plan_layers(selection_, snapshot, scenario_, field_, study_info_.study.design, weights);
     if (needs(estimator::Option::kSensitivity)) {
-      Sensitivity sensitivity = sensitivity_at(study_info_, field_, snapshot);
+      Sensitivity sensitivity = sensitivity_at(study_info_, field_, snapshot, scenario_);
       if (!layers_.questions.empty()) {
         layers_.questions.front().map.regression = std::move(sensitivity.regression);
       }
-      if (weights) sensitivity.warnings.push_back("Sensitivity still includes the withdrawn runs.");
+      if (weights && !snapshot.weights->withdrawn.empty())
+        sensitivity.warnings.push_back("Sensitivity still includes the withdrawn runs.");
       header_["sensitivity_warnings"] = sensitivity.warnings;
     }
     const Bytes head =
@@ -206,7 +210,8 @@ class MapQuery final : public Query {
                        .question = question,
                        .rows = patch.rows,
                        .row_pitch = patch.pitch,
-                       .weighting = weighting_});
+                       .weighting = weighting_,
+                       .scenario = scenario_.index()});
       targets_.push_back({patch, step, asked.layers});
     }
   }
@@ -227,6 +232,7 @@ class MapQuery final : public Query {
   const uint32_t field_;
   const size_t width_;
   const Selection selection_;
+  const ScenarioChoice scenario_;
   const WeightChoice choice_;
   const bool with_manifest_;
   const bool as_json_;

@@ -9,10 +9,11 @@ constexpr double kHarmlessUncounted = 0.01;  // of the counted runs
 
 }  // namespace
 
-Sensitivity sensitivity_at(const StudyInfo& study_info, uint32_t field, const Snapshot& snapshot) {
+Sensitivity sensitivity_at(const StudyInfo& study_info, uint32_t field, const Snapshot& snapshot,
+                           const ScenarioChoice& scenario) {
   const std::vector<study::Input>& inputs = study_info.layout.fields[field].inputs;
   auto [regression, dependent, confounded, unfairly_sampled] =
-      study_info.regress(field, snapshot.manifest);
+      study_info.regress(field, scenario.index(), scenario.runs_in(snapshot));
 
   std::vector<std::string> warnings;
   if (regression.inverse.empty()) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "api/service/query.h"
+#include "api/service/scenarios.h"
 #include "api/service/study_info.h"
 
 namespace quorra::api {
@@ -13,6 +13,7 @@ struct Sensitivity {
 };
 
 // The field has inputs.
-Sensitivity sensitivity_at(const StudyInfo& study_info, uint32_t field, const Snapshot& snapshot);
+Sensitivity sensitivity_at(const StudyInfo& study_info, uint32_t field, const Snapshot& snapshot,
+                           const ScenarioChoice& scenario);
 
 }  // namespace quorra::api

@@ -55,6 +55,7 @@ Json field_json(const study::Study& study, const study::FieldSpec& field) {
                {"moments", field.moments},
                {"sensitivity", Json::array()},
                {"keep_values", field.keep_values},
+               {"compare_with", field.compare_with.empty() ? Json() : Json(field.compare_with)},
                {"tolerance", field.tolerance ? Json(*field.tolerance) : Json()},
                {"derived", nullptr},
                {"never", field.never.has_value()}};
@@ -223,6 +224,7 @@ Json StudyInfo::describe() const {
   description["thresholds"] = layout.estimator.thresholds;
   description["weighting"] = weighting_json(now->weights, layout.fields);
   description["launches"] = !now->runs.command.empty();
+  description["scenarios"] = layout.scenarios.names;
   description["stop_at"] = study.runs.stop_at;
   description["definition"] = study::digest_of(*now);
   description["stopping"] = study::stopping_statement(*now);
@@ -251,16 +253,18 @@ std::shared_ptr<const study::ParameterTable> StudyInfo::parameters(uint32_t runs
   return parameters_;
 }
 
-estimator::Regressed StudyInfo::regress(uint32_t field, std::span<const RunId> manifest) const {
+estimator::Regressed StudyInfo::regress(uint32_t field, uint32_t scenario,
+                                        std::span<const RunId> manifest) const {
   const std::lock_guard lock(regressing_mutex_);
-  if (!regressing_.contains(field)) {
+  const std::pair key(field, scenario);
+  if (!regressing_.contains(key)) {
     std::vector<std::vector<estimator::Quantile>> tables;
     for (const study::Input& input : layout.fields[field].inputs) tables.push_back(input.table);
     const estimator::Regressor empty(
         tables, study::unlisted_columns(study.design, layout.fields[field].inputs));
-    regressing_.insert({field, {layout.spec_of(layout.fields[field]).inputs, empty, empty}});
+    regressing_.insert({key, {layout.spec_of(layout.fields[field]).inputs, empty, empty}});
   }
-  auto& [inputs, no_runs, longest] = regressing_.at(field);
+  auto& [inputs, no_runs, longest] = regressing_.at(key);
   estimator::Regressor earlier = no_runs;
   estimator::Regressor& regressor = manifest.size() < longest.runs() ? earlier : longest;
   std::vector<estimator::Quantile> quantiles(inputs.size());

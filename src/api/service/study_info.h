@@ -35,8 +35,10 @@ class StudyInfo {
   // Throws a 404 that lists the fields.
   uint32_t field_named(const std::string& name) const;
 
-  // For a field that has inputs, and a published manifest. Only its new runs cost time.
-  estimator::Regressed regress(uint32_t field, std::span<const RunId> manifest) const;
+  // For a field that has inputs, and a scenario's runs in a published manifest. Only new ones cost
+  // time.
+  estimator::Regressed regress(uint32_t field, uint32_t scenario,
+                               std::span<const RunId> manifest) const;
 
   // launch_order(), which is worked out once for each count.
   std::shared_ptr<const std::vector<RunId>> order(uint32_t runs) const;
@@ -80,7 +82,7 @@ class StudyInfo {
   mutable std::mutex parsed_mutex_;
   mutable std::array<Parsed, 2> parsed_;
   mutable std::mutex regressing_mutex_;
-  mutable std::map<uint32_t, Regressing> regressing_;  // by field
+  mutable std::map<std::pair<uint32_t, uint32_t>, Regressing> regressing_;  // by field and scenario
   mutable std::mutex latest_mutex_;
   mutable std::shared_ptr<const study::Study> latest_ = std::make_shared<study::Study>(study);
   mutable std::string latest_texts_;

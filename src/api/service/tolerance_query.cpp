@@ -17,7 +17,9 @@ class ToleranceQuery final : public Query {
         runs_per_draw_(study::runs_per_draw(study_info.study.design)) {
     for (const auto now = study_info.latest(); const study::FieldSpec& field : now->fields) {
       if (!field.tolerance) continue;
-      judged_.push_back({study_info.field_named(field.name), *field.tolerance, field.units});
+      for (uint32_t scenario = 0; scenario < layout_.scenarios.count(); ++scenario)
+        judged_.push_back(
+            {study_info.field_named(field.name), scenario, *field.tolerance, field.units});
     }
   }
 
@@ -28,7 +30,8 @@ class ToleranceQuery final : public Query {
   }
 
   size_t memory(const Snapshot&) const override {
-    return size_t{layout_.shards()} * layout_.slabs() * sizeof(uint32_t);
+    return size_t{layout_.shards()} * layout_.slabs() * layout_.scenarios.count() *
+           sizeof(uint32_t);
   }
 
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
@@ -46,7 +49,10 @@ class ToleranceQuery final : public Query {
       for (ShardId shard = 0; runs_ > 0 && shard <= place.shard_of(place.cells - 1); ++shard) {
         for (uint32_t step = 0; step < layout_.fields[field.index].steps; ++step) {
           if (step % kMostStepsInPart == 0) {
-            parts.push_back({.shard = shard, .field = field.index, .question = question});
+            parts.push_back({.shard = shard,
+                             .field = field.index,
+                             .question = question,
+                             .scenario = field.scenario});
             targets_.push_back(&field);
           }
           parts.back().steps.push_back(step);
@@ -78,7 +84,8 @@ class ToleranceQuery final : public Query {
     std::vector<std::string> sentences;
     answer_["fields"] = Json::object();
     for (Judged& field : judged_) {
-      const std::string& name = layout_.fields[field.index].name;
+      std::string name = layout_.fields[field.index].name;
+      if (layout_.scenarios.count() > 1) name += " in " + layout_.scenarios.names[field.scenario];
       const std::vector<double> errors = errors_of_most(field);
       const bool within = std::ranges::max(errors) <= field.tolerance;
       met = met && within;
@@ -98,6 +105,7 @@ class ToleranceQuery final : public Query {
  private:
   struct Judged {
     uint32_t index;
+    uint32_t scenario;
     double tolerance;
     std::string units;
     std::vector<std::vector<double>> series;  // the errors, by sampled series and percentile

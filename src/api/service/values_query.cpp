@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "api/service/routes.h"
+#include "api/service/scenarios.h"
 #include "api/service/selection.h"
 #include "platform/http/framing.h"
 #include "study/kept_windows.h"
@@ -50,13 +51,14 @@ class ValuesQuery final : public Query {
                    {"run_ids", std::vector(ids.begin(), ids.end())},
                    {"steps", selection_.steps},
                    {"shape", {runs.count, steps, cells_.count}}});
+    add_run_scenario(layout_.scenarios, ids, header);
     const Bytes head = http::frame_header(header);
     body_ = Buffer::allocate(head.size() + runs.count * steps * cells_.count * width_);
     values_ = std::ranges::copy(head, body_.data()).out;
 
     std::vector<wire::Read> parts;
     const study::Place& place = layout_.place_of(index_);
-    if (!field_.keep_values) return plan_for_gauge(runs, snapshot.manifest.size());
+    if (!field_.keep_values) return plan_for_gauge(runs, snapshot.manifest);
     for (uint64_t done = 0, cells; done < cells_.count && steps > 0; done += cells) {
       const uint64_t first = cells_.at(done);
       const ShardId shard = place.shard_of(first);
@@ -80,7 +82,8 @@ class ValuesQuery final : public Query {
 
   void take(size_t part, size_t step_index, ByteView answer) override {
     if (!field_.keep_values)
-      return take_from_gauge(part * gauge_.steps_in_part + step_index, answer);
+      return take_from_gauge(gauge_.parts[part].first, gauge_.parts[part].second + step_index,
+                             answer);
     const auto& [range, first_run, position] = targets_[part];
     const size_t bytes = range.cells * width_;
     if (answer.size() != range.runs * bytes) throw CorruptData("kept values have the wrong size");
@@ -102,28 +105,39 @@ class ValuesQuery final : public Query {
     uint64_t position;
   };
 
-  // A gauge's values are in its estimator, which gives those of all the runs.
-  std::vector<wire::Read> plan_for_gauge(Range runs, size_t all_runs) {
+  // A gauge's values are in its estimator, which gives those of all a scenario's runs.
+  std::vector<wire::Read> plan_for_gauge(Range runs, std::span<const RunId> manifest) {
     std::vector<wire::Read> parts;
     if (runs.count == 0) return parts;
-    gauge_ = {runs, all_runs, kPartBytes / (all_runs * sizeof(double)) + 1};
-    for (size_t i = 0; i < selection_.steps.size(); ++i) {
-      if (i % gauge_.steps_in_part == 0) {
-        parts.push_back({.shard = layout_.place_of(index_).shard_of(cells_.first),
-                         .field = index_,
-                         .question = estimator::KeptQuestion{cells_.first, cells_.first + 1}});
+    gauge_.runs = runs;
+    gauge_.places.resize(layout_.scenarios.count());
+    for (uint32_t place = 0; const RunId run : manifest)
+      gauge_.places[layout_.scenarios.of(run)].push_back(place++);
+    const size_t steps_in_part = kPartBytes / (manifest.size() * sizeof(double)) + 1;
+    for (uint32_t scenario = 0; scenario < layout_.scenarios.count(); ++scenario) {
+      for (size_t i = 0; i < selection_.steps.size(); ++i) {
+        if (i % steps_in_part == 0) {
+          gauge_.parts.emplace_back(scenario, i);
+          parts.push_back({.shard = layout_.place_of(index_).shard_of(cells_.first),
+                           .field = index_,
+                           .question = estimator::KeptQuestion{cells_.first, cells_.first + 1},
+                           .scenario = scenario});
+        }
+        parts.back().steps.push_back(selection_.steps[i]);
       }
-      parts.back().steps.push_back(selection_.steps[i]);
     }
     return parts;
   }
 
-  void take_from_gauge(size_t step_index, ByteView answer) {
+  void take_from_gauge(uint32_t scenario, size_t step_index, ByteView answer) {
     const auto kept = decode<std::vector<estimator::KeptSeries>>(answer);
-    if (kept.size() != 1 || kept[0].values.size() != gauge_.all_runs)
+    const std::vector<uint32_t>& places = gauge_.places[scenario];
+    if (kept.size() != 1 || kept[0].values.size() != places.size())
       throw CorruptData("a gauge lacks runs");
-    for (size_t run = 0; run < gauge_.runs.count; ++run) {
-      const double wide = kept[0].values[gauge_.runs.at(run)];
+    for (size_t i = 0; i < places.size(); ++i) {
+      const uint64_t run = places[i] - gauge_.runs.first;
+      if (places[i] < gauge_.runs.first || run >= gauge_.runs.count) continue;
+      const double wide = kept[0].values[i];
       const auto narrow = static_cast<float>(wide);
       std::byte* to = values_ + (run * selection_.steps.size() + step_index) * width_;
       width_ == sizeof wide ? std::memcpy(to, &wide, sizeof wide)
@@ -151,8 +165,8 @@ class ValuesQuery final : public Query {
   std::vector<Target> targets_;
   struct {
     Range runs;
-    size_t all_runs = 0;
-    size_t steps_in_part = 0;
+    std::vector<std::vector<uint32_t>> places;       // in the manifest, by scenario
+    std::vector<std::pair<uint32_t, size_t>> parts;  // each one's scenario and first step
   } gauge_;
 };
 

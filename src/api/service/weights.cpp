@@ -19,10 +19,12 @@ size_t set_named(const std::optional<std::string>& name, const study::Weights& w
   return name ? parse_choice(*name, "set of weights", weights.sets) : 0;
 }
 
-Json describe(const RunWeights& weights, std::span<const RunId> manifest) {
+Json describe(const RunWeights& weights, std::span<const RunId> manifest,
+              const ScenarioChoice& scenario) {
   std::vector<RunId> without;
   for (size_t place = 0; place < manifest.size(); ++place) {
-    if (weights.counted[place] == 0) without.push_back(manifest[place]);
+    if (weights.counted[place] == 0 && scenario.has(manifest[place]))
+      without.push_back(manifest[place]);
   }
   Json members = {{"weights", nullptr}, {"runs_without_weight", without}};
   if (!weights.set) return members;
@@ -34,16 +36,33 @@ Json describe(const RunWeights& weights, std::span<const RunId> manifest) {
 
 }  // namespace
 
+estimator::Weighting RunWeights::weighting() const {
+  estimator::Weighting weighting = estimator::Weighting::of(counted, missing);
+  if (partners) weighting.partners = SharedText(std::string(text_of(encode(*partners))));
+  return weighting;
+}
+
 double RunWeights::counted_rate() const { return sum_of(counted); }
 double RunWeights::missing_rate() const { return sum_of(missing); }
 
-// A withdrawn run's event can still happen, so its rate is missing, as a failed run's is.
+// A withdrawn run's event can still happen, so its rate is missing, as a failed run's is. So is
+// that of a run whose partner is either.
 RunWeights weigh(const study::Weights& weights, std::optional<size_t> set,
-                 std::span<const RunId> manifest) {
+                 std::span<const RunId> manifest, const ScenarioChoice& scenario) {
   RunWeights result;
   if (set) result = {weights.sets[*set], {}, weights.rates[*set]};
-  for (const RunId run : manifest) {
-    const bool withdrawn = weights.withdraw(run);
+  for (RunId run = 0; run < result.missing.size(); ++run) {
+    if (!scenario.has(run)) result.missing[run] = 0;
+  }
+  if (scenario.compares()) result.partners = scenario.partners_in(manifest);
+  for (size_t place = 0; place < manifest.size(); ++place) {
+    const RunId run = manifest[place];
+    const size_t partner = result.partners ? (*result.partners)[place] : place;
+    if (!scenario.has(run) || partner == ScenarioChoice::kNoPartner) {
+      result.counted.push_back(0);
+      continue;
+    }
+    const bool withdrawn = weights.withdraw(run) || weights.withdraw(manifest[partner]);
     if (set && run >= result.missing.size())
       throw http::Error(503, "this host's table of weights lacks some counted runs. Ask again.");
     result.counted.push_back(withdrawn ? 0 : set ? std::exchange(result.missing[run], 0) : 1);
@@ -53,20 +72,24 @@ RunWeights weigh(const study::Weights& weights, std::optional<size_t> set,
   return result;
 }
 
-std::optional<RunWeights> WeightChoice::at(const Snapshot& snapshot, Json& answer) const {
+std::optional<RunWeights> WeightChoice::at(const Snapshot& snapshot, const ScenarioChoice& scenario,
+                                           Json& answer) const {
   const study::Weights& weights = *snapshot.weights;
   const bool weighted = weights.apply_to(field_.name);
   if (set_ && !weighted)
     throw http::Error(400, fmt::format("{} is not weighted. Leave out `weights`.", field_.name));
-  if (weights.empty()) return std::nullopt;
-  if (!weighted && (!field_.keep_values || weights.withdrawn.empty())) {
-    answer.update(describe({}, {}));
+  if (const char* why = study::why_no_change_of(field_); why && scenario.compares())
+    throw http::Error(400, fmt::format("for {}, compare_with {}", field_.name, why));
+  const bool of_all =
+      weights.withdrawn.empty() && !scenario.is_one_of_several() && !scenario.compares();
+  if (!weighted && (!field_.keep_values || of_all)) {
+    if (!weights.empty()) answer.update(describe({}, {}, scenario));
     return std::nullopt;
   }
   RunWeights chosen =
       weigh(weights, weighted ? std::optional(set_named(set_, weights)) : std::nullopt,
-            snapshot.manifest);
-  answer.update(describe(chosen, snapshot.manifest));
+            snapshot.manifest, scenario);
+  answer.update(describe(chosen, snapshot.manifest, scenario));
   return chosen;
 }
 
@@ -101,9 +124,11 @@ void get_weights(RouteContext& context, const CallPtr& call) {
       std::optional<size_t> set;
       if (call->text("weights") || !weights.sets.empty())
         set = set_named(call->text("weights"), weights);
-      const RunWeights chosen = weigh(weights, set, snapshot.manifest);
+      const ScenarioChoice scenario(context.study_info.layout.scenarios, *call);
+      const RunWeights chosen = weigh(weights, set, snapshot.manifest, scenario);
       Json answer = snapshot.describe();
-      answer.update(describe(chosen, snapshot.manifest));
+      scenario.describe(snapshot, wants_whole_manifest(*call), answer);
+      answer.update(describe(chosen, snapshot.manifest, scenario));
       answer["run_weight"] = chosen.counted;
       call->reply(http::Response{.text = snapshot.text_of(answer, wants_whole_manifest(*call))});
     });

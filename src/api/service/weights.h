@@ -1,7 +1,7 @@
 // What each run weighs in an answer (docs/guide/hazard-maps.md).
 #pragma once
 
-#include "api/service/query.h"
+#include "api/service/scenarios.h"
 #include "estimator/weighting.h"
 
 namespace quorra::api {
@@ -12,13 +12,16 @@ struct RunWeights {
   std::vector<double> counted;     // for each place in the manifest
   std::vector<double> missing;     // of the runs that are withdrawn, or have not been counted
 
-  estimator::Weighting weighting() const { return estimator::Weighting::of(counted, missing); }
+  std::optional<std::vector<uint32_t>> partners;  // if the answer is about changes
+
+  estimator::Weighting weighting() const;
   double counted_rate() const;
   double missing_rate() const;
 };
 
+// Another scenario's runs have no weight, and are not missing either.
 RunWeights weigh(const study::Weights& weights, std::optional<size_t> set,
-                 std::span<const RunId> manifest);
+                 std::span<const RunId> manifest, const ScenarioChoice& scenario);
 
 // A request's choice of a set, for one field.
 class WeightChoice {
@@ -28,7 +31,8 @@ class WeightChoice {
 
   // Nothing if the field's runs all count alike. Adds to `answer` the members that say how they
   // count. Throws a 400 if the field has no such set.
-  std::optional<RunWeights> at(const Snapshot& snapshot, Json& answer) const;
+  std::optional<RunWeights> at(const Snapshot& snapshot, const ScenarioChoice& scenario,
+                               Json& answer) const;
 
  private:
   const study::Field& field_;

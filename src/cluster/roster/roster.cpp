@@ -20,10 +20,11 @@ struct nlohmann::adl_serializer<std::chrono::nanoseconds> {
 };
 
 namespace quorra::study {
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ServerSpec, ranks, replicas, replicas_given, coordinators,
-                                   etcd_members, etcd, host, base_port, tls, threads,
-                                   staging_memory, handoff_disk, overflow_memory,
-                                   checkpoint_log_ratio, rank_timeout, pin_lifetime)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServerSpec, ranks, replicas, replicas_given,
+                                                coordinators, etcd_members, etcd, host, base_port,
+                                                tls, threads, staging_memory, handoff_disk,
+                                                kept_disk, overflow_memory, checkpoint_log_ratio,
+                                                rank_timeout, pin_lifetime)
 }  // namespace quorra::study
 
 namespace quorra::cluster {

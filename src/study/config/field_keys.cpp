@@ -7,6 +7,7 @@
 #include "study/config/error_keys.h"
 #include "study/config/expression.h"
 #include "study/config/geometry.h"
+#include "study/config/scenario_keys.h"
 #include "study/directory/cell_measure.h"
 #include "study/time_units.h"
 
@@ -52,8 +53,11 @@ void check_no_clash(const TomlTable& table, const std::string& name, const Study
     return name.starts_with(stem) && suffixes.contains(name.substr(stem.size()));
   };
   bool clashes = kReservedNames.contains(name);
-  for (const Field& field : study.fields) {
+  clashes |= study.design.scenarios.count() > 1 && (name == "scenario" || name == "run_scenario");
+  for (const FieldSpec& field : study.fields) {
     clashes |= extends(field.name, kFieldSuffixes);
+    clashes |= !field.compare_with.empty() &&
+               extends(field.name, {"_change", "_change_level", "_change_level_upper"});
     clashes |= field.moments && extends(field.name, kMomentsSuffixes);
   }
   for (const PlaceSpec& place : study.places) clashes |= extends(place.name, kPlaceSuffixes);
@@ -142,13 +146,16 @@ void read_options(TomlTable& table, const Study& study, FieldSpec& field) {
         "wet_share",
         "must be above 0 and at most 1.\n  If a fifth of the cells are ever wet, it is 0.2.");
   }
-  if (table.has("wet_share") && study.estimator.kind != estimator::EstimatorKind::kStated) {
-    table.refuse("wet_share", "matters only to a stated error.\n  Add error = 2, or remove it.");
+  if (table.has("wet_share") && !field.keep_values &&
+      study.estimator.kind != estimator::EstimatorKind::kStated) {
+    table.refuse("wet_share",
+                 "matters only with `error` or keep_values.\n  Add one of those, or remove it.");
   }
   table.get("sampling_error", field.sampling_error);
   table.has("gauges");  // see gauge_keys.h
   read_thresholds(table, study.estimator.kind, field.thresholds);
   read_moments(table, study.design, field);
+  read_compare_with(table, study, field);
   table.finish();
   if (field.never && !field.thresholds.empty() && field.thresholds.back() > field.never->latest) {
     table.refuse("thresholds",

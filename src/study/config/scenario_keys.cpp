@@ -107,7 +107,55 @@ void give_each_run_a_row(const TomlTable& keys, uint32_t runs, Design& design) {
   for (const auto& row : std::exchange(rows, {})) rows.insert(rows.end(), repeats, row);
 }
 
+// A column may differ between scenarios by design. But if it has just the baseline's values in
+// another order, so have the rows.
+void check_rows_are_paired(const TomlTable& table, const Study& study, uint32_t baseline) {
+  const Design& design = study.design;
+  const std::vector<std::string>& names = design.scenarios.names;
+  std::vector<std::vector<RunId>> runs(names.size());
+  for (RunId run = 0; run < design.scenarios.assigned.size(); ++run)
+    runs[design.scenarios.of(run)].push_back(run);
+  const auto values = [&](size_t scenario, size_t column) {
+    std::vector<std::string_view> own;
+    for (const RunId run : runs[scenario]) own.emplace_back(design.given.rows[run][column]);
+    return own;
+  };
+  const auto refuse = [&](const std::string& fault) {
+    table.refuse("compare_with",
+                 fmt::format("pairs the scenarios' rows of design.table in their order, but {}.\n  "
+                             "Give each scenario the same events, in the same order.",
+                             fault));
+  };
+  for (size_t scenario = 0; scenario < names.size(); ++scenario) {
+    if (runs[scenario].size() != runs[baseline].size()) {
+      refuse(fmt::format("{} has {} and {} has {}", names[scenario], runs[scenario].size(),
+                         names[baseline], runs[baseline].size()));
+    }
+    for (size_t column = 0; column < design.given.names.size(); ++column) {
+      auto own = values(scenario, column), theirs = values(baseline, column);
+      const size_t draw = std::ranges::mismatch(own, theirs).in1 - own.begin();
+      std::ranges::sort(own), std::ranges::sort(theirs);
+      if (draw == own.size() || own != theirs) continue;
+      refuse(fmt::format("runs {} and {} differ in {}", runs[baseline][draw], runs[scenario][draw],
+                         design.given.names[column]));
+    }
+  }
+}
+
 }  // namespace
+
+void read_compare_with(TomlTable& table, const Study& study, FieldSpec& field) {
+  const std::string key = "compare_with";
+  if (!table.has(key)) return;
+  const Scenarios& scenarios = study.design.scenarios;
+  if (scenarios.count() == 1)
+    table.refuse(key, "needs two scenarios or more.\n  Give each a [scenarios.NAME] table.");
+  uint32_t baseline = 0;
+  table.get_choice(key, baseline, scenarios.names);
+  if (const char* why = why_no_change_of(field)) table.refuse(key, why);
+  check_rows_are_paired(table, study, baseline);
+  field.compare_with = scenarios.names[baseline];
+}
 
 std::string why_uneven(const Scenarios& scenarios, uint64_t runs) {
   const uint32_t count = scenarios.count();

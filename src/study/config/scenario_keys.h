@@ -9,6 +9,8 @@ namespace quorra::study {
 // run.
 void read_scenarios(TomlTable& top, Study& study);
 
+void read_compare_with(TomlTable& table, const Study& study, FieldSpec& field);
+
 // Empty unless so many runs would leave the scenarios with different draws. It follows the number.
 std::string why_uneven(const estimator::Scenarios& scenarios, uint64_t runs);
 

@@ -15,6 +15,7 @@
 #include "study/config/stop_keys.h"
 #include "study/config/toml_table.h"
 #include "study/config/weight_keys.h"
+#include "study/kept_values.h"
 #include "study/sampling/placeholders.h"
 
 namespace quorra::study {
@@ -130,6 +131,7 @@ ServerSpec read_server(TomlTable table) {
   table.get("threads", server.threads, 1, 1024);
   table.get_size("staging_memory", server.staging_memory);
   table.get_size("handoff_disk", server.handoff_disk);
+  table.get_size("kept_disk", server.kept_disk);
   table.get_size("overflow_memory", server.overflow_memory);
   table.get("checkpoint_log_ratio", server.checkpoint_log_ratio);
   if (table.has("checkpoint_log_ratio") && server.checkpoint_log_ratio <= 0) {
@@ -211,7 +213,7 @@ uint32_t fewest_replicas(const ServerSpec& server) {
 }
 
 std::string warnings_about(const Study& study) {
-  std::string warnings;
+  std::string warnings = kept_disk_warning(study);
   const estimator::Scenarios& scenarios = study.design.scenarios;
   const size_t rows = study.design.given.rows.size();
   if (scenarios.count() > 1 && scenarios.assigned.empty() &&

@@ -82,7 +82,7 @@ Needs needs_of(const Study& study, const Layout& layout) {
     needs.moments_log += series * estimator::moments::kLogBytesPerValue;
   }
   needs.overflow = beyond_slots(layout, runs).overflow;
-  needs.kept_of_run = double(layout.kept_bytes({0, layout.shards()}));
+  needs.kept_of_run = wet_bytes(study, layout, {0, layout.shards()});
   needs.kept = needs.kept_of_run * runs;
   needs.staging = needs.run * std::min(study.runs.concurrency, runs);
   needs.log += needs.moments_log * runs;
@@ -117,8 +117,8 @@ double shard_files_of_rank(const Study& study, const Needs& needs, uint32_t rank
   const double files = checkpoints * checkpoint_bytes(needs) +
                        copies * mean_log(log_ratio, copies) * shard +
                        part * kEpochsUntilTruncation * record_share * epoch;
-  return std::min(files, part * (needs.log + needs.kept + needs.state + needs.overflow)) +
-         part * needs.kept;
+  const double kept = within_kept_disk(study, part * needs.kept);
+  return std::min(files, kept + part * (needs.log + needs.state + needs.overflow)) + kept;
 }
 
 double least_log_ratio(const Study& study) {
@@ -219,13 +219,13 @@ void check_disk(const Study& study, const Needs& needs, const Machine& machine, 
   const double least = share.here * shard_files_of_rank(study, without_overflow(needs), share.all,
                                                         least_log_ratio(study));
   if (least <= machine.free_disk) return;
-  throw UserError(
-      fmt::format("the study cannot fit: the {} ranks on this machine need {} of disk, and {} is "
-                  "free.\n  Name a larger disk with --data-dir, or {}.",
-                  share.here, readable_bytes(least), readable_bytes(machine.free_disk),
-                  needs.kept > needs.state                  ? "keep fewer values (keep_values)"
-                  : least_log_ratio(study) > kLeastLogRatio ? "lower server.checkpoint_log_ratio"
-                                                            : "use more machines (--hosts)"));
+  throw UserError(fmt::format(
+      "the study cannot fit: the {} ranks on this machine need {} of disk, and {} is "
+      "free.\n  Name a larger disk with --data-dir, or {}.",
+      share.here, readable_bytes(least), readable_bytes(machine.free_disk),
+      needs.kept > needs.state ? "give the kept fields' wet_share, or set server.kept_disk"
+      : least_log_ratio(study) > kLeastLogRatio ? "lower server.checkpoint_log_ratio"
+                                                : "use more machines (--hosts)"));
 }
 
 void check_room_for_kept_values(const Study& study, const Layout& layout, uint32_t runs_before,
@@ -233,8 +233,8 @@ void check_room_for_kept_values(const Study& study, const Layout& layout, uint32
   if (layout.keeping_shards() == 0 || runs_before >= study.runs.count) return;
   const Needs needs = needs_of(study, layout);
   if (runs_before == 0) return check_disk(study, needs, machine, share);
-  const double more = needs.kept_of_run * (study.runs.count - runs_before) *
-                      std::min(study.server.replicas, share.all) * share.fraction();
+  const double run = needs.kept_of_run * std::min(study.server.replicas, share.all) / share.all;
+  const double more = share.here * within_kept_disk(study, run * (study.runs.count - runs_before));
   if (more <= machine.free_disk) return;
   throw UserError(
       fmt::format("the study cannot grow to {} runs: the kept values of the new ones need {} of "
@@ -244,9 +244,6 @@ void check_room_for_kept_values(const Study& study, const Layout& layout, uint32
 }
 
 void check_run_count(const Layout& layout, uint32_t runs) {
-  if (const std::string why = why_too_many_kept_values(layout, runs); !why.empty()) {
-    throw UserError(why + " Nothing was started.");
-  }
   if (const std::string why = why_slabs_too_large(layout, runs); !why.empty()) {
     throw UserError(why + " Nothing was started.");
   }

@@ -41,7 +41,6 @@ Machine this_machine(const std::filesystem::path& data);
 struct Share {
   uint32_t here = 0;
   uint32_t all = 1;
-  double fraction() const { return static_cast<double>(here) / all; }
 };
 
 // The most that one of `ranks` ranks keeps in checkpoints and logs, while no epoch is pinned.

@@ -7,7 +7,7 @@ import { EpochReader } from "./epoch_reader.js";
 import { fieldNamed, nounOf, usualCutoff } from "./fields.js";
 import { Manifests } from "./manifests.js";
 import { QUANTITIES, evaluate } from "./quantities.js";
-import { describeWeights, runsChosen } from "./weights.js";
+import { describeWeights, runsChosen, runsIn } from "./weights.js";
 
 const SAMPLED_CELLS = 8192;
 const SAMPLED_STEPS = 12;
@@ -39,7 +39,7 @@ export class Frames {
     const ask = (selection) => ({
       field: field.name,
       ...runsChosen(field, choice),
-      ...quantity.ask(choice),
+      ...quantity.ask(choice, field),
       ...selection,
     });
     const maps = patches.map((patch) => ask(patch.select(choice.step)));
@@ -55,7 +55,8 @@ export class Frames {
       this.#read(maps, field, choice, newest, signal),
       isGauge && held === null && this.#exactAt(choice, newest.epoch, {}, signal),
     ]);
-    const { epoch, runs } = now[0];
+    const { epoch } = now[0];
+    const runs = runsIn(now[0]);
     const manifest = await this.#manifests.of(now[0], signal);
     const readings = maps.map((_, i) => {
       const layers = [now, also, earlier].flatMap((answers) => answers[i]?.layers ?? []);
@@ -85,7 +86,7 @@ export class Frames {
       units: quantity.units ?? units,
       infinity: quantity.infinity,
     };
-    const title = quantity.title(choice, units, earlier[0]);
+    const title = quantity.title(choice, units, earlier[0], field);
     const pictures = patches.map((patch, i) => paint(patch, readings[i], scale, choice.lines));
     const exact = isGauge ? await this.#exactAt(choice, epoch, { epoch }, signal) : null;
     const caveat = [

@@ -27,6 +27,7 @@ import {
   withUnits,
 } from "../numbers.js";
 import { isDepth } from "./fields.js";
+import { runsIn } from "./weights.js";
 
 export function statisticName(statistic) {
   const named = { min: "minimum", max: "maximum", p50: "median" }[statistic];
@@ -84,6 +85,18 @@ const level = (plane, meaning) => ({
   range: roundRange,
 });
 
+// Of each run's change from the baseline's run of the same draw.
+const paired = (statisticOf, nameOf) => ({
+  legend: "change",
+  ask: (choice, field) => ({ statistics: statisticOf(choice), compare_with: field.compare_with }),
+  askAlso: { statistics: "min,max", compare_with: undefined },
+  value: (i, [change]) => change[i],
+  title: (choice, _units, _earlier, field) =>
+    `${field.name}, ${nameOf(choice)} of its change from ${field.compare_with}`,
+  palette: () => "balance",
+  range: aboutZero,
+});
+
 export const QUANTITIES = {
   level: { ...level("estimate", ""), label: "Return level" },
   levelUpper: {
@@ -115,6 +128,24 @@ export const QUANTITIES = {
     title: ({ field, statistic }) => `${field}, ${statisticName(statistic)}`,
     palette: (field) => (isDepth(field) ? "water" : "viridis"),
     range: roundRange,
+  },
+  paired: {
+    ...paired(
+      ({ statistic }) => statistic,
+      ({ statistic }) => statisticName(statistic),
+    ),
+    label: "Change from the baseline",
+    option: "paired",
+    needs: ["statistic"],
+  },
+  pairedLevel: {
+    ...paired(
+      ({ period }) => `level:${period}`,
+      ({ period }) => `1-in-${period}-year level`,
+    ),
+    label: "Return level of that change",
+    option: "pairedRates",
+    needs: ["period"],
   },
   spread: {
     label: "Spread (p95 − p5)",
@@ -201,7 +232,7 @@ export const QUANTITIES = {
     minusInfinity: "comes now, and did not then",
     title: ({ field, statistic }, _, earlier) =>
       `${field}, change in the ${statisticName(statistic)} ` +
-      `since epoch ${earlier.epoch} (${counted(earlier.runs, "run")})`,
+      `since epoch ${earlier.epoch} (${counted(runsIn(earlier), "run")})`,
     palette: () => "balance",
     range: aboutZero,
   },

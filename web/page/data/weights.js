@@ -9,7 +9,15 @@ export function withWeights(study) {
 }
 
 // The parameters that say, in every request about the field, which runs count and by how much.
-export const runsChosen = (field, { weights }) => (field.sets.length > 0 ? { weights } : {});
+export const runsChosen = (field, { scenario, weights }) => ({
+  ...(scenario !== null && { scenario }),
+  ...(field.sets.length > 0 && { weights }),
+});
+
+// How many runs a map reflects. Its `runs` are those of all the scenarios.
+export const runsIn = (answer) =>
+  (answer.scenario_runs ?? answer.runs) -
+  (answer.compare_with ? answer.runs_without_weight.length : 0);
 
 // For the caption of the map that is in this answer.
 export function describeWeights(answer, field) {

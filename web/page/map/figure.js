@@ -26,7 +26,8 @@ export function captionOf(frame, study) {
   const { exaggeration, cutoff } = choice;
   const stretch = plane.toScale && exaggeration !== 1 && `vertical × ${exaggeration}`;
   const cut = cutoff !== null && `${zeroName(field)} up to ${withUnits(cutoff, field.units)}`;
-  const basis = `${counted(frame.runs, "run")} of ${study.name}, epoch ${frame.epoch}`;
+  const source = [study.name, choice.scenario].filter(Boolean).join(", ");
+  const basis = `${counted(frame.runs, "run")} of ${source}, epoch ${frame.epoch}`;
   const sampled = frame.pictures.at(-1).patch.sampling;
   const parts = [when, plane.caption, stretch, cut, basis, frame.caveat, sampled, apartNote(frame)];
   return parts.filter(Boolean).join("  ·  ");

@@ -42,6 +42,7 @@ export class ConvergencePanel {
       performance.now() - usable.at < LONGEST_REST_MS;
     if (usable?.epoch === epoch || awaited || willDo) return;
     const parameters = choice.held === null ? {} : { epoch };
+    if (choice.scenario !== null) parameters.scenario = choice.scenario;
     const answer = await this.#api.json(`convergence/${choice.field}`, parameters);
     this.#answers = [
       { ...answer, field: choice.field, at: performance.now() },
@@ -51,7 +52,8 @@ export class ConvergencePanel {
   }
 
   #suits(answer) {
-    return answer.field === this.#frame.choice.field;
+    const { field, scenario } = this.#frame.choice;
+    return answer.field === field && (answer.scenario ?? null) === scenario;
   }
 }
 

@@ -4,13 +4,13 @@ import { counted } from "../numbers.js";
 
 let shown = "";
 
-export function showManifest({ epoch, runs, manifest }, study, total) {
+export function showManifest({ epoch, manifest }, study, total) {
   const canvas = byId("manifest-chart");
   const wanted = String([epoch, total, canvas.clientWidth]);
   if (wanted === shown) return;
   shown = wanted;
   const { withdrawn, statement } = study.weighting;
-  fill(byId("manifest-size"), `${counted(runs, "run")}, epoch ${epoch}`);
+  fill(byId("manifest-size"), `${counted(manifest.length, "run")}, epoch ${epoch}`);
   fill(byId("manifest-runs"), [asRanges(manifest), statement].filter(Boolean).join(". "));
   drawSquares(canvas, new Set(manifest), new Set(withdrawn), total);
   byId("manifest-save").onclick = () => {

@@ -53,8 +53,12 @@ TEST(Scenarios, AColumnMayAssignThem) {
 }
 
 TEST(Scenarios, MistakesAreNamed) {
-  const std::string two = kTwo;
+  const std::string two = kTwo, paired = "keep_values = true\ncompare_with = 'a'\n";
   const std::tuple<uint32_t, std::string, std::string, std::string> cases[] = {
+      {4, "compare_with = 'raised'\n" + two, "", "needs keep_values"},
+      {4, paired + two, "", "cannot be \"a\""},
+      {3, paired + kByColumn, "plan\na\nb\na\n", "b has 1 and a has 2"},
+      {4, paired + kByColumn, "plan,q\na,1\na,2\nb,2\nb,1\n", "runs 0 and 2 differ in q"},
       {5, two, "", "For 5 runs of each, give 10"},
       {4, two + "wall = 1", "", "scenarios.raised.wall is missing"},
       {4, "[scenarios.a]\nx = 1", "", "scenarios.a.x is the name of another"},
