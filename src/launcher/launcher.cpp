@@ -35,7 +35,7 @@ Launcher::Launcher(LauncherConfig config, Servers& servers, Scheduler& scheduler
       servers_(servers),
       scheduler_(scheduler),
       workspace_(workspace),
-      book_(config_.seed),
+      book_(config_.seed, config_.scenarios),
       pacer_(config_.expected_capacity),
       core_time_(config_.predecessor.core_time),
       inherited_(config_.predecessor.jobs) {}

@@ -26,6 +26,7 @@ namespace quorra::launcher {
 struct LauncherConfig {
   study::RunsSpec runs;  // count, concurrency and max_attempts are taken from the ledger instead
   uint64_t seed = 0;
+  estimator::Scenarios scenarios;
   double expected_capacity = 0;  // see Pacer
   uint32_t window = 0;           // the most outstanding runs; 0: any number
   std::string notify;            // the solvers' study::kNotifyVariable

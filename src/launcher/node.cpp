@@ -161,6 +161,7 @@ class Shift {
     LauncherConfig config = {
         .runs = study.runs,
         .seed = study.design.seed,
+        .scenarios = study.design.scenarios,
         .expected_capacity = expected_commit_capacity(directory_.layout(), study.server.threads),
         .window = study.runs.window,
         .notify = doorbell_.target(),

@@ -24,7 +24,7 @@ void RunBook::follow(Servers& servers) {
 void RunBook::reread(Servers& servers) {
   const AttemptNews everything = servers.follow(0);
   check_size(everything);
-  RunBook fresh(seed_);
+  RunBook fresh(seed_, scenarios_);
   fresh.check(everything);
   fresh.apply(everything);
   *this = std::move(fresh);
@@ -103,7 +103,7 @@ void RunBook::change_settings(const protocol::Settings& settings) {
   runs_.resize(settings.run_count);
   waiting_.clear();
   uint32_t position = 0;
-  for (RunId run : study::launch_order(seed_, settings.run_count)) {
+  for (RunId run : study::launch_order(seed_, settings.run_count, scenarios_)) {
     runs_[run].position = position++;
     enqueue_if_waiting(run);
   }

@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "estimator/scenarios.h"
 #include "launcher/scheduler.h"
 #include "launcher/servers.h"
 
@@ -35,7 +36,8 @@ class RunBook {
     auto operator<=>(const Turn&) const = default;
   };
 
-  explicit RunBook(uint64_t seed) : seed_(seed) {}
+  explicit RunBook(uint64_t seed, estimator::Scenarios scenarios = {})
+      : seed_(seed), scenarios_(std::move(scenarios)) {}
 
   // Brings the book up to date. Throws ApiError, and believes none of the news, if it cannot be
   // true.
@@ -80,6 +82,7 @@ class RunBook {
   void enqueue_if_waiting(RunId run);
 
   uint64_t seed_;
+  estimator::Scenarios scenarios_;
   uint64_t cursor_ = 0;
   protocol::Settings settings_;
   double commit_capacity_ = 0;

@@ -198,6 +198,10 @@ void keep_fields_with_gauges(Contents& contents) {
 }
 
 // All that does not depend on the epoch.
+bool is_maps_file(const fs::path& file, const study::StudyDirectory& directory) {
+  return fs::weakly_canonical(file) == fs::weakly_canonical(maps_file(directory));
+}
+
 Contents plan_contents(const study::StudyDirectory& directory, const study::Study& study,
                        const ExportOptions& options, const Format& format) {
   Contents contents = {.study = study,
@@ -210,7 +214,12 @@ Contents plan_contents(const study::StudyDirectory& directory, const study::Stud
   for (study::FieldSpec& field : contents.fields) {
     field.thresholds = ascending(field.thresholds, options.thresholds);
     field.sampling_error |= options.sampling_error;
-    field.keep_values &= !format.flat && !options.without_values;
+    // A file has the dry values too, for which no disk was planned. So only a named one has many.
+    constexpr double kMostUnaskedBytes = 10e9;
+    const double values = double(study.place_of(field).cells) * field.steps * study.runs.count;
+    const bool too_many = values * double(value_bytes(field.precision)) > kMostUnaskedBytes &&
+                          is_maps_file(options.file, directory);
+    field.keep_values &= !format.flat && !options.without_values && !too_many;
   }
   contents.gauge_values =
       format.has_maps() ? !format.flat && !options.without_values : options.each_run;
@@ -288,8 +297,7 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
     contents.lacks_parameters = !published;
   }
   // The maps need no table. But maps.nc may have the last record of the runs' parameters.
-  if (contents.lacks_parameters &&
-      fs::weakly_canonical(options.file) == fs::weakly_canonical(maps_file(directory))) {
+  if (contents.lacks_parameters && is_maps_file(options.file, directory)) {
     throw UserError(
         "the ledger has yet to be given the table of the runs' parameters, so maps.nc was left as "
         "it is.\n  Give `quorra up` the right table, or start a host that has it. If it is lost, "

@@ -278,7 +278,8 @@ estimator::Regressed StudyInfo::regress(uint32_t field, uint32_t scenario,
 std::shared_ptr<const std::vector<RunId>> StudyInfo::order(uint32_t runs) const {
   const std::lock_guard lock(order_mutex_);
   if (!order_ || order_->size() != runs) {
-    order_ = std::make_shared<std::vector<RunId>>(study::launch_order(layout.estimator.seed, runs));
+    order_ = std::make_shared<std::vector<RunId>>(
+        study::launch_order(layout.estimator.seed, runs, layout.scenarios));
   }
   return order_;
 }

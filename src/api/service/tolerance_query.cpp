@@ -36,17 +36,17 @@ class ToleranceQuery final : public Query {
 
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
     answer_ = snapshot.describe();
-    runs_ = static_cast<uint32_t>(snapshot.manifest.size());
-    estimator::ConfidenceQuestion question;
-    for (const double percentile : percentiles_) {
-      question.ranks.push_back(
-          estimator::confidence_ranks(percentile, runs_, snapshot.uncounted, runs_per_draw_));
-    }
     std::vector<wire::Read> parts;
     for (Judged& field : judged_) {
+      field.runs = layout_.scenarios.runs_of(field.scenario, snapshot.manifest).size();
+      estimator::ConfidenceQuestion question;
+      for (const double percentile : percentiles_) {
+        question.ranks.push_back(estimator::confidence_ranks(percentile, field.runs,
+                                                             snapshot.uncounted, runs_per_draw_));
+      }
       question.rounded = snapshot.rounded_fields.contains(field.index);
       const study::Place& place = layout_.place_of(field.index);
-      for (ShardId shard = 0; runs_ > 0 && shard <= place.shard_of(place.cells - 1); ++shard) {
+      for (ShardId shard = 0; field.runs > 0 && shard <= place.shard_of(place.cells - 1); ++shard) {
         for (uint32_t step = 0; step < layout_.fields[field.index].steps; ++step) {
           if (step % kMostStepsInPart == 0) {
             parts.push_back({.shard = shard,
@@ -93,8 +93,8 @@ class ToleranceQuery final : public Query {
                                  {"series", field.series.size()},
                                  {"errors", errors},
                                  {"met", within}};
-      sentences.push_back(fmt::format("With {} runs, {} {} its tolerance of {}: {}.", runs_, name,
-                                      within ? "meets" : "does not meet",
+      sentences.push_back(fmt::format("With {} runs, {} {} its tolerance of {}: {}.", field.runs,
+                                      name, within ? "meets" : "does not meet",
                                       study::with_units(field.tolerance, field.units),
                                       evidence(field, errors)));
     }
@@ -108,6 +108,7 @@ class ToleranceQuery final : public Query {
     uint32_t scenario;
     double tolerance;
     std::string units;
+    uint32_t runs = 0;
     std::vector<std::vector<double>> series;  // the errors, by sampled series and percentile
   };
 
@@ -155,7 +156,6 @@ class ToleranceQuery final : public Query {
   const uint32_t runs_per_draw_;
   std::vector<Judged> judged_;
   std::vector<Judged*> targets_;  // of each part
-  uint32_t runs_ = 0;
   Json answer_;
 };
 

@@ -25,9 +25,10 @@ uint64_t substream(uint64_t seed, std::string_view name) { return checksum(bytes
 // Strictly between 0 and 1, even after it is added to a stratum's number.
 double fraction_of(uint64_t bits) { return (static_cast<double>(bits >> 32) + 0.5) * 0x1p-32; }
 
-std::vector<uint32_t> shuffled(uint64_t stream, uint32_t count) {
+template <class Group = std::identity>
+std::vector<uint32_t> shuffled(uint64_t stream, uint32_t count, Group group_of = {}) {
   std::vector<uint64_t> keys(count);
-  for (uint32_t item = 0; item < count; ++item) keys[item] = random_at(stream, item);
+  for (uint32_t item = 0; item < count; ++item) keys[item] = random_at(stream, group_of(item));
   std::vector<uint32_t> order(count);
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](uint32_t item) { return keys[item]; });
@@ -149,8 +150,10 @@ ParameterTable draw_parameters(const Design& design, uint32_t planned_runs, uint
   return table;
 }
 
-std::vector<uint32_t> launch_order(uint64_t seed, uint32_t count) {
-  return shuffled(substream(seed, "launch order"), count);
+std::vector<uint32_t> launch_order(uint64_t seed, uint32_t count,
+                                   const estimator::Scenarios& scenarios) {
+  const std::vector<uint32_t> draws = scenarios.draw_of_each(count);
+  return shuffled(substream(seed, "launch order"), count, [&](uint32_t run) { return draws[run]; });
 }
 
 }  // namespace quorra::study

@@ -61,7 +61,9 @@ ParameterTable draw_parameters(const Design& design, uint32_t planned_runs, uint
 std::vector<double> draw_shares(Sampling sampling, uint64_t seed, std::string_view name,
                                 size_t index, uint32_t planned_runs, uint32_t count);
 
-// Runs 0 to count - 1, shuffled, because a sorted sweep is the estimator's worst case.
-std::vector<uint32_t> launch_order(uint64_t seed, uint32_t count);
+// Runs 0 to count - 1, shuffled, because a sorted sweep is the estimator's worst case. Those of one
+// draw stay together, so that they can soon be compared.
+std::vector<uint32_t> launch_order(uint64_t seed, uint32_t count,
+                                   const estimator::Scenarios& scenarios = {});
 
 }  // namespace quorra::study

@@ -52,6 +52,13 @@ TEST(Scenarios, AColumnMayAssignThem) {
     EXPECT_NEAR(inputs[0](run) / 0x1p16, std::stod(table.rows[run].back()), 1e-4);
 }
 
+TEST(Scenarios, TheRunsOfADrawAreLaunchedTogether) {
+  std::vector<uint32_t> together;
+  for (const uint32_t draw : launch_order(7, 50))
+    together.insert(together.end(), {2 * draw, 2 * draw + 1});
+  EXPECT_EQ(launch_order(7, 100, {{"a", "b"}}), together);
+}
+
 TEST(Scenarios, MistakesAreNamed) {
   const std::string two = kTwo, paired = "keep_values = true\ncompare_with = 'a'\n";
   const std::tuple<uint32_t, std::string, std::string, std::string> cases[] = {
