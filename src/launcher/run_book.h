@@ -3,8 +3,7 @@
 #include <map>
 #include <set>
 #include <vector>
-
-#include "estimator/scenarios.h"
+#include "study/sampling/design.h"
 #include "launcher/scheduler.h"
 #include "launcher/servers.h"
 

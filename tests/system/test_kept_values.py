@@ -119,7 +119,7 @@ def test_a_spent_budget_stops_the_study_until_it_is_raised_to_the_plans(make_clu
 
 def test_a_large_dry_study_starts_and_only_a_named_export_has_its_values(make_cluster):
     fields = {"depth": {"keep_values": True, "wet_share": 0.001}}
-    size = {"cells": 30_000, "steps": 1, "runs": {"count": 100_000}}
+    size: dict = {"cells": 30_000, "steps": 1, "runs": {"count": 100_000}}
     cluster = make_cluster({**size, "fields": fields}).up()
     for file, has_values in ((cluster.dir / "maps.nc", False), (cluster.home / "all.nc", True)):
         cluster.quorra("export", file)

@@ -197,11 +197,11 @@ void keep_fields_with_gauges(Contents& contents) {
   }
 }
 
-// All that does not depend on the epoch.
 bool is_maps_file(const fs::path& file, const study::StudyDirectory& directory) {
   return fs::weakly_canonical(file) == fs::weakly_canonical(maps_file(directory));
 }
 
+// All that does not depend on the epoch.
 Contents plan_contents(const study::StudyDirectory& directory, const study::Study& study,
                        const ExportOptions& options, const Format& format) {
   Contents contents = {.study = study,
