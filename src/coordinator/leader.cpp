@@ -424,6 +424,13 @@ std::string Leader::waiting_for() const {
         "`quorra server --replace {}` on another",
         describe_ranks(ledger, missing), fmt::join(of_one_host, " "));
   }
+  if (const auto ranks = epochs_.beyond_kept_disk();
+      !ranks.empty() && !attempts_.sealed().empty()) {
+    return fmt::format(
+        "room for kept values on {}, before more runs are acknowledged. They have used up "
+        "server.kept_disk. Add ranks, or raise it and start the servers again",
+        describe_ranks(ledger, ranks));
+  }
   const auto is_full = [this](const RankView& rank) {
     return rank.up() && (rank.report.disk_exhausted ||
                          (placement_.cramped() && rank.report.room_for_copies == 0));

@@ -3,9 +3,9 @@
 #include <map>
 #include <set>
 #include <vector>
-#include "study/sampling/design.h"
 #include "launcher/scheduler.h"
 #include "launcher/servers.h"
+#include "study/sampling/design.h"
 
 namespace quorra::launcher {
 
