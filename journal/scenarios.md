@@ -1,0 +1,33 @@
+# Scenarios
+
+**The problem.** Engineers compare designs. Separate studies, or several designs in one attempt, left the pairing and the subtraction to their scripts.
+
+## Summaries
+
+These were compared by reading the code, and only the last was built.
+
+| Option | |
+|---|---|
+| A field for each scenario | A run would reach only some slabs, but the ranks and their files count on each slab having the whole manifest. |
+| Kept values only | A field with many steps would then have to store its runs. |
+| **A state for each scenario, inside each slab's** | The ledger, staging, store and solver's library do not change. Each state has the bits of a study by itself, so no guarantee needs a new proof. |
+
+The leader's cap on an epoch counts each scenario's runs, since any one of them may reach its round.
+
+## Choices that keep maps from being mixed up
+
+- **`runs.count` counts all the runs,** as ids, the status and `quorra extend` do. A count that is no multiple of the scenarios is refused, and one that equals the table's rows is warned of.
+- **Scenarios are in the file's order,** although fields are sorted. Whoever works out `run % S` in a script will count down the file.
+- **No route has a default scenario.** An older script would show the first as if it were the study.
+- **The table's rows are repeated as it is read,** so all that checks or stores them still sees one for each run.
+- **A column pairs rows by their order.** `compare_with` is refused if any column has the baseline's values in another order. Events that differ outright cannot be told from a design that changes them.
+- **A draw's runs are launched together.** Shuffled singly, half of the runs would make only a quarter of the pairs.
+
+## The paired change
+
+A read of a kept field gives the other scenarios no weight, and may name each run's partner. The rank subtracts only where one of the two is wet. The baseline is a parameter of the request, so nothing stored depends on it.
+
+## What is left
+
+- A map of one scenario reads the kept values of all.
+- The ledger counts running and failed runs for the whole study, so each scenario's confidence intervals allow for too many.
