@@ -8,7 +8,9 @@ series with `error = 2`, while four runs a second go on.
 
 - **Rebuild once.** A rank keeps the bundles that it rebuilds, and a thread that needs one which is under way waits for it.
 - **Better, never.** States are immutable, so keeping the newest costs only pointers, until the study moves on. When a snapshot is taken, the leader
-  sends each shard a `Read` of no steps, which means "keep this". Ranks cannot go by their pins, since every map pins its epoch briefly.
+  sends each shard a `Read` of no steps, which means "keep this".
+- **The last epoch that was shown is kept too,** for 30 s, in room that nothing else wants. Every map pins its epoch briefly, so ranks go by their newest pin.
+  At first a shard went by its own reads, which gained nothing: the viewer then asks about other shards.
 - **No new memory.** Past states have what the plan allows for staging and overflow and those do not use, and are dropped when that is needed.
   A budget of their own would have raised every plan by a whole state, for readers that most studies lack.
 - **What is being read is not displaced** by another epoch. If two do not fit, taking turns would rebuild both for ever.
@@ -28,8 +30,8 @@ Without readers the ranks took 6 to 11 CPU-seconds.
 
 ## What is left
 
-Rebuilding once gives a median of 9 ms, but the first readers wait for it. So an epoch misses the bar of 1 s at first if it was pinned late or only
-briefly, as the page's Hold does, or if its shard has moved since. Starting from the nearest kept state would shorten that. A rank with no idle memory
+With `--pinned-late`, side by side, keeping the last that was shown took the p99 from 5.3 and 14.5 s to 0.05 and 0.72 s, and the ranks' CPU from 19 and 17 s to 11 and 9.
+An epoch is still rebuilt, and its first readers wait for seconds, if a newer one has been shown before it is read again, or if its shard has moved. Starting from the nearest kept state would shorten that. A rank with no idle memory
 replays as it always did.
 
 A tester who had not written it read two pinned epochs 485 times, while two ranks of four were killed and one was drained, and every answer was as at first.

@@ -161,6 +161,14 @@ void Reads::reconcile() {
                                   share * run_bytes_ * ledger.settings().concurrency);
   const auto used = double(context_.stats.overflow_bytes + context_.stats.staged_bytes);
   past_.trim(uint64_t(std::max(overflow + staging - used, 0.0)), context_.loop.now());
+  // Every map pins its epoch, also on the shards that it does not show.
+  const std::vector<Epoch>& pins = context_.directive.pins;
+  const Epoch shown = pins.empty() ? 0 : std::ranges::max(pins);
+  if (shown > ledger.epoch() || std::exchange(last_shown_, shown) == shown) return;
+  for (const auto& [id, shard] : shards_) {
+    if (const StatePtr state = shard.in_memory(shown, ledger.at(shown).proposal))
+      past_.note_shown(id, *state, context_.loop.now());
+  }
 }
 
 void Reads::answer(protocol::ChannelId reader, wire::Read read) {
@@ -218,7 +226,6 @@ void Reads::answer(protocol::ChannelId reader, wire::Read read) {
     }
     const Time now = context_.loop.now();
     if (state && read.steps.empty()) past_.hold(read.shard, *state, now);
-    if (state) past_.note_shown(read.shard, *state, now);
     const auto past = state ? nullptr : past_.of(read.shard, {read.epoch, read.proposal}, now);
     work = [&arithmetic = context_.arithmetic, read, state, past, recipe, reply] {
       compute(arithmetic, for_estimator(read), state, past.get(), *recipe, *reply);

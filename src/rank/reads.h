@@ -25,6 +25,7 @@ class Reads {
   const double run_bytes_ =
       double(context_.config.layout.run_bytes({0, context_.config.layout.shards()}));
   PastStates past_;
+  Epoch last_shown_ = 0;
   std::optional<uint32_t> planned_for_;  // so many runs
   double planned_overflow_ = 0;          // of the whole study
 };
