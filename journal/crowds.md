@@ -87,7 +87,7 @@ After three kills of the leader of 240 idle ranks, none was declared down. The a
 | 2 | The last, at a load of 130 | 4 or more | Over 2,700 | | |
 
 On two cores the leader competed with forty sending threads, and lost its lease. Whether the last row is worse because of gathering, or of the other work on those cores, is not known.
-On four cores, passes over every attempt led its profile: `Attempts::serve`, `link_room`, `follow_ledger` and the status. The next step is to visit only what has changed.
+On four cores, passes over every attempt led its profile: `Attempts::serve`, `link_room`, `follow_ledger` and the status.
 
 A tester who had not written it found three causes at a smaller scale. The first two had 1,400 runs, a kill of the leader, and processes that were stopped for all but 5 ms of every 300 or 400. Each figure is one trial, and
 the mends were measured together.
@@ -111,5 +111,10 @@ Every mend so far had left a clock on which callers gave up their places, and ea
 
 In the simulation no run is lost, and there is one election, from 130 ms to 4 s a greeting at every door: a line of four minutes.
 
-`scripts/bench crowd --cores 2 --seconds 120` has 10,000 runs, on two cores of a machine at a load of 55 to 140. Both trials had **one election, and lost no run.** All had attached after 100 and 75 s, and were back 21 and 5 s after the kill.
-But so did the build before this change (84 s and 5 s), so the last section's mends had been enough for that.
+`scripts/bench crowd --cores 2 --seconds 120` has 10,000 runs, on two cores of a machine at a load of 55 to 150. **Every trial had one election, and lost no run,** even before this change. So the last section's mends had been enough for that.
+
+| Build | All attached after, s | All back after the kill, s | Coordinators' CPU, s |
+|---|---|---|---|
+| Before | 84, 69 | 5.3, 3.8 | 94, 76 |
+| One call in each line | 100, 75, 68 | 21, 5.2, 5.6 | 114, 84, 78 |
+| And a leader that [visits only what changed](cost-of-a-run.md#a-run-a-second) | 60 | 4.5 | 26 |
