@@ -39,7 +39,7 @@ The load decides more than the second change does. With the first alone, one tri
 
 ## A run a second
 
-`scripts/bench paced --cells 20000 --concurrency 300 --windows '' --window-s 20 --no-pin --no-sink`, old and new side by side, three times:
+`scripts/bench paced --cells 20000 --concurrency 300 --windows '' --window-s 20 --no-pin --no-sink`, old and new side by side, three times. The new build also had other changes, to the ranks.
 
 | Cores | Before | After |
 |---|---|---|
@@ -68,6 +68,7 @@ are under way. The `Admit` waits an eighth of their mean age, up to 2 s. We had 
 A read ends the wait, so that nobody sees an attached run as waiting. **So a launcher, which reads twice a second, takes most of this gain away,** and has an entry for its claim besides.
 
 With 30 ranks on 5 hosts, twice each, `host-faults` had longest waits of 0.36 and 0.73 s, against 0.74 and 0.81 before. `new-leader` declared no rank down in either.
+In a short `tail`, eight faults of the leader's process or host kept runs waiting for 1.7 to 4.5 s, against 1.4 to 4.7 before, and readers for up to 11 s, against 10.
 
 **What is left.** At that pace, the run's key exchange takes 4.5 ms, which is the site's choice of P-384. The leader's profile is flat, and a quarter of it is `sendmsg`; longer rests would delay the notice of a dead run.
 When idle, etcd takes 4 ms a second, and each of its two threads wakes 20 times. A study on one host could do without it, which is the next large step. Each rank's loop takes 1.3, and could skip idle ticks.

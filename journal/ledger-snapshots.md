@@ -22,6 +22,7 @@ Three simulated studies in five take a snapshot every few entries, and each snap
 ## What it gains
 
 One trial each, on a busy machine, with three ranks. The attempts were claimed and given up, but for 2,000 real runs in `scripts/bench long-ledger`. **A million counted runs have not been tried.**
+With `--counted 100000`, on seven cores at a load of about 80, a rank took 112 MB, a coordinator 159 MB and the ledger's file 17 MB, and a takeover 2.2 s.
 
 | A million attempts | A rank, of which 37 MB is the program | A coordinator | Takeover | Restart | Planned for a rank | etcd's peak |
 |---|---|---|---|---|---|---|

@@ -111,7 +111,7 @@ bool LocalScheduler::give_way(JobId id, const study::FinishNotice& notice) {
 
 void LocalScheduler::start(JobId id, const JobSpec& spec) {
   line_up(id, spec);
-  for (const auto& [refused, refusal] : start_lined_up()) throw refusal;
+  for (const auto& [refused, refusal] : start_lined_up()) throw StartRefused(refusal);
 }
 
 void LocalScheduler::line_up(JobId id, const JobSpec& spec) {
