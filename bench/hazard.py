@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import dataclass
+from typing import Any, Callable
 
 import numpy as np
 
@@ -15,10 +16,12 @@ from harness import Figures, run_benchmark
 from harness.attempts import percentile
 from harness.study import Study
 from harness.workload import Workload, WrongAnswer
+from support.hazard import level
 from support.synthetic import Array
 
 _COLUMNS = 1000
 _PERCENTILES = (1, 5, 50, 95, 99)
+_PERIODS = (3, 10, 100, 1000, 10_000)
 _TIMED_ROUNDS = 6  # of the last runs, with and without a reader in turn
 _TIMED_RUNS = 50
 
@@ -32,6 +35,20 @@ def _depths(flood: Flood, runs: Array, heights: Array) -> Array:
     """As [run][cell]."""
     levels = np.random.default_rng(flood.seed).random(flood.runs, "f4") ** 1.3
     return np.maximum(levels[runs, None] - heights, 0)
+
+
+def _rates(flood: Flood) -> Array:
+    """Over six decades, with the deepest floods the rarest."""
+    levels = _depths(flood, np.arange(flood.runs), np.zeros(1, "f4"))[:, 0]
+    rates = 10 ** (-6 * levels.astype(float))
+    return rates / rates.sum()
+
+
+def _give_rates(study: Study, flood: Flood) -> None:
+    np.savetxt(study.home / "rates.csv", _rates(flood), header="rate")
+    weights = {"table": "rates.csv", "columns": ["rate"]}
+    study.cluster.revise({"return_periods": list(_PERIODS), "weights": weights})
+    study.cluster.quorra("reweight", study.cluster.study_file)
 
 
 def _heights(flood: Flood) -> Array:
@@ -77,7 +94,7 @@ def _empty_the_cache(study: Study) -> None:
             os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
-def _time_reads(study: Study, heights: Array, wet_values: int) -> Figures:
+def _time_reads(study: Study, heights: Array, wet_values: int, weighted: bool) -> Figures:
     """Each three times, with other questions, since a coordinator remembers its answers."""
     figures: Figures = {}
 
@@ -88,17 +105,23 @@ def _time_reads(study: Study, heights: Array, wet_values: int) -> Figures:
     for trial, cell in enumerate(np.argsort(heights)[:6]):
         cache = "cold" if trial < 3 else "warm"
         statistics = ",".join(f"p{p + trial / 10}" for p in _PERCENTILES)
-        for name, target in (
-            ("cell", f"/v1/values/depth?cells={cell}:{cell + 1}"),
-            ("map", f"/v1/maps/depth?statistics={statistics}&planes=estimate"),
-        ):
+        levels = ",".join(f"level:{period + trial / 10}" for period in _PERIODS)
+        plain: list[tuple[str, Callable[[str], Any], str]] = [
+            ("cell", study.api.framed, f"/v1/values/depth?cells={cell}:{cell + 1}"),
+            ("map", study.api.framed, f"/v1/maps/depth?statistics={statistics}&planes=estimate"),
+        ]
+        of_rates: list[tuple[str, Callable[[str], Any], str]] = [
+            ("curve", study.api.json, f"/v1/hazard/depth?cell={cell}"),
+            ("levels", study.api.framed, f"/v1/maps/depth?statistics={levels}"),
+        ]
+        for name, read, target in of_rates if weighted else plain:
             if cache == "cold":
                 _empty_the_cache(study)
             cpu_s, began = rank_cpu_s(), time.monotonic()
-            study.api.framed(target)
+            read(target)
             figures.setdefault(f"{cache}_{name}_s", []).append(time.monotonic() - began)
         each = (rank_cpu_s() - cpu_s) * 1e9 / wet_values
-        figures.setdefault(f"{cache}_map_cpu_ns_per_wet_value", []).append(each)
+        figures.setdefault(f"{cache}_{name}_cpu_ns_per_wet_value", []).append(each)
     return figures
 
 
@@ -108,6 +131,13 @@ def _check(study: Study, flood: Flood, heights: Array) -> None:
     right = ordered[[-(-p * flood.runs // 100) - 1 for p in _PERCENTILES]]
     if not np.array_equal(study.api.maps(planes="estimate")[1][:, 0, 0, ::stride], right):
         raise WrongAnswer("a map is not exact")
+
+
+def _check_levels(study: Study, flood: Flood, heights: Array) -> None:
+    stride = flood.cells // flood.checked_pairs | 1
+    right = level(_depths(flood, np.arange(flood.runs), heights[::stride]), _rates(flood), 100)
+    if not np.array_equal(study.api.maps(statistics="level:100")[1][0, 0, 0, ::stride], right):
+        raise WrongAnswer("a return level is not exact")
 
 
 def _wet_values(flood: Flood, runs: Array, heights: Array) -> int:
@@ -139,9 +169,12 @@ def measure(flood: Flood) -> Figures:
         for turn, start in enumerate(range(first, flood.runs, _TIMED_RUNS)):
             name, play = ("with_a_reader", _play_with_a_reader) if turn % 2 else ("alone", _play)
             waits[name] += play(study, flood, range(start, start + _TIMED_RUNS))
-        figures = _time_reads(study, heights, wet_values)
+        figures = _time_reads(study, heights, wet_values, weighted=False)
         figures["bytes_per_wet_value"] = _bytes_per_wet_value(study, flood, heights)
         _check(study, flood, heights)
+        _give_rates(study, flood)
+        figures |= _time_reads(study, heights, wet_values, weighted=True)
+        _check_levels(study, flood, heights)
     for name, seconds in waits.items():
         figures |= {f"ack_p{p}_s_{name}": percentile(seconds, p) for p in (50, 99)}
     return {"wet_share": wet_values / flood.cells / flood.runs, **figures}

@@ -60,8 +60,7 @@ Of the ranks' time in the large map, 33% gathers the values by cell and writes t
 
 ## What is left
 
-1. **Weights.** Give `MapQuestion` a 64-bit integer for each place in the manifest. `fill_maps`, in `rank/exact_maps.cpp`, already gets each value's place, and drops it. Keep the weight beside the key, have `ExactSeries`
-   add up each bucket's, and sort the bucket that it picks. Dry has the weight that is left. A withdrawn run, or another scenario's, has 0. No file changes.
+1. **Weights** have since been [built](weights.md).
 2. **A disk budget, `kept_disk`,** is not begun. The limit of 1% or 10 GB (`study/kept_values.cpp`), the plan and both `check_room_for_kept_values` still count dense bytes, so a large dry study is refused although it would fit.
    Scale those by the field's `wet_share`, and have `DiskSpace` count the archives against the budget. `Fetcher::downloaded` also counts dense bytes, and so overstates its progress.
 3. **The estimator still runs for a kept field.** `/v1/accuracy` takes its counts of series from there, and reports no error without reading the disk. A tolerance is judged with the estimator's

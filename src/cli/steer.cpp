@@ -7,6 +7,9 @@
 #include "cli/operate/original.h"
 #include "launcher/retry.h"
 #include "platform/base/errors.h"
+#include "study/config/revision.h"
+#include "study/config/study_file.h"
+#include "study/config/weight_keys.h"
 
 namespace quorra::cli {
 namespace {
@@ -106,12 +109,45 @@ Command::Action define_cancel(CLI::App& app) {
           "run {0} had been counted already, and stays in the maps.\n  To take it out of the "
           "fields "
           "that keep their values, put withdrawn = [{0}] under [weights] in the study file, and "
-          "give that to `quorra up`.",
+          "give that to `quorra reweight`.",
           fmt::join(counted, ", ")));
     });
   };
 }
 
+// No launcher uses the weights, so this is the one edit that needs no restart.
+Command::Action define_reweight(CLI::App& app) {
+  const auto file = std::make_shared<std::string>();
+  app.add_option("file", *file, "The study's file, with its new [weights]")->required();
+  return [file, path = add_directory_option(app)] {
+    const study::Study edited = study::read_study(*file);
+    return steer(*path, "give its file to `quorra run` or `quorra up`", [&](api::ApiClient& api) {
+      const study::StudyDirectory directory(*path);
+      put_edit_first(api, directory);
+      cluster::Roster roster(directory);
+      const std::optional<study::Cache> present = catch_up(api, roster);
+      if (!present) throw UserError("the study is still starting.\n  Try again.");
+      study::Proposal proposal{
+          present->definition, {study::digest_of(present->definition)}, edited.runs.concurrency};
+      if (!study::changes_only_weights(study::study_of(present->definition, directory), edited)) {
+        throw UserError(fmt::format(
+            "{} or its design.table changes more than the weights, so nothing was changed.\n  Undo "
+            "the other edits, or give it to `quorra run` or `quorra up`.",
+            *file));
+      }
+      if (edited.text.find("concurrency") == std::string::npos)  // its default is this machine's
+        proposal.concurrency = api.get("/v1/status").at("settings").at("concurrency");
+      proposal.definition.study = edited.text;
+      proposal.definition.table = edited.table_text;
+      settle(api, roster, proposal);
+      const std::string statement = weights_statement(edited.weights, directory.layout().fields);
+      fmt::print("{}\n", statement.empty() ? "Every run now counts alike." : statement);
+    });
+  };
+}
+
+const Command kReweight("reweight", "Give a running study other weights, or withdraw runs",
+                        define_reweight);
 const Command kCancel("cancel", "Give up runs that are waiting or running", define_cancel);
 const Command kPause("pause", "Start no more runs; those that are running finish", pausing(true));
 const Command kResume("resume", "Start runs again after a pause", pausing(false));

@@ -167,7 +167,8 @@ auto WeightedSeries<Real>::level(double period) -> Figures {
   const auto [lower, upper] = wants_confidence_ && !std::isnan(level)
                                   ? confidence(wanted)
                                   : std::pair<Real, Real>(NAN, NAN);
-  return {level, level, missing_ > 0 ? given(missing_) : level, level - level, lower, upper};
+  return {level, level, missing_ > 0 ? given(missing_) : level, std::isnan(level) ? level : 0,
+          lower, upper};
 }
 
 // Goes down the hazard curve, until even the lower limit of the rate has reached `weight`.
@@ -217,7 +218,7 @@ auto WeightedSeries<Real>::find_moments() const -> Moments {
           double(fourth / second / variance), double(std::sqrt(variance + mean * mean))};
 }
 
-// The margins allow for each value's having been rounded, and for the result's.
+// The margins allow for the rounding of each value, of each weight, and of the result.
 template <class Real>
 auto WeightedSeries<Real>::moment(Kind kind) -> Figures {
   if (!moments_) moments_ = find_moments();
@@ -227,7 +228,14 @@ auto WeightedSeries<Real>::moment(Kind kind) -> Figures {
         Real(value), Real(std::max(value - margin, least)), Real(value + margin), Real(margin), NAN,
         NAN};
   };
-  const double moved = 4 * std::numeric_limits<Real>::epsilon() * root_mean_square;
+  // A weight is off by less than 1. That changes no moment by more than this share of its size.
+  const double reach =
+      (double(to_value<Real>(std::max(high_, dry_))) - to_value<Real>(std::min(low_, dry_))) /
+      deviation;
+  const double by_weights = std::fmin(
+      1 / double(lightest_), reach * reach * reach * reach * runs_with_weight_ / double(counted_));
+  const double moved =
+      4 * (std::numeric_limits<Real>::epsilon() * root_mean_square + by_weights * deviation);
   if (kind == Kind::kMean) return within(mean, moved);
   if (kind == Kind::kDeviation) return within(deviation, moved, 0);
   // No norm of the centred values, up to the fourth, changes by more than this share of itself.

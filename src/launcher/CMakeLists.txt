@@ -1,1 +1,1 @@
-quorra_module(quorra_study_sampling quorra_study_directory quorra_api_client quorra_protocol_ledger spdlog::spdlog)
+quorra_module(quorra_study_config quorra_study_sampling quorra_study_directory quorra_api_client quorra_protocol_ledger spdlog::spdlog)

@@ -6,6 +6,7 @@
 
 #include "api/client/access.h"
 #include "launcher/doorbell.h"
+#include "launcher/edits.h"
 #include "launcher/launcher.h"
 #include "launcher/model_guard.h"
 #include "launcher/packed_scheduler.h"
@@ -38,13 +39,6 @@ void raise_jobs_flag(const study::StudyDirectory& directory, const study::Study&
 
 class StudyChanged : public std::exception {};
 
-// A launcher learns of its runs only from answers that name the ledger's definition. So it hears of
-// an edit before it could start a run from what that has replaced.
-bool names_another(const nlohmann::json& answer, const std::string& digest) {
-  return (answer.contains("open") || answer.contains("granted")) &&
-         answer.value("definition", "") != digest;
-}
-
 // Once `stop` is set, calls give up after two seconds: frozen servers must not delay it.
 std::unique_ptr<Servers> first_launchers_servers(const study::StudyDirectory& directory,
                                                  const study::Study& study,
@@ -52,10 +46,10 @@ std::unique_ptr<Servers> first_launchers_servers(const study::StudyDirectory& di
   const auto client = std::make_shared<api::ApiClient>(api::api_access(directory), 0ms,
                                                        [&stop] { return stop.load(); });
   return servers_through(
-      [client, &stop, digest = study::digest_of(study)](const std::string& target,
-                                                        const nlohmann::json& body) {
+      [client, &stop, edits = EditWatch(directory, study)](const std::string& target,
+                                                           const nlohmann::json& body) mutable {
         nlohmann::json answer = body.is_null() ? client->get(target) : client->post(target, body);
-        if (!stop && names_another(answer, digest))
+        if (!stop && edits.shows_an_edit(answer, *client))
           throw UserError("the study has been edited, so the launcher starts again.");
         return answer;
       },
@@ -73,18 +67,18 @@ std::unique_ptr<Servers> further_launchers_servers(const study::StudyDirectory& 
   const auto is_started_otherwise = [home = study.home, path = directory.path()] {
     return study::has_proposal(path) || study::StudyDirectory(path).identity().home != home;
   };
-  return servers_through(
-      [client, is_started_otherwise, &stop, digest = study::digest_of(study), sure = false](
-          const std::string& target, const nlohmann::json& body) mutable {
-        const bool doubt = !std::exchange(sure, false);
-        nlohmann::json answer = body.is_null() ? client->get(target) : client->post(target, body);
-        const bool has_claims = answer.contains("granted") && !answer["granted"].empty();
-        if (!stop &&
-            (names_another(answer, digest) || ((doubt || has_claims) && is_started_otherwise())))
-          throw StudyChanged();
-        sure = true;
-        return answer;
-      });
+  return servers_through([client, is_started_otherwise, &stop, edits = EditWatch(directory, study),
+                          sure = false](const std::string& target,
+                                        const nlohmann::json& body) mutable {
+    const bool doubt = !std::exchange(sure, false);
+    nlohmann::json answer = body.is_null() ? client->get(target) : client->post(target, body);
+    const bool has_claims = answer.contains("granted") && !answer["granted"].empty();
+    if (!stop &&
+        (edits.shows_an_edit(answer, *client) || ((doubt || has_claims) && is_started_otherwise())))
+      throw StudyChanged();
+    sure = true;
+    return answer;
+  });
 }
 
 // A launcher, put together on the real operating system.

@@ -25,7 +25,6 @@ def hazard_study(make_cluster: MakeCluster, **changes: Any) -> Cluster:
         "cells": CELLS,
         "steps": STEPS,
         "return_periods": PERIODS,
-        "error": 2,
         "thresholds": [0, 1.5],
         "gauges": [200],
         "mesh": {"shape": [30, 20]},

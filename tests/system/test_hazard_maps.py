@@ -1,5 +1,7 @@
 """A weighted study's maps are those that NumPy makes of its values and rates, for every reader."""
 
+import sys
+
 import numpy as np
 import pytest
 from osgeo import gdal
@@ -8,11 +10,11 @@ import quorra
 from quorra import _live
 from support.cluster import TIMEOUT_S, MakeCluster
 from support.exports import export
-from support.given_values import csv, saved, send_runs
+from support.given_values import WAITING_ECHO, csv, saved, send_runs
 from support.hazard import DEPTH, RATES, RUNS, VALUES, check_maps, hazard_study, level, percentile
 
 
-@pytest.mark.parametrize("precision", ["float32"])
+@pytest.mark.parametrize("precision", ["float32", "float64"])
 def test_maps_are_exact_while_it_runs_after_a_kill_and_once_it_has_stopped(
     make_cluster: MakeCluster, precision: str
 ) -> None:
@@ -106,3 +108,39 @@ def test_a_counted_run_cannot_be_cancelled_but_can_be_withdrawn(make_cluster: Ma
         np.testing.assert_allclose(maps.peak_mean, good.mean(axis=0), rtol=1e-6, atol=1e-15)
         assert maps.peak_max.max() < 100 < maps.depth_max.max()
         assert "depth still include" in maps.weights_statement
+
+
+def test_the_design_tables_rates_may_change_under_a_launcher(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(
+        {
+            "return_periods": [10],
+            "design": {"table": "events.csv"},
+            "weights": {"columns": ["rate"]},
+            "fields": {"depth": {"keep_values": True}},
+            "runs": {"count": 3, "concurrency": 1},
+        }
+    )
+    cluster.revise({"runs": {"command": [sys.executable, "solver.py", "{inflow}"]}})
+    (cluster.home / "solver.py").write_text(WAITING_ECHO)
+    (cluster.home / "wait").touch()
+    events = cluster.home / "events.csv"
+    events.write_text(csv({"inflow": [1, 2, 3], "rate": [0.5, 0.1, 0.01]}))
+    running = cluster.start_run()
+    cluster.wait_for(lambda status: status.get("runs", {}).get("running"), "a run")
+    events.write_text(csv({"inflow": [1, 2, 3], "rate": [0.5, 0.1, 0.1]}))
+    cluster.quorra("concurrency", 2)
+    cluster.quorra("reweight", cluster.study_file)
+    assert cluster.status()["settings"]["concurrency"] == 2
+    other = cluster.home / "other.toml"
+    other.write_text(cluster.study_file.read_text().replace("solver.py", "another.py"))
+    assert "more than the weights" in cluster.quorra("reweight", other, check=False).stderr
+    (cluster.home / "wait").unlink()
+    assert running.wait(TIMEOUT_S) == 0
+    assert "0 resubmitted" in (cluster.dir / "report.txt").read_text()
+    assert (saved(cluster).depth_level == 3).all()
+
+    events.write_text(csv({"inflow": [1, 2, 3], "rate": [0.5, 0.01, 0.01]}))
+    cluster.run()
+    assert (saved(cluster).depth_level == 1).all() and saved(cluster).missing_rate == 0
+    events.write_text(csv({"inflow": [1, 2, 4], "rate": [0.5, 0.01, 0.01]}))
+    assert "changes the parameters of run 2" in cluster.run(check=False).stderr

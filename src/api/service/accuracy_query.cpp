@@ -89,6 +89,7 @@ class AccuracyQuery final : public Query {
 
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
     report_ = snapshot.describe();
+    weights_statement_ = weights_statement(*snapshot.weights, layout_.fields);
     std::vector<wire::Read> parts;
     for (ShardId shard = 0; shard < layout_.shards(); ++shard) {
       for (SlabIndex slab = 0; slab < layout_.slabs(); ++slab) {
@@ -157,6 +158,7 @@ class AccuracyQuery final : public Query {
       if (field.keep_values)
         statement += fmt::format(" The maps of {} are exact: its values are kept.", field.name);
     }
+    if (!weights_statement_.empty()) statement += " " + weights_statement_;
     const std::string worst = stride_ == 1 && report_["runs"] > 0 ? worst_cells() : "";
     if (layout_.estimator.kind != estimator::EstimatorKind::kStated) {
       statement += worst;
@@ -175,6 +177,7 @@ class AccuracyQuery final : public Query {
   const uint32_t stride_;
   std::vector<estimator::AccuracySummary> summaries_;
   std::vector<uint32_t> fields_;  // of each part
+  std::string weights_statement_;
   Json report_;
 };
 

@@ -74,10 +74,10 @@ void check_not_in_use(Command command, const Observation& seen) {
   const std::string where = !seen.run_pid   ? "on " + elsewhere
                             : *seen.run_pid ? fmt::format("process {}", *seen.run_pid)
                                             : "on another machine";
-  throw UserError(
-      fmt::format("{0} is in use by another `quorra run` ({1}).\n  Nothing was changed. Watch it "
-                  "with `quorra status --dir {0}`, or stop it first.",
-                  seen.path, where));
+  throw UserError(fmt::format(
+      "{0} is in use by another `quorra run` ({1}).\n  Nothing was changed. Watch it "
+      "with `quorra status --dir {0}`, or stop it first. `quorra reweight` changes its weights.",
+      seen.path, where));
 }
 
 // A reader can start only the hosts that share its directory. If those have no rank, it would wait

@@ -41,10 +41,7 @@ std::vector<double> read_errors(TomlTable& top, const std::vector<double>& perce
   return errors;
 }
 
-}  // namespace
-
-void read_thresholds(TomlTable& table, estimator::EstimatorKind kind,
-                     std::vector<double>& thresholds) {
+void read_threshold_list(TomlTable& table, std::vector<double>& thresholds) {
   table.get("thresholds", thresholds);
   if (!std::ranges::all_of(thresholds, [](double value) { return std::isfinite(value); })) {
     table.refuse("thresholds", "must be finite numbers.");
@@ -56,11 +53,22 @@ void read_thresholds(TomlTable& table, estimator::EstimatorKind kind,
                                            "afterwards, with bounds.",
                                            kMostThresholds));
   }
-  if (!distinct.empty() && kind != EstimatorKind::kStated) {
-    table.refuse("thresholds",
-                 "are counted exactly only in a study that states its error.\n  Add "
-                 "error = 2, or ask for them afterwards with `quorra export --exceed`.");
-  }
+}
+
+}  // namespace
+
+void read_thresholds(TomlTable& table, estimator::EstimatorKind kind,
+                     std::vector<double>& thresholds) {
+  read_threshold_list(table, thresholds);
+  if (thresholds.empty() || kind == EstimatorKind::kStated) return;
+  bool is_exact = false, has_maps = true;
+  table.get("keep_values", is_exact);
+  if (!table.has("derive")) table.get("keep", has_maps);
+  if (is_exact || !has_maps) return;
+  table.refuse(
+      "thresholds",
+      "are counted exactly only in a study that states its error, or with keep_values.\n  Add "
+      "error = 2, or ask for them afterwards with `quorra export --exceed`.");
 }
 
 void read_accuracy_keys(TomlTable& top, estimator::EstimatorSpec& spec) {
@@ -98,7 +106,7 @@ void read_accuracy_keys(TomlTable& top, estimator::EstimatorSpec& spec) {
     spec.percentiles.push_back(percentile);
     if (spec.kind == EstimatorKind::kStated) spec.stated.errors.push_back(error);
   }
-  read_thresholds(top, spec.kind, spec.thresholds);
+  read_threshold_list(top, spec.thresholds);
 }
 
 void plan_run_counts(TomlTable table, Study& study) {

@@ -270,4 +270,15 @@ std::pair<Design, Design> designs_without_weights(const Study& before, const Stu
   return designs;
 }
 
+bool changes_only_weights(const Study& before, const Study& after) {
+  const auto other_keys = [](const Study& study) {
+    toml::table keys = toml::parse(study.text);
+    keys.erase("weights"), keys.erase("return_periods");
+    for (auto&& [name, field] : *keys["fields"].as_table()) field.as_table()->erase("weighted");
+    return keys;
+  };
+  const auto [old_design, new_design] = designs_without_weights(before, after);
+  return other_keys(before) == other_keys(after) && old_design.given.rows == new_design.given.rows;
+}
+
 }  // namespace quorra::study

@@ -12,4 +12,7 @@ void read_weights(TomlTable& top, const std::optional<std::string>& tables, Stud
 // The designs of a study `before` and `after` an edit, less the columns that are only weights.
 std::pair<Design, Design> designs_without_weights(const Study& before, const Study& after);
 
+// Whether an edit changes nothing but the weights, return periods and withdrawals.
+bool changes_only_weights(const Study& before, const Study& after);
+
 }  // namespace quorra::study

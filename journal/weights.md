@@ -1,0 +1,41 @@
+# Weights
+
+**The problem.** Flood studies sample rare events on purpose. In 160 stratified ANUGA runs of a valley, one cell's p99 was 1.70 m, and its 100-year depth 0.54 m.
+Rates are often revised after the runs, and a bad run is sometimes found only once it has been counted.
+
+**The design.** A [kept field](exact-maps.md) has its wet values on disk, so a read carries a whole-number weight for each place in the manifest, and ranks store none.
+Weights in the estimator's markers would serve every timestep, but could be neither changed nor withdrawn. They were not built.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Where is the table kept? | After `design.table`'s text and a zero byte. Every digest, cache, proposal and invitation then has it, and no format changed. | A new member of the definition, which has four encodings. |
+| Which weights has an earlier epoch? | The present ones. A reader names their digest, and gets a 410 if they have changed. | Keeping old weights for pinned readers, who would go on seeing a withdrawn run. |
+| Is a withdrawn run's rate missing? | Yes: its event can still happen. So is that of a row beyond `runs.count`. | Dropping it, which lowers every level without a sign. |
+| May a column of `design.table` change? | If it has been only weights, and the study file has no placeholder for it. | Refusing, which would fix the weights of most studies. A solver that reads such a column by itself is not noticed. |
+| What might wet a cell that no run has? | For the confidence interval, a run as light as the lightest. | The heaviest dry run, which leaves hilltops without an upper limit. |
+
+A series' weights are added up in ordered buckets, and only the bucket with the answer is sorted. Confidence limits sort the whole series.
+
+## What it costs
+
+One run of `scripts/bench hazard --cells 400000 --runs 1000`, with 4.3% of the values wet and three reads of each kind. The machine's load was over 100, on 32 cores.
+
+| | Unweighted: five percentiles, or a cell's values | Five return levels, or a cell's curve |
+|---|---|---|
+| The ranks' ns a wet value, cached | 14.7 to 16.7 | 16.9 to 18.1 |
+| The same, uncached | 30 to 33 | 33 to 45 |
+| The whole map, cached, ms | 115 to 132 | 128 to 138 |
+| One cell, uncached, ms | 55 to 98 | 46 to 93 |
+
+So weights add about a tenth, and neither kind of map met the aim of 10 ns in that run. The valley was run before weights existed, and gave NumPy's levels and percentiles in all of its 1,920 cells.
+
+## Wrong guesses
+
+- **That launchers ignore an edit of the weights.** Each started again at any new definition, and in a test of three runs one was still not counted two minutes later. A launcher now fetches the edit, and goes on if only the weights differ.
+- **That weights of 60 bits are exact enough to ignore.** With rates over six decades, a float64 mean missed a margin of four epsilons. The margins now allow for the weights' rounding.
+
+## What is left
+
+- The simulation makes no weighted reads. A system test kills a rank and the leader under them.
+- Sensitivity, tolerances and convergence come from the estimator, and so keep a withdrawn run.
+- Each set of weights is a pass over the values, and confidence planes take up to three more.
