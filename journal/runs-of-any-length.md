@@ -25,7 +25,24 @@ sends seconds overshoots, which an arrival time refuses. Under the other rule, o
 | Through the feed | Exit code 0, nothing left working, and `--ended`. The code alone will not do: Fortran's `STOP` gives 0. The files must also begin at the study's first time, since no count now shows an extra initial state. |
 | OpenFOAM | It reached the `endTime` that it began with. A guard against divergence lowers that, and then ends in the usual way. |
 
-A linked solver that catches a signal and then calls `finish` has said that it ended well. Nothing here can tell otherwise.
+## What a tester who had not written it found
+
+A solver that caught SIGTERM, as at a time limit, left its loop and called `finish`. It counted as a short run.
+
+| Option | Verdict, by argument |
+|---|---|
+| A separate call for an early end | It would be written after the same loop, and be reached in the same way. |
+| State each run's end beforehand | A run that ends when the water has drained does not know it. |
+| Refuse short runs from a process that has a handler | PETSc, Intel's Fortran and Python all have one. |
+| Let the launcher judge | The servers acknowledge a run before any scheduler has been asked, and there may be no launcher. |
+| **Wrap the solver's handlers** | Chosen, only for studies with `after_end`. A short run is refused if any MPI rank was told to stop. A whole one counts. |
+
+Each send looks for new handlers, by seven system calls. Each handler has its own wrapper, since a single one would call itself for ever through a solver that chains to
+the handler that it found. [A signal before `attach` is not seen](bugs/a-signal-before-attach-makes-a-short-run.md). A solver that stops itself by the clock, or by `break` in Python's
+`with`, and then finishes, has said that it ended well.
+
+Three more wrong runs counted, and are now refused: a field that was sent by time and stopped maps before the others; a short run of files without times that lacked
+a middle one; and NaN in the feed's `where(h > 0.01, h, 0)`, which became dry land.
 
 ## Wrong guesses
 
@@ -53,4 +70,4 @@ peak hazards, speeds at the peak, volumes and flooded areas all agreed with NumP
 
 ## Left as it is
 
-A run's progress is its count of sends, so one that sends by time shows 100% too soon.
+A run's progress is its count of sends, so one that sends by time [shows 100% too soon](bugs/progress-by-time-is-full-too-soon.md).

@@ -118,8 +118,20 @@ That rule left [one wrong answer](bugs/a-place-that-no-script-names-is-shared.md
 Linux records when a symbolic link was last followed, even if it leads nowhere. The launcher sets that time to 0, and `finish` refuses an attempt for which it has moved. The launcher then copies that place for every later attempt.
 So the guesses now only save an attempt, and one more was safe to add: names in the text files that the command or a script names. A series' dead ends are hard links of one, so `finish` makes one call for them all.
 
-The costs: the attempts in flight are repeated once for each such place, and again under a new launcher. Even a `stat` counts as a use, so a script that walks its folder gets a copy of all of it. A run that tries one
-only after it has counted is named in the report. Under `noatime` nothing is shared either, but nothing is learnt: the run meets a missing file, as it does with any that nothing names. Only ext4 with `relatime` was tried.
+The costs: the attempts in flight are repeated once for each such place, and again under a new launcher. Even a `stat` counts as a use, so a script that walks its folder gets a copy of all of it.
+
+A tester who had not written it ran 15 scripts once each, with `max_attempts = 1`: local, packed, under Slurm, under `mpirun` and through the feed. None looped, or stopped its study, even with 14 runs refused at once. But:
+
+| The script | What happened | The rule now |
+|---|---|---|
+| Lists `../data`, under `noatime` | It counted with no inputs. NFS should do the same, but was not tried. | The launcher tries a dead end itself. If that does not show, there are none: the nearest 8 MiB or 512 files are copied, and the rest are linked. |
+| `tar cf x .`, `os.walk(".")` | It tried every dead end, twice over, so each run got all of three levels above. | One more dead end, at the top of `.mirror`, marks such a walk. Nothing can be learnt from it, so the same rule holds. |
+| `find $(dirname $0) -name '*.dat'` | It counted with none of 2,100 files, since `find` does not look at a link. | If the code seems to use `find` or `grep -r`, to list a folder is to try its dead ends. That is a guess. It cannot hold always, because Python lists its script's folder. |
+| Writes to `../out` after `finish` | The files were lost. | `finish` turns the dead ends into true links. The values have all been sent by then. |
+| `git rev-parse`, below a repository's top | Each run got a copy of `.git`. | It is shared at every level. |
+
+To copy everything where nothing can be learnt has no bound. So there, [a large place is still shared](bugs/a-place-that-no-script-names-is-shared.md), as in 0.4.0.
+And [a walk finds the script's neighbours](bugs/a-search-finds-the-scripts-neighbours.md).
 
 ## What stays shared
 

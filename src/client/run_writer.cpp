@@ -512,9 +512,10 @@ RunWriter::Result RunWriter::finish() {
 
 void RunWriter::check_inputs_were_own() const {
   const std::filesystem::path runs = std::filesystem::path(config_.dir) / study::Entry::kRuns;
-  const auto fault = study::fault_in_inputs(runs / std::to_string(run_) / std::to_string(attempt_),
-                                            config_.claim_token);
-  if (fault) throw UserError(fault->reason);
+  const std::filesystem::path work_dir = runs / std::to_string(run_) / std::to_string(attempt_);
+  if (const auto fault = study::fault_in_inputs(work_dir, config_.claim_token))
+    throw UserError(fault->reason);
+  study::open_dead_ends(work_dir, config_.claim_token);
 }
 
 void RunWriter::give_notice() {

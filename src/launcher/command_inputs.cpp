@@ -31,6 +31,9 @@ constexpr std::array<std::string_view, 9> kWaysUp = {
 constexpr std::array<std::string_view, 12> kWaysToItself = {
     "$0",    "${0",         "BASH_SOURCE", "__file__",  "argv[0]", "path[0]",
     "__dir", "import.meta", "__DIR__",     "mfilename", "FindBin", "commandArgs"};
+// Of find and grep, which alone pass over a link without a look at it.
+constexpr std::array<std::string_view, 7> kSearches = {" -name ", " -iname ", " -type ", "find . ",
+                                                       "find $",  "find \"$", "grep -r"};
 // The number after these names no folder, though a trial may have left one for that time.
 constexpr std::array<std::string_view, 4> kOptionsOfRanks = {"-n", "-np", "--np", "--ntasks"};
 
@@ -90,6 +93,7 @@ class Bringer {
         study::fill(fmt::to_string(fmt::join(study.runs.command, " ")), values);
     const std::vector<std::string> words = words_in(line);
     mirror_.add_mentions(line);
+    code_searches_ = has_any(line, kSearches);
     for (const auto& [name, value] : study.runs.environment) settings_.add(value);
     mirror_.copy_for = std::bind_front(&Bringer::copy_for, this);
     for (auto word = std::ranges::find(words, "feed"); words.end() - word > 2 && *word != "--";
@@ -338,6 +342,7 @@ class Bringer {
     mirror_.add_mentions(names);
     code_finds_itself_ |= has_any(text, kWaysToItself);
     code_goes_up_ |= has_any(text, kWaysUp);
+    code_searches_ |= has_any(text, kSearches);
     const Mentions in_text(text), in_names(names);
     fs::path up = script.parent_path();
     read_modules_in(lists_.list(up, Extent::kNeighbours, home_), in_text, in_names);
@@ -374,8 +379,8 @@ class Bringer {
     }
   }
 
-  // No link leads to such a place, so a wrong guess here shares nothing. It costs a needless copy,
-  // or an attempt that tries the dead end.
+  // While there are dead ends, a wrong guess here shares nothing. It costs a needless copy, or an
+  // attempt that tries one.
   Mirror::Copy copy_for(const Input& input, const std::string& place) {
     const auto series = series_.find(mirror_.list_at(fs::path(place).parent_path())->source);
     const bool is_member = series != series_.end();
@@ -389,8 +394,16 @@ class Bringer {
     const bool is_named = (mirror_.mentions(input.name) && can_reach()) ||
                           (!is_member && settings_.has((is_above ? "../" : "") + input.name));
     const fs::path& whole = is_member ? series->first : input.source;
-    if (!is_own && !lists_.was_missed(whole) && (!is_named || is_within(home_, input.source)))
-      return {.stands_for = whole};
+    UnnamedPlaces& unnamed = lists_.unnamed();
+    if (!is_own && !unnamed.was_missed(whole) && (!is_named || is_within(home_, input.source))) {
+      if (unnamed.are_dead_ends())
+        return {.stands_for = whole, .is_tried_by_listing = code_searches_ && can_reach()};
+      // What is hidden above may well be the user's keys.
+      const bool is_likely =
+          (code_finds_itself_ || can_reach()) && !(is_above && input.name[0] == '.');
+      if (!is_likely || !unnamed.has_room_for(whole))
+        return {&(instead_ = {Input::Kind::kShared, input.name, input.source})};
+    }
     // A file that the user has removed is passed over.
     if (!is_there(input.source))
       return {&(instead_ = {Input::Kind::kFile, input.name, input.source})};
@@ -448,7 +461,8 @@ class Bringer {
   bool awaits_lock_ = false;
   std::string scripts_;  // their text
   std::set<fs::path> read_;
-  bool code_finds_itself_ = false, code_goes_up_ = false;  // theirs, or their modules'
+  // Theirs, or their modules'.
+  bool code_finds_itself_ = false, code_goes_up_ = false, code_searches_ = false;
 };
 
 }  // namespace

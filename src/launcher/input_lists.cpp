@@ -171,11 +171,13 @@ void InputLists::list_into(Input& folder, Walk& walk, size_t& room, bool are_nei
     if (is_link) input.source = fs::weakly_canonical(reach(path), error);
     if (error || !fs::exists(reach(input.source), error)) continue;
     const auto leads_back = [&](const fs::path& above) { return is_within(above, input.source); };
+    // Scripts use .git to find their project's top, or its version.
+    const bool is_meant_to_be_shared = name == ".git" || meant_to_be_shared_.contains(path);
     if (is_link && !only_links && is_within(input.source, walk.root) &&
         is_within(folder.source, walk.root)) {
       input = {Kind::kLink, name, input.source.lexically_relative(folder.source)};
     } else if (is_never_copied(input.source) || std::ranges::any_of(walk.above, leads_back) ||
-               (walk.extent != Extent::kWhole && meant_to_be_shared_.contains(path)) ||
+               (walk.extent != Extent::kWhole && is_meant_to_be_shared) ||
                must_run_in_place(input.source, is_link)) {
       input.kind = Kind::kShared;
     } else if (only_links) {
@@ -186,8 +188,7 @@ void InputLists::list_into(Input& folder, Walk& walk, size_t& room, bool are_nei
       input.kind = Kind::kFolder;
       list_into(input, walk, room, false);
     } else if (are_neighbours && name.starts_with('.')) {
-      // Scripts name .git to find their project's top, or its version.
-      input.kind = name == ".git" ? Kind::kShared : Kind::kCrowded;
+      input.kind = Kind::kCrowded;
     } else {
       size_t left = walk.unnamed_room;
       list_into(input, walk, left, false);

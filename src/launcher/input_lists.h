@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "launcher/result_lists.h"
+#include "launcher/unnamed_places.h"
 #include "study/directory/trust.h"
 
 namespace quorra::launcher {
@@ -56,11 +57,7 @@ class InputLists {
   // link to anything there stays a link.
   const Input& list(const std::filesystem::path& path, Extent extent,
                     const std::filesystem::path& top = {});
-  // A run has tried the dead end that stood for it.
-  void note_missed(const std::filesystem::path& original) { missed_.insert(original); }
-  bool was_missed(const std::filesystem::path& original) const {
-    return missed_.contains(original);
-  }
+  UnnamedPlaces& unnamed() { return unnamed_; }
   // Each NAME of a ../NAME in the text of an input's small files.
   const std::set<std::string>& names_above(const Input& input);
   // For Collector::remark(): what has been left out since the last call.
@@ -77,7 +74,7 @@ class InputLists {
   ResultLists& results_;
   std::map<char, std::string> left_out_;
   std::set<std::filesystem::path> meant_to_be_shared_;
-  std::set<std::filesystem::path> missed_;
+  UnnamedPlaces unnamed_;
   std::map<std::filesystem::path, bool> inputs_;
   std::map<std::tuple<std::string, Extent, std::string>, Input> lists_;
   std::map<const Input*, std::set<std::string>> names_above_;

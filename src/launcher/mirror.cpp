@@ -77,7 +77,10 @@ void Mirror::place(const Input& input, const std::string& path, Budget& budget, 
   const bool is_unnamed = input.kind == Input::Kind::kCrowded || input.kind == Input::Kind::kAfar;
   if (is_unnamed && !is_taken) {
     const Copy copy = copy_for(input, path);
-    if (!copy.input) return place_dead_end({path, copy.stands_for});
+    if (!copy.input) {
+      return place_dead_end({path, copy.stands_for, copy.stands_for == input.source},
+                            copy.is_tried_by_listing);
+    }
     Budget& usual = input.kind == Input::Kind::kCrowded ? named_ : budget;
     place(*copy.input, path, copy.is_for_this_run ? for_this_run_ : usual, false);
   } else if (input.kind == Input::Kind::kFolder) {
@@ -98,7 +101,15 @@ void Mirror::place(const Input& input, const std::string& path, Budget& budget, 
 }
 
 // The members of a series are names of one link, so that there is only one to check.
-void Mirror::place_dead_end(const study::DeadEnd& dead_end) {
+void Mirror::place_dead_end(const study::DeadEnd& dead_end, bool is_tried_by_listing) {
+  if (!watches_for_walks_ && is_within(dead_end.path, kSideMirror)) {
+    watches_for_walks_ = true;
+    place_dead_end({fs::path(kSideMirror) / ".walked"}, false);
+  }
+  if (is_tried_by_listing) {
+    watched_folders_[fs::path(dead_end.path).parent_path()].insert(dead_end.original);
+    if (watches_for_walks_) watched_folders_[kSideMirror].insert("");
+  }
   placed_.push_back({dead_end.path, "", Placed::Kind::kLink});
   std::vector<study::DeadEnd>& made = uncopied_.dead_ends;
   if (!made.empty() && made.back().original == dead_end.original &&
@@ -106,6 +117,15 @@ void Mirror::place_dead_end(const study::DeadEnd& dead_end) {
              reach(work_dir_ / dead_end.path).c_str()) == 0)
     return;
   made.emplace_back(dead_end).make(work_dir_);
+}
+
+study::UncopiedInputs Mirror::uncopied() const {
+  study::UncopiedInputs all = uncopied_;
+  for (const auto& [folder, originals] : watched_folders_) {
+    for (const std::string& original : originals) all.dead_ends.push_back({folder, original});
+    all.dead_ends.back().watch(work_dir_);
+  }
+  return all;
 }
 
 // A copy is left to make_copies(), and has no state until then.

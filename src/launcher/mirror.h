@@ -20,6 +20,7 @@ class Mirror {
     const Input* input = nullptr;  // null if it is to be a dead end
     bool is_for_this_run = false;
     std::filesystem::path stands_for;  // the dead end
+    bool is_tried_by_listing = false;  // its folder
   };
   // Gives what to copy in place of a kCrowded or kAfar input.
   std::function<Copy(const Input&, const std::string& path)> copy_for;
@@ -43,7 +44,8 @@ class Mirror {
   }
 
   const std::vector<Placed>& placed() const { return placed_; }
-  const study::UncopiedInputs& uncopied() const { return uncopied_; }
+  // Call it once all is in place.
+  study::UncopiedInputs uncopied() const;
 
  private:
   // What may still be spent.
@@ -55,7 +57,7 @@ class Mirror {
   bool make_way_to(const std::filesystem::path& path);
   void place(const Input& input, const std::string& path, Budget& budget, bool may_be_taken);
   void place_file(const std::filesystem::path& source, const std::string& path, Budget& budget);
-  void place_dead_end(const study::DeadEnd& dead_end);
+  void place_dead_end(const study::DeadEnd& dead_end, bool is_tried_by_listing);
   void make_copies(size_t first);
 
   std::filesystem::path work_dir_;
@@ -67,6 +69,8 @@ class Mirror {
   std::vector<Placed> placed_;
   std::map<std::string, const Input*> filled_;
   study::UncopiedInputs uncopied_;
+  std::map<std::string, std::set<std::string>> watched_folders_;  // with what each lacks
+  bool watches_for_walks_ = false;
 };
 
 }  // namespace quorra::launcher

@@ -120,6 +120,7 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
     values.emplace("restart_dir",
                    spec.environment[study::kRestartDirVariable] = restarts_->open(id, model));
   templates_.copy_into(spec.work_dir, values);
+  if (!study::shows_use_of_dead_ends(spec.work_dir)) lists_.unnamed().give_up_dead_ends();
   Mirror mirror(spec.work_dir, large_);
   // A stranger could lead a full path elsewhere, once the job is under way.
   spec.command = bring_inputs(study_, values, guarded_ ? "." : spec.work_dir, lists_, mirror);
@@ -219,17 +220,13 @@ void WorkDirs::pass_on(const std::set<fs::path>& flags, JobId id) const {
   }
 }
 
-std::optional<std::string> WorkDirs::changed_input(JobId id) {
-  const auto fault = learn_from_inputs(id);
-  return fault ? std::optional(fault->reason) : std::nullopt;
-}
-
-std::optional<study::InputFault> WorkDirs::learn_from_inputs(JobId id) try {
-  auto fault =
+// Later attempts are given whatever this one has missed.
+std::optional<std::string> WorkDirs::changed_input(JobId id) try {
+  const auto fault =
       study::fault_in_inputs(work_dir(id), study::claim_for(credentials_, id.run, id.attempt));
-  if (!fault) return fault;
-  for (const std::string& original : fault->missed) lists_.note_missed(original);
-  return fault;
+  if (!fault) return std::nullopt;
+  for (const std::string& original : fault->missed) lists_.unnamed().note_missed(original);
+  return fault->reason;
 } catch (const std::runtime_error&) {
   return std::nullopt;  // nor can the attempt count
 }
@@ -252,15 +249,6 @@ void WorkDirs::release(JobId id, bool counted) {
     spdlog::warn("run {}: its restart folder stays: {}", id.run, error.what());
   }
   prepared_.erase(work_dir(id));
-  const auto fault = counted ? learn_from_inputs(id) : std::nullopt;
-  if (fault && !fault->missed.empty()) {
-    collector_.remark(
-        id, 'd',
-        fmt::format(
-            "counted, and then looked into {}, which it had not been given. What it meant to do "
-            "there is undone. To give it to every run, name it in the script.",
-            fault->missed.front()));
-  }
   counted ? collector_.collect(id) : collector_.forget(id);
 }
 

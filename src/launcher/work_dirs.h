@@ -41,8 +41,6 @@ class WorkDirs : public Workspace {
   Templates& templates() { return templates_; }
 
  private:
-  // Later attempts are given whatever this one has missed.
-  std::optional<study::InputFault> learn_from_inputs(JobId id);
   const study::ParameterTable& table_with(RunId run);
   study::Placeholders placeholders_for(JobId id);
   void follow_flags();

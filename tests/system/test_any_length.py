@@ -11,7 +11,7 @@ import xarray
 
 import quorra
 from support import storm
-from support.cluster import MakeCluster
+from support.cluster import MakeCluster, wait_until
 from support.given_values import counted_runs
 from support.solvers import attempts_at, compile_solver, mpirun, run_solver
 
@@ -104,6 +104,23 @@ def test_a_solver_that_a_signal_has_stopped_is_no_short_run(make_cluster: MakeCl
     mpirun(cluster, 2, sys.executable, "-c", TOLD_TO_STOP)
     run_solver(cluster, 3, solver, "plain", 0)
     assert list(counted_runs(cluster)) == [0, 1, 3]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="handlers are wrapped at attach")
+def test_nor_is_one_that_was_stopped_before_it_attached(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(SMALL).up()
+    run_solver(cluster, 0, compile_solver("stoppable.cpp", cluster.home), "early", 15)
+    assert not counted_runs(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="progress is a count of sends")
+def test_progress_by_time_is_the_share_of_the_time(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(SMALL | {"fields": SMALL["fields"] | {"depth": {"keep": False}}}).up()
+    run = quorra.attach([0, 1], dir=cluster.dir, run=0)
+    run.send_at("depth", 0.06, [0, 0])
+    progress: float = wait_until(lambda: attempts_at(cluster, 0)[0]["progress"], "some progress")
+    run.abandon("it has been seen")
+    assert progress < 0.1
 
 
 def test_fields_that_are_sent_by_time_must_end_together(make_cluster: MakeCluster) -> None:

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 
 #include "platform/os/files.h"
@@ -40,6 +41,11 @@ fs::path note_in(const fs::path& work_dir, uint32_t claim) {
   return work_dir / fmt::format(".uncopied-inputs-{}", claim);
 }
 
+UncopiedInputs read_note(const fs::path& work_dir, uint32_t claim) {
+  if (!FileState::of(note_in(work_dir, claim))) return {};
+  return decode<UncopiedInputs>(bytes_of(read_file(note_in(work_dir, claim)).value_or("")));
+}
+
 }  // namespace
 
 std::optional<FileState> FileState::of(const fs::path& file) {
@@ -56,10 +62,15 @@ bool SharedInput::has_changed(const fs::path& runs) const {
 }
 
 void DeadEnd::make(const fs::path& work_dir) const {
+  if (::symlink(kNowhere, reach(work_dir / path).c_str()) != 0)
+    throw FileError("create", work_dir / path, errno);
+  watch(work_dir);
+}
+
+void DeadEnd::watch(const fs::path& work_dir) const {
   const fs::path link = reach(work_dir / path);
   const std::array<timespec, 2> never_read = {{{}, {.tv_nsec = UTIME_OMIT}}};
-  if (::symlink(kNowhere, link.c_str()) != 0 ||
-      ::utimensat(AT_FDCWD, link.c_str(), never_read.data(), AT_SYMLINK_NOFOLLOW) != 0)
+  if (::utimensat(AT_FDCWD, link.c_str(), never_read.data(), AT_SYMLINK_NOFOLLOW) != 0)
     throw FileError("create", work_dir / path, errno);
 }
 
@@ -69,15 +80,22 @@ bool DeadEnd::was_tried(const fs::path& work_dir) const {
   return !examine(work_dir / path, AT_SYMLINK_NOFOLLOW, status) || status.stx_atime.tv_sec != 0;
 }
 
+bool shows_use_of_dead_ends(const fs::path& work_dir) {
+  const DeadEnd trial = {".dead-end"};
+  trial.make(work_dir);
+  std::ignore = ::access(reach(work_dir / trial.path).c_str(), F_OK);
+  const bool shows = trial.was_tried(work_dir);
+  ::unlink(reach(work_dir / trial.path).c_str());
+  return shows;
+}
+
 void note_uncopied_inputs(const fs::path& work_dir, uint32_t claim, const UncopiedInputs& inputs) {
   if (!inputs.shared.empty() || !inputs.dead_ends.empty())
     replace_hint(note_in(work_dir, claim), text_of(encode(inputs)));
 }
 
 std::optional<InputFault> fault_in_inputs(const fs::path& work_dir, uint32_t claim) {
-  if (!FileState::of(note_in(work_dir, claim))) return std::nullopt;
-  const std::string note = read_file(note_in(work_dir, claim)).value_or("");
-  const auto inputs = decode<UncopiedInputs>(bytes_of(note));
+  const UncopiedInputs inputs = read_note(work_dir, claim);
   for (const SharedInput& input : inputs.shared) {
     if (input.has_changed(work_dir.parent_path().parent_path())) return {{reason_for(input)}};
   }
@@ -90,7 +108,22 @@ std::optional<InputFault> fault_in_inputs(const fs::path& work_dir, uint32_t cla
       "it looked into {}, which it had not been given. It will be started again, and each run now "
       "gets a copy of that",
       fault.missed.front());
+  if (std::ranges::count(fault.missed, "") > 0)
+    return {
+        {"it searched the launcher's part of its work directory. It will be started again", {""}}};
   return fault;
+}
+
+// One that cannot be replaced, as on a full disk, stays as it is.
+void open_dead_ends(const fs::path& work_dir, uint32_t claim) {
+  const DeadEnd draft = {".dead-end"};
+  const fs::path link = reach(work_dir / draft.path);
+  for (const DeadEnd& dead_end : read_note(work_dir, claim).dead_ends) {
+    if (!dead_end.is_in_its_place || ::symlink(dead_end.original.c_str(), link.c_str()) != 0)
+      continue;
+    draft.watch(work_dir);
+    ::rename(link.c_str(), reach(work_dir / dead_end.path).c_str());
+  }
 }
 
 }  // namespace quorra::study

@@ -35,16 +35,21 @@ struct SharedInput {
 };
 
 // A link that stands for a place which nothing names, and leads nowhere. Its time of access shows
-// whether the run has tried it.
+// whether the run has tried it. So does that of a folder which has such links.
 struct DeadEnd {
-  std::string path;  // within the work directory
-  std::string original;
-  QUORRA_FIELDS(path, original)
+  std::string path;              // within the work directory
+  std::string original;          // empty if only a walk of the whole work directory would try it
+  bool is_in_its_place = false;  // unlike a folder, or one that stands for a whole series
+  QUORRA_FIELDS(path, original, is_in_its_place)
 
   // These throw FileError.
   void make(const std::filesystem::path& work_dir) const;
+  void watch(const std::filesystem::path& work_dir) const;
   bool was_tried(const std::filesystem::path& work_dir) const;
 };
+
+// Not under noatime, nor on most network file systems. Throws FileError.
+bool shows_use_of_dead_ends(const std::filesystem::path& work_dir);
 
 struct UncopiedInputs {
   std::vector<SharedInput> shared;
@@ -64,5 +69,9 @@ void note_uncopied_inputs(const std::filesystem::path& work_dir, uint32_t claim,
 
 // Why the attempt must not count, if it has tried a dead end, or a shared input has changed.
 std::optional<InputFault> fault_in_inputs(const std::filesystem::path& work_dir, uint32_t claim);
+
+// For an attempt that has sent all its values. Its dead ends now lead to the originals, so that
+// what it writes there afterwards is kept.
+void open_dead_ends(const std::filesystem::path& work_dir, uint32_t claim);
 
 }  // namespace quorra::study

@@ -14,6 +14,7 @@ int main(int, char** argv) try {
   action.sa_handler = [](int) { stop = 1; };
   action.sa_flags = how == "once" ? SA_RESETHAND : 0;
   sigaction(caught, &action, nullptr);
+  if (how == "early") raise(number);
   quorra::Run run({0, 1});
   if (how == "chained") {
     action.sa_flags = SA_SIGINFO;
@@ -23,7 +24,8 @@ int main(int, char** argv) try {
     sigaddset(&action.sa_mask, caught);
     sigprocmask(SIG_BLOCK, &action.sa_mask, nullptr);
   }
-  for (int step = 0; step < (how == "whole" ? 4 : 3) && (!stop || how == "whole"); ++step) {
+  for (int step = 0; step < (how == "whole" ? 4 : 3) && (!stop || !step || how == "whole");
+       ++step) {
     run.send("depth", step, std::vector{1.0, 1.0});
     if (step == 1) raise(number);
   }

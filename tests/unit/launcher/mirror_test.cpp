@@ -511,12 +511,32 @@ TEST_F(MirrorTest, AnAttemptThatTriesAPlaceThatNothingNamesDoesNotCountAndTheNex
   }
 }
 
-TEST_F(MirrorTest, TheReportTellsOfARunThatTriedOneAfterItHadCounted) {
-  write("job.sh", "cd ${0%/*}; cat ../ab*/deck 2>&-; :");
+TEST_F(MirrorTest, ASearchThatPassesOverADeadEndHasTriedIt) {
+  write(".rain/1.dat", "Q\n");
+  write("job.sh", "find ${0%/*} -name '*.dat' -exec cat {} +");
   launch({"sh", "job.sh"});
-  output_of(prepare(0));
-  EXPECT_THAT(count(0), HasSubstr("and then looked into"));
-  EXPECT_EQ(output_of(prepare(1)), "Q\n");
+  EXPECT_EQ(output_of(prepare(0)), "");
+  EXPECT_TRUE(launcher_->changed_input({0, 1}));
+  EXPECT_EQ(output_of(prepare(0)), "Q\n");
+  EXPECT_FALSE(launcher_->changed_input({0, 2}));
+}
+
+TEST_F(MirrorTest, NeitherGitNorAWalkOfTheWorkDirectoryGetsCopiesOfAllThatIsAbove) {
+  for (int file = 0; file < 600; ++file) write(fmt::format("../big/{}.dat", file), "");
+  write("../.git/1.dat", "");
+  for (const char* walk :
+       {"tar cf ../all.tar .", "ls -lRa", "find . -name x", "ls ${0%/*}/../.g*/"}) {
+    SCOPED_TRACE(walk);
+    write("job.sh", fmt::format(": $0/..; {} 2>&1; :", walk));
+    launch({"sh", "job.sh"});
+    output_of(prepare(0));
+    launcher_->changed_input({0, attempts_[0]});
+    const JobSpec next = prepare(0);
+    output_of(next);
+    EXPECT_FALSE(launcher_->changed_input({0, attempts_[0]}));
+    for (const fs::path& path : fs::recursive_directory_iterator(next.work_dir))
+      ASSERT_NE(path.extension(), ".dat");
+  }
 }
 
 TEST_F(MirrorTest, WhatAnArgumentsTextNamesIsThereFromTheStart) {
