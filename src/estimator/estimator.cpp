@@ -185,22 +185,27 @@ class SlabEstimator final : public Estimator {
            (state.runs() >= warm_up(slab) || !state.settled().keys.empty());
   }
 
-  // The runs share one buffer, since they are freed at about the same time. It is cut from `spare`,
-  // which is renewed for so many `times` as much if that is too small.
-  static std::vector<Buffer> sealed(std::span<const Bytes> runs, Buffer& spare, size_t times) {
-    size_t bytes = 0;
-    for (const Bytes& coded : runs) bytes += coded.size();
-    if (spare.size() < bytes) spare = Buffer::allocate_pooled(times * bytes);
-    const Buffer all = std::exchange(spare, {});
-    if (times > 1) spare = all.slice(bytes, all.size() - bytes);
+  // Runs share buffers, since they are freed at about the same time. They are cut from `spare`,
+  // which is renewed with so much `room` when it is too small, or else with room for all that
+  // remain.
+  static std::vector<Buffer> sealed(std::span<const Bytes> runs, Buffer& spare, size_t room) {
+    size_t left = 0;
+    for (const Bytes& coded : runs) left += coded.size();
     std::vector<Buffer> parts;
     parts.reserve(runs.size());
-    for (size_t offset = 0; const Bytes& coded : runs) {
-      const auto size = static_cast<RunSize>(coded.size());
-      QUORRA_CHECK(size == coded.size());
-      std::memcpy(all.data() + offset, coded.data(), size);
-      std::memcpy(all.data() + offset, &size, sizeof size);
-      parts.push_back(all.slice(std::exchange(offset, offset + size), size));
+    for (const Bytes& coded : runs) {
+      const size_t size = coded.size();
+      if (spare.size() < size) spare = Buffer::allocate_pooled(size <= room ? room : left);
+      parts.push_back(spare.slice(0, size));
+      spare = spare.size() > size ? spare.slice(size, spare.size() - size) : Buffer();
+      left -= size;
+    }
+    // Only now, since counting a reference waits for all earlier stores.
+    for (size_t run = 0; run < runs.size(); ++run) {
+      const auto size = static_cast<RunSize>(runs[run].size());
+      QUORRA_CHECK(size == runs[run].size());
+      std::memcpy(parts[run].data(), runs[run].data(), size);
+      std::memcpy(parts[run].data(), &size, sizeof size);
     }
     return parts;
   }
@@ -221,6 +226,14 @@ class SlabEstimator final : public Estimator {
   size_t warm_runs_in_buffer(const SketchState& state, size_t left) const {
     if (spec_.kind != EstimatorKind::kStated) return std::min<size_t>(left, kWarmRunsInBuffer);
     return state.runs() < state.slab.step % kWarmRunsInBuffer ? 1 : left;
+  }
+
+  // For sealed(), after the warm-up, if a run's codes have about this size. The pool is spared all
+  // cutting and joining if these buffers have few sizes (journal/rank-memory.md).
+  size_t room_for_codes(const Slab& slab, size_t size) const {
+    const size_t usual = size_t{slab.cells} * 7 / 2;  // for six runs of noise
+    if (spec_.kind == EstimatorKind::kStated || 5 * size > usual) return 0;
+    return std::min(usual, std::bit_ceil(8 * size));
   }
 
   // Classifies the run `first`, and with it those that are likely to follow before the round, since
@@ -266,8 +279,10 @@ class SlabEstimator final : public Estimator {
       for (const Bytes& coded : std::span(codes).first(values.size()))
         fresh.push_back(sealed_alone(coded, state.runs() + fresh.size()));
     } else {
-      fresh = sealed(std::span(codes).first(values.size()), foresight.spare,
-                     warm ? warm_runs_in_buffer(state, room) : 1);
+      const size_t size = codes.front().size();
+      fresh =
+          sealed(std::span(codes).first(values.size()), foresight.spare,
+                 warm ? warm_runs_in_buffer(state, room) * size : room_for_codes(state.slab, size));
     }
     for (auto next = fresh.begin(); Foresight::Classified & run : known) {
       if (run.coded.empty()) run.coded = std::move(*next++);

@@ -129,9 +129,11 @@ std::vector<Buffer> ShardArithmetic::fold(ShardId shard, SlabGroup group,
       foresight[index + 1].prefetch_codes(runs.front().token());
       before.slabs[index + 1].prefetch();
     }
-    if (index + 1 < group.end && runs.size() > 1) {
-      for (const RunValues& run : runs)
-        run.run->prefetch(run.place, bundles_.slabs(index + 1).back());
+    if (index + 1 < group.end && (runs.size() > 1 || foresight[index + 1].runs.empty())) {
+      for (const std::span<const RunValues> some : {runs, ahead}) {
+        for (const RunValues& run : some)
+          run.run->prefetch(run.place, bundles_.slabs(index + 1).back());
+      }
     }
     estimator::SlabState& slab = after.slabs[index];
     const estimator::Slab bundle = bundles_.joined(shard, index);

@@ -8,16 +8,16 @@ namespace quorra::study {
 
 // A fold classifies its run together with those that will finish next, which saves nothing beyond
 // about 20 of them. Some of the slots are kept for runs that finish unforeseen.
-constexpr uint32_t kFewestRunsStaged = 11, kMostRunsStaged = 24;
+constexpr uint32_t kFewestRunsStaged = 10, kMostRunsStaged = 24;
 // More than that ask to be staged, so that a slot is filled as soon as it is free.
 constexpr uint32_t kRunsDue = 32;
 
 // What a batch saves is passes over the state, so a larger state earns more staging. Small runs
 // finish in large batches, and their staging costs little (journal/rank-memory.md).
 constexpr uint64_t staging_that_pays(uint64_t bytes_per_run, uint64_t state) {
-  return std::max(std::clamp(state / 32 * 11, kFewestRunsStaged * bytes_per_run,
-                             kMostRunsStaged * bytes_per_run),
-                  uint64_t{512} << 20);
+  return std::max(
+      std::clamp(state / 3, kFewestRunsStaged * bytes_per_run, kMostRunsStaged * bytes_per_run),
+      uint64_t{512} << 20);
 }
 
 // How many handoffs of this size a late primary asks for at once, and how many runs ahead. Each

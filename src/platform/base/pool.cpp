@@ -11,14 +11,12 @@ namespace quorra::inline platform {
 namespace {
 
 constexpr size_t kHugePage = 2 << 20;
-// Some stretches of idle pages are always too short to be of use: in a rank, about 5% of the pool.
+// Some stretches of idle pages are always too short to be of use: in a rank, 3 to 5% of the pool.
 // Unmapping one splits a huge page, and leaves a hole for ever (journal/rank-memory.md).
-constexpr size_t kBytesPerByteOfSlack = 22;
+constexpr size_t kBytesPerByteOfSlack = 26;
 // A pool with this much slack cuts its smaller buffers from huge pages too. They cost more to get
 // and less to use, which pays in a large pool that lasts (journal/by-the-second.md).
 constexpr size_t kStretch = kLeastBufferSlack;
-// A longer stretch is not cut for a small block while any returned block would do instead.
-constexpr size_t kLongStretch = 512 << 10;
 
 void unmap(const std::vector<MutableBytes>& blocks) {
   for (MutableBytes block : blocks) {
@@ -50,9 +48,9 @@ std::byte* Pool::take(size_t size) {
     same.pop_back();
     return block;
   }
-  if (std::byte* const block = take_idle(size, std::max(2 * size, kLongStretch))) return block;
+  if (std::byte* const block = take_idle(size)) return block;
   join_returned();
-  if (std::byte* const block = take_idle(size, SIZE_MAX)) return block;
+  if (std::byte* const block = take_idle(size)) return block;
   const size_t spare = size < kHugePage && slack() >= kStretch ? kStretch - size : 0;
   const std::vector<MutableBytes> surplus = trim(peak_ + slack() - used_ - spare);
   lock.unlock();
@@ -74,10 +72,9 @@ void Pool::give_back(MutableBytes block) {
   returned_[block.size()].push_back(block.data());
 }
 
-std::byte* Pool::take_idle(size_t size, size_t longest) {
+std::byte* Pool::take_idle(size_t size) {
   const auto fit = by_size_.lower_bound({size, nullptr});
-  if (fit == by_size_.end() || fit->first > longest) return nullptr;
-  return cut_from_idle(fit->second, size).data();
+  return fit == by_size_.end() ? nullptr : cut_from_idle(fit->second, size).data();
 }
 
 void Pool::join_returned() {

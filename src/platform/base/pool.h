@@ -23,8 +23,7 @@ class Pool {
 
  private:
   size_t slack() const;
-  // From the shortest stretch that fits. Null if that is longer than `longest`.
-  std::byte* take_idle(size_t size, size_t longest);
+  std::byte* take_idle(size_t size);
   void join_returned();
   // Takes idle pages off the books until at most `keep` bytes are left, and returns them.
   std::vector<MutableBytes> trim(size_t keep);

@@ -14,10 +14,12 @@ namespace {
 // Whole blocks stay aligned, since those can go to the disk without a copy.
 Buffer room_for_payload(size_t size) {
   constexpr size_t kStaggeredFrom = 64 << 10;
+  constexpr size_t kStaggeredOver =
+      37 * kCacheLine;  // a prime, which few runs' frames are a multiple of
   if (size < kStaggeredFrom || size % kDiskBlock == 0) return Buffer::allocate(size);
   thread_local size_t offset = 0;
-  offset = (offset + kCacheLine) % kDiskBlock;
-  return Buffer::allocate(kDiskBlock + size).slice(offset, size);
+  offset = (offset + kCacheLine) % kStaggeredOver;
+  return Buffer::allocate(kStaggeredOver + size).slice(offset, size);
 }
 
 ByteView take(ByteView& input, size_t most) {

@@ -86,7 +86,7 @@ int survivors_of_a_large_request() {
 }
 
 TEST_F(BufferPool, GivesUpItsSlackToStayUnderTheCeiling) {
-  EXPECT_EQ(survivors_of_a_large_request(), 56);
+  EXPECT_EQ(survivors_of_a_large_request(), 48);
   set_buffer_ceiling(1272 * kMegabyte);
   EXPECT_EQ(survivors_of_a_large_request(), 24);
 }
