@@ -27,6 +27,21 @@ The leader's cap on an epoch counts each scenario's runs, since any one of them 
 
 A read of a kept field gives the other scenarios no weight, and may name each run's partner. The rank subtracts only where one of the two is wet. The baseline is a parameter of the request, so nothing stored depends on it.
 
+## What it costs
+
+800 runs of 200,000 cells, a tenth of them wet, with `error = 2` and a kept peak, were sent by six Python threads to two ranks on a busy machine. The two studies alternated. The third with four
+scenarios was cut off by a time limit. Maps are of five percentiles, read in Python. The changes matched NumPy's exactly in every seventh cell, and the plan's `kept_disk` of 78 MB sufficed.
+
+| | No scenarios | Four |
+|---|---|---|
+| Sending, s | 14.3, 15.3, 12.5 | 14.0, 12.7 |
+| A summary's map, ms | 72, 42, 54 | 49, 45 |
+| A kept field's, ms | 276, 2,975, 209 | 161, 265 |
+| Its change, read next, ms | | 93, 102 |
+| Export, s | 0.59, 1.91, 0.28 | 0.75, 0.71 |
+| A rank's peak memory, MB | 136 to 141 | 176 to 184 |
+| The plan's most, which took every cell of the summary to be wet | 669 | 891 |
+
 ## What is left
 
 - A map of one scenario reads the kept values of all.
