@@ -137,6 +137,7 @@ def test_no_answer_mixes_scenarios(make_cluster: MakeCluster) -> None:
     assert gauges["run_scenario"] == [0] * 15 + [1] and len(gauges["gauges"][0]["values"][0]) == 1
     judged = api.json("/v1/tolerances")
     assert not judged["met"] and "depth in raised meets" in judged["verdict"]
+    assert api.json("/v1/accuracy")["fields"]["depth"]["series"] == 2 * 2 * CELLS
     assert "multiple of 2" in cluster.quorra("extend", 31, check=False).stderr
 
 

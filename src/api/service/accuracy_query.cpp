@@ -84,7 +84,8 @@ class AccuracyQuery final : public Query {
   }
 
   size_t memory(const Snapshot&) const override {
-    return size_t{layout_.shards()} * layout_.slabs() * sizeof(uint32_t);
+    return size_t{layout_.shards()} * layout_.slabs() * layout_.scenarios.count() *
+           sizeof(uint32_t);
   }
 
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
@@ -105,11 +106,13 @@ class AccuracyQuery final : public Query {
         parts.back().steps.push_back(step);
       }
     }
+    for (size_t part = fields_.size(); part < fields_.size() * layout_.scenarios.count(); ++part)
+      parts.emplace_back(parts[part % fields_.size()]).scenario = part / fields_.size();
     return parts;
   }
 
   void take(size_t part, size_t, ByteView answer) override {
-    summaries_[fields_[part]].merge(decode<estimator::AccuracySummary>(answer));
+    summaries_[fields_[part % fields_.size()]].merge(decode<estimator::AccuracySummary>(answer));
   }
 
   Buffer finish() override {
@@ -154,6 +157,8 @@ class AccuracyQuery final : public Query {
       for (const estimator::PercentileAccuracy& one : summary.percentiles) outside += one.outside;
     }
     std::string statement = study::error_statement(layout_.estimator), verdict;
+    if (layout_.scenarios.count() > 1)
+      statement += " That holds for each scenario's runs by themselves.";
     for (const study::Field& field : layout_.fields) {
       if (field.keep_values)
         statement += fmt::format(" The maps of {} are exact: its values are kept.", field.name);
@@ -176,7 +181,7 @@ class AccuracyQuery final : public Query {
   const study::Layout& layout_;
   const uint32_t stride_;
   std::vector<estimator::AccuracySummary> summaries_;
-  std::vector<uint32_t> fields_;  // of each part
+  std::vector<uint32_t> fields_;  // of each of a scenario's parts
   std::string weights_statement_;
   Json report_;
 };
