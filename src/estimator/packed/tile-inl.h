@@ -48,26 +48,45 @@ class Layers {
     for (Layer<Key>* layer = lines_.data() + first; const Key key : keys) layer++->key[lane] = key;
   }
 
-  // Each key then stands for one value. Ties are joined, and leave kNoKey in their place.
+  // Each key then stands for one value. Ties are joined, and leave kNoKey in their place. The rest
+  // ascend, so that later layers leave a tile's lower rows alone.
   HWY_NOINLINE void count_values() {
     const std::span layers(lines_);
+    sort(layers);
     for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
-      for (size_t i = 0; i < layers.size(); ++i) {
-        const auto held = layers[i].key.pack(lane) != kNoKey<Key>;
-        const Pack<Key> x = pick(held, layers[i].key.pack(lane), -kNoKey<Key>);
-        Pack<Key> values = pick(held, Pack<Key>(1), 0);
-        for (Layer<Key>& later : layers.subspan(i + 1)) {
-          const auto tie = later.key.pack(lane) == x;
-          values = plus(values, tie);
-          later.key.set(lane, pick(tie, Pack<Key>(kNoKey<Key>), later.key.pack(lane)));
-        }
-        layers[i].values.set(lane, values);
+      Pack<Key> values = 0;
+      for (size_t i = layers.size(); i-- > 0;) {
+        const Pack<Key> x = layers[i].key.pack(lane);
+        const auto goes =
+            (x == kNoKey<Key>) | (x == (i > 0 ? layers[i - 1].key.pack(lane) : kNoKey<Key>));
+        values = plus(values, x != kNoKey<Key>);
+        layers[i].key.set(lane, pick(goes, Pack<Key>(kNoKey<Key>), x));
+        layers[i].values.set(lane, unless(goes, values)), values = pick(goes, values, 0);
       }
     }
   }
   std::span<const Layer<Key>> lines() const { return lines_; }
 
  private:
+  // Every series' keys at once, by Batcher's merge exchange.
+  static HWY_INLINE void sort(std::span<Layer<Key>> layers) {
+    const size_t size = layers.size(), top = std::bit_ceil(size) / 2;
+    const auto exchange = [&](size_t bit, size_t first, size_t distance) HWY_ATTR {
+      // Those that have this bit as `first` has it.
+      for (size_t i = first; i + distance < size; i = (((i | bit) + 1) & ~bit) | first) {
+        Line<Key>&low = layers[i].key, &high = layers[i + distance].key;
+        for (size_t lane = 0; lane < kTileCells; lane += kLanes<Key>) {
+          const Pack<Key> a = low.pack(lane), b = high.pack(lane);
+          low.set(lane, min(a, b)), high.set(lane, max(a, b));
+        }
+      }
+    };
+    for (size_t bit = top; bit > 0; bit /= 2) {
+      exchange(bit, 0, bit);
+      for (size_t far = top; far > bit; far /= 2) exchange(bit, bit, far - bit);
+    }
+  }
+
   std::vector<Layer<Key>> lines_;
   std::array<uint32_t, kTileCells> taken_{};
 };
