@@ -4,8 +4,8 @@
 
 **Found by.** A tester of the work directories.
 
-**Cause.** The script's neighbours are copied to `.mirror`, in the work directory. A shell's wildcards and `glob.glob` pass over a hidden folder, but `rglob`, `os.walk` and `find` do not.
+**Cause.** The script's neighbours were copied to `.mirror`, in the work directory. A shell's wildcards and `glob.glob` pass over a hidden folder, but `rglob`, `os.walk` and `find` do not.
 
-**Still open.** The mirror belongs outside the work directory. It must stay on the same disk, and scripts take every `runs/*/*` for an attempt, so no place for it has been chosen.
+**Mend.** The mirror lies beside the work directory, as `runs/RUN/.mirror-ATTEMPT`. A container that is given only the work directory now needs its parent.
 
-**Test.** `test_a_search_of_the_work_directory_finds_no_trials_output`, in `tests/system/test_dead_ends.py`, is expected to fail.
+**Test.** `test_a_search_of_the_work_directory_finds_no_trials_output`, in `tests/system/test_dead_ends.py`.

@@ -102,6 +102,10 @@ class Collector::Removal {
       placed = decode<std::vector<Placed>>(bytes_of(*record));
     for (const Placed& one : placed) placed_[one.path] = &one;
     if (is_there(work_dir_)) visit("", "", "");
+    if (is_there(work_dir_ / side_)) {
+      visit(side_, "", "");
+      folders_.push_back(work_dir_ / side_);
+    }
     collector_.append(changes_);
     for (const auto& [listed_in, moves] : results_) move_all(listed_in, moves);
     for (const fs::path& folder : folders_) ::rmdir(reach(folder).c_str());
@@ -125,12 +129,13 @@ class Collector::Removal {
   // and ends by putting a link to the original in that folder's place.
   fs::path inside(const fs::path& folder) {
     if (folder.empty()) return work_dir_;
-    const fs::path top = work_dir_ / *folder.begin();
+    const fs::path first = *folder.begin() == ".." ? side_ : *folder.begin();
+    const fs::path top = work_dir_ / first;
     Descriptor& held = tops_[top];
     if (!held) held = Descriptor(open_file(top.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW));
     if (!held) throw FileError("open", top, errno);
     return fmt::format("/proc/self/fd/{}/{}", held.get(),
-                       folder.lexically_relative(*folder.begin()).string());
+                       folder.lexically_relative(first).string());
   }
   fs::path at(const fs::path& path) { return inside(path.parent_path()) / path.filename(); }
 
@@ -218,6 +223,7 @@ class Collector::Removal {
   Collector& collector_;
   const JobId id_;
   const fs::path work_dir_;
+  const fs::path side_ = side_mirror_of(work_dir_);
   std::unordered_map<std::string, const Placed*> placed_;
   std::map<fs::path, Moves> results_;  // by the original folder that is to list them
   std::vector<fs::path> folders_;      // each after its contents

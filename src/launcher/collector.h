@@ -61,7 +61,10 @@ class Collector {
   std::deque<std::future<void>> tasks_;
 };
 
-// The folder in a work directory that has the mirrors of scripts and their neighbours.
-constexpr char kSideMirror[] = ".mirror";
+// The way from a work directory to the mirrors of its scripts and their neighbours. They lie beside
+// it, so that a run which searches or packs its work directory meets none of them.
+inline std::filesystem::path side_mirror_of(const std::filesystem::path& work_dir) {
+  return "../.mirror-" + work_dir.filename().string();
+}
 
 }  // namespace quorra::launcher

@@ -76,8 +76,6 @@ bool has_any(std::string_view code, std::span<const std::string_view> ways) {
                              [&](std::string_view way) { return code.find(way) != code.npos; });
 }
 
-fs::path in_side_mirror(const fs::path& original) { return kSideMirror / original.relative_path(); }
-
 class Bringer {
  public:
   Bringer(const study::Study& study, const study::Placeholders& values, InputLists& lists,
@@ -129,7 +127,10 @@ class Bringer {
       const fs::path path = is_here ? normal(named.path) : bring_aside(named);
       const size_t start = start_of_path_in(command[at]);
       command[at].resize(start);
-      command[at] += way_to_work_dir / (named.path.has_filename() ? path : path / "");
+      const bool is_beside = way_to_work_dir.is_absolute() && is_within(path, mirror_.side());
+      const fs::path way = is_beside ? way_to_work_dir.parent_path() / path.lexically_relative("..")
+                                     : way_to_work_dir / path;
+      command[at] += named.path.has_filename() ? way : way / "";
       // A solver may open by its name the file that its script wrote as "$1".
       if (path.is_relative() && !normal(named.path).has_parent_path() &&
           scripts_.find(named.path.filename()) == scripts_.npos && !is_script(home_ / named.path))
@@ -145,6 +146,10 @@ class Bringer {
     bool is_for_this_run = false;
     bool is_whole = true;
   };
+
+  fs::path in_side_mirror(const fs::path& original) const {
+    return mirror_.side() / original.relative_path();
+  }
 
   bool is_for_this_run(const std::string& text, const std::string& word) const {
     study::Placeholders of_next = values_;
@@ -388,7 +393,7 @@ class Bringer {
     const bool is_own =
         is_member && series->second.contains(digits_of(fs::path(input.name).stem()));
     const auto can_reach = [&] {
-      return is_member || !is_within(place, kSideMirror) ||
+      return is_member || !is_within(place, mirror_.side()) ||
              (code_finds_itself_ && (!is_above || code_goes_up_));
     };
     const bool is_named = (mirror_.mentions(input.name) && can_reach()) ||
@@ -408,11 +413,12 @@ class Bringer {
     if (!is_there(input.source))
       return {&(instead_ = {Input::Kind::kFile, input.name, input.source})};
     if (const auto [first, is_new] = copied_.emplace(input.source, place); !is_new) {
-      const fs::path way = first->second.lexically_relative(fs::path(place).parent_path());
+      const fs::path way = mirror_.full_path(first->second)
+                               .lexically_relative(mirror_.full_path(place).parent_path());
       return {&(instead_ = {Input::Kind::kLink, input.name, way})};
     }
     return {&lists_.list(input.source, is_above ? Extent::kNeighbours : Extent::kWhole,
-                         is_within(place, kSideMirror) ? home_ : ""),
+                         is_within(place, mirror_.side()) ? home_ : ""),
             is_own};
   }
 
@@ -495,10 +501,6 @@ std::set<fs::path> meant_to_be_shared(const study::Study& study) {
     paths.insert(normal(study::fill(word, {{"home", fs::canonical(reach(study.home), error)}})));
   }
   return paths;
-}
-
-fs::path mirrored_home(const study::Study& study) {
-  return in_side_mirror(fs::canonical(reach(study.home)));
 }
 
 }  // namespace quorra::launcher

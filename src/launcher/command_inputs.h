@@ -20,7 +20,4 @@ std::vector<std::string> bring_inputs(const study::Study& study, const study::Pl
 // What the study file names as {home}/...
 std::set<std::filesystem::path> meant_to_be_shared(const study::Study& study);
 
-// Where the study file's folder is in an attempt's mirror of its scripts' neighbours.
-std::filesystem::path mirrored_home(const study::Study& study);
-
 }  // namespace quorra::launcher

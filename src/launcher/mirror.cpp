@@ -46,7 +46,7 @@ bool Mirror::make_way_to(const fs::path& path) {
     const fs::file_status status = fs::symlink_status(reach(work_dir_ / (way /= name)));
     if (fs::is_directory(status)) continue;
     if (fs::exists(status)) return false;
-    make_folder_like(work_dir_ / way, way == kSideMirror ? fs::perms::none : fs::perms::all);
+    make_folder_like(work_dir_ / way, way == side() ? fs::perms::none : fs::perms::all);
     placed_.push_back({way, "", Placed::Kind::kFolder});
   }
   return true;
@@ -102,14 +102,8 @@ void Mirror::place(const Input& input, const std::string& path, Budget& budget, 
 
 // The members of a series are names of one link, so that there is only one to check.
 void Mirror::place_dead_end(const study::DeadEnd& dead_end, bool is_tried_by_listing) {
-  if (!watches_for_walks_ && is_within(dead_end.path, kSideMirror)) {
-    watches_for_walks_ = true;
-    place_dead_end({fs::path(kSideMirror) / ".walked"}, false);
-  }
-  if (is_tried_by_listing) {
+  if (is_tried_by_listing)
     watched_folders_[fs::path(dead_end.path).parent_path()].insert(dead_end.original);
-    if (watches_for_walks_) watched_folders_[kSideMirror].insert("");
-  }
   placed_.push_back({dead_end.path, "", Placed::Kind::kLink});
   std::vector<study::DeadEnd>& made = uncopied_.dead_ends;
   if (!made.empty() && made.back().original == dead_end.original &&

@@ -43,6 +43,10 @@ class Mirror {
     return filled_.contains(folder) ? filled_.at(folder) : nullptr;
   }
 
+  std::filesystem::path side() const { return side_mirror_of(work_dir_); }
+  std::filesystem::path full_path(const std::filesystem::path& path) const {
+    return (work_dir_ / path).lexically_normal();
+  }
   const std::vector<Placed>& placed() const { return placed_; }
   // Call it once all is in place.
   study::UncopiedInputs uncopied() const;
@@ -70,7 +74,6 @@ class Mirror {
   std::map<std::string, const Input*> filled_;
   study::UncopiedInputs uncopied_;
   std::map<std::string, std::set<std::string>> watched_folders_;  // with what each lacks
-  bool watches_for_walks_ = false;
 };
 
 }  // namespace quorra::launcher

@@ -22,11 +22,6 @@ uintmax_t cost_of(const fs::path& path) {
 
 }  // namespace
 
-void UnnamedPlaces::note_missed(const fs::path& original) {
-  if (original.empty()) return give_up_dead_ends();
-  missed_.insert(original);
-}
-
 void UnnamedPlaces::give_up_dead_ends() {
   if (!std::exchange(are_dead_ends_, false)) return;
   spdlog::info(

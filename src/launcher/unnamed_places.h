@@ -14,7 +14,7 @@ namespace quorra::launcher {
 class UnnamedPlaces {
  public:
   // `original` is that of a study::DeadEnd which a run has tried.
-  void note_missed(const std::filesystem::path& original);
+  void note_missed(const std::filesystem::path& original) { missed_.insert(original); }
   bool was_missed(const std::filesystem::path& original) const {
     return missed_.contains(original);
   }

@@ -107,10 +107,13 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   if (!make_unsynced_folder(spec.work_dir.parent_path())) {
     throw fs::filesystem_error("cannot create", spec.work_dir, {errno, std::generic_category()});
   }
-  if (prepared_.contains(spec.work_dir)) {
-    fs::remove_all(reach(spec.work_dir));
-  } else {
-    set_aside(reach(spec.work_dir));
+  const fs::path side = spec.work_dir.parent_path() / side_mirror_of(spec.work_dir).filename();
+  for (const fs::path& folder : {spec.work_dir, side}) {
+    if (prepared_.contains(spec.work_dir)) {
+      fs::remove_all(reach(folder));
+    } else {
+      set_aside(reach(folder));
+    }
   }
   prepared_.insert(spec.work_dir);
   fs::create_directory(reach(spec.work_dir));
@@ -207,8 +210,10 @@ void WorkDirs::follow_flags() {
 }
 
 void WorkDirs::pass_on(const std::set<fs::path>& flags, JobId id) const {
+  if (flags.empty()) return;
   fs::path home = work_dir(id);
-  for (const fs::path& name : flags.empty() ? "" : mirrored_home(study_)) {
+  for (const fs::path& name :
+       side_mirror_of(home) / fs::canonical(reach(study_.home)).relative_path()) {
     std::error_code error;  // to look into a dead end would be taken for the run's doing
     if (!fs::is_directory(fs::symlink_status(reach(home /= name), error))) return;
   }

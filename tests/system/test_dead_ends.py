@@ -1,10 +1,11 @@
 """Scripts that use places which nothing names. See journal/work-directories.md, "Dead ends"."""
 
 import subprocess
+import sys
 
 import pytest
 
-from support.cluster import TIMEOUT_S, Cluster, MakeCluster
+from support.cluster import QUORRA, TIMEOUT_S, Cluster, MakeCluster
 from system.test_work_dirs import RUNS, assert_each_run_sent_its_number, study_of
 
 AFTER_ITS_FINISH = """
@@ -61,9 +62,23 @@ send(sum(int(file.read_text()) for file in pathlib.Path().rglob("*.out")))
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it finds the script's neighbours")
 def test_a_search_of_the_work_directory_finds_no_trials_output(make_cluster: MakeCluster) -> None:
     cluster = study_of(make_cluster, SEARCHES_FOR_ITS_OUTPUT)
     (cluster.home / "trial.out").write_text("9")
     cluster.run()
+    assert_each_run_sent_its_number(cluster)
+    assert [path.name for path in cluster.dir.glob("runs/0/*")] == ["1"]
+
+
+WRITES_BESIDE_ITSELF = """
+os.chdir(pathlib.Path(__file__).parent)
+with h5py.File("out.h5", "w") as file:
+    file["depth"] = numpy.full(4, float(run))
+os.execl(sys.argv[2], sys.argv[2], "feed", "--field=depth=out.h5")
+"""
+
+
+def test_what_a_run_writes_beside_its_script_is_its_own_to_feed(make_cluster: MakeCluster) -> None:
+    command = [sys.executable, "solver.py", "{home}", str(QUORRA)]
+    (cluster := study_of(make_cluster, WRITES_BESIDE_ITSELF, command=command)).run()
     assert_each_run_sent_its_number(cluster)

@@ -116,7 +116,7 @@ def test_a_copy_of_an_input_is_no_output(
 ) -> None:
     original = made(tmp_path / ("out.h5" if brought_by == "name" else "far/case/trial.h5"), age)
     if brought_by == "a script":
-        made(f".mirror/{original}")
+        made(f"../.mirror-{Path.cwd().name}/{original}")
     elif brought_by != "name":
         job["launch"][brought_by] = ["mv far/case own" if brought_by == "command" else "far/case"]
     assert not is_sent(Afterwards(job, {}), Path(shutil.copy2(original, "out.h5")))

@@ -181,7 +181,7 @@ def test_runs_may_open_a_large_file_for_writing(make_cluster: MakeCluster, chang
     cluster.run()
     assert_each_run_sent_its_number(cluster)
     assert terrain.stat().st_mtime_ns == written
-    assert changes or not list(cluster.dir.glob("runs/*/2/.mirror")), "the copies take no room"
+    assert changes or not list(cluster.dir.glob("runs/*/.mirror-2")), "the copies take no room"
 
 
 def launcher_of(cluster: Cluster) -> int:

@@ -5,7 +5,6 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
 
 #include "platform/os/files.h"
@@ -108,9 +107,6 @@ std::optional<InputFault> fault_in_inputs(const fs::path& work_dir, uint32_t cla
       "it looked into {}, which it had not been given. It will be started again, and each run now "
       "gets a copy of that",
       fault.missed.front());
-  if (std::ranges::count(fault.missed, "") > 0)
-    return {
-        {"it searched the launcher's part of its work directory. It will be started again", {""}}};
   return fault;
 }
 

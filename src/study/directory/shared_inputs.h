@@ -37,8 +37,8 @@ struct SharedInput {
 // A link that stands for a place which nothing names, and leads nowhere. Its time of access shows
 // whether the run has tried it. So does that of a folder which has such links.
 struct DeadEnd {
-  std::string path;              // within the work directory
-  std::string original;          // empty if only a walk of the whole work directory would try it
+  std::string path;  // within the work directory
+  std::string original;
   bool is_in_its_place = false;  // unlike a folder, or one that stands for a whole series
   QUORRA_FIELDS(path, original, is_in_its_place)
 

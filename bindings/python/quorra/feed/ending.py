@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from quorra.errors import BadInput
+from quorra.feed.ownership import own_folder_around
 from quorra.feed.sharing import is_since
 
 
@@ -36,7 +37,7 @@ class Ending:
             return (
                 "To tell a short run from a crash, name what a good end writes: --ended FILE:TEXT."
             )
-        if not self._file.resolve().is_relative_to(self._folder):
+        if not own_folder_around(self._file.resolve(), self._folder):
             raise BadInput(
                 f"{self._file} is outside the run's work directory, so another run could write "
                 "it.\n  Give --ended a file of this run's own."

@@ -41,10 +41,24 @@ def _beginning_with(head: str) -> str:
 
 
 def _files_below(path: Path, but: Path | None = None) -> Iterator[Path]:
+    """It looks at no link, since that would be taken for the solver's use of a dead end."""
     yield from [path] if path.is_file() else ()
-    for at, folders, names in os.walk(path):
-        folders[:] = (one for one in folders if Path(at, one) != but)
-        yield from (Path(at, name) for name in names)
+    with contextlib.suppress(OSError):
+        for entry in list(os.scandir(path)):
+            if not entry.is_dir(follow_symlinks=False):
+                yield Path(entry)
+            elif Path(entry) != but:
+                yield from _files_below(Path(entry), but)
+
+
+def _mirror_of(work_dir: Path) -> Path:
+    """Where the launcher puts the attempt's scripts and their neighbours."""
+    return work_dir.parent / f".mirror-{work_dir.name}"
+
+
+def own_folder_around(real: Path, work_dir: Path | None) -> Path | None:
+    folders = (work_dir, _mirror_of(work_dir)) if work_dir else ()
+    return next((one for one in folders if real.is_relative_to(one)), None)
 
 
 def _words(line: str) -> list[str]:
@@ -118,13 +132,13 @@ class Afterwards(Ownership):
             return False  # the second has no solver, and sends an archive
         assert self._work_dir
         status, began = real.stat(), self._began
-        if not real.is_relative_to(self._work_dir):
+        if not own_folder_around(real, self._work_dir):
             began += clock_ahead(real.parent, self._work_dir)
         return not is_since(status.st_mtime, began) or status.st_mtime > status.st_ctime + 2
 
     def _was_brought(self, real: Path) -> bool:
         """Whether the attempt has put it in the work directory, and it is no copy of an input."""
-        is_inside = self._work_dir and real.is_relative_to(self._work_dir) and self._is_own(real)
+        is_inside = own_folder_around(real, self._work_dir) and self._is_own(real)
         return bool(is_inside) and _likeness(real) not in self._inputs | self._namesakes(real)
 
     def _namesakes(self, real: Path) -> set[tuple[int, int]]:
@@ -133,7 +147,7 @@ class Afterwards(Ownership):
         text = re.sub("['\"]", "", " ".join([*self._launch["command"], *self._scripts]))
         paths = (one.replace("{home}", glob.escape(self._launch["home"])) for one in _words(text))
         fixed = {one for one in paths if one.startswith("/") and not _FILLED_IN.search(one)}
-        below = real.relative_to(self._work_dir).parts
+        below = real.relative_to(self._work_dir.parent).parts[1:]
         files = (
             Path(one, *below[at:])
             for pattern in fixed
@@ -146,7 +160,7 @@ class Afterwards(Ownership):
     def _inputs(self) -> set[tuple[int, int]]:
         """The likenesses of all that the launcher may have copied."""
         assert self._launch and self._work_dir
-        home, mirror = self._launch["home"], self._work_dir / ".mirror"
+        home, mirror = self._launch["home"], _mirror_of(self._work_dir)
         words = _words(" ".join(self._launch["command"]))
         names = [one for one in words if re.match(r"(\.+/)*\w", one)]
         names += [*self._launch["links"], *self._launch["templates"]]
@@ -160,11 +174,11 @@ class Afterwards(Ownership):
         return {_likeness(one) for one in files if one.is_file()}
 
     def _is_own(self, real: Path) -> bool:
-        if not (self._work_dir and real.is_relative_to(self._work_dir)):
+        if not (folder := own_folder_around(real, self._work_dir)):
             return self._is_named(real)
         status = real.stat()  # it may be a hard link to what others write
         if status.st_nlink > max(self._names[status.st_ino], 1):
-            inodes = (one.lstat().st_ino for one in _files_below(self._work_dir))
+            inodes = (one.lstat().st_ino for one in _files_below(folder))
             self._names = collections.Counter(inodes)
         return status.st_nlink <= max(self._names[status.st_ino], 1)
 
@@ -260,7 +274,7 @@ class Reserved(Afterwards):
 
     def _is_shared_by_all(self, field: str, pattern: str, real: Path) -> bool:
         """The study says so itself, which holds even where a lock does not reach other machines."""
-        if not (self._launch and self._work_dir) or real.is_relative_to(self._work_dir):
+        if not self._launch or own_folder_around(real, self._work_dir):
             return False
         home = self._launch["home"]
         is_fixed = pattern in (one.replace("{home}", home) for one in self._as_written(field))
@@ -271,7 +285,7 @@ class Reserved(Afterwards):
         return not (is_since(real.stat().st_ctime, self._since) or self._is_own(real))
 
     def _is_own(self, real: Path) -> bool:
-        if self._work_dir and real.is_relative_to(self._work_dir):
+        if own_folder_around(real, self._work_dir):
             return super()._is_own(real)
         if any(re.match(one, str(real)) for one in self._held) or self._is_named(real):
             return True
