@@ -34,6 +34,22 @@ and its own checkpoint must reach that number again, so each may be repeated onc
 It does not save. It sees neither the solver's checkpoints nor which files a restart will write again, so it reads the restart folder when the last job has ended.
 That costs the disk for one run's output.
 
+## What a tester who had not written it found
+
+Runs that send every step held. Those that are sent by time, or may end early, counted without a part in these ways, each now in `test_partial_runs.py`.
+
+| The solver | Now |
+|---|---|
+| saved, sent a last output or a field of one step, and finished | It is a pause, judged field by field. It earns a free job, since a storm that truly ended on a save had cost an attempt. |
+| did not resume, but sent its initial state first, or began its clock anew | If the folder has its files, sends 1, 2, 4, 8 and so on must be as before. A digest of every send would cost a write to a shared disk each time. |
+| loaded a later checkpoint than `resume()` had chosen | Its first interval may not be twice the earlier attempt's. To demand the same time would refuse adaptive time steps. |
+| kept its checkpoint elsewhere | The fresh folder had lost the note that refused it. That note now stays. |
+| was fed, and wrote over its earlier output | The feed notes the first two frames before each job. |
+| failed for good, was mended and retried | It had resumed the old solver's diverging values. A folder that was stuck is set aside; one that was still getting further is kept. |
+| finished far from any save, and exited with 75 | [Still open](bugs/a-run-that-finishes-and-asks-to-be-continued-counts.md). The study stops. |
+
+The feed had also refused a restart's repeated frames, and killed a solver 1.5 s into the checkpoint that it wrote at its time limit. A run whose folder was deleted earned no job until it had got as far as before.
+
 ## What it costs
 
 `scripts/bench saves`, on a machine with a load average of 50 to 70. Each range covers the medians of three in C, C++, Fortran and Python, which do not differ.

@@ -7,16 +7,13 @@
 #include "study/rules.h"
 
 namespace quorra::client {
-namespace {
 
 namespace fs = std::filesystem;
 
-std::string restart_dir() {
+std::string RunWriter::restart_dir() {
   const char* const folder = std::getenv(study::kRestartDirVariable);
   return folder && *folder ? fs::absolute(folder).string() : "";
 }
-
-}  // namespace
 
 // What a rank saves besides its slabs.
 struct RunWriter::Saved {
@@ -59,7 +56,8 @@ void RunWriter::write_save(int64_t checkpoint) {
       },
       false);
   agree_on_files([&] { first() ? saves_->commit() : void(); }, false);
-  if (last_ == Last::kSend) last_ = Last::kSave;
+  sends_since_save_.assign(layout().sources.size(), 0);
+  fork_ = {{attempt_, checkpoint}, false};
 }
 
 void RunWriter::read_save(int64_t& checkpoint) {
@@ -94,8 +92,9 @@ void RunWriter::read_save(int64_t& checkpoint) {
   }
   agree_on_reading([&] { failure ? std::rethrow_exception(failure) : void(); });
   agree_on_reading([&] { first() ? saves_->drop_later() : void(); });
-  last_ = Last::kSend;
-  checkpoint = head->checkpoint;
+  has_begun_ = true;
+  fork_ = {head->name(), checkpoint < 0};
+  checkpoint = resumed_from_ = head->checkpoint;
 }
 
 void RunWriter::restore(const Saved& saved) {
@@ -144,7 +143,7 @@ void RunWriter::agree_on_saves(const char* folder, int64_t checkpoint, bool is_r
                        numbers.lowest_call, numbers.highest_call) +
            (is_resuming ? ask_for_fresh_start(path) : ""));
   }
-  if (is_resuming && (saves_ || last_ != Last::kNothing))
+  if (is_resuming && (saves_ || has_begun_))
     refuse("it resumed late. Do so once, before any send or save");
   if (saves_ && path != saves_folder_)
     refuse(fmt::format("it saved in {} after using {}. Keep to one folder", path, saves_folder_));
@@ -188,31 +187,6 @@ void RunWriter::agree_on_files(const Task& work, bool is_resuming) {
       shared.reason += ask_for_fresh_start(saves_folder_);
     throw;
   }
-}
-
-// Steps must begin at 0, but nothing says when times begin. So a solver that went on from its own
-// checkpoint without resuming would be given the peak of only its last job.
-void RunWriter::check_begins_as_before(Send send) {
-  if (restart_dir().empty()) return;
-  const fs::path note = fs::path(restart_dir()) / study::kSavesFolder / "began";
-  const std::optional<std::string> began = read_file(note);
-  if (!began) return replace_file(note, text_of(encode(*send.when.time)));
-  if (began->size() == sizeof(double) && *send.when.time <= decode<double>(bytes_of(*began)))
-    return;
-  throw UserError(fmt::format(
-      "it began with {}, later than an earlier attempt did. A solver that goes on from its own "
-      "checkpoint must save with it, and resume{}",
-      step_order_->describe(send), ask_for_fresh_start(restart_dir())));
-}
-
-// A run may end early, and so one that leaves its loop to be continued would count as it stands.
-void RunWriter::check_is_no_pause() {
-  if (last_ != Last::kSave || step_order_->check_complete() ||
-      step_order_->after_end(directory().definition().times.of_sources).empty())
-    return;
-  throw UserError(
-      "it finished early, straight after a save. To be continued, exit without finishing. If the "
-      "run has ended, finish without saving");
 }
 
 // Otherwise every later attempt would be refused in the same way.

@@ -126,6 +126,7 @@ RunWriter::Result RunWriter::attach(const int64_t* cell_ids, size_t count) {
       if (source.rule.total_over && !shuffles_.contains(source.place))
         plan_shuffle(source.place, std::vector<int64_t>(first()), {});
     }
+    begin_trace();
     get_admitted();
   });
 }
@@ -302,7 +303,8 @@ RunWriter::Result RunWriter::send(const char* field, When when, study::CellValue
       if (transport_ && transport_->is_over()) check_not_refused(*transport_);
       send = step_order_->check_next(field ? field : "", when);
       check_length(send, study::size_of(values));
-      if (when.time && last_ == Last::kNothing && first()) check_begins_as_before(send);
+      if (when.time && first() && !has_begun_) check_begins_as_before(send);
+      if (when.time && first() && fork_) check_goes_on_as_before(send);
       if (const study::Source& source = layout().sources[send.source]; source.missing) {
         filled_.resize(study::size_of(values));
         fill_missing(source, values, filled_);
@@ -312,8 +314,10 @@ RunWriter::Result RunWriter::send(const char* field, When when, study::CellValue
     });
     hand_over(failure, call_of(send), std::move(packed));
     if (when.time) agree_on_time(send);
+    if (trace_) keep_to_trace(send, values);
     step_order_->note_sent(send);
-    last_ = Last::kSend;
+    has_begun_ = true;
+    if (!sends_since_save_.empty()) ++sends_since_save_[send.source];
     workings_->take(send, values);
   });
 }
@@ -485,6 +489,7 @@ RunWriter::Result RunWriter::resume(const char* folder, int64_t& checkpoint) {
     agree_on_call({}, kResumeCall);
     checkpoint = std::max<int64_t>(checkpoint, QUORRA_NEWEST);
     agree_on_saves(folder, checkpoint, true);
+    trace_.reset();
     if (saves_) read_save(checkpoint);
   });
 }

@@ -108,9 +108,15 @@ class RunWriter {
   void agree_on_files(const Task& work, bool is_resuming);
   // Returns the remedy, for the end of a message.
   std::string ask_for_fresh_start(const std::string& folder);
-  // These three throw UserError. The first also adds what only an earlier attempt declared.
+  // Throws UserError. It also adds what only an earlier attempt declared.
   void keep_to_saved_meshes();
+  static std::string restart_dir();  // or nothing
+
+  // These are in run_course.cpp. The first two are collective, and the others throw UserError.
+  void begin_trace();
+  void keep_to_trace(Send send, study::CellValues values);
   void check_begins_as_before(Send send);
+  void check_goes_on_as_before(Send send);
   void check_is_no_pause();
 
   const OwnProcess process_;
@@ -136,7 +142,14 @@ class RunWriter {
   std::optional<Workings> workings_;
   std::vector<double> filled_;        // a step, with its missing values filled in
   std::vector<uint64_t> id_digests_;  // by place; 0 until it is attached
-  enum class Last : uint8_t { kNothing, kSend, kSave } last_ = Last::kNothing;  // a resume sends
+  bool has_begun_ = false;            // with a send, or a resume that found a save
+  // Unless it has no restart folder, or has called resume: digests of sends 1, 2, 4, 8 and so on.
+  std::optional<std::vector<uint64_t>> trace_;
+  uint64_t traced_sends_ = 0;
+  // The last save written or read, until a time follows it; and whether resume chose it.
+  std::optional<std::pair<study::SaveName, bool>> fork_;
+  int64_t resumed_from_ = -1;
+  std::vector<uint64_t> sends_since_save_;  // by source, once this attempt has saved
   std::string saves_folder_;
   std::optional<Saves> saves_;
   std::vector<protocol::PlaceMesh> saved_meshes_;

@@ -44,6 +44,7 @@ class StepOrder {
     last_sent_[send.source] = send.when;
     follower_[std::exchange(last_, send.source)] = send.source;
   }
+  const std::optional<When>& last_sent(uint32_t source) const { return last_sent_[source]; }
   // Whether every step has been sent, as a step. Throws UserError if the run cannot have ended.
   bool check_complete() const;
   // If it returned false: the sends that stand for the time after the run's end, field by field in

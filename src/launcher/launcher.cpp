@@ -20,11 +20,14 @@ constexpr auto kOutageRetryInterval = 200ms;
 constexpr auto kTimeForLastWords = 2s;
 constexpr size_t kRunLengthsKept = 20;
 
+bool exited_with(const JobStatus& status, const std::vector<uint64_t>& codes) {
+  const std::optional<int> how = status.wait_status;
+  return how && WIFEXITED(*how) && std::ranges::count(codes, uint64_t(WEXITSTATUS(*how))) > 0;
+}
+
 // A job that reached its time limit, or whose exit code was lost, is taken to have asked too.
 bool asks_to_continue(const JobStatus& status, const std::vector<uint64_t>& codes) {
-  if (!status.wait_status || status.out_of_time) return !codes.empty();
-  const int how = *status.wait_status;
-  return WIFEXITED(how) && std::ranges::count(codes, uint64_t(WEXITSTATUS(how))) > 0;
+  return !status.wait_status || status.out_of_time ? !codes.empty() : exited_with(status, codes);
 }
 
 }  // namespace
@@ -62,6 +65,7 @@ std::optional<Ending> Launcher::step(TimePoint now) {
     excuse_the_departed();
     take_over_lapsed_claims();
     end_jobs_without_attempts(*jobs);
+    if (partial_run_) return stop_for_partial_run();
     let_finishing_jobs_give_way();
     start_runs();
     std::optional<Ending> end = ending(*jobs);
@@ -124,8 +128,9 @@ void Launcher::watch(const Jobs& jobs) {
     if (status.state == State::kEnded && !seen.ended) {
       seen.ended = now_;
       next_follow_ = now_;
-      if (book_.committed(id) || !asks_to_continue(status, config_.runs.continue_codes)) continue;
-      seen.continues = workspace_.may_continue(id);
+      if (book_.committed(id)) continue;
+      if (asks_to_continue(status, config_.runs.continue_codes) || workspace_.has_paused(id))
+        seen.continues = workspace_.may_continue(id);
     }
   }
 }
@@ -185,6 +190,11 @@ void Launcher::end_jobs_without_attempts(const Jobs& jobs) {
     } else if (seen.ended) {
       account_for(seen, jobs.at(id), book_.committed(id));
       workspace_.release(id, book_.committed(id));
+      if (book_.committed(id) && jobs.at(id).wait_status != 0 &&
+          exited_with(jobs.at(id), config_.runs.continue_codes) && workspace_.runs_may_end_early())
+        partial_run_ = id.run;
+      if (id.run < book_.settings().run_count && book_.failed(id.run) && !book_[id.run].cancelled)
+        workspace_.give_up(id.run);
       if (!book_.committed(id))
         spdlog::info("run {}, attempt {}: the solver {}", id.run, id.attempt, jobs.at(id).how);
       // If its values did not reach the servers, it may be its node that cannot.

@@ -116,6 +116,7 @@ class Launcher {
   std::optional<Ending> ending(const Jobs& jobs);
   std::optional<Ending> ending_of_further();
   Ending give_up_on_the_solver();
+  Ending stop_for_partial_run();
 
   LauncherConfig config_;
   Servers& servers_;
@@ -142,6 +143,7 @@ class Launcher {
   TimePoint resume_at_;  // after the servers failed to answer
   TimePoint last_answer_;
   std::optional<TimePoint> last_outage_;  // when it ended
+  std::optional<RunId> partial_run_;      // that counted, and yet asked to be continued
   bool in_outage_ = false;
   bool may_have_leftovers_ = true;
   bool has_looked_back_ = false;

@@ -95,4 +95,16 @@ Ending Launcher::give_up_on_the_solver() {
   return {Ending::Outcome::kBroken, message};
 }
 
+// Its acknowledgment cannot be taken back, but the other runs would count in the same way.
+Ending Launcher::stop_for_partial_run() {
+  stop();
+  return {Ending::Outcome::kBroken,
+          fmt::format("{}, because run {} finished, and then asked to be continued.\n  It has "
+                      "counted as it stood. If it had not ended, the maps hold only its first "
+                      "part, and the study must begin again in a new directory.\n  Let the solver "
+                      "exit without finishing when it is to be continued, and with 0 once it has "
+                      "finished.",
+                      how_it_gives_up(), partial_run_.value())};
+}
+
 }  // namespace quorra::launcher

@@ -1,6 +1,7 @@
 #include "launcher/restart_dirs.h"
 
 #include <fmt/core.h>
+#include <spdlog/spdlog.h>
 
 #include "platform/base/codec.h"
 #include "platform/os/files.h"
@@ -26,7 +27,7 @@ struct Mark {
   // A solver that was killed between a save and its own checkpoint must reach that number again.
   bool is_beyond(const Mark& earlier) const {
     if (checkpoint != earlier.checkpoint) return checkpoint > earlier.checkpoint;
-    return checkpoint < 0 ? files != earlier.files
+    return checkpoint < 0 ? files != 0 && files != earlier.files
                           : attempt > earlier.attempt && !earlier.is_repeated;
   }
 };
@@ -74,9 +75,14 @@ fs::path RestartDirs::open(JobId id, const std::string& model) const {
   fs::path folder = folder_of(id.run) / (kPrefix + model);
   Record record = record_of(id.run);
   const bool was_refused = is_there_now(folder / study::kSavesFolder / study::kRefusedMark);
-  if (was_refused)
-    fs::rename(reach(folder), reach(fmt::format("{}.refused-{}", folder.string(), id.attempt - 1)));
-  if (was_refused || record.folder != folder.filename()) record = {folder.filename()};
+  if (was_refused) {
+    const fs::path aside = fmt::format("{}.refused-{}", folder.string(), id.attempt - 1);
+    const fs::path began = fs::path(study::kSavesFolder) / study::kBeganNote;
+    fs::rename(reach(folder), reach(aside));
+    if (const auto note = read_file(aside / began)) replace_file(folder / began, *note);
+  }
+  if (was_refused || record.folder != folder.filename() || list_folder(folder).empty())
+    record = {folder.filename()};
   if (!make_folder(folder)) throw FileError("create", folder, errno);
   Mark mark = mark_of(folder);
   mark.is_repeated =
@@ -103,6 +109,22 @@ std::optional<std::string> RestartDirs::objection_to_continuing(JobId id) const 
   if (began.checkpoint >= 0)
     return fmt::format("It got no further: it saved no checkpoint beyond {}.", began.checkpoint);
   return fmt::format("It got no further: it wrote nothing in {}.", folder.string());
+}
+
+bool RestartDirs::has_paused(JobId id) const try {
+  return is_there_now(folder_of(id.run) / record_of(id.run).folder / study::kSavesFolder /
+                      study::pause_mark_of(id.attempt));
+} catch (const FileError&) {
+  return false;
+}
+
+void RestartDirs::give_up(RunId run) const try {
+  const auto [name, starts] = record_of(run);
+  const fs::path folder = folder_of(run) / name;
+  if (starts.size() > 1 && !mark_of(folder).is_beyond(starts.back().mark))
+    replace_file(folder / study::kSavesFolder / study::kRefusedMark, "");
+} catch (const std::runtime_error& error) {
+  spdlog::warn("run {}: a retry will go on from its restart folder: {}", run, error.what());
 }
 
 void RestartDirs::close(RunId run, bool whole) const {

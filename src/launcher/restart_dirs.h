@@ -8,7 +8,8 @@ namespace quorra::launcher {
 // a record beside it of how far the run had got when each began. Another model gets another folder,
 // so not even the solver's own checkpoint passes from one to the other.
 //
-// All of a study's launchers share the records. Calls throw FileError or filesystem_error.
+// All of a study's launchers share the records. All calls but has_paused() and give_up() throw
+// FileError or filesystem_error.
 class RestartDirs {
  public:
   RestartDirs(std::filesystem::path runs, uint32_t max_continuations)
@@ -18,6 +19,11 @@ class RestartDirs {
   std::filesystem::path open(JobId id, const std::string& model) const;
   // Why the end of this job is no free continuation; or nothing, if it has got further.
   std::optional<std::string> objection_to_continuing(JobId id) const;
+  // Whether the library took the job's finish for a request to be continued.
+  bool has_paused(JobId id) const;
+  // The run has failed for good. If its last job got no further, its checkpoint may be the cause,
+  // and the solver may be mended meanwhile. So a retry will begin afresh.
+  void give_up(RunId run) const;
   // The run has counted. Deletes Quorra's saves, or if `whole` the solver's files too.
   void close(RunId run, bool whole) const;
 

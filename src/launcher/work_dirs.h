@@ -29,6 +29,13 @@ class WorkDirs : public Workspace {
   bool watch_inputs() override;
   std::optional<std::string> changed_input(JobId id) override;
   bool may_continue(JobId id) override;
+  bool has_paused(JobId id) const override { return restarts_ && restarts_->has_paused(id); }
+  bool runs_may_end_early() const override {
+    return std::ranges::any_of(study_.sources, &study::Source::may_end_early);
+  }
+  void give_up(RunId run) override {
+    if (restarts_) restarts_->give_up(run);
+  }
   void release(JobId id, bool counted) override;
   std::vector<JobId> unreleased() const override { return collector_.expected(); }
   void note_exit_timeout(JobId id) override;

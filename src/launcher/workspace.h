@@ -29,6 +29,12 @@ class Workspace {
   // For a job that has asked to be continued: whether its run has got further, so that this costs
   // no attempt. If not, the job's log is told why.
   virtual bool may_continue(JobId /*id*/) { return false; }
+  // Whether the job has asked for that by other means than its exit code.
+  virtual bool has_paused(JobId /*id*/) const { return false; }
+  // If not, a run that has counted is surely whole.
+  virtual bool runs_may_end_early() const { return false; }
+  // The run has used up its attempts, and its last process has gone.
+  virtual void give_up(RunId /*run*/) {}
   // The attempt has ended, and its last process has gone.
   virtual void release(JobId id, bool counted) = 0;
   // Those of any launcher whose release has not been completed.

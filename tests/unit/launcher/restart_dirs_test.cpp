@@ -43,6 +43,22 @@ TEST_F(Restarts, ASolverThatNeverSavesIsJudgedByItsFilesButNotForEver) {
   EXPECT_THAT(job({}, "g"), HasSubstr("max_continuations"));
 }
 
+TEST_F(Restarts, ARunWhoseFolderWasDeletedNeedNotGetAsFarAgainInOneJob) {
+  job(10);
+  job(20);
+  remove_all(scratch_.path / "7/restart-model");
+  EXPECT_EQ(job(5), "");
+}
+
+TEST_F(Restarts, AFailedRunKeepsItsFolderOnlyIfItWasStillGettingFurther) {
+  job(10, "checkpoint");
+  job(20);
+  dirs_.give_up(7);
+  EXPECT_TRUE(exists(dirs_.open({7, 3}, "model") / "checkpoint"));
+  dirs_.give_up(7);
+  EXPECT_TRUE(is_empty(dirs_.open({7, 4}, "model")));
+}
+
 TEST_F(Restarts, AnotherModelOrARefusalMeansAnEmptyFolder) {
   job(10, "checkpoint");
   EXPECT_TRUE(is_empty(dirs_.open({7, 2}, "other")));

@@ -57,7 +57,7 @@ def _in_units_of(one: When, other: When) -> When:
     return one._replace(time=time, units=other.units, round_off=round_off / its_size)
 
 
-def _is_a_moment(when: When) -> bool:
+def is_a_moment(when: When) -> bool:
     """One that no other step may have. A writer that is given no times leaves them 0, or NaN."""
     is_rough = when.round_off * (clock.seconds_in(clock.split_units(when.units)[0]) or 1) >= 1
     return abs(when.time or 0) > 0 and not (when.is_beside or is_rough)
@@ -130,7 +130,7 @@ class Times:
         if not only_last:
             self._check_start()
         if len(np.unique(times)) < 2:
-            if len(times) > 1 and not only_last and _is_a_moment(first):
+            if len(times) > 1 and not only_last and is_a_moment(first):
                 raise self._unchecked(f"its steps are all at the time {times[0]:g}", _RISING)
             return f"{found}; not checked: there is only one"
         round_off = max(one.round_off for one in self._found.values())

@@ -180,9 +180,9 @@ class Child:
         script = {os.getpid(), *(one.pid for one in _ancestors())}
         return _offspring(None, f"QUORRA_CLAIM={claim}\0", script) if claim else {}
 
-    def end(self) -> None:
-        for number in (signal.SIGTERM, signal.SIGKILL):
+    def end(self, patience: float = _TIME_TO_END_S) -> None:
+        for number, wait in (signal.SIGTERM, patience), (signal.SIGKILL, _TIME_TO_END_S):
             with contextlib.suppress(ProcessLookupError, subprocess.TimeoutExpired):
                 if self._process and self._process.returncode != 0:
                     os.killpg(self._process.pid, number)
-                    self._process.wait(_TIME_TO_END_S)
+                    self._process.wait(wait)

@@ -8,9 +8,15 @@ from __future__ import annotations
 
 import contextlib
 import os
+import zlib
 from pathlib import Path
+from typing import Any, Iterable
+
+import numpy as np
 
 from quorra.errors import BadInput
+from quorra.feed.agreement import is_a_moment
+from quorra.feed.output import Step, When
 
 
 def restart_dir() -> Path | None:
@@ -41,3 +47,24 @@ def last_write() -> float:
             with contextlib.suppress(OSError):
                 times.append(os.lstat(os.path.join(folder, name)).st_ctime)
     return max(times)
+
+
+def digest_of(values: Any) -> int:
+    return zlib.crc32(np.ma.filled(values, 0).tobytes())
+
+
+class Frames:
+    """A solver that restarts writes its checkpoint's frame again, and any that came after it."""
+
+    def __init__(self) -> None:
+        self._digests: dict[tuple[float | None, str], list[int]] = {}
+        self._have_own_times = True
+
+    def is_repeat(self, when: When, arrays: Iterable[Step]) -> bool:
+        """In time and in values. A solver whose clock begins afresh repeats only the times."""
+        digests = [digest_of(one.values) for one in arrays]
+        earlier = self._digests.setdefault((when.time, when.units), digests)
+        if earlier is digests:
+            return False
+        self._have_own_times &= earlier == digests and len(self._digests) > 1
+        return self._have_own_times and is_a_moment(when._replace(is_beside=False))

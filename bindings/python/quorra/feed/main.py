@@ -17,6 +17,7 @@ import numpy as np
 from quorra.errors import BadInput, QuorraError
 from quorra.feed import continued
 from quorra.feed.array_files import HDF5_SUFFIXES, NETCDF_SUFFIXES
+from quorra.feed.beginning import check_beginning
 from quorra.feed.child import STOP_SIGNALS, Child, SolverFailed
 from quorra.feed.ending import Ending
 from quorra.feed.ownership import Afterwards, Ownership, Reserved, with_run
@@ -27,6 +28,7 @@ from quorra.feed.sharing import time_on_disk
 from quorra.feed.source import Source
 
 _REFUSED = 2  # as for the other commands
+_TIME_FOR_A_CHECKPOINT_S = 3600  # a launcher or a scheduler kills us both sooner
 _PAUSES_S = (0.05, 2.0)  # between two looks at the files, which may be on a shared disk
 
 
@@ -179,7 +181,6 @@ def _spare_unsent(sources: dict[Series, list[Source]]) -> None:
 
 
 def _run_to_its_end(job: dict[str, Any], child: Child, sender: Sender) -> None:
-    """Afterwards, the job is like one that never had a command."""
     patience, written = Patience(job), 0.0
     try:
         child.start(job["command"])
@@ -187,10 +188,18 @@ def _run_to_its_end(job: dict[str, Any], child: Child, sender: Sender) -> None:
             if written < (written := continued.last_write()):
                 patience.note_progress()
             patience.check_solver(sender)
+    except Stopped:
+        child.end(_TIME_FOR_A_CHECKPOINT_S)
+        raise
     except BaseException:
         child.end()
         raise
-    job["command"] = []
+
+
+def _check_beginnings(job: dict[str, Any]) -> None:
+    for source in _read_sources(job):
+        if source.may_end_early or source.by_time:
+            check_beginning(source, job)
 
 
 def _feed(job: dict[str, Any], sender: Sender) -> None:
@@ -199,7 +208,10 @@ def _feed(job: dict[str, Any], sender: Sender) -> None:
     for source in (one for one in all_sources if not one.only_last):
         continued.check_lasts(with_run(source.files))
     if any(continued.lasts(with_run(source.files)) for source in all_sources):
+        _check_beginnings(job)
         _run_to_its_end(job, child, sender)
+        _check_beginnings(job)
+        job["command"] = []  # and so it is like a job that never had one
     since = time_on_disk() if job["command"] else 0
     ownership = _ownership(job, {source.field: source.files for source in all_sources}, since)
     for source in all_sources:

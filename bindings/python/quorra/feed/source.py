@@ -11,7 +11,7 @@ import numpy as np
 
 from quorra._arrays import holds
 from quorra.errors import BadInput
-from quorra.feed import formula, quantities
+from quorra.feed import continued, formula, quantities
 from quorra.feed.agreement import Times, are_ordered_unlike, is_renumbered
 from quorra.feed.order import check_none_is_missing
 from quorra.feed.output import Output, Step, Wanted
@@ -84,11 +84,15 @@ class Source:
         self._last_mesh: tuple[Any, Any] = None, None  # its centres and corners
         self._newest: list[Any] = []
         self._seen = 0
+        self._frames = continued.Frames()
 
     def steps_in(self, output: Output) -> Iterator[Any]:
         """The values of those to send now."""
+        is_continued = continued.lasts(output.path)
         for arrays in formula.side_by_side([*map(output.steps, self._wanted)]):
             first = min(arrays, key=lambda one: one.when.is_beside)
+            if is_continued and self._frames.is_repeat(first.when, arrays):
+                continue
             self._seen += 1
             self._times_seen.add(first.when)
             if not (self.only_last or self._seen - 1 in self._chosen):
