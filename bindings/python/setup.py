@@ -39,9 +39,9 @@ class BuildBundle(build_ext):
         with tempfile.TemporaryDirectory() as whole:
             subprocess.run([CLONE / "scripts" / "bundle", whole, built()], check=True)
             # A wheel cannot hold links, and what a compiler needs is in the archive.
-            for folder in "bin", "libexec", "share":
+            # The bundle keeps its own Python package, for a QUORRA_PYTHON of another environment.
+            for folder in "bin", "libexec", "share", "lib/python3":
                 shutil.copytree(Path(whole, folder), bundle / folder)
-            (bundle / "lib").mkdir()
             for copy in library, bundle / "lib" / "libquorra.so.0":
                 shutil.copy(Path(whole, "lib", "libquorra.so"), copy)
 

@@ -160,6 +160,15 @@ def test_an_ordinary_user_runs_the_trial_from_a_package_in_a_fresh_environment(
         assert_trial_is_whole(home / "trial")
         run("python", "-c", "import quorra; assert quorra.__version__", **as_user)
 
+        # The readers' packages may be in another Python, which has no Quorra.
+        grid = "DATASET STRUCTURED_POINTS\nDIMENSIONS 3 2 1\nORIGIN 0 0 0\nSPACING 1 1 1\n"
+        (home / "a.vtk").write_text(f"# vtk DataFile Version 3.0\na\nASCII\n{grid}")
+        keys = 'name="a" cells=2 steps=1 mesh.file="a.vtk" gauges.g=[1,1] fields.h={} runs.count=1'
+        (home / "a.toml").write_text(keys.replace(" ", "\n"))
+        run(
+            "/usr/bin/env", f"QUORRA_PYTHON={sys.executable}", "quorra", "plan", "a.toml", **as_user
+        )
+
 
 @pytest.mark.timeout(900)  # it compiles 70 files
 def test_the_library_builds_without_the_servers_packages(make_cluster: MakeCluster, tmp_path: Path):
