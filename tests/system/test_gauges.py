@@ -66,7 +66,7 @@ def test_a_gauge_gives_each_runs_hydrograph_and_their_bands(make_cluster: MakeCl
 
 
 def test_gauges_keep_their_names_in_every_output(make_cluster: MakeCluster) -> None:
-    named = {"=1+1": [3, 1], 'Brücke, "alt"': 40, "007": [99.9, 99]}
+    named = {"=1+1; =2": [3, 1], 'Brücke, "alt"': 40, "007": [99.9, 99]}
     grid = {"shape": [50, 20], "spacing": [2, 5]}
     cluster = make_cluster(STUDY | {"gauges": named, "mesh": grid})
     own = cluster.study["fields"]["arrival"] | {"gauges": {"a": 1, "b": 40, "c": 999}}
@@ -83,7 +83,7 @@ def test_gauges_keep_their_names_in_every_output(make_cluster: MakeCluster) -> N
     with h5py.File(Path(export(cluster, "a.xmf")).with_suffix(".h5")) as arrays:
         assert [*arrays["depth_gauge_names"].asstr()] == [*named]
     rows = rows_of(cluster, "--field=depth", "--step=0")
-    assert [row["gauge"] for row in rows] == ["'=1+1", 'Brücke, "alt"', "007"]
+    assert [row["gauge"] for row in rows] == ["'=1+1;' =2", 'Brücke, "alt"', "007"]
 
     for change, message in [
         ({"mesh": {"origin": [2, 0]}}, "no longer has at that point"),

@@ -162,6 +162,7 @@ def test_gauges_are_exact_in_python_and_in_the_files(cluster: Cluster) -> None:
         (["x.tif", "--field=p"], "needs a grid of two axes"),
         (["x.xmf", "--field=p,depth"], "their places differ"),
         (["x.tif", "--map=depth_p97"], "no map is called depth_p97"),
+        (["x.tif", "--map=depth_p97"], "nearest names are depth_p95, depth_p99, depth_p95_lower"),
         (["x.nc", "--map=depth_p95"], "Add --gis"),
         (["x.nc", "--step=4"], "steps of depth are 0 to 3"),
     ],

@@ -2,6 +2,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <regex>
+
 #include "api/export/draft.h"
 #include "api/export/flat_maps.h"
 #include "platform/os/descriptor_limit.h"
@@ -9,9 +11,10 @@
 namespace quorra::api {
 namespace {
 
-// A spreadsheet would take some texts for formulas.
+// A spreadsheet would take some texts for formulas. In much of Europe, it splits them at a ';'.
 std::string as_text(const std::string& text) {
-  return in_quotes(text.find_first_of("=+-@\t\r") == 0 ? "'" + text : text);
+  static const std::regex kFormula("(^|;)( *[-=+@\t\r])");
+  return in_quotes(std::regex_replace(text, kFormula, "$1'$2"));
 }
 
 // With just the digits that give it back.

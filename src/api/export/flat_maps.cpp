@@ -22,6 +22,16 @@ bool is_chosen(const Contents& contents, const std::string& name) {
   return contents.only_maps.empty() || std::ranges::any_of(contents.only_maps, names_it);
 }
 
+// Those that begin most like it. A study may have hundreds of maps.
+std::vector<std::string> nearest_to(const std::string& pattern, std::vector<std::string> names) {
+  constexpr size_t kMostListed = 12;
+  std::ranges::stable_sort(names, {}, [&](const std::string& name) {
+    return std::pair(pattern.end() - std::ranges::mismatch(pattern, name).in1, name.size());
+  });
+  names.resize(std::min(names.size(), kMostListed));
+  return names;
+}
+
 class ChosenMaps final : public MapFile {
  public:
   ChosenMaps(const Contents& contents, std::unique_ptr<MapFile> file)
@@ -67,8 +77,8 @@ void choose_maps(Contents& contents, const std::vector<std::string>& patterns) {
     if (std::ranges::any_of(all, std::bind_front(matches, pattern))) continue;
     throw UserError(
         fmt::format("no map is called {}, so nothing was exported.\n  --percentile and --exceed "
-                    "make more. These are there: {}.",
-                    pattern, fmt::join(all, ", ")));
+                    "make more. The nearest names are {}.",
+                    pattern, fmt::join(nearest_to(pattern, all), ", ")));
   }
   contents.only_maps = patterns;
   std::set<std::string> names, fields;

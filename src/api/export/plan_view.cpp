@@ -109,7 +109,8 @@ std::array<Point, 2> PlanView::bounds(std::span<const uint32_t> some) const {
 void refuse_overlap() {
   throw UserError(
       "seen from above, the mesh's cells lie over each other, so a place has no one value.\n  "
-      "Nothing was exported. Export NAME.xmf for ParaView.");
+      "Nothing was exported. Export NAME.xmf for ParaView. If float32 coordinates have folded "
+      "thin cells, give mesh.file one with more digits.");
 }
 
 }  // namespace quorra::api
