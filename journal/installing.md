@@ -42,3 +42,19 @@ The wheel holds the same programs, so there is one way of gathering them.
 It is the bundle again, in `opt/quorra`, with two links in `bin`. It is marked `noarch: python` although it is built for one processor, so that one file serves every
 Python. A recipe that compiled against conda-forge's libraries would be smaller, but would be a second build to keep right, and we did not try it. The Spack and
 Apptainer recipes, which neither program had ever read, were deleted.
+
+## Two real solvers, from the wheel
+
+We ran an invented dam breach in two solvers from conda-forge, each with the wheel installed in its own environment. Nothing was written for Quorra but a study file: the mesh was
+the solver's `valley.sww` or `geo.slf`, the feed read its output, and the gauges were points. The machine had a load average of about 80 on 32 cores, and each time was measured once.
+
+| | ANUGA 4.0 | TELEMAC-2D 9.0, on Python 3.10 and not as root |
+|---|---|---|
+| Installing the wheel | 3.6 s, with its virtual environment | 1.4 s |
+| The study | 100 runs of 1,920 triangles, 5 at once: 66 s | 40 runs of 1,281 nodes, 3 at once: 94 s |
+| NumPy's percentiles of the runs' own files that are outside the bounds | 0 of 336,000, in six fields | 0 of 275,415, in three; each estimate was exact |
+| A GeoTIFF of the peak's 95th percentile, at 2 m | All 600,000 pixels have their triangle's value | Within 5e-7 m of Matplotlib's interpolation |
+| An outline's area above 0.3 m | 1,366,250 m², as the triangles' | 1,437,803 m², and the pixels' 1,437,812 |
+
+ANUGA's depth was `=stage_c - elevation_c`, and its script had to be told to store the bed at each step, since the breach lowers it. TELEMAC's first try was as root, which Open MPI refuses;
+the study stopped and showed that message. The tester had read the code, so this does not measure how long a new user reads.

@@ -30,4 +30,20 @@ A gauge on nodes takes the nearest node of its cell. To interpolate would need t
 ## A percentile that the study does not list
 
 `quorra.open(percentiles=...)` makes a dataset with those. To let `.sel(percentile=97)` work on any dataset, an index would have to name places beyond the end of its
-axis, which xarray does not provide for. That was not tried.
+axis, which xarray does not provide for. A subclass of its `PandasIndex` that did so got an `IndexError` from versions 2023.1 and 2026.9. Even one that only gave a better
+message would do harm: 2023.1 refused to subtract such a dataset from a plain one.
+
+## What a tester who had not written it found
+
+Each of 28 made files held a linear function of x and y, and went from the feed to a GeoTIFF, whose pixels were compared with that function.
+
+- **A stretched raster had the wrong cells.** Edges at 0, 2, 4, 40 and 80 m became 0, 2, 12.5, 41 and 79, although the file gave them. The feed's check of the centres passed.
+  Bounds, edges or corners are now used if every centre lies within them.
+- **Of two rasters with the same names for their axes, the first was taken.** That is now refused. `mesh.part` chooses, as it does for a staggered grid or two HEC-RAS areas of one size, which had no remedy.
+- **A `.vti` was refused at random, with no reason:** 2 times in 24. VTK's writer drops a last `_` from a name, and Python's temporary names may end in one.
+- **A `.pvtu` that needs `--ids`, or has ghost nodes, could not be the mesh.** It now takes the rows that the feed takes. A lone `.vtu` with ghost cells still needs `mesh.ids` to leave them out.
+- **Float32 northings made even rows uneven,** so a raster did not come back as its own pixels. Rows that are even to within that round-off are now made so.
+- **With the wheel or the conda package, `QUORRA_PYTHON` failed** unless that Python had Quorra too, although our messages advise it. Their bundles now keep a copy of the package.
+
+The public files of HEC-RAS and BASEMENT came out right, as did feet, slivers 0.1 mm wide, and exports to a full disk. Three limits remain. Outlines of values at nodes are cut where partitions
+each have their own nodes. They are refused if float32 has folded a sliver. And `--gis` refuses a study that includes HEC-RAS's ghost cells.

@@ -156,6 +156,8 @@ struct MeshSpec {
   // The encoded MeshFingerprint that `file` must have, once a study's directory has recorded one.
   std::string fingerprint;
   bool at_nodes = false;  // the values are those of its points, although `shape` counts its cells
+  std::string part;       // which of the file's meshes, if it has several
+  std::string ids;        // the file's array of ids, if they are not in order
 
   bool operator==(const MeshSpec&) const = default;
   bool is_grid() const { return !shape.empty(); }

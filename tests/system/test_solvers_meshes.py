@@ -1,5 +1,6 @@
 """docs/guide/results.md: mesh.file may be any file that the feed reads."""
 
+import tempfile
 from pathlib import Path
 from typing import Any, Callable
 
@@ -7,12 +8,13 @@ import h5py
 import meshio
 import numpy as np
 import pytest
+import vtk
 import xarray
 from osgeo import gdal
 
 import quorra
 from quorra.feed.mesh_file import _chosen
-from quorra.feed.meshes import Sought
+from quorra.feed.meshes import Mesh, Sought
 from support.cluster import QUORRA, MakeCluster
 from support.exports import export
 from support.flat_meshes import CORNER
@@ -88,6 +90,46 @@ def by_meshio(file: Path) -> None:
     meshio.Mesh(np.c_[POINTS, np.zeros(7)], blocks).write(file)
 
 
+def read_back(mesh: Mesh, folder: Path) -> Any:
+    (folder / "read.vtu").write_bytes(mesh.as_vtu())
+    reader = vtk.vtkXMLUnstructuredGridReader()
+    reader.SetFileName(str(folder / "read.vtu"))
+    reader.Update()
+    return reader.GetOutput()
+
+
+def points_of(owner: Any) -> list:
+    return [[*owner.GetPoints().GetPoint(i)[:2]] for i in range(owner.GetNumberOfPoints())]
+
+
+def corners_of(mesh: Mesh, folder: Path) -> list:
+    read = read_back(mesh, folder)
+    return [points_of(read.GetCell(i)) for i in range(read.GetNumberOfCells())]
+
+
+def partition(file: Path, cells: list[int], ghost_cells: Any = (), ghost_nodes: Any = ()) -> None:
+    """Some of the triangles, whose nodes go backwards. `gid` has the ids of both."""
+    nodes, corners = np.unique(-TRIANGLES[cells], return_inverse=True)
+    meshio.Mesh(
+        np.c_[POINTS[-nodes], 0 * nodes],
+        [("triangle", corners.reshape(-1, 3))],
+        {"gid": -nodes, "vtkGhostType": np.isin(-nodes, ghost_nodes).astype("u1")},
+        {"gid": [cells], "vtkGhostType": [np.isin(cells, ghost_cells).astype("u1")]},
+    ).write(file)
+
+
+def partitions(file: Path) -> None:
+    partition(file.with_name("p0.vtu"), [4, 2, 3], [3], [2])
+    partition(file.with_name("p1.vtu"), [3, 2, 0, 1], [2], [1, 4, 5])
+    arrays = '<PDataArray type="Int64" Name="gid"/><PDataArray type="UInt8" Name="vtkGhostType"/>'
+    file.write_text(
+        f"""<VTKFile type="PUnstructuredGrid"><PUnstructuredGrid GhostLevel="1">
+<PPointData>{arrays}</PPointData><PCellData>{arrays}</PCellData>
+<PPoints><PDataArray type="Float64" NumberOfComponents="3"/></PPoints>
+<Piece Source="p0.vtu"/><Piece Source="p1.vtu"/></PUnstructuredGrid></VTKFile>"""
+    )
+
+
 @pytest.mark.parametrize("at_nodes", [False, True])
 @pytest.mark.parametrize(
     "write, name, cells",
@@ -108,10 +150,7 @@ def test_each_format_gives_its_cells_in_order(
     write(tmp_path / name)
     nodes = (cells >= 0).sum() if write is contours else len(POINTS)
     mesh = _chosen(tmp_path / name, Sought(nodes if at_nodes else len(cells), at_nodes, "m"))
-    (tmp_path / "a.vtu").write_bytes(mesh.as_vtu())
-    read = meshio.read(tmp_path / "a.vtu")
-    seen = [read.points[cell, :2].tolist() for block in read.cells for cell in block.data]
-    assert seen == [POINTS[cell[cell >= 0]].tolist() for cell in cells]
+    assert corners_of(mesh, tmp_path) == [POINTS[cell[cell >= 0]].tolist() for cell in cells]
 
 
 @pytest.mark.parametrize(
@@ -139,6 +178,98 @@ def test_cells_centres_are_not_taken_for_as_many_corners(tmp_path: Path) -> None
     assert _chosen(tmp_path / "b", Sought(3, False, "m")).as_vtu() == right
 
 
+@pytest.mark.parametrize("at_nodes", [False, True])
+@pytest.mark.parametrize("name", ["a.pvtu", "a.vtu", "a.xdmf"])
+def test_a_partitioned_mesh_is_sorted_by_its_ids(tmp_path: Path, name: str, at_nodes: bool) -> None:
+    file = tmp_path / name
+    partitions(file) if name == "a.pvtu" else partition(file, [3, 4, 0, 2, 1])
+    mesh = _chosen(file, Sought(7 if at_nodes else 5, at_nodes, "m"), ids="gid")
+    if at_nodes:
+        assert points_of(read_back(mesh, tmp_path)) == POINTS.tolist()
+    order: Any = sorted if at_nodes else list
+    assert order(corners_of(mesh, tmp_path)) == order(POINTS[TRIANGLES].tolist())
+
+
+def test_ghost_nodes_are_left_out_as_the_feed_leaves_them(tmp_path: Path) -> None:
+    partitions(tmp_path / "a.pvtu")
+    mesh = _chosen(tmp_path / "a.pvtu", Sought(7, True, "m"))
+    assert points_of(read_back(mesh, tmp_path)) == POINTS[[6, 5, 4, 1, 3, 2, 0]].tolist()
+    assert corners_of(mesh, tmp_path) == POINTS[TRIANGLES[[4, 2, 3, 0, 1]]].tolist()
+
+
+def test_a_vtk_mesh_is_read_whatever_temporary_name_is_drawn(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    by_meshio(tmp_path / "a.vtk")
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    monkeypatch.setattr(tempfile, "_get_candidate_names", lambda: iter(["name_"]))
+    assert len(corners_of(_chosen(tmp_path / "a.vtk", Sought(3, False, "m")), tmp_path)) == 3
+
+
+@pytest.mark.parametrize("form", ["bounds", "x only", "edges", "corners", "each cell's corners"])
+def test_a_stretched_raster_has_the_edges_that_its_file_gives(tmp_path: Path, form: str) -> None:
+    xs = CORNER[0] + np.array([0.0, 2, 4, 40])
+    ys = CORNER[1] + np.array([30.0, 15 if form == "x only" else 4, 0])
+    x, y = (xs[1:] + xs[:-1]) / 2, (ys[1:] + ys[:-1]) / 2
+    nodes, centres = np.meshgrid(xs, ys), np.meshgrid(x, y)
+    given: dict[str, Any] = {"h": (("y", "x"), np.zeros((2, 3))), "x": x, "y": y}
+    if form in ("bounds", "x only"):
+        given |= {"x": ("x", x, {"bounds": "a"}), "a": (("x", "two"), np.c_[xs[:-1], xs[1:]])}
+    if form == "bounds":
+        given |= {"y": ("y", y, {"bounds": "b"}), "b": (("y", "two"), np.c_[ys[1:], ys[:-1]])}
+    if form == "edges":
+        given |= {"x_edge": xs, "y_edge": ys}
+    for role, at, middles in zip("xy", nodes, centres) if "corners" in form else ():
+        given |= {"h": (("n", "m"), np.zeros((2, 3))), role: (("n", "m"), middles)}
+        if form == "corners":
+            given[f"corner_{role}"] = ("corner_n", "corner_m"), at
+        else:
+            each = np.stack([at[1:, :-1], at[1:, 1:], at[:-1, 1:], at[:-1, :-1]], -1)
+            given[f"{role}_bnds"] = ("n", "m", "four"), each
+    netcdf(tmp_path / "a.nc", **given)
+    cells = np.array(corners_of(_chosen(tmp_path / "a.nc", Sought(6, False, "m")), tmp_path))
+    assert cells.min(1).tolist() == [[a, b] for b in ys[:0:-1] for a in xs[:-1]]
+    assert cells.max(1).tolist() == [[a, b] for b in ys[1::-1] for a in xs[1:]]
+
+
+def test_float32_northings_give_even_rows(tmp_path: Path) -> None:
+    y = 5_206_000.6 + 1.2 * np.arange(60)
+    netcdf(tmp_path / "a.nc", h=(("y", "x"), np.zeros((60, 2))), x=[5.0, 7], y=y.astype("f4"))
+    cells = np.array(corners_of(_chosen(tmp_path / "a.nc", Sought(120, False, "m")), tmp_path))
+    np.testing.assert_allclose(cells[::2, 0, 1], y - 0.6, 0, 0.03)
+
+
+def test_of_two_rasters_of_one_size_neither_is_taken_unless_it_is_named(tmp_path: Path) -> None:
+    with h5py.File(tmp_path / "a.h5", "w") as out:
+        for name, x in ("outer", [100.0, 200, 300]), ("town", [10.0, 20, 30]):
+            out.update({f"{name}/x": x, f"{name}/y": [5.0, 15], f"{name}/h": np.zeros((2, 3))})
+    choose = tmp_path / "a.h5", Sought(6, False, "m")
+    with pytest.raises(quorra.BadInput, match="several meshes.*town.*mesh.part"):
+        _chosen(*choose)
+    with pytest.raises(quorra.BadInput, match="has only 'outer"):
+        _chosen(*choose, "tow")
+    assert corners_of(_chosen(*choose, "town"), tmp_path)[0][0] == [5, 0]
+
+
+def test_a_study_keeps_its_mesh_in_the_order_of_the_ids(make_cluster: MakeCluster) -> None:
+    feed = f"cp {{home}}/a.vtu . && {QUORRA} feed --ids gid --field depth=a.vtu:gid"
+    cluster = make_cluster(
+        {
+            "cells": 5,
+            "steps": 1,
+            "mesh": {"file": "a.vtu", "ids": "gid"},
+            "gauges": {"bridge": (CORNER + [12, 9]).tolist()},
+            "runs": {"count": 1, "command": ["sh", "-c", feed]},
+        }
+    )
+    partition(cluster.home / "a.vtu", [3, 4, 0, 2, 1])
+    cluster.quorra("run", cluster.study_file)
+    (cluster.home / "a.vtu").unlink()
+    maps = quorra.open(cluster.up().dir)
+    np.testing.assert_allclose(np.c_[maps.cell_x, maps.cell_y], POINTS[TRIANGLES].mean(1), 1e-12)
+    assert maps.depth_values_at_gauges.sel(gauge="bridge").item() == 3
+
+
 def test_a_study_runs_from_the_solvers_file_and_then_needs_it_no_more(
     make_cluster: MakeCluster,
 ) -> None:
@@ -155,6 +286,13 @@ def test_a_study_runs_from_the_solvers_file_and_then_needs_it_no_more(
     maps = quorra.open(cluster.up().dir)
     np.testing.assert_allclose(np.c_[maps.cell_x, maps.cell_y], POINTS[TRIANGLES].mean(1), 1e-12)
     assert maps.depth_values_at_gauges.sel(gauge="bridge").item() == 3
+
+    guest = make_cluster()
+    cluster.down()
+    cluster.up("--host", "127.0.0.1").quorra("invite", cluster.home / "invitation")
+    guest.quorra("server", "--invitation", cluster.home / "invitation", "--host", "127.0.0.2")
+    assert quorra.open(guest.dir).depth_values_at_gauges.sel(gauge="bridge").item() == 3
+    assert '"bridge",3,' in Path(export(guest, "a.csv")).read_text()
 
 
 def test_a_raster_comes_back_as_the_same_pixels(make_cluster: MakeCluster) -> None:

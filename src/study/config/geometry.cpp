@@ -51,6 +51,8 @@ MeshSpec read_mesh_table(TomlTable table, const Study& study, uint64_t cells, bo
     std::string file;
     table.get("file", file);
     mesh.file = study.home / file;
+    table.get("part", mesh.part);
+    table.get("ids", mesh.ids);
     table.finish();
     return mesh;
   }

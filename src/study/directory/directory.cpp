@@ -311,7 +311,10 @@ MeshSpec StudyDirectory::recorded_mesh(MeshSpec mesh,
                                        const std::optional<MeshFingerprint>& fingerprint) const {
   mesh.fingerprint = fingerprint ? text_of(encode(*fingerprint)) : "";
   const fs::path copy = mesh_copy(path_, bytes_of(mesh.fingerprint));
-  if (is_there(copy)) mesh.file = copy;
+  if (is_there(copy)) {
+    mesh.file = copy;
+    mesh.part = mesh.ids = "";  // the copy has only that part, in the order of those
+  }
   return mesh;
 }
 

@@ -61,15 +61,16 @@ std::shared_ptr<const std::string> mesh_as_vtu(const MeshSpec& spec, uint64_t ce
   if (!file || ::fstat(file.get(), &facts) != 0 ||
       ::pread(file.get(), head.data(), head.size(), 0) < 0)
     refuse_mesh(spec.file, error_text());
-  if (needs_no_python(head))
+  if (spec.ids.empty() && needs_no_python(head))
     return std::make_shared<std::string>(read_file(spec.file).value_or(""));
 
   // A start asks several times, and Python takes a second or more.
   using Key = std::tuple<std::vector<std::string>, ino_t, time_t, long>;
   static std::mutex mutex;
   static std::pair<Key, std::shared_ptr<const std::string>> last;
-  const std::vector<std::string> words = {spec.file, std::to_string(cells),
-                                          spec.at_nodes ? "nodes" : "cells", spec.units};
+  const std::vector<std::string> words = {
+      spec.file, std::to_string(cells), spec.at_nodes ? "nodes" : "cells", spec.units, spec.part,
+      spec.ids};
   const Key key = {words, facts.st_ino, facts.st_ctim.tv_sec, facts.st_ctim.tv_nsec};
   const std::lock_guard lock(mutex);
   if (last.first == key) return last.second;

@@ -111,6 +111,8 @@ class _ArrayFile(Output):
 
     def meshes(self, sought: Sought) -> Iterator[Mesh]:
         every = [*filter(None, map(self._find, self._names()))]
+        if self.ids:
+            raise BadInput("mesh.ids sorts only VTK and XDMF")
         declared: Any = [
             (self._find(name, one), one)
             for one in every
@@ -134,7 +136,8 @@ class _ArrayFile(Output):
             sizes = [one for one in self._dimensions(array) if one.size > 1 and one.role != "time"][
                 -2:
             ]
-            name = " by ".join(one.name or str(one.size) for one in sizes)
+            axes = " by ".join(one.name or str(one.size) for one in sizes)
+            name = array_meshes.name_beside(array, array.text("coordinates") or axes)
             if len(sizes) < 2 or sizes[0].size * sizes[1].size != sought.size or name in seen:
                 continue
             around, wanted = self._surroundings(array), Wanted(array.name, sought.size)
@@ -144,7 +147,12 @@ class _ArrayFile(Output):
                 seen.add(name)
                 x, centres = places.found["x"], grid.centres().reshape(*grid.shape(), -1)
                 units = array_meshes.units_of(around, x.name, x.in_degrees)
-                yield mesh_of_grid(centres, sought.at_nodes)._replace(name=name, units=units)
+                shape, order = (sizes[0].size, sizes[1].size), grid.turn(np.arange(sought.size))
+                stated = not sought.at_nodes and array_meshes.by_edges(
+                    around, places.found, shape, order
+                )
+                mesh = stated or mesh_of_grid(centres, sought.at_nodes)
+                yield mesh._replace(name=name, units=units)
 
     def _grid(self, sizes: list[Dimension], places: Places, wanted: Wanted) -> Grid:
         grid = Grid(sizes, places.found, wanted)

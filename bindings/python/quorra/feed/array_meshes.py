@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import itertools
 import re
 from typing import Any, Iterator
 
@@ -10,10 +11,12 @@ import numpy as np
 from quorra.feed import names
 from quorra.feed.beside import Places, cells_before_ghosts, first_index
 from quorra.feed.decoding import Surroundings, Variable
-from quorra.feed.meshes import Block, Mesh, Sought, mesh_of
+from quorra.feed.grid import Coordinate, is_monotonic
+from quorra.feed.meshes import Block, Mesh, Sought, edges_around, evened, mesh_of, quads_of
 from quorra.feed.output import Wanted
 
 _BOUNDS = re.compile("contour|bnds|bounds|vertices", re.IGNORECASE)
+_ROUND_OFF = 1e-7
 _HEC_RAS_UNITS = {"US Customary": "ft", "SI Units": "m"}
 
 
@@ -23,6 +26,10 @@ def units_of(around: Surroundings, name: str, in_degrees: bool | None) -> str:
         return "degrees"
     own = found.units() if (found := around.find(name)) else ""
     return own or _HEC_RAS_UNITS.get(around.as_variable().text("Units System"), "")
+
+
+def name_beside(one: Variable, name: str) -> str:
+    return f"{one.group}/{name}".lstrip("/")
 
 
 def may_list_corners(table: Variable) -> bool:
@@ -50,10 +57,9 @@ def by_table(around: Surroundings, topology: Variable | None, sought: Sought) ->
         if (first := first_index(table, corners, len(x.values), bool(topology))) is None:
             continue
         points = np.stack([x.values, y.values], -1)
-        name, units = f"{table.group}/{table.name}".lstrip("/"), units_of(
-            around, x.name, x.in_degrees
-        )
-        for cells in sorted({cells_before_ghosts(around, len(corners)), len(corners)}):
+        name, units = name_beside(table, table.name), units_of(around, x.name, x.in_degrees)
+        real = cells_before_ghosts(around, len(corners))
+        for cells in sorted({real, real if sought.at_nodes else len(corners)}):
             yield mesh_of(points, Block(corners[:cells] - first))._replace(name=name, units=units)
         return
 
@@ -75,4 +81,61 @@ def by_bounds(around: Surroundings) -> Iterator[Mesh]:
         is_given = np.isfinite(points).all(-1)
         corners = np.where(is_given, is_given.cumsum().reshape(is_given.shape) - 1, -1)
         units = units_of(around, x.name, "lon" in x.name or "degree" in x.units())
-        yield mesh_of(points[is_given], Block(corners))._replace(name=x.name, units=units)
+        mesh = mesh_of(points[is_given], Block(corners))
+        yield mesh._replace(name=name_beside(x, x.name), units=units)
+
+
+def _as_nodes(edges: Any, centres: Coordinate, shape: tuple[int, ...]) -> Iterator[Any]:
+    """The ways in which they may be a coordinate of a raster's nodes, as that is stored."""
+    rows, columns = shape
+    if (axis := centres.axis()) is not None:
+        line = centres.values.ravel()
+        if edges.shape == (len(line), 2):
+            pairs = np.sort(edges)[:, :: 1 if line[0] < line[-1] else -1]
+            edges = np.r_[pairs[:, 0], pairs[-1, 1]]
+        if edges.shape == (len(line) + 1,):
+            yield np.broadcast_to(np.expand_dims(edges, 1 - axis), (rows + 1, columns + 1))
+    if edges.shape == (rows + 1, columns + 1):
+        yield edges
+    if edges.shape == (rows, columns, 4):
+        for first, way in itertools.product(range(4), (1, -1)):
+            corners = edges[..., (first + way * np.arange(4)) % 4].reshape(-1, 4)
+            nodes, quads = np.empty((rows + 1, columns + 1)), quads_of(rows + 1, columns + 1)
+            nodes.flat[quads] = corners
+            if np.allclose(nodes.flat[quads], corners, _ROUND_OFF, 0):
+                yield nodes
+
+
+def _stated_nodes(
+    around: Surroundings, role: str, centres: Coordinate, shape: tuple[int, ...]
+) -> Any:
+    """The first that has every centre strictly within its cell; or None."""
+    own = around.find(centres.name)
+    bounds = own and around.find(own.text("bounds"))
+    others = (one for one in around.near if names.role_of(_BOUNDS.sub("", one.name), one) == role)
+    middles = np.broadcast_to(centres.values, shape)
+    for one in (it for it in (bounds, *others) if it and it.is_numeric):
+        for nodes in _as_nodes(one.numbers(), centres, shape):
+            corners = nodes[:-1, :-1], nodes[:-1, 1:], nodes[1:, 1:], nodes[1:, :-1]
+            if ((np.min(corners, 0) < middles) & (middles < np.max(corners, 0))).all():
+                return nodes
+    return None
+
+
+def by_edges(
+    around: Surroundings, found: dict[str, Coordinate], shape: tuple[int, ...], order: Any
+) -> Mesh | None:
+    """A raster's cells, if its file gives their edges, which need not be halfway between centres.
+
+    `order` lists the cells as they are stored, by their ids.
+    """
+    nodes = [_stated_nodes(around, role, found[role], shape) for role in "xy"]
+    if all(one is None for one in nodes):
+        return None
+    for at, centres in enumerate((found["x"], found["y"])):
+        if nodes[at] is None:
+            if centres.axis() is None or not is_monotonic(line := centres.values.ravel()):
+                return None
+            nodes[at] = next(_as_nodes(edges_around(line), centres, shape))
+    points = evened(np.stack(nodes, -1)).reshape(-1, 2)
+    return mesh_of(points, Block(quads_of(*nodes[0].shape)[order]))

@@ -47,15 +47,39 @@ def mesh_of(points: Any, *blocks: Block) -> Mesh:
     return Mesh(cells, len(points), lambda: _vtu(points, blocks))
 
 
+def quads_of(rows: int, columns: int) -> Any:
+    """The corners of a grid's cells, if it has so many rows and columns of nodes."""
+    ids = np.arange(rows * columns).reshape(rows, columns)
+    return np.stack([ids[:-1, :-1], ids[:-1, 1:], ids[1:, 1:], ids[1:, :-1]], -1).reshape(-1, 4)
+
+
+def edges_around(centres: Any) -> Any:
+    """Halfway between them along the first axis, and as far beyond its ends."""
+    beyond = np.pad(
+        centres, [(1, 1)] + [(0, 0)] * (centres.ndim - 1), "reflect", reflect_type="odd"
+    )
+    return (beyond[1:] + beyond[:-1]) / 2
+
+
+def evened(places: Any) -> Any:
+    """A float32 gives a northing only to half a metre, which would make even rows uneven."""
+    places = places.copy()
+    x, y = places[..., 0], places[..., 1]
+    for lines in x, x.T, y, y.T:
+        line, counts = lines[0], np.arange(lines.shape[1])
+        if (lines == line.astype("f4")).all() and np.ptp(np.diff(line)):
+            even = np.polyval(np.polyfit(counts, line, 1), counts)
+            if abs(even - line).max() <= np.spacing(np.float32(abs(line).max())):
+                lines[:] = even
+    return places
+
+
 def mesh_of_grid(places: Any, at_nodes: bool) -> Mesh:
     """`places` are [row, column, x or y], of its nodes or else of its cells' centres."""
+    places = evened(places)
     if not at_nodes:
-        beyond = np.pad(places, [(1, 1), (1, 1), (0, 0)], "reflect", reflect_type="odd")
-        between = (beyond[1:] + beyond[:-1]) / 2
-        places = (between[:, 1:] + between[:, :-1]) / 2
-    ids = np.arange(places[..., 0].size).reshape(places.shape[:2])
-    quads = np.stack([ids[:-1, :-1], ids[:-1, 1:], ids[1:, 1:], ids[1:, :-1]], -1)
-    return mesh_of(places.reshape(ids.size, -1), Block(quads.reshape(-1, 4)))
+        places = edges_around(edges_around(places).swapaxes(0, 1)).swapaxes(0, 1)
+    return mesh_of(places.reshape(-1, places.shape[2]), Block(quads_of(*places.shape[:2])))
 
 
 def _types(counts: Any, is_solid: bool) -> Any:

@@ -23,6 +23,7 @@ from quorra.feed.vtk_xml import GHOSTS
 PIECED_SUFFIXES = (".pvtu", ".pvtp", ".pvti", ".pvtr", ".pvts")
 SUFFIXES = (".vtk", ".vtu", ".vtp", ".vti", ".vtr", ".vts", *PIECED_SUFFIXES)
 _POINTS, _CELLS = 0, 1  # VTK's numbers
+_POLYHEDRON = 42
 _DUPLICATE = 1  # this and the next are bits of vtkGhostType
 _HIDDEN = {_POINTS: 2, _CELLS: 32}
 _SEVERAL_TIMES = re.compile(rb"""TimeValues\s*=\s*["']\s*[^\s"']+\s+[^\s"']""")
@@ -128,7 +129,7 @@ def _read(path: Path) -> Any:
 def _as_vtu(cells: Any) -> bytes:
     from vtkmodules.vtkIOXML import vtkXMLUnstructuredGridWriter
 
-    with tempfile.NamedTemporaryFile() as file:
+    with tempfile.NamedTemporaryFile(suffix=".vtu") as file:  # VTK would drop a last "_"
         writer = vtkXMLUnstructuredGridWriter()
         writer.SetInputData(cells)
         writer.SetFileName(file.name)
@@ -137,6 +138,43 @@ def _as_vtu(cells: Any) -> bytes:
         if not writer.Write():
             raise BadInput(f"VTK cannot write {file.name}")
         return file.read()
+
+
+def _with_cells(whole: Any, rows: Any) -> Any:
+    """Just those, in that order."""
+    from vtkmodules.vtkCommonCore import vtkIdList
+
+    if np.array_equal(rows, np.arange(whole.GetNumberOfCells())):
+        return whole
+    chosen, corners = whole.NewInstance(), vtkIdList()
+    chosen.SetPoints(whole.GetPoints())
+    for row in rows.tolist():
+        whole.GetFaceStream(row, corners)
+        chosen.InsertNextCell(whole.GetCellType(row), corners)
+    return chosen
+
+
+def _keep_points(cells: Any, rows: Any, ids: Any) -> None:
+    """Just those, in that order. Any other gives way to the one with its id, or else its place."""
+    from vtkmodules.util.numpy_support import numpy_to_vtk, vtk_to_numpy
+
+    points = vtk_to_numpy(cells.GetPoints().GetData())
+    if np.array_equal(rows, np.arange(len(points))):
+        return
+    if _POLYHEDRON in vtk_to_numpy(cells.GetCellTypesArray()):
+        raise BadInput("it has polyhedra, whose nodes must be in order, and none a ghost")
+    new = np.full(len(points), -1)
+    new[rows] = np.arange(len(rows))
+    if len(rows) < len(points):
+        kinds = np.unique(points if ids is None else ids, axis=0, return_inverse=True)[1].ravel()
+        owners = np.full(len(points), -1)
+        owners[kinds[rows]] = new[rows]
+        new = np.where(new < 0, owners[kinds], new)
+    corners = vtk_to_numpy(cells.GetCells().GetConnectivityArray())
+    corners[:] = new[corners]
+    if (corners < 0).any():
+        raise BadInput("a corner of one of its cells is a ghost, and no node there is its owner")
+    cells.GetPoints().SetData(numpy_to_vtk(points[rows], deep=True))
 
 
 def _misread(file: Path, array: vtk_xml.Array, fault: str) -> BadInput:
@@ -236,11 +274,24 @@ class Vtk(Output):
         joiner.SetOutputPointsPrecision(joiner.DOUBLE_PRECISION)
         joiner.SetInputData(bare)
         joiner.Update()
-        cells, ghosts = joiner.GetOutput(), self._data.GetCellData().GetArray(GHOSTS)
-        if ghosts and not (sought.at_nodes or self._pieces):
-            cells.GetCellData().AddArray(ghosts)
-            cells.RemoveGhostCells()
+        cells = joiner.GetOutput()
+        if sought.at_nodes:
+            ids = _array(self._data, _POINTS, self.ids)
+            cells = _with_cells(cells, self._rows(_CELLS, needs_ids=False))
+            _keep_points(cells, self._rows(_POINTS), ids)
+        else:
+            cells = _with_cells(cells, self._rows(_CELLS))
         yield Mesh(cells.GetNumberOfCells(), cells.GetNumberOfPoints(), lambda: _as_vtu(cells))
+
+    def _rows(self, place: int, needs_ids: bool = True) -> Any:
+        """Those whose values would be sent, in the order of their ids."""
+        rows = np.arange(self._data.GetNumberOfElements(place))
+        if self.ids and _array(self._data, place, self.ids) is not None:
+            return rows[self._by_id(place, Wanted(self.ids, 0))[1]]
+        if self.ids and needs_ids:
+            raise BadInput(f"it has no array of ids called '{self.ids}'")
+        ghosts = None if self._pieces else _array(self._data, place, GHOSTS)
+        return rows if ghosts is None else rows[ghosts & _DUPLICATE == 0]
 
     def _corners(self) -> Any:
         from vtkmodules.util.numpy_support import vtk_to_numpy

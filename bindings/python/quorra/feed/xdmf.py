@@ -192,7 +192,26 @@ class Xdmf(Output):
                 if any(re.search(r"\d$", _type_of(one)) for one in grid.iter("Topology")):
                     raise BadInput("its cells are not linear")
                 points, blocks = self._points_and_cells(grid, True)
-                yield mesh_of(points, *blocks)._replace(name=f"grid {number}")
+                if self.ids:
+                    points, blocks = self._sorted(grid, sought.at_nodes, points, blocks)
+                yield mesh_of(points, *blocks)._replace(name=whole.get("Name", f"grid {number}"))
+
+    def _sorted(
+        self, grid: Element, at_nodes: bool, points: Any, blocks: list[Block]
+    ) -> tuple[Any, list[Block]]:
+        array = dict(self._arrays(grid, self.ids)).get("Node" if at_nodes else "Cell")
+        if array is None:
+            raise BadInput(f"it has no array of ids called '{self.ids}'")
+        ids = np.asarray(self._read(array), int).ravel()
+        rows = self.rows_by_id(ids, Wanted(self.ids, 0), ids)
+        if at_nodes:
+            return points[rows], [one._replace(corners=ids[one.corners]) for one in blocks]
+        widest = max(one.corners.shape[1] for one in blocks)
+        padded = [
+            np.pad(corners, [(0, 0), (0, widest - corners.shape[1])], constant_values=-1)
+            for corners, _ in blocks
+        ]
+        return points, [Block(np.concatenate(padded)[rows], any(one.is_solid for one in blocks))]
 
     def _centres(self, grid: Element, at_cells: bool) -> Any:
         points, blocks = self._points_and_cells(grid, at_cells)
