@@ -18,10 +18,9 @@ of a host whose ranks have started but have left no lock, log or folder here.
 A tester of this mend found two faults in it. A host that saw this directory, but kept its ranks in its own, could still be listed: it is now refused. And once `logs/` and `locks/`
 had been removed, every host with a `--data-dir` lost its record, so that the study could not be exported: a rank's folder now counts wherever it is. The tests are the next two.
 
-**Still open.** A host that has its own directory and sees this one can still be listed, if all its ranks have a `--data-dir`. They find their data, but leave locks and logs here, so the false record is never taken back.
-Once the host boots from its own directory again, the status here shows its nodes as down. To refuse it would also refuse a host that does share this directory, but whose record has been lost.
-`test_a_host_with_its_own_directory_and_a_data_dir_is_seen_to_run_after_it_was_listed`, in `tests/audit/test_known_issues.py`, is expected to fail.
+Three cases stayed open, since traces cannot tell them apart. A host with its own directory and a `--data-dir` could be listed, and was then shown as down. So could one that had taken a rank by `--replace`,
+whose old folder was still here. And a host that did share the directory was refused, if its ranks had left no trace in sight.
 
-Traces mislead in two more ways, which the next two tests there show. A rank that went by `--replace` to a host with its own directory has left its old log and folder here. So that host can be listed,
-and the rank starts on the stale folder. No run is lost: a boot from the host's own directory brings back the current one. And a host that does share this directory is refused if its ranks have left no trace in sight, as when
-`logs/` and `locks/` are gone, and `nodes/` is a link to local disks. That false refusal came with this mend, which we kept, since the old bug left shards without a copy.
+**The final mend** records the fact, and deletes the inference. A command that gives a host a directory leaves a randomly named mark there, and names it in the roster's item `HOST.directory`. A host uses this directory if
+that mark is here. When it joins from another, the newer item reaches everybody. One id for each directory would have done too, but two hosts might race to create it, and a restore that gathers several directories would have several.
+Hosts of a stored study go by their old mark or lock until they are next configured. The three cases are tests in `tests/audit/test_resuming.py`.

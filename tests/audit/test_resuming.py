@@ -10,7 +10,7 @@ import time
 import pytest
 
 from audit.rig.site import READ, only_child
-from support.cluster import private_network, wait_until
+from support.cluster import private_network, wait_until, within
 from support.preload import preload
 from support.studies import check_file, play, solver, synthetic_study
 
@@ -661,6 +661,46 @@ def test_a_host_with_its_own_directory_cannot_be_listed_though_it_sees_this_one(
     n01.must("down")
     refusal = n01.quorra("up", site.file, *site.over(n01, n02), "--no-wait")
     assert refusal.returncode != 0 and "n02 has a directory of its own" in refusal.stderr
+
+
+def test_a_host_with_its_own_directory_and_a_data_dir_is_seen_to_run_after_it_was_listed(site):
+    own = site.local / "D"
+    site.revise(server={"ranks": 2})
+    n01, n02 = site.add("n01", "n02")
+    n01.must("up", site.file, "--host", "n01", "--ranks", 1, "--no-wait")
+    n01.must("invite", "invitation")
+    join = "server", "--invitation", "invitation", "--host", "n02", "--no-wait"
+    n02.must(*join, "--data-dir", site.local / "data", dir=own)
+    assert n01.is_replicated() and n01.counts(0)
+    n01.must("down")
+    refusal = n01.quorra("up", site.file, *site.over(n01, n02))
+    assert refusal.returncode != 0 and "n02 has a directory of its own" in refusal.stderr
+
+    n01.must("up", site.file, "--host", "n01", "--no-wait")
+    n02.must("boot", "--host", "n02", dir=own)
+    assert n01.counts(1)
+    assert within(4, lambda: len(n01.nodes("supervisor")) == 2), "n02 is shown as down"
+
+
+def test_a_host_that_took_a_rank_into_its_own_directory_cannot_be_listed(site):
+    site.revise(server={"ranks": 3})
+    n01, n02 = site.add("n01", "n02")
+    n01.must("up", site.file, "--host", "n01")
+    assert n01.counts(0)
+    n01.must("invite", "invitation")
+    join = "server", "--invitation", "invitation", "--host", "n02", "--replace", "rank-1"
+    n02.must(*join, dir=site.local / "D")
+    n01.must("down")
+    refusal = n01.quorra("up", site.file, *site.over(n01, n02), "--no-wait")
+    assert "n02 has a directory of its own" in refusal.stderr
+
+
+def test_a_sharing_host_can_be_listed_though_it_has_left_no_trace(site):
+    machines = n01, *_ = site.three_sharing()
+    assert n01.is_replicated()
+    n01.must("down")
+    n01.shell(f"cd {site.dir}; rm -r nodes/rank-1 logs locks")
+    n01.must("up", site.file, *site.over(*machines), "--no-wait")
 
 
 def test_hosts_still_share_the_directory_when_its_logs_and_locks_are_gone(site):

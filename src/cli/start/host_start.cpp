@@ -37,7 +37,6 @@ Observation observe(const study::StudyDirectory& directory, cluster::Roster& ros
                    .host = cluster::local_host_config(roster, request.host_config).host,
                    .mode = roster.mode(),
                    .replicas = cluster::start_keys(roster).server.replicas};
-  if (seen.origin != study::Origin::kMaybeCopy) cluster::notice_hosts_apart(roster, seen.host);
   if (const auto run_lock = roster.lock_file(cluster::Roster::kRunLock); locks.is_held(run_lock))
     seen.run_pid = cluster::NodeLock::holder(run_lock).value_or(0);
   const bool has_begun = study::FileHighWaterMark(directory, "").read() != 0;

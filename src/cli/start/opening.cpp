@@ -157,18 +157,11 @@ bool is_yet_to_begin(const cluster::Roster& roster) {
 }
 
 // Or its ranks would be dealt out like those whose folders are here, and would start empty.
-void check_may_be_listed(const cluster::Roster& roster, Scout& scout, const std::string& host) {
+void check_may_be_listed(const cluster::Roster& roster, const std::string& host) {
   if (cluster::active(roster, cluster::Role::kSupervisor, host).empty() ||
       cluster::uses_this_directory(roster, host)) {
     return;
   }
-  // To see this directory is enough only for a host whose ranks have their folders outside its own.
-  const bool has_data_dir = std::ranges::none_of(
-      cluster::active(roster, cluster::Role::kRank, host),
-      [](const cluster::NodeSpec& rank) { return rank.host_config.data_dir.empty(); });
-  const bool data_is_in_reach = !cluster::runs_its_ranks_elsewhere(roster, host) ||
-                                (has_data_dir && !cluster::is_this_machine(host));
-  if (data_is_in_reach && scout.can_start(host)) return;
   throw UserError(
       fmt::format("{0} has a directory of its own, so it cannot be started from this one.\n  "
                   "Nothing was changed. Leave it out of --hosts, and then give `quorra boot --host "
@@ -192,8 +185,7 @@ void deal(cluster::Roster& roster, const study::ServerSpec& server, bool recount
   };
 
   for (const cluster::HostConfig& host_config : host_configs) {
-    if (host_config.host != start.host_config.host)
-      check_may_be_listed(roster, scout, host_config.host);
+    if (host_config.host != start.host_config.host) check_may_be_listed(roster, host_config.host);
     cluster::configure_host(roster, host_config);
     cluster::give_back_nodes(roster, host_config.host, finds_data);
   }

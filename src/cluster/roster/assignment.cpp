@@ -141,33 +141,7 @@ bool sees_its_data(const Roster& roster, const NodeSpec& rank) {
 }
 
 bool uses_this_directory(const Roster& roster, const std::string& host) {
-  // Either will do, so that the loss of one changes nothing.
-  return roster.is_shared_with(host) || is_there(roster.lock_file(supervisor_name(host)));
-}
-
-bool runs_its_ranks_elsewhere(const Roster& roster, const std::string& host) {
-  bool any_has_started = false;
-  for (const NodeSpec& rank : active(roster, Role::kRank, host)) {
-    if (is_there(roster.lock_file(rank.name)) || is_there(roster.directory().log_file(rank.name)) ||
-        is_there(roster.data_dir(rank))) {
-      return false;
-    }
-    const uint64_t starts = roster.starts(rank.name);
-    any_has_started |= starts != 0 && starts != Roster::kAnyStarts;
-  }
-  return any_has_started;
-}
-
-void notice_hosts_apart(const Roster& roster, const std::string& own_host) try {
-  for (const NodeSpec& spec : active(roster, Role::kSupervisor)) {
-    const std::string& host = spec.host_config.host;
-    if (host != own_host && uses_this_directory(roster, host) &&
-        runs_its_ranks_elsewhere(roster, host) && !roster.is_running(spec.name)) {
-      roster.stop_sharing_with(host);
-    }
-  }
-} catch (const FileError&) {
-  // A look that fails shows nothing, and a study must be able to start on a read-only disk.
+  return roster.is_shared_with(host);
 }
 
 void configure_host(Roster& roster, const HostConfig& host_config) {

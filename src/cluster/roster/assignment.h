@@ -16,11 +16,6 @@ std::vector<NodeSpec> active(const Roster& roster, Role role, const std::string&
 
 // Whether the host uses this very directory, and not one of its own that `quorra server` made.
 bool uses_this_directory(const Roster& roster, const std::string& host);
-// Whether it has ranks that have started, and none of them has a lock, log or folder in sight.
-bool runs_its_ranks_elsewhere(const Roster& roster, const std::string& host);
-// A host that was listed for this directory, or once used it, may since have joined with one of its
-// own. This takes back the record of each other host that has, even for a roster in memory.
-void notice_hosts_apart(const Roster& roster, const std::string& own_host);
 
 // Gives the host a supervisor, if it has none, and applies the config to its present nodes.
 void configure_host(Roster& roster, const HostConfig& host_config);

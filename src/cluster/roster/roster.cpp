@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/roster/node_lock.h"
+#include "platform/os/credentials.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
 #include "study/config/revision.h"
@@ -91,8 +92,9 @@ namespace {
 constexpr char kStudyKeyOfFormat7[] = "study";
 constexpr char kJoiningSuffix[] = ".joining";
 constexpr char kStartsSuffix[] = ".starts";
+constexpr char kDirectorySuffix[] = ".directory";
 // The map passes over names that begin with a dot.
-constexpr char kSharingPrefix[] = ".used-by-";
+constexpr char kMarkPrefix[] = ".used-by-";
 
 // Only a node that is given other data has the time for a version. A lesser change adds a little to
 // the last, so that one made on a host that has missed a greater change does not undo it.
@@ -100,6 +102,11 @@ constexpr uint64_t kAnewOutweighs = 1 << 22;
 
 uint64_t weight_of_change(const NodeSpec& before, const NodeSpec& after) {
   return after.state != before.state ? 1 << 20 : after.queue == before.queue ? 1 << 10 : 1;
+}
+
+std::array<std::filesystem::path, 2> roster_folders(const study::StudyDirectory& directory) {
+  return {study::spare_of(directory.path(), study::Entry::kRoster),
+          directory.path() / study::Entry::kRoster};
 }
 
 std::string runner_key(const std::string& host) {
@@ -223,9 +230,7 @@ void Roster::forget_processes(const study::StudyDirectory& directory) {
 
 void Roster::forget(const study::StudyDirectory& directory,
                     const std::function<bool(const std::string& key)>& chosen) {
-  for (const std::filesystem::path& folder :
-       {study::spare_of(directory.path(), study::Entry::kRoster),
-        directory.path() / study::Entry::kRoster}) {
+  for (const std::filesystem::path& folder : roster_folders(directory)) {
     for (const auto& [key, text] : read_folder(folder, [](const std::string&) { return true; })) {
       if (chosen(key)) std::filesystem::remove(reach(folder / key));
     }
@@ -439,25 +444,40 @@ std::vector<NodeSpec> Roster::wanted_nodes(const study::ServerSpec& server,
   return chosen;
 }
 
+bool Roster::has_mark(const std::string& mark) const {
+  return marks_.contains(mark) ||
+         std::ranges::any_of(roster_folders(directory_), [&](const std::filesystem::path& folder) {
+           return is_there(folder / (kMarkPrefix + mark));
+         });
+}
+
+void Roster::leave_mark(const std::string& mark) {
+  marks_.insert(mark);
+  if (changes_ != Changes::kStored || directory_.is_replaced()) return;
+  for (const std::filesystem::path& folder : roster_folders(directory_)) {
+    if (const auto file = folder / (kMarkPrefix + mark); !is_there(file)) replace_file(file, "");
+  }
+}
+
 bool Roster::is_shared_with(const std::string& host) const {
-  return sharing_.contains(host) ||
-         is_there(directory_.path() / study::Entry::kRoster / (kSharingPrefix + host));
+  if (const auto mark = read<std::string>(host + kDirectorySuffix)) return has_mark(*mark);
+  return has_mark(host) || is_there(lock_file(supervisor_name(host)));  // as before format 10
 }
 
 void Roster::share_with(const std::string& host) {
-  if (changes_ == Changes::kStored && !is_shared_with(host) && !directory_.is_replaced())
-    replace_file(directory_.path() / study::Entry::kRoster / (kSharingPrefix + host), host + "\n");
-  sharing_.insert(host);
-}
-
-void Roster::stop_sharing_with(const std::string& host) const {
-  if (directory_.is_replaced()) return;
-  remove_file(directory_.path() / study::Entry::kRoster / (kSharingPrefix + host));
-  remove_file(lock_file(supervisor_name(host)));
+  map_.refresh(host + kDirectorySuffix);
+  std::string mark = read<std::string>(host + kDirectorySuffix).value_or("");
+  if (!has_mark(mark)) {
+    uint64_t number = 0;
+    fill_random(std::as_writable_bytes(std::span(&number, 1)));
+    mark = host + '-' + std::to_string(number);
+  }
+  leave_mark(mark);  // first, or for a moment the host would seem to have left
+  map_.post(host + kDirectorySuffix, to_text(mark));
 }
 
 void Roster::store(const Roster& draft) {
-  for (const std::string& host : draft.sharing_) share_with(host);
+  for (const std::string& mark : draft.marks_) leave_mark(mark);
   // Hosts first, and those that retire last: the next start can finish the work only if each
   // node's host is known, and active.
   std::vector<MapItem> items = draft.map_.list();

@@ -184,12 +184,10 @@ class Roster {
   std::vector<NodeSpec> wanted_nodes(const study::ServerSpec& server,
                                      const std::string& also_absent = {}) const;
 
-  // Whether the host is on record as using this very directory. That is no item, since it is true
-  // of one directory and not of the others.
+  // Whether the host is on record as using this very directory. Its item names a random mark, which
+  // only that directory has, so every other one hears when the host leaves it.
   bool is_shared_with(const std::string& host) const;
   void share_with(const std::string& host);
-  // Removes that record from the directory, and the file of the lock of that host's supervisor.
-  void stop_sharing_with(const std::string& host) const;
   // Stores the changes that were made to a roster in memory.
   void store(const Roster& draft);
 
@@ -212,6 +210,8 @@ class Roster {
   bool run_has_ended(const std::string& host) const;
 
  private:
+  bool has_mark(const std::string& mark) const;
+  void leave_mark(const std::string& mark);
   uint64_t version_of_supervisors_status(const std::string& host) const;
   template <class T>
   std::optional<T> read(const std::string& key) const;
@@ -219,7 +219,7 @@ class Roster {
   study::StudyDirectory directory_;
   Changes changes_;
   ReplicatedMap map_;
-  std::set<std::string> sharing_;  // the hosts given to share_with()
+  std::set<std::string> marks_;  // those given to leave_mark()
   // By key, each with its text, so that a change to one item does not have them all parsed again.
   mutable std::map<std::string, std::pair<std::string, std::optional<NodeSpec>>> parsed_specs_;
 };

@@ -105,11 +105,6 @@ void Supervisor::make_a_pass() {
 void Supervisor::follow_roster() {
   server_ = roster_.start_keys().value_or(StartKeys{server_}).server;
   give_back_nodes(roster_, host_);
-  std::set<std::string> started;
-  for (const NodeSpec& rank : active(roster_, Role::kRank)) {
-    if (roster_.starts(rank.name) != 0) started.insert(rank.name);
-  }
-  if (std::exchange(started_ranks_, started) != started) notice_hosts_apart(roster_, host_);
   if (roster_.absence(host_) == Absence::kSilent) roster_.set(host_, Absence::kNone);
   const std::vector<NodeSpec> wanted_nodes = roster_.wanted_nodes(server_);
   present_.clear();

@@ -48,10 +48,9 @@ class Supervisor {
   Restarter restarter_;
   RosterGossip gossip_;
   uint64_t changes_followed_ = 0;
-  std::set<std::string> started_ranks_;  // as of then
-  std::set<std::string> present_;        // the hosts that are neither drained nor absent
-  std::vector<Address> to_warn_;  // where a host would be if it had gone back to when it was alone
-  Time listen_until_;             // for such a warning, before any coordinator is started
+  std::set<std::string> present_;  // the hosts that are neither drained nor absent
+  std::vector<Address> to_warn_;   // where a host would be if it had gone back to when it was alone
+  Time listen_until_;              // for such a warning, before any coordinator is started
   std::vector<NodeSpec> to_run_;
   std::vector<std::string> to_stop_;
   std::map<std::string, Time> watched_since_;  // by host
