@@ -43,3 +43,7 @@ So the ranks keep the pace, at 27% of their machines, and memory is no worry. Wh
 - **Maps wait for the heirs' loads.** A shard loads in 1.2 s on an idle machine, and took up to 11.5 s here. Those machines were 99% busy, half of it in the tunnel, with the lost rank's 32 copies. Loads have the lowest priority.
   We left that, since acknowledgments would pay for a higher one, and among 96 ranks each heir copies a quarter as much.
 - **Single acknowledgments take 2.4 to 3.8 s with no fault.** Around run 130 the ranks were also writing twice as much as usual, so we suspect checkpoints that fall together.
+
+### The second
+
+Its questions: is the heir now spared, do the day's changes to staging, fetching and the ledger hold on a real network, and is a third core for each rank enough for the bars?
