@@ -100,8 +100,12 @@ void SharedLog::choose_queues(const Shards& shards) {
 
 uint64_t SharedLog::planned_waste(const Shards& shards) const {
   double states = 0, logs = 0;
-  for (const auto& [id, shard] : shards)
-    states += double(shard.state_bytes()), logs += shard.bytes_beyond_state();
+  for (const auto& [id, shard] : shards) {
+    const double state = double(shard.state_bytes()), log = shard.bytes_beyond_state();
+    // Its oldest file may begin before the checkpoint. Those records are held, and so are no waste.
+    const double held = double(shard.store()->total_bytes()) - state;
+    states += state, logs += std::clamp(held, log, log + study::kLogFileShare * state);
+  }
   const auto copies = double(std::max<size_t>(shards.size(), 1));
   const double planned = states * study::mean_log(context_.config.checkpoint_log_ratio, copies);
   return uint64_t(std::clamp(planned - logs, 0.0, 1e18));
