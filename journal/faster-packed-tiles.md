@@ -4,6 +4,7 @@
 replace, and slower than it with none foreseen. The aim was three times, and a peak of 260 bytes for 278.
 
 **Where it stands.** The bars for bytes and error are met. **The speed is 2.1 times that of slots, and 1.8 with AVX2. Three is missed.**
+[In a rank](stated-error-in-a-rank.md) has the later changes and figures.
 
 ## Measurements
 

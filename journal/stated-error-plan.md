@@ -37,7 +37,24 @@ No test held the formulas true, so 550 studies of normal values were weighed aga
 On real processes, ranks with just the least memory used at most 53% of it, in a sorted order and with a fifth retried. A wet share of 0.05 for a mesh that is all wet
 also stayed within it, with 27 of 32 shards on disk, at about a fifteenth of the speed.
 
+## Under a limit that the kernel enforces
+
+Two ranks of two threads were shown just the least memory. The largest fifth of the runs failed halfway, and were retried at the end. We made no memory cgroup, since the machine's were not ours to change,
+so the limit was `RLIMIT_DATA`, at the same figure. That is stricter in one way: it counts 8 MB for each of about 20 threads' stacks, and heap that has been given back. It leaves out the kernel's own memory.
+
+| Cells, steps and runs | A rank's least memory | With the limit | Resident peak |
+|---|---|---|---|
+| 334,000, 8, 1,500 | 980 MB | Finished within its error, at 79% of the limit. No state went to disk. | 63% |
+| 334,000, 6, 4,000 | 838 MB | Both ranks aborted once, after the last run had counted. They were restarted, and the maps were read. | 80%, in a second trial without the limit, whose data reached 103% during that reading |
+| 32,000, 120, 4,000 | 1.39 GB | Both aborted, 20 s after all their states had gone to disk. They were restarted and went on, until we stopped the trial. | Never seen above the limit, every 10 ms |
+
+So the figure held for resident memory, which is what it promises, and **it does not hold for a limit on address space.** A trial in a cgroup is still to be made.
+
+The last row, which came first, went on at about half a run a second, since every fold replayed 300 epochs. A state on disk is now checkpointed every 32 runs. With 480,000 series and 28 of 32 shards on disk, runs 100 to 180 took the ranks
+27 CPU-seconds for 78, and the next 80 took 25 for more than 97. That is one trial of each, and the newer build also folds about a tenth faster.
+
 ## Not done
 
+- A shard that goes to disk gives none of its planned memory to the others. So with the least memory, a retry sends all of them there at once, where a few would do.
 - The disk's plan takes no wet share. A log may grow to twice the *wet* state, and checkpoints are the smaller part.
 - A run that is classified ahead is planned at its worst, 2.75 times its values. That is over a quarter of Lockgate's most memory.
