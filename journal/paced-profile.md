@@ -130,3 +130,47 @@ A third trial ran three studies side by side, once, on separate cores but one di
 | `ack_p99_s` | 3.9 | 1.0 | 2.8 |
 
 That gain of 2 is flattered: eleven of 0.4.0's checkpoints fell in its last window, which stands for most of the study. So short windows cannot settle this. Time whole studies.
+
+## Two builds in one study
+
+On a busy machine two trials differ by a fifth. But a study's two ranks do the same work, and their folds and loops agreed within 4% in a trial where they differed only in the heap's settings. So we had one rank run the
+older program, by a preloaded library that calls `execv` if its arguments name `rank-1`. This is one such study at the full share, with 100 runs in flight, and its answers were right. Figures are ms a run, doubled as if for two ranks.
+
+| | Before | After [the work on memory](rank-memory.md#meeting-the-bar), and the changes below |
+|---|---|---|
+| Runs 0 to 40 | 439 | 396 |
+| Runs 40 to 80 | 599 | 556 |
+| Hurrying to run 480 | 268 | 254 |
+| Runs 500 to 540, with no checkpoint | 184 | 182 |
+| The peak, MB | 4,644 | 4,143 |
+
+**So the gains only paid for the memory, and the bar of 1.25 is missed.** One `paced --concurrency 100 --windows 300,1000 --window-s 30 --no-pin` gave 282 ms a run, or 0.64 of Melissa. Its last window had seven checkpoints,
+where two are usual, probably because the shared disk was short of room. `throughput` gave 197, 192 and 164 million values a CPU-second, in turn with 101, 100 and 91 for `48a8698c`: 1.9 times, and 1.8 at worst. Most of that is older work.
+
+| Change | Its own part, before and after | Where |
+|---|---|---|
+| Fetched records wait for each other, as folds do, and share an append | 11.4, 8.6 | Run 500 |
+| A round fetches its next tile after copying this one, not beside the last one's streaming stores | 28, 16 | Run 60 |
+| Demand tables of up to 256 bins are read by shuffles | 226, 210 | Run 60 |
+| The classifier keeps its writers between slabs, and the next run's first lines are fetched | 2.5, 1.4 | Run 500 |
+| Small buffers are aligned by hand, in one block, and have few sizes | 3.1, 1.8 | The spillway, for the sizes alone |
+| Sparse parts are expanded by the stretch, and fetched ahead | 19, 15, with all copying | The spillway, run 200 |
+| Moments note their escapes before they branch on them | 4.40, 4.21 ns a value, with the second and third rows | The estimator alone; medians of three |
+| Files are checked 4 MiB at a time | Not measured | |
+
+**What lost.** Tuning glibc's heap (larger caches, huge pages, no fast bins) gained nothing, and took 190 MB. A narrower store of float64's codes gained nothing. The third copy of the codes stays in the cache, and we
+put it at 0.4 ms, so we left it. [Lulls](lulls.md) are still not applied.
+
+The estimator alone, over 2,000 runs with 9 ahead, took 1.50 ns a value on normal values, 1.28 on the spillway, 2.53 on AVX2, 3.21 with moments and 3.35 in float64. Those are single trials, before these changes.
+
+| What is left at run 500 | ms | Floor | What might move it |
+|---|---|---|---|
+| The loops in the kernel, with its copies | about 40 | 16 | Freeing the senders' pages takes 6, on loopback only; heartbeats to 64 senders perhaps 2 |
+| Classifying | 31 | 13 | Longer batches. The last steps of a run have short ones whatever is staged. |
+| The cipher | 22 | 15 | A faster cipher |
+| Moving markers | 21; 7 at run 1,500 | 6 | About 4,000 instructions for a tile, spread evenly. Fewer would change the bits. |
+| The loops' own code | about 20 | 6 | Passes over the shards take 8, nearly all in cache misses |
+| Adding up backlogs | 13 | 4 | Waiting escapes are decoded and encoded at each settling, for 2.4 |
+| The rest of the fold | about 20 | 5 | Two cold copies of the codes |
+| Synced appends | 9 | 2 | |
+| Checkpoints, with their transfer | about 15 over a study, estimated | 3 | They are half as many bytes as the records, and are read back three times |

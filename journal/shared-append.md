@@ -93,6 +93,11 @@ everybody's records without bound, and a file that could not be read at a restar
 - **A wrong guess:** the first scenario for a slow shard passed with the bound on waste taken out, because its shards grew too much alike. The present one has a shard that is all zeros, and fails without the bound. With three files it had stopped doing so, until it compared the files with the plan.
 - Two older helpers, both named `copies_on_disk`, counted copies by the files' names. They now read the shared logs too.
 
+## Records before the checkpoint
+
+After appends began to wait for fetched records too, the scenario that holds the files to the plan failed, at 2.532 states a copy against 2.511. A shard holds a file until all its records there are older than its checkpoint, and
+those bytes counted neither as log nor as waste. They now come off the room for waste, and the unchanged scenario passes. We did not measure its margin over other seeds.
+
 ## What is left
 
 - Time it beside its forerunners at the full share, on an idle machine, with `throughput` and `tail`. The 4 MiB and the 20 ms are guesses.
