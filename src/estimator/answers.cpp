@@ -209,8 +209,10 @@ class Answerer {
   }
 
   void answer(const State& state, const ConfidenceQuestion& question, Bytes& out) const {
+    const std::vector<uint32_t> left_out = question.left_out.value_or(std::vector<uint32_t>());
     const auto exist = [&](ConfidenceRanks two) {
-      return std::max(two.lower, two.upper) <= state.runs || state.slab.cells == 0;
+      return std::max(two.lower, two.upper) + left_out.size() <= state.runs ||
+             state.slab.cells == 0;
     };
     if (question.ranks.size() != spec_.percentiles.size() ||
         !std::ranges::all_of(question.ranks, exist)) {
@@ -222,16 +224,21 @@ class Answerer {
     const auto plans = plans_for(statistics, state.runs, question.rounded);
     std::vector<TileReading<Real>> readings(plans.size());
     std::vector<Confidence> found;
-    for (auto& [cell, values] : kept_series(state, 0, UINT64_MAX)) {
+    for (KeptSeries& series : kept_series(state, 0, UINT64_MAX)) {
+      auto& [cell, values] = series;
       if (!kept_.is_sampled(cell, state.slab.step)) continue;
+      series.leave_out(left_out);
       std::ranges::sort(values);
       if (values.empty() || values.front() == values.back()) continue;
       read(state, cell - state.slab.first_cell - cell % kTileCells, 1, cell % kTileCells + 1, plans,
            readings);
       for (size_t i = 0; const auto [lower, upper] : question.ranks) {
         found.push_back({lower > 0 ? values[lower - 1] : -INFINITY,
-                         readings[i++][size_t(Plane::kEstimate)][cell % kTileCells],
+                         question.left_out
+                             ? exact_quantile(values, spec_.percentiles[i])
+                             : readings[i][size_t(Plane::kEstimate)][cell % kTileCells],
                          upper > 0 ? values[upper - 1] : INFINITY});
+        ++i;
       }
     }
     Encoder(out).put(found);
@@ -267,6 +274,14 @@ class Answerer {
 };
 
 }  // namespace
+
+void KeptSeries::leave_out(std::span<const uint32_t> ascending_places) {
+  size_t kept = 0;
+  for (size_t place = 0; place < values.size(); ++place) {
+    if (!std::ranges::binary_search(ascending_places, place)) values[kept++] = values[place];
+  }
+  values.resize(kept);
+}
 
 CellsAsked cells_asked(const MapQuestion& question, const Slab& slab) {
   const uint64_t stride = question.stride;

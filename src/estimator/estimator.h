@@ -167,6 +167,8 @@ struct KeptSeries {
   uint64_t cell = 0;
   std::vector<double> values;  // in manifest order
   QUORRA_FIELDS(cell, values)
+
+  void leave_out(std::span<const uint32_t> ascending_places);
 };
 
 // Answered with an encoded std::vector<Confidence>, as [series][percentile of the study], for the
@@ -174,7 +176,9 @@ struct KeptSeries {
 struct ConfidenceQuestion {
   std::vector<ConfidenceRanks> ranks;  // for each percentile
   bool rounded = false;                // as in MapQuestion
-  QUORRA_FIELDS(ranks, rounded)
+  // For a kept field, whose maps are exact: the places of the runs that they leave out, ascending.
+  std::optional<std::vector<uint32_t>> left_out;
+  QUORRA_FIELDS(ranks, rounded, left_out)
   uint32_t layer = 0;
 };
 struct Confidence {

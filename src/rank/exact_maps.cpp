@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "estimator/exact_series.h"
+#include "estimator/moments/moments.h"
 #include "estimator/pairing.h"
 #include "estimator/weighted_series.h"
 #include "rank/kept_scan.h"
@@ -13,9 +14,7 @@ namespace {
 using estimator::MapQuestion;
 
 bool is_exact(const wire::Read& read, const estimator::Statistic& statistic) {
-  const estimator::Option needs = about(statistic.kind).needs;
-  return read.weighting ? needs != estimator::Option::kSensitivity
-                        : needs == estimator::Option::kNone;
+  return read.weighting || about(statistic.kind).needs == estimator::Option::kNone;
 }
 
 // Row after row, counted from the shard's first.
@@ -58,6 +57,74 @@ struct Maps {
   }
 };
 
+// The estimator's sums cannot forget a run, so they are made again from those that have a weight.
+template <class Real>
+class SensitivityMaps {
+ public:
+  using Series = estimator::WeightedSeries<Real>;
+
+  SensitivityMaps(const study::Layout& layout, const study::Field& field, const Maps& maps)
+      : maps_(maps),
+        sums_(estimator::moments::make_supplement(layout.spec_of(field), field.precision)),
+        question_(maps.question) {
+    if (field.inputs.empty()) throw UserError("the field has no sensitivity.");
+    std::erase_if(question_.statistics, std::not_fn(is_wanted));
+    question_.planes = {estimator::Plane::kEstimate, estimator::Plane::kLower,
+                        estimator::Plane::kUpper, estimator::Plane::kRankErrorBound};
+    question_.first_cell = 0, question_.end_cell = kWindowSeries, question_.stride = 1;
+  }
+
+  static bool is_wanted(const estimator::Statistic& statistic) {
+    return about(statistic.kind).needs == estimator::Option::kSensitivity;
+  }
+
+  void fill(std::span<const KeptScan::Series> window,
+            std::span<const std::vector<typename Series::Wet>> slots, Real dry,
+            std::span<const RunId> manifest, const Series& weighted) {
+    values_.assign(manifest.size() * kWindowSeries, dry);
+    for (const KeptScan::Series& series : window) {
+      for (const auto& [key, run] : slots[series.slot()])
+        values_[size_t{run} * kWindowSeries + series.slot()] = estimator::to_value<Real>(key);
+    }
+    const estimator::Slab slab{0, kWindowSeries};
+    estimator::SlabState state;
+    for (uint32_t run = 0; run < manifest.size(); ++run) {
+      if (!weighted.has_weight(run)) continue;
+      const auto row = std::as_bytes(std::span(values_).subspan(size_t{run} * kWindowSeries));
+      state = state.with(sums_->code(slab, state, manifest[run], row.data()));
+      if (sums_->is_due(slab, state)) state = estimator::SlabState(sums_->settle(slab, state));
+    }
+    Bytes answer;
+    sums_->answer(slab, state, question_, answer);
+    put(window, answer);
+  }
+
+ private:
+  // `answer` is laid out as [statistic][plane][slot].
+  void put(std::span<const KeptScan::Series> window, ByteView answer) const {
+    const size_t planes = question_.planes.size();
+    for (size_t index = 0; index < maps_.question.statistics.size(); ++index) {
+      if (!is_wanted(maps_.question.statistics[index])) continue;
+      for (const KeptScan::Series& series : window) {
+        typename Series::Figures figures;
+        figures.fill(NAN);
+        for (size_t plane = 0; plane < planes; ++plane) {
+          std::memcpy(&figures[plane],
+                      &answer[(plane * kWindowSeries + series.slot()) * sizeof(Real)],
+                      sizeof(Real));
+        }
+        maps_.put(series, index, figures);
+      }
+      answer = answer.subspan(planes * kWindowSeries * sizeof(Real));
+    }
+  }
+
+  const Maps& maps_;
+  const std::unique_ptr<const estimator::Supplement> sums_;
+  MapQuestion question_;      // about one window
+  std::vector<Real> values_;  // [place in the manifest][slot]
+};
+
 template <class Real>
 void fill_maps(const wire::Read& read, KeptScan& scan, uint32_t runs, const Maps& maps) {
   const MapQuestion& question = maps.question;
@@ -94,7 +161,9 @@ void fill_maps(const wire::Read& read, KeptScan& scan, uint32_t runs, const Maps
 }
 
 template <class Real>
-void fill_weighted_maps(const wire::Read& read, KeptScan& scan, uint32_t runs, const Maps& maps) {
+void fill_weighted_maps(const study::Layout& layout, const wire::Read& read, KeptScan& scan,
+                        std::span<const RunId> manifest, const Maps& maps) {
+  const uint32_t runs = manifest.size();
   using Series = estimator::WeightedSeries<Real>;
   const std::vector<estimator::Statistic>& statistics = maps.question.statistics;
   const estimator::Weighting& weighting = read.weighting.value();
@@ -106,8 +175,13 @@ void fill_weighted_maps(const wire::Read& read, KeptScan& scan, uint32_t runs, c
   weighted.assign({}, dry);
   std::vector<std::pair<size_t, typename Series::Figures>>
       wanted;  // each with a dry series' answer
+  std::optional<SensitivityMaps<Real>> sensitivity;
   for (size_t i = 0; i < statistics.size(); ++i) {
-    if (is_exact(read, statistics[i])) wanted.emplace_back(i, weighted.read(statistics[i]));
+    if (!SensitivityMaps<Real>::is_wanted(statistics[i])) {
+      wanted.emplace_back(i, weighted.read(statistics[i]));
+    } else if (!sensitivity) {
+      sensitivity.emplace(layout, layout.fields[read.field], maps);
+    }
   }
 
   std::vector<std::vector<typename Series::Wet>> slots(kWindowSeries);
@@ -127,6 +201,8 @@ void fill_weighted_maps(const wire::Read& read, KeptScan& scan, uint32_t runs, c
       for (const auto& [index, if_dry] : wanted)
         maps.put(series, index, wet.empty() ? if_dry : weighted.read(statistics[index]));
     }
+    if (sensitivity)
+      sensitivity->fill(window, slots, estimator::to_value<Real>(dry), manifest, weighted);
   }
 }
 
@@ -154,7 +230,9 @@ wire::Read for_estimator(wire::Read read) {
 }
 
 void make_maps_exact(const ShardArithmetic& arithmetic, const wire::Read& read,
-                     std::span<const SegmentPtr> segments, uint32_t runs, MutableBytes answer) {
+                     std::span<const SegmentPtr> segments, std::span<const RunId> manifest,
+                     MutableBytes answer) {
+  const uint32_t runs = manifest.size();
   if ((runs == 0 && !read.weighting) || answer.empty()) return;
   const auto& question = std::get<MapQuestion>(read.question);
   const AskedCells asked(arithmetic.layout(), read);
@@ -163,10 +241,11 @@ void make_maps_exact(const ShardArithmetic& arithmetic, const wire::Read& read,
                                     question.statistics.size() * question.planes.size() * width);
   KeptScan scan(arithmetic, read, asked.cells, segments, 0, runs);
   const bool narrow = width == sizeof(float);
-  const auto fill = !read.weighting ? (narrow ? fill_maps<float> : fill_maps<double>)
-                    : narrow        ? fill_weighted_maps<float>
-                                    : fill_weighted_maps<double>;
-  fill(read, scan, runs, {question, asked, answer});
+  const Maps maps{question, asked, answer};
+  if (!read.weighting)
+    return (narrow ? fill_maps<float> : fill_maps<double>)(read, scan, runs, maps);
+  const auto fill = narrow ? fill_weighted_maps<float> : fill_weighted_maps<double>;
+  fill(arithmetic.layout(), read, scan, manifest, maps);
 }
 
 }  // namespace quorra::rank

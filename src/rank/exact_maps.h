@@ -1,6 +1,5 @@
 // The percentiles, extremes and exceedances of a field with `keep_values` come from those values,
-// and not from its estimator (journal/exact-maps.md). With weights, so do its moments, levels and
-// rates.
+// and not from its estimator (journal/exact-maps.md). With weights, so do all its other maps.
 #pragma once
 
 #include "rank/shard_arithmetic.h"
@@ -15,8 +14,9 @@ bool has_only_exact_maps(const study::Layout& layout, const wire::Read& read);
 wire::Read for_estimator(wire::Read read);
 
 // Overwrites those maps in `answer`, which the estimator gave to that from any state. `segments`
-// have the manifest's first `runs`. Blocks, and throws as KeptScan does.
+// have the runs of the read's `manifest`. Blocks, and throws as KeptScan does.
 void make_maps_exact(const ShardArithmetic& arithmetic, const wire::Read& read,
-                     std::span<const SegmentPtr> segments, uint32_t runs, MutableBytes answer);
+                     std::span<const SegmentPtr> segments, std::span<const RunId> manifest,
+                     MutableBytes answer);
 
 }  // namespace quorra::rank

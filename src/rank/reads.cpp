@@ -232,14 +232,15 @@ void Reads::answer(protocol::ChannelId reader, wire::Read read) {
     };
   }
   if (has_exact_maps(layout, read)) {
-    const uint32_t runs = ledger.at(read.epoch).runs;
+    const auto manifest = ledger.manifest(read.epoch);
+    const uint32_t runs = manifest.size();
     const auto segments = find_kept_values(*shard.store(), shard.unlogged(), ledger, {0, runs});
     if (!segments) return refuse(Status::kUnavailable, "its copy lacks some runs' kept values");
     work = [&arithmetic = context_.arithmetic, estimate = std::move(work), read = std::move(read),
-            segments, runs, reply] {
+            segments, manifest = std::vector(manifest.begin(), manifest.end()), reply] {
       estimate();
       try {
-        make_maps_exact(arithmetic, read, *segments, runs, reply->payload.writable());
+        make_maps_exact(arithmetic, read, *segments, manifest, reply->payload.writable());
       } catch (const UserError& error) {
         *reply = {{read.id, Status::kBadQuestion, error.what()}};
       }

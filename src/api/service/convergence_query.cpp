@@ -2,6 +2,7 @@
 
 #include "api/service/routes.h"
 #include "api/service/scenarios.h"
+#include "api/service/weights.h"
 #include "estimator/accuracy.h"
 
 namespace quorra::api {
@@ -70,7 +71,9 @@ class ConvergenceQuery final : public Query {
   std::vector<wire::Read> plan(const Snapshot& snapshot) override {
     answer_ = snapshot.describe();
     scenario_.describe(snapshot, /*with_manifest=*/false, answer_);
-    runs_ = scenario_.runs_in(snapshot).size();
+    const auto runs = scenario_.runs_in(snapshot);
+    withdrawn_ = withdrawn_places(*snapshot.weights, layout_.fields[field_], runs);
+    runs_ = runs.size() - withdrawn_.size();
     // It would show how unweighted percentiles converge, which such a field does not have.
     if (snapshot.weights->apply_to(layout_.fields[field_].name)) return {};
     const study::Place& place = layout_.place_of(field_);
@@ -99,7 +102,8 @@ class ConvergenceQuery final : public Query {
 
   void take(size_t part, size_t, ByteView answer) override {
     kept_[part] = decode<std::vector<estimator::KeptSeries>>(answer);
-    for (const estimator::KeptSeries& series : kept_[part]) {
+    for (estimator::KeptSeries& series : kept_[part]) {
+      series.leave_out(withdrawn_);
       if (series.values.size() != runs_) throw CorruptData("a kept series lacks runs");
     }
   }
@@ -149,7 +153,8 @@ class ConvergenceQuery final : public Query {
   const uint64_t series_bytes_;
   const uint64_t period_;  // about one cell in so many keeps its values
   const uint64_t wanted_;
-  size_t runs_ = 0;
+  std::vector<uint32_t> withdrawn_;
+  size_t runs_ = 0;                                       // less those
   std::vector<std::vector<estimator::KeptSeries>> kept_;  // by part, so that sums have one order
   std::vector<uint32_t> lengths_;
   std::vector<std::vector<double>> change_;  // [percentile][length]

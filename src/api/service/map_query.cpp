@@ -90,12 +90,10 @@ class MapQuery final : public Query {
     layers_ =
         plan_layers(selection_, snapshot, scenario_, field_, study_info_.study.design, weights);
     if (needs(estimator::Option::kSensitivity)) {
-      Sensitivity sensitivity = sensitivity_at(study_info_, field_, snapshot, scenario_);
+      Sensitivity sensitivity = sensitivity_at(study_info_, field_, snapshot, scenario_, weights);
       if (!layers_.questions.empty()) {
         layers_.questions.front().map.regression = std::move(sensitivity.regression);
       }
-      if (weights && !snapshot.weights->withdrawn.empty())
-        sensitivity.warnings.push_back("Sensitivity still includes the withdrawn runs.");
       header_["sensitivity_warnings"] = sensitivity.warnings;
     }
     const Bytes head =

@@ -10,10 +10,16 @@ constexpr double kHarmlessUncounted = 0.01;  // of the counted runs
 }  // namespace
 
 Sensitivity sensitivity_at(const StudyInfo& study_info, uint32_t field, const Snapshot& snapshot,
-                           const ScenarioChoice& scenario) {
+                           const ScenarioChoice& scenario,
+                           const std::optional<RunWeights>& weights) {
   const std::vector<study::Input>& inputs = study_info.layout.fields[field].inputs;
+  std::vector<RunId> runs;
+  for (size_t place = 0; const RunId run : snapshot.manifest) {
+    if (weights ? weights->counted[place++] > 0 : scenario.has(run)) runs.push_back(run);
+  }
+  const bool are_all = runs.size() == scenario.runs_in(snapshot).size();
   auto [regression, dependent, confounded, unfairly_sampled] =
-      study_info.regress(field, scenario.index(), scenario.runs_in(snapshot));
+      study_info.regress(field, scenario.index(), runs, are_all);
 
   std::vector<std::string> warnings;
   if (regression.inverse.empty()) {

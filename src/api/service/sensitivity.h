@@ -2,6 +2,7 @@
 
 #include "api/service/scenarios.h"
 #include "api/service/study_info.h"
+#include "api/service/weights.h"
 
 namespace quorra::api {
 
@@ -12,8 +13,9 @@ struct Sensitivity {
   std::vector<std::string> warnings;
 };
 
-// The field has inputs.
+// The field has inputs, so any `weights` only say which runs count.
 Sensitivity sensitivity_at(const StudyInfo& study_info, uint32_t field, const Snapshot& snapshot,
-                           const ScenarioChoice& scenario);
+                           const ScenarioChoice& scenario,
+                           const std::optional<RunWeights>& weights);
 
 }  // namespace quorra::api

@@ -254,7 +254,7 @@ std::shared_ptr<const study::ParameterTable> StudyInfo::parameters(uint32_t runs
 }
 
 estimator::Regressed StudyInfo::regress(uint32_t field, uint32_t scenario,
-                                        std::span<const RunId> manifest) const {
+                                        std::span<const RunId> runs, bool are_all) const {
   const std::lock_guard lock(regressing_mutex_);
   const std::pair key(field, scenario);
   if (!regressing_.contains(key)) {
@@ -266,9 +266,9 @@ estimator::Regressed StudyInfo::regress(uint32_t field, uint32_t scenario,
   }
   auto& [inputs, no_runs, longest] = regressing_.at(key);
   estimator::Regressor earlier = no_runs;
-  estimator::Regressor& regressor = manifest.size() < longest.runs() ? earlier : longest;
+  estimator::Regressor& regressor = !are_all || runs.size() < longest.runs() ? earlier : longest;
   std::vector<estimator::Quantile> quantiles(inputs.size());
-  for (const RunId run : manifest.subspan(regressor.runs())) {
+  for (const RunId run : runs.subspan(regressor.runs())) {
     for (size_t i = 0; i < inputs.size(); ++i) quantiles[i] = inputs[i](run);
     regressor.add(quantiles);
   }

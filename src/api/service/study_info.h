@@ -35,10 +35,10 @@ class StudyInfo {
   // Throws a 404 that lists the fields.
   uint32_t field_named(const std::string& name) const;
 
-  // For a field that has inputs, and a scenario's runs in a published manifest. Only new ones cost
-  // time.
-  estimator::Regressed regress(uint32_t field, uint32_t scenario,
-                               std::span<const RunId> manifest) const;
+  // For a field that has inputs, and some of a scenario's runs in a published manifest. If they
+  // are all, only new ones cost time.
+  estimator::Regressed regress(uint32_t field, uint32_t scenario, std::span<const RunId> runs,
+                               bool are_all) const;
 
   // launch_order(), which is worked out once for each count.
   std::shared_ptr<const std::vector<RunId>> order(uint32_t runs) const;

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "api/service/routes.h"
+#include "api/service/weights.h"
 #include "estimator/accuracy.h"
 #include "study/statement.h"
 
@@ -38,11 +39,14 @@ class ToleranceQuery final : public Query {
     answer_ = snapshot.describe();
     std::vector<wire::Read> parts;
     for (Judged& field : judged_) {
-      field.runs = layout_.scenarios.runs_of(field.scenario, snapshot.manifest).size();
+      const auto runs = layout_.scenarios.runs_of(field.scenario, snapshot.manifest);
+      const auto withdrawn = withdrawn_places(*snapshot.weights, layout_.fields[field.index], runs);
+      field.runs = runs.size() - withdrawn.size();
       estimator::ConfidenceQuestion question;
+      if (layout_.fields[field.index].keep_values) question.left_out = withdrawn;
       for (const double percentile : percentiles_) {
-        question.ranks.push_back(estimator::confidence_ranks(percentile, field.runs,
-                                                             snapshot.uncounted, runs_per_draw_));
+        question.ranks.push_back(estimator::confidence_ranks(
+            percentile, field.runs, snapshot.uncounted + withdrawn.size(), runs_per_draw_));
       }
       question.rounded = snapshot.rounded_fields.contains(field.index);
       const study::Place& place = layout_.place_of(field.index);

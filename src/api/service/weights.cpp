@@ -93,6 +93,15 @@ std::optional<RunWeights> WeightChoice::at(const Snapshot& snapshot, const Scena
   return chosen;
 }
 
+std::vector<uint32_t> withdrawn_places(const study::Weights& weights, const study::Field& field,
+                                       std::span<const RunId> runs) {
+  std::vector<uint32_t> places;
+  for (uint32_t place = 0; field.keep_values && place < runs.size(); ++place) {
+    if (weights.withdraw(runs[place])) places.push_back(place);
+  }
+  return places;
+}
+
 void require_rates(const Snapshot& snapshot, const study::Field& field) {
   if (snapshot.weights->give_rates_to(field.name)) return;
   throw http::Error(400,

@@ -39,6 +39,10 @@ class WeightChoice {
   const std::optional<std::string> set_;
 };
 
+// The places among `runs` of those that are withdrawn from the field.
+std::vector<uint32_t> withdrawn_places(const study::Weights& weights, const study::Field& field,
+                                       std::span<const RunId> runs);
+
 // Throws a 400 unless the field's weights are annual rates.
 void require_rates(const Snapshot& snapshot, const study::Field& field);
 // Throws a 410 if the request names weights that have since been changed.

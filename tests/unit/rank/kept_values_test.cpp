@@ -149,7 +149,7 @@ TYPED_TEST(KeptValues, GiveTheMapsThatSortingDoesAtEveryEpoch) {
                 : Real(sorted.end() - std::ranges::upper_bound(sorted, argument)) / Real(runs);
       }
     }
-    make_maps_exact(this->arithmetic, read, this->find({0, runs}), runs,
+    make_maps_exact(this->arithmetic, read, this->find({0, runs}), std::vector<RunId>(runs),
                     std::as_writable_bytes(std::span(found)));
     EXPECT_EQ(found, right) << field << " " << runs;
   }
@@ -205,7 +205,7 @@ TYPED_TEST(KeptValues, GiveTheWeightedMapsThatSortingDoes) {
                           .question = question,
                           .weighting = estimator::Weighting::of(rates, {&kMissingRate, 1})};
     std::vector<Real> found(2 * question.statistics.size() * kAsked);
-    make_maps_exact(this->arithmetic, read, this->find({0, runs}), runs,
+    make_maps_exact(this->arithmetic, read, this->find({0, runs}), std::vector<RunId>(runs),
                     std::as_writable_bytes(std::span(found)));
     for (uint32_t i = 0; i < kAsked; ++i) {
       std::map<Real, double> by_value;
