@@ -2,6 +2,7 @@
 // rest of a Layout, so that an older study's identity is still read as it is.
 #pragma once
 
+#include "platform/base/errors.h"
 #include "study/layout.h"
 
 namespace quorra::study {
@@ -20,9 +21,11 @@ struct Rules {
   }
 
   void add_to(Layout& layout) const {
-    for (size_t i = 0; i < layout.sources.size(); ++i) layout.sources[i].rule = of_sources.at(i);
+    if (of_sources.size() != layout.sources.size() || peaks_of.size() != layout.fields.size())
+      throw CorruptData("a study's rules are not as many as its fields");
+    for (size_t i = 0; i < layout.sources.size(); ++i) layout.sources[i].rule = of_sources[i];
     for (size_t i = 0; i < layout.fields.size(); ++i) {
-      if (auto& derived = layout.fields[i].derived) derived->peak_of = peaks_of.at(i);
+      if (auto& derived = layout.fields[i].derived) derived->peak_of = peaks_of[i];
     }
   }
 };
