@@ -47,3 +47,24 @@ So the ranks keep the pace, at 27% of their machines, and memory is no worry. Wh
 ### The second
 
 Its questions: is the heir now spared, do the day's changes to staging, fetching and the ledger hold on a real network, and is a third core for each rank enough for the bars?
+
+It ran once, on `d5584f36` with the record of hosts' directories. The ranks had 3 cores and 12 GB. It had the first five faults, and was stopped at 564 runs. None was lost, all 2,666 answers passed, and no cell was outside its error.
+Code and machines both changed, so we cannot say what each gave.
+
+| | First | Second | Bar |
+|---|---|---|---|
+| Solvers' time lost | 0.59% | 0.52% | 1% |
+| Acknowledgment p99; away from faults | 5.9 s; 3.1 s | **3.2 s;** 1.5 s | 3 s |
+| Longest wait: slow link, cut, silent kill, destroyed, leader | 8.5, 4.3, 1.5, 5.8, 3.7 s | 3.7, 3.0, **7.0, 5.2,** 3.6 s | 5 s |
+| A whole map, p99; refused | 6.4 s; 7 | **6.8 s;** 1 | 2 s |
+| Healthy ranks shed | 1 | 0 | |
+| A rank's peak | up to 4.3 GB | **6.3 to 8.5 GB** | 6.7 GB |
+| Server CPU, ns a value | 49 | 43 | |
+
+- **The ranks' memory grew by about one state.** They had begun to keep the last epoch that was shown, in any spare room, and here viewers never stop. Large ranks no longer do. That cause is inferred from the code, and the mend has not been measured at this size.
+- **The wait of 7 s is unexplained.** It came 53 s after the kill, while the returned rank loaded four shards at once, and no shard was late. All three waits of over 5 s were on one solver machine, which may itself have stalled.
+
+## For the whole study
+
+Faults took half of the second rehearsal, and would take a tenth of the whole study, so its percentiles should be lower. But a map is six times as large, and took 0.36 s here with no fault. Expect to miss that bar, and perhaps the longest wait.
+It needs 97 servers of 3 cores, 36 solver machines of 8, three heads and a viewer: about 590 cores for 85 minutes, of which the last retries take ten. A rank's files reached 20.5 GB of its 24. The disk that can really lose writes holds only 8 GB, so only a head can have a true power loss.

@@ -10,7 +10,7 @@ series with `error = 2`, while four runs a second go on.
 - **Better, never.** States are immutable, so keeping the newest costs only pointers, until the study moves on. When a snapshot is taken, the leader
   sends each shard a `Read` of no steps, which means "keep this".
 - **The last epoch that was shown is kept too,** for 30 s, in room that nothing else wants. Every map pins its epoch briefly, so ranks go by their newest pin.
-  At first a shard went by its own reads, which gained nothing: the viewer then asks about other shards.
+  At first a shard went by its own reads, which gained nothing: the viewer then asks about other shards. Ranks with over 512 MiB of state do not, since [viewers seemed to double their memory](lockgate-with-error.md#the-second).
 - **No new memory.** Past states have what the plan allows for staging and overflow and those do not use, and are dropped when that is needed.
   A budget of their own would have raised every plan by a whole state, for readers that most studies lack.
 - **What is being read is not displaced** by another epoch. If two do not fit, taking turns would rebuild both for ever.

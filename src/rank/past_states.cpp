@@ -11,6 +11,8 @@ constexpr Duration kLongestIdle = 10min;  // as long as a pin lasts by default
 constexpr Duration kInUse = 10s;
 constexpr Duration kShownFor = 30s;  // as long as a map pins its epoch
 constexpr size_t kMostKept = 4096;   // even if they are empty
+// Any viewer would double a larger state, for a pin that may never come.
+constexpr uint64_t kLargestKeptAsShown = 512 << 20;
 constexpr uint64_t kBookkeepingOfSlab = 512;
 
 // As if it shared nothing with the newest state, as it soon does not.
@@ -115,7 +117,8 @@ void PastStates::note_shown(ShardId shard, const ShardState& state, Time now) {
   if (last.second == key || kept_.contains(key)) return;
   if (by_use_.contains(last)) drop(last.second);
   last = {now - kLongestIdle + kShownFor, key};
-  if (bytes() + bytes_of_state(state) <= memory_->room)
+  const uint64_t more = bytes_of_state(state);
+  if (bytes() + more <= memory_->room && shown_.size() * more <= kLargestKeptAsShown)
     of(shard, state.label, last.first)->keep(state);
 }
 

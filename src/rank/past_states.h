@@ -59,8 +59,8 @@ class PastStates {
   // For an epoch that has been pinned, and may or may not be read.
   void hold(ShardId shard, const ShardState& state, Time now);
   // For the newest epoch, which has just been shown, and which its viewer may yet decide to stay
-  // at. It is kept briefly, in place of the shard's last such, and only in room that nothing else
-  // wants.
+  // at. It is kept briefly, in place of the shard's last such, and only if the rank's states
+  // are small, in room that nothing else wants.
   void note_shown(ShardId shard, const ShardState& state, Time now);
   // Lets go of those that are idle, and of any more that it must to stay within `room`.
   void trim(uint64_t room, Time now);

@@ -85,6 +85,15 @@ TEST_F(PastEpochs, OnlyTheLastThatWasShownIsKeptAndBrieflyUnlessItIsReadAgain) {
   EXPECT_THAT(read(at(2), {0}), IsEmpty());
 }
 
+TEST_F(PastEpochs, AViewerDoesNotDoubleALargeRanksMemory) {
+  past.trim(UINT64_MAX, now);
+  const std::vector slabs((200 << 20) / kSlabBytes, slab_of(0));
+  for (const Epoch epoch : {1, 2}) {
+    for (ShardId shard = 0; shard < 16; ++shard) past.note_shown(shard, {{epoch, 1}, slabs}, now);
+  }
+  EXPECT_EQ(past.bytes(), 0);
+}
+
 TEST_F(PastEpochs, MemoryIsGivenBackAsSoonAsItIsNeededOrIdle) {
   read(at(1), {0, 1});
   past.trim(kSlabBytes, now);
