@@ -36,7 +36,8 @@ That costs the disk for one run's output.
 
 ## What a tester who had not written it found
 
-Runs that send every step held. Those that are sent by time, or may end early, counted without a part in these ways, each now in `test_partial_runs.py`.
+Ranks that saved at different steps were refused, another study's folder was not used, and real Slurm's time limit cost no attempt.
+Runs that send every step held, but for the mended solver and the trial below. Those that are sent by time, or may end early, counted without a part in these ways, each now in `test_partial_runs.py`.
 
 | The solver | Now |
 |---|---|
@@ -45,6 +46,7 @@ Runs that send every step held. Those that are sent by time, or may end early, c
 | loaded a later checkpoint than `resume()` had chosen | Its first interval may not be twice the earlier attempt's. To demand the same time would refuse adaptive time steps. |
 | kept its checkpoint elsewhere | The fresh folder had lost the note that refused it. That note now stays. |
 | was fed, and wrote over its earlier output | The feed notes the first two frames before each job. |
+| was fed, and copied a trial's output to its folder | A file that is older than the folder is not sent, if the file system says when that was made. |
 | failed for good, was mended and retried | It had resumed the old solver's diverging values. A folder that was stuck is set aside; one that was still getting further is kept. |
 | finished far from any save, and exited with 75 | [Still open](bugs/a-run-that-finishes-and-asks-to-be-continued-counts.md). The study stops. |
 

@@ -40,3 +40,8 @@ We also suspected that the sending thread, on waking, took the solver's core. Wi
 | Early spill | 0.59% | 0.49% | 0.4 ms |
 
 At full size, the sends alone come to 0.7% of a minute. The acknowledgment of so large a run has not been timed, and would probably take the sum over 1%.
+
+## What a tester who had not written it found
+
+The file has no name and the mode 0600, and a `$TMPDIR` in memory was passed over. But a forked worker kept a finished run's spill on disk for as long as it lived, so the file is now emptied when its run ends.
+A disk that hangs was not tried.

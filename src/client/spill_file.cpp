@@ -18,6 +18,13 @@ constexpr uint64_t kMostLeftFree = uint64_t{4} << 30;
 // So that the first runs on a machine leave the others what they need.
 constexpr uint64_t kRoomForEachSpareByte = 4;
 
+// A forked child has the file open too, and would keep its room for as long as it lived.
+std::shared_ptr<File> emptied_when_dropped(Descriptor descriptor, const std::string& name) {
+  const int number = descriptor.get();
+  const std::shared_ptr<File> file = make_os_file(std::move(descriptor), name);
+  return {file.get(), [file, number](File*) { std::ignore = ::ftruncate(number, 0); }};
+}
+
 SpillFile open_in(const std::string& folder, uint64_t least, uint64_t most, bool was_chosen) {
   std::string name = folder + "/quorra-spill-XXXXXX";
   Descriptor descriptor(::mkostemp(name.data(), O_CLOEXEC));
@@ -30,7 +37,7 @@ SpillFile open_in(const std::string& folder, uint64_t least, uint64_t most, bool
   const uint64_t spare = std::min<uint64_t>(disk.f_blocks * disk.f_bsize / 10, kMostLeftFree);
   if (room < least + (was_chosen ? 0 : spare))
     throw DiskFull(fmt::format("{} has only {} free", folder, readable_bytes(room)));
-  std::shared_ptr<File> file = make_os_file(std::move(descriptor), name);
+  std::shared_ptr<File> file = emptied_when_dropped(std::move(descriptor), name);
   const uint64_t bytes = room / kRoomForEachSpareByte >= most ? most : least;
   file->reserve(bytes);
   return {file, bytes};

@@ -9,6 +9,7 @@ import pytest
 import xarray
 
 import quorra
+from quorra.feed.sharing import birth_of
 from support.cluster import Cluster, MakeCluster
 from support.launched import attempts_started
 
@@ -216,6 +217,17 @@ open("done", "w")
     result = study_of(make_cluster, script, *FEED).run(check=False)
     assert result.returncode != 0
     assert "no longer begins as" in result.stdout + result.stderr
+
+
+def test_a_trials_output_that_is_copied_to_the_restart_folder_is_not_fed(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    """As by `cp -a` of a whole case, before a solver that fails and exits with 0."""
+    if not birth_of(tmp_path):
+        pytest.skip("this file system does not say when a folder was made")
+    script = 'write("out.nc", range(12), 1); os.utime(folder / "out.nc", (1e9, 1e9))'
+    result = study_of(make_cluster, script, *FEED).run(check=False)
+    assert "is left from a trial" in result.stdout + result.stderr
 
 
 def test_a_fed_solver_may_repeat_the_frames_since_its_checkpoint(make_cluster: MakeCluster) -> None:

@@ -1,5 +1,8 @@
 """docs/guide/long-runs.md: a run that is over its solver's memory is kept on its disk."""
 
+import multiprocessing
+import os
+import signal
 from pathlib import Path
 
 import numpy as np
@@ -44,3 +47,21 @@ def test_a_run_without_a_disk_says_so_and_still_counts(
             run.send("depth", step, cells + step)
     assert "has no disk to spill to: cannot write in" in capfd.readouterr().err
     assert_maps_hold_exactly(cluster, [0], lambda run, field, step: cells + float(step))
+
+
+def test_a_forked_worker_does_not_keep_a_finished_runs_spill_on_disk(
+    make_cluster: MakeCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("QUORRA_SPILL_DIR", str(tmp_path))
+    cluster, cells = make_cluster().up(), np.arange(1000)
+    worker = multiprocessing.get_context("fork").Process(target=signal.pause, daemon=True)
+    with quorra.attach(cells, dir=cluster.dir, run=0, memory=1) as run:
+        links = [link for link in Path("/proc/self/fd").iterdir() if link.is_file()]
+        numbers = [link.name for link in links if "quorra-spill" in os.readlink(link)]
+        worker.start()
+        for step in range(4):
+            run.send("depth", step, cells + step)
+    spills = [os.stat(f"/proc/{worker.pid}/fd/{number}") for number in numbers]
+    worker.kill()
+    worker.join()
+    assert {(it.st_blocks, it.st_nlink, it.st_mode & 0o777) for it in spills} == {(0, 0, 0o600)}

@@ -47,6 +47,8 @@ def check_beginning(source: Source, job: dict[str, Any]) -> None:
     note = folder / _SAVES / f"fed-{source.field}"
     earlier = note.read_text().splitlines() if note.exists() else []
     now = list(itertools.islice(_lines(source, job["ids"]), _STEPS + 1))
+    if not (now or earlier):
+        return  # a solver may know its first job by an empty folder
     note.parent.mkdir(exist_ok=True)
     if now[: len(earlier)] != earlier:
         (note.parent / _REFUSED).touch()

@@ -17,6 +17,7 @@ import numpy as np
 from quorra.errors import BadInput
 from quorra.feed.agreement import is_a_moment
 from quorra.feed.output import Step, When
+from quorra.feed.sharing import birth_of, is_since
 
 
 def restart_dir() -> Path | None:
@@ -28,6 +29,11 @@ def lasts(path: str | Path) -> bool:
     """Whether it is where every attempt at this run writes, and no other run."""
     folder = restart_dir()
     return folder is not None and Path(path).resolve().is_relative_to(folder)
+
+
+def is_older_than_run(file: Path) -> bool:
+    """Of one that lasts. A trial's output keeps its time when a whole case is copied there."""
+    return not is_since(file.stat().st_mtime, birth_of(restart_dir() or file) or 0)
 
 
 def check_lasts(pattern: str) -> None:

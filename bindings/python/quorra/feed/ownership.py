@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import Any, Iterator
 
 from quorra.errors import BadInput
-from quorra.feed.continued import lasts
+from quorra.feed.continued import is_older_than_run, lasts
 from quorra.feed.sharing import Reservations, clock_ahead, is_since
 
 _WILDCARD = re.compile(r"\*|\?|\[.+?\]")
@@ -103,11 +103,9 @@ class Afterwards(Ownership):
 
     def check_is_own(self, file: Path) -> None:
         real = file.resolve()
-        if lasts(real):
-            return
-        if self._is_stale(real):
+        if is_older_than_run(real) if lasts(real) else self._is_stale(real):
             self._stale.add(file)
-        elif self._is_own(real):
+        elif lasts(real) or self._is_own(real):
             self._has_written = True
         else:
             is_linked = real != Path(os.path.abspath(file))
