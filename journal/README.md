@@ -19,7 +19,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [The step size](step-size.md): Robbins-Monro gains, and the bracketed estimator that came of tuning them.
 - [Frozen keys](frozen-keys.md): a commit that only appends codes, against an undo log and longer epochs.
 - [A stated error](stated-error.md): choosing the error first, and letting memory give way.
-- [Packed tiles](packed-tiles.md): a stated error in 188 bytes a series, which no study uses yet, and what that still needs.
+- [Packed tiles](packed-tiles.md): a stated error in 188 bytes a series.
 - [Moments and sensitivity](moments.md): one more byte a value, against four bits within the gap.
 - [Sampling error](sampling-error.md): an interval for the true percentile, and why a study stops only at declared counts.
 - [Kept values](kept-values.md): archives, against copying them into every checkpoint.
@@ -29,6 +29,9 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [What the plan asks for a stated error](stated-error-plan.md): the least memory, and that for full speed.
 - [The default estimator, nearer its floor](default-estimator.md): bookkeeping, the first hundred runs, and dropped prefetches.
 - [Where a rank's memory goes](rank-memory.md): what each saving costs.
+- [What a stated error costs in a rank](stated-error-in-a-rank.md): first touches, waves of rounds, and states left on disk.
+- [Scenarios](scenarios.md): a state for each, the same draws, and the paired change.
+- [A budget for kept values](kept-disk.md): what it counts, and what happens when it is spent.
 
 ## Committing a run
 
@@ -81,6 +84,11 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [The feed's mesh and times](feed-mesh-and-times.md): checked or refused, and why not by MDAL, GDAL or xugrid.
 - [Files for a GIS](gis-files.md): why `maps.nc` stays as it is, and GeoTIFF is written without a library.
 - [The solver's library, with encrypted links](library-speed.md): floors, and what lost.
+- [Runs of any length](runs-of-any-length.md): what holds after a run's end, and how an end is told from a crash.
+- [Expressions](expressions.md): the choice of a parser, and where the cells' areas come from.
+- [Continued runs](continued-runs.md): saves beside the solver's checkpoint, and what earns a free job.
+- [Spilled runs](spilled-runs.md): a run over its solver's memory, and why it spills early.
+- [The solver's own mesh, and gauges by their coordinates](solvers-meshes-and-gauges.md): reusing the feed's readers.
 
 ## Running a study
 
@@ -118,7 +126,8 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Naming a manifest instead of sending it](naming-manifests.md): readers fetch only new runs.
 - [Many readers of an epoch that has passed](pinned-readers.md): keeping its state in idle memory.
 - [Exporting at the disk's speed](export-speed.md): reading while the disk writes.
-- [Exact maps from wet values](exact-maps.md): windows on disk, and what weights need next.
+- [Exact maps from wet values](exact-maps.md): windows on disk.
+- [Weights](weights.md): applied when a map is read, and why a withdrawn run's rate is missing.
 
 ## Knowing that it works
 
@@ -137,3 +146,4 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Overload](overload.md): bounding a rank's memory, and why small staging left the ranks idle.
 - [Ten times as many ranks](ten-times.md): what stalled the leader, how flows are kept few, reading from the ranks, and what broke on forty machines.
 - [Lockgate on 48 machines](lockgate.md): how shedding slow ranks nearly stopped the study.
+- [Lockgate with its stated error](lockgate-with-error.md): rehearsals on a sixth of the mesh.

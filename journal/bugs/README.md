@@ -81,7 +81,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A leader whose host dropped full-size packets led for ever](leader-that-drops-full-packets-leads-for-ever.md)
 - [A leader whose supervisor was silent could not be found by commands](leader-that-is-not-listed-takes-no-writes.md)
 - [A ledger with large entries could be written, but not read](ledger-with-large-entries-cannot-be-read.md)
-- [A line of about a minute at the leader's door can cost runs](a-minutes-line-costs-runs.md)
+- [A line of about a minute at the leader's door could cost runs](a-minutes-line-costs-runs.md)
 - [A link that the solver made evaded the feed's reservation](link-evades-the-feeds-reservation.md)
 - [A linked folder of an opened study was open to another group](linked-folder-is-open-to-another-group.md)
 - [A longer table was refused on any host but the leader's](longer-table-is-refused-on-other-hosts.md)
@@ -123,13 +123,17 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A roster that could not be read for a moment stopped a host for good](unreadable-roster-is-taken-for-none.md)
 - [A run could be excused without limit](run-is-excused-without-limit.md)
 - [A run could be kept only by a host that was leaving](run-is-kept-only-by-a-host-that-is-leaving.md)
+- [A run that finishes, and then asks to be continued, counts](a-run-that-finishes-and-asks-to-be-continued-counts.md)
 - [A run that killed its node was retried for ever](run-that-kills-its-node-is-retried-for-ever.md)
+- [A run that sends by time shows 100% too soon](progress-by-time-is-full-too-soon.md)
 - [A run's copy of its case was the original](copy-of-a-linked-case-is-the-original.md)
 - [A script rewrote an input that all the runs share](script-rewrites-a-shared-input.md)
 - [A script that went to its own folder left its work directory](script-goes-to-its-own-folder.md)
+- [A search of the work directory finds the script's neighbours](a-search-finds-the-scripts-neighbours.md)
 - [A second `quorra run` on another host made healthy runs fail](second-quorra-run-fails-healthy-runs.md)
 - [A shard stayed out of reach if all its holders were shed at once](shard-whose-holders-are-all-shed-stays-put.md)
 - [A shared primary group was taken for a private one](shared-primary-group-is-taken-for-private.md)
+- [A signal before `attach` makes a short run](a-signal-before-attach-makes-a-short-run.md)
 - [A signal handler on a later MPI rank could not abandon during finish](abandon-on-a-later-rank-during-finish.md)
 - [A signal handler that raised deadlocked the ranks](raising-signal-handler-deadlocks-ranks.md)
 - [A slab of over 4 GiB aborted its rank at every checkpoint](slab-of-over-4-gib-aborts-its-rank.md)
