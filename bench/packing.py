@@ -129,7 +129,7 @@ def measure(workload: Packing) -> Figures:
             "idle_max_s": max(idle),
             "until_attached_s_per_run": fmean(attached(new) - last_step(old) for old, new in pairs),
             "reported_computing_share": float(computing[1]) / 100 if computing else None,
-            "attempts_started": len(list(study.cluster.dir.glob("runs/*/[0-9]*"))),
+            "attempts_started": len(list(study.cluster.dir.glob("runs/*/*"))),
             "wall_s": attempts.ended - attempts.began,
             **attempts.figures(),
             **study.check(),

@@ -39,7 +39,7 @@ A solver that caught SIGTERM, as at a time limit, left its loop and called `fini
 
 Each send looks for new handlers, by seven system calls. From Python, a send of 2,000 cells took 7.3 to 7.5 µs with `after_end`, and 4.5 to 5.0 without (medians of 20,000, in three alternating pairs).
 Each handler has its own wrapper, since a single one would call itself for ever through a solver that chains to
-the handler that it found. [A signal before `attach` is not seen](bugs/a-signal-before-attach-makes-a-short-run.md). A solver that stops itself by the clock, or by `break` in Python's
+the handler that it found. A signal before `attach` is seen only by [the job's watcher](job-watcher.md). A solver that stops itself by the clock, or by `break` in Python's
 `with`, and then finishes, has said that it ended well.
 
 Three more wrong runs counted, and are now refused: a field that was sent by time and stopped maps before the others; a short run of files without times that lacked

@@ -14,7 +14,7 @@ Whatever the command or `links` names is copied, so nothing needs to know what a
 | Question | Answer | Why |
 |---|---|---|
 | Where does a named folder go? | Under its name, as a real folder. | As a link to a private copy, `cp -r case a; cp -r case b` would give one folder twice. |
-| And a script, or a file that is a whole argument? | To `../.mirror-ATTEMPT/ITS/FULL/PATH`, with its neighbours. | It may import them, go to its folder, or be one part of a shapefile. In the work directory itself, a trial's outputs among them would pass for the run's. |
+| And a script, or a file that is a whole argument? | To `launcher/scripts/RUN-ATTEMPT/ITS/FULL/PATH`, with its neighbours. | It may import them, go to its folder, or be one part of a shapefile. In the work directory itself, a trial's outputs among them would pass for the run's. |
 | How many neighbours? | The files, and subfolders of up to 2,000 entries in all. Hidden and crowded folders are linked, as are three levels above. | The study file may lie in a repository or a home folder, and each attempt pays. |
 | `cd case; cat ../common/x` | `common` comes too, if the command, a script or a text in `case` has `../common`. | Through the old link, `..` was the user's folder. This is a guess, but a wrong one only leaves a file missing. |
 | Compiled programs | Run from where they are. | `$ORIGIN` must find their libraries. |
@@ -124,13 +124,11 @@ A tester who had not written it ran 15 scripts once each, with `max_attempts = 1
 
 | The script | What happened | The rule now |
 |---|---|---|
-| Lists `../data`, under `noatime` | It counted with no inputs. NFS should do the same, but was not tried. | The launcher tries a dead end itself. If that does not show, there are none: the nearest 8 MiB or 512 files are copied, and the rest are linked. |
-| `tar cf x .`, `os.walk(".")` | It tried every dead end, twice over, so each run got all of three levels above. | The mirror lies [beside the work directory](bugs/a-search-finds-the-scripts-neighbours.md). Marking such a walk by one more dead end was tried first, but `rglob` still found a trial's output. |
+| Lists `../data`, under `noatime` | It counted with no inputs. NFS should do the same, but was not tried. | The launcher tries a dead end itself. If that does not show, they lead through [tripwires](job-watcher.md). At first the nearest 8 MiB were copied instead, and the rest were shared. |
+| `tar cf x .`, `os.walk(".")` | It tried every dead end, twice over, so each run got all of three levels above. | The mirror lies [outside the work directory](bugs/a-search-finds-the-scripts-neighbours.md). Marking such a walk by one more dead end was tried first, but `rglob` still found a trial's output. |
 | `find $(dirname $0) -name '*.dat'` | It counted with none of 2,100 files, since `find` does not look at a link. | If the code seems to use `find` or `grep -r`, to list a folder is to try its dead ends. That is a guess. It cannot hold always, because Python lists its script's folder. |
 | Writes to `../out` after `finish` | The files were lost. | `finish` turns the dead ends into true links. The values have all been sent by then. |
 | `git rev-parse`, below a repository's top | Each run got a copy of `.git`. | It is shared at every level. |
-
-To copy everything where nothing can be learnt has no bound. So there, [a large place is still shared](bugs/a-place-that-no-script-names-is-shared.md), as in 0.4.0.
 
 ## What stays shared
 

@@ -1,18 +1,19 @@
 #!/bin/sh
 # Runs the bundle's program of this name with the bundle's libraries. It changes no variable, so the
 # solvers that Quorra starts keep their own. It needs no program but the shell.
-self=$0
-[ -L "$self" ] && self=$(command -p readlink -f "$self")
-case $self in */*) ;; *) self=./$self ;; esac
-name=${self##*/}
-top=$(CDPATH='' cd -P "${self%/*}/.." && pwd) || exit
-programs=$top/libexec/quorra
-libraries=$programs/lib:$top/lib
+# Its own variables have a prefix, since the job may have exported a `name` or a `top`.
+_quorra_self=$0
+[ -L "$_quorra_self" ] && _quorra_self=$(command -p readlink -f "$_quorra_self")
+case $_quorra_self in */*) ;; *) _quorra_self=./$_quorra_self ;; esac
+_quorra_name=${_quorra_self##*/}
+_quorra_top=$(CDPATH='' cd -P "${_quorra_self%/*}/.." && pwd) || exit
+_quorra_programs=$_quorra_top/libexec/quorra
+_quorra_libraries=$_quorra_programs/lib:$_quorra_top/lib
 
 # The machine's own C library is better if it is new enough, since it knows the site's accounts.
-loader=@LOADER@
-if ! "$loader" --library-path "$libraries" --argv0 quorra "$programs/quorra" --version >/dev/null 2>&1; then
-  loader=$programs/glibc/${loader##*/}
-  libraries=$libraries:$programs/glibc
+_quorra_loader=@LOADER@
+if ! "$_quorra_loader" --library-path "$_quorra_libraries" --argv0 quorra "$_quorra_programs/quorra" --version >/dev/null 2>&1; then
+  _quorra_loader=$_quorra_programs/glibc/${_quorra_loader##*/}
+  _quorra_libraries=$_quorra_libraries:$_quorra_programs/glibc
 fi
-exec "$loader" --library-path "$libraries" --argv0 "$top/bin/$name" "$programs/$name" "$@"
+exec "$_quorra_loader" --library-path "$_quorra_libraries" --argv0 "$_quorra_top/bin/$_quorra_name" "$_quorra_programs/$_quorra_name" "$@"

@@ -8,7 +8,7 @@
 
 **Mend.** Those links [lead nowhere](../work-directories.md#dead-ends), and an attempt that tries one does not count. Later attempts get copies.
 
-**Still open** where the file system does not show that a link was tried. Small places are then copied, and the rest are shared.
-`test_no_input_is_shared_where_times_of_access_are_not_kept`, in `tests/system/test_dead_ends.py`, is expected to fail.
+Where the file system does not show that a link was tried, large places stayed shared at first. The links now lead through [tripwires](../job-watcher.md) there.
 
-**Test.** `test_runs_that_write_an_input_that_only_their_settings_name_each_read_their_own`, in `tests/system/test_work_dirs.py`.
+**Test.** `test_runs_that_write_an_input_that_only_their_settings_name_each_read_their_own`, in `tests/system/test_work_dirs.py`, and
+`test_no_input_is_shared_where_times_of_access_are_not_kept`, in `tests/system/test_dead_ends.py`.

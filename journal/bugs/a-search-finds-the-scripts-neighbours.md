@@ -6,6 +6,6 @@
 
 **Cause.** The script's neighbours were copied to `.mirror`, in the work directory. A shell's wildcards and `glob.glob` pass over a hidden folder, but `rglob`, `os.walk` and `find` do not.
 
-**Mend.** The mirror lies beside the work directory, as `runs/RUN/.mirror-ATTEMPT`. A container that is given only the work directory now needs its parent.
+**Mend.** The mirror lies [outside the work directory](../job-watcher.md#where-the-mirror-lies).
 
 **Test.** `test_a_search_of_the_work_directory_finds_no_trials_output`, in `tests/system/test_dead_ends.py`.

@@ -10,6 +10,7 @@
 #include "client/notify.h"
 #include "client/spill_file.h"
 #include "study/directory/entries.h"
+#include "study/directory/job_signals.h"
 #include "study/directory/shared_inputs.h"
 #include "study/rules.h"
 #include "study/step_times.h"
@@ -498,14 +499,20 @@ RunWriter::Result RunWriter::finish() {
   if (epoch_ != 0) return std::nullopt;
   return guarded([&] {
     wait_for_room();  // to keep in step with any rank that has strayed into send()
-    const Result failure = failure_of([this] {
+    std::vector<study::DeadEnd> dead_ends;
+    const bool is_launched = config_.attempt.claim != 0;
+    int signal = stop_signals_ ? stop_signals_->came() : 0;
+    const Result failure = failure_of([&] {
+      if (stop_signals_ && is_launched && signal == 0)
+        signal = study::stop_signal_of_job(work_dir());
       step_order_->check_complete();
       check_is_no_pause();
       keep_to_saved_meshes();
-      if (first() && config_.attempt.claim != 0) check_inputs_were_own();
+      if (is_launched)
+        dead_ends = study::check_inputs_were_own(work_dir(), config_.claim_token, first());
     });
     agree_on_call(failure, kFinishCall);
-    const int signal = stop_signals_ ? stop_signals_->came() : 0;
+    if (first() && is_launched) study::open_dead_ends(work_dir(), dead_ends);
     if (workings_->finish(*step_order_)) group_.agree(cut_short_by(signal));
     for (const protocol::PlaceMesh& used : workings_->declarations()) declare(used);
     if (first()) transport_->seal(rounded_fields_, place_meshes_);
@@ -515,12 +522,9 @@ RunWriter::Result RunWriter::finish() {
   });
 }
 
-void RunWriter::check_inputs_were_own() const {
+std::filesystem::path RunWriter::work_dir() const {
   const std::filesystem::path runs = std::filesystem::path(config_.dir) / study::Entry::kRuns;
-  const std::filesystem::path work_dir = runs / std::to_string(run_) / std::to_string(attempt_);
-  if (const auto fault = study::fault_in_inputs(work_dir, config_.claim_token))
-    throw UserError(fault->reason);
-  study::open_dead_ends(work_dir, config_.claim_token);
+  return runs / std::to_string(run_) / std::to_string(attempt_);
 }
 
 void RunWriter::give_notice() {

@@ -80,7 +80,7 @@ class RunWriter {
   // SolverGroup::agree, for an admitted attempt. It also passes the leader's directions on.
   SolverGroup::Agreement agree(const Result& failure, int64_t call, bool ready = true);
   void wait_for_room();
-  void check_inputs_were_own() const;
+  std::filesystem::path work_dir() const;
   void give_notice();
   Epoch wait_for_outcome();
   // Returns whether `claim` holds on every rank.

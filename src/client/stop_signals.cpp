@@ -6,14 +6,14 @@
 #include <csignal>
 #include <utility>
 
+#include "study/directory/job_signals.h"
+
 namespace quorra::client {
 namespace {
 
 // A handler of one argument shares its place in struct sigaction, and Linux passes it all three.
 using Handler = void (*)(int, siginfo_t*, void*);
 
-// Slurm's --signal, LSF and Grid Engine warn of a time limit by the last two.
-constexpr std::array kSignals = {SIGTERM, SIGINT, SIGHUP, SIGQUIT, SIGXCPU, SIGUSR1, SIGUSR2};
 constexpr size_t kMostHandlers = 64;
 
 std::atomic<uint32_t> count;
@@ -49,7 +49,7 @@ Handler wrapper_of(Handler handler) {
 StopSignals::StopSignals() : earlier_(count) { watch(); }
 
 void StopSignals::watch() {
-  for (const int number : kSignals) {
+  for (const int number : study::kStopSignals) {
     struct sigaction action {};
     ::sigaction(number, nullptr, &action);
     if (action.sa_handler == SIG_DFL || action.sa_handler == SIG_IGN) continue;
@@ -60,11 +60,7 @@ void StopSignals::watch() {
 }
 
 int StopSignals::came() const {
-  sigset_t waiting;
-  ::sigpending(&waiting);
-  for (const int number : kSignals) {
-    if (sigismember(&waiting, number)) return number;
-  }
+  if (const int number = study::waiting_stop_signal()) return number;
   return count == earlier_ ? 0 : latest.load();
 }
 

@@ -83,10 +83,20 @@ std::string remark_on_kept(const fs::path& file, const fs::path& original, const
       "wrote files that stay in the work directory, such as {}. It did not go to {}: {}. To have "
       "the runs write one file together, name it as {{home}}/... in the command. To have each "
       "keep its own copy of a folder, list that in runs.templates.",
-      file.string(), original.string(), why);
+      file.lexically_normal().string(), original.string(), why);
 }
 
 }  // namespace
+
+fs::path side_mirror_of(const fs::path& work_dir) {
+  const fs::path run = work_dir.parent_path(), runs = run.parent_path();
+  const fs::path launcher = runs.parent_path() / study::Entry::kLauncher;
+  const std::string attempt = work_dir.filename();
+  if (fs::is_symlink(reach_name(runs)) || fs::is_symlink(reach_name(launcher)))
+    return "../.mirror-" + attempt;
+  return fmt::format("../../../{}/scripts/{}-{}", launcher.filename().string(),
+                     run.filename().string(), attempt);
+}
 
 // One work directory. It follows no link, since a run may have put one in the place of anything.
 class Collector::Removal {
@@ -172,7 +182,8 @@ class Collector::Removal {
   }
 
   void note_change(const Placed& placed, const fs::path& original) {
-    const std::string copy = fmt::format("{}/{}/{}", id_.run, id_.attempt, placed.path);
+    const std::string copy =
+        fs::path(fmt::format("{}/{}/{}", id_.run, id_.attempt, placed.path)).lexically_normal();
     changes_ += fmt::format("{}{} {} {}{}", kChange, id_.run, copy.size(), copy, original.string());
     changes_ += '\0';
   }

@@ -61,10 +61,9 @@ class Collector {
   std::deque<std::future<void>> tasks_;
 };
 
-// The way from a work directory to the mirrors of its scripts and their neighbours. They lie beside
-// it, so that a run which searches or packs its work directory meets none of them.
-inline std::filesystem::path side_mirror_of(const std::filesystem::path& work_dir) {
-  return "../.mirror-" + work_dir.filename().string();
-}
+// The way from a work directory to the mirrors of its scripts and their neighbours. Neither a run
+// that searches its work directory meets them, nor a program that lists runs/. But if that or
+// launcher/ is a link, they are beside the work directory, so as to be on its disk.
+std::filesystem::path side_mirror_of(const std::filesystem::path& work_dir);
 
 }  // namespace quorra::launcher

@@ -128,8 +128,7 @@ class Bringer {
       const size_t start = start_of_path_in(command[at]);
       command[at].resize(start);
       const bool is_beside = way_to_work_dir.is_absolute() && is_within(path, mirror_.side());
-      const fs::path way = is_beside ? way_to_work_dir.parent_path() / path.lexically_relative("..")
-                                     : way_to_work_dir / path;
+      const fs::path way = is_beside ? mirror_.full_path(path) : way_to_work_dir / path;
       command[at] += named.path.has_filename() ? way : way / "";
       // A solver may open by its name the file that its script wrote as "$1".
       if (path.is_relative() && !normal(named.path).has_parent_path() &&
@@ -384,8 +383,8 @@ class Bringer {
     }
   }
 
-  // While there are dead ends, a wrong guess here shares nothing. It costs a needless copy, or an
-  // attempt that tries one.
+  // A wrong guess here shares nothing. It costs a needless copy, or an attempt that tries a dead
+  // end.
   Mirror::Copy copy_for(const Input& input, const std::string& place) {
     const auto series = series_.find(mirror_.list_at(fs::path(place).parent_path())->source);
     const bool is_member = series != series_.end();
@@ -399,16 +398,9 @@ class Bringer {
     const bool is_named = (mirror_.mentions(input.name) && can_reach()) ||
                           (!is_member && settings_.has((is_above ? "../" : "") + input.name));
     const fs::path& whole = is_member ? series->first : input.source;
-    UnnamedPlaces& unnamed = lists_.unnamed();
-    if (!is_own && !unnamed.was_missed(whole) && (!is_named || is_within(home_, input.source))) {
-      if (unnamed.are_dead_ends())
-        return {.stands_for = whole, .is_tried_by_listing = code_searches_ && can_reach()};
-      // What is hidden above may well be the user's keys.
-      const bool is_likely =
-          (code_finds_itself_ || can_reach()) && !(is_above && input.name[0] == '.');
-      if (!is_likely || !unnamed.has_room_for(whole))
-        return {&(instead_ = {Input::Kind::kShared, input.name, input.source})};
-    }
+    if (!is_own && !lists_.missed().contains(whole) &&
+        (!is_named || is_within(home_, input.source)))
+      return {.stands_for = whole, .is_tried_by_listing = code_searches_ && can_reach()};
     // A file that the user has removed is passed over.
     if (!is_there(input.source))
       return {&(instead_ = {Input::Kind::kFile, input.name, input.source})};

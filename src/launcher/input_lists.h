@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "launcher/result_lists.h"
-#include "launcher/unnamed_places.h"
 #include "study/directory/trust.h"
 
 namespace quorra::launcher {
@@ -57,7 +56,8 @@ class InputLists {
   // link to anything there stays a link.
   const Input& list(const std::filesystem::path& path, Extent extent,
                     const std::filesystem::path& top = {});
-  UnnamedPlaces& unnamed() { return unnamed_; }
+  // The originals of the dead ends that runs have tried.
+  std::set<std::filesystem::path>& missed() { return missed_; }
   // Each NAME of a ../NAME in the text of an input's small files.
   const std::set<std::string>& names_above(const Input& input);
   // For Collector::remark(): what has been left out since the last call.
@@ -74,7 +74,7 @@ class InputLists {
   ResultLists& results_;
   std::map<char, std::string> left_out_;
   std::set<std::filesystem::path> meant_to_be_shared_;
-  UnnamedPlaces unnamed_;
+  std::set<std::filesystem::path> missed_;
   std::map<std::filesystem::path, bool> inputs_;
   std::map<std::tuple<std::string, Extent, std::string>, Input> lists_;
   std::map<const Input*, std::set<std::string>> names_above_;

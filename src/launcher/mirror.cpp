@@ -25,8 +25,8 @@ void make_folder_like(const fs::path& folder, fs::perms like) {
 
 }  // namespace
 
-Mirror::Mirror(fs::path work_dir, LargeInputs& large)
-    : work_dir_(std::move(work_dir)), large_(large) {}
+Mirror::Mirror(fs::path work_dir, LargeInputs& large, fs::path tripwires)
+    : work_dir_(std::move(work_dir)), large_(large), tripwires_(std::move(tripwires)) {}
 
 bool Mirror::has(const fs::path& path) const {
   std::error_code error;
@@ -110,7 +110,9 @@ void Mirror::place_dead_end(const study::DeadEnd& dead_end, bool is_tried_by_lis
       ::link(reach(work_dir_ / made.back().path).c_str(),
              reach(work_dir_ / dead_end.path).c_str()) == 0)
     return;
-  made.emplace_back(dead_end).make(work_dir_);
+  made.push_back(dead_end);
+  if (!tripwires_.empty()) made.back().tripwire = tripwires_ / std::to_string(made.size());
+  made.back().make(work_dir_);
 }
 
 study::UncopiedInputs Mirror::uncopied() const {

@@ -14,7 +14,8 @@ namespace quorra::launcher {
 // Its calls throw as those of LargeInputs do. `path` is relative to the work directory.
 class Mirror {
  public:
-  Mirror(std::filesystem::path work_dir, LargeInputs& large);
+  // `tripwires` is the folder that its dead ends lead through, or is empty.
+  Mirror(std::filesystem::path work_dir, LargeInputs& large, std::filesystem::path tripwires);
 
   struct Copy {
     const Input* input = nullptr;  // null if it is to be a dead end
@@ -43,7 +44,7 @@ class Mirror {
     return filled_.contains(folder) ? filled_.at(folder) : nullptr;
   }
 
-  std::filesystem::path side() const { return side_mirror_of(work_dir_); }
+  const std::filesystem::path& side() const { return side_; }
   std::filesystem::path full_path(const std::filesystem::path& path) const {
     return (work_dir_ / path).lexically_normal();
   }
@@ -65,7 +66,9 @@ class Mirror {
   void make_copies(size_t first);
 
   std::filesystem::path work_dir_;
+  std::filesystem::path side_ = side_mirror_of(work_dir_);
   LargeInputs& large_;
+  std::filesystem::path tripwires_;
   Budget named_ = {64 << 20, 64 << 20, 16ULL << 30};
   Budget neighbours_ = {1 << 20, 8 << 20, 1 << 30};
   Budget for_this_run_ = {UINT64_MAX, UINT64_MAX, 0};

@@ -8,12 +8,14 @@
 #include <sstream>
 
 #include "launcher/command_inputs.h"
+#include "launcher/tripwires.h"
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
 #include "platform/os/process.h"
 #include "study/directory/claim.h"
 #include "study/directory/entries.h"
+#include "study/directory/job_signals.h"
 #include "study/directory/saves.h"
 #include "study/directory/trust.h"
 
@@ -80,6 +82,19 @@ std::string guard(const fs::path& work_dir, const std::string& claim) {
       mark);
 }
 
+// A program that cannot be run is left for the scheduler to refuse.
+void put_under_watcher(JobSpec& spec, bool is_local) {
+  std::string& program = spec.command.front();
+  if (program.find('/') != program.npos) {
+    if (!is_executable(spec.work_dir / program)) return;
+  } else if (is_local) {  // it is sought on the launcher's PATH, and not on the job's
+    const fs::path found = find_program(program);
+    if (found.empty()) return;
+    program = found;
+  }
+  spec.command.insert(spec.command.begin(), {own_program(), study::kWatcherOption});
+}
+
 }  // namespace
 
 WorkDirs::WorkDirs(study::Study study, fs::path study_dir, Credentials credentials,
@@ -104,11 +119,10 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   study::Placeholders values = placeholders_for(id);
   if (study_.design.has_built_in("slot")) values["slot"] = std::to_string(slot);
   JobSpec spec = {.work_dir = work_dir(id), .log = work_dir(id) / kLogName};
-  if (!make_unsynced_folder(spec.work_dir.parent_path())) {
-    throw fs::filesystem_error("cannot create", spec.work_dir, {errno, std::generic_category()});
-  }
-  const fs::path side = spec.work_dir.parent_path() / side_mirror_of(spec.work_dir).filename();
+  const fs::path side = (spec.work_dir / side_mirror_of(spec.work_dir)).lexically_normal();
   for (const fs::path& folder : {spec.work_dir, side}) {
+    if (!make_unsynced_folder(folder.parent_path()))
+      throw fs::filesystem_error("cannot create", folder, {errno, std::generic_category()});
     if (prepared_.contains(spec.work_dir)) {
       fs::remove_all(reach(folder));
     } else {
@@ -123,8 +137,10 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
     values.emplace("restart_dir",
                    spec.environment[study::kRestartDirVariable] = restarts_->open(id, model));
   templates_.copy_into(spec.work_dir, values);
-  if (!study::shows_use_of_dead_ends(spec.work_dir)) lists_.unnamed().give_up_dead_ends();
-  Mirror mirror(spec.work_dir, large_);
+  // What this machine records of a link's use says nothing of what another will.
+  const bool is_local = study_.runs.scheduler == study::SchedulerKind::kLocal;
+  const bool needs_tripwires = !is_local || !study::shows_use_of_dead_ends(spec.work_dir);
+  Mirror mirror(spec.work_dir, large_, needs_tripwires ? new_place_for_tripwires() : "");
   // A stranger could lead a full path elsewhere, once the job is under way.
   spec.command = bring_inputs(study_, values, guarded_ ? "." : spec.work_dir, lists_, mirror);
   if (std::string& program = spec.command.front(); program == "quorra") {
@@ -141,7 +157,10 @@ JobSpec WorkDirs::prepare_in(uint32_t slot, JobId id) try {
   spec.environment["QUORRA_ATTEMPT"] = std::to_string(id.attempt);
   const uint32_t claim = study::claim_for(credentials_, id.run, id.attempt);
   spec.environment["QUORRA_CLAIM"] = std::to_string(claim);
-  study::note_uncopied_inputs(spec.work_dir, claim, mirror.uncopied());
+  const study::UncopiedInputs uncopied = mirror.uncopied();
+  study::note_uncopied_inputs(spec.work_dir, claim, uncopied);
+  if ((needs_tripwires && !uncopied.dead_ends.empty()) || runs_may_end_early())
+    put_under_watcher(spec, is_local);
   collector_.expect(id, mirror.placed());
   for (const auto& [kind, text] : lists_.take_left_out()) collector_.remark(id, kind, text);
   pass_on(flags_, id);
@@ -230,7 +249,7 @@ std::optional<std::string> WorkDirs::changed_input(JobId id) try {
   const auto fault =
       study::fault_in_inputs(work_dir(id), study::claim_for(credentials_, id.run, id.attempt));
   if (!fault) return std::nullopt;
-  for (const std::string& original : fault->missed) lists_.unnamed().note_missed(original);
+  for (const std::string& original : fault->missed) lists_.missed().insert(original);
   return fault->reason;
 } catch (const std::runtime_error&) {
   return std::nullopt;  // nor can the attempt count

@@ -83,4 +83,4 @@ def check_live(cluster: Cluster, planned_runs: int = 0) -> list[int]:
 
 def attempts_started(directory: Path) -> set[tuple[int, int]]:
     """Each (run, attempt) that the launcher has made a work directory for."""
-    return {(int(path.parent.name), int(path.name)) for path in directory.glob("runs/*/[0-9]*")}
+    return {(int(path.parent.name), int(path.name)) for path in directory.glob("runs/*/*")}

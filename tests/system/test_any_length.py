@@ -106,7 +106,7 @@ def test_a_solver_that_a_signal_has_stopped_is_no_short_run(make_cluster: MakeCl
     assert list(counted_runs(cluster)) == [0, 1, 3]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="handlers are wrapped at attach")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no watcher gets that signal")
 def test_nor_is_one_that_was_stopped_before_it_attached(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(SMALL).up()
     run_solver(cluster, 0, compile_solver("stoppable.cpp", cluster.home), "early", 15)

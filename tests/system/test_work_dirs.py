@@ -15,6 +15,7 @@ import pytest
 import quorra
 from support.cluster import Cluster, MakeCluster, wait_until
 from support.given_values import ONE_RANK, counted_runs
+from support.solvers import MPI_ENVIRONMENT
 
 # The test's lines set `value`. No run goes on from `meet()` until all have come to it.
 SOLVER = """
@@ -48,6 +49,16 @@ def assert_each_run_sent_its_number(cluster: Cluster) -> None:
     assert sent == {run: run for run in range(RUNS)}
 
 
+def give_scheduler(cluster: Cluster, request: pytest.FixtureRequest, scheduler: str) -> None:
+    if scheduler == "slurm":
+        cluster.revise({"runs": {"slurm": {"poll_interval": 0.5}}})
+        cluster.environment |= request.getfixturevalue("slurm").variables
+    if scheduler == "packed":
+        cluster.revise({"runs": {"packed": {"script": True}}})
+        (nodes := cluster.home / "nodes").write_text(f"{socket.gethostname()} 8\n")
+        cluster.environment |= MPI_ENVIRONMENT | {"QUORRA_NODEFILE": str(nodes)}
+
+
 APPENDS = """
 with open("case/input", "a") as file:
     print(run, file=file)
@@ -65,13 +76,7 @@ def test_runs_that_append_to_an_input_each_read_their_own(
 ) -> None:
     cluster = study_of(make_cluster, APPENDS, scheduler=scheduler)
     (cluster.home / "case/input").write_text("9\n")
-    if scheduler == "slurm":
-        cluster.revise({"runs": {"slurm": {"poll_interval": 0.5}}})
-        cluster.environment |= request.getfixturevalue("slurm").variables
-    if scheduler == "packed":
-        cluster.revise({"runs": {"packed": {"script": True}}})
-        (nodes := cluster.home / "nodes").write_text(f"{socket.gethostname()} 8\n")
-        cluster.environment["QUORRA_NODEFILE"] = str(nodes)
+    give_scheduler(cluster, request, scheduler)
     report = cluster.run().stdout
     assert_each_run_sent_its_number(cluster)
     found = {file.name: file.read_text() for file in (cluster.home / "case").glob("[!.]*")}
@@ -181,7 +186,7 @@ def test_runs_may_open_a_large_file_for_writing(make_cluster: MakeCluster, chang
     cluster.run()
     assert_each_run_sent_its_number(cluster)
     assert terrain.stat().st_mtime_ns == written
-    assert changes or not list(cluster.dir.glob("runs/*/.mirror-2")), "the copies take no room"
+    assert changes or not list(cluster.dir.glob("launcher/scripts/*-2")), "copies take no room"
 
 
 def launcher_of(cluster: Cluster) -> int:

@@ -9,6 +9,7 @@
 
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
+#include "study/directory/job_signals.h"
 
 namespace quorra::study {
 namespace {
@@ -25,6 +26,11 @@ bool examine(const fs::path& path, int flags, struct statx& status) {
   });
   if (!found && may_pass(errno)) throw FileError("examine", path, errno);
   return found;
+}
+
+bool set_time_of_access(const fs::path& link, time_t time) {
+  const std::array<timespec, 2> times = {{{.tv_sec = time}, {.tv_nsec = UTIME_OMIT}}};
+  return ::utimensat(AT_FDCWD, reach(link).c_str(), times.data(), AT_SYMLINK_NOFOLLOW) == 0;
 }
 
 std::string reason_for(const SharedInput& changed) {
@@ -61,16 +67,19 @@ bool SharedInput::has_changed(const fs::path& runs) const {
 }
 
 void DeadEnd::make(const fs::path& work_dir) const {
-  if (::symlink(kNowhere, reach(work_dir / path).c_str()) != 0)
+  const char* const target = tripwire.empty() ? kNowhere : tripwire.c_str();
+  if (::symlink(target, reach(work_dir / path).c_str()) != 0)
     throw FileError("create", work_dir / path, errno);
   watch(work_dir);
 }
 
 void DeadEnd::watch(const fs::path& work_dir) const {
-  const fs::path link = reach(work_dir / path);
-  const std::array<timespec, 2> never_read = {{{}, {.tv_nsec = UTIME_OMIT}}};
-  if (::utimensat(AT_FDCWD, link.c_str(), never_read.data(), AT_SYMLINK_NOFOLLOW) != 0)
-    throw FileError("create", work_dir / path, errno);
+  if (!set_time_of_access(work_dir / path, 0)) throw FileError("create", work_dir / path, errno);
+}
+
+void DeadEnd::mark_as_tried(const fs::path& work_dir) const {
+  if (!set_time_of_access(work_dir / path, std::time(nullptr)) && !shows_absence(errno))
+    throw FileError("mark", work_dir / path, errno);
 }
 
 // One that the run has moved or replaced may have been tried first.
@@ -86,6 +95,23 @@ bool shows_use_of_dead_ends(const fs::path& work_dir) {
   const bool shows = trial.was_tried(work_dir);
   ::unlink(reach(work_dir / trial.path).c_str());
   return shows;
+}
+
+Tripped record_tripped(const fs::path& work_dir, const std::vector<DeadEnd>& dead_ends) {
+  Tripped tripped = Tripped::kNone;
+  for (const DeadEnd& dead_end : dead_ends) {
+    if (dead_end.tripwire.empty()) continue;
+    struct statx status {};
+    if (!examine(dead_end.tripwire, AT_SYMLINK_NOFOLLOW, status)) return Tripped::kUnknown;
+    if (status.stx_atime.tv_sec == 0) continue;
+    dead_end.mark_as_tried(work_dir);
+    tripped = Tripped::kSome;
+  }
+  return tripped;
+}
+
+std::vector<DeadEnd> dead_ends_of(const fs::path& work_dir, uint32_t claim) {
+  return read_note(work_dir, claim).dead_ends;
 }
 
 void note_uncopied_inputs(const fs::path& work_dir, uint32_t claim, const UncopiedInputs& inputs) {
@@ -110,14 +136,30 @@ std::optional<InputFault> fault_in_inputs(const fs::path& work_dir, uint32_t cla
   return fault;
 }
 
+// Another rank can add only what its own machine's tripwires show.
+std::vector<DeadEnd> check_inputs_were_own(const fs::path& work_dir, uint32_t claim,
+                                           bool is_first_rank) {
+  if (!is_first_rank && !std::getenv(kWatcherVariable)) return {};
+  std::vector<DeadEnd> dead_ends = dead_ends_of(work_dir, claim);
+  const Tripped tripped = record_tripped(work_dir, dead_ends);
+  if (!is_first_rank && tripped != Tripped::kSome) return {};
+  if (const auto fault = fault_in_inputs(work_dir, claim)) throw UserError(fault->reason);
+  if (tripped == Tripped::kUnknown && !shows_use_of_dead_ends(work_dir)) {
+    throw UserError(
+        "it cannot see its job's files in /dev/shm, so nothing shows whether it missed an input "
+        "near its script.\n  Bind /dev/shm into its container. Or list the script in "
+        "runs.templates, or name it as {home}/... if the runs write nothing near it");
+  }
+  return dead_ends;
+}
+
 // One that cannot be replaced, as on a full disk, stays as it is.
-void open_dead_ends(const fs::path& work_dir, uint32_t claim) {
-  const DeadEnd draft = {".dead-end"};
-  const fs::path link = reach(work_dir / draft.path);
-  for (const DeadEnd& dead_end : read_note(work_dir, claim).dead_ends) {
+void open_dead_ends(const fs::path& work_dir, const std::vector<DeadEnd>& dead_ends) {
+  const fs::path link = reach(work_dir / ".dead-end");
+  for (const DeadEnd& dead_end : dead_ends) {
     if (!dead_end.is_in_its_place || ::symlink(dead_end.original.c_str(), link.c_str()) != 0)
       continue;
-    draft.watch(work_dir);
+    set_time_of_access(link, 0);
     ::rename(link.c_str(), reach(work_dir / dead_end.path).c_str());
   }
 }

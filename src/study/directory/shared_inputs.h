@@ -40,16 +40,25 @@ struct DeadEnd {
   std::string path;  // within the work directory
   std::string original;
   bool is_in_its_place = false;  // unlike a folder, or one that stands for a whole series
-  QUORRA_FIELDS(path, original, is_in_its_place)
+  // If not empty, a second link that it leads through. The job's watcher makes that in its
+  // machine's memory, where times of access are always kept.
+  std::string tripwire;
+  QUORRA_FIELDS(path, original, is_in_its_place, tripwire)
 
   // These throw FileError.
   void make(const std::filesystem::path& work_dir) const;
   void watch(const std::filesystem::path& work_dir) const;
+  void mark_as_tried(const std::filesystem::path& work_dir) const;
   bool was_tried(const std::filesystem::path& work_dir) const;
 };
 
 // Not under noatime, nor on most network file systems. Throws FileError.
 bool shows_use_of_dead_ends(const std::filesystem::path& work_dir);
+
+enum class Tripped : uint8_t { kNone, kSome, kUnknown };
+// Marks those whose tripwires on this machine have been used. Throws FileError.
+Tripped record_tripped(const std::filesystem::path& work_dir,
+                       const std::vector<DeadEnd>& dead_ends);
 
 struct UncopiedInputs {
   std::vector<SharedInput> shared;
@@ -67,11 +76,19 @@ struct InputFault {
 void note_uncopied_inputs(const std::filesystem::path& work_dir, uint32_t claim,
                           const UncopiedInputs& inputs);
 
+// The links come before the folders.
+std::vector<DeadEnd> dead_ends_of(const std::filesystem::path& work_dir, uint32_t claim);
+
 // Why the attempt must not count, if it has tried a dead end, or a shared input has changed.
 std::optional<InputFault> fault_in_inputs(const std::filesystem::path& work_dir, uint32_t claim);
 
+// For each MPI rank's finish. Throws UserError if the attempt must not count. The first rank is
+// given the dead ends.
+std::vector<DeadEnd> check_inputs_were_own(const std::filesystem::path& work_dir, uint32_t claim,
+                                           bool is_first_rank);
+
 // For an attempt that has sent all its values. Its dead ends now lead to the originals, so that
 // what it writes there afterwards is kept.
-void open_dead_ends(const std::filesystem::path& work_dir, uint32_t claim);
+void open_dead_ends(const std::filesystem::path& work_dir, const std::vector<DeadEnd>& dead_ends);
 
 }  // namespace quorra::study

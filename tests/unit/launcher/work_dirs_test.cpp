@@ -36,7 +36,9 @@ TEST_F(WorkDirsTest, PathsInTheCommandAreRelativeToTheStudyFile) {
   study_.runs.command = {"sh", "./solver", "--in=in.txt", "../tool", ".", "out.txt", "mesh"};
   const JobSpec spec = work_dirs().prepare({1, 1});
   const auto own = [&](const char* name) {
-    return (spec.work_dir.parent_path() / ".mirror-1" / folder_.relative_path() / name).string();
+    return (spec.work_dir / "../../../launcher/scripts/1-1" / folder_.relative_path() / name)
+        .lexically_normal()
+        .string();
   };
   EXPECT_THAT(spec.command, ElementsAre("sh", own("home/solver"), "--in=" + own("home/in.txt"),
                                         own("tool"), ".", "out.txt", "mesh"));

@@ -40,20 +40,22 @@ def _beginning_with(head: str) -> str:
     return "[^/]*".join(map(re.escape, _WILDCARD.split(re.sub(r"/(\./|/)+", "/", real))))
 
 
-def _files_below(path: Path, but: Path | None = None) -> Iterator[Path]:
+def _files_below(path: Path, but: tuple[Path, ...] = ()) -> Iterator[Path]:
     """It looks at no link, since that would be taken for the solver's use of a dead end."""
     yield from [path] if path.is_file() else ()
     with contextlib.suppress(OSError):
         for entry in list(os.scandir(path)):
             if not entry.is_dir(follow_symlinks=False):
                 yield Path(entry)
-            elif Path(entry) != but:
+            elif Path(entry) not in but:
                 yield from _files_below(Path(entry), but)
 
 
 def _mirror_of(work_dir: Path) -> Path:
     """Where the launcher puts the attempt's scripts and their neighbours."""
-    return work_dir.parent / f".mirror-{work_dir.name}"
+    beside = work_dir.parent / f".mirror-{work_dir.name}"  # if runs/ is a link
+    usual = work_dir / f"../../../launcher/scripts/{work_dir.parent.name}-{work_dir.name}"
+    return beside if beside.exists() else Path(os.path.normpath(usual))
 
 
 def own_folder_around(real: Path, work_dir: Path | None) -> Path | None:
@@ -145,7 +147,7 @@ class Afterwards(Ownership):
         text = re.sub("['\"]", "", " ".join([*self._launch["command"], *self._scripts]))
         paths = (one.replace("{home}", glob.escape(self._launch["home"])) for one in _words(text))
         fixed = {one for one in paths if one.startswith("/") and not _FILLED_IN.search(one)}
-        below = real.relative_to(self._work_dir.parent).parts[1:]
+        below = real.relative_to(own_folder_around(real, self._work_dir) or "/").parts
         files = (
             Path(one, *below[at:])
             for pattern in fixed
@@ -165,7 +167,7 @@ class Afterwards(Ownership):
         patterns = [_FILLED_IN.sub("*", str(one).replace("{home}/", "")) for one in names]
         patterns += map(glob.escape, os.listdir(self._work_dir))
         # The work directories, and so the file itself, may well be below one of these.
-        runs = self._work_dir.parents[1]
+        runs = self._work_dir.parents[1], mirror.parent
         found = {Path(home, it) for one in patterns for it in glob.glob(one, root_dir=home)}
         files = [it for one in found for it in _files_below(one.resolve(), but=runs)]
         files += ("/" / one.relative_to(mirror) for one in _files_below(mirror))

@@ -1,0 +1,49 @@
+# A watcher around each job
+
+## The problem
+
+Two wrong answers had one cause: the library learns of a job's doings too late, and the launcher is on another machine.
+
+- Where the file system does not record that a link was followed, [dead ends](work-directories.md#dead-ends) went unnoticed. So there were none, and runs [shared large places](bugs/a-place-that-no-script-names-is-shared.md).
+- A solver that [caught a signal as it started](bugs/a-signal-before-attach-makes-a-short-run.md) counted as a short run.
+
+## The design
+
+The launcher starts the command under `quorra --watch-job` if runs may end early. It does so too if there are dead ends, unless the scheduler is local and the file system records their use.
+The launcher's own mount says nothing of a compute node's.
+
+**Tripwires.** Each dead end leads through a second link, in a private folder of `/dev/shm`, which the watcher lays before the command starts. `finish`, and the watcher when the command ends, copy the fact of a use to the first link
+by setting its time of access outright, which `noatime` allows. From there on nothing is new. The listing of a folder is heard by inotify. The watchers of a node share the tripwires under `flock`, and the last
+removes them, with any that a killed watcher left. If the first rank finds neither tripwires nor a file system that records, its run is refused. The copying budget and the links to originals are gone.
+
+| Option | Verdict, by argument |
+|---|---|
+| Have the kernel refuse writes | Landlock and namespaces are missing on many clusters, and a script without `set -e` goes on with the old values. |
+| Ask the user | Nearly every study on NFS has a large folder within three levels, so all would be asked, and would learn to say yes. |
+| Lay the links from the batch script, and `exec` | Most scripts die of a missing input, and never reach `finish`. Nothing would be left to tell the launcher. |
+| A shell as the parent | It passes on no signal while it waits, and its background commands ignore SIGINT. |
+| **A process of ours as the parent** | Chosen. `quorra` must now run on the compute nodes. |
+
+**Signals.** The watcher blocks them all. It writes a mark in the work directory before it takes one that means stop, and `finish` looks first at what waits in the watcher, then for the mark. So a slow watcher loses no race.
+A signal for the watcher alone, as from `--signal=B:USR1`, must be passed on. One for the whole job must not be, since a second makes `mpirun` kill its ranks. A second process tells them apart: it passes on
+what it does not get itself within 0.2 s.
+
+Starting `true` took 63 ms under the watcher, and 4 ms without (medians of 30 alternating pairs, at a load of 130 on 32 cores; the worst were 347 and 20 ms).
+
+## What remains
+
+No NFS or Lustre was tried, only `noatime` mounts. In none of these cases is anything shared.
+
+- **A use that leaves no trace.** `find ../$name` examines the link without following it, on any file system. And a process that has neither tripwires nor a file system that records, but is not the first rank, goes unseen:
+  on the further nodes of an `sbatch` job, or in a container whose feed runs outside. If the script passes over the missing input in silence, [its run counts](bugs/a-dead-end-is-passed-over-unseen.md).
+  Real folders of dead ends would catch `find`, for a link to each entry of every crowded folder. That is untried.
+- A step that is killed outright, as by `MPI_Abort`, records nothing. Its run fails with "Not a directory" until the script names the place.
+- On a node without a watcher, a stranger who has read the folder's name on another node could make it. That would feed only a run which uses a place that nothing names.
+- **A signal that no watcher gets,** before the library has seen the handler. The kernel keeps no record of a signal that was handled, so only a tracer, or a replacement for `sigaction`, could know. The first shuts out debuggers.
+  The second needs `LD_PRELOAD` for Python, which a solver started by hand does not have. To the library, such a solver is one that stopped by its own clock and said that it had ended well.
+
+## Where the mirror lies
+
+As `runs/RUN/.mirror-ATTEMPT` it broke programs that take `runs/*/*` for the attempts, since Python's `Path.glob` lists hidden names. Any folder in `runs/` would. So it is `launcher/scripts/RUN-ATTEMPT`.
+If `runs` or `launcher` is a link, it stays beside the work directory: stand-ins are hard links, and a guarded job reaches its script by a relative path.
+A container that has only the work directory did not see a script in 0.4.0 either, unless that was a template, which still works. One that had the study file's folder now needs the study's directory.

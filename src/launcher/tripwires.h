@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+
+#include "platform/os/descriptor.h"
+#include "study/directory/shared_inputs.h"
+
+namespace quorra::launcher {
+
+// Where one attempt's tripwires are to be, on each of its machines. Nobody can foresee the name.
+std::filesystem::path new_place_for_tripwires();
+
+// Notices which dead ends a job tries on this machine, whatever file system they are on. The
+// attempt's other watchers here share the tripwires, and the last of them removes them.
+class Tripwires {
+ public:
+  // Throws std::runtime_error.
+  Tripwires(std::filesystem::path work_dir, uint32_t claim);
+  Tripwires(const Tripwires&) = delete;
+  // Records what was tried, for the launcher.
+  ~Tripwires();
+
+  // When this can be read, call the next. It may be negative.
+  int listings() const { return listings_.get(); }
+  void record_listings() const;
+
+ private:
+  void lay(const std::filesystem::path& place);
+
+  std::filesystem::path work_dir_;
+  std::vector<study::DeadEnd> dead_ends_;
+  Descriptor held_;
+  Descriptor listings_;
+  std::map<int, const study::DeadEnd*> folders_;
+};
+
+}  // namespace quorra::launcher

@@ -1,0 +1,88 @@
+"""The process around a job's command. See journal/job-watcher.md."""
+
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from support.cluster import QUORRA, TIMEOUT_S, MakeCluster
+from system.test_work_dirs import give_scheduler
+
+# Run 0 is told to stop as it starts. Both end after one step.
+STOPPED_EARLY = """
+import os, signal, subprocess, time, quorra
+told, watcher = [], os.getppid()
+signal.signal(signal.SIGTERM, lambda *_: told.append(1))
+if os.environ["QUORRA_RUN"] == "0":
+    {order}
+    while not told:
+        time.sleep(0.01)
+try:
+    with quorra.attach([0, 1]) as run:
+        run.send("depth", 0, [1, 1])
+finally:
+    os.kill(watcher, signal.SIGCONT)
+"""
+TO_ALL = "os.killpg(0, signal.SIGTERM)"
+PAUSE_WATCHER = """os.kill(watcher, signal.SIGSTOP)
+    while "stopped" not in open(f"/proc/{watcher}/status").read(): pass
+    """
+BY_SLURM = "subprocess.run(['scancel', '--batch', '--signal=TERM', os.environ['SLURM_JOB_ID']])"
+
+
+@pytest.mark.parametrize(
+    ("scheduler", "order"),
+    [("local", PAUSE_WATCHER + TO_ALL), ("packed", TO_ALL), ("slurm", BY_SLURM)],
+    ids=["slow watcher", "packed", "slurm"],
+)
+def test_a_job_that_was_stopped_before_it_attached_is_no_short_run(
+    make_cluster: MakeCluster, request: pytest.FixtureRequest, scheduler: str, order: str
+) -> None:
+    command = [sys.executable, "solver.py"]
+    runs = {"count": 2, "max_attempts": 1, "scheduler": scheduler, "command": command}
+    fields = {"depth": {"after_end": 0}}
+    cluster = make_cluster({"cells": 2, "steps": 4, "fields": fields, "runs": runs})
+    (cluster.home / "solver.py").write_text(STOPPED_EARLY.format(order=order))
+    give_scheduler(cluster, request, scheduler)
+    assert "1 of 2 runs counted" in cluster.run(check=False).stdout
+    assert "after signal 15" in (cluster.dir / "runs/0/1/solver.log").read_text()
+
+
+# Real-time signals are queued, and passed on in order, so a second of the first would show.
+COUNTS_SIGNALS = """
+import os, signal, sys
+both = [signal.SIGRTMIN, signal.SIGRTMIN + 1]
+signal.pthread_sigmask(signal.SIG_BLOCK, both)
+os.killpg(0, both[0])
+os.kill(os.getppid(), both[1])
+os.write(int(sys.argv[1]), bytes(both.index(signal.sigwait(both)) for _ in both))
+"""
+
+
+def test_the_command_has_its_descriptors_and_gets_each_signal_once(tmp_path: Path) -> None:
+    with open(tmp_path / "signals", "wb") as file:
+        command = [
+            str(QUORRA),
+            "--watch-job",
+            sys.executable,
+            "-c",
+            COUNTS_SIGNALS,
+            str(file.fileno()),
+        ]
+        subprocess.run(
+            command,
+            cwd=tmp_path,
+            pass_fds=[file.fileno()],
+            start_new_session=True,
+            timeout=TIMEOUT_S,
+        )
+    assert list((tmp_path / "signals").read_bytes()) == [0, 1]
+
+
+@pytest.mark.parametrize(("line", "code"), [("exit 3", 3), ("kill $$", -signal.SIGTERM)])
+def test_it_ends_as_the_command_does(tmp_path: Path, line: str, code: int) -> None:
+    assert (
+        subprocess.run([QUORRA, "--watch-job", "sh", "-c", line], cwd=tmp_path).returncode == code
+    )
