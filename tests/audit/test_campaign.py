@@ -3,6 +3,7 @@
 import json
 import pickle
 import shutil
+from pathlib import Path
 
 import pytest
 
@@ -86,3 +87,20 @@ def test_a_restored_study_keeps_its_promises_and_a_false_record_does_not(tmp_pat
         (false / "solvers.jsonl").write_text("".join(f"{json.dumps(e)}\n" for e in record.events))
         (false / "answers.pickle").write_bytes(b"".join(map(pickle.dumps, record.answers)))
         assert {*rows.split()} <= {violation.split()[0] for violation in check(false)[0]}
+
+
+def test_weighted_scenarios_of_long_runs_are_right_and_other_weights_are_not(
+    tmp_path: Path,
+) -> None:
+    if why_not_isolated():
+        pytest.skip(why_not_isolated())
+    home, options = tmp_path / "lab", "seconds=0.5,count=80,scenarios=2,weighted=1,long_runs=1"
+    assert play_apart(home, "2,1,1", options, "finish", timeout=280).returncode == 0
+    counts = check(home)[1]
+    assert counts["resumed"] and counts["spilled"] and counts["weighted answers"]
+
+    facts = json.loads((home / "facts.json").read_text())
+    (true,) = facts["weights"]
+    for rows, change in ("D93", {"until": 0}), ("D93 D94", {"rates": [1 / 64] * 40}):
+        (home / "facts.json").write_text(json.dumps(facts | {"weights": [true | change]}))
+        assert {*rows.split()} <= {violation.split()[0] for violation in check(home)[0]}

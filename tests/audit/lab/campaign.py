@@ -92,6 +92,16 @@ STUDIES = {
         storm:20:y blackout leaders_lost:2 power:any:old one_rank_is_slow""",
     "elections": """16,16,16 seconds=30,cells=3000,concurrency=300,count=1500
         one_election one_election:cut one_election""",
+    "twins": "2,2,2 seconds=20,concurrency=60,count=500 twins_as_leaders_die",
+    "relays": "2,2,2 seconds=3,count=200 calls_are_swallowed calls_are_swallowed:rank",
+    "weights": """2,1,1 seconds=2,count=400,weighted=1 reweighted export_in_a_storm leader_wakes
+        reweighted:1 stop_and_resume:power""",
+    "scenarios": """2,2,2 seconds=1,count=600,scenarios=3,trend=1 storm:15:y power:leader:empty
+        export_in_a_storm blackout:old host_joins bits_flip""",
+    "long-runs": """2,1,1 seconds=3,count=250,long_runs=1 storm:15:y launcher_killed blackout:old
+        launchers_host_loses_power stop_and_resume again_and_again:kill""",
+    "all-together": """2,2,2 seconds=2,count=500,scenarios=2,weighted=1,long_runs=1,alike=1
+        storm:15:y reweighted:2 disks_lost restored host_gone""",
     "leader-cut-off": """2,2,2 seconds=3,count=300 cut:leader:client cut:leader:servers
         cut:leader:all:in cut:leader:all:out leader_cannot_call leaders_api_is_shut
         leader_wakes:whole""",

@@ -44,6 +44,28 @@ def sent(nonces, field, steps, cells):
     return np.choose(np.broadcast_to(cells // 24 % 6, u.shape), kinds)
 
 
+def weighted(name: str, values: Any, rates: Any, missing: float = 0) -> Any:
+    """As docs/guide/hazard-maps.md defines it, if the `missing` rate were above every value."""
+    kind, _, number = name.partition(":")
+    if kind in ("mean", "sd"):
+        mean = np.average(values, 0, rates)
+        return mean if kind == "mean" else np.average((values - mean) ** 2, 0, rates) ** 0.5
+    if kind in ("exceed", "rate"):
+        share = np.average(values > float(number), 0, rates)
+        return share if kind == "exceed" else share * rates.sum() + missing
+    if kind in ("min", "max"):
+        return getattr(values, kind)(0)
+    order = np.argsort(-values if kind == "level" else values, 0)
+    sums = np.cumsum(rates[order], 0)
+    if kind == "level" and missing * int(number) >= 1:
+        return np.inf
+    reached = (
+        (sums + missing) * int(number) >= 1 if number else sums * 100 >= int(kind[1:]) * sums[-1]
+    )
+    found = np.take_along_axis(np.take_along_axis(values, order, 0), reached.argmax(0)[None], 0)[0]
+    return np.where(reached[-1], found, np.nan)
+
+
 def unframe(text):
     end = 4 + struct.unpack_from("<I", text)[0]
     head = json.loads(text[4:end])
@@ -62,7 +84,8 @@ class Checker:
         self.study, self.finished, self.file = facts["study"], facts["finished"], facts["maps"]
         self.frozen, self.pages = facts["frozen"], facts["pages"]
         self.may_crash, self.table = facts["may_crash"], facts["table"]
-        self.upgraded_at = facts["upgraded_at"]
+        self.upgraded_at, self.weights = facts["upgraded_at"], facts["weights"]
+        self.scenarios = len(self.study.get("scenarios", [0]))
         lines = (home / "solvers.jsonl").read_text().split("\n")[:-1]
         self.events = [json.loads(line[line.rindex('{"kind"') :]) for line in lines]
         self.answers: list[Any] = []
@@ -126,6 +149,9 @@ class Checker:
             self.need(due == self.epochs.keys() & runs, "D1 counted from its epoch", what)
             if kind == "maps":
                 self.check_form(field, query, head, array, what)
+            if self.weights:
+                until = self.version(head["withdrawn"])["until"]
+                self.need(began < until, "D93 no earlier weights", f"{what}, since {until}")
             if "epoch" in query:
                 self.need(int(query["epoch"]) == epoch, "D9 pinned epoch", what)
             else:
@@ -180,7 +206,8 @@ class Checker:
         shape = len(names), 4, len(steps), len(self.cells(query))
         asked = (head["statistics"], head["steps"], array.shape) == (names, steps, shape)
         self.need(asked, "D11 answers are complete", what)
-        self.need(head["runs"] > 0 or np.isnan(array), "D31 no runs gives NaN", what)
+        unsummed = [not name.startswith(("rate", "level")) for name in head["statistics"]]
+        self.need(head["runs"] > 0 or np.isnan(array[unsummed]), "D31 no runs gives NaN", what)
 
     def check_page(self, lengths, caption, listed, figures):
         """It shows step 1 of the gauge in cell 3, from the highest percentile down."""
@@ -261,6 +288,7 @@ class Checker:
         finishers = collections.defaultdict(list)
         admitted: collections.Counter[Any] = collections.Counter()
         inflows: dict[int, float] = {}
+        left = {e["nonce"] for e in self.events if e["kind"] == "left"}
         for e in self.events:
             same_input = inflows.setdefault(e["run"], e["inflow"]) == e["inflow"]
             self.need(same_input, "D54 same parameters", e)
@@ -284,7 +312,8 @@ class Checker:
                 )
                 if ended and ended["state"] == "fenced" and e["plan"] in ("honest", "unbuffered"):
                     why = f"counts={ended['counts']}: {ended['reason'][:70]}"
-                    self.counts[f"{e['plan']} attempt lost, {why}"] += 1
+                    plan = "continued" if e["nonce"] in left else e["plan"]
+                    self.counts[f"{plan} attempt lost, {why}"] += 1
                     meant = e["nonce"] in self.frozen or ended["reason"] == "it was cancelled"
                     fair = meant or not ended["counts"]
                     self.need(fair or not self.finished, "D52 a sound attempt was blamed", ended)
@@ -294,6 +323,7 @@ class Checker:
         for e in outcomes.values():
             if not e["status"]:
                 self.counts["acknowledged"] += 1
+                self.counts.update(resumed=bool(e["heir_of"]), spilled=e["spills"])
                 a = counted.get(e["run"], {})
                 same = (a.get("attempt"), a.get("epoch")) == (e["attempt"], e["epoch"])
                 self.need(
@@ -314,7 +344,8 @@ class Checker:
             if candidates:
                 nonces.append(max(candidates, key=lambda nonce: nonce in outcomes))
                 self.manifest.append(run)
-        self.nonces = np.array(nonces, U)
+        sources = {e["nonce"]: e["heir_of"] or e["nonce"] for e in self.events}
+        self.nonces = np.array([sources[nonce] for nonce in nonces], U)
         self.counts["attempts"], self.counts["runs"] = len(ends), len(manifest)
         if self.finished:
             self.need(
@@ -342,6 +373,43 @@ class Checker:
             values = sent(nonces, field, np.array(steps), cells)
         return values if spec.get("precision") == "float64" else values.astype("f4").astype(float)
 
+    def chosen(self, query: dict[str, str], runs: int) -> Any:
+        """Which of the manifest's runs are of the scenario, whose name is like s1."""
+        return np.array(self.manifest[:runs]) % self.scenarios == int(
+            query.get("scenario", "s0")[1:]
+        )
+
+    def version(self, withdrawn: list[int]) -> dict[str, Any]:
+        return next((each for each in self.weights if each["withdrawn"] == withdrawn), {"until": 0})
+
+    def sample(self, field: str, query: dict[str, str], head: dict[str, Any], values: Any) -> Any:
+        """An answer's values; and if it is weighted, their rates and the missing rate."""
+        ids, taken = np.array(self.manifest[: len(values)]), self.chosen(query, len(values))
+        spec = self.study["fields"][field]
+        sound = ~np.isin(ids, head.get("withdrawn", []))
+        if "compare_with" in query:
+            places = {run: place for place, run in enumerate(ids) if sound[place]}
+            partners = np.array([places.get(run - run % self.scenarios, -1) for run in ids])
+            kept = values.astype(spec.get("precision", "float32"))
+            values, taken = (kept - kept[partners]).astype(float), taken & (partners >= 0)
+            self.counts["paired changes"] += 1
+        if not (self.weights and "keep_values" in spec):
+            return values[taken], None, 0
+        table = np.array(self.version(head["withdrawn"])["rates"])
+        rates = table[ids // self.scenarios] * (taken & sound)
+        return values[rates > 0], rates[rates > 0], table.sum() - rates.sum()
+
+    def check_weighted(self, names: list[str], array: Any, sample: Any, what: str) -> None:
+        values, rates, missing = sample
+        self.counts["weighted answers"] += 1
+        for name, planes in zip(names, array):
+            slack = 1e-5 * name.startswith(("mean", "sd", "exceed", "rate"))
+            same = np.isclose(planes[0], weighted(name, values, rates), slack, slack, True)
+            self.need(same, "D93 weighted maps", f"{name} of {what}")
+            if name.startswith(("level", "rate")):
+                upper = weighted(name, values, rates, missing)
+                self.need(np.isclose(planes[2], upper, slack, 0, True), "D94 missing rate", what)
+
     def cells(self, query):
         return np.arange(*map(int, query.get("cells", str(self.study["cells"])).split(":")))
 
@@ -356,14 +424,16 @@ class Checker:
 
         kind = "f8" if self.study["fields"][field].get("precision") == "float64" else "f4"
         values = self.truth(field, runs, None, np.array([g["cell"] for g in head["gauges"]]))
-        for index, gauge in enumerate(head["gauges"]):
+        listed = values[self.chosen(query, runs)]
+        values, rates, _ = self.sample(field, query, head, values)
+        rates = np.ones(len(values)) if rates is None else rates
+        for index, gauge in enumerate(head["gauges"] if len(values) else []):
             self.need(
-                numbers(gauge["values"]).astype(kind) == values[:, :, index].T,
+                numbers(gauge["values"]).astype(kind) == listed[:, :, index].T,
                 "D31 exact statistics",
                 what,
             )
-            places = [math.ceil(p * runs / 100) - 1 for p in head["percentiles"]]
-            exact = np.sort(values[:, :, index], 0)[places]
+            exact = [weighted(f"p{p:g}", values[:, :, index], rates) for p in head["percentiles"]]
             self.need(
                 numbers(gauge["quantiles"]).astype(kind) == exact, "D31 exact statistics", what
             )
@@ -375,12 +445,23 @@ class Checker:
         for first in range(0, len(cells), 1000):
             part = slice(first, first + 1000)
             values = self.truth(field, runs, head["steps"], cells[part])
-            self.check_statistics(head["statistics"], array[..., part], values, what)
-            if exact:
-                self.check_exact(field, head["statistics"], array[..., part], values, what)
+            values, rates, missing = sample = self.sample(field, query, head, values)
+            if rates is not None:
+                totals = head["counted_rate"], head["missing_rate"]
+                self.need(totals == (rates.sum(), missing), "D94 missing rate", what)
+            if not len(values):
+                shown = [not name.startswith("rate") for name in head["statistics"]]
+                self.need(np.isnan(array[shown, 0]), "D31 no runs gives NaN", what)
+            elif rates is not None:
+                self.check_weighted(head["statistics"], array[..., part], sample, what)
+            else:
+                self.check_statistics(head["statistics"], array[..., part], values, what)
+                if exact:
+                    self.check_exact(field, head["statistics"], array[..., part], values, what)
+        choice = query.get("scenario"), "compare_with" in query, *head.get("withdrawn", [])
         for s, step in enumerate(head["steps"]):
             for c in range(0, len(cells), 9):
-                key = field, exact, head["epoch"], step, cells[c]
+                key = field, exact, choice, head["epoch"], step, cells[c]
                 bits = array[:, :, s, c].tobytes()
                 self.counts["series read twice"] += key in self.bits
                 self.need(self.bits.setdefault(key, bits) == bits, "D10 same bits", what)
@@ -473,12 +554,20 @@ class Checker:
                 planes = [
                     read(field + suffix) for suffix in ("", "_lower", "_upper", "_rank_error")
                 ]
-                names = [f"p{p:.0f}" for p in file["percentile"][:]]
-                self.check_statistics(names, np.stack(planes, 1), values, f"{field} in {path}")
+                names, what = [f"p{p:.0f}" for p in file["percentile"][:]], f"{field} in {path}"
+                head = {"withdrawn": list(file.variables.get("withdrawn_run", [])[:])}
+                if self.weights and path == self.file:
+                    last = self.weights[-1]["withdrawn"]
+                    self.need(head["withdrawn"] == last, "D93 no earlier weights", what)
+                for number, maps in enumerate(np.split(np.stack(planes, 1), self.scenarios)):
+                    sample = self.sample(field, {"scenario": f"s{number}"}, head, values)
+                    if sample[1] is not None:
+                        self.check_weighted(names, maps, sample, what)
+                        continue
+                    self.check_statistics(names, maps, sample[0], what)
+                    if spec.get("keep_values"):
+                        self.check_exact(field, names, maps, sample[0], what)
                 if spec.get("keep_values"):
-                    self.check_exact(
-                        field, names, np.stack(planes, 1), values, f"{field} in {path}"
-                    )
                     self.need(
                         read(f"{field}_values") == values, "D34 kept values", f"{field} in {path}"
                     )

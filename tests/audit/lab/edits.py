@@ -1,7 +1,6 @@
 """Changes of a study's file, table, model or release while nodes fail. Each is like a fault."""
 
 import json
-import os
 import random
 import re
 import shutil
@@ -12,7 +11,7 @@ from time import sleep
 
 from audit.lab import machines, people
 from audit.lab.check import inputs_seen
-from audit.lab.faults import pick, reboot, rest
+from audit.lab.faults import reboot, rest
 from audit.lab.lab import Host, Lab, now, send
 from audit.lab.probes import require
 from support.cluster import BUILD
@@ -150,6 +149,29 @@ def table_edited(lab: Lab, more: str = "60") -> None:
     require(listed == rows[: count + int(more)], "D72: the runs have another table's rows")
 
 
+# The weights. This needs weighted=1.
+
+
+def reweighted(lab: Lab, rounds: str = "3") -> None:
+    """Counted runs are withdrawn too, in storms. Then a host goes back, and etcd forgets."""
+    stale = random.choice(lab.hosts)
+    stale.snapshot()
+    for _ in range(int(rounds)):
+        counted = json.loads(lab.insist("snapshot", 120))["manifest"]
+        lab.draw_weights(sorted(random.sample(counted, len(lab.weights))))
+        with ThreadPoolExecutor(1) as pool:
+            raging = pool.submit(machines.storm, lab, 5)
+            sleep(random.uniform(0, 3))
+            people.confirmed(lab, "reweight", lab.file)
+            lab.weights[-2]["until"] = now()
+            raging.result()
+        machines.leaders_lost(lab, 1)
+        lab.goes_on("the new weights", 90)
+    lab.healthy()
+    restart_under(lab, stale)
+    machines.etcd_forgets(lab)
+
+
 # The model. This needs project=1 too.
 
 
@@ -240,28 +262,3 @@ def restored_across(lab: Lab, change: str = "replicas") -> None:
 
     people.restored(lab, make_change, lambda: lab.revise({"server": {"replicas": before}}))
     copies_number(lab)
-
-
-# Crowds
-
-
-def one_election(lab: Lab, how: str = "killed", seconds: str = "40") -> None:
-    """The leader is killed, or cut off from the solvers. The next one stays, and no run is lost."""
-
-    def elected() -> int:
-        logs = [log for host in lab.hosts for log in host.dir.glob("logs/coordinator*")]
-        return sum(log.read_text().count(" I elected\n") for log in logs)
-
-    host, before = pick(lab, "leader"), elected()
-    cursor, since = json.loads(lab.insist("attempts?cursor=0"))["cursor"], now()
-    host.signal(SIGKILL, "coordinator") if how == "killed" else lab.cut([host], [lab.client])
-    lab.goes_on(f"the leader was {how}")
-    sleep(max(0, since + float(seconds) - now()))
-    elections = elected() - before
-    ended = json.loads(lab.insist(f"attempts?cursor={cursor}"))["ended"]
-    lab.heal()
-    honest = {(e["run"], e["attempt"]) for e in lab.events() if e["plan"] == "honest"}
-    lost = [a for a in ended if a["state"] == "fenced" and (a["run"], a["attempt"]) in honest]
-    lab.say(f"{elections} elections, {len(ended)} attempts ended, load {os.getloadavg()[0]:.0f}")
-    require(elections == 1, f"D78: {elections} elections")
-    require(not lost, f"D78: {len(lost)} sound attempts were lost, such as {lost[:1]}")

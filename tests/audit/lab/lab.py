@@ -308,6 +308,7 @@ class Lab:
         project=False,
         earlier=False,
         fickle=False,
+        weighted=False,
     ):
         self.fickle, self.has_been_earlier = fickle, earlier
         self.home, self.began, self.data_dir, self.disk = Path(home), now(), data_dir, disk
@@ -355,6 +356,9 @@ class Lab:
         self.table: list[float] = []
         if project:
             self.make_project(command)
+        self.weights: list[dict[str, Any]] = []  # each version of them
+        if weighted:
+            self.draw_weights([])
         self.client, self.count = Host(self, 0, disk), 0
         self.hosts: list[Host] = []
         first = self.new_host()
@@ -409,6 +413,21 @@ class Lab:
     def write_table(self, inflows: list[float]) -> None:
         self.table = inflows
         (self.file.parent / "cases.csv").write_text("\n".join(map(str, ["inflow", *inflows, ""])))
+
+    def draw_weights(self, withdrawn: list[int]) -> None:
+        """Their sums are exact in any order. No two versions may withdraw the same runs."""
+        draws = self.study["runs"]["count"] // len(self.study.get("scenarios", [0]))
+        rates = [random.choice([0, 1, 2, 7, 40, 300]) / 4096 for _ in range(draws)]
+        (self.file.parent / "rates.csv").write_text("\n".join(map(str, ["rate", *rates, ""])))
+        fields: dict[str, Any] = {
+            name: {"sensitivity": None, "tolerance": None}
+            if "keep_values" in spec
+            else {"weighted": False}
+            for name, spec in self.study["fields"].items()
+        }
+        weights = {"table": "rates.csv", "columns": ["rate"], "withdrawn": withdrawn}
+        self.revise({"weights": weights, "return_periods": [10], "fields": fields})
+        self.weights.append({"rates": rates, "withdrawn": withdrawn, "until": float("inf")})
 
     def write_model(self, version: int) -> None:
         self.model = version
@@ -598,7 +617,7 @@ class Lab:
         where = f"cells={random.randrange(7)}:{cells}:{max(7, cells // 150)}"
         kind = random.random()
         if kind < 0.15:
-            return f"gauges/{field}?values=true{at}"
+            return f"gauges/{field}?values=true{at}{random.choice(self.scenarios())}"
         if kind < 0.35 and spec.get("keep_values"):
             return f"values/{field}?cells={random.randrange(7)}:{cells}:{cells // 25}{at}"
         step = random.randrange(1 if "derive" in spec else spec.get("steps", self.study["steps"]))
@@ -607,11 +626,18 @@ class Lab:
         if kind > 0.95:
             return f"manifest?first={random.randint(0, epoch or 0)}{at}"
         named = "&manifest=digest" if kind > 0.8 else ""
-        return self.map_route(field) + f"&{where}&steps={step}{at}{named}"
+        chosen = random.choice(self.scenarios())
+        if chosen > "&scenario=s0" and spec.get("keep_values") and random.random() < 0.4:
+            chosen += "&compare_with=s0"
+        return self.map_route(field) + f"&{where}&steps={step}{at}{named}{chosen}"
+
+    def scenarios(self) -> list[str]:
+        return [f"&scenario={name}" for name in self.study.get("scenarios", [])] or [""]
 
     def map_route(self, field):
         spec = self.study["fields"][field]
         more = ",mean,sd" if spec.get("moments") or spec.get("sensitivity") else ""
+        more += ",level:10,rate:0.5" if self.weights and spec.get("keep_values") else ""
         return (
             f"maps/{field}?statistics=p1,p5,p50,p95,p99,p33,min,max,exceed:0.5{more}"
             "&planes=estimate,lower,upper,rank_error"
@@ -748,7 +774,11 @@ class Lab:
 
     def read_everything(self):
         epoch, cells = json.loads(self.insist("snapshot"))["epoch"], self.study["cells"]
-        routes = [self.map_route(field) + f"&epoch={epoch}" for field in self.study["fields"]]
+        routes = [
+            self.map_route(field) + f"&epoch={epoch}{chosen}"
+            for field in self.study["fields"]
+            for chosen in self.scenarios()
+        ]
         routes += [
             f"values/{field}?epoch={epoch}&cells=0:{cells}:{cells // 500 + 1}"
             for field, spec in self.study["fields"].items()
@@ -779,7 +809,7 @@ class Lab:
         finished = bool(self.launcher) and self.launcher.poll() == 0
         facts = {"study": self.study, "finished": finished, "maps": str(self.home / "maps.nc")}
         facts |= {"frozen": self.frozen, "pages": self.pages, "may_crash": self.may_crash}
-        facts |= {"table": self.table, "upgraded_at": self.upgraded_at}
+        facts |= {"table": self.table, "upgraded_at": self.upgraded_at, "weights": self.weights}
         sh("cp", self.client.dir / "maps.nc", self.home, check=False)
         (self.home / "facts.json").write_text(json.dumps(facts))
         for host in self.everyone:

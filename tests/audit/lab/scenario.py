@@ -22,7 +22,18 @@ from typing import Any, Iterator
 
 import pytest
 
-from audit.lab import clients, edits, faults, machines, people, probes, shortages, stored, timings
+from audit.lab import (
+    clients,
+    crowds,
+    edits,
+    faults,
+    machines,
+    people,
+    probes,
+    shortages,
+    stored,
+    timings,
+)
 from audit.lab.check import check
 from audit.lab.lab import STUDY, Broken, Lab, merged, sh
 from audit.rig.rig import why_not_isolated
@@ -68,7 +79,7 @@ def make_lab(home: Path, ranks: str, options: str) -> Lab:
         return {key: server.pop(key) for key in keys if key in server}
 
     own = take("shared", "data_dir", "seconds", "failing_calls", "worn_disks", "project", "earlier")
-    own |= take("fickle")
+    own |= take("fickle", "weighted")
     runs = take("client_memory", "concurrency", "count", "max_attempts")
     if "count" in runs:
         runs["stop_at"] = None
@@ -83,6 +94,10 @@ def make_lab(home: Path, ranks: str, options: str) -> Lab:
     if share := server.pop("wet_share", 0):
         for name in merged(STUDY, changes)["fields"]:
             fields.setdefault(name, {})["wet_share"] = share
+    if server.pop("long_runs", False):
+        runs |= {"continue_codes": [75], "environment": {"LONG_RUNS": "1"}}
+    if count := server.pop("scenarios", 0):
+        changes["scenarios"] = {f"s{number}": {"levee": number} for number in range(count)}
     if server.pop("packed", False):
         runs["scheduler"] = "packed"
     if server.pop("plain", False):
@@ -98,7 +113,7 @@ def make_lab(home: Path, ranks: str, options: str) -> Lab:
     return Lab(home, [int(count) for count in ranks.split(",")], changes, **own)
 
 
-MODULES = clients, edits, faults, machines, people, probes, shortages, stored, timings
+MODULES = clients, crowds, edits, faults, machines, people, probes, shortages, stored, timings
 FAULTS = {name: value for module in MODULES for name, value in vars(module).items()}
 # Any three hosts with two replicas, and directories of their own, are promised to get over these.
 TOLERATED = """cut:any cut:leader:servers cut:any:all:in cut:any:all:out leaders_lost leader_wakes

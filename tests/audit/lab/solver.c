@@ -1,7 +1,8 @@
 /* One attempt at $QUORRA_RUN, by 1 to 7 ranks, which threads play: solver RECORD SETTINGS.
  * SETTINGS is a file with three numbers: the seconds that a run takes, the share of attempts that
  * misbehave, and the $INFLOW above which all give up. Every process sends values of its own, which
- * check.py can work out again from its nonce. */
+ * check.py can work out again from its nonce. With $LONG_RUNS, half of them spill, and half save
+ * after each step. One that resumes goes on with the values of the one that saved. */
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <fenv.h>
@@ -20,7 +21,10 @@
 static const char* kPlans[] = {"honest", "dies", "abandons", "dies-finishing", "unbuffered"};
 enum { HONEST, DIES, ABANDONS, DIES_FINISHING, UNBUFFERED };
 static int size, plan, record, result;
-static uint64_t nonce;
+enum { CONTINUE_ME = 75 };
+static int saves, spills;
+static long checkpoint = -1;   /* the step after which it resumes */
+static uint64_t nonce, source; /* the second is the nonce of the values */
 static double seconds, misbehaving, fails_above;
 static int statuses[7];
 static char messages[7][200];
@@ -38,10 +42,10 @@ static uint64_t mix(uint64_t x) {
 
 /* Cells come in stretches of 24 that are alike, so that some tiles are constant. */
 static double value(int field, int64_t step, int64_t cell) {
-  const uint64_t bits = mix(nonce ^ mix(((uint64_t)field << 56) + ((uint64_t)step << 32) + cell));
+  const uint64_t bits = mix(source ^ mix(((uint64_t)field << 56) + ((uint64_t)step << 32) + cell));
   const double u = (double)(bits >> 11) / 9007199254740992.0;
   if (plan == DIES || plan == ABANDONS) return u < 0.5 ? -1e6 : 1e6;
-  if (field == 'f') return (double)(nonce >> 48) / 32768 + u / 16;
+  if (field == 'f') return (double)(source >> 48) / 32768 + u / 16;
   switch (cell / 24 % 6) {
     case 0:
       return u;
@@ -68,9 +72,11 @@ static void note(const char* kind, quorra_run* run, int status) {
   const int length = snprintf(
       line, sizeof line,
       "{\"kind\":\"%s\",\"at\":%ld.%09ld,\"nonce\":%lu,\"run\":%s,\"attempt\":%ld,\"plan\":\"%s\","
+      "\"heir_of\":%lu,\"spills\":%d,"
       "\"pid\":%d,\"inflow\":%s,\"ranks\":%d,\"status\":%d,\"epoch\":%ld,\"error\":\"%s\"}\n",
       kind, now.tv_sec, now.tv_nsec, nonce, getenv("QUORRA_RUN"), run ? quorra_attempt(run) : 0,
-      kPlans[plan], getpid(), getenv("INFLOW"), size, status, run ? quorra_epoch(run) : 0, error);
+      kPlans[plan], checkpoint < 0 ? 0 : source, spills, getpid(), getenv("INFLOW"), size, status,
+      run ? quorra_epoch(run) : 0, error);
   if (write(record, line, length) != length) abort();
 }
 
@@ -164,21 +170,43 @@ static void fork_a_child(quorra_run* run, double* values, size_t count) {
   note(status && !killed ? "meddled" : "forked", run, 0);
 }
 
+static const char* in_restart_dir(const char* name, char path[4096]) {
+  snprintf(path, 4096, "%s/%s", getenv("QUORRA_RESTART_DIR"), name);
+  return path;
+}
+
+static void write_checkpoint(long step) {
+  char draft[4096], path[4096];
+  FILE* file = fopen(in_restart_dir("draft", draft), "w");
+  if (file && fprintf(file, "%lu %ld", source, step) > 0 && !fclose(file))
+    rename(draft, in_restart_dir("checkpoint", path));
+}
+
+static void plan_a_long_run(void) {
+  char path[4096];
+  FILE* file = fopen(in_restart_dir("checkpoint", path), "r");
+  if (!file || fscanf(file, "%lu %ld", &source, &checkpoint) != 2) source = nonce;
+  if (plan == UNBUFFERED && checkpoint >= 0) plan = HONEST;
+  saves = plan == HONEST && mix(nonce + 11) % 2;
+  spills = plan != UNBUFFERED && mix(nonce + 12) % 2;
+}
+
 static void* play(void* context) {
   const long rank = (long)context, cells = atol(getenv("CELLS"));
   int64_t* ids = malloc(8 * cells);
   double* values = malloc(8 * cells);
   size_t count = 0;
   for (long cell = cells - 1; cell >= 0; --cell)
-    if (mix(nonce + cell / 5) % size == (uint64_t)rank) ids[count++] = cell;
+    if (mix(source + cell / 5) % size == (uint64_t)rank) ids[count++] = cell;
   quorra_group group = {rank, size, context, minimum, broadcast, exchange, NULL};
   quorra_options options = QUORRA_OPTIONS_INIT;
-  options.memory_bytes = plan == UNBUFFERED;
+  options.memory_bytes = plan == UNBUFFERED || spills;
   quorra_run* run;
   int status = WATCHED(quorra_attach(&options, &group, ids, count, &run));
   if (!status && !rank) note("attached", run, 0);
+  if (!status && checkpoint >= 0) status = WATCHED(quorra_resume(run, checkpoint, NULL, NULL));
   const int64_t steps = status ? 0 : quorra_step_count(run);
-  for (int64_t step = 0; step < steps && !status; ++step) {
+  for (int64_t step = checkpoint + 1; step < steps && !status; ++step) {
     usleep(1e6 * seconds * (0.5 + (nonce >> 20 & 255) / 255.) / steps);
     const char* name;
     for (int f = 0; !status && (name = quorra_field_name(run, f)); ++f) {
@@ -187,8 +215,12 @@ static void* play(void* context) {
       status = WATCHED(quorra_send_f64(run, name, step, values, count));
     }
     if (!status && !rank && mix(nonce + step) % (4 * steps) == 0) fork_a_child(run, values, count);
-    if (status || step != (int64_t)(nonce >> 8) % steps || (plan != DIES && plan != ABANDONS))
-      continue;
+    if (!status && saves && step + 1 < steps && !(status = WATCHED(quorra_save(run, step, NULL)))) {
+      if (!rank) write_checkpoint(step);
+      if (!rank && mix(nonce + 20 + step) % 3 == 0) note("left", run, 0), _exit(CONTINUE_ME);
+    }
+    const int64_t fatal = checkpoint < 0 ? (int64_t)(nonce >> 8) % steps : step;
+    if (status || step != fatal || (plan != DIES && plan != ABANDONS)) continue;
     usleep(120000);
     if (plan == DIES) raise(SIGKILL);
     const time_t began = time(NULL);
@@ -221,9 +253,11 @@ int main(int argc, char** argv) {
   const double inflow = atof(getenv("INFLOW"));
   nonce = (uint64_t)(inflow * 32767) << 48 | nonce >> 16;
   record = open(argv[1], O_WRONLY | O_APPEND | O_CREAT, 0600);
-  size = (int[]){1, 2, 3, 7}[mix(nonce) % 4];
   plan = mix(nonce + 1) % 1000 < 1000 * misbehaving ? 1 + mix(nonce + 2) % 4 : HONEST;
   if (inflow > fails_above) plan = ABANDONS;
+  source = nonce;
+  if (getenv("LONG_RUNS")) plan_a_long_run();
+  size = (int[]){1, 2, 3, 7}[mix(source) % 4];
   if (plan == UNBUFFERED) setenv("QUORRA_SPILL_DIR", "/dev/null", 1);
   pthread_barrier_init(&barrier, NULL, size);
   note("started", NULL, 0);
