@@ -109,6 +109,10 @@ Every mend so far had left a clock on which callers gave up their places, and ea
   The bound of 15 minutes is for a relay that holds a call and passes nothing on.
 - **A link that opens and stays mute doubles the next one's time.** That may be a lost flow, so it cannot simply be kept.
 
+A tester who had not written it let a relay swallow the solvers' calls for 8 s. The last release went on 7 s later. This design acknowledged nothing in 60 s, with no reason in the status; calls to ranks cost 38 s.
+No clock can tell such a call from one in a long line, but a later call can. So after 5 s of silence a caller also sends a `Scout`, which says nothing and costs the listener an `accept`. If that is served first, the call is lost.
+Scouts are replaced at ever longer intervals, since they may be swallowed too. The simulation has none.
+
 In the simulation no run is lost, and there is one election, from 130 ms to 4 s a greeting at every door: a line of four minutes.
 
 `scripts/bench crowd --cores 2 --seconds 120` has 10,000 runs, on two cores of a machine at a load of 55 to 150. **Every trial had one election, and lost no run,** even before this change. So the last section's mends had been enough for that.
