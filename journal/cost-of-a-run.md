@@ -67,6 +67,9 @@ The paced rows were taken under `perf`, which inflates them. Loops also set thei
 are under way. The `Admit` waits an eighth of their mean age, up to 2 s. We had feared two solvers for one run after a change of leader; but the ledger still takes only one, and the other wastes a few seconds.
 A read ends the wait, so that nobody sees an attached run as waiting. **So a launcher, which reads twice a second, takes most of this gain away,** and has an entry for its claim besides.
 
+**It was taken out again** ([the patch](../experiments/full_entries/admit_ahead.patch)), so the figures above include a gain of 2 to 4 ms a second that is gone. The audit killed the leader just after an admission, among 60 runs under `quorra run`,
+and started a twin of that solver. Two twins in six were admitted to the same attempt. No map was wrong, but the guarantees say that an attempt admits one solver unless etcd loses its data, and that every attempt's end is announced.
+
 With 30 ranks on 5 hosts, twice each, `host-faults` had longest waits of 0.36 and 0.73 s, against 0.74 and 0.81 before. `new-leader` declared no rank down in either.
 In a short `tail`, eight faults of the leader's process or host kept runs waiting for 1.7 to 4.5 s, against 1.4 to 4.7 before, and readers for up to 11 s, against 10.
 

@@ -117,7 +117,7 @@ void Leader::submit(std::vector<protocol::Operation> operations, Coordinator::Re
   if (!operations.empty() && !context_.serving()) {
     return context_.loop.after({}, [reader = std::move(reader)] { reader(nullptr); });
   }
-  Sequencer::Ticket ticket = sequencer_.hurry();  // a reader sees whoever has been admitted
+  Sequencer::Ticket ticket = 0;
   for (protocol::Operation& operation : operations)
     ticket = sequencer_.submit(std::move(operation));
   readers_.add(std::move(reader), ticket);

@@ -97,9 +97,7 @@ void Attempts::fence_the_dead() {
   if (context_.now() >= next_look_) look_for_the_overdue();
   if (context_.now() - timers_saved_at_ >= kTimerPeriod) {
     timers_saved_at_ = context_.now();
-    mean_age_ = {};
     for (const auto& [token, watch] : watches_) {
-      mean_age_ += (timers_saved_at_ - watch.began) / std::ssize(watches_);
       if (!watch.resting_until && context_.inbound.queued_bytes(watch.channel_id) == 0)
         send_step_timer(watch);
     }

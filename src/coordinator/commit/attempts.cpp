@@ -17,7 +17,6 @@ constexpr uint32_t kCallAgainMilliseconds = 1000;
 constexpr Duration kBetweenWarnings = 10min;
 // New runs wait while this many, or the study's concurrency, wait for their acknowledgment.
 constexpr uint32_t kLeastBacklog = 64;
-constexpr Duration kLeastAgeForLeisure = 2s, kLongestLeisure = 2s;
 constexpr size_t kLongestReason = 4000;
 constexpr char kNoDescriptors[] = "the servers have no file descriptors to spare";
 
@@ -122,7 +121,6 @@ void Attempts::receive(protocol::ChannelId channel_id, const wire::Abandon& aban
       callers_.try_emplace(channel_id, Caller{.told_to_wait = context_.now()}).first->second;
   caller.token = abandon.token;
   caller.abandon = abandon;
-  sequencer_.hurry();
   attend_to(channel_id);
   context_.changed();
 }
@@ -131,10 +129,7 @@ void Attempts::receive(protocol::ChannelId channel_id, const wire::Progress& pro
   const auto caller = callers_.find(channel_id);
   if (caller == callers_.end() || !context_.ledger.extends(caller->second.seen)) return;
   const auto found = watches_.find(caller->second.token);
-  if (found == watches_.end()) {
-    if (progress.sealed) sequencer_.hurry();  // It says so again when its admission is repeated.
-    return;
-  }
+  if (found == watches_.end()) return;
   Watch& watch = found->second;
   hear(watch, channel_id);
   if (progress.slabs_sent > watch.slabs_sent) {
@@ -290,7 +285,10 @@ bool Attempts::serve(protocol::ChannelId channel_id, Caller& caller) {
     hear(watch->second, channel_id);
     watch->second.order = {};
     watch->second.routes_version = context_.appended().placement_version();
-    send_admission(channel_id, context_.appended().find(caller.token)->number);
+    context_.inbound.send(channel_id, wire::Admitted{context_.appended().find(caller.token)->number,
+                                                     protocol::routes_of(context_.appended()),
+                                                     context_.published_head(),
+                                                     context_.appended().settings().concurrency});
   }
   if (auto abandon = std::exchange(caller.abandon, std::nullopt)) {
     fence(caller.token, {.reason = std::move(abandon->reason),
@@ -301,12 +299,6 @@ bool Attempts::serve(protocol::ChannelId channel_id, Caller& caller) {
 }
 
 void Attempts::consider(protocol::ChannelId channel_id, Caller& caller) {
-  // Whether this is a duplicate or a retry can be told once its rival is in the ledger.
-  const auto is_rival = [&](const auto& other) { return other.second.run == caller.request->run; };
-  if (sequencer_.owes_an_entry() && std::ranges::any_of(admitting_, is_rival)) {
-    sequencer_.hurry();
-    return;
-  }
   if (std::string reason = why_wait(caller); !reason.empty()) {
     turned_away_[caller.request->run] = context_.now();
     caller.request.reset();
@@ -319,29 +311,7 @@ void Attempts::consider(protocol::ChannelId channel_id, Caller& caller) {
   turned_away_.erase(caller.request->run);
   link_room().take(caller.senders);
   admitting_[caller.token] = *caller.request;
-  if (!admit_ahead_of_the_ledger(channel_id, caller)) sequencer_.submit(*caller.request);
-}
-
-// Where many long runs are under way, the ranks need not know of a new one for a while. So its
-// Admit can share the next Commit's entry (journal/cost-of-a-run.md).
-bool Attempts::admit_ahead_of_the_ledger(protocol::ChannelId channel_id, const Caller& caller) {
-  if (watches_.size() <= study::kRunsDue || mean_age_ < kLeastAgeForLeisure ||
-      caller.request->unbuffered || caller.abandon || !sequencer_.is_at_leisure() ||
-      !in_order_for(kLongestLeisure)) {
-    return false;
-  }
-  const std::optional<uint32_t> attempt = context_.appended().would_admit(*caller.request);
-  if (!attempt) return false;
-  sequencer_.submit_at_leisure(*caller.request, std::min(mean_age_ / 8, kLongestLeisure));
-  send_admission(channel_id, *attempt);
-  return true;
-}
-
-void Attempts::send_admission(protocol::ChannelId channel_id, uint32_t attempt) {
-  context_.inbound.send(
-      channel_id,
-      wire::Admitted{attempt, protocol::routes_of(context_.appended()), context_.published_head(),
-                     context_.appended().settings().concurrency});
+  sequencer_.submit(*caller.request);
 }
 
 // Unbuffered attempts may have half of the slots. A single slot is shared by taking turns.

@@ -122,8 +122,6 @@ class Attempts {
   void serve_callers();
   void count_links(Caller& caller, uint32_t senders);
   void drop_caller(protocol::ChannelId channel_id);
-  bool admit_ahead_of_the_ledger(protocol::ChannelId channel_id, const Caller& caller);
-  void send_admission(protocol::ChannelId channel_id, uint32_t attempt);
   // Returns whether the caller has been told its outcome.
   bool serve(protocol::ChannelId channel_id, Caller& caller);
   void send_new_routes();
@@ -166,7 +164,6 @@ class Attempts {
   std::set<protocol::ChannelId> unsettled_;
   std::map<uint32_t, size_t> linked_;  // how many admitted callers have so many senders
   std::map<Token, Watch> watches_;
-  Duration mean_age_{};  // of those, at the last look
   std::map<Token, protocol::Admit> admitting_;
   std::map<RunId, Time> turned_away_;  // when each was last told to call again
   std::vector<Token> sealed_;

@@ -19,13 +19,6 @@ class Sequencer {
       : context_(context), sessions_(sessions), etcd_(etcd) {}
 
   Ticket submit(protocol::Operation operation);
-  // It goes with the next entry, or has one of its own after that long.
-  void submit_at_leisure(protocol::Operation operation, Duration leisure);
-  // Nothing else has yet to be appended.
-  bool is_at_leisure() const { return !appending_ && is_appended(last_hurried_); }
-  bool owes_an_entry() const { return !is_appended(last_at_leisure_); }
-  // Ends the leisure, and returns the last ticket that had any, unless that is appended.
-  Ticket hurry();
   // Call these two only after the takeover.
   void append_if_due();
   // With empty entries, if need be.
@@ -52,9 +45,6 @@ class Sequencer {
   Ticket submitted_ = 0;
   Ticket published_ = 0;
   Ticket last_reshaping_ = 0;
-  Ticket last_hurried_ = 0;
-  Ticket last_at_leisure_ = 0;
-  Time leisure_until_;
   std::map<uint64_t, Ticket> last_ticket_of_entry_;
   uint64_t least_length_ = 0;
   bool appending_ = false;

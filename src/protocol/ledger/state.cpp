@@ -302,18 +302,6 @@ std::string LedgerState::why_refused(const Admit& admit) const {
   return {};
 }
 
-std::optional<uint32_t> LedgerState::would_admit(const Admit& admit) const {
-  if (find(admit.token) || !why_refused(admit).empty()) return std::nullopt;
-  if (admit.mesh) {
-    const auto own = meshes_.find("");
-    if (own == meshes_.end() || (own->second.live.empty() && own->second.committed == 0) ||
-        study::mesh_mismatch(*admit.mesh, own->second.mesh)) {
-      return std::nullopt;
-    }
-  }
-  return attempts_at(admit.run).size() + !running_.contains(admit.run);
-}
-
 void LedgerState::apply(const Admit& admit) {
   if (admit.token == 0 || find(admit.token)) return;
   if (std::string reason = why_refused(admit); !reason.empty()) {

@@ -105,8 +105,6 @@ class LedgerState {
   // The attempt with this token, or null.
   const Attempt* find(Token token) const;
   size_t live_attempts() const { return live_.size(); }
-  // The number that its attempt would have, if it came next and is sure to be live then.
-  std::optional<uint32_t> would_admit(const Admit& admit) const;
   // The timer that was last recorded for a live attempt; zeros if there is none.
   AttemptTimer timer_of(Token token) const;
   // The runs whose last attempt is open.

@@ -1,4 +1,4 @@
-// Among many long runs, a new one is admitted before the ledger has it.
+// However many runs are under way, an admission outlasts its leader (journal/cost-of-a-run.md).
 #include <gmock/gmock.h>
 
 #include "sim/simulated_study.h"
@@ -24,15 +24,6 @@ class AmongLongRuns : public testing::Test {
   SimulatedStudy study{{.coordinators = 2, .runs = 100}};
 };
 
-TEST_F(AmongLongRuns, OneEntryAdmitsARunAndCommitsAnother) {
-  const uint64_t before = study.status().published;
-  admit(kNew);
-  study.world.run_for(500ms);
-  ASSERT_TRUE(study.finish(study.solvers.front()).counted);
-  EXPECT_EQ(study.status().published, before + 1);
-  EXPECT_TRUE(study.status().slabs_sent.contains(kNew));
-}
-
 TEST_F(AmongLongRuns, AnAdmissionIsRecordedThoughNothingIsCommitted) {
   admit(kNew);
   study.world.run_for(3s);
@@ -51,10 +42,17 @@ TEST_F(AmongLongRuns, AShortOneIsNotKeptWaiting) {
   EXPECT_LT(study.world.now() - began, 500ms);
 }
 
-TEST_F(AmongLongRuns, OneThatOnlyADeadLeaderKnewOfCounts) {
+TEST_F(AmongLongRuns, OneWhoseLeaderDiesAtOnceCounts) {
   Solver& solver = admit(kNew);
   study.leader()->node().kill();
   EXPECT_TRUE(study.finish(solver).counted);
+}
+
+TEST_F(AmongLongRuns, TheNextLeaderKnowsOfOneThatDiedWithTheLast) {
+  admit(kNew).kill();
+  study.leader()->node().kill();
+  study.world.run_for(10s);
+  EXPECT_EQ(study.state_of(kNew), protocol::RunState::kRunning);
 }
 
 TEST_F(AmongLongRuns, ADuplicateOrAnotherMeshIsNeverAdmitted) {
