@@ -233,6 +233,18 @@ def power(lab, who="any", disk="same", tolerated="yes"):
     reboot(lab, [host])
 
 
+def first_disk_returns(lab: Lab, who: str = "any") -> None:
+    """The host rejoins on an empty disk, and later comes back on the one that it had before."""
+    host = pick(lab, who)
+    host.snapshot()
+    for exchange in host.format, host.roll_back:
+        host.power_off()
+        exchange()
+        reboot(lab, [host])
+        lab.goes_on("an exchange of disks")
+        lab.healthy()
+
+
 def ranks_go_back(lab, meanwhile="cut"):
     """One host's ranks restart on old folders, under a supervisor that lives on.
 
