@@ -84,7 +84,7 @@ The longest wait, on separate machines at the full share, from one trial of each
 | 3 ranks, with both | 2.0 s | 6.0 s | 2.2 s |
 
 In the 6.0 s, one solver's machine could not get its handoffs to one of the only two keepers, while the other machine's runs took 2.2 s at most.
-We think that the path between the two was full, and that later runs shared it with the earliest. [The evidence](../docs/evidence/tail.md) has the final figures.
+We think that the path between the two was full, and that later runs shared it with the earliest. [A later section](#the-figures-of-030) has the final figures.
 
 ## Quick runs
 
@@ -98,3 +98,84 @@ It began as 1 s, or twice the time for which runs at the front of the queue wait
 nothing with 4, 8 or 16 ranks, on a machine with a load of 60 to 120 on its 32 cores. `overload` on that machine handed off 1.7%. There
 a run spends seconds in the queue, which the hedge did not see. So the hedge is now also half of the time in the queue. It learns
 only while nothing is late: runs that wait a hedge lengthen the queue, which would lengthen the hedge.
+
+## The figures of 0.3.0
+
+`scripts/bench tail` ends one run each second, whatever the servers do, while 13 faults strike in turn. Each of 8 ranks has a host to itself,
+the solvers have 8 MPI ranks, and a viewer asks for a whole map each second. The time after each repair counts, and the answers are
+checked bit for bit. **On separate machines with Lockgate's share each, no run waited more than 2.5 s.** In 0.2.0 each fault of a rank
+stalled every run for 10 to 25 s. Shortened runs on one machine meet every bar too. With 40 runs a second, [`slow-rank`](slow-rank.md#each-phase-in-030) has a p99 of 4 s, and misses its bar of 3.
+
+### On separate machines
+
+Each rank had a shared virtual machine of 4 cores, with a tunnelled network. The settings were the defaults, and a fault lasted 20 s. This is one
+trial of 591 runs, on `56d0d31`. [bench/machines](../bench/machines/README.md#the-tail-of-the-acknowledgments) tells how to repeat it, and
+[tail-machines.json](../bench/results/tail-machines.json) has every figure.
+
+| Fault | Longest wait of any run | Longest without a whole map | Longest short of a copy |
+|---|---|---|---|
+| None, the end of the warm-up included | 1.1 s | 0.9 s | |
+| A rank killed, and restarted at once | 1.2 s | 2.6 s | 5 s |
+| The same, after 5 s | 1.9 s | 1.3 s | 8 s |
+| The same, after 20 s | 2.0 s | 3.6 s | 8 s |
+| A rank paused | 1.7 s | 4.9 s | 9 s |
+| Its disk at 20 MiB/s | 1.5 s | 4.8 s | 10 s |
+| Its link at 100 Mbit/s | 2.1 s | 6.0 s | 17 s |
+| Its processor at a tenth, with which it kept up | 0.6 s | 0.8 s | |
+| Its host cut off | 2.0 s | 5.0 s | 13 s |
+| Its host cut off from the other servers alone | 1.7 s | 3.9 s | 6 s |
+| Its machine destroyed | 2.1 s | 6.6 s | 17 s |
+| A rank joined; a rank drained | 0.5 s; 0.6 s | 1.3 s; 0.8 s | |
+| The host that leads the study cut off | 2.4 s | 8.1 s | 13 s |
+| **The bar** | **3 s, or 5 s for the leader** | **15 s** | **60 s** |
+
+The median wait was 0.2 s and the p99 2.0 s, against a bar of 3 s. Nothing was handed off when calm, and 3.8% of all values overall. No run
+was lost, no healthy rank was shed, and no answer was wrong. The runs took 10 s, not five minutes, so 10 were staged at once where Lockgate has
+up to 24. Nobody has yet tried this with 48 ranks.
+
+**A saturated study.** With 64 runs at once from its first, and no fault, the same machines took 200 runs in 69 s, and shed no rank.
+[An earlier version collapsed](shedding.md#a-healthy-study-that-collapsed) there.
+
+#### A third copy
+
+Two studies met the same faults side by side, before [the last change](late-shards.md#the-seconds-after-a-promotion) to promotions.
+The second had a `checkpoint_log_ratio` of 1, not 2, to fit its disks, which adds to its writing and shortens its loads.
+
+| | `replicas = 2` | `replicas = 3` |
+|---|---|---|
+| The wait: median, p99, longest | 0.15, 2.2, 2.8 s | 0.19, 2.1, 3.9 s |
+| Longest without a whole map; short of a copy | 8.8 s; 15 s | 5.9 s; 13 s |
+| Values handed off, overall | 3.4% | 4.9% |
+| A rank when calm, early in the study: cores; MB/s written; MB/s sent | 0.43; 74; 48 | 0.47; 151; 112 |
+
+So a third copy buys no shorter wait. It buys the loss of a second disk, and somewhat quicker maps when a rank is slow or killed, since
+a second backup can answer. It takes half as much disk again.
+
+#### Three or four ranks
+
+Each survivor then inherits a third or a half as much again. These are from five or six faults each at the full share, on `6f4a273`, and their answers were not checked.
+
+| Ranks | Longest wait: a rank's fault; the leader's | Slowest whole map from a coordinator that could be reached |
+|---|---|---|
+| 4 | 2.6 s; 3.1 s | 12 s |
+| 3 | **6.0 s** for one run, and otherwise 2.2 s; 2.0 s | **17 s**, with a slow link |
+
+### On one machine
+
+Here the hosts are network namespaces with three cores each, on an otherwise idle machine of 32 cores with AVX2. They share one disk, and each
+rank has a third of Lockgate's share. The runs were shortened, with faults of 10 s and only 2 s of rest after each. Each run of this version had 9 of the 13 faults,
+after 150 earlier runs, and the latest two had all 13 between them. Each of 0.2.0 (`a19f15a`) had only two, after 100, which flatters it. [tail.json](../bench/results/tail.json) has each fault.
+
+| Figure | 0.2.0, three runs | `f2c2f9d`, three runs | The latest: `00f9e37`, `2bc7f0d` | Bar | |
+|---|---|---|---|---|---|
+| `ack_p99_s` | 5.8, 10.5, 10.3 | 3.4, 2.5, 2.8 | 1.4, 1.2 | 3 | met |
+| `rank_fault_longest_wait_s` | 5.8, 5.8, 10.3 | 3.6, 3.1, 3.1 | 1.4, 1.2 | 3 | met |
+| `leader_fault_longest_wait_s` | 10.5, in one | 2.5, 2.3, 2.2 | 2.1, 1.5 | 5 | met |
+| `longest_read_outage_s` | 3.5, 8.8, 5.2 | 14.0, 7.0, 9.7 | 8.6, 7.2 | 15 | met, but no shorter than in 0.2.0 |
+| `longest_short_of_copies_s` | 11, 12, 5 | 17, 17, 17 | 15, 18 | 60 | met, but longer than in 0.2.0 |
+| `handed_off_share`, when calm | | 0, 0, 0 | 0, 0 | 0.001 | met |
+| The same overall, with hardly a calm moment | | 0.15, 0.16, 0.18 | 0.11, 0.11 | | |
+| `runs_lost`, `healthy_ranks_shed`, `violations` | 0 | 0 | 0 | 0 | met |
+
+`f2c2f9d` missed the first two bars. [The changes for quick runs](slow-rank.md) came after it, among others, and we have not measured which of them helped.
+The time short of copies errs on the long side: it lasts until *no* shard is short, and is sampled once a second.

@@ -43,7 +43,7 @@ The moments are a *supplement* that wraps the percentiles' estimator, with a sta
 The sums are settled at run counts that depend only on the step, and the rounding on the run's id. So no batching, replay or move can change a bit.
 
 The estimator alone, over a study's first 1,000 runs, takes 3.0 ns a value, 5.1 with moments, and 6.4 with six inputs (one busy trial each). Finding levels waited for memory, since it reads 8 bytes of range for each value.
-Fetching ahead, and finding escapes by a mask, took the moments' part from 2.7 to 2.2 in an earlier trial. [The evidence](../docs/evidence/statistics.md#what-they-cost) has the whole server. We did not try finding levels while
+Fetching ahead, and finding escapes by a mask, took the moments' part from 2.7 to 2.2 in an earlier trial. [The evidence](moments.md#what-they-cost) has the whole server. We did not try finding levels while
 runs are classified, which is what made the four bits quick.
 
 ## Sensitivity
@@ -69,3 +69,49 @@ and had dead runs, a paused rank, two killed ones, one kept down, and a crash of
 - **Each sensitivity map regressed the whole manifest again,** on the thread that serves the API. It now adds only the new runs.
 - **The cap on an epoch did not know of the sums,** so a long epoch could have held them all twice. It now counts them. With six inputs, `scripts/bench disk` peaked at 1.16 GB a rank, against a plan of 1.26.
 - **The benchmark first read 0.09 for the dam break.** That was one mean of −9 × 10⁻⁴⁶, served as the nearest float32. The benchmark's half step had itself been rounded to 0.
+
+## The benchmark, before 0.5.0
+
+### Moments
+
+Seven families of 4,000 runs are sent in both precisions: normal, 100,000 ± 1, lognormal, heavy-tailed, 70% and 99% dry, and a real dam break.
+Errors are in Monte Carlo standard errors: the root mean square over a family's series, for the worst of the four moments.
+
+| Figure | Measured | Bar |
+|---|---|---|
+| `moment_error` | 0.040, for the lognormal; 0.019 for the normal, and 0.017 for the dam break | at most 0.05 |
+| `broken_statements` | 0 of 50,296 moments | 0 |
+| `extra_log_bytes_per_value` | 1.04, beside the percentiles' 0.57 | at most 1.05 |
+
+**In a float32 field, `moment_error` forgives the half step by which the answer itself is rounded.** Without that it is 0.14 for 100,000 ± 1, and 0.09 for the dam break, where one mean is
+smaller than any float32. A float64 field is forgiven nothing.
+
+#### What they cost
+
+These are from [`paced`](../docs/evidence/melissa.md), with and without `--moments`, in million values for each CPU-second of the servers. Melissa computes the same percentiles and the same four moments.
+The first row is from runs one after another on a quiet Zen 5, at `83feaf1`, with windows up to run 1,060. Each other row is one trial of all three at once, on a busy
+one, unpinned, with 60 runs in flight (Melissa: 40) and windows up to run 360.
+
+| Size | Without | With moments | Speed kept (at least 0.5) | Melissa with moments |
+|---|---|---|---|---|
+| **Lockgate's full share** | 126 | 75 | **0.60** | 64 |
+| Half of the steps | 125 | 79 | 0.63 | 110 |
+| A quarter | 88 | 65 | 0.74 | 102 |
+
+So Quorra was 1.17 times as fast as Melissa at full size, while Melissa was the faster by 1.4 to 1.6 times in the smaller trials. We have not found out why Melissa lost so much more at full size, so trust neither lead far.
+At full size a rank's peak memory rose from 5.9 GB to 7.5.
+
+### Sensitivity
+
+Each model has 200 independent Monte Carlo designs of 1,000 runs. The errors are the worst input's root mean square, in points of variance. Pick-freeze, which Melissa uses, is computed
+in NumPy from as many runs.
+
+| Model, and its inputs | `sensitivity_error` (at most 3.5) | Pick-freeze | `sensitivity_coverage` (at least 0.9) | Widest margin |
+|---|---|---|---|---|
+| Ishigami, 3 | 2.0 | 9.4 | 1 | 8.0 |
+| g, 10 | 1.1 | 11.7 | 1 | 4.9 |
+| A river over a dyke, 8 | 0.5 | 10.3 | 1 | 2.2 |
+| The same, dry in four runs of five | 2.6 | 14.9 | 1 | 29.2 |
+
+Coverage is the share of the designs in which both the first-order and the total index lie where [the guide](../docs/guide/sensitivity.md#reading-a-share) says, for the worst input.
+[The journal](bugs/margins-leave-out-heavy-tails.md) has it for long tails.

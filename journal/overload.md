@@ -3,7 +3,7 @@
 `scripts/bench overload` attaches 600 runs to 4 ranks of one core each, with staging for 59. It first gave
 0.74 of the peak against a bar of 0.8, and a rank of 938 MB against a budget of 876. The trials below ran on
 a 32-core machine with a load average of 40 to 130, mostly at a raised priority. Memory and counts can be trusted;
-rates only against their neighbours. [docs/evidence/benchmarks.md](../docs/evidence/benchmarks.md) has the final figures.
+rates only against their neighbours. [The load benchmarks](load-benchmarks.md#the-figures-of-030) have the final figures.
 
 ## Records had no budget
 

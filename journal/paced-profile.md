@@ -174,3 +174,38 @@ The estimator alone, over 2,000 runs with 9 ahead, took 1.50 ns a value on norma
 | The rest of the fold | about 20 | 5 | Two cold copies of the codes |
 | Synced appends | 9 | 2 | |
 | Checkpoints, with their transfer | about 15 over a study, estimated | 3 | They are half as many bytes as the records, and are read back three times |
+
+## The figures of 0.3.0
+
+Each column is one run of `83feaf1` at full size, on a Zen 5 that did little else. The three ran one after another, and Melissa was timed with the first.
+[`bench/results/paced.json`](../bench/results/paced.json) has every figure. 0.2.0's column is from another idle machine.
+
+| Figure | Quorra | With `error = 2` | Melissa | 0.2.0 | Bar | |
+|---|---|---|---|---|---|---|
+| `values_per_server_cpu_s`, millions | 132 | 73 | 139 | 25.8 | | |
+| `over_melissa` | 0.95 | 0.53 | | | >= 1.25, with no stated error | **missed** |
+| The stated error's speed, over the default's | | 0.55 | | | >= 0.5 | met |
+| `share_of_sink` | 0.18 | 0.10 | 0.19 | | | |
+| `coordination_cores` | 0.036 | 0.033 | | 0.100 | <= 0.02 | **missed** |
+| `idle_cores` | 0.023 | 0.023 | 0.005 | 0.064 | <= 0.02 | **missed** |
+| `rank_peak_bytes`, GB | 5.93 | 10.9 | about 2 | 20.7 | <= 6, with no stated error | met, narrowly |
+| `ack_p99_s` | 0.31 | 0.43 | | 0.47 | <= 1; <= 3 | met |
+
+- **Trust the ratios more than the figures.** The same kind of virtual machine is far quicker on some days. On one such, `7e1ed82` gave 183 million and Melissa 201, a ratio of 0.91,
+  with 0.034 cores of coordination and 0.023 when idle. In between, [waking less](by-the-second.md#waking-less-again) cut both of those by a third in trials side by side. These runs do not show that gain.
+- Quorra keeps two synced copies, and Melissa none. Quorra receives floats, and Melissa doubles, as does the sink of `share_of_sink`.
+- Melissa's own `rank_peak_bytes` was 12 GB, presumably for its queues while the clock was hurried. With 40 runs in flight it was 2.1.
+- On the same 5,000 series, Quorra's worst rank error was 1.1 points, and Melissa's 7.2.
+- On an idle Zen 3, which has only AVX2, a shorter run of `d73be1b` gave 131 million.
+- With viewers and the launcher, [`lockgate-slice`](load-benchmarks.md#two-ranks-of-lockgate-measured) gave 95 to 111 million over a study's first and dearest 600 runs, on a busy machine.
+- [Moments](moments.md#what-they-cost) have figures of their own, and [the journal](paced-profile.md) says where the time goes.
+
+The other options were run once each on `7e1ed82`, at 30% of the share, with 100 runs in flight and one later window, at a load average of 100 to 320. What is paid by the second weighs more
+at that size, so compare these rows only with each other, and trust no difference under a fifth.
+
+| Option | Million values a CPU-second | `wire_bytes_per_value` | A rank's peak, GB | `ack_p99_s` |
+|---|---|---|---|---|
+| None | 83 | 4.06 | 2.3 | 0.63 |
+| `--avx2` | 90 | 4.14 | 2.1 | 0.22 |
+| `--precision float64`, with files in memory | 78 | 8.10 | 3.4 | 0.76 |
+| `--family spillway` | 83 | 1.47, against a bar of 2.4 | 1.0 | 5.0 |

@@ -41,3 +41,18 @@ is excused, and another could take its place in the window. So a failed run keep
   share a node are therefore not bound to cores, and the kernel places them.
 - **A run's length is a guess,** unless the study file gives it: a tenth more than the longest of the last twenty. The longest of all
   would let one outlier make short allocations useless. A guess that is too short costs only cores that would have stood idle.
+
+## Packing, measured
+
+These are from a busy machine, at a load average of 45 to 410. An idle one gave 0.205.
+
+| `packing` | `idle_s_per_run`, against 0.5 |
+|---|---|
+| As it stands, ten times | 0.39 to **1.14**; the median was **0.60** |
+| With `HWLOC_COMPONENTS=-x86`, twice | 0.18, 0.26 |
+| `--one-job-each`, with an empty queue, twice | 1.2, 1.8 |
+
+Nearly all of that is Slurm's start of a step: a bare `srun --mpi=pmix` took 0.25 to 0.78 s at the same load. The second row spares
+Slurm its visit to each core in turn, which is slow when they are all busy. A run that ends while there is no leader waits longer
+for its successor; the longest wait of all was 6.4 s. In one of the ten, a solver seems to have stood still for about five minutes before it attached, outside Quorra's calls.
+In four runs of `packing-faults`, 92 faults cost no run an attempt, and the window was kept.

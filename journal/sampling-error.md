@@ -3,7 +3,7 @@
 **The problem.** Quorra bounded its own error, which is small, and said little of the larger one: that 4,000 runs are not infinitely many. The page drew
 a convergence curve, and its guide advised stopping when that looked low enough.
 
-The figures marked "model" are from a NumPy model that came before the code. [The benchmark](../docs/evidence/statistics.md) has those of the servers.
+The figures marked "model" are from a NumPy model that came before the code. [The benchmark](#the-benchmark-before-050) has those of the servers.
 
 ## The interval
 
@@ -42,3 +42,15 @@ the maps' own intervals a study with the default estimator would hardly ever sto
 
 A table whose first rows are unlike the rest is refused with `stop_at`, since the runs up to a count would be no sample of the study. So is a first count too small to
 set any limit to an outer percentile.
+
+## The benchmark, before 0.5.0
+
+These were measured at 3658523.
+
+| Figure | Bar | Measured | On what |
+|---|---|---|---|
+| Kept values that differ, among `broken_statements` | 0 | 0 of 131 million | 4,000 runs on three ranks. During the last 400, a tenth of the attempts die and one rank loses its disk. Then another rank is killed. |
+| `true_percentile_coverage` | 0.95 | 0.992 | The worst of five percentiles and four families, at 4,000 runs, with `error = 2`. The default estimator has 0.998. With each series' 20 largest runs still running, the worst is 0.997. |
+| `coverage_after_stopping` | 0.92 | 0.950, 0.947 and 0.955 | Three seeds of 600 trials, each of one normal series' p95, judged at 250, 500 and 1,000 runs. About 1% ended outside their tolerance. |
+
+In the stopping trials the servers give the verdicts, and the benchmark extends the study as the launcher would. [The journal](kept-values.md) has what keeping values costs.

@@ -1,7 +1,7 @@
 # Why eight ranks are not eight times one
 
 `scripts/bench scaling` gave an efficiency of 0.57 from 1 to 8 ranks, against a bar of 0.85. On
-[separate machines](../docs/evidence/lockgate.md#scaling) it was 0.99 at 12. **The bar is still missed on one machine.**
+[separate machines](lockgate.md#scaling) it was 0.99 at 12. **The bar is still missed on one machine.**
 The figures here are single runs on an idle virtual machine with 32 Zen 3 processors.
 
 ## What it was not

@@ -27,7 +27,7 @@ these, so we cannot say what each is worth.
 In `tail`, at a run a second, the longest wait for a rank's fault fell from 3.1-3.6 s at `f2c2f9d` to 1.2-1.4 s.
 
 **What is left.** The bar is still missed. Only the two phases in which a fault begins pass it, with 4.3 s for the slow rank and 3.2 s for the stopped one;
-the others have 0.8 to 0.9 s. [The evidence](../docs/evidence/tail.md#when-runs-end-by-the-dozen-each-second) has each phase.
+the others have 0.8 to 0.9 s. [The evidence](slow-rank.md#each-phase-in-030) has each phase.
 
 ## The haste was the cause
 
@@ -45,3 +45,22 @@ These have `--phase-s 10 --concurrency 150`, with files in memory, on a busy mac
 
 We kept the haste for a pile that lasts, since handoffs are then really too slow. The chosen rule has not been measured at the highest capacity. The ratio of sends compares times of 1 or 2 ms,
 and on a busy machine it is noise.
+
+## Each phase, in 0.3.0
+
+**`slow-rank` misses two of its bars.** Six ranks of one core each take 40 runs a second, which is half of what they can. This is one run of `00f9e37`, with
+the default options, on an otherwise idle Zen 3. Each phase lasts 30 s, and [slow-rank.json](../bench/results/slow-rank.json) has every figure.
+
+| Phase | Runs a second | `ack_p99_s` | `send_p99_s`, in ms |
+|---|---|---|---|
+| Healthy | 40.0 | 0.8 | 0.96 |
+| A rank at a tenth of its speed, which is shed | 40.5 | **4.3** | 1.76 |
+| It is still slow | 40.7 | 0.9 | 0.92 |
+| It is well, and takes its shards back | 40.2 | 0.8 | 1.66 |
+| Another rank is stopped | 40.5 | **3.2** | 1.42 |
+| It continues, and takes its shards back | 40.1 | 0.9 | 1.66 |
+
+Over all phases `ack_p99_s` was **4.0**, against a bar of 3, and the longest wait was 4.4 s. `send_p99_ratio` was **1.84**, against 1.5, though the difference is less than a millisecond.
+`recovered_throughput_share` was 1.02, against 0.8, and no run was lost. `blocked_share` was 0.33, because the median run computes for 1 s and then waits 0.45 s.
+
+On the same kind of machine, 0.2.0 had a p99 of 17.4 s, and took 24 runs a second while the rank was first slow. Handoffs at first made that worse: 22.5 s and 12 runs a second, at `fd192ed`.

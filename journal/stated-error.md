@@ -125,7 +125,7 @@ Each row is the commit that made the change. All ten ran at once, three times, o
 
 So one change gave most of the gain, and several gave none that this trial can show. Some of those were made for a study's first runs, which weigh little in a mean.
 On eight machines, acknowledgments had taken up to 14 s from run 42 to run 85, because each slab's second round came 8 runs after its first. The fold is still three times as dear as
-`bracketed`'s. [The whole server](../docs/evidence/melissa.md#results) is nearer, since it pays as much for everything else.
+`bracketed`'s. [The whole server](paced-profile.md#the-figures-of-030) is nearer, since it pays as much for everything else.
 
 The errors hardly moved. Before and after, the worst family's mean error is 0.35 points, its series end at 258 bytes, and its log takes 0.875 and 0.869 bytes a value.
 

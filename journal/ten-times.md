@@ -74,7 +74,7 @@ If a firewall hides the ranks, a reader loses 12 s twice, and then goes through 
 ## On forty machines
 
 One machine has one host, and a network that costs almost nothing. So we put twelve ranks on each of 40 machines, and struck ranks and whole
-machines in turn. [The evidence](../docs/evidence/lockgate.md#ten-times-lockgate) has the last trial. These were the walls, in the order in which we met them.
+machines in turn. [The evidence](ten-times.md#the-last-trial) has the last trial. These were the walls, in the order in which we met them.
 
 | What went wrong | What changed | Commit |
 |---|---|---|
@@ -107,3 +107,41 @@ lease twice in that trial, and not in the second.
 - *Every move costs the waiting runs a round with all the ranks.* The trial had nearly 20,000 moves, since a machine that is out for 15 s gives
   away all its shards and then takes them back. While five runs or more were waiting, an epoch still committed only 2.4 of them.
 - *The leader has little to spare.* Its step looks at every shard, and took half of its time in the first trial's profile. It shared two cores with etcd and the network's tunnel.
+
+## The last trial
+
+On 5 January 2027, 480 ranks ran on 40 virtual machines of 3 cores. They took 600 runs of 20 million cells and 4 steps, about one a
+second, with `error = 2`. One fault followed another throughout, and 96% of the status reports showed some trouble. **Every answer that
+was checked was right, and no run was lost, but acknowledgments missed their target.**
+
+Beside it ran 48 ranks on four such machines, with a tenth of the cells and of the faults. Each column is one trial, of commit `00f9e37` with the change of
+`79e9887` ([all figures](../bench/results/ten-times.json), [how to repeat it](../bench/machines/README.md#ten-times-the-ranks)).
+
+| | 480 ranks | Target | 48 ranks |
+|---|---|---|---|
+| Violations, runs lost, and cells outside the stated error | 0 | 0 | 0 |
+| Wait for the acknowledgment: p50, p99 | 1.7 s, **8.2 s** | p99 at most 3 s | 0.25 s, **4.1 s** |
+| Solvers' time lost, in runs of only 30 s | 10% | | 2.1% |
+| The coordinators' cores | 0.66; 0.83 in the worst minute | under 1 | 0.16 |
+| The longest wait for a whole map | 8.0 s | at most 30 s | 5.7 s |
+| A whole map (400 MB, or 40), p50 | 3.0 s | | 0.48 s |
+| Server CPU for a value | 308 ns | | 302 ns |
+
+| The last fault before the acknowledgment | Times struck | Runs | Of those, over 3 s | Longest wait |
+|---|---|---|---|---|
+| A rank paused for 15 s | 16 | 255 | 35 | 8.2 s |
+| A rank killed | 5 | 27 | 6 | 8.0 s |
+| A machine's link slowed to 20 Mbit/s for 15 s | 10 | 142 | 49 | 9.3 s |
+| A machine without power for 15 s, losing unsynced writes | 7 | 140 | 9 | 8.0 s |
+| A machine cut off for 15 s | 2 | 31 | 5 | 4.4 s |
+| The leading coordinator killed | 1 | 5 | 3 | 6.0 s |
+
+The long waits in the first two rows came after other faults. Each of the 107 runs that waited over 3 s was waiting within 30 s of a blow to a
+whole machine or to the leader. The 147 runs that were further from one waited 1.2 s at the median, and at most 2.99 s.
+[The journal](ten-times.md#on-forty-machines) has the causes, and an earlier trial that lost 12 attempts.
+
+**This tests the number of ranks, not the volume of data.** A rank had a 120th of its share of Lockgate, so most of a value's cost here is what
+a rank spends however little it holds. Compare the two costs only with each other. The machines were shared, with a tunnelled network, and their speeds vary.
+
+The rest is extrapolation. With ten times the cells, each sending MPI rank would keep 600 MB, which is within its default budget but no
+longer small. Ten times the runs is mostly a matter of time: the ledger grows to about 60,000 entries, which a new leader reads in 2 to 3 s.
