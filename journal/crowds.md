@@ -13,7 +13,7 @@ It fed itself in four ways:
 4. The silence timers ran on meanwhile, and each silence was written to the ledger.
 
 A faster group would only have moved the size again, and the group is the site's to choose. So the links were made cheap, and the rules made to hold at any price.
-[The protocol](../docs/internals/protocol.md#crowds) lists them.
+[Another page](voting-out.md#crowds) lists them.
 
 ## Resuming
 

@@ -36,3 +36,17 @@ same 6,240 bytes for progress. `CopyTimer` now carries how far the download had 
 descriptor for one solver, and the one that was waiting on it had died without closing its link. It had no attempt, so no timer
 watched it, and all the others were told to call again for ever. TCP would end such a link after a minute, but not that of a
 suspended job. The leader now hangs up on a waiting solver that has not asked again for 3 s.
+
+## The rules in full
+
+These are the details of [the protocol](../docs/internals/protocol.md#attempts), as of 0.5.0.
+
+Every link from a solver costs a rank a file descriptor. Each rank reports how many such links it can afford, and an
+`Attach` says how many senders its attempt has. The leader admits an attempt only if all its links fit on every primary.
+
+Links to keepers have 16 descriptors, and any that are free.
+
+A rank that inherits shards may still be called by too many senders. It then closes the links of the attempts that come last in
+the order of staging. All ranks share that order, so the first attempts always have all their links and can finish. If the leader
+itself has no descriptor to spare for a waiting solver, it tells the solver to hang up and call again. It also hangs up on a waiting solver
+that has not asked again for 3 s.

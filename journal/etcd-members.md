@@ -59,3 +59,20 @@ about a second. After a majority restart, the new generation served in 2 to 5 s.
 Four trials of 70 s restarted, replaced, killed and paused members at random, up to three at a time
 (106 rounds, with three members or five). Every read gave the last acknowledged write or an empty new
 generation, never an older value, and the longest wait after the faults was 5.2 s.
+
+## The rules in full
+
+These are the details of [the protocol](../docs/internals/protocol.md#etcds-members), as of 0.5.0.
+
+Each member is started by a **member manager**, and the managers tell each other their state over ordinary links. The roster says which
+managers there should be. One etcd cluster, from its founding to its loss, is a **generation**.
+
+- A manager that starts, or whose member exits, wipes that member's data. The manager of etcd's leader then removes the old member
+  and adds a new one. It gives a **join ticket** to the wiped manager, which can be used only once. When the roster changes, members
+  are added, moved and replaced in the same way.
+- A wiped member whose disk is full starts with its data in memory, so reads and takeovers go on. It forgets no more than a wiped one does.
+- When a majority of the managers are wiped and no member is heard to serve, the first of them by name founds a new generation. That has
+  a **member slot** for every manager in the roster, filled or not. Each manager runs only one member, so the old and the new
+  generation can never both have a quorum.
+- A manager wipes a running member if a newer generation is serving, or if the member stays without a leader. It waits 4 s when its
+  generation is plainly short of a quorum, and otherwise 20 s. A manager that is cut off from the rest keeps its data, and waits.

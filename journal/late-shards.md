@@ -179,3 +179,30 @@ after 150 earlier runs, and the latest two had all 13 between them. Each of 0.2.
 
 `f2c2f9d` missed the first two bars. [The changes for quick runs](slow-rank.md) came after it, among others, and we have not measured which of them helped.
 The time short of copies errs on the long side: it lasts until *no* shard is short, and is sampled once a second.
+
+## The rules in full
+
+These are the details of [the protocol](../docs/internals/protocol.md#late-shards), as of 0.5.0.
+
+Only a run's first MPI rank hears the leader. It passes each order on to the other senders, in the reduction in which they wait. So it
+does with new routes, which the leader sends to sealed and unbuffered attempts: a primary that is cut off from the leader could
+never tell its senders that it has been replaced.
+
+Catching up gives way to commits: a primary asks solvers for a shard's values only once that is loaded,
+and old records, checkpoints and handoffs wait until their link is idle.
+
+A draining rank takes no new ones, and
+retires only when it has none. An unbuffered attempt cannot be handed off, so it waits for all its holders, and its proposal
+makes way for any run that need not.
+
+**Who is late** affects only speed, so a wrong verdict costs a few megabytes
+([`lateness.cpp`](../src/coordinator/commit/lateness.cpp)). The **hedge** is 1 s. In a busy study it grows to twice the time for
+which recent runs have waited for most ranks, or half of the time for which they have queued.
+
+- A copy is late if its rank is not up, or if it lacks an epoch that is a hedge old. If it works through its epochs without
+  gaining, each run still waits a hedge for it. In a saturated study it would otherwise never catch up.
+- A rank is late for a run that has waited a hedge for it and few others, which means one host or a quarter of the ranks. With up
+  to half, it takes four hedges. For five hedges afterwards, other runs wait only half as long for that rank.
+- A rank is late for every run once it has missed two reports, or its whole host has missed one.
+- A keeper is judged in the same way, and another is named beside it. Nothing is handed off unless that makes up every copy,
+  and the runs of a backlog take turns.

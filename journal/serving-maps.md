@@ -77,3 +77,10 @@ epochs. Every checked value was right, and no read needed a replay.
 
 These miss the target of 1 s, and settle nothing about that of 0.9: with no viewers at all, two phases
 of the second run ingested 2.7 and 5.3 runs a second. They need repeating on a quiet machine.
+
+## Whom a reader asks
+
+A reader names an epoch and its proposal id to each rank, and the rank answers from exactly that state. If a shard's
+holders no longer keep that epoch, the reader tries the ranks that it saw hold the shard before. A rank that has answered nothing
+for 5 s may have a hung disk, so the next holder is asked as well, and the first answer is taken. With none in two minutes, or in twice that rank's slowest, the read gets 503. The reader is the leader
+itself, except that exports and Python's large reads gather for themselves.

@@ -79,3 +79,60 @@ if they can change places with another, and the same test ends with one flow for
 from many others, so it costs up to one flow more for each shard that it takes.
 
 A rank takes at most four shards in a round, and none while it has been late for a quarter of the last few seconds.
+
+## The rules in full
+
+These are the details of [the protocol](../docs/internals/protocol.md#placement), as of 0.5.0.
+
+- If a primary is down or shed, or its copy is not sufficient, it changes places at once with a backup whose copy is. That
+  backup may be late.
+- Any other move begins as a **target**. The new holders copy the shard from the holder that is furthest on, while commits go
+  on, and a new primary loads it into memory. Once they are current, the leader places the shard on them. Whatever a new
+  holder has left over from earlier counts only after it has reread it. So does a copy that stays, if the move only drops others,
+  and its holder then rereads its ledger too, as does one that takes the only copy from a draining rank.
+- Targets first replace holders that are down, shed or draining, with ranks on other hosts where possible. A holder stays if nobody
+  can replace it. Copies that a shard is short of are **urgent**. They are spread over as many ranks as possible, and do not queue behind
+  background work. A shard's checkpoint and its log are fetched side by side.
+- A silent host's ranks stay among the holders for 30 s, so that they can catch up in place, unless runs are held up, a quarter of the ranks are missing, or the loss of one more host in a blackout would leave no safe quorum. Their shards are copied meanwhile.
+- When all is well, targets restore the balance. While runs wait, such moves take turns with commits. They come in rounds of at most four shards for each rank, and none for a rank that has been
+  late. First the primaries are made even. Shards that began on one rank are then gathered on as few as possible, since one sender
+  holds them all, and needs a flow to each of those ranks. Then each primary's backups are spread evenly over the ranks of other hosts, which will share its work if it fails.
+- Each rank reports how many shards it has memory for, and loads no more. Targets make primaries only of ranks with room. No rank is shed, and a draining
+  one keeps its primaries, if they fit nowhere else. The heir of a dead rank may still be given too many. It then keeps only the label of some states, and
+  rebuilds their slabs from its files for each fold, as it does if they outgrow its budget for overflow. If even that does not fit, or its disk is exhausted, nothing is proposed, and its late shards
+  take turns in memory until they are current, and so can be read and moved.
+- The leader records a rank's long silence with `SilenceTimer`, so that the next leader need not start counting again.
+- A rank deletes a copy that it no longer holds only when the new placement is published and every shard has all its copies.
+  A draining rank then syncs its deletions, and retires. Any other rank also waits until no reader has pinned an older epoch of that copy, because the new
+  holder has nothing from before the newest checkpoint.
+
+Copying and loading must make progress. A rank is **stuck** if it has such work, and for 26 s none of it has come further than
+ever before, whether in bytes downloaded, slabs rebuilt or epochs still to fetch. After 15 s it is given another source, if
+there is one. `CopyTimer` carries this time from one leader to the next.
+
+A mesh with few shards may leave some ranks without any. They are spares.
+
+### Shedding a rank
+
+A rank that answers, but cannot keep up, would keep its shards late for ever. So **a rank is shed once it has been later than most
+of its peers for 60% of the last 5 s,** or of the last four epochs if those take longer. This affects only progress, never an
+answer. The rule is in [`shedder.cpp`](../src/coordinator/placement/shedder.cpp), and is applied ten times a second.
+
+1. The leader lists the **delays**: each record, fold or entry of the ledger that a rank could have by now, and has not. A backup
+   owes no record that its primary has not made. It is a delay, too, if one run after another is handed off because of a rank.
+2. A delay between two ranks may be the fault of either. It is put down to one that is shed, silent or excused, and otherwise
+   to the one that has such delays with more ranks. So a primary answers for all its late backups.
+3. A rank is late while it causes an older delay than most holders do. In a study that is merely busy, none stands out.
+   A rank that is stuck, or that cannot reach another at all, is late whatever the others do.
+4. A rank is excused, and the time does not count, while it is rebuilding urgent copies, gaining on the study, or waiting for
+   a checkpoint as its peers do too.
+
+A shed rank gets shards again when it has answered three speed tests of its processor and disk, and its best and worst times are about those of the healthy
+ranks. It stays out for at least 10 s, and twice as long after each further offence. No rank is shed unless `replicas` healthy ones
+remain, and all are recalled if fewer do. While most ranks need over a second for an epoch, at most one is shed each minute.
+
+A sender tells the leader which primaries do not answer it. If a sealed or unbuffered attempt has said so for three hedges, and nothing has been
+committed meanwhile, they are shed at once, however many they are. Those that cannot be spared stay as backups, which need no link to a solver.
+The fault may be the solver's, so several hosts are shed only if a sender that complains is answered by another. One that none of its primaries answers
+calls other ranks to find that out. Otherwise the status names the ranks, and the attempt is fenced after the step timeout. A sender opens each link
+with 9,000 bytes, so that a wrong MTU counts as a cut.

@@ -47,3 +47,23 @@ source's first bytes count as progress. Each new leader forgot that the source h
 so reset the timer. `CopyTimer` now carries that fact too.
 
 **Not carried.** A new leader must find slow ranks again, which takes about 4 s. A new launcher gives the jobs that it adopts their whole time to attach.
+
+## The rules in full
+
+These are the details of [the protocol](../docs/internals/protocol.md#attempts), as of 0.5.0.
+
+An attempt has one timer for silence and one for lack of progress. An outage of the servers pauses both, and does not
+restart them. They run only while a leader is serving, can reach etcd, and could commit a run. An unbuffered
+attempt's timer for progress also pauses while any shard is late. The next leader
+goes on from where the last one stopped, so a dead run is found even if leaders keep failing. A silence is recorded in the ledger,
+with `AttemptTimer`. The time without progress is sent to the solver, with `StepTimer`, and the solver repeats it in each
+`Progress`. A healthy study therefore adds no entries for timers, however long its steps are. A change of leader loses about a
+second of a step. Of a silence it loses at most a thirtieth of the timeout, a second, or the first 3 s (7 s in a crowd of 10,000), whichever is
+most. Two rules protect live solvers from the servers' faults:
+
+- No timer fences anybody until the study has been in order for 5 s without a break, which is long enough for a solver to
+  find the leader. Outages that come more often than that do therefore delay the notice that a run is dead.
+- A sealed attempt is waiting only for the servers, and an outage may undo their work on it. So an outage does restart its
+  timer for progress, though not its timer for silence.
+
+A claim has no timer in the leader, which cannot know how long a job may wait in a queue. The launcher watches its own claims.

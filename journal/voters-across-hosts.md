@@ -43,3 +43,23 @@ They now hold the copies up with a cut. Only the condition that every holder is 
   strength of such a report, and `ShardsDoNotMoveBackToLeftoversThatAreDamaged` failed. A move now needs a report that knows the present placement.
 - **That choosing the voters once a tick would do.** `SmallMeshSurvivesAnyOneHostOfThree` loses a host just after the study begins to serve, and failed. The leader also chooses whenever
   a rank becomes ready.
+
+## The rules in full
+
+These are the details of [the protocol](../docs/internals/protocol.md#voters-and-quorums), as of 0.5.0.
+
+The **voters** are the ranks that the leader has appointed, with `Constitute`. As a rule it chooses those that hold shards, with two
+exceptions ([`voter_chooser.cpp`](../src/coordinator/log/voter_chooser.cpp)):
+
+- To go on without `replicas` - 1 of its voters, a study needs 2 x `replicas` - 1 of them. Ranks without shards make up that number.
+  The leader prefers those that answer and persist entries promptly, on the hosts with the fewest voters.
+- To go on without any one host, the voters must be on three, and none may have half of the votes. Ranks without shards on other hosts are added until that is so, and
+  if they are too few, some ranks of the fullest host do not vote. So a host that returns votes as soon as it has caught up. A third host that has
+  only fallen silent keeps one vote for 30 s, so that it can return as another leaves.
+
+A rank that has no entry, but still has its promise to the leader who
+founded the study, counts as an old disk and not as an empty one, if there are at least `replicas` voters. The first entry may never have reached it.
+
+Only a drain gives up the second host: until then commits wait for it,
+no shard leaves it for the first, and its last rank is not shed. A drain that would leave a shard on one host waits for any rank of another that is up or votes, and such a voter keeps its vote.
+If a holder is started on its partner's host, commits wait until that shard has a second host again.

@@ -37,3 +37,51 @@ where the rest went. In both later columns each failed leader had one successor,
 **What went wrong.** A node now asks all the standbys at once, so that votes are not split. With few descriptors, the links on which
 400 solvers kept asking filled the new leader, which could then accept no rank. A system test hung in 4 runs of 8. A node now
 hangs up once a coordinator says that it leads, and the test passed 12 times of 12.
+
+## The rules in full
+
+These are the details of [the protocol](../docs/internals/protocol.md#finding-the-leader), as of 0.5.0.
+
+A leader resigns if etcd's leader key or head is not what it expects, if it meets a higher term, or if by its own clock its
+lease has gone unrenewed for the lease's whole lifetime. It also makes way for another coordinator if it has heard fewer than half
+of the voters for 5 s, or for one on another host if its entries have reached no quorum for 8 s although a quorum is alive. A voter is alive if
+it speaks to the leader, or if a standby says in etcd that it hears its votes. The 8 s double each time, until something is published.
+A coordinator whose renewal goes unanswered moves its keys to a new lease.
+
+### Finding the leader
+
+The leader speaks to every rank and solver at least once a second, and to ranks in a full packet, so that a wrong MTU counts as a cut. One that has heard nothing for 1.25 s asks the other
+coordinators who leads. It goes on waiting on the first link too, and dials it again after 2.5 s.
+After 3 s, solvers call less and less often.
+
+A voter that has heard nothing for 2 s also votes against the leader, and a standby with the votes of a majority takes over at
+once. Such a leader could publish nothing anyway. So the lease decides only when a leader cannot reach etcd, and coordinators
+seldom have to ask etcd who leads.
+
+The exception is a run that is far from its end, when more than 32 are under way. The leader answers its `Progress` with `Rest`, and
+neither speaks for up to 6 s, nor for more than a quarter of the time to its predicted end or to either timeout. A closed link, a seal or
+an abandonment ends the rest at once. Its silence is counted from when it should have spoken again.
+
+A leader may be able to reach etcd but not the solvers. So a solver complains to a standby that has kept naming the same silent
+leader for 2.5 s. The standby takes over after 1.5 s of unbroken complaints from several solvers, or 5 s of them from one.
+
+Ranks dial the leader, but it dials them to read. So it makes way for another host's coordinator if, for 5 s, its reads have reached no
+holder of a shard although one is up. Every leader may have that trouble, so the time doubles whenever a coordinator acts on it, up to 11 minutes.
+A standby also takes over after 5 s of complaints from a client of the API, such as the launcher, that it has turned away for 5 s for want of a leader
+which the client cannot reach either. That time doubles in the same way.
+
+### Crowds
+
+Overload may delay, but must not feed itself or cost a healthy run ([why](crowds.md)).
+
+| Rule | Without it |
+|---|---|
+| A process has one key exchange, and [resumes](../docs/guide/security.md#links) on every later link. Exchanges run beside the loop, and a node's go first. | A new leader would spend milliseconds on each solver before it heard its ranks. |
+| A caller has one link to each coordinator, both for asking and for its own business. A call to a coordinator or a primary waits for as long as that machine holds it, up to 15 minutes, unless a later, empty call is served first. A solver gives each open link that stays mute twice as long as the last. One that is told to wait neither searches nor complains. | Each would go to the back of the line just before its turn, and the line would outgrow the crowd. |
+| A leader's **backlog** is how long its callers have been waiting, up to 15 minutes. It falls no faster than time passes. No silence of a solver or a rank counts for that long. | Healthy runs would be fenced, and healthy ranks lose their shards. |
+| A leader with a backlog over 0.5 s says so in etcd, twice a second. Each time, complaints begin afresh, and votes wait for 1.5 s. | A standby would take over, and everybody would call again. One that is cut off has no callers, and so no excuse. |
+| A busy leader has no excuse for a solver whose calls its machine has not even taken for 10 s and twice the backlog. | One that is always behind would keep its post, though cut off from some solvers. |
+| A solver that comes back after half of `silence_timeout` puts off all fencing for silence by a quarter of it, up to 2 minutes in all. | A crowd that is held up on its own machines, which no backlog shows, would lose its last runs. |
+| A coordinator talks to etcd on a thread apart. | Each call would take many turns of a busy loop, and the lease would lapse. |
+| A new leader gives up no rank until it has taken over and ranks have stopped arriving: for 1 to 3 s, or 30 s while that rank gets on with reading its files. | The last of hundreds would be declared down. |
+| Solvers spread their calls to a new leader over 0.2 ms for each attempt, up to 2 s, and their searches over twice that. | The kernel would drop their calls, and the ranks' with them. |
