@@ -22,3 +22,10 @@ no checkpoint would come to lower the count. So a rank reads each new record's t
 
 The plan adds an eighth to the wet values for their positions, which is the 4.5 bytes that a float32 is meant to stay within. It also allows for each run's windows and blocks, and for one rank being out.
 It assumes that the water is spread evenly over the ranks. A valley that lies in one rank's cells needs more there.
+
+## What a tester who had not written it found
+
+A study that the old limit refused now started without a word, so the start warns of over 10 GB that has no budget. With a `wet_share` a hundred times too low and no budget, a study filled
+199 MB of a 200 MB disk. It said so, stayed readable, and went on once the disk grew. So only a budget protects a shared disk's other users.
+
+A rank's disk was lost while the budget was spent, and the budget was then raised: all 80 runs' values were right. The plan's budget also sufficed with one of three ranks out.

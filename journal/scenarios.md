@@ -42,7 +42,21 @@ scenarios was cut off by a time limit. Maps are of five percentiles, read in Pyt
 | A rank's peak memory, MB | 136 to 141 | 176 to 184 |
 | The plan's most, which took every cell of the summary to be wet | 669 | 891 |
 
+## What a tester who had not written it found
+
+| Fault | Mend |
+|---|---|
+| Where a column gave each scenario other inflows, shares of 50% and 50% were mapped as 98% and 2%, with a warning that blamed slow runs. Quantiles were of the whole table. | A row is ranked, and a scenario regressed, within its own rows. |
+| A request's `compare_with` paired rows that the study file's would have refused. | Both use one check. |
+| With one event dropped and another added, every later row had the wrong partner. | A column that shares most of the baseline's values must match it, unless a column of ids does. |
+| With `compare_with`, the sensitivity of the field itself was given as that of its change. | It is refused. |
+| A gauge's row in a CSV file said 42 runs for a scenario that had none. | It counts its scenario's. |
+
+The ANUGA levee study, with 100 draws and rates over five decades, matched NumPy in all 1,920 cells: five percentiles and two levels, of each design and of the change. So did the rates and means of scenarios
+with 40 and 3 runs. Reordered, renamed and swapped scenarios were refused. `stop_at`, a restore, and an extension with 256 scenarios gave no fault.
+
 ## What is left
 
+- Python asks for each scenario's map by itself. On a busy machine, loading all of a live study with 256 took 111 s, and exporting it 4 s.
 - A map of one scenario reads the kept values of all.
 - The ledger counts running and failed runs for the whole study, so each scenario's confidence intervals allow for too many.

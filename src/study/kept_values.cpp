@@ -12,6 +12,8 @@ namespace {
 constexpr double kShareForPositions = 0.125;
 constexpr double kBytesOfWindow = 24, kBytesOfBlock = 96;
 
+constexpr double kBytesWorthAWarning = 10e9;
+
 }  // namespace
 
 double wet_bytes(const Study& study, const Layout& layout, ShardRange shards) {
@@ -56,7 +58,18 @@ std::string kept_values_statement(const Study& study, const Layout& layout) {
 
 std::string kept_disk_warning(const Study& study) {
   const auto budget = double(study.server.kept_disk);
-  const double needed = budget > 0 ? kept_disk_needed(study, study.fresh_layout()) : 0;
+  if (std::ranges::none_of(study.fields, &Field::keep_values)) return "";
+  const Layout layout = study.fresh_layout();
+  if (budget == 0) {
+    const double all = wet_bytes(study, layout, {0, layout.shards()}) * study.runs.count;
+    if (all <= kBytesWorthAWarning) return "";
+    return fmt::format(
+        "warning: keep_values may store {} in each replica, and only a full disk will stop it.\n  "
+        "Set server.kept_disk, as `quorra plan` suggests, or keep a smaller field, such as a "
+        "peak.\n",
+        readable_bytes(all));
+  }
+  const double needed = kept_disk_needed(study, layout);
   if (needed <= budget) return "";
   return fmt::format(
       "warning: each rank's kept values may take {}, and the study will wait once they reach "

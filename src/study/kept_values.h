@@ -20,7 +20,7 @@ double kept_disk_needed(const Study& study, const Layout& layout);
 
 // Empty if no field keeps its values.
 std::string kept_values_statement(const Study& study, const Layout& layout);
-// Empty unless server.kept_disk is less than is needed.
+// Empty unless server.kept_disk is less than is needed, or a large study has none.
 std::string kept_disk_warning(const Study& study);
 
 }  // namespace quorra::study

@@ -97,6 +97,7 @@ def test_the_plan_says_what_is_stored_by_the_wet_share(make_cluster, fields, run
 
     assert words in " ".join((plan.stdout + plan.stderr).split())
     assert plan.returncode == 0 and "never stored" not in plan.stdout
+    assert "only a full disk will stop it" in plan.stderr
 
 
 def test_a_spent_budget_stops_the_study_until_it_is_raised_to_the_plans(make_cluster):

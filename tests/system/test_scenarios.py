@@ -1,5 +1,6 @@
 """Scenarios share a study and its draws, and never a map."""
 
+import csv
 import signal
 from typing import Any
 
@@ -214,3 +215,63 @@ def test_the_page_shows_one_scenario_or_its_change(
         reading = page.point_at(1.5 / 8, 1.5 / 6)
         expected = float(maps[variable].sel(scenario=scenario))
         assert reading and reading.value == pytest.approx(expected, rel=1e-4)
+
+
+def by_column(make_cluster: MakeCluster, rows: list[str], **changes: Any) -> Cluster:
+    design = {"table": "runs.csv", "scenario": "option"}
+    size = {"cells": 2, "steps": 1, "runs": {"count": len(rows) - 1}}
+    cluster = make_cluster(size | {"design": design} | changes)
+    (cluster.home / "runs.csv").write_text("\n".join(rows))
+    return cluster.up()
+
+
+def send_values(cluster: Cluster, values: Any) -> None:
+    for run, value in enumerate(values):
+        with quorra.attach(np.arange(2), dir=cluster.dir, run=run) as attempt:
+            attempt.send("depth", 0, np.full(2, float(value)))
+
+
+@pytest.mark.parametrize("kept", [False, True])
+def test_sensitivity_is_to_an_input_as_it_varies_in_the_scenario(
+    make_cluster: MakeCluster, kept: bool
+) -> None:
+    grid = np.indices((7, 7)).reshape(2, -1).T
+    wetter = grid * [2, 1] + [5, 0]
+    rows = [f"today,0,{x},{y}" for x, y in grid] + [f"wetter,1,{x},{y}" for x, y in wetter]
+    fields = {"depth": {"sensitivity": True, "keep_values": kept}}
+    cluster = by_column(make_cluster, ["option,levee,inflow,rough", *rows], fields=fields)
+    send_values(cluster, np.r_[grid, wetter].sum(1))
+
+    maps = quorra.open(cluster.dir)
+
+    shares = maps.depth_sensitivity.sel(step=0, cell=0)
+    np.testing.assert_allclose(shares, [[0, 0.5, 0.5], [0, 0.8, 0.2]], atol=0.01)
+    assert "sensitivity_warning" not in maps.attrs
+    of_change = "/v1/maps/depth?scenario=wetter&compare_with=today&statistics=unexplained"
+    status, text = Viewer(cluster).request(of_change)
+    assert status == 400 and b"a change has no sensitivity" in text
+
+
+def test_a_request_cannot_pair_rows_that_the_study_file_could_not(
+    make_cluster: MakeCluster,
+) -> None:
+    rows = "option,event,flow a,x,1 a,y,2 a,z,3 b,y,2 b,x,1 b,z,3 c,x,2 c,y,3 c,z,4 d,y,2".split()
+    api = Viewer(by_column(make_cluster, rows, fields={"depth": {"keep_values": True}}))
+
+    for scenario, words in [("b", b"runs 0 and 3 differ in event"), ("d", b"d has 1 and a has 3")]:
+        status, text = api.request(f"/v1/maps/depth?scenario={scenario}&compare_with=a")
+        assert status == 400 and words in text
+    assert api.request("/v1/maps/depth?scenario=c&compare_with=a")[0] == 200
+
+
+def test_a_gauges_row_counts_the_runs_of_its_scenario(make_cluster: MakeCluster) -> None:
+    fields = {"depth": {"keep_values": True}}
+    cluster = by_column(
+        make_cluster, ["option", *"aaab"], fields=fields, gauges=[0], weights={"withdrawn": [1]}
+    )
+    send_values(cluster, range(4))
+
+    with open(export(cluster, "gauges.csv")) as file:
+        rows = [(r["scenario"], r["runs"], r["withdrawn_runs"]) for r in csv.DictReader(file)]
+
+    assert rows == [("a", "3", "1"), ("b", "1", "0")]

@@ -57,7 +57,7 @@ class CsvFile final : public MapFile {
       std::string rows;
       for (size_t run = 0; run < block.runs; ++run) {
         const RunId id = contents_.manifest[block.first_run + run];
-        rows += fmt::format("{}{},{},{}", start, scenario_cell(contents_.scenarios().of(id)), id,
+        rows += fmt::format("{}{},{},{}", start, scenario_cells_[contents_.scenarios().of(id)], id,
                             as_number(numbers[run * block.steps + step], block.field));
         for (size_t set = 0; set < sets_; ++set)
           rows += fmt::format(
@@ -91,27 +91,33 @@ class CsvFile final : public MapFile {
 
   std::string start_of_row(const study::FieldSpec& field, size_t gauge, size_t step) const {
     const auto& time = field.time;
-    return fmt::format("{},{},{},{},{},{},{},{},{}", field.name, as_text(field.units),
-                       name_of_gauge(field, gauge), field.gauges[gauge],
-                       contents_.steps_skipped(field) + step,
-                       time ? fmt::format("{},{}", time->at(step), as_text(time->units)) : ",",
-                       contents_.epoch, contents_.manifest.size(), contents_.failed.size());
+    return fmt::format(
+        "{},{},{},{},{},{},{}", field.name, as_text(field.units), name_of_gauge(field, gauge),
+        field.gauges[gauge], contents_.steps_skipped(field) + step,
+        time ? fmt::format("{},{}", time->at(step), as_text(time->units)) : ",", contents_.epoch);
   }
 
-  std::string scenario_cell(size_t index) const {
-    return contents_.scenarios().count() > 1 ? "," + as_text(contents_.scenarios().names[index])
-                                             : "";
+  // For each scenario, the cells that count its runs and name it.
+  std::vector<std::string> describe_scenarios() const {
+    const estimator::Scenarios& scenarios = contents_.scenarios();
+    std::vector<std::string> cells;
+    for (uint32_t i = 0; i < scenarios.count(); ++i) {
+      cells.push_back(fmt::format(",{},{}{}", scenarios.runs_of(i, contents_.manifest).size(),
+                                  scenarios.runs_of(i, contents_.failed).size(),
+                                  scenarios.count() > 1 ? "," + as_text(scenarios.names[i]) : ""));
+    }
+    return cells;
   }
 
   // The set that weights a row's percentiles, and how many runs they leave out.
-  std::string end_of_row(const study::Field& field, size_t split) const {
+  std::string end_of_row(const study::Field& field, size_t split, uint32_t scenario) const {
     const study::Study& study = contents_.study;
     const study::Weights& weights = study.weights;
     if (weights.empty()) return "\n";
     const bool kept = std::ranges::find(study.fields, field.name, &study::Field::name)->keep_values;
     return fmt::format(
         ",{},{}\n", weights.apply_to(field.name) ? weights.sets[split % weights.sets.size()] : "",
-        kept ? weights.withdrawn.size() : 0);
+        kept ? contents_.scenarios().runs_of(scenario, weights.withdrawn).size() : 0);
   }
 
   void put_bands(const study::FieldSpec& field, size_t gauge, size_t split) {
@@ -124,10 +130,10 @@ class CsvFile final : public MapFile {
     const auto values = std::span(all).subspan(split * each, each);
     std::string rows;
     for (size_t step = 0; step < field.steps; ++step) {
-      rows += start_of_row(field, gauge, step) + scenario_cell(scenario);
+      rows += start_of_row(field, gauge, step) + scenario_cells_[scenario];
       for (size_t at = step * field.gauges.size() + gauge; at < values.size(); at += series)
         rows += "," + as_number(values[at], field);
-      rows += end_of_row(field, split);
+      rows += end_of_row(field, split, scenario);
     }
     put(rows);
   }
@@ -138,6 +144,7 @@ class CsvFile final : public MapFile {
 
   const Contents& contents_;
   const size_t sets_ = contents_.study.weights.empty() ? 0 : places_in(contents_.weight_axes);
+  const std::vector<std::string> scenario_cells_ = describe_scenarios();
   const Descriptor file_;
   uint64_t end_ = 0;
 };

@@ -49,7 +49,12 @@ class MapQuery final : public Query {
         choice_(layout_.fields[field_], call),
         with_manifest_(wants_whole_manifest(call)),
         as_json_(
-            parse_choice(call.text("format").value_or("binary"), "format", {"binary", "json"})) {}
+            parse_choice(call.text("format").value_or("binary"), "format", {"binary", "json"})) {
+    if (!scenario_.compares()) return;
+    if (needs(estimator::Option::kSensitivity))
+      throw http::Error(400, "a change has no sensitivity. Leave out `compare_with`.");
+    scenario_.require_pairs(study_info.latest()->design);
+  }
 
   std::string content_type() const override {
     return as_json_ ? Query::content_type() : http::kFramedType;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "study/config/scenario_keys.h"
+
 namespace quorra::api {
 
 ScenarioChoice::ScenarioChoice(const estimator::Scenarios& scenarios, const Call& call)
@@ -21,6 +23,11 @@ ScenarioChoice::ScenarioChoice(const estimator::Scenarios& scenarios, const Call
   }
   index_ = chosen.value_or(0);
   baseline_ = named("compare_with");
+}
+
+void ScenarioChoice::require_pairs(const study::Design& design) const {
+  if (const std::string why = study::why_unpaired(design, index_, baseline_.value()); !why.empty())
+    throw http::Error(400, "compare_with " + why);
 }
 
 std::vector<uint32_t> ScenarioChoice::partners_in(std::span<const RunId> manifest) const {

@@ -19,6 +19,8 @@ class ScenarioChoice {
 
   // Whether the call has `compare_with`.
   bool compares() const { return baseline_.has_value(); }
+  // Throws a 400 if the study file's `compare_with` would be refused for these two.
+  void require_pairs(const study::Design& design) const;
   // For each place in the manifest, that of the baseline's run of the same draw, or kNoPartner.
   std::vector<uint32_t> partners_in(std::span<const RunId> manifest) const;
   static constexpr uint32_t kNoPartner = UINT32_MAX;

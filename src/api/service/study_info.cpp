@@ -258,10 +258,8 @@ estimator::Regressed StudyInfo::regress(uint32_t field, uint32_t scenario,
   const std::lock_guard lock(regressing_mutex_);
   const std::pair key(field, scenario);
   if (!regressing_.contains(key)) {
-    std::vector<std::vector<estimator::Quantile>> tables;
-    for (const study::Input& input : layout.fields[field].inputs) tables.push_back(input.table);
-    const estimator::Regressor empty(
-        tables, study::unlisted_columns(study.design, layout.fields[field].inputs));
+    const estimator::Regressor empty =
+        study::regressor_for(study.design, layout.fields[field].inputs, scenario);
     regressing_.insert({key, {layout.spec_of(layout.fields[field]).inputs, empty, empty}});
   }
   auto& [inputs, no_runs, longest] = regressing_.at(key);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
 #include "study/sampling/placeholder_check.h"
 
 namespace quorra::study {
@@ -42,6 +44,12 @@ void assign_from_column(const TomlTable& keys, Design& design) {
     }
     if (index == names.size()) names.push_back(name);
     assigned.push_back(static_cast<uint8_t>(index));
+  }
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (std::ranges::count(assigned, index) > 0) continue;
+    keys.refuse("scenario", fmt::format("gives no run the scenario {0}, and none can be added "
+                                        "later.\n  Add its rows, or remove [scenarios.{0}].",
+                                        names[index]));
   }
 }
 
@@ -107,42 +115,47 @@ void give_each_run_a_row(const TomlTable& keys, uint32_t runs, Design& design) {
   for (const auto& row : std::exchange(rows, {})) rows.insert(rows.end(), repeats, row);
 }
 
-// A column may differ between scenarios by design. But if it has just the baseline's values in
-// another order, so have the rows.
-void check_rows_are_paired(const TomlTable& table, const Study& study, uint32_t baseline) {
-  const Design& design = study.design;
-  const std::vector<std::string>& names = design.scenarios.names;
-  std::vector<std::vector<RunId>> runs(names.size());
-  for (RunId run = 0; run < design.scenarios.assigned.size(); ++run)
-    runs[design.scenarios.of(run)].push_back(run);
-  const auto values = [&](size_t scenario, size_t column) {
-    std::vector<std::string_view> own;
-    for (const RunId run : runs[scenario]) own.emplace_back(design.given.rows[run][column]);
-    return own;
-  };
-  const auto refuse = [&](const std::string& fault) {
-    table.refuse("compare_with",
-                 fmt::format("pairs the scenarios' rows of design.table in their order, but {}.\n  "
-                             "Give each scenario the same events, in the same order.",
-                             fault));
-  };
-  for (size_t scenario = 0; scenario < names.size(); ++scenario) {
-    if (runs[scenario].size() != runs[baseline].size()) {
-      refuse(fmt::format("{} has {} and {} has {}", names[scenario], runs[scenario].size(),
-                         names[baseline], runs[baseline].size()));
-    }
-    for (size_t column = 0; column < design.given.names.size(); ++column) {
-      auto own = values(scenario, column), theirs = values(baseline, column);
-      const size_t draw = std::ranges::mismatch(own, theirs).in1 - own.begin();
-      std::ranges::sort(own), std::ranges::sort(theirs);
-      if (draw == own.size() || own != theirs) continue;
-      refuse(fmt::format("runs {} and {} differ in {}", runs[baseline][draw], runs[scenario][draw],
-                         design.given.names[column]));
-    }
-  }
-}
-
 }  // namespace
+
+// A column may differ between scenarios by design. But if it has just the baseline's values in
+// another order, so have the rows. If it has most of them, an event may have been dropped and
+// another added, and only a column of ids can show otherwise.
+std::string why_unpaired(const Design& design, uint32_t scenario, uint32_t baseline) {
+  const std::vector<std::string>& names = design.scenarios.names;
+  std::vector<RunId> all(design.scenarios.assigned.size());
+  std::iota(all.begin(), all.end(), 0);
+  const std::vector<RunId> runs = design.scenarios.runs_of(scenario, all),
+                           partners = design.scenarios.runs_of(baseline, all);
+  const auto because = [](const std::string& fault) {
+    return fmt::format(
+        "pairs the scenarios' rows of design.table in their order, but {}.\n  Give each scenario "
+        "the same events in the same order, with a column of their ids.",
+        fault);
+  };
+  if (runs.size() != partners.size()) {
+    return because(fmt::format("{} has {} and {} has {}", names[scenario], runs.size(),
+                               names[baseline], partners.size()));
+  }
+  std::string doubt;
+  bool has_ids = false;
+  for (size_t column = 0; column < design.given.names.size(); ++column) {
+    std::vector<std::string_view> own, theirs, shared;
+    for (const RunId run : runs) own.emplace_back(design.given.rows[run][column]);
+    for (const RunId run : partners) theirs.emplace_back(design.given.rows[run][column]);
+    const size_t draw = std::ranges::mismatch(own, theirs).in1 - own.begin();
+    std::ranges::sort(own), std::ranges::sort(theirs);
+    if (draw == own.size()) {
+      has_ids = has_ids || std::ranges::adjacent_find(own) == own.end();
+      continue;
+    }
+    std::ranges::set_intersection(own, theirs, std::back_inserter(shared));
+    if (2 * shared.size() <= own.size()) continue;
+    doubt = because(fmt::format("runs {} and {} differ in {}", partners[draw], runs[draw],
+                                design.given.names[column]));
+    if (own == theirs) return doubt;
+  }
+  return has_ids ? "" : doubt;
+}
 
 void read_compare_with(TomlTable& table, const Study& study, FieldSpec& field) {
   const std::string key = "compare_with";
@@ -153,7 +166,10 @@ void read_compare_with(TomlTable& table, const Study& study, FieldSpec& field) {
   uint32_t baseline = 0;
   table.get_choice(key, baseline, scenarios.names);
   if (const char* why = why_no_change_of(field)) table.refuse(key, why);
-  check_rows_are_paired(table, study, baseline);
+  for (uint32_t scenario = 0; scenario < scenarios.count(); ++scenario) {
+    if (const std::string why = why_unpaired(study.design, scenario, baseline); !why.empty())
+      table.refuse(key, why);
+  }
   field.compare_with = scenarios.names[baseline];
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "estimator/estimator.h"
+#include "estimator/moments/regressor.h"
 #include "study/sampling/design.h"
 
 namespace quorra::study {
@@ -21,10 +22,9 @@ struct Input {
 // In the order of draw_parameters(). What a scenario sets is no input, since it never varies there.
 std::vector<Input> inputs_of(const Design& design);
 
-// For each column of design.table, its rows' quantiles. It has none if it is one of the `inputs`,
-// or if none of those is a column, since drawn inputs cannot depend on it.
-std::vector<std::vector<estimator::Quantile>> unlisted_columns(const Design& design,
-                                                               std::span<const Input> inputs);
+// It has no runs yet, and knows only that scenario's rows of design.table.
+estimator::Regressor regressor_for(const Design& design, std::span<const Input> inputs,
+                                   uint32_t scenario);
 
 // Any thread may call the result. It draws the runs' quantiles when they are first asked for.
 estimator::QuantileOfRun quantiles_of(const Input& input, uint64_t seed, uint32_t planned_runs,

@@ -66,6 +66,8 @@ TEST(Scenarios, MistakesAreNamed) {
       {4, paired + two, "", "cannot be \"a\""},
       {3, paired + kByColumn, "plan\na\nb\na\n", "b has 1 and a has 2"},
       {4, paired + kByColumn, "plan,q\na,1\na,2\nb,2\nb,1\n", "runs 0 and 2 differ in q"},
+      {6, paired + kByColumn, "plan,q\na,1\na,2\na,3\nb,1\nb,3\nb,4\n", "runs 1 and 4 differ in q"},
+      {2, kByColumn + two, "plan\nraised\nraised\n", "no run the scenario baseline"},
       {5, two, "", "For 5 runs of each, give 10"},
       {4, two + "wall = 1", "", "scenarios.raised.wall is missing"},
       {4, "[scenarios.a]\nx = 1", "", "scenarios.a.x is the name of another"},
