@@ -170,9 +170,10 @@ def test_a_fault_of_the_cluster_costs_a_slurm_job_no_attempt(
     job = jobs[0]
 
     if fault == "node_dies":
-        (solver,) = job_processes(cluster)
-        slurmstepd = int(Path(f"/proc/{solver}/stat").read_text().rpartition(")")[2].split()[1])
-        for pid in (slurm._daemons[2 + NODES.index(job.node)].pid, slurmstepd, solver):
+        processes = job_processes(cluster)  # the solver, and those that watch it
+        stats = (Path(f"/proc/{pid}/stat").read_text() for pid in processes)
+        (slurmstepd,) = {int(stat.rpartition(")")[2].split()[1]) for stat in stats} - {*processes}
+        for pid in (slurm._daemons[2 + NODES.index(job.node)].pid, slurmstepd, *processes):
             send_signal(pid, signal.SIGKILL)
         time.sleep(12)  # Slurm is slower than silence_timeout: 300 s against 30 s, by default
         slurm.call("scontrol", "update", f"nodename={job.node}", "state=down", "reason=dead")
