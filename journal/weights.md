@@ -11,7 +11,7 @@ Weights in the estimator's markers would serve every timestep, but could be neit
 | Where is the table kept? | After `design.table`'s text and a zero byte. Every digest, cache, proposal and invitation then has it, and no format changed. | A new member of the definition, which has four encodings. |
 | Which weights has an earlier epoch? | The present ones. A reader names their digest, and gets a 410 if they have changed. | Keeping old weights for pinned readers, who would go on seeing a withdrawn run. |
 | Is a withdrawn run's rate missing? | Yes: its event can still happen. So is that of a row beyond `runs.count`. | Dropping it, which lowers every level without a sign. |
-| May a column of `design.table` change? | If it has been only weights, and the study file has no placeholder for it. | Refusing, which would fix the weights of most studies. A solver that reads such a column by itself is not noticed. |
+| May a column of `design.table` change? | If it has been only weights, and the study file has no placeholder for it. | Refusing, which would fix the weights of most studies. Templates and `run.parameters` lack such a column. |
 | What might wet a cell that no run has? | For the confidence interval, a run as light as the lightest. | The heaviest dry run, which leaves hilltops without an upper limit. |
 
 A series' weights are added up in ordered buckets, and only the bucket with the answer is sorted. Confidence limits sort the whole series.
@@ -34,8 +34,19 @@ So weights add about a tenth, and neither kind of map met the aim of 10 ns in th
 - **That launchers ignore an edit of the weights.** Each started again at any new definition, and in a test of three runs one was still not counted two minutes later. A launcher now fetches the edit, and goes on if only the weights differ.
 - **That weights of 60 bits are exact enough to ignore.** With rates over six decades, a float64 mean missed a margin of four epsilons. The margins now allow for the weights' rounding.
 
+## What a tester who had not written it found
+
+| Fault | Mend | Not chosen |
+|---|---|---|
+| A withdrawn run of 10⁶ left the shares of the variance at 0, and stayed in tolerances and convergence. | A rank makes the sums again from the kept values, a window at a time. The sampled series drop the run. | NaN for the shares. |
+| A sorted table passed if its ids had another name, were pandas' index, or had been rounded, or if it had none. | Unless its rows name their runs, each column is compared with the design's, the former table's and the rows' numbers. | Refusing every permutation of the weights, which forbids moving a failed run's rate. |
+| `{rate:.3f}`, a template or `run.parameters` gave a solver a column that could then be edited. | Any placeholder in the study file fixes the column. Otherwise the solver does not get it. | Reading the templates at each edit, when they may be gone. |
+| `quorra export` silently ignored an edited table, and `quorra reweight` refused a stopped study. | The one says so, and the other starts it. | Exporting with a file that the ledger has not judged. |
+
+Nothing was wrong after twelve edits during exports, two edits at a failover to a paused coordinator, a restore or an extension. A third of the simulation's reads of kept fields now have uneven weights.
+
 ## What is left
 
-- The simulation makes no weighted reads. A system test kills a rank and the leader under them.
-- Sensitivity, tolerances and convergence come from the estimator, and so keep a withdrawn run.
+- A solver that opens `design.table` by itself is not noticed, nor is one that read a column before that was named as weights.
+- The gauges' CSV has weighted percentiles, but no levels.
 - Each set of weights is a pass over the values, and confidence planes take up to three more.

@@ -11,6 +11,7 @@
 #include "launcher/ending.h"
 #include "platform/base/readable.h"
 #include "platform/os/files.h"
+#include "study/config/study_file.h"
 #include "study/directory/trust.h"
 
 namespace quorra::cli {
@@ -63,6 +64,15 @@ bool keeps_maps_file(const study::StudyDirectory& directory) {
   return true;
 }
 
+bool has_unread_weights(const study::StudyDirectory& directory, const study::Study& study) try {
+  return !study.weights.sets.empty() &&
+         study::parse_study(study.text, directory.study_file(), study.home, std::nullopt,
+                            study::locate_as_recorded(directory.layout()))
+                 .weights.digest != study.weights.digest;
+} catch (const UserError&) {
+  return false;  // a study does not need its tables' files
+}
+
 int export_study(const std::string& path, api::ExportOptions options, bool if_stale) {
   if (if_stale && keeps_maps_file(study::StudyDirectory(path))) return 0;
   const study::StudyDirectory directory = open_original(path);
@@ -71,8 +81,14 @@ int export_study(const std::string& path, api::ExportOptions options, bool if_st
   api::check_options(options);
   const auto servers = start_if_stopped(directory);
   api::ApiClient api(api::api_access(directory));
-  const api::Exported done =
-      export_with_progress(directory, api::published_study(api, directory), options);
+  const study::Study study = api::published_study(api, directory);
+  const api::Exported done = export_with_progress(directory, study, options);
+  if (has_unread_weights(directory, study)) {
+    fmt::print(stderr,
+               "warning: the table in {} has other weights than the study, and than these maps.\n  "
+               "To use them, give the study's file to `quorra reweight`, and export again.\n",
+               study.home.string());
+  }
   if (is_the_studys && done.is_final) launcher::note_final_maps(directory.path());
   fmt::print("{} holds epoch {}, with {} runs, in {}.\n", options.file.string(), done.epoch,
              done.runs, readable_bytes(done.bytes));

@@ -2,11 +2,16 @@
 #include <fmt/format.h>
 
 #include "api/client/access.h"
+#include "api/client/definition.h"
 #include "cli/command.h"
 #include "cli/operate/definition.h"
 #include "cli/operate/original.h"
+#include "cli/operate/results.h"
+#include "cli/start/started_study.h"
+#include "launcher/ending.h"
 #include "launcher/retry.h"
 #include "platform/base/errors.h"
+#include "platform/os/files.h"
 #include "study/config/revision.h"
 #include "study/config/study_file.h"
 #include "study/config/weight_keys.h"
@@ -115,14 +120,22 @@ Command::Action define_cancel(CLI::App& app) {
   };
 }
 
+void rewrite_maps(api::ApiClient& api, const study::StudyDirectory& directory) {
+  api::ExportOptions options;
+  options.file = api::maps_file(directory);
+  if (export_with_progress(directory, api::published_study(api, directory), options).is_final)
+    launcher::note_final_maps(directory.path());
+}
+
 // No launcher uses the weights, so this is the one edit that needs no restart.
 Command::Action define_reweight(CLI::App& app) {
   const auto file = std::make_shared<std::string>();
   app.add_option("file", *file, "The study's file, with its new [weights]")->required();
   return [file, path = add_directory_option(app)] {
     const study::Study edited = study::read_study(*file);
-    return steer(*path, "give its file to `quorra run` or `quorra up`", [&](api::ApiClient& api) {
-      const study::StudyDirectory directory(*path);
+    const study::StudyDirectory directory = open_original(*path);
+    const auto servers = start_if_stopped(directory);
+    return steer(*path, "try again", [&](api::ApiClient& api) {
       put_edit_first(api, directory);
       cluster::Roster roster(directory);
       const std::optional<study::Cache> present = catch_up(api, roster);
@@ -142,11 +155,12 @@ Command::Action define_reweight(CLI::App& app) {
       settle(api, roster, proposal);
       const std::string statement = weights_statement(edited.weights, directory.layout().fields);
       fmt::print("{}\n", statement.empty() ? "Every run now counts alike." : statement);
+      if (servers && is_there(api::maps_file(directory))) rewrite_maps(api, directory);
     });
   };
 }
 
-const Command kReweight("reweight", "Give a running study other weights, or withdraw runs",
+const Command kReweight("reweight", "Give a study other weights, or withdraw runs",
                         define_reweight);
 const Command kCancel("cancel", "Give up runs that are waiting or running", define_cancel);
 const Command kPause("pause", "Start no more runs; those that are running finish", pausing(true));

@@ -14,6 +14,7 @@
 #include "platform/base/utf8.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
+#include "study/config/weight_keys.h"
 #include "study/directory/entries.h"
 #include "study/directory/spare.h"
 #include "study/sampling/placeholder_check.h"
@@ -270,6 +271,13 @@ void Templates::check_placeholders() const {
     const std::optional<std::string> text = text_in(try_read_file(path).value_or(""));
     if (text && !is_study_file(path, *text))
       check.add_unfilled(path.lexically_relative(study_.home), *text, "List it in runs.templates.");
+  }
+  for (const std::string& name : study::columns_of_weights_alone(study_)) {
+    if (std::ranges::count(check.unused(), name) > 0) continue;
+    throw UserError(fmt::format(
+        "a template uses {{{}}}, but weights may change and a run's inputs may not. Nothing was "
+        "started.\n  Copy design.table, and name the copy as weights.table.",
+        name));
   }
   check.finish();
 }

@@ -49,7 +49,7 @@ def test_maps_are_exact_while_it_runs_after_a_kill_and_once_it_has_stopped(
         assert live.attrs[name] == stopped.attrs[name]
     curve = quorra.hazard_curve(stopped, "depth", cell=250, step=1, weights="today")
     reached = [RATES["today"][runs][VALUES[runs, 1, 250] >= x].sum() for x in curve.level.values]
-    np.testing.assert_allclose(curve.rate, reached)
+    np.testing.assert_allclose(curve.to_dataframe().rate, reached)
     np.testing.assert_allclose(curve.rate_upper, reached + RATES["today"][failed])
     with pytest.raises(quorra.QuorraError, match="give one step= and one weights="):
         quorra.hazard_curve(stopped, "depth", cell=250)
@@ -144,3 +144,38 @@ def test_the_design_tables_rates_may_change_under_a_launcher(make_cluster: MakeC
     assert (saved(cluster).depth_level == 1).all() and saved(cluster).missing_rate == 0
     events.write_text(csv({"inflow": [1, 2, 4], "rate": [0.5, 0.01, 0.01]}))
     assert "changes the parameters of run 2" in cluster.run(check=False).stderr
+
+
+def test_no_solver_is_given_a_column_that_may_change(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(
+        {
+            "design": {"table": "events.csv"},
+            "weights": {"columns": ["rate"]},
+            "fields": {"depth": {"keep_values": True}},
+            "runs": {"count": 2},
+        }
+    )
+    (cluster.home / "events.csv").write_text(csv({"inflow": [1, 2], "rate": [0.5, 0.1]}))
+    with quorra.attach(np.arange(1000), dir=cluster.up().dir, run=1) as run:
+        assert run.parameters == {"inflow": 2}
+        for step in range(4):
+            run.send("depth", step, np.zeros(1000))
+    cluster.down()
+    (cluster.home / "deck").write_text("{inflow} {rate}\n")
+    cluster.revise({"runs": {"command": ["false"], "templates": ["deck"]}})
+    assert "a template uses {rate}" in cluster.run(check=False).stderr
+
+
+def test_a_stopped_study_is_reweighted_with_its_maps_file(make_cluster: MakeCluster) -> None:
+    cluster = hazard_study(make_cluster).up()
+    send_runs(cluster, VALUES, range(20))
+    rates = {name: 2 * column for name, column in RATES.items()}
+    assert "quorra reweight" not in cluster.quorra("export").stderr
+    (cluster.home / "rates.csv").write_text(csv(rates))
+    assert "quorra reweight" in cluster.quorra("export").stderr
+    cluster.down()
+
+    cluster.quorra("reweight", cluster.study_file)
+
+    check_maps(saved(cluster), rates)
+    assert not cluster.processes()

@@ -46,6 +46,6 @@ def hazard_curve(maps: xarray.Dataset, field: str, **where: Any) -> xarray.Datas
             "rate_upper": ("level", reached + float(chosen.missing_rate), {"units": "year-1"}),
             "return_period": ("level", 1 / reached, {"units": "year"}),
         },
-        {"level": ("level", levels, units), **chosen.coords},
+        {"level": ("level", levels, units), **chosen.drop_dims("run").coords},
         maps.attrs,
     )

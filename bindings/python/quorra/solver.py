@@ -158,7 +158,9 @@ class Run:
         """The run's parameters, by name. The first use asks the study, and is not collective."""
         from quorra._api import Api
 
-        return Api.of_directory(self._dir, self._patience).json(f"/v1/runs/{self.id}")["parameters"]
+        run = Api.of_directory(self._dir, self._patience).json(f"/v1/runs/{self.id}")
+        weights = run.get("only_weights", ())  # which may change, so no result may depend on them
+        return {name: value for name, value in run["parameters"].items() if name not in weights}
 
     def send(self, field: str, step: int, values: npt.ArrayLike) -> None:
         """Copies one step of one field, ordered like the cell ids, without waiting for a server."""

@@ -3,6 +3,7 @@
 #include "api/service/routes.h"
 #include "platform/http/text.h"
 #include "platform/os/descriptor_limit.h"
+#include "study/config/weight_keys.h"
 #include "study/descriptors.h"
 
 namespace quorra::api {
@@ -81,7 +82,9 @@ void show_run(RouteContext& context, const CallPtr& call, const protocol::Ledger
   if (run >= count) throw http::Error(404, fmt::format("the study has only {} runs.", count));
   context.offload(call,
                   [&study_info = context.study_info, call, count, one = record_of(run, ledger)] {
-                    call->reply(run_json(one, study_info, *call, *study_info.parameters(count)));
+                    Json answer = run_json(one, study_info, *call, *study_info.parameters(count));
+                    answer["only_weights"] = study::columns_of_weights_alone(*study_info.latest());
+                    call->reply(answer);
                   });
 }
 

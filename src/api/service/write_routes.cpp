@@ -121,9 +121,10 @@ void check_table_has(uint32_t count, const protocol::LedgerState& ledger) {
   if (ledger.revision().number == 0 && ledger.rows().count > 0 && count > ledger.rows().count)
     throw http::Error(503, "the ledger has yet to be given the study's table. Try again.");
   if (const uint32_t rows = ledger.revision().terms.rows; rows > 0 && count > rows) {
-    throw http::Error(400, fmt::format("the file of parameters had only {} rows when the study "
-                                       "was last started. Add rows, and restart it.",
-                                       rows));
+    throw http::Error(
+        400, fmt::format("the file of parameters or weights had only {} rows when the study "
+                         "was last started. Add rows, raise runs.count, and restart it.",
+                         rows));
   }
 }
 

@@ -6,6 +6,7 @@
 
 #include "study/config/design_keys.h"
 #include "study/config/study_file.h"
+#include "study/config/weight_keys.h"
 
 namespace quorra::study {
 namespace {
@@ -169,6 +170,7 @@ void check_revision(const Study& before, const Study& revised, const Layout& lay
   const size_t rows = before.design.given.rows.size();
   check_parameters_unchanged(before, revised, planned,
                              rows > 0 ? std::min<size_t>(taken, rows) : at_first);
+  check_weights_unsorted(before, revised);
 }
 
 void check_fits(const Study& revised, const Layout& layout,

@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <cstring>
+#include <numeric>
 
 #include "platform/os/files.h"
+#include "study/sampling/placeholders.h"
 #include "study/sampling/saved_table.h"
 
 namespace quorra::study {
@@ -85,14 +87,122 @@ bool are_alike(const std::string& one, const std::string& other) {
   return one == other || std::abs(*a - *b) <= 1e-5 * std::abs(*a);
 }
 
-// Whether one column has the other's values, in any order.
-bool have_same_values(std::vector<std::string> one, std::vector<std::string> other) {
-  const auto order = [](const std::string& text) {
+using Column = std::vector<std::string>;
+
+// The first `count` of every `stride` rows' values, as far as there are any.
+Column values_in(const ParameterTable& table, size_t column, size_t count, size_t stride = 1) {
+  Column values;
+  for (size_t row = 0; row < std::min(count * stride, table.rows.size()); row += stride)
+    values.push_back(table.rows[row][column]);
+  return values;
+}
+
+std::vector<std::pair<double, std::string_view>> sort_keys(const Column& column) {
+  std::vector<std::pair<double, std::string_view>> keys;
+  for (const std::string& text : column) {
     const double number = number_in(text).value_or(NAN);
-    return std::pair(std::isnan(number) ? 0 : number, std::string_view(text));
+    std::isfinite(number) ? keys.emplace_back(number, "") : keys.emplace_back(0, text);
+  }
+  return keys;
+}
+
+bool has_no_repeats(const Column& column) {
+  auto keys = sort_keys(column);
+  std::ranges::sort(keys);
+  return std::ranges::adjacent_find(keys) == keys.end();
+}
+
+// Whether one column has the other's values, perhaps with fewer digits, in another order.
+bool is_reordered(const Column& one, const Column& other) {
+  constexpr double kRounding = 0.02;  // of how far the values have moved
+  if (one.size() != other.size()) return false;
+  auto a = sort_keys(one), b = sort_keys(other);
+  const auto distance = [&] {
+    return std::transform_reduce(
+        a.begin(), a.end(), b.begin(), 0.0, std::plus(),
+        [](auto x, auto y) { return std::abs(x.first - y.first) + (x.second != y.second); });
   };
-  std::ranges::sort(one, {}, order), std::ranges::sort(other, {}, order);
-  return std::ranges::equal(one, other, are_alike);
+  const double as_given = distance();
+  std::ranges::sort(a), std::ranges::sort(b);
+  return distance() < kRounding * as_given;
+}
+
+// By one of its columns, either way. A few rows often are by chance.
+bool is_sorted(const ParameterTable& table) {
+  constexpr size_t kFewestRows = 6;
+  for (size_t column = 0; column < table.names.size(); ++column) {
+    const Column values = values_in(table, column, table.rows.size());
+    const auto keys = sort_keys(values);
+    if (table.names[column] != kIndexColumn && keys.size() >= kFewestRows &&
+        keys.front() != keys.back() &&
+        (std::ranges::is_sorted(keys) || std::ranges::is_sorted(keys, std::greater())))
+      return true;
+  }
+  return false;
+}
+
+// Whether the rows say whose they are: by their runs' numbers, or by what design.table has for
+// them.
+bool names_its_runs(const WeightTable& given, const Study& study) {
+  const ParameterTable &table = given.table, &design = study.design.given;
+  const Column names = split_rows(given.text, ',', given.file).front().fields;
+  if (std::ranges::count(names, "run") || std::ranges::count(names, "draw")) return true;
+  Column keys(table.rows.size());
+  for (size_t column = 0; column < table.names.size(); ++column) {
+    if (table.names[column] == kIndexColumn ||
+        std::ranges::count(study.weights.sets, table.names[column]))
+      continue;
+    const Column values = values_in(table, column, keys.size());
+    for (size_t other = 0; other < design.names.size(); ++other) {
+      if (!std::ranges::equal(values, values_in(design, other, keys.size(), given.repeats),
+                              are_alike))
+        continue;
+      for (size_t row = 0; row < keys.size(); ++row) keys[row] += values[row] + ',';
+    }
+  }
+  return has_no_repeats(keys) || (study.weights.in_design_table && !keys[0].empty());
+}
+
+// Refuses a table that has a column of `known` in another order. Weights may be exchanged on
+// purpose, so they count only in a sorted table. Ids count under any name.
+void check_against(const WeightTable& given, const Study& study, const ParameterTable& known,
+                   size_t stride, std::string_view source) {
+  const ParameterTable& table = given.table;
+  for (size_t other = 0; other < known.names.size(); ++other) {
+    const Column expected = values_in(known, other, table.rows.size(), stride);
+    const bool are_ids = known.type_of(other) != ColumnType::kReal && has_no_repeats(expected);
+    for (size_t column = 0; column < table.names.size(); ++column) {
+      const bool is_weight = std::ranges::count(study.weights.sets, table.names[column]) > 0;
+      if (table.names[column] != known.names[other] && (is_weight || !are_ids)) continue;
+      const Column found = values_in(table, column, expected.size());
+      if (!is_reordered(found, expected) || (is_weight && !is_sorted(table))) continue;
+      const size_t row = std::ranges::mismatch(found, expected, are_alike).in1 - found.begin();
+      if (row == found.size()) continue;
+      given.refuse(
+          row, column,
+          fmt::format(", where {} \"{:.40}\". The rows seem to have been sorted, so weights "
+                      "would go to the wrong runs.\n  Put them in the order of the runs. If they "
+                      "are in it, add a column called {}, which counts from 0.",
+                      source, expected[row], given.repeats > 1 ? "draw" : "run"));
+    }
+  }
+}
+
+void check_unsorted(const WeightTable& given, const Study& study) {
+  if (names_its_runs(given, study)) return;
+  check_against(given, study, study.design.given, given.repeats, "design.table has");
+  ParameterTable counts{.names = {"", ""}, .types = {ColumnType::kText, ColumnType::kText}};
+  for (size_t row = 0; row < given.table.rows.size(); ++row)
+    counts.rows.push_back({std::to_string(row), std::to_string(row + 1)});
+  check_against(given, study, counts, 1, "counting the rows gives");
+}
+
+WeightTable table_of(const Study& study) {
+  const estimator::Scenarios& scenarios = study.design.scenarios;
+  const uint32_t repeats = scenarios.assigned.empty() ? scenarios.count() : 1;
+  if (study.weights.in_design_table) return {"design.table", study.table_text, repeats};
+  return {"weights.table", study.table_text.substr(study.table_text.find(kBetweenTables) + 1),
+          repeats};
 }
 
 // A column that design.table has too, or that numbers the runs, shows whose each row is. Real
@@ -112,7 +222,7 @@ void check_alignment(const WeightTable& given, const Study& study) {
     }
     const size_t row = std::ranges::mismatch(found, expected, are_alike).in1 - found.begin();
     const bool is_real = shared && design.type_of(*shared) == ColumnType::kReal;
-    if (row == found.size() || (is_real && !have_same_values(found, expected))) continue;
+    if (row == found.size() || (is_real && !is_reordered(found, expected))) continue;
     given.refuse(row, column,
                  fmt::format(", where {} \"{:.40}\". Its weights would go to the wrong run.\n  Put "
                              "the rows in the order of the runs, or rename the column if it means "
@@ -154,7 +264,9 @@ void read_sets(TomlTable& keys, const std::optional<std::string>& tables, Study&
   const WeightTable given = read_table(keys, tables, study);
   check_row_count(keys, given, study);
   for (const std::string& name : weights.sets) weights.rates.push_back(read_set(keys, given, name));
-  if (!weights.in_design_table) check_alignment(given, study);
+  if (weights.in_design_table) return;
+  check_alignment(given, study);
+  check_unsorted(given, study);
 }
 
 void read_return_periods(TomlTable& top, Weights& weights) {
@@ -255,15 +367,25 @@ void read_weights(TomlTable& top, const std::optional<std::string>& tables, Stud
   if (!weights.empty()) weights.digest = fmt::format("{:016x}", checksum(encode(weights)));
 }
 
-// One that the solver may have been meant to use stays a parameter.
+void check_weights_unsorted(const Study& before, const Study& after) {
+  if (before.weights.sets.empty() || after.weights.sets.empty()) return;
+  if (const WeightTable given = table_of(after); !names_its_runs(given, after))
+    check_against(given, after, table_of(before).table, 1, "the study has had");
+}
+
+std::vector<std::string> columns_of_weights_alone(const Study& study) {
+  if (!study.weights.in_design_table) return {};
+  std::vector<std::string> names = study.weights.sets;
+  for (const Braces& braces : all_braces_in(study.text)) std::erase(names, braces.name);
+  return names;
+}
+
 std::pair<Design, Design> designs_without_weights(const Study& before, const Study& after) {
   std::pair designs(before.design, after.design);
   for (const Study* study : {&before, &after}) {
-    for (const std::string& name : study->weights.sets) {
+    for (const std::string& name : columns_of_weights_alone(*study)) {
       const bool was_parameter = study == &after && column_of(before.design.given, name);
-      if (!study->weights.in_design_table || was_parameter ||
-          before.text.find('{' + name + '}') != std::string::npos)
-        continue;
+      if (was_parameter) continue;
       drop_column(designs.first.given, name), drop_column(designs.second.given, name);
     }
   }

@@ -9,6 +9,13 @@ namespace quorra::study {
 // that weights.table names is not read if the study's `tables` are given.
 void read_weights(TomlTable& top, const std::optional<std::string>& tables, Study& study);
 
+// Throws UserError if the edit has sorted a table of weights whose rows do not name their runs.
+void check_weights_unsorted(const Study& before, const Study& after);
+
+// The columns of design.table that are weights, and for which the study's file has no placeholder.
+// They may change, so no solver is given them.
+std::vector<std::string> columns_of_weights_alone(const Study& study);
+
 // The designs of a study `before` and `after` an edit, less the columns that are only weights.
 std::pair<Design, Design> designs_without_weights(const Study& before, const Study& after);
 

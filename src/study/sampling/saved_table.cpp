@@ -90,7 +90,7 @@ std::string quoted(const std::string& field) {
 
 class Sheet {
  public:
-  Sheet(std::string text, std::string_view source) : source_(source) {
+  Sheet(std::string text, std::string_view source, bool keep_index = false) : source_(source) {
     check_encoding(text, source);
     if (text.starts_with("sep=") && text.find('\n') == 5) text.erase(0, 5);  // a hint to Excel
     separator_ = separator_of(text);
@@ -101,6 +101,7 @@ class Sheet {
     });
     if (rows_.empty()) return;
     if (names()[0].starts_with("# ")) names()[0].erase(0, 2);  // as NumPy writes them
+    if (keep_index && has_index()) names()[0] = kIndexColumn;
     drop_unnamed_columns();
     check_names(names(), fmt::format("line {} of {}", rows_[0].line, source));
     for (const CsvRow& row : values()) {
@@ -162,7 +163,10 @@ class Sheet {
                                 remedy));
   }
 
-  // Those that are empty; and the rows' labels, which pandas and R put before all the others.
+  // The rows' labels, which pandas and R put before all the other columns.
+  bool has_index() { return names()[0].empty() || names()[0] == "Unnamed: 0"; }
+
+  // Those that are empty, and the index.
   void drop_unnamed_columns() {
     size_t width = 0;
     for (const CsvRow& row : rows_) width = std::max(width, row.fields.size());
@@ -170,7 +174,7 @@ class Sheet {
       return column >= row.fields.size() || row.fields[column].empty();
     };
     for (size_t column = width; column-- > 0 && width > 1;) {
-      const bool is_index = column == 0 && (names()[0].empty() || names()[0] == "Unnamed: 0");
+      const bool is_index = column == 0 && has_index();
       if (!is_index &&
           !std::ranges::all_of(rows_, [&](auto& row) { return is_empty(row, column); }))
         continue;
@@ -261,7 +265,7 @@ std::string plain_csv(std::string_view bytes, std::string_view source,
 }
 
 std::string plain_csv_of_numbers(std::string_view bytes, std::string_view source) {
-  Sheet sheet(as_plain_text(bytes), source);
+  Sheet sheet(as_plain_text(bytes), source, /*keep_index=*/true);
   sheet.mend_numbers({});
   return sheet.text(/*keep_lines=*/true);
 }

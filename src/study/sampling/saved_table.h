@@ -15,7 +15,8 @@ namespace quorra::study {
 std::string plain_csv(std::string_view bytes, std::string_view source,
                       const std::vector<std::string>& text_columns = {});
 // The same for a table that no solver is given, so the caller checks the values that it uses. Each
-// row stays on its line.
+// row stays on its line, and an unnamed index becomes the column kIndexColumn.
+constexpr char kIndexColumn[] = "unnamed_index";
 std::string plain_csv_of_numbers(std::string_view bytes, std::string_view source);
 
 }  // namespace quorra::study

@@ -102,6 +102,40 @@ TEST_F(WeightKeys, AColumnOfTheDesignMayChangeOnlyIfItWasNothingButWeights) {
   EXPECT_FALSE(may_change(""));
   runs += "\ncommand = ['solver', '{rate}']";
   EXPECT_FALSE(may_change("columns = ['rate']"));
+  for (const std::string form : {"{rate:.3f}", "{{ rate }}"}) {
+    runs = "count = 3\ncommand = ['solver', '" + form + "']";
+    EXPECT_FALSE(may_change("columns = ['rate']")) << form;
+  }
+}
+
+TEST_F(WeightKeys, ASortedTableIsKnownByAnyColumnThatShowsIt) {
+  events = "event,inflow\na,1.5004\nb,2.5004\nc,3.5004\n";
+  for (const char* sorted :
+       {",rate\n2,.1\n0,.2\n1,.3\n", "id,rate\n3,.1\n1,.2\n2,.3\n",
+        "Storm,rate\nc,.1\na,.2\nb,.3\n", "inflow,rate\n3.5,.1\n1.5,.2\n2.5,.3\n"}) {
+    rates = sorted;
+    EXPECT_THAT(refusal(), HasSubstr("wrong run")) << sorted;
+  }
+  for (const char* sound :
+       {"run,rank,rate\n0,3,.1\n1,1,.3\n2,2,.2\n", ",Storm,rate\n2,a,.1\n0,b,.2\n1,c,.3\n",
+        "inflow,rate\n1.5,.1\n2.5,.2\n3.5,.3\n", "rate\n3\n1\n2\n", ",rate\n,3\n,1\n,2\n"}) {
+    rates = sound;
+    EXPECT_EQ(refusal(), "") << sound;
+  }
+}
+
+TEST_F(WeightKeys, SortingTheFormerWeightsIsNoReweighting) {
+  runs = "count = 6", events = "inflow\n1\n2\n3\n4\n5\n6\n";
+  rates = "rate\n.3\n.1\n.6\n.2\n.5\n.4\n";
+  const Study before = read();
+  rates = "rate\n.1\n.3\n.6\n.2\n.5\n.4\n";
+  EXPECT_EQ(refusal(before), "");
+  rates = "run,rate\n0,.6\n1,.5\n2,.4\n3,.3\n4,.2\n5,.1\n";
+  EXPECT_EQ(refusal(before), "");
+  rates = "rate\n.6\n.5\n.4\n.3\n.2\n.1\n";
+  EXPECT_THAT(refusal(before), HasSubstr("have been sorted"));
+  events = "rate\n.3\n.1\n.6\n.2\n.5\n.4\n";
+  EXPECT_THAT(refusal(), HasSubstr("have been sorted"));
 }
 
 }  // namespace
