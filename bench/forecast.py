@@ -58,4 +58,7 @@ def measure(workload: Forecast) -> Figures:
 
 
 if __name__ == "__main__":
-    run_benchmark(measure, Forecast(runs=12, cells=125_000, steps=60, ranks=4, concurrency=12, estimator="compact"))
+    run_benchmark(
+        measure,
+        Forecast(runs=12, cells=125_000, steps=60, ranks=4, concurrency=12, estimator="compact"),
+    )

@@ -10,7 +10,7 @@ import xarray
 
 import quorra
 from support.browser import Browser
-from support.cluster import Cluster, MakeCluster
+from support.cluster import TIMEOUT_S, Cluster, MakeCluster
 from support.exports import export
 from support.viewer import Viewer, page_link
 
@@ -93,10 +93,10 @@ def test_each_scenario_has_the_maps_of_its_own_runs_through_kills(
     assert np.isnan(quorra.open(cluster.dir).peak_change).all()
     order = np.random.default_rng(1).permutation(200)
     send(cluster, order[:90])
-    early = quorra.open(cluster.dir)
+    early = quorra.open(cluster.dir, patience=TIMEOUT_S)
     cluster.kill("rank-0", signal.SIGKILL)
     send(cluster, order[90:])
-    live = quorra.open(cluster.dir).load()
+    live = quorra.open(cluster.dir, patience=TIMEOUT_S).load()
     check(early)
     cluster.kill_everything()
 

@@ -178,7 +178,9 @@ def test_run_too_big_to_keep_stays_within_its_memory(make_cluster: MakeCluster):
 
     assert growth(0, memory=100 << 20) > 50 << 20
     assert growth(1, memory=8 << 20) < 12 << 20
-    assert cluster.status()["committed"] == 2
+    cluster.environment["QUORRA_SPILL_DIR"] = "/dev/null"
+    assert growth(2, memory=8 << 20) < 12 << 20
+    assert cluster.status()["committed"] == 3
 
 
 def test_wait_for_a_stopped_study_ends_with_patience_or_a_signal(make_cluster: MakeCluster):

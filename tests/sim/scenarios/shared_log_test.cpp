@@ -111,9 +111,8 @@ TEST(SharedLog, ShardWhoseLogHardlyGrowsDoesNotKeepTheOthersRecords) {
 
 TEST(Resuming, PowerMayFailAtAnyStepOfAStop) {
   // Some seeds have just had their checkpoints, and so stop in few steps.
-  uint32_t latest_crash = 0;
-  for (uint32_t steps = 0, crashes = 1; crashes > 0 || steps < 24; ++steps) {
-    SimulatedStudy study({.seed = steps + 1,
+  for (uint32_t steps = 0, crashes = 1, tries = 0; crashes > 0 || steps < 24;) {
+    SimulatedStudy study({.seed = steps + 1 + 100 * tries,
                           .ranks = 2,
                           .runs = 40,
                           .estimator = estimator::EstimatorKind::kCompact,
@@ -123,12 +122,13 @@ TEST(Resuming, PowerMayFailAtAnyStepOfAStop) {
     crashes = 0;
     for (RankMachine& rank : study.ranks) rank.disk().crash_after(steps, [&] { ++crashes; });
     stop(study);
-    if (crashes > 0) latest_crash = steps;
     ASSERT_TRUE(Autopsy(study).fully_replicated()) << steps;
     study.start_all();
     ASSERT_EQ(study.query().maps, before.maps) << steps;
+    tries = crashes > 0 || steps > 10 ? 0 : tries + 1;
+    ASSERT_LT(tries, 4) << "the stop wrote no checkpoints";
+    steps += tries == 0;
   }
-  EXPECT_GT(latest_crash, 10) << "the stop wrote no checkpoints";
 }
 
 // A stop gives every primary a checkpoint, and the backups then fetch them all.

@@ -34,7 +34,10 @@ with quorra.attach(cells, comm) as run:
         run.resume(first := int(own_checkpoint(0).read_text()))
     for step in range(first, run.steps):
         if step > first and step % 2 == 0:
-            writes: list[Callable[[int], object]] = [run.save, lambda step: own_checkpoint(step).write_text(str(step))]
+            writes: list[Callable[[int], object]] = [
+                run.save,
+                lambda step: own_checkpoint(step).write_text(str(step)),
+            ]
             writes[order == "own"](step)
             exec(lines)
             writes[order != "own"](step)
