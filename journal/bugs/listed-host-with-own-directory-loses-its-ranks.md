@@ -24,3 +24,6 @@ whose old folder was still here. And a host that did share the directory was ref
 **The final mend** records the fact, and deletes the inference. A command that gives a host a directory leaves a randomly named mark there, and names it in the roster's item `HOST.directory`. A host uses this directory if
 that mark is here. When it joins from another, the newer item reaches everybody. One id for each directory would have done too, but two hosts might race to create it, and a restore that gathers several directories would have several.
 Hosts of a stored study go by their old mark or lock until they are next configured. The three cases are tests in `tests/audit/test_resuming.py`.
+
+A tester who had not written it had a host rejoin on an empty disk, and then boot on its first one while cut off. The item went on naming the second disk's mark, so the host's own directory no longer counted as its own:
+`quorra restore` there checked no data, started nothing and wrote no invitation. A supervisor that hears of such a record now replaces it.

@@ -41,6 +41,10 @@ def test_a_host_from_before_the_study_grew_does_not_take_it_back(tmp_path):
     assert_promises_hold(tmp_path, "2", "", "back_to_when_it_was_alone")
 
 
+def test_a_host_that_is_back_on_its_first_disk_can_restore_the_study(tmp_path: Path) -> None:
+    assert_promises_hold(tmp_path, "2,1,1", "seconds=1", "first_disk_returns:1:cut,restored")
+
+
 @pytest.mark.parametrize("others", ["n02", "n02 n03, which drained it"])
 def test_a_host_that_goes_back_to_when_it_was_alone_hears_of_the_others_first(site, others):
     site.dir = site.local / "D"

@@ -105,6 +105,10 @@ void Supervisor::make_a_pass() {
 void Supervisor::follow_roster() {
   server_ = roster_.start_keys().value_or(StartKeys{server_}).server;
   give_back_nodes(roster_, host_);
+  // A host that is back on an old disk may only now have heard of the one that it used meanwhile.
+  log_failure([this] {
+    if (!roster_.is_shared_with(host_)) roster_.share_with(host_);
+  });
   if (roster_.absence(host_) == Absence::kSilent) roster_.set(host_, Absence::kNone);
   const std::vector<NodeSpec> wanted_nodes = roster_.wanted_nodes(server_);
   present_.clear();

@@ -95,7 +95,7 @@ STUDIES = {
     "twins": "2,2,2 seconds=20,concurrency=60,count=500 twins_as_leaders_die",
     "relays": "2,2,2 seconds=3,count=200 calls_are_swallowed calls_are_swallowed:rank",
     "first-disks": """2,2,2 seconds=3,count=200 first_disk_returns:1 stop_and_resume
-        first_disk_returns:2 restored host_drained:2""",
+        first_disk_returns:2:cut first_disk_returns:1:cut restored host_drained:2""",
     "weights": """2,1,1 seconds=2,count=400,weighted=1 reweighted export_in_a_storm leader_wakes
         reweighted:1 stop_and_resume:power""",
     "scenarios": """2,2,2 seconds=1,count=600,scenarios=3,trend=1 storm:15:y power:leader:empty

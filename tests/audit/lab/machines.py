@@ -233,16 +233,18 @@ def power(lab, who="any", disk="same", tolerated="yes"):
     reboot(lab, [host])
 
 
-def first_disk_returns(lab: Lab, who: str = "any") -> None:
-    """The host rejoins on an empty disk, and later comes back on the one that it had before."""
+def first_disk_returns(lab: Lab, who: str = "any", how: str = "") -> None:
+    """The host rejoins on an empty disk, and later on its first one: with `cut`, out of touch."""
     host = pick(lab, who)
     host.snapshot()
-    for exchange in host.format, host.roll_back:
-        host.power_off()
-        exchange()
-        reboot(lab, [host])
-        lab.goes_on("an exchange of disks")
-        lab.healthy()
+    power(lab, str(host.number), "empty")
+    lab.healthy()
+    host.power_off()
+    host.roll_back()
+    if how == "cut":
+        lab.cut([host])
+    reboot(lab, [host])
+    lab.heal()
 
 
 def ranks_go_back(lab, meanwhile="cut"):
