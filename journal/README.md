@@ -102,6 +102,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Starting a study](starting.md): when locks mislead a command, and what counts as progress.
 - [The design of experiments](design-of-experiments.md): parameters that outlast retries and extensions.
 - [Each attempt's files are its own](work-directories.md): mirrored inputs, one stand-in for each large file, and collecting results.
+- [A watcher around each job](job-watcher.md): noticing signals, and dead ends on any file system.
 - [A folder lists its results](result-lists.md): keeping one study's results out of the next one's inputs.
 - [Placeholders and tables](placeholders.md): what is filled, what is refused, and how tables are read.
 - [One model](one-model.md): why the ledger has digests of the command and the templates.

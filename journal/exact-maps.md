@@ -61,7 +61,7 @@ Of the ranks' time in the large map, 33% gathers the values by cell and writes t
 ## What is left
 
 1. **Weights** have since been [built](weights.md).
-2. **A disk budget, `kept_disk`,** is not begun. The limit of 1% or 10 GB (`study/kept_values.cpp`), the plan and both `check_room_for_kept_values` still count dense bytes, so a large dry study is refused although it would fit.
+2. **A disk budget, `kept_disk`,** has [since been built](kept-disk.md).
    Scale those by the field's `wet_share`, and have `DiskSpace` count the archives against the budget. `Fetcher::downloaded` also counts dense bytes, and so overstates its progress.
 3. **The estimator still runs for a kept field.** `/v1/accuracy` takes its counts of series from there, and reports no error without reading the disk.
    The page and `maps.nc` still call a compact study unguaranteed, even for a kept field.

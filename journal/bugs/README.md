@@ -32,6 +32,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A damaged `origin` or `group` needed a person, and other damage went unnoticed](damaged-origin-or-group-needs-a-person.md)
 - [A damaged high-water mark stopped the study, and blamed the ranks](damaged-high-water-mark.md)
 - [A damaged item of the roster stopped the study, and the error blamed something else](damaged-small-file-is-not-named.md)
+- [A dead end is passed over unseen](a-dead-end-is-passed-over-unseen.md)
 - [A dead host could not be drained back to one rank](dead-host-cannot-be-drained-back-to-one-rank.md)
 - [A dead launcher's claim held the study for ever](dead-launchers-claim-is-held-for-ever.md)
 - [A destroyed spare kept its vote, and displaced a live rank](destroyed-spare-keeps-its-vote.md)
