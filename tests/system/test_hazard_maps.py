@@ -166,6 +166,18 @@ def test_no_solver_is_given_a_column_that_may_change(make_cluster: MakeCluster) 
     assert "a template uses {rate}" in cluster.run(check=False).stderr
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows what a solver read")
+def test_a_column_that_a_solver_reads_for_itself_may_not_change(make_cluster: MakeCluster) -> None:
+    table = {"design": {"table": "events.csv"}, "weights": {"columns": ["rate"]}}
+    kept = {"fields": {"depth": {"keep_values": True}}, "runs": {"count": 2}, "steps": 1}
+    cluster = make_cluster({**table, **kept})
+    (events := cluster.home / "events.csv").write_text(csv({"inflow": [1, 2], "rate": [0.5, 0.1]}))
+    with quorra.attach(np.arange(1000), dir=cluster.up().dir, run=0) as run:
+        run.send("depth", 0, np.full(1000, np.loadtxt(events, delimiter=",", skiprows=1)[0, 1]))
+    events.write_text(csv({"inflow": [1, 2], "rate": [0.7, 0.2]}))
+    assert cluster.quorra("reweight", cluster.study_file, check=False).returncode != 0
+
+
 def test_a_stopped_study_is_reweighted_with_its_maps_file(make_cluster: MakeCluster) -> None:
     cluster = hazard_study(make_cluster).up()
     send_runs(cluster, VALUES, range(20))

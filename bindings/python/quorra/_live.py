@@ -20,6 +20,7 @@ from quorra._api import Api, Stopped
 from quorra._lazy import Indices, LazyArray, Selection
 from quorra._manifests import fetch_manifest
 from quorra._stopped import read_saved
+from quorra._variables import CHANGES, IN_FIELD_UNITS, MOMENTS, RATES, SENSITIVITY, VARIABLES
 from quorra._weights import describe_weights, queries_of, read_over, splits_of
 from quorra.errors import QuorraError, Unavailable
 
@@ -30,104 +31,6 @@ _BULK_REQUEST_BYTES = 2 << 30
 _MOST_LISTED_STEPS = 2000  # a request's address has to hold them
 _GAUGE_VALUES = 1 << 21  # that a coordinator gathers for one answer
 _WORTHWHILE_GAP = 4096  # cells that cost as much as one more request
-
-# The suffix, the statistic (or the axis that has one at each place), the plane and the meaning.
-_VARIABLES = [
-    ("", "percentile", "estimate", "percentile of {} over the runs"),
-    ("_lower", "percentile", "lower", "lower bound on the exact percentile of {}"),
-    ("_upper", "percentile", "upper", "upper bound on the exact percentile of {}"),
-    (
-        "_rank_error",
-        "percentile",
-        "rank_error",
-        "bound on the rank error of the percentile of {}, as a fraction of the runs",
-    ),
-    *(
-        (
-            f"_confidence_{end}",
-            "percentile",
-            f"confidence_{end}",
-            end + " end of the 95% confidence interval for the true percentile of {}",
-        )
-        for end in ("lower", "upper")
-    ),
-    ("_min", "min", "estimate", "minimum of {} over the runs"),
-    ("_max", "max", "estimate", "maximum of {} over the runs"),
-    (
-        "_exceedance",
-        "threshold",
-        "estimate",
-        "share of the runs in which {} is above the threshold",
-    ),
-    ("_exceedance_lower", "threshold", "lower", "lower bound on the exceedance of {}"),
-    ("_exceedance_upper", "threshold", "upper", "upper bound on the exceedance of {}"),
-]
-_MOMENTS = [
-    ("_mean", "mean", "estimate", "mean of {} over the runs"),
-    ("_mean_margin", "mean", "rank_error", "bound on the error of the mean of {}"),
-    ("_sd", "sd", "estimate", "standard deviation of {} over the runs"),
-    ("_sd_margin", "sd", "rank_error", "bound on the error of the standard deviation of {}"),
-    ("_skewness", "skewness", "estimate", "skewness of {} over the runs"),
-    ("_skewness_margin", "skewness", "rank_error", "bound on the error of the skewness of {}"),
-    ("_kurtosis", "kurtosis", "estimate", "kurtosis of {} over the runs"),
-    ("_kurtosis_margin", "kurtosis", "rank_error", "bound on the error of the kurtosis of {}"),
-]
-_SENSITIVITY = [
-    (
-        "_sensitivity",
-        "input",
-        "estimate",
-        "share of the variance of {} that is due to the input alone",
-    ),
-    (
-        "_sensitivity_margin",
-        "input",
-        "rank_error",
-        "likely bound on the error of the input's share of the variance of {}",
-    ),
-    (
-        "_unexplained",
-        "unexplained",
-        "estimate",
-        "share of the variance of {} that no input explains alone",
-    ),
-    (
-        "_main_input",
-        "main_input",
-        "estimate",
-        "index of the input with the largest share of the variance of {}",
-    ),
-]
-_RATES = [
-    ("_level", "level", "estimate", "return level of {}"),
-    (
-        "_level_upper",
-        "level",
-        "upper",
-        "the most that missing runs could make the return level of {}",
-    ),
-    *(
-        (
-            f"_level_confidence_{end}",
-            "level",
-            f"confidence_{end}",
-            end + " end of the approximate 95% confidence interval for the return level of {}",
-        )
-        for end in ("lower", "upper")
-    ),
-    ("_rate", "rate", "estimate", "annual rate at which {} is above the threshold"),
-]
-_CHANGES = [
-    ("_change", "percentile", "estimate", "percentile of the change of {} from {}"),
-    ("_change_level", "level", "estimate", "return level of the change of {} from {}"),
-    (
-        "_change_level_upper",
-        "level",
-        "upper",
-        "the most that missing draws could make the return level of the change of {} from {}",
-    ),
-]
-_IN_FIELD_UNITS = {"percentile", "min", "max", "mean", "sd", "level"}
 
 
 class Snapshot:
@@ -352,13 +255,13 @@ def _maps(snapshot: Snapshot, study: Any, field: Any) -> tuple[dict[str, Any], d
         "rate": (threshold, [quote(f"rate:{value}") for value in field["thresholds"]]),
         "input": (f"{name}_inputs", [f"sensitivity:{one}" for one in field["sensitivity"]]),
     }
-    listed = _VARIABLES + (_MOMENTS if field["moments"] else [])
+    listed = VARIABLES + (MOMENTS if field["moments"] else [])
     if has_rates := name in weighting["fields"] and weighting["return_periods"]:
-        listed += _RATES
+        listed += RATES
     if field["compare_with"]:
-        listed += _CHANGES if has_rates else _CHANGES[:1]
+        listed += CHANGES if has_rates else CHANGES[:1]
     if field["sensitivity"]:
-        listed += _SENSITIVITY
+        listed += SENSITIVITY
         own_axes[f"{name}_inputs"] = (f"{name}_inputs", field["sensitivity"], _labels("input"))
 
     def read(
@@ -378,7 +281,7 @@ def _maps(snapshot: Snapshot, study: Any, field: Any) -> tuple[dict[str, Any], d
         if not statistics or plane.startswith("confidence") and not field["sampling_error"]:
             continue
         shape = leading | ({axis: len(statistics)} if axis else {}) | sizes
-        in_units = statistic in _IN_FIELD_UNITS and suffix != "_rank_error"
+        in_units = statistic in IN_FIELD_UNITS and suffix != "_rank_error"
         units = field["units"] if in_units else "year-1" if statistic == "rate" else "1"
         read_one = functools.partial(read, plane, statistics, bool(axis))
         paired = f"&compare_with={quote(field['compare_with'])}" if "_change" in suffix else ""

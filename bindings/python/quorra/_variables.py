@@ -1,0 +1,99 @@
+"""The variables that a field has in a Dataset."""
+
+# The suffix, the statistic (or the axis that has one at each place), the plane and the meaning.
+VARIABLES = [
+    ("", "percentile", "estimate", "percentile of {} over the runs"),
+    ("_lower", "percentile", "lower", "lower bound on the exact percentile of {}"),
+    ("_upper", "percentile", "upper", "upper bound on the exact percentile of {}"),
+    (
+        "_rank_error",
+        "percentile",
+        "rank_error",
+        "bound on the rank error of the percentile of {}, as a fraction of the runs",
+    ),
+    *(
+        (
+            f"_confidence_{end}",
+            "percentile",
+            f"confidence_{end}",
+            end + " end of the 95% confidence interval for the true percentile of {}",
+        )
+        for end in ("lower", "upper")
+    ),
+    ("_min", "min", "estimate", "minimum of {} over the runs"),
+    ("_max", "max", "estimate", "maximum of {} over the runs"),
+    (
+        "_exceedance",
+        "threshold",
+        "estimate",
+        "share of the runs in which {} is above the threshold",
+    ),
+    ("_exceedance_lower", "threshold", "lower", "lower bound on the exceedance of {}"),
+    ("_exceedance_upper", "threshold", "upper", "upper bound on the exceedance of {}"),
+]
+MOMENTS = [
+    ("_mean", "mean", "estimate", "mean of {} over the runs"),
+    ("_mean_margin", "mean", "rank_error", "bound on the error of the mean of {}"),
+    ("_sd", "sd", "estimate", "standard deviation of {} over the runs"),
+    ("_sd_margin", "sd", "rank_error", "bound on the error of the standard deviation of {}"),
+    ("_skewness", "skewness", "estimate", "skewness of {} over the runs"),
+    ("_skewness_margin", "skewness", "rank_error", "bound on the error of the skewness of {}"),
+    ("_kurtosis", "kurtosis", "estimate", "kurtosis of {} over the runs"),
+    ("_kurtosis_margin", "kurtosis", "rank_error", "bound on the error of the kurtosis of {}"),
+]
+SENSITIVITY = [
+    (
+        "_sensitivity",
+        "input",
+        "estimate",
+        "share of the variance of {} that is due to the input alone",
+    ),
+    (
+        "_sensitivity_margin",
+        "input",
+        "rank_error",
+        "likely bound on the error of the input's share of the variance of {}",
+    ),
+    (
+        "_unexplained",
+        "unexplained",
+        "estimate",
+        "share of the variance of {} that no input explains alone",
+    ),
+    (
+        "_main_input",
+        "main_input",
+        "estimate",
+        "index of the input with the largest share of the variance of {}",
+    ),
+]
+RATES = [
+    ("_level", "level", "estimate", "return level of {}"),
+    (
+        "_level_upper",
+        "level",
+        "upper",
+        "the most that missing runs could make the return level of {}",
+    ),
+    *(
+        (
+            f"_level_confidence_{end}",
+            "level",
+            f"confidence_{end}",
+            end + " end of the approximate 95% confidence interval for the return level of {}",
+        )
+        for end in ("lower", "upper")
+    ),
+    ("_rate", "rate", "estimate", "annual rate at which {} is above the threshold"),
+]
+CHANGES = [
+    ("_change", "percentile", "estimate", "percentile of the change of {} from {}"),
+    ("_change_level", "level", "estimate", "return level of the change of {} from {}"),
+    (
+        "_change_level_upper",
+        "level",
+        "upper",
+        "the most that missing draws could make the return level of the change of {} from {}",
+    ),
+]
+IN_FIELD_UNITS = {"percentile", "min", "max", "mean", "sd", "level"}
