@@ -40,7 +40,9 @@ if(QUORRA_SANITIZE)
 endif()
 
 if(QUORRA_LIBRARY_ONLY)
-  add_library(quorra_estimator INTERFACE)  # the library uses only its headers
+  # Of the rest, the library uses only the headers.
+  add_library(quorra_estimator STATIC src/estimator/moments/regression.cpp)
+  target_link_libraries(quorra_estimator PUBLIC quorra_platform_base)
   foreach(module platform/base platform/env platform/os study study/directory study/sampling
           protocol/ledger protocol/wire client client/standalone client/transport)
     add_subdirectory(src/${module})
