@@ -140,9 +140,11 @@ std::map<JobId, StartRefused> LocalScheduler::start_lined_up() {
       trees_[id] = {.root = root, .sessions = {root}};
       jobs_[id] = {JobStatus::State::kRunning};
     } catch (const std::system_error& error) {
-      held_slots_.erase(id);
       refusals.emplace(id, refusal_for(error));
+    } catch (const StartRefused& refusal) {
+      refusals.emplace(id, refusal);
     }
+    if (refusals.contains(id)) held_slots_.erase(id);
   }
   return refusals;
 }

@@ -125,7 +125,7 @@ TEST(Resuming, PowerMayFailAtAnyStepOfAStop) {
     ASSERT_TRUE(Autopsy(study).fully_replicated()) << steps;
     study.start_all();
     ASSERT_EQ(study.query().maps, before.maps) << steps;
-    tries = crashes > 0 || steps > 10 ? 0 : tries + 1;
+    tries = crashes > 0 || steps > 11 ? 0 : tries + 1;
     ASSERT_LT(tries, 4) << "the stop wrote no checkpoints";
     steps += tries == 0;
   }

@@ -534,9 +534,10 @@ TEST_F(MirrorTest, NeitherGitNorAWalkOfTheWorkDirectoryGetsCopiesOfAllThatIsAbov
     const JobSpec next = prepare(0);
     output_of(next);
     EXPECT_FALSE(launcher_->changed_input({0, attempts_[0]}));
-    for (const fs::path& path :
-         fs::recursive_directory_iterator(next.work_dir / side_mirror_of(next.work_dir)))
-      ASSERT_NE(path.extension(), ".dat");
+    for (const fs::path& top : {next.work_dir, next.work_dir / side_mirror_of(next.work_dir)}) {
+      for (const fs::path& path : fs::recursive_directory_iterator(top))
+        ASSERT_NE(path.extension(), ".dat");
+    }
   }
 }
 
