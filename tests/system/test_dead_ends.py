@@ -53,7 +53,7 @@ def test_no_input_is_missing_where_times_of_access_are_not_kept(
     give_scheduler(cluster, request, scheduler)
     run_without_times_of_access(cluster)
     assert_each_run_sent_its_number(cluster)
-    assert not list(cluster.dir.glob("runs/*/3"))
+    assert not list(cluster.dir.glob("runs/*/4"))  # it tries two places in turn
 
 
 def test_no_input_is_shared_where_times_of_access_are_not_kept(make_cluster: MakeCluster) -> None:

@@ -92,7 +92,8 @@ class MirrorTest : public testing::Test {
   }
 
   const ScratchDirectory scratch_;
-  const fs::path home_ = scratch_.path / "project/home";
+  // So deep that no script can reach what others have left in /tmp.
+  const fs::path home_ = scratch_.path / "site/user/project/home";
   const fs::path dir_ = scratch_.path / "study";
   study::Study study_;
   std::string secret_ = "secret";
