@@ -45,3 +45,8 @@ At full size, the sends alone come to 0.7% of a minute. The acknowledgment of so
 
 The file has no name and the mode 0600, and a `$TMPDIR` in memory was passed over. But a forked worker kept a finished run's spill on disk for as long as it lived, so the file is now emptied when its run ends.
 A disk that hangs was not tried.
+
+## What is read back takes memory too
+
+A run with a budget of 8 MiB once grew by 12.1 MiB. The budget had counted only the values that await their spill, and not the frames that are read back and queued for the ranks.
+A third of it, up to 64 MiB, is now left for those. That cause comes from reading the code.

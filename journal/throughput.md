@@ -109,3 +109,8 @@ at once, while they are still in the cache, and classifies no value in vain befo
 
 **It made no difference that we could measure.** On an idle Zen 3, in turn with 0.2.0, `throughput` took 134 million values a CPU-second against 133, with
 three runs each and ranges of 133-138 and 130-139. Before it, `fd192ed` took 141 against 137. The change was not timed alone on an idle machine, and others came between the two. The aim of 1.25 times 0.2.0's is missed.
+
+## Beside 0.4.0, on a machine of its own
+
+`scripts/bench throughput` ran on `48a8698c` and `e88076d9` in turn, three times each. The servers took in 69, 69 and 73 million values a CPU-second, against 105, 105 and 107: **1.5 times,** where a busy machine had shown 1.9.
+The library gave 96, 97 and 101, against 167, 167 and 174: 1.7 times. Both miss the bar of 2.5. The coordinators took 21 to 24 CPU-seconds in both, which is now an eighth of the whole.

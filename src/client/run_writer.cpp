@@ -399,7 +399,7 @@ void RunWriter::wait_for_room() {
   std::optional<Waiter> waiter;
   if (first()) waiter.emplace(*transport_, config_, options_, asked_to_abandon_);
   const auto has_room = [this](const AsyncTransport::News& news) {
-    return news.spill_failed || store_->has_room(news.dropped_bytes);
+    return news.spill_failed || store_->has_room(news.dropped_bytes, !config_.attempt.unbuffered);
   };
   for (bool all_ready = false; !all_ready;) {
     bool ready = true;

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kHugePage = 2 << 20;
 // Most slabs are sent before so many more bytes have come, and need not be read back.
 constexpr uint64_t kLatestBytes = 64 << 20;
+constexpr uint64_t kMostReadBack = 64 << 20;
 
 size_t round_up(size_t size, size_t grain) { return (size + grain - 1) / grain * grain; }
 
@@ -22,6 +23,10 @@ SlabStore::SlabStore(const study::Layout& layout, study::ShardRange block,
     run_bytes_ += round_up(size, kCacheLine) * field.steps;
   }
   if (budget) keep_bytes_ = *budget - std::min(*budget, largest_);
+}
+
+uint64_t SlabStore::kept_beside_spill() const {
+  return *keep_bytes_ - std::min(*keep_bytes_ / 3, kMostReadBack);
 }
 
 uint64_t SlabStore::spill_early_above() const {

@@ -15,10 +15,14 @@ class SlabStore {
 
   // What the Sender may keep, so that one more slab stays within the budget.
   std::optional<uint64_t> keep_bytes() const { return keep_bytes_; }
-  bool has_room(uint64_t dropped_bytes) const { return taken_ - dropped_bytes <= *keep_bytes_; }
+  bool has_room(uint64_t dropped_bytes, bool spills = false) const {
+    return taken_ - dropped_bytes <= (spills ? kept_beside_spill() : *keep_bytes_);
+  }
 
-  // A spill begins below keep_bytes(), so that the solver need not wait for each write.
-  uint64_t spill_above() const { return *keep_bytes_ - *keep_bytes_ / 8; }
+  // The rest of keep_bytes() is for what is read back from a spill, until that has been sent.
+  uint64_t kept_beside_spill() const;
+  // A spill begins below that, so that the solver need not wait for each write.
+  uint64_t spill_above() const { return kept_beside_spill() - kept_beside_spill() / 8; }
   uint64_t most_spilled() const;
   // Fresh memory fills several times more slowly than what a spill has freed. So if the disk has
   // room for run_bytes(), the spill begins here (journal/spilled-runs.md).
