@@ -39,13 +39,15 @@ def measure(workload: Resume) -> Figures:
         drop_from_cache(study.cluster.dir)
 
         starting = time.monotonic()
-        study.start_servers()
+        study.start_servers(until_healthy=False)
         if a_map(study) != shown:
             raise WrongAnswer("the map differs from the one before the stop")
         first_map_s = time.monotonic() - starting
         ranks = [psutil.Process(node["pid"]) for node in study.cluster.nodes("rank")]
         read = sum(rank.io_counters().read_chars for rank in ranks)
         rank_cpu_s = sum(sum(rank.cpu_times()[:2]) for rank in ranks)
+        study.cluster.wait_until_healthy()
+        fully_replicated_s = time.monotonic() - starting
 
         study.play(range(workload.stop_at, workload.stop_at + workload.further_runs))
         state = study.plan()["rank_state_bytes"] * workload.ranks
@@ -53,6 +55,7 @@ def measure(workload: Resume) -> Figures:
             "read_over_state": read / state,
             "shards_moved": shards_moved(study) - moved,
             "first_map_s": first_map_s,
+            "fully_replicated_s": fully_replicated_s,
             "stop_s": stop_s,
             "rank_cpu_s": rank_cpu_s,
             "read_bytes": read,

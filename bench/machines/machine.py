@@ -199,9 +199,11 @@ class Job:
             "fault-attempts": 3,
             "record": machine.file("attempts"),
         }
+        command = ["quorra-synthetic-host", *(f"--{name}={value}" for name, value in words.items())]
+        seconds = float(subprocess.check_output([*command, "--print-seconds"]))  # by its flood
         self.began, self.due = time.time(), time.time() + max(seconds, 1e-3)
         self.process = subprocess.Popen(
-            ["quorra-synthetic-host", *(f"--{name}={value}" for name, value in words.items())],
+            command,
             env=os.environ
             | {"QUORRA_DIR": str(machine.dir), "QUORRA_CLAIM": str(attempt["claim"])},
             stdout=subprocess.DEVNULL,

@@ -23,6 +23,8 @@ module quorra
     generic :: attach_place => place_64, place_32
     generic :: send => send_64, send_32
     generic :: send_at => send_at_64, send_at_32
+    procedure, private :: ends_at_step, ends_at_time
+    generic :: ends_at => ends_at_step, ends_at_time
     procedure :: finish, abandon, detach, field_steps, field_cells, step_times, save, resume
   end type
 
@@ -101,6 +103,12 @@ module quorra
       integer(c_int64_t), value :: checkpoint
       character(kind=c_char), intent(in) :: folder(*)
       integer(c_int64_t), intent(out) :: found
+    end function
+    integer(c_int) function c_ends_at(handle, field, last) bind(c, name="quorra_ends_at")
+      import
+      type(c_ptr), value :: handle
+      character(kind=c_char), intent(in) :: field(*)
+      real(c_double), value :: last
     end function
     integer(c_int) function c_finish(handle) bind(c, name="quorra_finish")
       import
@@ -387,6 +395,23 @@ contains
     if (present(checkpoint)) wanted = checkpoint
     call settle(c_resume(self%handle, wanted, text_or_nothing(folder), taken), status)
     if (present(found)) found = int(taken)
+  end subroutine
+
+  ! A short run must give a field's last step or time, before it sends that.
+  subroutine ends_at_time(self, field, last, status)
+    class(quorra_run), intent(in) :: self
+    character(*), intent(in) :: field
+    real(c_double), intent(in) :: last
+    integer, intent(out), optional :: status
+    call settle(c_ends_at(self%handle, trim(field)//c_null_char, last), status)
+  end subroutine
+
+  subroutine ends_at_step(self, field, last, status)
+    class(quorra_run), intent(in) :: self
+    character(*), intent(in) :: field
+    integer, intent(in) :: last
+    integer, intent(out), optional :: status
+    call ends_at_time(self, field, real(last, c_double), status)
   end subroutine
 
   subroutine finish(self, status)

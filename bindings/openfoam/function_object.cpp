@@ -496,7 +496,10 @@ class QuorraStream : public fvMeshFunctionObject {
   }
 
   void finish() {
-    or_stop([this] { run_->finish(); });
+    or_stop([this] {
+      run_->declare_ended();  // it has sent every step, or reached the endTime that it began with
+      run_->finish();
+    });
     Info << "Quorra: run " << run_->id() << " counts. Streaming it took " << spent_.count() << " s"
          << endl;
     run_.reset();

@@ -21,7 +21,7 @@
 /* The release that this header belongs to. Every other part of Quorra takes its version from here.
  */
 #define QUORRA_VERSION_MAJOR 0
-#define QUORRA_VERSION_MINOR 4
+#define QUORRA_VERSION_MINOR 5
 #define QUORRA_VERSION_PATCH 0
 
 #define QUORRA_QUOTE_(text) #text
@@ -166,9 +166,14 @@ QUORRA_API quorra_status quorra_save(quorra_run* run, int64_t checkpoint, const 
 QUORRA_API quorra_status quorra_resume(quorra_run* run, int64_t checkpoint, const char* folder,
                                        int64_t* found);
 
+/* Collective. Says where a run that may be shorter than the study ends: `last` is the field's last
+ * step or, if that is sent by time, the time that only its last send reaches. Call it before that
+ * send, and again if the end moves. Never move it to where a job merely has to stop. */
+QUORRA_API quorra_status quorra_ends_at(quorra_run* run, const char* field, double last);
+
 /* Collective. Says that the run has ended well, and waits for the acknowledgment. Call it after the
- * last step or time of every field; or earlier, if the fields have `after_end`, and no signal has
- * told the solver to stop.
+ * last step or time of every field; or where quorra_ends_at said, if the fields have `after_end`,
+ * and no signal has told the solver to stop.
  * QUORRA_OK: every cell reflects this run exactly once, from now on. */
 QUORRA_API quorra_status quorra_finish(quorra_run* run);
 
@@ -263,6 +268,9 @@ QUORRA_API quorra_status quorra_declare_times(quorra_run* run, const char* field
  * if another that is live or counted used other words for the same `what`. Collective; the first
  * rank's words are taken. */
 QUORRA_API quorra_status quorra_declare_order(quorra_run* run, const char* what, const char* order);
+/* In place of quorra_ends_at, for a program that sends another's results, and has proof only after
+ * its last send that they were not cut short, as `quorra feed --ended` has. Collective. */
+QUORRA_API quorra_status quorra_declare_ended(quorra_run* run);
 
 #ifdef __cplusplus
 }

@@ -94,6 +94,10 @@ class Run {
     return checkpoint;
   }
 
+  // Collective. A short run must give a field's last step or time, before it sends that.
+  void ends_at(const std::string& field, double last) {
+    check(quorra_ends_at(run_.get(), field.c_str(), last));
+  }
   // Collective. Returns once the run counts, with the epoch from which it does.
   int64_t finish() {
     check(quorra_finish(run_.get()));
@@ -141,6 +145,8 @@ class Run {
   void declare_times(const std::string& field, const std::vector<double>& seconds) {
     check(quorra_declare_times(run_.get(), field.c_str(), seconds.data(), seconds.size()));
   }
+  // Collective. See quorra_declare_ended, which is not for solvers.
+  void declare_ended() { check(quorra_declare_ended(run_.get())); }
   // The names of the fields that a run must send.
   std::vector<std::string> fields() const {
     std::vector<std::string> names;

@@ -31,12 +31,15 @@ int stop_host(const study::StudyDirectory& directory, const std::string& name) {
         "{} is not a host of the study.\n  Nothing was stopped. `quorra status` shows the hosts.",
         host));
   }
-  if (roster.is_running(cluster::Roster::kRunLock)) {
-    fmt::print(stderr,
-               "warning: a `quorra run` starts {} again, if that is its own host or one of its "
-               "--hosts. Then drain the host, or stop that command first.\n",
-               host);
+  if (roster.is_kept_by_a_run(host)) {
+    throw UserError(fmt::format(
+        "a `quorra run` has {} among its hosts, and would start it again.\n  Nothing was stopped. "
+        "Drain the host, or stop the whole study with `quorra down`.",
+        host));
   }
+  if (roster.mode().reading && roster.is_running(cluster::Roster::kRunLock))
+    fmt::print(stderr, "warning: the command that is reading the study may start {} again.\n",
+               host);
   if (roster.is_running(cluster::supervisor_name(host))) fetch_last_edit(directory);
   stop_here(directory, host);
   if (may_be_running(directory, host)) {

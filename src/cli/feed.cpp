@@ -202,11 +202,17 @@ Command::Action define(CLI::App& app) {
   // cannot be had back. Turn it on if the runs' output would fill the disk. See journal/feed.md and
   // journal/bugs/feed-delete-deletes-solvers-inputs.md.
   app.add_flag("--delete", options->remove, "Delete each file once it has been sent");
+  // Shows a wrong order, time or mesh before any run counts, in about the time of a feed. Off
+  // because it sends nothing. Turn it on for one run's files before a study begins. See
+  // journal/feed.md.
   CLI::Option* const preview =
       app.add_flag("--preview", options->preview,
                    "Show what would be sent, and what each check finds. Sends and deletes nothing");
   app.add_option("--study", options->study_file, "For --preview: a study file, in place of --dir")
       ->needs(preview);
+  // Lets a short run count; there is no gain to measure. Off because only the user knows what shows
+  // a good end, and exit code 0 does not. Give it if runs differ in length. See
+  // journal/runs-of-any-length.md.
   app.add_option("--ended", options->ended,
                  "What the solver writes only at a good end. A run that ends early needs it")
       ->type_name("FILE[:TEXT]");

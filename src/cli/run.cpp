@@ -137,16 +137,18 @@ bool write_results(const study::StudyDirectory& directory, const study::Study& s
         fmt::format(" So the study stopped at {} of its {} runs. To go on, lower a tolerance.",
                     shown(counts["total"]), study.runs.count);
   }
+  const std::string accuracy =
+      counts["committed"] == 0
+          ? ""
+          : paragraph(verdict.statement) + paragraph(kept ? verdict.text : "") +
+                paragraph(unchecked_meshes(counts)) + readable_accuracy(exported.accuracy);
   const auto report = [&](size_t most_failures) {
-    return fmt::format("{}{}: {} of {} runs counted, {} resubmitted, {} failed.\n{}\n{}{}{}{}{}{}",
+    return fmt::format("{}{}: {} of {} runs counted, {} resubmitted, {} failed.\n{}\n{}{}{}{}",
                        paragraph(kept ? "" : "WARNING: " + verdict.text), directory.identity().name,
                        shown(counts["committed"]), shown(counts["total"]),
                        shown(counts["resubmitted"]), failed.size(), failures(failed, most_failures),
                        paragraph(tolerances), paragraph(model.at("statement").get<std::string>()),
-                       paragraph(ending.remarks) + paragraph(ending.core_time),
-                       paragraph(verdict.statement),
-                       paragraph(kept ? verdict.text : "") + paragraph(unchecked_meshes(counts)),
-                       readable_accuracy(exported.accuracy));
+                       paragraph(ending.remarks) + paragraph(ending.core_time), accuracy);
   };
   replace_file(directory.path() / study::Entry::kReport, report(SIZE_MAX));
   fmt::print("\n{}\nThe maps are in {}\n", report(kMostFailuresPrinted), maps.string());

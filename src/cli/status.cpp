@@ -17,7 +17,8 @@ constexpr uint64_t kSeriesExamined = 500'000;
 // Null if it cannot be had now, which the rest of the status explains.
 nlohmann::json accuracy_of(const study::StudyDirectory& directory,
                            const nlohmann::json& status) try {
-  const bool copies_made = status["fully_replicated"] == true || status["weakness"] != "";
+  const bool copies_made = status["fully_replicated"] == true || status["weakness"] != "" ||
+                           status.value("checking", false);
   if (!copies_made || status["committed"] == 0) return nullptr;
   const uint64_t stride =
       1 + directory.layout().run_values({0, directory.layout().shards()}) / kSeriesExamined;

@@ -15,6 +15,7 @@
 #include "study/config/revision.h"
 #include "study/config/study_file.h"
 #include "study/config/weight_keys.h"
+#include "study/config/withheld_columns.h"
 
 namespace quorra::cli {
 namespace {
@@ -142,12 +143,14 @@ Command::Action define_reweight(CLI::App& app) {
       if (!present) throw UserError("the study is still starting.\n  Try again.");
       study::Proposal proposal{
           present->definition, {study::digest_of(present->definition)}, edited.runs.concurrency};
-      if (!study::changes_only_weights(study::study_of(present->definition, directory), edited)) {
+      const study::Study before = study::study_of(present->definition, directory);
+      if (!study::changes_only_weights(before, edited)) {
         throw UserError(fmt::format(
             "{} or its design.table changes more than the weights, so nothing was changed.\n  Undo "
             "the other edits, or give it to `quorra run` or `quorra up`.",
             *file));
       }
+      study::check_columns_were_withheld(before, edited, directory.path());
       if (edited.text.find("concurrency") == std::string::npos)  // its default is this machine's
         proposal.concurrency = api.get("/v1/status").at("settings").at("concurrency");
       proposal.definition.study = edited.text;

@@ -140,6 +140,10 @@ quorra_status quorra_resume(quorra_run* run, int64_t checkpoint, const char* fol
   return status;
 }
 
+quorra_status quorra_ends_at(quorra_run* run, const char* field, double last) {
+  return answer(run, [&] { return run->ends_at(field, last); });
+}
+
 quorra_status quorra_finish(quorra_run* run) {
   return answer(run, [&] { return run->finish(); });
 }
@@ -264,6 +268,10 @@ quorra_status quorra_study_end(const quorra_run* run, int64_t* steps, double* se
 quorra_status quorra_declare_times(quorra_run* run, const char* field, const double* seconds,
                                    size_t count) {
   return answer(run, [&] { return run->declare_times(field, seconds, count); });
+}
+
+quorra_status quorra_declare_ended(quorra_run* run) {
+  return answer(run, [&] { return run->declare_ended(); });
 }
 
 quorra_status quorra_declare_order(quorra_run* run, const char* what, const char* order) {

@@ -4,6 +4,8 @@
 // See journal/continued-runs.md.
 #include <fmt/core.h>
 
+#include <cstring>
+
 #include "client/convert.h"
 #include "client/run_writer.h"
 #include "platform/os/files.h"
@@ -29,6 +31,15 @@ void write_note(const fs::path& file, const auto& note) {
 
 fs::path note_in(const fs::path& folder, const std::string& name) {
   return folder / study::kSavesFolder / name;
+}
+
+std::optional<Failure> cut_short_by(int signal) {
+  if (signal == 0) return std::nullopt;
+  return Failure{
+      QUORRA_FAILED,
+      fmt::format("it finished early after signal {} ({}), so it may have been cut short. "
+                  "If its job ran out of time, give it more",
+                  signal, ::strsignal(signal))};
 }
 
 }  // namespace
@@ -100,21 +111,20 @@ void RunWriter::check_goes_on_as_before(Send send) {
       ask_for_fresh_start(saves_folder_)));
 }
 
-// One that leaves its loop to be continued may still write a last output. So under a launcher, a
-// run that truly ends so soon after a save is left to one more job, which need not save again.
-void RunWriter::check_is_no_pause() {
-  if (sends_since_save_.empty() || step_order_->check_complete()) return;
-  const bool has_free_job = config_.attempt.claim != 0 && saves_folder_ == restart_dir() &&
-                            saves_->checkpoint() > resumed_from_;
-  const auto rest = step_order_->after_end(directory().definition().times.of_sources);
-  const auto went_on = [&](Send send) {
-    return sends_since_save_[send.source] > (has_free_job ? 1 : 0);
-  };
-  if (rest.empty() || std::ranges::any_of(rest, went_on)) return;
-  if (first()) replace_file(note_in(saves_folder_, study::pause_mark_of(attempt_)), "");
-  throw UserError(
-      "it finished early, straight after a save. To be continued, exit without finishing. If the "
-      "run has ended, finish without saving");
+// A solver reaches finish in the same way whatever made it leave its loop, so that proves nothing.
+// A signal may even have moved the end that it states. See journal/runs-of-any-length.md.
+void RunWriter::agree_that_it_ended(int stop_signal) {
+  Result doubt = cut_short_by(stop_signal);
+  if (!doubt && !is_declared_ended_) {
+    doubt = failure_of(
+        [this] { step_order_->check_is_at_its_end(directory().definition().times.of_sources); });
+  }
+  if (group_.agree({}, 0, !doubt).ready) return;
+  // The refusal may keep the solver from exiting with its continue code.
+  if (first() && has_saved_)
+    failure_of(
+        [this] { replace_file(note_in(saves_folder_, study::pause_mark_of(attempt_)), ""); });
+  group_.agree(doubt);
 }
 
 }  // namespace quorra::client

@@ -56,7 +56,7 @@ void RunWriter::write_save(int64_t checkpoint) {
       },
       false);
   agree_on_files([&] { first() ? saves_->commit() : void(); }, false);
-  sends_since_save_.assign(layout().sources.size(), 0);
+  has_saved_ = true;
   fork_ = {{attempt_, checkpoint}, false};
 }
 
@@ -94,7 +94,7 @@ void RunWriter::read_save(int64_t& checkpoint) {
   agree_on_reading([&] { first() ? saves_->drop_later() : void(); });
   has_begun_ = true;
   fork_ = {head->name(), checkpoint < 0};
-  checkpoint = resumed_from_ = head->checkpoint;
+  checkpoint = head->checkpoint;
 }
 
 void RunWriter::restore(const Saved& saved) {
@@ -106,7 +106,7 @@ void RunWriter::restore(const Saved& saved) {
   saved_meshes_ = saved.meshes;
   keep_to_saved_meshes();
   rounded_fields_ = saved.rounded_fields;
-  Decoder(saved.step_order).get(*step_order_);
+  step_order_->restore(saved.step_order);
   workings_->restore(saved.workings);
 }
 

@@ -9,7 +9,7 @@ namespace quorra::client {
 namespace {
 
 // Raise it with any change to what a rank saves, RunWriter's state included.
-constexpr uint64_t kVersion = 1;
+constexpr uint64_t kVersion = 2;
 
 struct Seal {
   uint64_t checksum = 0;  // of all that follows

@@ -1,4 +1,18 @@
-// The files in which a run outlasts its attempt. docs/internals/formats.md has their bytes.
+// The files in which a run outlasts its attempt. They are in `.quorra-saves`, in the run's restart
+// folder. Below, A is an attempt and R an MPI rank.
+//
+// - `A-values.R`: Each slab's parts, end to end, as a spill has them. Their offsets and checksums
+//   are in the state.
+// - `A-state-SERIAL.R`: A seal; `Head`, the rank and `Values`; and then `RunWriter::Saved`.
+// - `A-CHECKPOINT.save`: A seal and `Head`. It gets this name when every rank has synced the other
+//   two.
+// - `began`, `trace`, `A-CHECKPOINT.next-SOURCE`, `fed-FIELD`: Notes of what earlier jobs sent: see
+//   client/run_course.cpp and feed/beginning.py.
+// - `refused`, `A.paused`: Nothing. They ask the launcher for a fresh folder, and for a
+//   continuation.
+//
+// A seal is three 64-bit words: a checksum, the version, 1, and the first record's size. The
+// checksum is XXH3 of the rest, seeded with that of the record, which is seeded with the version.
 #pragma once
 
 #include <deque>

@@ -48,6 +48,9 @@ SpillFile open_in(const std::string& folder, uint64_t least, uint64_t most, bool
 SpillFile open_spill_file(uint64_t least, uint64_t most) {
   if (rlimit limit = {}; ::getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < most)
     throw DiskFull("`ulimit -f` allows no file of " + readable_bytes(most));
+  // Lets a run spill to a larger or faster disk; the gain was not measured. Off because only the
+  // site knows of one. Set it if the folders below are small, or in memory. See
+  // journal/spilled-runs.md.
   const char* const chosen = std::getenv("QUORRA_SPILL_DIR");
   std::vector<const char*> folders = {chosen};
   if (!chosen || !*chosen) folders = {std::getenv("TMPDIR"), "/tmp", "/var/tmp"};

@@ -7,7 +7,7 @@
 namespace quorra::client {
 namespace {
 
-constexpr char kIfShorter[] = "If runs may end early, give the field after_end";
+constexpr char kIfShorter[] = "If runs may end early, give the field after_end, and call ends_at";
 
 }  // namespace
 
@@ -67,6 +67,78 @@ Send StepOrder::check_next(std::string_view field, When when) const {
           ? fmt::format("step {} of \"{}\" was repeated", step, field)
           : fmt::format("step {} of \"{}\" was skipped: step {} came instead", next, field, step);
   throw UserError(fact + ". Send each step of each field once, in order from 0");
+}
+
+void StepOrder::note_sent(Send send) {
+  if (end_ && end_->source == send.source) end_->is_passed = has_reached(*end_);
+  last_sent_[send.source] = send.when;
+  follower_[std::exchange(last_, send.source)] = send.source;
+}
+
+bool StepOrder::has_reached(const End& end) const {
+  const std::optional<When>& sent = last_sent_[end.source];
+  return sent && sent->time.value_or(sent->step) >= end.last;
+}
+
+// After its loop, a solver would name the place where it had stopped, whatever had stopped it.
+void StepOrder::expect_end(std::string_view field, double last) {
+  const DefaultArithmetic arithmetic;
+  const End end = {find(field), last};
+  if (is_expected(end)) return;
+  if (std::isnan(last)) throw UserError("it gave ends_at NaN. Give the last step or time");
+  if (has_reached(end)) {
+    throw UserError(fmt::format(
+        "it gave {} as its end when it had already sent {}, as a run that was cut short could. "
+        "Call ends_at before the last send",
+        last, describe({end.source, last_sent_[end.source].value()})));
+  }
+  end_ = end;
+}
+
+void StepOrder::restore(ByteView saved) {
+  std::optional<End> own = end_;
+  Decoder(saved).get(*this);
+  if (!own || is_expected(*own)) return;
+  own->is_passed = has_reached(*own);
+  end_ = own;
+}
+
+void StepOrder::check_is_at_its_end(const TimesOfSources& times) const {
+  if (!end_) {
+    throw UserError(
+        "it finished early without having said where it ends, so it may have been cut short. Call "
+        "ends_at with a field's last step or time, before sending that");
+  }
+  const DefaultArithmetic arithmetic;
+  const study::Source& source = layout_.sources[end_->source];
+  if (after_end(end_->source, times).empty()) {
+    throw UserError(fmt::format(
+        "it finished early, but gave ends_at \"{}\", which it sent in full. Name a field that ends "
+        "with the run",
+        source.name));
+  }
+  const Send sent = {end_->source, last_sent_[end_->source].value()};
+  // A step of a coarse field says nothing of where the run ends before its next one.
+  const std::optional<study::TimeSpec>& own = times[sent.source];
+  for (uint32_t other = 0; own && !sent.when.time && other < last_sent_.size(); ++other) {
+    const std::optional<When>& last = last_sent_[other];
+    const std::optional<study::TimeSpec>& its = times[other];
+    if (!last || !its || its->units != own->units || after_end(other, times).empty()) continue;
+    if (last->time.value_or(its->at(last->step)) >
+        own->at(sent.when.step) + round_off(*own, source.steps)) {
+      throw UserError(
+          fmt::format("it said that it ends at {}, but went on to {}, so it may have been cut "
+                      "short. Give ends_at the field that goes furthest",
+                      describe(sent), describe({other, *last})));
+    }
+  }
+  const double slack = sent.when.time ? round_off(times[sent.source].value(), source.steps) : 0;
+  if (!end_->is_passed && has_reached({sent.source, end_->last - slack})) return;
+  throw UserError(fmt::format(
+      "it finished after {}, having said that it ends at {}, so it may have been cut short. {}",
+      describe(sent), end_->last,
+      end_->is_passed ? "If the end moves, call ends_at again"
+                      : "Send up to the end; or, to be continued, exit without finishing"));
 }
 
 bool StepOrder::check_complete() const {

@@ -40,10 +40,7 @@ class StepOrder {
 
   // Throws UserError unless this is the next step of a field that solvers send, or a later time.
   Send check_next(std::string_view field, When when) const;
-  void note_sent(Send send) {
-    last_sent_[send.source] = send.when;
-    follower_[std::exchange(last_, send.source)] = send.source;
-  }
+  void note_sent(Send send);
   const std::optional<When>& last_sent(uint32_t source) const { return last_sent_[source]; }
   // Whether every step has been sent, as a step. Throws UserError if the run cannot have ended.
   bool check_complete() const;
@@ -51,22 +48,42 @@ class StepOrder {
   // turn. Throws UserError if the run has ended too early, or some fields before the others.
   std::vector<Send> after_end(const TimesOfSources& times) const;
 
+  // As quorra_ends_at. Throws UserError.
+  void expect_end(std::string_view field, double last);
+  // For a run that is short. Throws UserError unless it has stopped just where it said it would.
+  void check_is_at_its_end(const TimesOfSources& times) const;
+
+  // Takes up an earlier attempt's encoding. An end that this one has given outranks that one's.
+  void restore(ByteView saved);
+
   // Such as: step 3 of "depth".
   std::string describe(Send send) const;
 
  private:
+  struct End {
+    uint32_t source = 0;
+    double last = 0;  // a step or a time, as the source is sent
+    bool is_passed = false;
+    QUORRA_FIELDS(source, last, is_passed)
+  };
+
+  bool is_expected(const End& end) const {
+    return end_ && end_->source == end.source && end_->last == end.last;
+  }
+  bool has_reached(const End& end) const;
   uint32_t find(std::string_view field) const;
   void check_none_went_on(Send missing, const TimesOfSources& times) const;
   std::vector<When> after_end(uint32_t source, const TimesOfSources& times) const;
 
   const study::Layout& layout_;
   std::vector<std::optional<When>> last_sent_;
+  std::optional<End> end_;
   // A solver keeps to an order, so the source that followed the last one before is tried first.
   std::vector<uint32_t> follower_;
   uint32_t last_ = 0;
 
  public:
-  QUORRA_FIELDS(last_sent_)
+  QUORRA_FIELDS(last_sent_, end_)
 };
 
 }  // namespace quorra::client

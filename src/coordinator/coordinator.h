@@ -89,6 +89,7 @@ struct Health {
   protocol::Rows rows;
   uint32_t replicas = 0;  // the copies that it keeps
   bool fully_replicated = false;
+  bool checking = false;  // it would be settled, but that files have yet to be read after a stop
   // These two are left to amend_health.
   bool settled = false;  // it is as near to fully replicated as it will get by itself
   std::string weakness;  // why it is not that, though every copy has been made; or empty

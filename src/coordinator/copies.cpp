@@ -53,11 +53,30 @@ bool Copies::rebuildable(ShardId shard) const {
 }
 
 bool Copies::is_ahead_of_a_holder(const RankView& rank, ShardId shard) const {
+  if (!are_checked(shard)) return stored(rank, shard) > 0;
   return std::ranges::any_of(ledger_.holders(shard), [&](const RankName& holder) {
     // The status may be asked for before a new member has its view.
     const std::optional<Epoch> has =
         ranks_.contains(holder) ? stored(ranks_.at(holder), shard) : std::nullopt;
     return has.value_or(0) < stored(rank, shard).value_or(0);
+  });
+}
+
+bool Copies::are_checked() const {
+  bool checked = true;
+  for (const auto& [name, rank] : ranks_) {
+    for_each_held(rank, [&](ShardId, bool, const wire::Holding* holding) {
+      checked &= !holding || !holding->unchecked;
+    });
+  }
+  return checked;
+}
+
+bool Copies::are_checked(ShardId shard) const {
+  return std::ranges::none_of(ledger_.holders(shard), [&](const RankName& holder) {
+    const wire::Holding* holding =
+        ranks_.contains(holder) ? ranks_.at(holder).holding(shard) : nullptr;
+    return holding && holding->unchecked;
   });
 }
 

@@ -44,6 +44,10 @@ class Copies {
   bool rebuildable(ShardId shard) const;
   // Whether the rank's copy has an epoch that one of the shard's holders lacks, or may lack.
   bool is_ahead_of_a_holder(const RankView& rank, ShardId shard) const;
+  // No holder has yet to read files that it found after a stop, and which may have decayed. Such a
+  // copy is served from and added to, but no other is given up on the strength of it.
+  bool are_checked() const;
+  bool are_checked(ShardId shard) const;
   // The newest epoch, up to `published`, that every holder of every shard has.
   Epoch replicated(Epoch published, uint32_t replicas) const;
   Epoch replicated_of(ShardId shard, Epoch published, uint32_t replicas) const;

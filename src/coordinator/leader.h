@@ -50,6 +50,9 @@ class Leader {
   void send_heartbeats();
   void yield_if_isolated();
   void yield_if_without_quorum();
+  std::vector<RankName> ranks_that(const std::function<bool(const RankView&)>& condition) const;
+
+  // These, and describe(), are in leader_status.cpp.
   // The ranks whose hung disks hold up the takeover, or every entry.
   std::vector<protocol::NodeCard> awaited_disks() const;
   std::string waiting_for() const;

@@ -1,6 +1,35 @@
 // How one run is written in the log, for one slab: a code for each cell, and the values that
-// escaped (see escapes.h). It is cut into blocks of tiles, each of which can be read alone.
-// docs/internals/formats.md has the bytes.
+// escaped (see escapes.h). These are the bytes of a slab's state and coded runs, for `bracketed`
+// and `compact`. docs/internals/formats.md says what surrounds them.
+//
+// A line is one word for each of a tile's 16 cells, and a word is as wide as one of the field's
+// values. In a line a value is stored as its key, the integer that sorts in the same order. A block
+// is 64 tiles. A word of codes is 8 bytes: byte i has the code of cell i in its low half, and that
+// of cell i + 8 in its high half. The state has these parts:
+//
+// - Keys: For each tile: its first line (4 bytes); how many earlier tiles have counts (4), or all
+//   ones if it is constant; and a word of codes for the gaps in which its cells await an observed
+//   value. Then zeros up to a multiple of 64 bytes, and then the lines. A constant tile has one
+//   line, of its values, which it may share with the constant tile before it. Any other has its
+//   minimum, its maximum and its markers' keys.
+// - Counts: For each tile that is not constant, a line for each marker. `WordLayout`, in rules.h,
+//   has the bits of each word. In the warm-up, a tile's 32 lines of keys and counts hold its values
+//   so far, sorted, and then copies of the highest. `compact` has iterates for markers, and bit
+//   fields for counts (compact_series.h).
+// - Waiting escapes: Nothing after a round. Otherwise, where each block's entries end (4 bytes
+//   each), and then the entries: the counts of escapes.h that are not 0, as `Entry` in
+//   block_escapes.cpp lays them out.
+//
+// The rest of a coded run is the size of each block (2 bytes), and then the blocks, so that a few
+// cells can be read alone. A block has:
+//
+// 1. Its escapes, which are the values that are needed in full. An item is a tile of the block (1
+//    byte), a kind of escape (1), a bit for each cell (2), and those cells' values. A byte of 255
+//    ends the items. In the warm-up every value but zero is an escape, and nothing follows.
+// 2. A word of codes for each tile. A first byte is 0 if the words follow as they are, and 1 if
+//    they are all zero. If it is 2, a tag follows for each word, with its smallest code and a count
+//    of bit planes, and then 2 bytes for each plane of the codes' excess over the smallest
+//    (nibble_packing.cpp). If codes can exceed 15, their upper four bits follow in the same way.
 #pragma once
 
 #include <array>

@@ -35,12 +35,13 @@ Weight target_weight(double percentile, Weight all, uint32_t runs) {
 
 template <class Real>
 WeightedSeries<Real>::WeightedSeries(const MapQuestion& question, const Weighting& weighting,
-                                     uint32_t runs)
+                                     uint32_t runs, Side side)
     : weights_(weighting.weights(runs)),
       missing_(weighting.missing),
       exponent_(weighting.exponent),
       rounded_(kNarrowed<Real> && question.rounded),
-      wants_confidence_(std::ranges::any_of(question.planes, is_confidence)) {
+      wants_confidence_(std::ranges::any_of(question.planes, is_confidence)),
+      from_below_(side == Side::kLow) {
   for (const auto& [kind, argument] : question.statistics) {
     if (about(kind).name.empty() || !std::isfinite(argument) ||
         (kind == Kind::kLevel && argument <= 0) ||
@@ -144,47 +145,58 @@ auto WeightedSeries<Real>::point(Weight weight) -> Figures {
 template <class Real>
 auto WeightedSeries<Real>::exceedance(const Statistic& statistic) const -> Figures {
   const StatisticPlan<Real> plan({Kind::kExceedance, statistic.argument}, 1, rounded_);
-  const Weight least = above(plan.threshold);
-  const Weight most = plan.doubts(statistic.argument) ? above(plan.surely_not_above) : least;
+  Weight least = above(plan.threshold);
+  Weight most = plan.doubts(statistic.argument) ? above(plan.surely_not_above) : least;
   const bool is_rate = statistic.kind == Kind::kRate;
+  Weight estimate = least;
+  if (is_rate && from_below_) {
+    least = counted_ - most;
+    most = estimate = counted_ - estimate;
+  }
   const auto shown = [&](Weight weight) {
     return Real(is_rate ? rate_of(weight) : double(weight) / double(counted_));
   };
   const Real lower = shown(least), upper = shown(most + (is_rate ? missing_ : 0));
-  return {lower, lower, upper, (upper - lower) * kRoundUp<Real>, NAN, NAN};
+  return {shown(estimate), lower, upper, (upper - lower) * kRoundUp<Real>, NAN, NAN};
 }
 
-// The missing runs can only raise it, and do so most if they are all above every counted one.
+// The missing runs can only worsen it, and do so most if they are all beyond every counted one.
 template <class Real>
 auto WeightedSeries<Real>::level(double period) -> Figures {
   const double wanted = std::ceil((1 - kRateSlack) / period / rate_of(1));
   const auto weight = Weight(std::clamp(wanted, 1.0, 0x1p63));
   const auto given = [&](Weight missing) -> Real {
-    if (weight <= missing) return INFINITY;
-    return weight - missing > counted_ ? NAN : to_value<Real>(reached_by(weight - missing).key);
+    if (weight <= missing) return from_below_ ? -INFINITY : INFINITY;
+    const Weight rest = weight - missing;
+    if (rest > counted_) return NAN;
+    return to_value<Real>(reached_by(from_below_ ? counted_ + 1 - rest : rest).key);
   };
-  const Real level = given(0);
-  const auto [lower, upper] = wants_confidence_ && !std::isnan(level)
+  const Real level = given(0), worst = missing_ > 0 ? given(missing_) : level;
+  const auto [mild, severe] = wants_confidence_ && !std::isnan(level)
                                   ? confidence(wanted)
                                   : std::pair<Real, Real>(NAN, NAN);
-  return {level, level, missing_ > 0 ? given(missing_) : level, std::isnan(level) ? level : 0,
-          lower, upper};
+  const Real rank_error = std::isnan(level) ? level : 0;
+  if (from_below_) return {level, worst, level, rank_error, severe, mild};
+  return {level, level, worst, rank_error, mild, severe};
 }
 
-// Goes down the hazard curve, until even the lower limit of the rate has reached `weight`.
+// Goes along the hazard curve, until even the lower limit of the rate has reached `weight`. Returns
+// the mild end of the interval, and the severe one.
 template <class Real>
 std::pair<Real, Real> WeightedSeries<Real>::confidence(double weight) {
   if (sorted_.empty()) {
     for (const Wet& value : wet_) sorted_.emplace_back(value.key, weights_[value.run]);
     if (dry_weight_ > 0) sorted_.emplace_back(dry_, 0);
     std::ranges::sort(sorted_, std::greater());
+    if (from_below_) std::ranges::stable_sort(sorted_, {}, &std::pair<Key, Weight>::first);
   }
-  Real upper = INFINITY;
+  const Real unbounded = from_below_ ? -INFINITY : INFINITY;
+  Real severe = unbounded;
   double sum = 0, squares = 0, heaviest = double(lightest_);
   for (const auto& [key, own] : sorted_) {
     heaviest = std::max(heaviest, double(own));
     const double most = gamma_limit(sum + heaviest, squares + heaviest * heaviest, kDeviations);
-    if (most + double(missing_) < weight) upper = to_value<Real>(key);
+    if (most + double(missing_) < weight) severe = to_value<Real>(key);
     if (own > 0) {
       sum += double(own), squares += double(own) * double(own);
     } else {  // all the dry runs at once
@@ -192,9 +204,9 @@ std::pair<Real, Real> WeightedSeries<Real>::confidence(double weight) {
       for (const auto& other : sorted_) of_wet += double(other.second) * double(other.second);
       sum += double(dry_weight_), squares += std::max(squares_ - of_wet, 0.0);
     }
-    if (gamma_limit(sum, squares, -kDeviations) >= weight) return {to_value<Real>(key), upper};
+    if (gamma_limit(sum, squares, -kDeviations) >= weight) return {to_value<Real>(key), severe};
   }
-  return {-INFINITY, upper};
+  return {-unbounded, severe};
 }
 
 // The sums are of long doubles, which no power of a double overflows.

@@ -21,7 +21,8 @@ class WeightedSeries {
   };
 
   // Throws UserError unless the weighting has `runs`, and suits the question.
-  WeightedSeries(const MapQuestion& question, const Weighting& weighting, uint32_t runs);
+  WeightedSeries(const MapQuestion& question, const Weighting& weighting, uint32_t runs,
+                 Side side = Side::kHigh);
 
   bool has_weight(uint32_t run) const { return weights_[run] > 0; }
 
@@ -58,7 +59,7 @@ class WeightedSeries {
   const std::vector<Weight> weights_;
   const Weight missing_;
   const int exponent_;
-  const bool rounded_, wants_confidence_;
+  const bool rounded_, wants_confidence_, from_below_;
   Weight counted_ = 0, lightest_ = 0;
   double squares_ = 0;
   uint32_t runs_with_weight_ = 0;
@@ -70,7 +71,8 @@ class WeightedSeries {
   // Buckets go from the highest keys down. Each is a list of places in wet_.
   std::vector<Weight> through_;  // of each bucket and those before it
   std::vector<uint32_t> first_, next_;
-  std::vector<std::pair<Key, Weight>> bucket_, sorted_;  // descending
+  std::vector<std::pair<Key, Weight>> bucket_;  // descending
+  std::vector<std::pair<Key, Weight>> sorted_;  // the worst first
   std::optional<Moments> moments_;
 };
 

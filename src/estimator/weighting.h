@@ -10,6 +10,9 @@ namespace quorra::estimator {
 
 using Weight = uint64_t;
 
+// The end from which annual rates are added up, for a level, a threshold's rate or a hazard curve.
+enum class Side : uint8_t { kHigh, kLow };
+
 // Cheap to copy, since each part of a large map has one.
 struct Weighting {
   // Scales rates, which are finite and not negative, by a power of two. `counted` has one for each

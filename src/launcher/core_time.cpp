@@ -45,7 +45,8 @@ std::string CoreTime::describe() const {
   const auto share = [total](double part) { return fmt::format("{:.1f}%", 100 * part / total); };
   return fmt::format(
       "The solvers' cores spent {} of their time computing. The "
-      "rest went to starting solvers until they attached ({}), attach and send ({}), finishing "
+      "rest went to starting solvers until they attached, or until `quorra feed` could read their "
+      "first step ({}), attach and send ({}), finishing "
       "and exiting ({}), lost attempts ({}){} and standing idle ({}).",
       share(computing_s), share(starting_s), share(in_calls_s), share(finishing_s), share(lost_s),
       unreported_s > 0 ? fmt::format(", runs that did not say ({})", share(unreported_s)) : "",

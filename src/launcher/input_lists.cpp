@@ -89,11 +89,12 @@ struct InputLists::Walk {
 };
 
 InputLists::InputLists(const fs::path& study_dir, ResultLists& results,
-                       std::set<fs::path> meant_to_be_shared)
+                       std::set<fs::path> meant_to_be_shared, fs::path withheld)
     : runs_(study_dir / study::Entry::kRuns),
       trust_(study_dir),
       results_(results),
-      meant_to_be_shared_(std::move(meant_to_be_shared)) {}
+      meant_to_be_shared_(std::move(meant_to_be_shared)),
+      withheld_(std::move(withheld)) {}
 
 // Any word of a command is tried as a path, so one that this user cannot follow is simply no path.
 bool InputLists::is_input(const fs::path& path) {
@@ -183,7 +184,8 @@ void InputLists::list_into(Input& folder, Walk& walk, size_t& room, bool are_nei
     } else if (only_links) {
       input.kind = Kind::kAfar;
     } else if (!fs::is_directory(reach(input.source))) {
-      input.kind = Kind::kFile;
+      const bool is_withheld = walk.extent != Extent::kWhole && input.source == withheld_;
+      input.kind = is_withheld ? Kind::kCrowded : Kind::kFile;
     } else if (!are_neighbours && !is_link) {
       input.kind = Kind::kFolder;
       list_into(input, walk, room, false);

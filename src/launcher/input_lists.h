@@ -42,9 +42,9 @@ class InputLists {
     kAllLinks,    // all are kAfar, however many
   };
 
-  // Neighbours that are among `meant_to_be_shared` are so.
+  // Neighbours that are among `meant_to_be_shared` are so. One that is `withheld` is kCrowded.
   InputLists(const std::filesystem::path& study_dir, ResultLists& results,
-             std::set<std::filesystem::path> meant_to_be_shared);
+             std::set<std::filesystem::path> meant_to_be_shared, std::filesystem::path withheld);
 
   // Whether it is there, and is no run's result.
   bool is_input(const std::filesystem::path& path);
@@ -74,6 +74,7 @@ class InputLists {
   ResultLists& results_;
   std::map<char, std::string> left_out_;
   std::set<std::filesystem::path> meant_to_be_shared_;
+  std::filesystem::path withheld_;
   std::set<std::filesystem::path> missed_;
   std::map<std::filesystem::path, bool> inputs_;
   std::map<std::tuple<std::string, Extent, std::string>, Input> lists_;

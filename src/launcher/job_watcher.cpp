@@ -71,10 +71,16 @@ int run_watched(char** command) {
   ::sigprocmask(SIG_SETMASK, &all, &blocked);
   std::signal(SIGCHLD, SIG_DFL);
   ::setenv(study::kWatcherVariable, std::to_string(::getpid()).c_str(), 1);
+  for (const char* name : kLoaderVariables) {
+    if (const char* const value = std::getenv(for_the_solver(name).c_str()))
+      ::setenv(name, value, 1);
+  }
+  const char* const token = std::getenv("QUORRA_CLAIM");
+  const uint32_t claim = std::stoul(token ? token : "0");
+  prepare_for_dead_ends(kWorkDir, claim);
   std::optional<Tripwires> tripwires;
   try {
-    const char* const claim = std::getenv("QUORRA_CLAIM");
-    tripwires.emplace(kWorkDir, std::stoul(claim ? claim : "0"));
+    tripwires.emplace(kWorkDir, claim);
   } catch (const std::runtime_error& error) {  // finish refuses the run, if it needed them
     fmt::print(stderr, "quorra: {}\n", error.what());
   }

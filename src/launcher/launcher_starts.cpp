@@ -135,13 +135,14 @@ void Launcher::start_runs() {
   for (const protocol::Attempt& attempt : granted) book_.claimed(attempt);
   if (scheduler_.slots() && !granted.empty()) follow_the_ledger();
   if (granted.size() < claims.size()) next_follow_ = now_;
-  start(keep_to_places(granted));
+  start(scheduler_.slots() ? keep_to_places(granted) : granted);
 }
 
 // Two allocations may claim different runs for one place. So each reads the ledger after its claims
-// are in it, and gives back what does not fit. The later to read sees the claims of both.
+// are in it, and gives back what does not fit. The later to read sees the claims of both. Nor
+// may a claim fit that got no answer, and took effect only after its place had been filled.
 std::vector<protocol::Attempt> Launcher::keep_to_places(std::vector<protocol::Attempt> granted) {
-  if (!scheduler_.slots() || granted.empty()) return granted;
+  if (granted.empty()) return granted;
   std::vector<protocol::Fence> fences;
   for (const size_t places = free_places(); granted.size() > places; granted.pop_back()) {
     fences.push_back(excused({granted.back().run, granted.back().number},

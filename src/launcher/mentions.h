@@ -14,6 +14,7 @@ class Mentions {
   void add(std::string_view text);
   // Whether it stands there as a whole word.
   bool has(std::string_view name) const;
+  const std::string& text() const { return text_; }
 
  private:
   std::string text_;

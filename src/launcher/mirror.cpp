@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "platform/base/errors.h"
+#include "platform/os/files.h"
 #include "platform/os/held_folder.h"
 
 namespace quorra::launcher {
@@ -71,6 +73,14 @@ void Mirror::add_link(const fs::path& target, const fs::path& path) {
   placed_.push_back({path, target.is_absolute() ? target : "", Placed::Kind::kLink});
 }
 
+void Mirror::add_script(std::string_view text, const fs::path& path) {
+  QUORRA_CHECK(make_way_to(path));
+  replace_hint(full_path(path), text);
+  fs::permissions(reach(full_path(path)), fs::perms::owner_all);
+  placed_.push_back({path, "", Placed::Kind::kFile,
+                     study::FileState::of(full_path(path)).value_or(study::FileState())});
+}
+
 void Mirror::place(const Input& input, const std::string& path, Budget& budget, bool may_be_taken) {
   const fs::path at = work_dir_ / path;
   const bool is_taken = may_be_taken && has(path);
@@ -78,8 +88,9 @@ void Mirror::place(const Input& input, const std::string& path, Budget& budget, 
   if (is_unnamed && !is_taken) {
     const Copy copy = copy_for(input, path);
     if (!copy.input) {
-      return place_dead_end({path, copy.stands_for, copy.stands_for == input.source},
-                            copy.is_tried_by_listing);
+      return place_dead_end(
+          {path, copy.stands_for, copy.stands_for == input.source, "", copy.is_within_reach},
+          copy.is_tried_by_listing);
     }
     Budget& usual = input.kind == Input::Kind::kCrowded ? named_ : budget;
     place(*copy.input, path, copy.is_for_this_run ? for_this_run_ : usual, false);

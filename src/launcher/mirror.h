@@ -22,6 +22,7 @@ class Mirror {
     bool is_for_this_run = false;
     std::filesystem::path stands_for;  // the dead end
     bool is_tried_by_listing = false;  // its folder
+    bool is_within_reach = false;
   };
   // Gives what to copy in place of a kCrowded or kAfar input.
   std::function<Copy(const Input&, const std::string& path)> copy_for;
@@ -33,11 +34,14 @@ class Mirror {
                             const std::filesystem::path& path);
   // `target` is relative to the work directory too, unless it is absolute.
   void add_link(const std::filesystem::path& target, const std::filesystem::path& path);
+  // A program of Quorra's own.
+  void add_script(std::string_view text, const std::filesystem::path& path);
   // If it is a file, and the run changes it, runs.remove_work_dirs spares it.
   void keep_changes_to(const std::filesystem::path& path);
   // The text of the attempt's command and scripts, which may mention their neighbours.
   void add_mentions(const std::string& text) { mentions_.add(text); }
   bool mentions(std::string_view name) const { return mentions_.has(name); }
+  const std::string& code() const { return mentions_.text(); }
   bool has(const std::filesystem::path& path) const;
   // What a folder was filled from, or null.
   const Input* list_at(const std::filesystem::path& folder) const {
@@ -49,6 +53,7 @@ class Mirror {
     return (work_dir_ / path).lexically_normal();
   }
   const std::vector<Placed>& placed() const { return placed_; }
+  bool has_dead_ends() const { return !uncopied_.dead_ends.empty(); }
   // Call it once all is in place.
   study::UncopiedInputs uncopied() const;
 

@@ -8,6 +8,7 @@
 #include <regex>
 #include <sstream>
 
+#include "launcher/job_watcher.h"
 #include "launcher/slurm_scheduler.h"
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
@@ -180,6 +181,7 @@ void PackedScheduler::start(JobId id, const JobSpec& spec) {
     // srun would show each rank all of its node's GPUs.
     for (const auto& [name, unused] : gpus)
       words.insert(words.end(), {"env", name + "=" + ranks.environment[name]});
+    step.environment[kNodesVariable] = std::to_string(placement.size());
     step.environment["QUORRA_LAUNCH"] = fmt::format("{}", fmt::join(words, " "));
   } else {
     write_input(spec.work_dir / kRankScript, rank_script(ranks));

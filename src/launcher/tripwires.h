@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "launcher/mirror.h"
+#include "launcher/scheduler.h"
 #include "platform/os/descriptor.h"
 #include "study/directory/shared_inputs.h"
 
@@ -9,6 +11,13 @@ namespace quorra::launcher {
 
 // Where one attempt's tripwires are to be, on each of its machines. Nobody can foresee the name.
 std::filesystem::path new_place_for_tripwires();
+
+// `find` does not follow a link that it starts at, so it would pass over a dead end unseen. This
+// gives a watched job a `find` that does so first.
+void add_find(Mirror& mirror, JobSpec& spec, bool is_guarded);
+
+// For the watcher, before the command starts. Throws std::runtime_error if that must not.
+void prepare_for_dead_ends(const std::filesystem::path& work_dir, uint32_t claim);
 
 // Notices which dead ends a job tries on this machine, whatever file system they are on. The
 // attempt's other watchers here share the tripwires, and the last of them removes them.

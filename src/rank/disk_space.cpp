@@ -56,11 +56,11 @@ void DiskSpace::renew_spare() {
       write_trial(wanted);
       volume_.disk.rename(kTrialFile, kSpareFile);
       volume_.disk.sync_names();
+      spare_bytes_ = wanted;
     } catch (const DiskFault& fault) {  // nothing that counts is in it
       spdlog::warn(fault.what());
       volume_.discard(kTrialFile);
     }
-    spare_bytes_ = wanted;
   }
   if (trial == 0) return;
   write_trial(uint64_t(trial));

@@ -7,6 +7,7 @@
 #include "estimator/pairing.h"
 #include "estimator/weighted_series.h"
 #include "rank/kept_scan.h"
+#include "study/hazard_side.h"
 
 namespace quorra::rank {
 namespace {
@@ -167,7 +168,7 @@ void fill_weighted_maps(const study::Layout& layout, const wire::Read& read, Kep
   using Series = estimator::WeightedSeries<Real>;
   const std::vector<estimator::Statistic>& statistics = maps.question.statistics;
   const estimator::Weighting& weighting = read.weighting.value();
-  Series weighted(maps.question, weighting, runs);
+  Series weighted(maps.question, weighting, runs, study::hazard_side(layout.fields[read.field]));
   std::optional<estimator::Pairing<Real>> pairing;
   if (const ByteView partners = bytes_of(weighting.partners.view()); !partners.empty())
     pairing.emplace(decode<std::vector<uint32_t>>(partners), weighted, runs, Real(scan.dry()));

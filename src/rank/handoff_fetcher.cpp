@@ -50,9 +50,10 @@ void HandoffFetcher::ask(const wire::FetchHandoff& order, Fetch& fetch) {
 void HandoffFetcher::receive(const RankName& keeper, const wire::Handoff& handoff,
                              const Buffer& segment) {
   const auto found = fetches_.find(handoff.id);
-  if (found == fetches_.end() || found->second.arrived) return;
+  if (found == fetches_.end()) return;
   Fetch& fetch = found->second;
-  fetch.asked.erase(keeper);
+  fetch.asked.erase(keeper);  // even if another's answer came first, since that may prove unsound
+  if (fetch.arrived) return;
   fetch.arrived = true;
   const wire::HandoffId id = handoff.id;
   const auto run =

@@ -1,6 +1,20 @@
-// How kept values lie in records and archives (docs/internals/formats.md#kept-values). A field's
-// series in a shard are cut into windows. A block has the wet values of some consecutive runs,
-// window by window, and each window has a checksum, so that it can be read alone.
+// How kept values lie in the sections of records and archives
+// (docs/internals/formats.md#kept-values).
+//
+// A section is a block, which has the wet values of its own run and of the runs whose empty
+// sections follow it. A section that is exactly as large as one run's values is from format 7 or 8,
+// and has them all, by field, step and cell. A block of that size gains a zero byte.
+//
+// Each kept field's series in the shard, by step and then cell, are cut into windows of 1,024,
+// which are numbered through the fields. A block has its directory's size (4 bytes) and checksum
+// (8), the directory, and the windows. The directory is a count (4), and the number (4), size (4)
+// and checksum (8) of each window that is not all dry.
+//
+// For each run that is wet in it, a window has the number of runs passed over, the size of the
+// run's spans, and the spans. A span has twice the number of dry series before it, plus 1 if it is
+// longer than one; its length, if so; and its values. These numbers are LEB128. A value is dry if
+// it has the bits of the field's stored "never", or else of 0 if the field is a time, or else of
+// its source's `missing`, which is 0 if there is none.
 #pragma once
 
 #include "rank/shard_arithmetic.h"

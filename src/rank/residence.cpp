@@ -38,6 +38,11 @@ void Residence::reconcile() {
     if (copy.load && shards_.contains(copy.shard) && !context_.is_primary(copy.shard))
       demand.arriving.push_back(copy.shard);
   }
+  uint64_t overflow = 0;
+  for (const ShardId id : demand.primaries) overflow += shards_.at(id).overflow_bytes();
+  // It rises in steps, so that the memory is seldom divided again.
+  demand.overflow = demand_ ? demand_->overflow : 0;
+  if (overflow > demand.overflow) demand.overflow = overflow + overflow / 16;
   if (demand != demand_) context_.memory = context_.config.divide_memory(demand_.emplace(demand));
 
   std::vector<ShardId> wanted = demand.primaries, left_out;

@@ -2,13 +2,16 @@
 
 #include <fmt/format.h>
 
+#include "study/hazard_side.h"
+
 namespace quorra::study {
 
 std::string weights_statement(const Weights& weights, std::span<const Field> fields) {
-  std::vector<std::string> sentences, unweighted, times, kept, others;
+  std::vector<std::string> sentences, unweighted, low, kept, others;
   for (const Field& field : fields) {
     if (!weights.sets.empty() && !weights.apply_to(field.name)) unweighted.push_back(field.name);
-    if (field.never && weights.give_rates_to(field.name)) times.push_back(field.name);
+    if (hazard_side(field) == estimator::Side::kLow && weights.give_rates_to(field.name))
+      low.push_back(field.name);
     if (!weights.withdrawn.empty()) (field.keep_values ? kept : others).push_back(field.name);
   }
   const auto say = [&](const std::vector<std::string>& names, const std::string& fact) {
@@ -18,7 +21,7 @@ std::string weights_statement(const Weights& weights, std::span<const Field> fie
   say(weights.fields, fmt::format("are weighted by {}{}",
                                   weights.return_periods.empty() ? "" : "the annual rates in ",
                                   fmt::join(weights.sets, " or ")));
-  say(times, "give late times as return levels, and early ones as low percentiles");
+  say(low, "have the return levels and rates of early times or low values");
   say(unweighted, "are unweighted");
   say(kept, fmt::format("leave out the withdrawn runs: {}", fmt::join(weights.withdrawn, ", ")));
   say(others, "still include them, since their values were not kept");

@@ -4,6 +4,7 @@ import json
 import pickle
 import shutil
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -70,6 +71,13 @@ def with_another_digest_and_past(events, answers):
     answers.append((*answers[0][:3], "fences", 200, json.dumps({"attempts": [told]})))
 
 
+def with_a_gauge_left_out_and_another_epoch(events: list[Any], answers: list[Any]) -> None:
+    *asked, text = next(a for a in reversed(answers) if a[3:5] == ("snapshot", 200))
+    empty = json.loads(text) | {"gauges": [], "percentiles": [1, 5, 50, 95, 99]}
+    answers.append((*asked[:3], "gauges/depth?values=true", 200, json.dumps(empty)))
+    answers.append((*asked[:3], "epochs", 200, json.dumps({"runs": [0] * (empty["epoch"] + 1)})))
+
+
 def test_a_restored_study_keeps_its_promises_and_a_false_record_does_not(tmp_path):
     if why_not_isolated():
         pytest.skip(why_not_isolated())
@@ -81,6 +89,7 @@ def test_a_restored_study_keeps_its_promises_and_a_false_record_does_not(tmp_pat
     falsehoods |= {"B13 D92": with_other_maps, "D5": with_a_second_solver}
     falsehoods |= {"D3": with_an_abandoned_run, "D88 D91": with_another_digest_and_past}
     falsehoods |= {"D1": with_a_run_shown_early, "D11": with_a_statistic_left_out}
+    falsehoods |= {"D7 D11": with_a_gauge_left_out_and_another_epoch}
     for rows, falsify in falsehoods.items():
         record, false = Checker(home), shutil.copytree(home, tmp_path / rows, symlinks=True)
         falsify(record.events, record.answers)
@@ -101,6 +110,6 @@ def test_weighted_scenarios_of_long_runs_are_right_and_other_weights_are_not(
 
     facts = json.loads((home / "facts.json").read_text())
     (true,) = facts["weights"]
-    for rows, change in ("D93", {"until": 0}), ("D93 D94", {"rates": [1 / 64] * 40}):
+    for rows, change in ("D93", {"until": 0}), ("D58 D93 D94", {"rates": [1 / 64] * 40}):
         (home / "facts.json").write_text(json.dumps(facts | {"weights": [true | change]}))
         assert {*rows.split()} <= {violation.split()[0] for violation in check(home)[0]}

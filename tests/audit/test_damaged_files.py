@@ -435,3 +435,16 @@ def test_a_dataset_that_outlives_its_study_reads_no_damage(make_cluster):
     file.write_bytes(data)
     with pytest.raises(quorra.QuorraError, match="damaged"):
         maps["depth"].load()
+
+
+def test_a_definition_that_is_one_write_behind_its_spare_is_not_called_damaged(make_cluster):
+    """As a command finds it that comes between a server's two writes, or after a kill there."""
+    cluster = make_cluster(synthetic_study(4)).up()
+    file = cluster.dir / "definition"
+    earlier = file.read_bytes()
+    cluster.revise({"runs": {"concurrency": 3, "max_attempts": 7}})
+    cluster.up().down()
+    later = file.read_bytes()
+    file.write_bytes(earlier)
+    assert "damaged" not in cluster.quorra("down").stderr
+    assert file.read_bytes() == later != earlier

@@ -2,8 +2,6 @@
 
 import pytest
 
-from support.cluster import wait_until, within
-
 
 def refuses(machine, *words):
     """A command that merely fails, or runs out of time, must not make a test pass."""
@@ -20,21 +18,6 @@ def test_a_study_that_waits_for_its_first_ranks_begins_when_fewer_are_asked_for(
     n01.must("invite", "invitation")
     site.revise(server={"ranks": 2})
     n01.must("up", site.file, "--host", "n01", "--timeout", 3)
-
-
-@pytest.mark.xfail(raises=AssertionError, reason="`quorra run` cannot tell that stop from a crash")
-def test_a_host_that_down_calls_stopped_stays_so_under_a_run(site):
-    site.revise(server={"ranks": 3})
-    site.revise(runs={"command": ["sh", "-c", "touch {home}/began; sleep 600"]})
-    machines = n01, n02, _ = site.add("n01", "n02", "n03")
-    n01.start("quorra", "run", site.file, "--dir", site.dir, *site.over(*machines))
-    wait_until((site.home / "began").exists, "the solver")
-
-    done = n02.quorra("down", "--host", "n02")
-
-    if "`quorra run` starts n02 again" not in done.stderr:
-        pytest.fail(f"there was no warning: {done.stderr}")
-    assert done.returncode == 0 and not within(20, n02.processes)
 
 
 @pytest.mark.xfail(raises=AssertionError, reason="`quorra boot` calls only the old ports")

@@ -14,6 +14,10 @@ void fail_one_node_for_good(SimulatedStudy& study);
 void fail_one_rank_of_tight_hosts(SimulatedStudy& study,
                                   const std::function<Duration()>& add_hosts);
 
+// One rank's files decay while the study is stopped. At the very moment when the status then says
+// that it is fully replicated, the disks must show that it is.
+void decay_during_a_stop(SimulatedStudy& study);
+
 // A host returns or joins. At the very moment when the status then says that all is well, any host
 // fails for good, and a run must still be acknowledged soon. Returns false, without that last step,
 // unless there are three hosts and `replicas` ranks would be left.

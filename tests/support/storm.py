@@ -91,7 +91,10 @@ def expected(run: int) -> dict[str, Any]:
 
 
 def send(run: quorra.Run, ids: Any, part: slice = slice(None)) -> None:
-    """Ghost cells get NaN."""
+    """Ghost cells get NaN. Only the first part says where the run ends."""
+    if not part.start:
+        times = sent(run.id)[0]
+        run.ends_at("depth", times[-1] if run.id % 2 else len(times) - 1)
     for step, (time, *fields) in list(enumerate(zip(*sent(run.id))))[part]:
         for name, values in zip(("depth", "speed"), fields):
             own = np.where(ids < 0, values.dtype.type("nan"), values[ids])

@@ -50,13 +50,19 @@ for id, number in enumerate([signal.SIGTERM, signal.SIGINT], 10):
     signal.signal(signal.SIGTERM, lambda *_: told.append(1))
     with pytest.raises(quorra.QuorraError, match="cut short"), run:
         try:
+            run.ends_at("depth", 0)
             run.send_at("depth", 0, [1])
             signal.raise_signal(number * comm.rank)
         except KeyboardInterrupt:
             told.append(1)
 assert len(told) == 2 * comm.rank
 """
-DYING = "import os, quorra; run = quorra.attach([0, 1]); run.send('depth', 0, [1, 1]); "
+DYING = """
+import os, quorra
+run = quorra.attach([0, 1])
+run.ends_at("depth", 0)
+run.send("depth", 0, [1, 1])
+"""
 
 
 def test_storms_of_any_length_agree_with_numpy(make_cluster: MakeCluster) -> None:
@@ -65,6 +71,7 @@ def test_storms_of_any_length_agree_with_numpy(make_cluster: MakeCluster) -> Non
     storm.play(6, dir=cluster.dir)
     storm.play(7, dir=cluster.dir, memory=4096)  # too little to keep the run
     with quorra.attach(range(storm.CELLS), dir=cluster.dir, run=10) as run:  # field after field
+        run.ends_at("depth", 21)
         for name, steps in zip(("depth", "speed", "bed"), (*storm.sent(10)[1:], [storm.BED])):
             for step, values in enumerate(steps):
                 run.send(name, step, values)
@@ -100,17 +107,60 @@ def test_a_solver_that_a_signal_has_stopped_is_no_short_run(make_cluster: MakeCl
     for run, (how, number) in enumerate(ways):
         run_solver(cluster, run, solver, how, int(number))
     assert list(counted_runs(cluster)) == [0, 1]
-    assert "after signal 15" in attempts_at(cluster, 3)[0]["reason"]
+    for run, (_, number) in enumerate(ways[2:], 2):
+        assert f"after signal {number:d}" in attempts_at(cluster, run)[0]["reason"]
     mpirun(cluster, 2, sys.executable, "-c", TOLD_TO_STOP)
     run_solver(cluster, 3, solver, "plain", 0)
     assert list(counted_runs(cluster)) == [0, 1, 3]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no watcher gets that signal")
 def test_nor_is_one_that_was_stopped_before_it_attached(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(SMALL).up()
     run_solver(cluster, 0, compile_solver("stoppable.cpp", cluster.home), "early", 15)
     assert not counted_runs(cluster)
+    assert "having said that it ends at 2" in attempts_at(cluster, 0)[0]["reason"]
+
+
+def test_a_short_run_counts_only_if_it_stops_where_it_said_it_would(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster(SMALL | {"fields": SMALL["fields"] | {"bed": {"steps": 1}}}).up()
+
+    def play(run_id: int, calls: str) -> None:
+        """Whole numbers are steps, the others are times, and FIELD=LAST is an end."""
+        with quorra.attach([0, 1], dir=cluster.dir, run=run_id) as run:
+            run.send("bed", 0, [1, 1])
+            for field, _, number in (call.rpartition("=") for call in calls.split()):
+                if field:
+                    run.ends_at(field, float(number))
+                elif "." in number:
+                    run.send_at("depth", float(number), [1, 1])
+                else:
+                    run.send("depth", int(number), [1, 1])
+
+    ended = ["depth=1 0 1", "0 depth=1 1", "depth=0 0 1 depth=2 2", "depth=1 0 1 depth=1"]
+    ended += ["depth=3 0.0 2.9999", "depth=3 0.0 2.9999 3.2", "depth=1 0 1 2 3", "depth=9 0.0 6.0"]
+    doubtful = {
+        "0 1": "without having said where it ends",
+        "0 1 depth=1": "before the last send",
+        "0.0 2.5 depth=2.5": "before the last send",
+        "depth=2 0 1 depth=1": "before the last send",
+        "depth=2 0 1": 'after step 1 of "depth", having said that it ends at 2',
+        "depth=3 0.0 2.9": "Send up to the end",
+        "depth=inf 0": "Send up to the end",
+        "depth=1 0 1 2": "call ends_at again",
+        "depth=1 0.0 1.5 2.5 depth=1": "call ends_at again",
+        "bed=0.5 0 1": "which it sent in full",
+        "depth=nan 0": "NaN",
+        "dpeth=0 0": "unknown field",
+        "arrival=0 0": "derives itself",
+    }
+    for run_id, calls in enumerate(ended):
+        play(run_id, calls)
+    for run_id, (calls, words) in enumerate(doubtful.items(), len(ended)):
+        with pytest.raises(quorra.BadInput, match=words):
+            play(run_id, calls)
+    assert counted_runs(cluster) == [*range(len(ended))]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="progress is a count of sends")
@@ -129,6 +179,7 @@ def test_fields_that_are_sent_by_time_must_end_together(make_cluster: MakeCluste
 
     def play(run_id: int, **ends: float) -> None:
         with quorra.attach([0, 1], dir=cluster.dir, run=run_id) as run:
+            run.ends_at("depth", ends["depth"])
             for name, end in ends.items():
                 run.send_at(name, 0, [1, 1])
                 run.send_at(name, end, [1, 1])
@@ -251,3 +302,34 @@ def test_a_resumed_storm_agrees_with_numpy(make_cluster: MakeCluster) -> None:
         with quorra.attach(ids, dir=cluster.dir, run=run_id) as run:
             storm.send(run, ids, slice(run.resume(7, folder), None))
     storm.assert_agrees(cluster.dir, [0, 1, 2, 3])
+
+
+def test_send_takes_a_time_in_place_of_its_step(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(SMALL | {"fields": {"depth": {"keep_values": True}}}).up()
+    with quorra.attach([0, 1], dir=cluster.dir, run=0) as run:
+        run.send("depth", [0, 0], time=0)
+        with pytest.raises(TypeError, match="a step or a time"):
+            run.send("depth", 1, [9, 9], time=3)
+        run.send("depth", time=6, values=[3, 6])
+    assert quorra.open(cluster.dir).depth_values[0, :, 1].values.tolist() == [0, 2, 4, 6]
+
+
+def test_a_coarse_field_cannot_vouch_for_an_end_between_its_steps(
+    make_cluster: MakeCluster,
+) -> None:
+    bed = {"after_end": "last", "steps": 3, "time": {"step": 8, "units": "min"}}
+    cluster = make_cluster(SMALL | {"steps": 9, "fields": SMALL["fields"] | {"bed": bed}}).up()
+
+    def play(run_id: int, end: tuple[str, int], steps: int) -> None:
+        with quorra.attach([0, 1], dir=cluster.dir, run=run_id) as run:
+            run.ends_at(*end)
+            for step in range(steps):
+                run.send("depth", step, [1, 1])
+                if step % 4 == 0:
+                    run.send("bed", step // 4, [1, 1])
+
+    play(0, ("bed", 1), 5)
+    play(1, ("depth", 7), 8)
+    with pytest.raises(quorra.BadInput, match='went on to step 5 of "depth"'):
+        play(2, ("bed", 1), 6)
+    assert counted_runs(cluster) == [0, 1]

@@ -11,6 +11,7 @@ import xarray
 import quorra
 from support.cluster import Argument, Cluster, MakeCluster
 from support.launched import attempts_started
+from support.preload import preload
 from support.slurm import Slurm
 from support.solvers import MPI_ENVIRONMENT, SOLVERS, compile_solver
 from system.solvers import file_writer
@@ -88,6 +89,16 @@ def test_a_damaged_save_is_refused_and_the_run_begins_afresh(make_cluster: MakeC
     assert_both_runs_are_whole(cluster, jobs=5)
 
 
+def test_a_run_that_loses_its_own_checkpoint_repeats_its_jobs_at_no_cost(
+    make_cluster: MakeCluster,
+) -> None:
+    """As in a power cut, which Quorra's saves outlast since they are synced."""
+    loses = 'test {attempt} != 3 || rm {restart_dir}/own-*; exec "$@"'
+    cluster = study_of(make_cluster, "sh", "-c", loses, "sh", *PYTHON, "save")
+    cluster.run()
+    assert_both_runs_are_whole(cluster, jobs=5)
+
+
 def test_a_run_that_gets_no_further_fails_and_says_why(make_cluster: MakeCluster) -> None:
     stalls = "step == 6 and sys.exit(75)"
     cluster = study_of(make_cluster, *PYTHON, "own", stalls, count=1, max_attempts=2)
@@ -130,7 +141,7 @@ def test_a_run_that_is_sent_by_time_cannot_count_for_only_some_of_its_jobs(
     def attach() -> quorra.Run:
         return quorra.attach(np.arange(1000), dir=cluster.dir, run=0)
 
-    with pytest.raises(quorra.BadInput, match="straight after a save"), attach() as run:
+    with pytest.raises(quorra.BadInput, match="may have been cut short"), attach() as run:
         for time, depth in [(0, 1), (0.5, 9), (2.5, 3)]:
             run.send_at("depth", time, np.full(1000, depth))
         run.save(1)
@@ -138,6 +149,7 @@ def test_a_run_that_is_sent_by_time_cannot_count_for_only_some_of_its_jobs(
         run.send_at("depth", 3.5, np.ones(1000))
     with attach() as run:
         assert run.resume() == 1
+        run.ends_at("depth", 3.5)
         run.send_at("depth", 3.5, np.ones(1000))
     maps = quorra.open(cluster.dir)
     assert set(maps["peak_max"].values) == {9}
@@ -163,3 +175,14 @@ def test_the_feed_takes_a_continued_runs_files_only_from_its_restart_folder(
     else:
         assert attempts_started(cluster) == [(0, 1), (0, 2)]
         assert not list(cluster.dir.glob("runs/0/restart-*/*.vtu"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a solver cannot ask to be excused")
+def test_a_save_that_meets_a_disk_fault_costs_no_attempt(make_cluster: MakeCluster) -> None:
+    fails = "#include <errno.h>\n" + "".join(
+        f"int {call}(int fd) {{ errno = EIO; return -1; }}\n" for call in ("fsync", "fdatasync")
+    )
+    at_first = 'test {attempt} != 1 || export LD_PRELOAD={home}/eio.so; exec "$@"'
+    cluster = study_of(make_cluster, "sh", "-c", at_first, "sh", *PYTHON, "save", count=1)
+    preload(fails, cluster.home / "eio.so")
+    cluster.run()

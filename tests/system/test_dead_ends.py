@@ -1,5 +1,6 @@
 """Scripts that use places which nothing names. See journal/work-directories.md, "Dead ends"."""
 
+import shlex
 import subprocess
 import sys
 from pathlib import Path
@@ -8,6 +9,8 @@ import pytest
 
 from support.cluster import QUORRA, TIMEOUT_S, Cluster, MakeCluster
 from support.given_values import counted_runs
+from support.slurm import MPI_VARIABLES
+from support.solvers import MPI_ENVIRONMENT
 from system.test_work_dirs import RUNS, assert_each_run_sent_its_number, give_scheduler, study_of
 
 AFTER_ITS_FINISH = """
@@ -119,12 +122,85 @@ def test_a_container_in_which_nothing_can_be_noticed_is_refused(make_cluster: Ma
     assert not counted_runs(cluster.up())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="find does not follow the link")
-def test_find_that_starts_at_a_dead_end_misses_no_input(make_cluster: MakeCluster) -> None:
-    cluster = study_of(make_cluster, FINDS.replace(" -name", "/../{'RAIN'.lower()} -name"))
+NOT_OURS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="lstat leaves no trace")
+
+
+@pytest.mark.parametrize("find", ["find", pytest.param("/usr/bin/find", marks=NOT_OURS)])
+def test_find_that_starts_at_a_dead_end_misses_no_input(
+    make_cluster: MakeCluster, find: str
+) -> None:
+    lines = FINDS.replace(" -name", "/../{'RAIN'.lower()} -name").replace("find", find)
+    cluster = study_of(make_cluster, lines)
     (cluster.home / "../rain").mkdir()
     (cluster.home / "../rain/1.dat").write_text("1")
     cluster.run()
+    assert_each_run_sent_its_number(cluster)
+    assert not list(cluster.dir.glob("launcher/scripts/*-2"))
+
+
+EXPORTS_A_FUNCTION = """
+import shutil, subprocess
+line = "own() { echo $QUORRA_RUN; }; export -f own; find -P / -maxdepth 0 -exec bash -c own ';'"
+assert not shutil.which("find").startswith("/proc")  # which other nodes could not run
+send(subprocess.check_output(["bash", "-c", line]) or -1)
+"""
+
+
+def test_find_passes_on_exported_functions(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, EXPORTS_A_FUNCTION)
+    (cluster.home / "../rain").mkdir()
+    cluster.run()
+    assert_each_run_sent_its_number(cluster)
+
+
+# A process with a /dev/shm of its own is as one on another node.
+OTHER_NODE = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /dev/shm; exec "$@"', "-"]
+FAR_SOLVER = [sys.executable, "../a/b/c/bin/solver.py", "{home}"]
+ASKS_ANOTHER_NODE = f"""
+folder = pathlib.Path(__file__).parent.parent / "RAIN".lower()
+(home / "started").touch()
+send(run + len(os.popen({shlex.join(OTHER_NODE)!r} + f" cat {{folder}}/0.dat").read()) - 1)
+"""
+ONLY_THE_SECOND_RANK_LOOKS = """
+from mpi4py import MPI
+world, rain = MPI.COMM_WORLD, pathlib.Path(__file__).parent.parent / "RAIN".lower()
+found = world.allreduce(int(world.rank == 1 and (rain / "0.dat").exists()))
+with quorra.attach(numpy.arange(2) + 2 * world.rank, comm=world) as writer:
+    writer.send("depth", 0, numpy.full(2, run + found - 1.0))
+"""
+
+
+def move_far_away(cluster: Cluster, files_above: int) -> None:
+    for folder in ("bin", "rain"):
+        (cluster.home / "../a/b/c" / folder).mkdir(parents=True)
+    (cluster.home / "solver.py").rename(cluster.home / FAR_SOLVER[1])
+    for number in range(files_above):
+        (cluster.home / f"../a/b/c/rain/{number}.dat").write_text("1")
+
+
+@pytest.mark.parametrize("files", [1, 2001])
+def test_a_job_of_several_nodes_gets_all_that_its_script_can_reach_or_never_starts(
+    make_cluster: MakeCluster, request: pytest.FixtureRequest, files: int
+) -> None:
+    cluster = study_of(make_cluster, ASKS_ANOTHER_NODE, scheduler="packed", command=FAR_SOLVER)
+    give_scheduler(cluster, request, "packed")
+    cluster.revise({"runs": {"packed": {"ranks": 2, "launch": ["env", "HOSTS={hosts}"]}}})
+    (cluster.home / "nodes").write_text("127.0.0.2 1\n127.0.0.3 1\n")
+    move_far_away(cluster, files)
+    run_without_times_of_access(cluster, check=files == 1)
+    if files == 1:
+        assert_each_run_sent_its_number(cluster)
+    else:
+        assert "Name the script as {home}/" in (cluster.dir / "logs/launcher.log").read_text()
+        assert not (cluster.home / "started").exists()
+
+
+def test_a_rank_on_a_node_without_a_watcher_misses_no_input(make_cluster: MakeCluster) -> None:
+    command = ["mpirun", "-n", "1", *FAR_SOLVER, ":", "-n", "1", *OTHER_NODE, *FAR_SOLVER]
+    cluster = study_of(make_cluster, ONLY_THE_SECOND_RANK_LOOKS, command=command)
+    cluster.environment |= MPI_ENVIRONMENT | MPI_VARIABLES
+    move_far_away(cluster, 1)
+    run_without_times_of_access(cluster)
     assert_each_run_sent_its_number(cluster)
 
 

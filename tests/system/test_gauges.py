@@ -1,4 +1,4 @@
-"""docs/guide/results.md: gauges, their hydrographs, and unlisted percentiles."""
+"""docs/guide/mesh.md: gauges, their hydrographs, and unlisted percentiles."""
 
 import csv
 import gc

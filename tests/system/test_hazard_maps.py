@@ -10,7 +10,7 @@ import quorra
 from quorra import _live
 from support.cluster import TIMEOUT_S, MakeCluster
 from support.exports import export
-from support.given_values import WAITING_ECHO, csv, saved, send_runs
+from support.given_values import ONE_RANK, WAITING_ECHO, csv, saved, send_runs
 from support.hazard import DEPTH, RATES, RUNS, VALUES, check_maps, hazard_study, level, percentile
 
 
@@ -166,7 +166,6 @@ def test_no_solver_is_given_a_column_that_may_change(make_cluster: MakeCluster) 
     assert "a template uses {rate}" in cluster.run(check=False).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows what a solver read")
 def test_a_column_that_a_solver_reads_for_itself_may_not_change(make_cluster: MakeCluster) -> None:
     table = {"design": {"table": "events.csv"}, "weights": {"columns": ["rate"]}}
     kept = {"fields": {"depth": {"keep_values": True}}, "runs": {"count": 2}, "steps": 1}
@@ -175,7 +174,38 @@ def test_a_column_that_a_solver_reads_for_itself_may_not_change(make_cluster: Ma
     with quorra.attach(np.arange(1000), dir=cluster.up().dir, run=0) as run:
         run.send("depth", 0, np.full(1000, np.loadtxt(events, delimiter=",", skiprows=1)[0, 1]))
     events.write_text(csv({"inflow": [1, 2], "rate": [0.7, 0.2]}))
-    assert cluster.quorra("reweight", cluster.study_file, check=False).returncode != 0
+    refusal = cluster.quorra("reweight", cluster.study_file, check=False)
+    assert refusal.returncode != 0 and "design.csv" in refusal.stderr
+    cluster.down()
+    assert "weights.table" in cluster.quorra("up", cluster.study_file, check=False).stderr
+
+    events.rename(cluster.home / "rates.csv")
+    events.write_bytes((cluster.dir / "design.csv").read_bytes())
+    cluster.revise({"weights": {"table": "rates.csv"}})
+    cluster.quorra("reweight", cluster.study_file)
+    assert quorra.open(cluster.dir).run_weight.values.tolist() == [0.7]
+
+
+SENDS_ITS_RATE = """
+import glob, os, sys, numpy, quorra
+rates = numpy.loadtxt(glob.glob(sys.path[0] + "/*.csv")[0], delimiter=",", skiprows=1)[:, 1]
+with quorra.attach([0]) as run:
+    run.send("depth", 0, [rates[int(os.environ["QUORRA_RUN"])]])
+"""
+
+
+def test_nor_may_one_that_a_launched_solver_finds(make_cluster: MakeCluster) -> None:
+    command = [sys.executable, "solver.py", "{inflow}"]
+    table = {"design": {"table": "events.csv"}, "weights": {"columns": ["rate"]}}
+    kept = {"fields": {"depth": {"keep_values": True}}, "cells": 1, "steps": 1}
+    runs = {"count": 2, "max_attempts": 1, "command": command}
+    cluster = make_cluster({**table, **kept, **ONE_RANK, "runs": runs})
+    (cluster.home / "solver.py").write_text(SENDS_ITS_RATE)
+    (events := cluster.home / "events.csv").write_text(csv({"inflow": [1, 2], "rate": [0.5, 0.1]}))
+    cluster.run()
+    events.write_text(csv({"inflow": [1, 2], "rate": [0.7, 0.2]}))
+    for verb in ("run", "reweight"):
+        assert "a way to read it" in cluster.quorra(verb, cluster.study_file, check=False).stderr
 
 
 def test_a_stopped_study_is_reweighted_with_its_maps_file(make_cluster: MakeCluster) -> None:
@@ -191,3 +221,14 @@ def test_a_stopped_study_is_reweighted_with_its_maps_file(make_cluster: MakeClus
 
     check_maps(saved(cluster), rates)
     assert not cluster.processes()
+
+
+def test_a_gis_file_does_not_pass_off_missing_runs_as_dry_ground(make_cluster: MakeCluster) -> None:
+    cluster = hazard_study(make_cluster).up()
+    outline = ["export", str(cluster.home / "a.gpkg"), "--above=0.1", "--map"]
+    send_runs(cluster, VALUES, range(RUNS - 1))
+    assert "too mild" in cluster.quorra(*outline, "depth_today_rp100_level").stderr
+    send_runs(cluster, VALUES, [RUNS - 1])
+    assert "too mild" not in cluster.quorra(*outline, "depth_today_rp100_level").stderr
+    unknown = cluster.quorra(*outline, "depth_today_rp0.01_level", check=False)
+    assert unknown.returncode == 2 and "has no values" in unknown.stderr

@@ -128,6 +128,7 @@ def test_bad_request_is_told_why(study: Cluster) -> None:
         ("/v1/claims", " " * (2 << 20), 413, "Split"),
         ("/v1/claims", {"claims": [{"run": -1, "attempt": 1, "owner": "x"}]}, 400, "'run' is -1"),
         ("/v1/settings", {"run_count": 3}, 400, "never shrinks"),
+        ("/v1/settings", {"run_count": 2**32}, 400, "from 0 to 4294967295"),
         ("/v1/settings", {"pause": True}, 400, "paused"),
         ("/v1/drain", {"rank": "nobody"}, 404, "nobody"),
         ("/v1/drain", {"rank": study.nodes("rank")[0]["name"]}, 400, "Add a rank"),

@@ -104,6 +104,24 @@ def test_stranger_who_passes_bytes_on_is_not_taken_for_a_coordinator(
     assert not stranger.has_a_credential()
 
 
+def test_python_names_a_wrong_token_or_authority_and_does_not_say_that_the_study_stopped(
+    study: Cluster, tmp_path: Path
+) -> None:
+    link = page_link(study)
+    mistakes: dict[str, dict[str, Any]] = {
+        "does not know this token": {"token": "mistyped"},
+        "cannot read a certificate": {"authority": tmp_path / "absent.pem"},
+        "CERTIFICATE_VERIFY_FAILED": {"authority": other_authority(tmp_path)[0]},
+    }
+    for words, mistake in mistakes.items():
+        with pytest.raises(quorra.Unavailable, match=words):
+            quorra.open(link, **mistake)
+
+
+def test_python_takes_a_token_with_the_end_of_its_line(study: Cluster) -> None:
+    assert list(quorra.open(page_link(study), token=study.secret + "\r\n").run) == [3, 1]
+
+
 def test_curl_can_tell_a_coordinator_from_a_stranger(study: Cluster, tmp_path: Path) -> None:
     def curl(authority: Path) -> "subprocess.CompletedProcess[str]":
         url = study.status()["url"].replace("http:", "https:") + "/v1/snapshot"

@@ -35,6 +35,7 @@ def clone(folder: Path) -> Path:
         "bindings/python/setup.py",
         "cmake",
         "examples/bundle",
+        "examples/tutorial",
         "include",
         "scripts",
     )
@@ -103,6 +104,13 @@ def test_pip_installs_a_command_that_runs_a_study_and_a_package_that_reads_it(
     assert_trial_is_whole(tmp_path / "trial")
     read = "import quorra; assert quorra.open('trial').run.size == 50"
     run(python, "-c", read, cwd=tmp_path, env={"PATH": "/nowhere"})
+
+    tutorial = shutil.copytree(bundle / "share/quorra/tutorial", tmp_path / "tutorial")
+    study = (tutorial / "study.toml").read_text()
+    assert study[study.index("[runs]") :] in (ROOT / "docs/guide/tutorial.md").read_text()
+    (tutorial / "study.toml").write_text(study.replace("count = 200", "count = 4"))
+    activated = {"PATH": str(venv / "bin"), "HOME": str(tmp_path)}
+    run(venv / "bin" / "quorra", "run", "study.toml", "--dir=chute", cwd=tutorial, env=activated)
 
 
 @pytest.mark.timeout(900)

@@ -21,6 +21,7 @@ if os.environ["QUORRA_RUN"] == "0":
         time.sleep(0.01)
 try:
     with quorra.attach([0, 1]) as run:
+        run.ends_at("depth", 0)
         run.send("depth", 0, [1, 1])
 finally:
     os.kill(watcher, signal.SIGCONT)
@@ -86,3 +87,18 @@ def test_it_ends_as_the_command_does(tmp_path: Path, line: str, code: int) -> No
     assert (
         subprocess.run([QUORRA, "--watch-job", "sh", "-c", line], cwd=tmp_path).returncode == code
     )
+
+
+def test_a_solvers_own_libraries_are_not_the_watchers(make_cluster: MakeCluster) -> None:
+    line = f"echo $LD_LIBRARY_PATH; LD_LIBRARY_PATH= {sys.executable} solver.py"
+    libraries = {"LD_LIBRARY_PATH": "{home}/lib"}
+    runs = {"count": 1, "max_attempts": 1, "command": ["sh", "-c", line], "environment": libraries}
+    cluster = make_cluster(
+        {"cells": 1, "steps": 1, "fields": {"depth": {"after_end": 0}}, "runs": runs}
+    )
+    solver = "import quorra\nwith quorra.attach([0]) as run: run.send('depth', 0, [1])"
+    (cluster.home / "solver.py").write_text(solver)
+    (cluster.home / "lib").mkdir()
+    (cluster.home / "lib/libstdc++.so.6").write_text("as useless to Quorra as an old one")
+    cluster.run()
+    assert str(cluster.home / "lib") in (cluster.dir / "runs/0/1/solver.log").read_text()

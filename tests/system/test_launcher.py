@@ -205,3 +205,13 @@ def test_the_next_run_starts_while_the_last_is_finishing_and_the_report_has_the_
     assert running.wait(TIMEOUT_S) == 0
     assert manifest_of(cluster) == [0, 1]
     assert "of their time computing" in " ".join((cluster.dir / "report.txt").read_text().split())
+
+
+def test_a_report_of_no_runs_vouches_for_no_map(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"error": 2, "runs": {"count": 1, "max_attempts": 1}})
+    script_solver(cluster, "raise ArithmeticError('diverged')")
+
+    report = cluster.run(check=False).stdout
+
+    assert "0 of 1 runs counted" in report
+    assert "within the stated error" not in report and "Rank error" not in report

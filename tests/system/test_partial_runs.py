@@ -27,7 +27,10 @@ import os, pathlib, signal, sys, time
 import numpy as np
 import quorra
 storm = np.outer({STORM}, np.ones({CELLS}))
-attach = lambda: quorra.attach(np.arange({CELLS}))
+def attach():
+    run = quorra.attach(np.arange({CELLS}))
+    run.ends_at("depth", len(storm) - 1)
+    return run
 folder = pathlib.Path(os.environ["QUORRA_RESTART_DIR"])
 own = folder / "checkpoint"
 def write(name, times, rows):
@@ -77,14 +80,14 @@ def test_a_field_that_is_sent_after_the_loop_does_not_hide_a_pause(
     make_cluster: MakeCluster, folder: Path
 ) -> None:
     attach = by_hand(make_cluster, bed={"steps": 1})
-    with pytest.raises(quorra.BadInput, match="straight after a save"), attach() as run:
+    with pytest.raises(quorra.BadInput, match="may have been cut short"), attach() as run:
         send_at(run, 0, 1)
         run.save(1)
         run.send("bed", 0, np.ones(CELLS))
 
 
 def test_a_pause_that_ends_in_finish_is_a_continuation(make_cluster: MakeCluster) -> None:
-    """The storm's end falls on a save too, and a job with nothing to add confirms it."""
+    """The storm's end falls on a save too, and needs no further job."""
     script = """
 with attach() as run:
     for step in range(run.resume() or 0, len(storm)):
@@ -95,7 +98,7 @@ with attach() as run:
 """
     (cluster := study_of(make_cluster, script)).run()
     assert_the_storm_is_whole(cluster)
-    assert len(attempts_started(cluster)) == 3
+    assert len(attempts_started(cluster)) == 2
 
 
 def test_a_last_output_after_the_save_does_not_hide_a_pause(make_cluster: MakeCluster) -> None:
@@ -116,7 +119,6 @@ sys.exit(75 * time_is_short)
 FINISHES_AND_ASKS = "with attach() as run: run.send('depth', 0, storm[0])\nsys.exit(75)"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts before its solver exits")
 def test_a_run_that_finishes_and_then_asks_to_be_continued_does_not_count(
     make_cluster: MakeCluster,
 ) -> None:
@@ -124,10 +126,42 @@ def test_a_run_that_finishes_and_then_asks_to_be_continued_does_not_count(
     assert "0 of 1 runs counted" in result.stdout + result.stderr
 
 
+def test_one_that_does_so_long_after_its_last_save_goes_on_from_there(
+    make_cluster: MakeCluster,
+) -> None:
+    script = """
+with attach() as run:
+    for step in range(first := run.resume() or 0, len(storm)):
+        run.send("depth", step, storm[step])
+        if step == first + 2:
+            run.save(step + 1)
+        if time_is_short := step == first + 5:
+            break
+sys.exit(75 * time_is_short)
+"""
+    (cluster := study_of(make_cluster, script)).run()
+    assert_the_storm_is_whole(cluster)
+
+
+def test_a_run_that_was_saved_at_its_end_needs_only_to_finish(make_cluster: MakeCluster) -> None:
+    script = """
+with attach() as run:
+    if run.resume() is None:
+        for step, depth in enumerate(storm):
+            run.send("depth", step, depth)
+        run.save(1), sys.exit(75)
+    run.ends_at("depth", len(storm) - 1)
+"""
+    (cluster := study_of(make_cluster, script)).run()
+    assert_the_storm_is_whole(cluster)
+
+
 def test_a_solver_that_finishes_and_then_asks_to_be_continued_stops_the_study(
     make_cluster: MakeCluster,
 ) -> None:
-    cluster = study_of(make_cluster, FINISHES_AND_ASKS, count=5, concurrency=1, overlap=False)
+    """It has given a false end, which nothing could show before its exit."""
+    script = FINISHES_AND_ASKS.replace("run.send", "run.ends_at('depth', 0); run.send")
+    cluster = study_of(make_cluster, script, count=5, concurrency=1, overlap=False)
     result = cluster.run(check=False)
     assert result.returncode != 0
     assert "and then asked to be continued" in result.stdout + result.stderr
@@ -146,6 +180,7 @@ def test_a_solver_that_does_not_resume_must_repeat_what_it_sent(
         for time, depth in zip(times, (STORM[0], STORM[4])):
             run.send_at("depth", time, np.full(CELLS, depth))
     with attach() as run:
+        run.ends_at("depth", 7)
         send_at(run, *range(8))
 
 
@@ -155,6 +190,7 @@ def test_but_one_with_no_checkpoint_may_differ(make_cluster: MakeCluster, folder
     run.abandon("it crashed")
     with attach() as run:
         (folder / "checkpoint").touch()
+        run.ends_at("depth", 6)
         send_at(run, 0, 2, 4, 6)
     assert run.epoch
 
@@ -173,6 +209,7 @@ def test_a_solver_cannot_go_on_from_a_later_checkpoint_than_the_one_resumed(
         send_at(run, 4)
     with attach() as run:
         run.resume()
+        run.ends_at("depth", 2.4)
         run.send_at("depth", 2.4, np.ones(CELLS))  # its time steps need not be the same
 
 

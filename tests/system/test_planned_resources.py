@@ -3,6 +3,7 @@
 import contextlib
 import heapq
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -18,7 +19,7 @@ import numpy as np
 import pytest
 
 import quorra
-from support.cluster import Cluster, private_network, send_signal, wait_until
+from support.cluster import Cluster, MakeCluster, private_network, send_signal, wait_until
 from support.given_values import SERVER, lockgate_like
 from support.mounts import needs_mounts
 from support.studies import HOST, plan_of
@@ -607,3 +608,9 @@ def test_a_study_finishes_with_the_descriptors_that_its_plan_asks_for(make_large
     assert runs_counted({})[0] == 600, "the control failed"
     counted, logs = runs_counted({"tolerance": 0.01})
     assert counted == 600, logs
+
+
+def test_a_rank_logs_the_disk_that_the_plan_gives_it(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"cells": 50_000, "error": 0.5, "runs": {"count": 4000}}).up()
+    logged = re.findall(r"need up to ([\d.]+) MB", (cluster.dir / "logs/rank-0.log").read_text())
+    assert float(logged[0]) * 1e6 == pytest.approx(plan_of(cluster)["rank_disk_bytes"], rel=0.01)

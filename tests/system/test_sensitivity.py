@@ -7,7 +7,8 @@ import numpy as np
 import xarray
 
 import quorra
-from support.cluster import QUORRA
+from support.cluster import QUORRA, MakeCluster
+from support.given_values import saved, send_runs
 from support.reference import MOMENTS, exact_moments
 from support.sensitivity import CELLS, STUDY, TRUE_SHARES, depths, play, send
 from support.viewer import Viewer
@@ -99,3 +100,19 @@ def test_only_a_field_that_asks_for_them_pays_for_them_or_has_them(make_cluster)
 
     status, answer = Viewer(cluster.up()).request("/v1/maps/depth?statistics=mean")
     assert status == 400 and b"needs `moments`" in answer
+
+
+def test_a_field_may_have_both_a_sensitivity_and_a_change(make_cluster: MakeCluster) -> None:
+    depth = {"sensitivity": True, "keep_values": True, "compare_with": "now"}
+    scenarios = {"now": {"levee": 0}, "raised": {"levee": 1}}
+    changes = {"fields": {"depth": depth}, "scenarios": scenarios, "runs": {"count": 80}}
+    cluster = make_cluster(STUDY | changes)
+    values = np.repeat(np.random.default_rng(1).integers(1, 99, (40, 2, CELLS)), 2, axis=0)
+    values[1::2] += 3
+    send_runs(cluster.up(), values.astype(float))
+    cluster.quorra("export")
+    maps, live = saved(cluster), quorra.open(cluster.dir)
+    assert np.isfinite(maps.depth_sensitivity).all()
+    for name in live.data_vars:
+        np.testing.assert_array_equal(maps[name], live[name])
+    assert (maps.depth_change.sel(scenario="raised") == 3).all()

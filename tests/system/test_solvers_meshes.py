@@ -1,4 +1,4 @@
-"""docs/guide/results.md: mesh.file may be any file that the feed reads."""
+"""docs/guide/mesh.md: mesh.file may be any file that the feed reads."""
 
 import tempfile
 from pathlib import Path

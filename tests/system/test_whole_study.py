@@ -203,10 +203,13 @@ def test_the_tutorial_runs(make_cluster):
     assert len(checks) == 5 and all("worst error 0.000" in line for line in checks)
 
 
-def test_the_tutorial_plans_the_cluster_study_that_it_shows():
-    command = "quorra plan lockgate.toml --solver-ranks 64 --run-time 300"
-    printed = subprocess.check_output(
-        [QUORRA, *command.split()[1:]], cwd=ROOT / "examples/tutorial", text=True
-    )
-    summary = printed.split("\n\n")[0]  # the rest depends on this machine's cores
-    assert f"$ {command}\n{summary}\n" in (ROOT / "docs/guide/tutorial.md").read_text()
+def test_the_cluster_guide_plans_the_study_that_it_shows(tmp_path):
+    guide = (ROOT / "docs/guide/cluster.md").read_text()
+    (tmp_path / "study.toml").write_text(guide.split("```toml\n")[1].split("```")[0])
+    command = "quorra plan {} --solver-ranks 64 --run-time 300"
+    for folder, file in (tmp_path, "study.toml"), (ROOT / "examples/tutorial", "lockgate.toml"):
+        printed = subprocess.check_output(
+            [QUORRA, *command.format(file).split()[1:]], cwd=folder, text=True
+        )
+        summary = printed.split("\n\n")[0]  # the rest depends on this machine's cores
+        assert f"$ {command.format('study.toml')}\n{summary}\n" in guide

@@ -30,6 +30,7 @@ struct Plan {
   uint32_t burst = 0;
   double stop_after = 1e9;
   std::string record = "/dev/null";
+  bool print_seconds = false;
 
   void add_options(CLI::App& app) {
     scenario.add_options(app);
@@ -44,6 +45,7 @@ struct Plan {
     app.add_option("--burst", burst, "But start this many at once, to begin with");
     app.add_option("--stop-after", stop_after, "Start no more runs after this many seconds");
     app.add_option("--record", record, "Append one line of JSON to this file for each attempt");
+    app.add_flag("--print-seconds", print_seconds, "Only say how long the first run would take");
   }
 };
 
@@ -148,6 +150,10 @@ int main(int argc, char** argv) {
   Plan plan;
   plan.add_options(app);
   CLI11_PARSE(app, argc, argv);
+  if (plan.print_seconds) {
+    std::cout << plan.scenario.seconds_of(plan.first_run) << std::endl;
+    return EXIT_SUCCESS;
+  }
   const int record = open(plan.record.c_str(), O_WRONLY | O_APPEND | O_CREAT, 0644);
   if (record < 0) return std::perror(plan.record.c_str()), EXIT_FAILURE;
 

@@ -95,6 +95,7 @@ def _study(study: Any) -> bool:
         moments=_one_of(True, False),
         sensitivity=_list(_text),
         keep_values=_one_of(True, False),
+        low_is_worse=_one_of(True, False),
         compare_with=_optional(_text),
         tolerance=_optional(_real(0)),
         gauges=_list(_whole(0, _MOST_CELLS)),

@@ -100,7 +100,7 @@ class Api:
     @classmethod
     def of_link(cls, link: str, token: str | None, authority: Path | None, patience: float) -> Api:
         url, _, rest = link.partition("/view/")
-        credential = token or rest.split("/")[0]
+        credential = (token or rest.split("/")[0]).strip()
         if not credential:
             raise QuorraError(
                 f"{link} carries no token, so nothing can be read.\n"
@@ -114,7 +114,14 @@ class Api:
             return _trust.from_token(urls[0], credential, _GREETING_TIMEOUT_S)
 
         api = cls(lambda: urls, credential, trust, patience, tunnel=urls[0])
-        urls += [node["url"] for node in api.json("/v1/status")["nodes"] if "url" in node]
+        try:
+            nodes = api.json("/v1/status")["nodes"]
+        except Stopped as error:  # but they were never reached, so that is only one explanation
+            raise Unavailable(
+                f"{error.__cause__}.\n  Check the link, and any token or authority. If the study "
+                "has stopped, open its directory."
+            ) from None
+        urls += [node["url"] for node in nodes if "url" in node]
         return api
 
     def is_running(self) -> bool:

@@ -96,4 +96,20 @@ CHANGES = [
         "the most that missing draws could make the return level of the change of {} from {}",
     ),
 ]
+# What takes the place of some of those, in a field whose low values are the worse.
+FROM_BELOW = {
+    "_level_upper": (
+        "_level_lower",
+        "level",
+        "lower",
+        "the least that missing runs could make the return level of {}",
+    ),
+    "_rate": ("_rate", "rate", "estimate", "annual rate at which {} is at most the threshold"),
+    "_change_level_upper": (
+        "_change_level_lower",
+        "level",
+        "lower",
+        "the least that missing draws could make the return level of the change of {} from {}",
+    ),
+}
 IN_FIELD_UNITS = {"percentile", "min", "max", "mean", "sd", "level"}

@@ -125,6 +125,9 @@ class Run:
         declare = self._library.quorra_declare_order
         self._call(declare, self._live_handle(), what.encode(), order.encode())
 
+    def _declare_ended(self) -> None:
+        self._call(self._library.quorra_declare_ended, self._live_handle())
+
     def steps_of(self, field: str) -> int:
         """How many steps of one of `fields` a run must send."""
         return self._sources[field].steps
@@ -162,13 +165,36 @@ class Run:
         weights = run.get("only_weights", ())  # which may change, so no result may depend on them
         return {name: value for name, value in run["parameters"].items() if name not in weights}
 
-    def send(self, field: str, step: int, values: npt.ArrayLike) -> None:
-        """Copies one step of one field, ordered like the cell ids, without waiting for a server."""
-        self._send(field, "step", operator.index(step), values)
+    def send(
+        self,
+        field: str,
+        step: Any = None,
+        values: npt.ArrayLike | None = None,
+        *,
+        time: float | None = None,
+    ) -> None:
+        """Copies one step of one field, ordered like the cell ids, without waiting for a server.
+
+        `send(field, values, time=t)` is `send_at(field, t, values)`.
+        """
+        if time is None:
+            self._send(field, "step", operator.index(step), values)
+        elif step is None or values is None:
+            self.send_at(field, time, step if values is None else values)
+        else:
+            raise TypeError("send takes a step or a time, but not both")
 
     def send_at(self, field: str, time: float, values: npt.ArrayLike) -> None:
         """Like `send`, but as often as you like. `time` is in the units of the field's [time]."""
         self._send(field, "time", float(time), values)
+
+    def ends_at(self, field: str, last: float) -> None:
+        """Gives the field's last step, or its last time if it is sent by time. Collective.
+
+        A short run counts only if it said this before that send, and then stopped just there.
+        """
+        arguments = self._live_handle(), field.replace("\0", "\\0").encode(), float(last)
+        self._call(self._library.quorra_ends_at, *arguments, calls_back=self._sends_call_back)
 
     def save(self, checkpoint: int, folder: str | os.PathLike[str] = "") -> None:
         """Saves what has been sent, with the solver's own checkpoint of this number. Collective.
@@ -261,7 +287,7 @@ class Run:
             raise BadInput(f"{error}{mistake}") from None
         self._places[place] = cells
 
-    def _send(self, field: str, by: str, when: float, values: npt.ArrayLike) -> None:
+    def _send(self, field: str, by: str, when: float, values: Any) -> None:
         handle = self._live_handle()
         try:
             if "\0" in field or (by == "step" and abs(when) >= 2**63):  # C would see another

@@ -151,6 +151,7 @@ void check_status(const json& status) {
   text(status, "name");
   text(status, "waiting_for");
   flag(status, "fully_replicated");
+  if (status.contains("checking")) flag(status, "checking");
   if (status.contains("weakness")) text(status, "weakness");
   std::ranges::for_each(list(status, "nodes"), check_node);
   if (status.contains("missing_votes"))

@@ -20,11 +20,19 @@ constexpr size_t kBlockBytes = 24 << 20;
 constexpr size_t kFetchers = 8;
 constexpr size_t kFewestShardsInBlock = 4;
 
+// How many statistics of this kind are fetched.
+size_t count_of(estimator::Statistic::Kind kind, const Contents& contents,
+                const study::Field& field, bool of_change) {
+  if (of_change && about(kind).needs == estimator::Option::kSensitivity) return 0;
+  return contents.count(field, kind);
+}
+
 // The API's names for what is fetched, in the order of their kinds.
-std::vector<std::string> statistics_of(const Contents& contents, const study::Field& field) {
+std::vector<std::string> statistics_of(const Contents& contents, const study::Field& field,
+                                       bool of_change = false) {
   std::vector<std::string> names;
   for (const auto kind : estimator::kStatisticKinds) {
-    for (size_t i = 0; i < contents.count(field, kind); ++i) {
+    for (size_t i = 0; i < count_of(kind, contents, field, of_change); ++i) {
       names.push_back(std::string(about(kind).name) + contents.argument_text(field, kind, i));
     }
   }
@@ -40,10 +48,10 @@ std::vector<std::string> planes_of(const study::FieldSpec& field) {
 
 // Where the statistics of this kind begin, in their list.
 size_t first_of(estimator::Statistic::Kind kind, const Contents& contents,
-                const study::Field& field) {
+                const study::Field& field, bool of_change) {
   size_t first = 0;
   for (const auto earlier : estimator::kStatisticKinds)
-    first += earlier < kind ? contents.count(field, earlier) : 0;
+    first += earlier < kind ? count_of(earlier, contents, field, of_change) : 0;
   return first;
 }
 
@@ -190,7 +198,8 @@ class BlockFetcher {
     return fmt::format(
         "/v1/maps/{}?epoch={}&manifest=false&statistics={}"
         "&planes={}&steps={}:{}&cells={}:{}{}{}",
-        block.field.name, contents_.epoch, fmt::join(statistics_of(contents_, block.field), ","),
+        block.field.name, contents_.epoch,
+        fmt::join(statistics_of(contents_, block.field, block.of_change), ","),
         fmt::join(planes_of(block.field), ","), step, step + block.steps, block.first_cell,
         block.first_cell + block.cells, contents_.query(block.field, block.split),
         block.of_change ? "&compare_with=" + block.field.compare_with : "");
@@ -206,7 +215,8 @@ class BlockFetcher {
                        {"dtype", estimator::name_of(block.field.precision)},
                        {"shape", {block.runs, block.steps, block.cells}}});
     }
-    const std::vector<std::string> statistics = statistics_of(contents_, block.field);
+    const std::vector<std::string> statistics =
+        statistics_of(contents_, block.field, block.of_change);
     return read_map(
         answer.view(),
         {{"field", block.field.name},
@@ -228,7 +238,8 @@ class BlockFetcher {
       const size_t count =
           contents_.count(block.field, variable) / places_in(contents_.splits(block.field));
       for (size_t i = 0; i < count; ++i) {
-        const size_t statistic = first_of(variable.kind, contents_, block.field) + i;
+        const size_t statistic =
+            first_of(variable.kind, contents_, block.field, block.of_change) + i;
         const size_t layer =
             statistic * planes_of(block.field).size() + static_cast<size_t>(variable.plane);
         file_.write(block, variable, block.split * count + i, values.data() + layer * layer_bytes);

@@ -155,6 +155,22 @@ uint64_t map_bytes(const Contents& contents) {
   return bytes;
 }
 
+// Whoever exports one map does not see missing_rate beside it.
+void warn_of_missing_rate(const Contents& contents) {
+  const auto has_rates = [&](const study::FieldSpec& field) {
+    return contents.study.weights.give_rates_to(field.name);
+  };
+  if (std::ranges::none_of(contents.fields, has_rates)) return;
+  QUORRA_CHECK(!contents.missing_rates.empty());
+  if (const double most = std::ranges::max(contents.missing_rates); most > 0) {
+    fmt::print(
+        stderr,
+        "warning: runs with a rate of up to {:.3g} a year are missing, so return levels and rates "
+        "may be too mild. The maps *_level_upper or *_level_lower allow for them.\n",
+        most);
+  }
+}
+
 // Of all that decides what a full export holds, apart from the epoch.
 std::string digest_of_sources(const study::StudyDirectory& directory, const study::Study& study,
                               const RunSummary& summary) {
@@ -378,6 +394,7 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   }
   draft.move_into_place();
   if (description) description->move_into_place();
+  if (format.create != create_netcdf && format.has_maps()) warn_of_missing_rate(contents);
   return {contents.epoch,
           contents.manifest.size(),
           !contents.bookmark.empty() &&

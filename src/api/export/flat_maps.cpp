@@ -182,14 +182,16 @@ std::vector<double> as_doubles(const study::Field& field, const std::byte* value
   return numbers;
 }
 
-void hide_infinities(std::span<double> numbers) {
-  std::ranges::replace_if(
-      numbers, [](double number) { return std::isinf(number); }, double{NAN});
+void hide_infinities(const study::Field& field, std::span<double> numbers) {
+  const auto hidden = [&](double number) {
+    return std::isinf(number) && (number > 0 || !field.never);
+  };
+  std::ranges::replace_if(numbers, hidden, double{NAN});
 }
 
 std::vector<double> values_for_gis(const Block& block, const std::byte* values) {
   std::vector<double> numbers = as_doubles(block.field, values, block.steps * block.cells);
-  hide_infinities(numbers);
+  hide_infinities(block.field, numbers);
   return numbers;
 }
 

@@ -68,8 +68,9 @@ struct Raster {
 std::string in_quotes(const std::string& text);
 
 std::vector<double> as_doubles(const study::Field& field, const std::byte* values, size_t count);
-// Puts NaN for never or no limit, as a GIS cannot choose colours for infinity.
-void hide_infinities(std::span<double> numbers);
+// Puts NaN for never or no limit, as a GIS cannot choose colours for infinity. Where NaN
+// stands for never, a time with no lower limit stays as it is.
+void hide_infinities(const study::Field& field, std::span<double> numbers);
 // The block's values, after both.
 std::vector<double> values_for_gis(const Block& block, const std::byte* values);
 

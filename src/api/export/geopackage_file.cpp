@@ -138,6 +138,20 @@ class GeopackageFile final : public WholeMaps {
     return id;
   }
 
+  // An empty layer says that nothing is above the level. A moment may be NaN because all is dry.
+  static void require_values(const FlatMap& map, const std::vector<double>& values) {
+    const estimator::Option needs = about(map.variable.kind).needs;
+    if (needs == estimator::Option::kMoments || needs == estimator::Option::kSensitivity ||
+        !std::ranges::all_of(values, [](double value) { return std::isnan(value); }))
+      return;
+    throw UserError(fmt::format(
+        "{} has no values, so its outline would show no flood. Nothing was exported.\n  {}",
+        map.name,
+        needs == estimator::Option::kRates ? "The counted runs' rates add up to too little. Choose "
+                                             "a longer period, or wait for more runs."
+                                           : "Wait until one of its runs has counted."));
+  }
+
   void add_layer(const FlatMap& map) {
     const std::string table = in_quotes(map.name);
     database_.run_all(
@@ -156,6 +170,7 @@ class GeopackageFile final : public WholeMaps {
     const bool is_single = map.field.precision == estimator::Precision::kFloat32;
     for (uint32_t step = 0; step < map.field.steps; ++step) {
       const std::vector<double> values = read(map, step);
+      require_values(map, values);
       const double time = map.field.time ? map.field.time->at(step) : NAN;
       for (const double level : contents().options.levels) {
         // A float32's 0.3 is not above 0.3.

@@ -286,7 +286,7 @@ class ResampledGeotiff final : public WholeMaps {
         const std::vector<double> values = read(map, step);
         for (size_t row = first_row; row < first_row + rows; ++row) {
           panel.sample(values, row, pixels);
-          hide_infinities(pixels);
+          hide_infinities(map.field, pixels);
           tiff_.put(band, row, 0, pixels);
         }
       }

@@ -86,15 +86,22 @@ class GisFile final : public NetcdfWriter {
     const int map = maps_.at(flat_name(contents_, block.field, variable, index));
     const std::vector<double> numbers = values_for_gis(block, values);
     const size_t untimed = block.field.steps == 1;
+    // NetCDF would refuse to narrow an infinity.
+    const bool narrow = type_of(block.field) == NC_FLOAT;
+    const std::vector<float> floats(numbers.begin(), narrow ? numbers.end() : numbers.begin());
+    const auto put = [&](const size_t* start, const size_t* count, size_t offset) {
+      const void* from = narrow ? static_cast<const void*>(&floats[offset]) : &numbers[offset];
+      check(nc_put_vara(id(), map, start + untimed, count + untimed, from));
+    };
     if (!raster_) {
       const size_t start[] = {block.first_step, block.first_cell};
       const size_t count[] = {block.steps, block.cells};
-      return check(nc_put_vara_double(id(), map, start + untimed, count + untimed, numbers.data()));
+      return put(start, count, 0);
     }
     raster_->for_each_stretch(block, [&](Raster::Stretch part) {
       const size_t start[] = {part.step, in_file(1, part.row), part.column};
       const size_t count[] = {1, 1, part.count};
-      check(nc_put_vara_double(id(), map, start + untimed, count + untimed, &numbers[part.offset]));
+      put(start, count, part.offset);
     });
   }
 

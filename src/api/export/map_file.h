@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "api/export/export.h"
+#include "study/hazard_side.h"
 #include "study/mesh/mesh.h"
 #include "study/sampling/table.h"
 #include "study/study.h"
@@ -21,8 +22,9 @@ struct Variable {
   const char* suffix;
   estimator::Statistic::Kind kind;
   estimator::Plane plane;
-  const char* meaning;     // with {} for the field's name
-  bool of_change = false;  // from the scenario that the field is compared with
+  const char* meaning;                  // with {} for the field's name
+  bool of_change = false;               // from the scenario that the field is compared with
+  std::optional<estimator::Side> side;  // if only the fields with that hazard_side() have it
 
   std::string long_name(const study::FieldSpec& field) const {
     return fmt::format(fmt::runtime(meaning), field.name, field.compare_with);
@@ -90,7 +92,9 @@ constexpr Variable kVariables[] = {
     {"_level", estimator::Statistic::Kind::kLevel, estimator::Plane::kEstimate,
      "return level of {}"},
     {"_level_upper", estimator::Statistic::Kind::kLevel, estimator::Plane::kUpper,
-     "the most that missing runs could make the return level of {}"},
+     "the most that missing runs could make the return level of {}", false, estimator::Side::kHigh},
+    {"_level_lower", estimator::Statistic::Kind::kLevel, estimator::Plane::kLower,
+     "the least that missing runs could make the return level of {}", false, estimator::Side::kLow},
     {"_level_confidence_lower", estimator::Statistic::Kind::kLevel,
      estimator::Plane::kConfidenceLower,
      "lower end of the approximate 95% confidence interval for the return level of {}"},
@@ -98,13 +102,19 @@ constexpr Variable kVariables[] = {
      estimator::Plane::kConfidenceUpper,
      "upper end of the approximate 95% confidence interval for the return level of {}"},
     {"_rate", estimator::Statistic::Kind::kRate, estimator::Plane::kEstimate,
-     "annual rate at which {} is above the threshold"},
+     "annual rate at which {} is above the threshold", false, estimator::Side::kHigh},
+    {"_rate", estimator::Statistic::Kind::kRate, estimator::Plane::kEstimate,
+     "annual rate at which {} is at most the threshold", false, estimator::Side::kLow},
     {"_change", estimator::Statistic::Kind::kPercentile, estimator::Plane::kEstimate,
      "percentile of the change of {} from {}", true},
     {"_change_level", estimator::Statistic::Kind::kLevel, estimator::Plane::kEstimate,
      "return level of the change of {} from {}", true},
     {"_change_level_upper", estimator::Statistic::Kind::kLevel, estimator::Plane::kUpper,
-     "the most that missing draws could make the return level of the change of {} from {}", true},
+     "the most that missing draws could make the return level of the change of {} from {}", true,
+     estimator::Side::kHigh},
+    {"_change_level_lower", estimator::Statistic::Kind::kLevel, estimator::Plane::kLower,
+     "the least that missing draws could make the return level of the change of {} from {}", true,
+     estimator::Side::kLow},
 };
 
 // A dimension of a variable, other than its steps and cells.
@@ -233,6 +243,7 @@ struct Contents {
   size_t count(const study::FieldSpec& field, const Variable& variable) const {
     if (is_confidence(variable.plane) && !field.sampling_error) return 0;
     if (variable.of_change && field.compare_with.empty()) return 0;
+    if (variable.side && variable.side != hazard_side(field)) return 0;
     return count(field, variable.kind) > 0 ? places_in(axes(field, variable)) : 0;
   }
   // How many of the field's steps in the study come before its first in the file.

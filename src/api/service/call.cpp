@@ -83,8 +83,9 @@ void check_members(const Json& object, const std::vector<std::string>& members) 
 uint32_t whole_member(const Json& object, const std::string& name, uint32_t least) {
   const Json value = object.value(name, Json());
   if (value.is_number_unsigned() && value >= least && value <= UINT32_MAX) return value;
-  throw http::Error(400, fmt::format("'{}' is {}, but must be a whole number, at least {}.", name,
-                                     value.is_null() ? "missing" : value.dump(), least));
+  throw http::Error(400,
+                    fmt::format("'{}' is {}, but must be a whole number from {} to {}.", name,
+                                value.is_null() ? "missing" : value.dump(), least, UINT32_MAX));
 }
 
 }  // namespace quorra::api

@@ -8,6 +8,7 @@
 #include "api/service/verdict.h"
 #include "platform/http/framing.h"
 #include "study/config/revision.h"
+#include "study/config/withheld_columns.h"
 
 namespace quorra::api {
 namespace {
@@ -25,7 +26,13 @@ struct Request {
 
 Request request_in(const Call& call) {
   const Json body = call.body({"pieces", "first", "edits", "concurrency"});
-  Request request{body.at("pieces"), body.value("first", false)};
+  const auto is_digest = [](const Json& value) { return value.is_number_unsigned(); };
+  const Json& pieces = body.at("pieces");
+  if (!std::all_of(pieces.begin(), pieces.end(), is_digest) ||
+      (body.contains("edits") && body.at("edits").is_number_float())) {
+    throw http::Error(400, "a digest must be a whole number of 64 bits.");
+  }
+  Request request{pieces, body.value("first", false)};
   if (request.checksums.size() > kMostPieces) {
     throw http::Error(400,
                       "the study's file and its table have over 512 MiB, so they were not "
@@ -48,9 +55,25 @@ std::optional<std::vector<Piece>> gather(const Request& request, std::map<uint64
   return missing.empty() ? std::optional(pieces) : std::nullopt;
 }
 
+// Who has started attempts.
+struct Starters {
+  bool anyone = false;
+  bool no_launcher = false;
+};
+
+Starters starters_in(const protocol::LedgerState& ledger) {
+  Starters starters;
+  const auto add = [&](const protocol::Attempt& attempt) {
+    starters = {true, starters.no_launcher || attempt.owner.empty()};
+  };
+  for (size_t place = 0; place < ledger.attempts_ended(); ++place) add(ledger.ended(place));
+  for (const RunId run : ledger.running()) add(ledger.open_attempt(run));
+  return starters;
+}
+
 // Throws unless the pieces may replace the definition that stands. Parsing may take seconds.
 protocol::Terms judge(Request request, const std::vector<Piece>& pieces, const Standing& standing,
-                      const StudyInfo& study_info) try {
+                      Starters starters, const StudyInfo& study_info) try {
   const protocol::Revision proposed{.digest = protocol::digest_of(pieces), .pieces = pieces};
   const bool is_defined = standing.revision.number > 0;
   const bool is_same = is_defined && proposed.digest == standing.revision.digest;
@@ -70,6 +93,9 @@ protocol::Terms judge(Request request, const std::vector<Piece>& pieces, const S
   } else if (!is_same) {
     study::check_revision(*before, *revised, study_info.layout, standing.settings.run_count,
                           study_info.path());
+    const auto edited = study::edited_columns_of_weights(*before, *revised);
+    if (!edited.empty() && (before->runs.command.empty() ? starters.anyone : starters.no_launcher))
+      study::refuse_edit_of_column(edited[0], "solvers that Quorra did not start may have read it");
   }
   protocol::Terms terms = terms_of(*revised);
   terms.settings.concurrency = request.proposal.concurrency;
@@ -140,12 +166,13 @@ void post_pieces(RouteContext& context, const CallPtr& call) try {
 void post_proposals(RouteContext& context, const CallPtr& call) {
   context.read(call, [=, &context, request = request_in(*call)](const auto& ledger) {
     if (request.first && ledger.revision().number > 0) return accept(call);
-    context.offload(call, [=, &context, sent = context.pieces, standing = Standing::of(ledger)] {
+    context.offload(call, [=, &context, sent = context.pieces, standing = Standing::of(ledger),
+                           starters = starters_in(ledger)] {
       Json missing = Json::array();
       const auto pieces = gather(request, sent, standing.revision, missing);
       if (!pieces) return call->reply(Json{{"missing", missing}});
       record(context, call, standing, *pieces,
-             judge(request, *pieces, standing, context.study_info));
+             judge(request, *pieces, standing, starters, context.study_info));
     });
   });
 }

@@ -1,6 +1,7 @@
 // The hazard curve of one cell at one step.
 #include "api/service/routes.h"
 #include "api/service/weights.h"
+#include "study/hazard_side.h"
 
 namespace quorra::api {
 namespace {
@@ -51,6 +52,7 @@ class HazardQuery final : public Query {
 
   Buffer finish() override {
     std::ranges::sort(points_, std::greater());
+    if (hazard_side(field_) == estimator::Side::kLow) std::ranges::reverse(points_);
     Json levels = Json::array(), rates = Json::array();
     long double reached = 0;
     for (size_t i = 0; i < points_.size(); ++i) {

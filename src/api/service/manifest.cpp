@@ -39,6 +39,9 @@ Manifest Manifests::of(std::span<const RunId> runs) {
 }
 
 bool wants_whole_manifest(const Call& call) {
+  // At 100,000 runs, manifest=digest made one cell's answer 256 bytes for 590 kB. Off because
+  // scripts read the list from each answer. Turn it on if you ask often, and get the list from
+  // /v1/manifest. See journal/naming-manifests.md.
   if (call.text("manifest") == "digest") return false;
   const bool wanted = call.flag("manifest", true);
   if (wanted || call.text("epoch")) return wanted;

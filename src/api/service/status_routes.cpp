@@ -213,6 +213,7 @@ Json status_without_ledger(const StudyInfo& study_info, const coordinator::Healt
           {"replicas", health.replicas ? health.replicas : study_info.study.server.replicas},
           {"fully_replicated", false},
           {"settled", false},
+          {"checking", false},
           {"weakness", ""},
           {"one_disk", false},
           {"missing_votes", missing_votes_json(health)},
@@ -236,6 +237,7 @@ void get_status(RouteContext& context, const CallPtr& call) {
                      {"settings", settings_json(ledger->settings())},
                      {"fully_replicated", health.fully_replicated},
                      {"settled", health.settled},
+                     {"checking", health.checking},
                      {"weakness", health.weakness},
                      {"one_disk", copies_share_a_disk(*ledger, health)}});
     }

@@ -33,7 +33,7 @@ std::multiset<std::string> HostWatch::hear_members(const cluster::HostPlan& plan
 }
 
 void HostWatch::amend(coordinator::Health& health) {
-  if (!health.fully_replicated) return;
+  if (!health.fully_replicated && !health.checking) return;
   using State = coordinator::RankHealth::State;
   const cluster::HostPlan plan = node_.host_plan();
   cluster::WorkingServers working{.members = hear_members(plan)};
@@ -46,8 +46,9 @@ void HostWatch::amend(coordinator::Health& health) {
   }
   const cluster::Weakness weakness = cluster::find_weakness(plan, working, health.replicas);
   health.weakness = weakness.text;
-  health.fully_replicated = weakness.text.empty();
-  health.settled = !weakness.passing;
+  health.fully_replicated &= weakness.text.empty();
+  health.settled = !weakness.passing && !health.checking;
+  health.checking &= !weakness.passing;
 }
 
 }  // namespace quorra::cli

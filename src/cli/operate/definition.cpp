@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "api/client/definition.h"
+#include "cli/report/status.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
 #include "platform/os/files.h"
@@ -105,7 +106,7 @@ void settle_pending(api::ApiClient& api, cluster::Roster& roster,
     return;
   catch_up(api, roster);  // which throws until the study serves
   for (const auto deadline = std::chrono::steady_clock::now() + kGraceForStragglers;
-       api.get("/v1/status").at("settled") != true && std::chrono::steady_clock::now() < deadline;
+       !has_all_its_copies(api.get("/v1/status")) && std::chrono::steady_clock::now() < deadline;
        std::this_thread::sleep_for(kPoll)) {
     if (give_up() || !study::has_proposal(path)) return;
   }

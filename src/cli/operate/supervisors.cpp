@@ -156,7 +156,7 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout,
     const bool serving = status["serving"] == true;
     if (!serving) last_not_serving = now;
     // Those of an edit come later, with the ledger's verdict. So does the end of any extra copies.
-    if (serving && all_up && status["settled"] == true &&
+    if (serving && all_up && has_all_its_copies(status) &&
         (study::has_proposal(directory_.path()) ||
          status["replicas"] >= cluster::start_keys(roster_).server.replicas)) {
       if (const std::string weakness = status["weakness"]; !weakness.empty())

@@ -75,6 +75,7 @@ json StatusReader::ask_coordinators() {
                  {"replicas", cluster::replicas_now(roster_, server_)},
                  {"fully_replicated", false},
                  {"settled", false},
+                 {"checking", false},
                  {"weakness", ""},
                  {"one_disk", false},
                  {"runs", nullptr},
@@ -168,6 +169,10 @@ bool is_working(const json& node) {
   return state != "down" && state != "waiting" && state != "recovering" && state != "catching-up";
 }
 
+bool has_all_its_copies(const json& status) {
+  return status.at("settled") == true || status.value("checking", json()) == true;
+}
+
 std::string readable_status(const json& status, const std::string& page) {
   const bool serving = status["serving"];
   std::string text = fmt::format("{}: {}\n", shown(status["name"]),
@@ -181,7 +186,7 @@ std::string readable_status(const json& status, const std::string& page) {
                         shown(status["epoch"]),
                         status["fully_replicated"] == true ? "fully replicated"
                         : status["weakness"] == ""
-                            ? "copies are being made"
+                            ? "copies are being made or checked"
                             : "but a host's loss could stop it: " + shown(status["weakness"]),
                         page);
     if (status.value("one_disk", json()) == true) {

@@ -9,7 +9,7 @@
 
 namespace quorra::cli {
 
-// What `quorra status --json` prints (docs/guide/operations.md): the leader's /v1/status, with the
+// What `quorra status --json` prints (docs/guide/servers.md): the leader's /v1/status, with the
 // nodes and failures that only the roster knows of. It works, and says why, when nothing is
 // serving.
 class StatusReader {
@@ -38,6 +38,8 @@ class StatusReader {
 
 // `node` is one of the status's nodes.
 bool is_working(const nlohmann::json& node);
+// It is settled, or will be once its files have been read back, for which no start waits.
+bool has_all_its_copies(const nlohmann::json& status);
 
 std::string readable_status(const nlohmann::json& status, const std::string& page);
 

@@ -74,7 +74,13 @@ void check_not_in_use(Command command, const Observation& seen) {
   const std::string where = !seen.run_pid   ? "on " + elsewhere
                             : *seen.run_pid ? fmt::format("process {}", *seen.run_pid)
                                             : "on another machine";
-  throw UserError(fmt::format(
+  if (command == Command::kRead) {
+    throw InUse(fmt::format(
+        "{0} is in use by another command ({1}), whose servers do not answer.\n  Nothing was "
+        "changed. `quorra status --dir {0}` says what they wait for.",
+        seen.path, where));
+  }
+  throw InUse(fmt::format(
       "{0} is in use by another `quorra run` ({1}).\n  Nothing was changed. Watch it "
       "with `quorra status --dir {0}`, or stop it first. `quorra reweight` changes its weights.",
       seen.path, where));

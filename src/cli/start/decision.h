@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "cluster/roster/roster.h"
+#include "platform/base/errors.h"
 #include "study/directory/origin.h"
 
 namespace quorra::cli {
@@ -68,6 +69,11 @@ struct Decision {
   std::set<std::string> to_stop;  // hosts whose nodes on this machine go first
   std::set<std::string> running;  // the others that run, and so keep their nodes
   std::map<cluster::Role, uint32_t> to_add;
+};
+
+// The refusal while a `quorra run`, or a command that reads the study, has its servers.
+class InUse : public UserError {
+  using UserError::UserError;
 };
 
 // Throws UserError to refuse.

@@ -10,6 +10,7 @@
 #include "platform/os/files.h"
 #include "study/config/revision.h"
 #include "study/config/study_file.h"
+#include "study/config/withheld_columns.h"
 #include "study/directory/high_water_mark.h"
 #include "study/directory/trust.h"
 #include "study/mesh/measuring.h"
@@ -243,8 +244,9 @@ void check_same_study(const study::StudyDirectory& directory, const cluster::Ros
   const std::optional<study::Cache> cache = cluster::cached_definition(roster);
   if (!cache) return study::check_fits(study, directory.layout(), directory.path());
   if (study::digest_of(cache->definition) == study::digest_of(study)) return;
-  study::check_revision(study::study_of(cache->definition, directory), study, directory.layout(),
-                        cache->mark.runs, directory.path());
+  const study::Study before = study::study_of(cache->definition, directory);
+  study::check_revision(before, study, directory.layout(), cache->mark.runs, directory.path());
+  study::check_columns_were_withheld(before, study, directory.path());
 }
 
 study::StudyDirectory open_or_create(const fs::path& path, const study::Study& study,

@@ -25,6 +25,7 @@ namespace fs = std::filesystem;
 
 constexpr char kWaitingLock[] = "waiting";
 constexpr auto kLongestReading = 10min;
+constexpr auto kReadersPatience = 60s;
 
 // `quorra server` says so, if it is given while the study is being read.
 bool was_told_to_stay_up(const study::StudyDirectory& directory) {
@@ -165,6 +166,11 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   commit_to_start(start);
   cluster::Roster& roster = roster_.emplace(*directory_);
   if (run_lock_) roster.set_runner(host_config_.host, ProcessId::own());
+  if (command == Request::Command::kRun) {
+    std::vector<std::string> hosts;
+    for (const cluster::HostConfig& each : assignment.host_configs) hosts.push_back(each.host);
+    roster.set_kept_hosts(ProcessId::own(), hosts);
+  }
   if (decision.was_up && !new_host_) new_host_.emplace(*directory_, roster, host_config_.host);
   if (!reading_) {
     if (heard_ && heard_ != study::read_cache(directory_->path())) directory_->store(*heard_);
@@ -332,10 +338,19 @@ void StartedStudy::apply_changes() try {
 }
 
 std::unique_ptr<StartedStudy> start_if_stopped(const study::StudyDirectory& directory) {
-  if (is_running(directory)) return nullptr;
-  auto started = std::make_unique<StartedStudy>(directory);
-  if (!started->wait_until_ready(60s)) throw UserError("interrupted.");
-  return started;
+  const auto deadline = std::chrono::steady_clock::now() + kReadersPatience;
+  for (bool is_first = true; !is_running(directory); is_first = false) {
+    try {
+      auto started = std::make_unique<StartedStudy>(directory);
+      if (started->wait_until_ready(kReadersPatience)) return started;
+    } catch (const InUse&) {  // its servers are starting, stopping or choosing a leader
+      if (std::chrono::steady_clock::now() > deadline) throw;
+      if (is_first) fmt::print(stderr, "Waiting for the study's servers to answer.\n");
+      std::this_thread::sleep_for(500ms);
+    }
+    if (cluster::catch_stop_signals()) throw UserError("interrupted.");
+  }
+  return nullptr;
 }
 
 }  // namespace quorra::cli

@@ -73,7 +73,8 @@ bool reader_should_give_way(const cluster::Roster& roster);
 bool is_running(const study::StudyDirectory& directory);
 
 // Starts the study's servers, and returns once they are ready. They stop when the result is
-// destroyed. It is null if they were running already.
+// destroyed. It is null if they were running already. If another command has them, and they do not
+// answer, it waits a minute for them to do so, or for that command to end.
 std::unique_ptr<StartedStudy> start_if_stopped(const study::StudyDirectory& directory);
 
 }  // namespace quorra::cli

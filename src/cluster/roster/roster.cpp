@@ -109,6 +109,8 @@ std::array<std::filesystem::path, 2> roster_folders(const study::StudyDirectory&
           directory.path() / study::Entry::kRoster};
 }
 
+constexpr char kKeptHostsKey[] = "kept-hosts.presence";
+
 std::string runner_key(const std::string& host) {
   return "run-" + host + Roster::kNodeStatusSuffix;
 }
@@ -341,6 +343,18 @@ std::optional<ProcessId> Roster::runner(const std::string& host) const {
 
 void Roster::set_runner(const std::string& host, const std::optional<ProcessId>& process) {
   map_.post(runner_key(host), to_text(process ? process->text() : ""));
+}
+
+void Roster::set_kept_hosts(const ProcessId& process, const std::vector<std::string>& hosts) {
+  map_.post(kKeptHostsKey, to_text(std::pair(process.text(), hosts)));
+}
+
+bool Roster::is_kept_by_a_run(const std::string& host) const {
+  const auto kept = read<std::pair<std::string, std::vector<std::string>>>(kKeptHostsKey);
+  const std::optional<NodeSpec> supervisor = spec(supervisor_name(host));
+  return kept && std::ranges::count(kept->second, host) > 0 && supervisor &&
+         supervisor->state == NodeSpec::State::kActive &&
+         read<std::string>(runner_key(kept->second.front())) == kept->first && is_running(kRunLock);
 }
 
 std::optional<StartKeys> Roster::start_keys() const { return read<StartKeys>(kStartKeysKey); }

@@ -146,6 +146,9 @@ class Roster {
   // have ended.
   std::optional<ProcessId> runner(const std::string& host) const;
   void set_runner(const std::string& host, const std::optional<ProcessId>& process);
+  // That process, on the first of these hosts, restarts their supervisors for as long as it lives.
+  void set_kept_hosts(const ProcessId& process, const std::vector<std::string>& hosts);
+  bool is_kept_by_a_run(const std::string& host) const;
   // Nothing until the study has been started by this release.
   std::optional<StartKeys> start_keys() const;
   void set(const StartKeys& keys);

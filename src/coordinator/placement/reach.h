@@ -22,7 +22,9 @@ class Reach {
   // Those that solvers have tried in vain for longer than going round them should take.
   std::vector<RankName> out_of_reach() const;
   // The same, if there are complaints about only one host, however new they are; or if
-  // reaches_some().
+  // reaches_some(). Busy ranks and stalled solvers look the same, and shedding makes every heir
+  // busy. So the more hosts are complained of or loading, the longer the complaints must last
+  // (journal/shedding-storm.md).
   std::vector<RankName> worth_shedding() const;
   // Whether a solver that complains is answered by a host of which nobody does. Its own network is
   // then not all that is at fault, and there is somewhere for the shards to go.
@@ -33,8 +35,11 @@ class Reach {
   struct Complaints {
     Time first;
     Time last;
+    int64_t lead = 0;  // over the times that it was said to answer
   };
 
+  // It has yet to read some shard of which it is the primary, and so is slow to answer.
+  bool is_loading(const RankName& name) const;
   std::set<std::string_view> hosts_complained_of() const;
 
   const LeaderContext& context_;

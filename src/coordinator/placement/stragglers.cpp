@@ -37,7 +37,10 @@ void Stragglers::tick(const Reach& reach) {
     send_speed_tests();
   }
   Observation seen = observer_.observe();
-  for (const RankName& name : reach.worth_shedding()) seen.ranks.at(name).out_of_reach = true;
+  for (const RankName& name : reach.worth_shedding()) {
+    // One that is rebuilding is slow to answer, and its heirs would have to rebuild in turn.
+    seen.ranks.at(name).out_of_reach = !seen.ranks.at(name).rebuilding;
+  }
   seen.solvers_reach_some = reach.reaches_some();
   shedder_.set_replicas(context_.replicas());
   const std::vector<RankName> causes = shedder_.observe(context_.now(), seen);

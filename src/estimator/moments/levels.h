@@ -1,7 +1,7 @@
 // How one run is written in the log for the moments of one slab. A value's level is its place among
 // 255 even ones, from its series' minimum to its maximum as they were when last settled. It is
 // rounded up or down at random, so that sums have no bias. A value outside that range escapes.
-// docs/internals/formats.md has the bytes.
+// `CodedRun` has the bytes.
 #pragma once
 
 #include <algorithm>

@@ -19,10 +19,18 @@ void ring(int /*signal*/) {
   errno = interrupted_errno;
 }
 
+// It is never closed. A handler that had begun on another thread would write to whichever file was
+// given its number.
+int lasting_event() {
+  static const int event = ::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+  return event;
+}
+
 }  // namespace
 
-ChildBell::ChildBell() : event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
-  QUORRA_CHECK(bell.exchange(event_.get()) == -1);
+ChildBell::ChildBell() : event_(lasting_event()) {
+  QUORRA_CHECK(bell.exchange(event_) == -1);
+  hush();
   std::signal(SIGCHLD, ring);
 }
 
@@ -33,7 +41,7 @@ ChildBell::~ChildBell() {
 
 void ChildBell::hush() const {
   eventfd_t rings = 0;
-  ::eventfd_read(event_.get(), &rings);
+  ::eventfd_read(event_, &rings);
 }
 
 }  // namespace quorra::inline platform

@@ -1,7 +1,5 @@
 #pragma once
 
-#include "platform/os/descriptor.h"
-
 namespace quorra::inline platform {
 
 // A descriptor that becomes readable when a child process ends. It handles SIGCHLD, so a process
@@ -12,11 +10,11 @@ class ChildBell {
   ChildBell(const ChildBell&) = delete;
   ~ChildBell();
 
-  int descriptor() const { return event_.get(); }
+  int descriptor() const { return event_; }
   void hush() const;
 
  private:
-  Descriptor event_;
+  const int event_;
 };
 
 }  // namespace quorra::inline platform

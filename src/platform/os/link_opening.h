@@ -1,3 +1,42 @@
+// The bytes of a link, which is an encrypted TCP connection. Numbers are little-endian.
+//
+// Every lasting key is HMAC-SHA256 of the study's secret, over the key's purpose and the timeline's
+// name. That name is public: the first 8 bytes of the key for "timeline", made with an empty name.
+//
+// 1. The dialer sends its hello, the listener its hello and proof, and the dialer its proof.
+//
+//      Bytes  A hello has                                              The two must
+//      6      "QUORRA"                                                 agree
+//      2      the protocol's version                                   agree
+//      8      XXH3 of the timeline                                     agree
+//      8      XXH3 of the listener's host:port, dialled or published   agree
+//      1      1 from the dialer, 2 from the listener                   differ
+//      1      1 from a node, whose key exchange goes before a client's
+//      1      the ciphers that its machine allows, as bits             share a suite
+//      5      zeros
+//      32     random bytes
+//
+//    A proof is HMAC-SHA256, under the link key, of the dialer's hello, the listener's, and the
+//    word "dialer" or "listener". The address keeps a stranger at a dead node's port from relaying
+//    to a live one. Before its proof, a caller gets 96 bytes read and 10 s. Such callers may hold a
+//    quarter of the descriptors, up to 4,096, and then displace the oldest that has had 250 ms. At
+//    etcd's ports the limits are 1,024 and 5 s.
+//
+// 2. They agree on the link's secret, in the notes below. A session key is made like a proof, with
+//    the word "session". If they share a resumption key, the secret is HMAC-SHA256 of the session
+//    key under that. Otherwise it is exported, as "EXPORTER-quorra-link", from an ephemeral TLS 1.3
+//    handshake with the session key pre-shared. A relay that forges notes can only force a key
+//    exchange, or delay the link by up to 15 minutes.
+//
+// 3. Records (records.h) then carry frames (frames.h). A record's number is its nonce. Each
+//    direction has its own key, which changes every 2^20 records. The first frame each way has up
+//    to eight resumption keys: a name of 8 bytes, 32 random ones, and the nanoseconds left, in 8.
+//    Each hour a key's name and value become its HMAC-SHA256 of "name" and of "next", so a resumed
+//    link gets its forward secrecy up to an hour after it opens. A core dump can open older ones.
+//
+// The ciphers' bits 0, 1 and 2 are the suites AES-128-GCM, AES-256-GCM and ChaCha20-Poly1305, and a
+// link uses the first that both allow. Its records use AES-128-OCB instead if both set bit 3 and
+// either sets bit 7 (cipher_offer.h). The proofs cover the hellos, so a relay cannot sway that.
 #pragma once
 
 #include "platform/env/network.h"
@@ -26,7 +65,7 @@ struct LinkEnd {
 };
 
 // Takes a new connection as far as a secret that only its two ends know: the handshake, and then a
-// resumption or else a key exchange (docs/guide/security.md). It reads nothing that comes after.
+// resumption or else a key exchange. It reads nothing that comes after.
 class LinkOpening {
  public:
   // Each may destroy the opening, except the first.

@@ -1,6 +1,15 @@
-// How one shard's values of one slab travel and are staged. Such a *part* is dense, one value for
-// each cell, or else sparse: it leaves out the repeats of dry or otherwise constant cells. A part
-// is sparse if and only if it is shorter than its values (docs/internals/formats.md).
+// How one shard's values of one slab travel, are staged, and lie in a handoff. Such a part is
+// dense, one value for each cell, or else sparse: it leaves out the repeats of dry or otherwise
+// constant cells. A part is sparse if and only if it is shorter than its values.
+//
+// A sparse part takes the cells in groups of 64, and has these, in order:
+//
+// 1. A byte for each whole group, padded to a multiple of 8: 0 if the group is dense, 1 if
+//    constant, and 2 if mixed.
+// 2. A 64-bit mask for each mixed group, of the cells that differ from its common value.
+// 3. For each group: its 64 values; or its one value; or its common value and then those of the
+//    cells in its mask.
+// 4. The values of the cells that are left over.
 #pragma once
 
 #include "platform/base/bytes.h"

@@ -79,6 +79,8 @@ void read_table(TomlTable& design, const std::optional<std::string>& table_text,
     design.refuse("table", fmt::format("names {}, which cannot be read: {}.", file.string(),
                                        std::strerror(errno)));
   }
+  // Lifts a refusal, and has no gain to measure. Off because a solver could misread a gap or
+  // `1,200` among numbers. List a column that is meant as text. See journal/placeholders.md.
   design.get("text", study.design.text_columns);
   study.table_text = table_text ? design_table_in(*text)
                                 : plain_csv(*text, file.string(), study.design.text_columns);
@@ -99,6 +101,8 @@ void read_design(TomlTable design, TomlTable parameters,
   design.get_choice("sampling", study.design.sampling, {"monte-carlo", "latin-hypercube", "sobol"});
   if (design.has("table")) read_table(design, table_text, study);
   design.get("scenario", study.design.scenario_column);
+  // Lifts a refusal, and has no gain to measure. Off because a misspelt placeholder would reach
+  // every run unfilled. List text whose braces are the solver's own. See journal/placeholders.md.
   design.get("not_placeholders", study.design.not_placeholders);
   design.finish();
   for (const std::string& name : parameters.keys()) {

@@ -182,6 +182,8 @@ std::string why_uneven(const Scenarios& scenarios, uint64_t runs) {
       count, runs, runs * count);
 }
 
+// Scenarios compare designs on the same draws; the gain was not measured. Off because they divide
+// the runs among them. Give them in place of a study for each design. See journal/scenarios.md.
 void read_scenarios(TomlTable& top, Study& study) {
   Design& design = study.design;
   TomlTable scenarios = top.subtable("scenarios");

@@ -16,8 +16,9 @@ constexpr double kHeaviest = 1e100;
 constexpr size_t kMostReturnPeriods = 64;
 const std::set<std::string> kReservedNames = {"weights",      "return_period", "run_weight",
                                               "counted_rate", "missing_rate",  "withdrawn_run"};
-const std::set<std::string> kRateSuffixes = {"_level", "_level_upper", "_level_confidence_lower",
-                                             "_level_confidence_upper", "_rate"};
+const std::set<std::string> kRateSuffixes = {
+    "_level", "_level_lower", "_level_upper", "_level_confidence_lower", "_level_confidence_upper",
+    "_rate"};
 
 std::optional<size_t> column_of(const ParameterTable& table, const std::string& name) {
   const auto found = std::ranges::find(table.names, name);
@@ -269,6 +270,8 @@ void read_sets(TomlTable& keys, const std::optional<std::string>& tables, Study&
   check_unsorted(given, study);
 }
 
+// Adds return levels and rates; there is no gain to measure. Off because the weights must then be
+// annual rates. Set it if they are. See journal/weights.md.
 void read_return_periods(TomlTable& top, Weights& weights) {
   const std::string key = "return_periods";
   std::vector<double> given;
@@ -288,6 +291,8 @@ void read_return_periods(TomlTable& top, Weights& weights) {
   weights.return_periods.assign(distinct.begin(), distinct.end());
 }
 
+// Takes runs out of the kept fields without a new study; there is no gain to measure. Off because
+// only the user can tell a bad run. List one that has already counted. See journal/weights.md.
 void read_withdrawn(TomlTable& keys, Study& study) {
   std::vector<uint64_t> runs;
   keys.get("withdrawn", runs);
@@ -349,6 +354,9 @@ void drop_column(ParameterTable& table, const std::string& name) {
 
 }  // namespace
 
+// Weights allow for rare events that were sampled on purpose: in 160 stratified runs, one cell's
+// p99 was 1.70 m, and its 100-year depth 0.54 m. Off because they need kept values, and only the
+// user has them. Give them if the runs are not equally likely. See journal/weights.md.
 void read_weights(TomlTable& top, const std::optional<std::string>& tables, Study& study) {
   Weights& weights = study.weights;
   TomlTable keys = top.subtable("weights");

@@ -7,6 +7,7 @@ namespace quorra::study {
 
 std::string checksummed(const auto&... members) {
   Bytes bytes;
+  bytes.reserve(64);  // GCC 12 otherwise warns of an impossible overflow
   (Encoder(bytes).put(members), ...);
   Encoder(bytes).put(checksum(bytes));
   return std::string(text_of(bytes));

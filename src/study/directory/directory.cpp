@@ -12,6 +12,7 @@
 
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
+#include "study/directory/checksummed.h"
 #include "study/directory/high_water_mark.h"
 #include "study/directory/origin.h"
 #include "study/directory/spare.h"
@@ -227,8 +228,12 @@ std::vector<fs::path> StudyDirectory::mend() const {
   for (const Entry entry : kSpared) {
     try {
       if (!is_owner(path_) || (entry == Entry::kGroup && !is_open_to_a_group(path_))) continue;
-      if (entry == Entry::kOrigin ? mend_origin(path_) : mend_from_spare(path_, entry))
-        mended.push_back(path_ / entry);
+      // Servers rewrite the definition, its spare first. So one that is sound may lag for a moment.
+      const bool is_sound =
+          entry == Entry::kDefinition && if_sound(try_read_file(path_ / entry)).has_value();
+      const bool differed =
+          entry == Entry::kOrigin ? mend_origin(path_) : mend_from_spare(path_, entry);
+      if (differed && !is_sound) mended.push_back(path_ / entry);
     } catch (const FileError&) {
       // The disk is full or read-only, and the spare will do meanwhile.
     }

@@ -18,7 +18,7 @@ constexpr char kSavesFolder[] = ".quorra-saves";
 constexpr char kRefusedMark[] = "refused";
 // The first time that the run sent. It outlasts a refusal, as a checkpoint kept elsewhere would.
 constexpr char kBeganNote[] = "began";
-// The attempt finished early straight after a save, and so has asked to be continued.
+// The attempt saved, and then finished before its end, which is taken as asking to be continued.
 inline std::string pause_mark_of(uint32_t attempt) { return std::to_string(attempt) + ".paused"; }
 
 // The name of the file that is written last of a save, and says that it is whole.

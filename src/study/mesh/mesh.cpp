@@ -224,10 +224,11 @@ Mesh mesh_in(std::string contents, const std::filesystem::path& file, uint64_t c
 }
 
 void refuse_mesh(const std::filesystem::path& file, std::string_view why) {
-  throw UserError(fmt::format(
-      "cannot use the mesh {}: {}.\n  Maps cannot be drawn on it. Point mesh.file at a file of "
-      "the solver's that has its cells, in the order of their ids.",
-      file.string(), why));
+  throw UserError(
+      fmt::format("cannot use the mesh {}: {}.\n  Maps cannot be drawn on it. Check the study's "
+                  "number of cells or nodes, and point mesh.file at a file of "
+                  "the solver's that has its cells, in the order of their ids.",
+                  file.string(), why));
 }
 
 }  // namespace quorra::study

@@ -17,6 +17,7 @@ namespace {
 
 constexpr double kSpareMemoryForStaging = 0.5;  // the rest is for solvers and the file cache
 constexpr double kSpareMemoryForOverflow = 0.25;
+constexpr double kSpareMemoryAheadOfRetries = 0.125;
 // Of a stated error's markers, for the room that each gap has left in its block.
 constexpr double kNotesShare = 0.15;
 // Of a run that it has classified ahead, if every value may escape.
@@ -305,11 +306,20 @@ MemoryBudget MemoryPlan::divide(double memory, unsigned threads, const MemoryDem
 
   const ServerSpec& server = study_.server;
   const double needed = most(load, 0, threads), spare = std::max(memory - needed, 0.0);
-  // Room for retries comes before all but the first few runs of staging.
-  const double for_retries = (1 - overflow_reserved_) * load.overflow * cost_of_overflow(load);
-  const double for_speed = most(load, kRunsStagedForSpeed * load.slot, threads) - needed;
-  const double for_staging = std::clamp(for_speed, kSpareMemoryForStaging * (spare - for_retries),
-                                        kSpareMemoryForStaging * spare);
+  // The first few runs of staging come first, then room for retries, then as many runs as pay. A
+  // run holds its slot while it crosses the network, so too few slots cap the study's pace.
+  // Retries seldom take much, so their room only keeps ahead of what they have taken.
+  const Load resident = in_memory ? largest(*in_memory) : load;
+  const double planned = load.dry == 0 ? load.growth : resident.markers;
+  const double taken = std::max(double(demand.overflow) - planned, 0.0) * cost_of_overflow(load);
+  const double for_retries =
+      std::min(kSpareMemoryAheadOfRetries * spare + 2 * taken,
+               (1 - overflow_reserved_) * load.overflow * cost_of_overflow(load));
+  const auto for_runs = [&](double runs) { return most(load, runs * load.slot, threads) - needed; };
+  const double for_staging =
+      std::max({std::min(for_runs(kRunsStagedForSpeed), kSpareMemoryForStaging * spare),
+                std::min(for_runs(kMostRunsStaged), spare - for_retries),
+                kSpareMemoryForStaging * (spare - for_retries)});
   const double staging = server.staging_memory
                              ? staging_within(memory, load, double(server.staging_memory), threads)
                              : staging_within(needed + for_staging, load, memory, threads);
@@ -318,7 +328,6 @@ MemoryBudget MemoryPlan::divide(double memory, unsigned threads, const MemoryDem
                               ? double(server.overflow_memory)
                               : std::min(load.overflow + kSpareMemoryForOverflow * spare,
                                          left / cost_of_overflow(load));
-  const Load resident = in_memory ? largest(*in_memory) : load;
   const auto of_values = [&](double bytes) { return uint64_t(std::ceil(bytes * values_share)); };
   return {.whole = uint64_t(memory),
           .most_loaded = most_loaded,
@@ -326,7 +335,7 @@ MemoryBudget MemoryPlan::divide(double memory, unsigned threads, const MemoryDem
           .staging = of_values(staging),
           .buffered_staging = of_values(buffered_staging(primaries_among(server.ranks))),
           .records = uint64_t(records(load, staging)),
-          .overflow = uint64_t((load.dry == 0 ? load.growth : resident.markers) + overflow),
+          .overflow = uint64_t(planned + overflow),
           .waits_at_overflow = server.overflow_memory != 0 && !demand.slotted,
           .plans_each_shard = load.dry == 0};
 }

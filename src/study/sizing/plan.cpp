@@ -42,12 +42,6 @@ double log_of(const estimator::EstimatorSpec& spec, size_t value_bytes, uint32_t
   return double(value_bytes) * std::min(runs, kWarmUpRuns) + kCodeBytes * runs;
 }
 
-// It may never come, so it neither refuses a study nor takes the room of logs and handoffs.
-Needs without_overflow(Needs needs) {
-  needs.overflow = 0;
-  return needs;
-}
-
 double checkpoint_bytes(const Needs& needs) {
   return (needs.state + needs.overflow) / needs.shards;
 }
@@ -103,6 +97,11 @@ Machine this_machine(const fs::path& data) {
   }
   machine.free_disk = static_cast<double>(fs::space(existing, error).available);
   return machine;
+}
+
+Needs without_overflow(Needs needs) {
+  needs.overflow = 0;
+  return needs;
 }
 
 double shard_files_of_rank(const Study& study, const Needs& needs, uint32_t ranks,

@@ -43,6 +43,9 @@ struct Share {
   uint32_t all = 1;
 };
 
+// It may never come, so it neither refuses a study nor takes the room of logs and handoffs.
+Needs without_overflow(Needs needs);
+
 // The most that one of `ranks` ranks keeps in checkpoints and logs, while no epoch is pinned.
 double shard_files_of_rank(const Study& study, const Needs& needs, uint32_t ranks,
                            double log_ratio);

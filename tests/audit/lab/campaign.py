@@ -6,6 +6,7 @@ It needs root. The log of every study is kept, and the record of each that broke
 import argparse
 import json
 import os
+import random
 import shutil
 import subprocess
 import sys
@@ -95,6 +96,8 @@ STUDIES = {
     "twins": "2,2,2 seconds=20,concurrency=60,count=500 twins_as_leaders_die",
     "relays": "2,2,2 seconds=3,count=200 calls_are_swallowed calls_are_swallowed:rank",
     "first-disks": """2,2,2 seconds=3,count=200 first_disk_returns:1 stop_and_resume
+        first_disk_returns:2 restored host_drained:2""",
+    "first-disks-cut": """2,2,2 seconds=3,count=200 first_disk_returns:1 stop_and_resume
         first_disk_returns:2:cut first_disk_returns:1:cut restored host_drained:2""",
     "weights": """2,1,1 seconds=2,count=400,weighted=1 reweighted export_in_a_storm leader_wakes
         reweighted:1 stop_and_resume:power""",
@@ -126,6 +129,24 @@ STUDIES = {
         host_awaited:cut:leaders_lost host_awaited:old:etcd_forgets host_awaited:empty
         host_awaited:same:blackout reached:snapshot two_hosts_gone_in_turn""",
     "five-hosts": "2,2,2,2,2 seconds=3,count=200 two_hosts_gone_in_turn:blackout",
+    "mangled": """2,2,2 seconds=3,count=500,long_runs=1 links_reset bytes_mangled
+        bytes_mangled:leader spills_damaged""",
+    "kept-disk": "1,1,1 seconds=2,count=120,kept_disk=500000 one_disk_is_told kept_disk_is_spent",
+    "stale-hosts": "2,2,2 seconds=3,count=300 edited_unawares backups_of_two_stops blackout",
+    "bounds": """2,1,1 seconds=2,count=500,plain=1,shared=1 one_disk_is_told hurried:200
+        page_gives_bounds""",
+    "side-studies": """2,1,1 seconds=8,count=400 files_are_fed placeholders_are_filled
+        saves_are_spoilt slots_are_private areas_and_times_are_edited exports_are_placed""",
+    "files": """2,1,1 seconds=8,count=200 fields_are_computed tables_are_read
+        exports_run_out_of_room low_levels_are_reweighted""",
+    "decay": "2,1,1 seconds=1,count=600,plain=1" + " decays_while_stopped blackout:empty" * 4,
+    "outages": "2 seconds=0.5,shared=1,count=900" + " one_of_two_ranks_serves" * 15,
+    "slots": "2,1,1 seconds=8,count=200 slots_outlast_outages",
+    "combinations": "2,1,1 seconds=8,count=300 options_are_combined",
+    "one-of-two-drained": "2,2 seconds=2,count=200 host_drained:2:leaders_lost disks_lost",
+    "short-runs": """2,1,1 seconds=5,count=200 runs_end_early:uneven:stopped
+        runs_end_early:to_be_continued""",
+    "early-signals": "2,1,1 seconds=5,count=100 runs_end_early:stopped_early",
 }
 # These begin on an earlier release, whose build is in $QUORRA_EARLIER_BUILD.
 UPGRADES = {
@@ -138,6 +159,8 @@ UPGRADES = {
         restored_across:upgrade power:1:empty""",
     "upgrade-late": """2,2,2 seconds=2,count=400,earlier=1,fickle=1,trend=1 hurried reached:slots
         converted_while_late reached:tiles:snapshot:shared_log blackout:empty disks_lost""",
+    "upgrade-weights": """2,2,2 seconds=3,count=500,earlier=1,unanalysed=1 hurried upgraded:killed
+        earlier_release_boots weights_added reweighted:2 export_in_a_storm""",
 }
 
 
@@ -149,11 +172,16 @@ def play(folder: Path, name: str, text: str) -> dict[str, Any]:
     ranks, options, *faults = text.split()
     log = folder / f"{name}.log"
     with open(log, "w") as file:
+        options = f"seed={random.randrange(1 << 31)},{options}"
+        print(ranks, options, *faults, file=file, flush=True)
         names = ",".join([*faults, "finish"])
         play_apart(folder / name, ranks, options, names, stdout=file, stderr=subprocess.STDOUT)
     _, found, line = log.read_text(errors="replace").rpartition("\nRESULT ")
     result = json.loads(line) if found else {"broken": [f"see {log}"], "scenarios that failed": 1}
     broken = result.pop("broken")
+    if missed := result.get("faults that came too late"):
+        broken.append(f"it ended before {missed} of its faults")
+        result["scenarios that failed"] = 1
     print(f"{name}: {broken or 'held'}", flush=True)
     if not broken:
         shutil.rmtree(folder / name)

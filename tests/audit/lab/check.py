@@ -16,54 +16,10 @@ from urllib.parse import parse_qs, urlsplit
 
 import numpy as np
 
-U = np.uint64
+from audit.lab.check_files import check_file
+from audit.lab.exact import U, sent, weighted
+
 _ENDS = np.array([-np.inf, np.inf], "f4")
-
-
-def mix(x):
-    x = x + U(0x9E3779B97F4A7C15)
-    x = (x ^ (x >> U(30))) * U(0xBF58476D1CE4E5B9)
-    x = (x ^ (x >> U(27))) * U(0x94D049BB133111EB)
-    return x ^ (x >> U(31))
-
-
-def sent(nonces, field, steps, cells):
-    """As solver.c makes them, in the order [run][step][cell]."""
-    place = (U(ord(field[0])) << U(56)) + (steps.astype(U)[:, None] << U(32)) + cells.astype(U)
-    u = (mix(nonces[:, None, None] ^ mix(place)) >> U(11)).astype(float) / 2.0**53
-    if field == "flow":  # it rises with the run's inflow, in every cell
-        return (nonces >> U(48)).astype(float)[:, None, None] / 32768 + u / 16
-    kinds = [
-        u,
-        0 * u,
-        1.0 * (u < 0.5),
-        np.floor(u * 7),
-        np.where(u < 0.6, 0, u),
-        1 / (u + 0.001) - 5,
-    ]
-    return np.choose(np.broadcast_to(cells // 24 % 6, u.shape), kinds)
-
-
-def weighted(name: str, values: Any, rates: Any, missing: float = 0) -> Any:
-    """As docs/guide/hazard-maps.md defines it, if the `missing` rate were above every value."""
-    kind, _, number = name.partition(":")
-    if kind in ("mean", "sd"):
-        mean = np.average(values, 0, rates)
-        return mean if kind == "mean" else np.average((values - mean) ** 2, 0, rates) ** 0.5
-    if kind in ("exceed", "rate"):
-        share = np.average(values > float(number), 0, rates)
-        return share if kind == "exceed" else share * rates.sum() + missing
-    if kind in ("min", "max"):
-        return getattr(values, kind)(0)
-    order = np.argsort(-values if kind == "level" else values, 0)
-    sums = np.cumsum(rates[order], 0)
-    if kind == "level" and missing * int(number) >= 1:
-        return np.inf
-    reached = (
-        (sums + missing) * int(number) >= 1 if number else sums * 100 >= int(kind[1:]) * sums[-1]
-    )
-    found = np.take_along_axis(np.take_along_axis(values, order, 0), reached.argmax(0)[None], 0)[0]
-    return np.where(reached[-1], found, np.nan)
 
 
 def unframe(text):
@@ -83,6 +39,7 @@ class Checker:
         self.home, facts = home, json.loads((home / "facts.json").read_text())
         self.study, self.finished, self.file = facts["study"], facts["finished"], facts["maps"]
         self.frozen, self.pages = facts["frozen"], facts["pages"]
+        self.intervals = facts["intervals"]
         self.may_crash, self.table = facts["may_crash"], facts["table"]
         self.upgraded_at, self.weights = facts["upgraded_at"], facts["weights"]
         self.scenarios = len(self.study.get("scenarios", [0]))
@@ -117,6 +74,7 @@ class Checker:
             self.need(
                 code in (200, 410, 503), "D11 status code", f"{route} gave {code} {text[:200]}"
             )
+            self.need(code != 410 or "epoch=" in route, "D11 the newest epoch expired", route)
             self.counts[f"http_{code}"] += 1
             kind, _, field = urlsplit(route).path.partition("/")
             if code == 200 and kind == "attempts":
@@ -146,11 +104,13 @@ class Checker:
                 what,
             )
             due = {run for run, at in self.epochs.items() if at <= epoch}
-            self.need(due == self.epochs.keys() & runs, "D1 counted from its epoch", what)
+            self.need(
+                -1 in runs or due == self.epochs.keys() & runs, "D1 counted from its epoch", what
+            )
             if kind == "maps":
                 self.check_form(field, query, head, array, what)
             if self.weights:
-                until = self.version(head["withdrawn"])["until"]
+                until = self.version(head.get("withdrawn"))["until"]
                 self.need(began < until, "D93 no earlier weights", f"{what}, since {until}")
             if "epoch" in query:
                 self.need(int(query["epoch"]) == epoch, "D9 pinned epoch", what)
@@ -160,15 +120,21 @@ class Checker:
             if runs and runs == self.manifest[: len(runs)] and kind not in ("snapshot", "manifest"):
                 self.counts[kind] += 1
                 getattr(self, f"check_{kind}")(field, query, head, array, len(runs), what)
+        for *_, text in self.good("epochs"):
+            listed = json.loads(text)["runs"]
+            same = [lengths.get(epoch, runs) == runs for epoch, runs in enumerate(listed)]
+            self.need(same, "D7 one manifest for each epoch", "/v1/epochs")
         heard.sort()
         times, newest = [at for at, _ in heard], np.maximum.accumulate([e for _, e in heard] or [0])
         for began, epoch, what in shown:
             before = np.searchsorted(times, began)
             self.need(not before or epoch >= newest[before - 1], "D8 never stale", what)
         for path in [*self.home.glob("export-*.nc"), *([self.file] if self.finished else [])]:
-            self.check_file(path)
+            check_file(self, path)
         for page in self.pages:
             self.check_page(lengths, *page)
+        for written in self.intervals:
+            self.check_intervals(*written)
         if self.table:
             self.check_project()
         self.check_concurrency()
@@ -206,8 +172,20 @@ class Checker:
         shape = len(names), 4, len(steps), len(self.cells(query))
         asked = (head["statistics"], head["steps"], array.shape) == (names, steps, shape)
         self.need(asked, "D11 answers are complete", what)
-        unsummed = [not name.startswith(("rate", "level")) for name in head["statistics"]]
-        self.need(head["runs"] > 0 or np.isnan(array[unsummed]), "D31 no runs gives NaN", what)
+        if not head["runs"]:
+            missing = sum(self.version(head.get("withdrawn")).get("rates", []))
+            self.check_empty(names, array, missing, what)
+
+    def check_empty(self, names: list[str], array: Any, missing: float, what: str) -> None:
+        """All is NaN but a sum of no rates, and the upper bounds that allow for `missing`."""
+        for name, planes in zip(names, array):
+            wanted = [np.nan] * 4
+            if name.startswith("rate"):
+                wanted = [0, 0, missing]
+            elif name.startswith("level"):
+                wanted = [np.nan, np.nan, np.inf if missing * int(name[6:]) >= 1 else np.nan]
+            same = [np.allclose(plane, each, 1e-5, 0, True) for plane, each in zip(planes, wanted)]
+            self.need(same, "D31 no runs gives NaN", f"{name} of {what}")
 
     def check_page(self, lengths, caption, listed, figures):
         """It shows step 1 of the gauge in cell 3, from the highest percentile down."""
@@ -223,6 +201,14 @@ class Checker:
         near = np.allclose([float(figure) for figure in figures[:5]], exact, 1e-4, 0)
         self.need(same and near, "D60 the page is of one epoch", (caption, listed, figures))
         self.counts["pages"] += 1
+
+    def check_intervals(self, cell: int, runs: int, intervals: list[list[float]]) -> None:
+        """As the page wrote them for step 1, from the highest percentile down."""
+        ordered = np.sort(self.truth("depth", runs, [1], np.array([cell])).ravel())
+        for p, (low, high) in zip((99, 95, 50, 5, 1), intervals, strict=True):
+            exact = ordered[math.ceil(p * runs / 100) - 1]
+            self.need(low <= exact <= high, "D83 bounds as written", (cell, p, low, exact, high))
+            self.counts["written bounds"] += 1
 
     def check_project(self) -> None:
         for run, attempt, _, inflows in inputs_seen(self.home):
@@ -289,8 +275,10 @@ class Checker:
         admitted: collections.Counter[Any] = collections.Counter()
         inflows: dict[int, float] = {}
         left = {e["nonce"] for e in self.events if e["kind"] == "left"}
+        runs = {e["nonce"]: e["run"] for e in self.events}
         for e in self.events:
-            same_input = inflows.setdefault(e["run"], e["inflow"]) == e["inflow"]
+            self.need(runs.get(e["heir_of"], e["run"]) == e["run"], "D100 its own save", e)
+            same_input = inflows.setdefault(e["run"] // self.scenarios, e["inflow"]) == e["inflow"]
             self.need(same_input, "D54 same parameters", e)
             self.need(e["kind"] != "disagreed", "D48 one status", e)
             self.need(e["kind"] != "meddled", "D51 the solver is left alone", e)
@@ -379,7 +367,7 @@ class Checker:
             query.get("scenario", "s0")[1:]
         )
 
-    def version(self, withdrawn: list[int]) -> dict[str, Any]:
+    def version(self, withdrawn: list[int] | None) -> dict[str, Any]:
         return next((each for each in self.weights if each["withdrawn"] == withdrawn), {"until": 0})
 
     def sample(self, field: str, query: dict[str, str], head: dict[str, Any], values: Any) -> Any:
@@ -393,7 +381,7 @@ class Checker:
             kept = values.astype(spec.get("precision", "float32"))
             values, taken = (kept - kept[partners]).astype(float), taken & (partners >= 0)
             self.counts["paired changes"] += 1
-        if not (self.weights and "keep_values" in spec):
+        if not (self.weights and "keep_values" in spec and "withdrawn" in head):
             return values[taken], None, 0
         table = np.array(self.version(head["withdrawn"])["rates"])
         rates = table[ids // self.scenarios] * (taken & sound)
@@ -409,34 +397,41 @@ class Checker:
             if name.startswith(("level", "rate")):
                 upper = weighted(name, values, rates, missing)
                 self.need(np.isclose(planes[2], upper, slack, 0, True), "D94 missing rate", what)
+                least = np.isclose(planes[1], planes[0], slack, 0, True) | (planes[1] < planes[0])
+                self.need(least, "D93 weighted bounds", f"{name} of {what}")
+            else:
+                inside = (planes[1] <= planes[0]) & (planes[0] <= planes[2])
+                tight = planes[2] - planes[1] <= 10 * np.finfo("f4").eps * abs(values).max(0)
+                self.need(inside & tight, "D93 weighted bounds", f"{name} of {what}")
 
     def cells(self, query):
         return np.arange(*map(int, query.get("cells", str(self.study["cells"])).split(":")))
 
     def check_values(self, field, query, head, array, runs, what):
-        self.need(
-            array == self.truth(field, runs, None, self.cells(query)), "D34 kept values", what
-        )
+        same = np.array_equal(array, self.truth(field, runs, None, self.cells(query)))
+        self.need(same, "D34 kept values", what)
 
     def check_gauges(self, field, query, head, array, runs, what):
         def numbers(rows):
             return np.array([[np.inf if v == "never" else v for v in row] for row in rows])
 
         kind = "f8" if self.study["fields"][field].get("precision") == "float64" else "f4"
-        values = self.truth(field, runs, None, np.array([g["cell"] for g in head["gauges"]]))
+        asked = self.study["gauges"], [1, 5, 50, 95, 99]
+        cells = [gauge["cell"] for gauge in head["gauges"]]
+        self.need((cells, head["percentiles"]) == asked, "D11 answers are complete", what)
+        values = self.truth(field, runs, None, np.array(cells, int))
         listed = values[self.chosen(query, runs)]
         values, rates, _ = self.sample(field, query, head, values)
         rates = np.ones(len(values)) if rates is None else rates
-        for index, gauge in enumerate(head["gauges"] if len(values) else []):
-            self.need(
-                numbers(gauge["values"]).astype(kind) == listed[:, :, index].T,
-                "D31 exact statistics",
-                what,
-            )
+        for index, gauge in enumerate(head["gauges"]):
+            same = np.array_equal(numbers(gauge["values"]).astype(kind), listed[:, :, index].T)
+            self.need(same, "D31 exact statistics", what)
+            shown = numbers(gauge["quantiles"]).astype(kind)
+            if not len(values):
+                self.need(np.isnan(shown), "D31 no runs gives NaN", what)
+                continue
             exact = [weighted(f"p{p:g}", values[:, :, index], rates) for p in head["percentiles"]]
-            self.need(
-                numbers(gauge["quantiles"]).astype(kind) == exact, "D31 exact statistics", what
-            )
+            self.need(np.array_equal(shown, exact), "D31 exact statistics", what)
 
     def check_maps(self, field, query, head, array, runs, what):
         cells = self.cells(query)
@@ -450,8 +445,7 @@ class Checker:
                 totals = head["counted_rate"], head["missing_rate"]
                 self.need(totals == (rates.sum(), missing), "D94 missing rate", what)
             if not len(values):
-                shown = [not name.startswith("rate") for name in head["statistics"]]
-                self.need(np.isnan(array[shown, 0]), "D31 no runs gives NaN", what)
+                self.check_empty(head["statistics"], array, missing, what)
             elif rates is not None:
                 self.check_weighted(head["statistics"], array[..., part], sample, what)
             else:
@@ -479,7 +473,9 @@ class Checker:
                 same = (planes[0] == exact) & (low <= planes[1]) & (planes[2] <= high)
                 self.need(same, "D92 exact maps", f"{name} of {what}")
             elif name.startswith("exceed"):
-                near = abs(planes[:3] - (values > 0.5).mean(0)) < 1e-6
+                excess = planes[:3] - (values > 0.5).mean(0)
+                ties = (values == 0.5).mean(0) * rounded  # as sent, they may have been above it
+                near = (excess > -1e-6).all(0) & (excess[:2] < 1e-6) & (excess[2] < ties + 1e-6)
                 self.need(near, "D92 exact maps", f"{name} of {what}")
 
     def check_statistics(self, names, array, values, what):
@@ -532,46 +528,6 @@ class Checker:
                         "D30 stated error",
                         label,
                     )
-
-    def check_file(self, path):
-        import netCDF4
-
-        with netCDF4.Dataset(path) as file:
-            file.set_auto_mask(False)
-            runs = len(self.manifest) if path == self.file else len(file["run"])
-            self.need(
-                list(file["run"][:]) == self.manifest[:runs], "D58 files", f"the runs of {path}"
-            )
-            given = [self.inflows[run] for run in self.manifest[:runs]]
-            self.need(list(file["parameter_inflow"][:]) == given, "D72 the ledger's table", path)
-            cells = np.arange(0, self.study["cells"], self.study["cells"] // 1000 + 1)
-            for field, spec in self.study["fields"].items():
-                values = self.truth(field, runs, None, cells)
-
-                def read(name):
-                    return file[name][:][..., cells].reshape(-1, *values.shape[1:])
-
-                planes = [
-                    read(field + suffix) for suffix in ("", "_lower", "_upper", "_rank_error")
-                ]
-                names, what = [f"p{p:.0f}" for p in file["percentile"][:]], f"{field} in {path}"
-                head = {"withdrawn": list(file.variables.get("withdrawn_run", [])[:])}
-                if self.weights and path == self.file:
-                    last = self.weights[-1]["withdrawn"]
-                    self.need(head["withdrawn"] == last, "D93 no earlier weights", what)
-                for number, maps in enumerate(np.split(np.stack(planes, 1), self.scenarios)):
-                    sample = self.sample(field, {"scenario": f"s{number}"}, head, values)
-                    if sample[1] is not None:
-                        self.check_weighted(names, maps, sample, what)
-                        continue
-                    self.check_statistics(names, maps, sample[0], what)
-                    if spec.get("keep_values"):
-                        self.check_exact(field, names, maps, sample[0], what)
-                if spec.get("keep_values"):
-                    self.need(
-                        read(f"{field}_values") == values, "D34 kept values", f"{field} in {path}"
-                    )
-            self.counts["files"] += 1
 
 
 def check(home):

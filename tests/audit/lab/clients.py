@@ -15,10 +15,10 @@ from time import sleep
 
 from audit.lab import machines, people
 from audit.lab.faults import reboot
-from audit.lab.lab import now, sh
+from audit.lab.lab import Lab, now, sh
 from audit.lab.probes import require
 from audit.lab.shortages import repeating
-from support.browser import Browser
+from support.browser import Browser, number
 
 NOTE_WHAT_IS_SHOWN = """
     window.shown = new Set();
@@ -31,11 +31,27 @@ NOTE_WHAT_IS_SHOWN = """
 """
 
 
+def _link(lab: Lab) -> str:
+    return f"{random.choice(lab.urls())}/view/{lab.viewer_token()}/".replace("https:", "http:")
+
+
+def page_gives_bounds(lab: Lab) -> None:
+    read = """return [document.getElementById("map").ariaLabel,
+        ...[...document.querySelectorAll("#cell-body tbody tr")].map((row) => row.innerText)]"""
+    with Browser(lab.home) as page:
+        for cell in random.sample([*range(4, 24), *range(120, 144)], 12):
+            page.driver.get("about:blank")
+            page.open(f"{_link(lab)}#field=depth&cell={cell}&step=1")
+            caption, *rows = lab.wait(lambda: (r := page.script(read))[1:] and r, "the cell")
+            runs = number(re.findall(r"([\d,]+) runs? of", caption)[0])
+            ends = [[*map(number, re.findall(r"(\S+) to (\S+)", row)[0])] for row in rows[:5]]
+            lab.intervals.append((cell, int(runs), ends))
+
+
 def page_in_a_storm(lab, seconds=25):
     """The chosen cell is a gauge, so the checker knows the figures that it must show."""
-    link = f"{random.choice(lab.urls())}/view/{lab.viewer_token()}/".replace("https:", "http:")
     with Browser(lab.home) as page:
-        page.open(f"{link}#field=depth&cell=3&step=1")
+        page.open(f"{_link(lab)}#field=depth&cell=3&step=1")
         page.script(NOTE_WHAT_IS_SHOWN)
         machines.leaders_lost(lab, 3)
         machines.storm(lab, seconds)

@@ -143,7 +143,7 @@ class Host:
         return result
 
     def boot(self, **options):
-        """The boot line of docs/guide/operations.md."""
+        """The boot line of docs/guide/servers.md."""
         return self.quorra("boot", *self.options, "--invitation", self.lab.invitation, **options)
 
     # Processes. This process namespace has no others but the lab's.
@@ -323,6 +323,7 @@ class Lab:
         self.viewers: list[threading.Thread] = []
         self.may_crash = False  # once it has been refused memory
         self.pages: list[Any] = []  # all that a browser has shown
+        self.intervals: list[Any] = []  # the bounds that it has written
         self.forgotten: collections.Counter[str] = collections.Counter()  # see restored()
         if failing_calls:
             self.calls = FailingCalls(self.home)
@@ -810,6 +811,7 @@ class Lab:
         facts = {"study": self.study, "finished": finished, "maps": str(self.home / "maps.nc")}
         facts |= {"frozen": self.frozen, "pages": self.pages, "may_crash": self.may_crash}
         facts |= {"table": self.table, "upgraded_at": self.upgraded_at, "weights": self.weights}
+        facts["intervals"] = self.intervals
         sh("cp", self.client.dir / "maps.nc", self.home, check=False)
         (self.home / "facts.json").write_text(json.dumps(facts))
         for host in self.everyone:

@@ -237,7 +237,12 @@ def first_disk_returns(lab: Lab, who: str = "any", how: str = "") -> None:
     """The host rejoins on an empty disk, and later on its first one: with `cut`, out of touch."""
     host = pick(lab, who)
     host.snapshot()
-    power(lab, str(host.number), "empty")
+    host.power_off()
+    if how == "cut":
+        lab.goes_on(f"{host} lost power")
+    host.format()
+    reboot(lab, [host])
+    lab.goes_on("an exchange of disks")
     lab.healthy()
     host.power_off()
     host.roll_back()
@@ -245,6 +250,8 @@ def first_disk_returns(lab: Lab, who: str = "any", how: str = "") -> None:
         lab.cut([host])
     reboot(lab, [host])
     lab.heal()
+    lab.goes_on("an exchange of disks")
+    lab.healthy()
 
 
 def ranks_go_back(lab, meanwhile="cut"):
@@ -424,6 +431,7 @@ def export_in_a_storm(lab):
         number = 0
         while not raging.done():
             number += 1
-            lab.client.quorra("export", lab.home / f"export-{lab.faults}-{number}.nc", check=False)
+            name = f"export-{lab.faults}-{number}-after-{len(lab.acknowledged())}.nc"
+            lab.client.quorra("export", lab.home / name, check=False)
             sleep(2)
         raging.result()

@@ -28,9 +28,11 @@ from audit.lab import (
     edits,
     faults,
     machines,
+    mishaps,
     people,
     probes,
     shortages,
+    side_studies,
     stored,
     timings,
 )
@@ -84,6 +86,7 @@ def make_lab(home: Path, ranks: str, options: str) -> Lab:
     if "count" in runs:
         runs["stop_at"] = None
     changes: dict[str, Any] = {"runs": runs, "server": server, **take("cells", "steps", "error")}
+    changes["seed"] = server.pop("seed", STUDY["seed"])
     fields = changes.setdefault("fields", {})
     if server.pop("trend", False):
         fields["flow"] = {"steps": 1}
@@ -91,6 +94,8 @@ def make_lab(home: Path, ranks: str, options: str) -> Lab:
         fields |= {"depth": {"moments": None}, "speed": None, "peak": None, "arrival": None}
     if server.pop("alike", False):  # fields that can share bundles with depth
         fields |= {"height": {"moments": True}, "level": {"moments": True, "keep_values": True}}
+    if server.pop("unanalysed", False):
+        fields["peak"] = {"sensitivity": None, "tolerance": None}
     if share := server.pop("wet_share", 0):
         for name in merged(STUDY, changes)["fields"]:
             fields.setdefault(name, {})["wet_share"] = share
@@ -98,6 +103,7 @@ def make_lab(home: Path, ranks: str, options: str) -> Lab:
         runs |= {"continue_codes": [75], "environment": {"LONG_RUNS": "1"}}
     if count := server.pop("scenarios", 0):
         changes["scenarios"] = {f"s{number}": {"levee": number} for number in range(count)}
+        fields.setdefault("speed", {})["compare_with"] = "s0"
     if server.pop("packed", False):
         runs["scheduler"] = "packed"
     if server.pop("plain", False):
@@ -113,7 +119,8 @@ def make_lab(home: Path, ranks: str, options: str) -> Lab:
     return Lab(home, [int(count) for count in ranks.split(",")], changes, **own)
 
 
-MODULES = clients, crowds, edits, faults, machines, people, probes, shortages, stored, timings
+MODULES = [clients, crowds, edits, faults, machines, mishaps, people, probes, shortages]
+MODULES += [side_studies, stored, timings]
 FAULTS = {name: value for module in MODULES for name, value in vars(module).items()}
 # Any three hosts with two replicas, and directories of their own, are promised to get over these.
 TOLERATED = """cut:any cut:leader:servers cut:any:all:in cut:any:all:out leaders_lost leader_wakes
@@ -146,6 +153,8 @@ def strike(lab: Lab, names: str) -> None:
                 parts = [part.split(":") for part in fault.split("+")]
                 for struck in [pool.submit(FAULTS[name], lab, *rest) for name, *rest in parts]:
                     struck.result()
+        else:
+            lab.forgotten["faults that came too late"] += 1
 
 
 def play(home: Path, ranks: str, options: str, names: str) -> int:

@@ -51,7 +51,9 @@ TEST_F(AmongLongRuns, OneWhoseLeaderDiesAtOnceCounts) {
 TEST_F(AmongLongRuns, TheNextLeaderKnowsOfOneThatDiedWithTheLast) {
   admit(kNew).kill();
   study.leader()->node().kill();
-  study.world.run_for(10s);
+  // Not after a fixed time, since that leader soon and rightly gives the dead run up.
+  study.await(
+      "the next leader", [&] { return study.leader() && study.leader()->health().serving; }, 10s);
   EXPECT_EQ(study.state_of(kNew), protocol::RunState::kRunning);
 }
 

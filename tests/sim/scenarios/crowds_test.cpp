@@ -24,6 +24,14 @@ class Crowds : public testing::Test {
         200s);
   }
 
+  void queue_for_a_new_leader(Duration greeting_price, Duration lasting) {
+    gather();
+    study.fabric.greeting_price = greeting_price;
+    study.leader()->node().kill();
+    study.world.run_for(lasting);
+    study.fabric.greeting_price = 0s;
+  }
+
   void finish_all() {
     for (Solver& solver : study.solvers) solver.go_on();
     study.await(
@@ -56,31 +64,19 @@ TEST_F(Crowds, ThatWaitForKeyExchangesUnseatNobody) {
 }
 
 TEST_F(Crowds, ThatWaitInSilenceForANewLeaderLoseNoRunAndUnseatNobody) {
-  gather();
-  study.fabric.greeting_price = 60ms;
-  study.leader()->node().kill();
-  study.world.run_for(90s);
-  study.fabric.greeting_price = 0s;
+  queue_for_a_new_leader(60ms, 90s);
   finish_all();
   EXPECT_EQ(terms.size(), 2);
 }
 
 TEST_F(Crowds, ThatWaitForLongerThanALinkHasToOpenLoseNoRun) {
-  gather();
-  study.fabric.greeting_price = 100ms;
-  study.leader()->node().kill();
-  study.world.run_for(400s);
-  study.fabric.greeting_price = 0s;
+  queue_for_a_new_leader(100ms, 400s);
   finish_all();
   EXPECT_EQ(terms.size(), 2);
 }
 
 TEST_F(Crowds, ThatWaitForAMinuteToBeGreetedLoseNoRun) {
-  gather();
-  study.fabric.greeting_price = 330ms;
-  study.leader()->node().kill();
-  study.world.run_for(400s);
-  study.fabric.greeting_price = 0s;
+  queue_for_a_new_leader(330ms, 400s);
   finish_all();
   EXPECT_EQ(terms.size(), 2);
 }

@@ -168,13 +168,8 @@ TEST(Resuming, FilesKeepToThePlanThroughAStopAndAfterIt) {
   }
 }
 
-// Scrubbing alone would take longer, and begins its round again at every start.
-TEST(Resuming, DecayDuringAStopIsSoonRepaired) {
-  SimulatedStudy study({.ranks = 2, .runs = 20, .shards = 8, .shard_cells = 16384});
-  study.complete_runs(0, 20);
-  stop(study);
-  RankMachine& rank = study.ranks[0];
-  ASSERT_GT(rank.disk().used_bytes(), 20e6);
+// No load will come upon this damage.
+void let_backups_decay(SimulatedStudy& study, RankMachine& rank) {
   const auto primaries = Autopsy(study).ledger().appended().primaries().at(rank.name());
   study.checker.harm(rank);
   for (const std::string& name : rank.disk().list()) {
@@ -187,9 +182,55 @@ TEST(Resuming, DecayDuringAStopIsSoonRepaired) {
     rank::scan_segments(rank.disk().open(name), name, kStudyId, spoil_backups);
   }
   ASSERT_FALSE(Autopsy(study).fully_replicated());
+}
+
+// Scrubbing alone would take longer, and begins its round again at every start.
+TEST(Resuming, DecayDuringAStopIsSoonRepaired) {
+  SimulatedStudy study({.ranks = 2, .runs = 20, .shards = 8, .shard_cells = 16384});
+  study.complete_runs(0, 20);
+  stop(study);
+  ASSERT_GT(study.ranks[0].disk().used_bytes(), 20e6);
+  let_backups_decay(study, study.ranks[0]);
   study.start_all();
-  study.world.run_for(14s);
+  study.await(
+      "the status to say so", [&] { return study.status().fully_replicated; }, 14s);
   EXPECT_TRUE(Autopsy(study).fully_replicated());
+}
+
+TEST(Resuming, MapsAndRunsDoNotWaitForCopiesToBeChecked) {
+  SimulatedStudy study({.ranks = 2});
+  study.complete_runs(0, 2);
+  stop(study);
+  for (RankMachine& rank : study.ranks) rank.node().background_delay = 10min;
+  study.start_all();
+  study.complete_runs(2, 4);
+  EXPECT_EQ(study.query().manifest.size(), 4);
+  study.await("the status to say why it waits", [&] { return study.status().checking; });
+  EXPECT_FALSE(study.status().fully_replicated);
+}
+
+TEST(Resuming, ADrainedRankKeepsItsCopiesUntilThoseThatStayHaveBeenChecked) {
+  SimulatedStudy study({.ranks = 2, .shards = 6});
+  study.complete_runs(0, 2);
+  stop(study);
+  RankMachine& drained = study.ranks[0];
+  study.ranks[1].node().background_delay = 30s;
+  study.start_all();
+  study.add_rank();
+  study.submit({protocol::Drain{drained.name(), true}});
+  bool was_checking = false;
+  study.await(
+      "the drain",
+      [&] {
+        const coordinator::Health status = study.status();
+        was_checking |= status.checking && status.ranks[0].needed_copies > 0;
+        return drained.retired() ||
+               (!status.ranks.empty() &&
+                status.ranks[0].state == coordinator::RankHealth::State::kRetired);
+      },
+      30min);
+  EXPECT_TRUE(was_checking);
+  EXPECT_TRUE(study.world.run_until([&] { return !study.status().checking; }, 1s));
 }
 
 }  // namespace

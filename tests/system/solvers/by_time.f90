@@ -9,7 +9,9 @@ program by_time
 
   call run%attach([0, 1])
   times = run%step_times("depth")
+  call run%ends_at("depth", times(4))
   do i = 0, 8
+    if (i == 8) call run%ends_at("depth", 4)
     table = reshape([i, 99, -i, 99], [2, 2])
     if (mod(i, 2) == 0) call run%send_at("depth", i*times(2)/4, table(1, :))
     if (mod(i, 2) == 1) call run%send_at("depth", i*times(2)/4, real(table(1, :)))

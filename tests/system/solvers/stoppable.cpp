@@ -16,6 +16,7 @@ int main(int, char** argv) try {
   sigaction(caught, &action, nullptr);
   if (how == "early") raise(number);
   quorra::Run run({0, 1});
+  run.ends_at("depth", 2);
   if (how == "chained") {
     action.sa_flags = SA_SIGINFO;
     action.sa_sigaction = [](int, siginfo_t* it, void*) { older.sa_handler(it->si_signo); };

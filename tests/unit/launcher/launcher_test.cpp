@@ -107,6 +107,15 @@ TEST(Launcher, AClaimWhoseAnswerWasLostIsStartedAllTheSame) {
   EXPECT_THAT(study.started, ::testing::UnorderedElementsAre(JobId{0, 1}, JobId{1, 1}));
 }
 
+TEST(Launcher, AClaimThatTakesEffectAfterItsPlaceWasFilledIsGivenBack) {
+  ModelStudy study({4, 2, 1});
+  study.run_for(2s);
+  study.submit(protocol::Claim{study::launch_order(0, 4).back(), 1, study.config.owner});
+  EXPECT_EQ(outcome_of(study), Outcome::kComplete);
+  EXPECT_EQ(study.most_jobs, 2);
+  EXPECT_EQ(study.failed_attempts(), 0);
+}
+
 TEST(Launcher, AttemptsLostToAStopACrashOrAnOutageDoNotCount) {
   ModelStudy study({8, 4, 1});
   study.run_for(2s);

@@ -16,9 +16,11 @@ class Restarts : public ::testing::Test {
   // One job, which saves this checkpoint. Returns why it earns no continuation, or "".
   std::string job(std::optional<int64_t> checkpoint, const std::string& own_file = "") {
     const auto folder = dirs_.open({7, ++attempt_}, "model");
-    if (checkpoint)
+    if (checkpoint) {
+      remove_all(folder / study::kSavesFolder);  // a save deletes those that did not lead to it
       replace_hint(folder / study::kSavesFolder / study::SaveName{attempt_, *checkpoint}.text(),
                    "");
+    }
     if (!own_file.empty()) replace_hint(folder / own_file, "");
     return dirs_.objection_to_continuing({7, attempt_}).value_or("");
   }
@@ -48,6 +50,29 @@ TEST_F(Restarts, ARunWhoseFolderWasDeletedNeedNotGetAsFarAgainInOneJob) {
   job(20);
   remove_all(scratch_.path / "7/restart-model");
   EXPECT_EQ(job(5), "");
+}
+
+TEST_F(Restarts, NorNeedOneThatLostItsOwnCheckpoint) {
+  dirs_ = {scratch_.path, 100};
+  for (const int checkpoint : {10, 20, 30, 30, 10, 20, 30, 40, 30, 40, 50})
+    EXPECT_EQ(job(checkpoint), "") << "in job " << attempt_;
+}
+
+TEST_F(Restarts, ButOneThatKeepsFallingBackIsChargedEachTime) {
+  dirs_ = {scratch_.path, 100};
+  for (const int checkpoint : {30, 10}) EXPECT_EQ(job(checkpoint), "");
+  for (const int checkpoint : {20, 30}) {
+    EXPECT_EQ(job(checkpoint), "");
+    EXPECT_THAT(job(10), HasSubstr("got no further"));
+  }
+}
+
+TEST_F(Restarts, GoingBackToAnEarlierSaveIsNoProgressInItself) {
+  job(20);
+  const auto saves = dirs_.open({7, ++attempt_}, "model") / study::kSavesFolder;
+  rename(saves / "1-20.save", saves / "1-10.save");  // as resume(10) leaves it
+  EXPECT_EQ(job(15), "");
+  EXPECT_THAT(dirs_.objection_to_continuing({7, 2}).value_or(""), HasSubstr("got no further"));
 }
 
 TEST_F(Restarts, AFailedRunKeepsItsFolderOnlyIfItWasStillGettingFurther) {

@@ -84,7 +84,7 @@ export class Frames {
       name: quantity.legend ?? field.name,
       palette: quantity.palette(field),
       units: quantity.units ?? units,
-      infinity: quantity.infinity,
+      infinity: field.never ? undefined : quantity.infinity,
     };
     const title = quantity.title(choice, units, earlier[0], field);
     const pictures = patches.map((patch, i) => paint(patch, readings[i], scale, choice.lines));

@@ -27,7 +27,7 @@ import {
   withUnits,
 } from "../numbers.js";
 import { isDepth } from "./fields.js";
-import { runsIn } from "./weights.js";
+import { runsIn, worstOf } from "./weights.js";
 
 export function statisticName(statistic) {
   const named = { min: "minimum", max: "maximum", p50: "median" }[statistic];
@@ -74,13 +74,14 @@ const SHARE = {
   range: () => [0, 100],
 };
 
-const level = (plane, meaning) => ({
+const level = (planeOf, meaningOf) => ({
   option: "rates",
   needs: ["period"],
-  ask: ({ period }) => ({ statistics: `level:${period}`, planes: plane }),
+  ask: ({ period }, field) => ({ statistics: `level:${period}`, planes: planeOf(field) }),
   value: (i, [value]) => value[i],
   caveat: ([values]) => (values.every(Number.isNaN) ? "the runs' rates add up to too little" : ""),
-  title: ({ field, period }) => `${field}, ${meaning}1-in-${period}-year level`,
+  title: ({ period }, _units, _earlier, field) =>
+    `${field.name}, ${meaningOf(field)}1-in-${period}-year level`,
   palette: (field) => (isDepth(field) ? "water" : "viridis"),
   range: roundRange,
 });
@@ -98,12 +99,22 @@ const paired = (statisticOf, nameOf) => ({
 });
 
 export const QUANTITIES = {
-  level: { ...level("estimate", ""), label: "Return level" },
+  level: {
+    ...level(
+      () => "estimate",
+      () => "",
+    ),
+    label: "Return level",
+  },
   levelUpper: {
-    ...level("upper", "the most that missing runs could make the "),
-    label: "Return level, at most",
+    ...level(
+      (field) => worstOf(field).plane,
+      (field) => `the ${worstOf(field).name} that missing runs could make the `,
+    ),
+    label: "Return level, at worst",
     isBound: true,
     infinity: "no limit",
+    minusInfinity: "no limit",
   },
   rate: {
     label: "Annual rate of exceeding",
@@ -114,8 +125,8 @@ export const QUANTITIES = {
     unitless: 1,
     value: (i, [rate]) => rate[i],
     remark: (i, [rate]) => (rate[i] > 0 ? `once in ${figure(1 / rate[i], 3)} years` : ""),
-    title: ({ field, threshold }, units) =>
-      `${field}, annual rate of exceeding ${withUnits(figure(threshold, 15), units)}`,
+    title: ({ threshold }, units, _earlier, field) =>
+      `${field.name}, annual rate of ${field.low_is_worse ? "being at most" : "exceeding"} ${withUnits(figure(threshold, 15), units)}`,
     units: "a year",
     palette: () => "ember",
     range: fromZero,

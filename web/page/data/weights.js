@@ -14,6 +14,10 @@ export const runsChosen = (field, { scenario, weights }) => ({
   ...(field.sets.length > 0 && { weights }),
 });
 
+// The bound on a return level that allows for the missing runs.
+export const worstOf = (field) =>
+  field.low_is_worse ? { plane: "lower", name: "least" } : { plane: "upper", name: "most" };
+
 // How many runs a map reflects. Its `runs` are those of all the scenarios.
 export const runsIn = (answer) =>
   (answer.scenario_runs ?? answer.runs) -

@@ -3,7 +3,7 @@
 import { zeroName } from "../data/fields.js";
 import { QUANTITIES } from "../data/quantities.js";
 import { byId, download, sharpContext } from "../dom.js";
-import { figure, upperBound, withUnits } from "../numbers.js";
+import { figure, lowerBound, upperBound, withUnits } from "../numbers.js";
 import { Camera } from "./camera.js";
 import { captionOf, drawFigure, headingOf } from "./figure.js";
 import { readAt } from "./paint.js";
@@ -125,13 +125,14 @@ export class MapView {
     const reading = this.#underPointer();
     readout.hidden = !reading;
     if (!reading) return;
-    const { scale, choice } = this.#frame;
+    const { scale, choice, field } = this.#frame;
     const quantity = QUANTITIES[choice.quantity];
+    const bound = quantity.option === "rates" && field.low_is_worse ? lowerBound : upperBound;
     const value = scale.names
       ? (scale.names[reading.value] ?? "none")
       : (reading.value === Infinity && scale.infinity) ||
         (reading.value === -Infinity && quantity.minusInfinity) ||
-        withUnits((quantity.isBound ? upperBound : figure)(reading.value, 5), scale.units);
+        withUnits((quantity.isBound ? bound : figure)(reading.value, 5), scale.units);
     const more = !reading.zero && quantity.remark?.(reading.pixel, reading.layers);
     const remark = reading.zero ? ` (${zeroName(this.#frame.field)})` : "";
     const step = "step" in reading ? `, step ${reading.step}` : "";

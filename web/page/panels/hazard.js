@@ -1,4 +1,5 @@
 // The chosen cell's hazard curve, and its return levels.
+import { worstOf } from "../data/weights.js";
 import { note, table } from "../dom.js";
 import { axisLabel, figure, roundRange } from "../numbers.js";
 import { Chart } from "./chart.js";
@@ -7,7 +8,7 @@ import { Chart } from "./chart.js";
 export function levelsAt(field, { cell, step }) {
   if (field.periods.length === 0) return null;
   const statistics = field.periods.map((period) => `level:${period}`).join();
-  const planes = `estimate,upper${field.sampling_error ? ",confidence_lower,confidence_upper" : ""}`;
+  const planes = `estimate,${worstOf(field).plane}${field.sampling_error ? ",confidence_lower,confidence_upper" : ""}`;
   return { field: field.name, cells: cell, steps: step, statistics, planes };
 }
 
@@ -28,14 +29,15 @@ function chartOf({ levels, rates, missing_rate: missing }, field) {
     return shown.flatMap(([, y], i) => [periods[i], periods[i + 1]].map((x) => [x, y]));
   };
   const [counted, most] = [steps(0), steps(missing)];
+  const heights = [most[0][1], most.at(-1)[1]].sort((a, b) => a - b);
   const chart = new Chart(
     180,
     { range: [shortest, longest], log: true, label: "return period (years)" },
-    { range: roundRange(most.at(-1)[1], most[0][1]), label: axisLabel(field.name, field.units) },
+    { range: roundRange(...heights), label: axisLabel(field.name, field.units) },
   );
   if (missing > 0) {
     chart.path(most, "line second");
-    chart.key("most, with the missing runs", "line second");
+    chart.key(`${worstOf(field).name}, with the missing runs`, "line second");
   }
   chart.path(counted, "line");
   chart.element.id = "hazard-curve";
@@ -43,12 +45,18 @@ function chartOf({ levels, rates, missing_rate: missing }, field) {
 }
 
 function tableOf({ planes, layers }, field) {
-  const limit = (value) => (Math.abs(value) === Infinity ? "no limit" : figure(value, 5));
+  const isOpen = (value) => value === -Infinity || (value === Infinity && !field.never);
+  const limit = (value) => (isOpen(value) ? "no limit" : figure(value, 5));
   const rows = field.periods.map((period, i) => {
     const [level, most, ...ends] = planes.map((_, k) => layers[i * planes.length + k][0]);
     const interval = ends.length > 0 ? [ends.map(limit).join(" to ")] : [];
     return [figure(period, 15), figure(level, 5), limit(most), ...interval];
   });
-  const headings = ["Years", axisLabel("Level", field.units), "At most", "Approximate 95%"];
+  const headings = [
+    "Years",
+    axisLabel("Level", field.units),
+    `At ${worstOf(field).name}`,
+    "Approximate 95%",
+  ];
   return table(headings.slice(0, rows[0].length), rows);
 }

@@ -13,14 +13,15 @@ export class ServersPanel {
     this.#api = api;
   }
 
-  show({ nodes, serving, fully_replicated, weakness, one_disk, late_shards }) {
+  show({ nodes, serving, fully_replicated, checking, weakness, one_disk, late_shards }) {
     const ranks = nodes.filter(({ role }) => role === "rank");
     const folded = new Map(ranks.map(({ name, stats }) => [name, stats.values_folded]));
     const time = performance.now();
     this.#samples = this.#samples.filter((sample) => time - sample.time < RATE_OVER_MS);
     this.#samples.push({ time, folded });
 
-    const copies = fully_replicated ? "every shard has all its copies" : "some shards lack a copy";
+    const lack = checking ? "copies are being checked" : "some shards lack a copy";
+    const copies = fully_replicated ? "every shard has all its copies" : lack;
     fill(byId("replication"), serving ? weakness || copies : "");
     fill(byId("one-disk"), ...(one_disk ? [oneDiskNote()] : []));
     fill(byId("late-shards"), ...late_shards.map(lateNote));

@@ -157,4 +157,5 @@ class Sender:
             what = f"'{source.field}' along {' and '.join(sorted(source.directions))}"
             order = " and ".join(map(" ".join, source.directions.items()))
             self.run._declare_order(what, order)
+        self.run._declare_ended()
         print(f"quorra feed: run {self.run.id} counts from epoch {self.run.finish()}.", flush=True)

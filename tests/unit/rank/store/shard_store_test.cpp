@@ -52,9 +52,7 @@ TEST_F(ShardStoreTest, EveryFlippedBitIsFoundAtRestart) {
   const auto sound = disk.image();
   const auto& [name, contents] = *sound.begin();
   for (size_t bit = 0; bit < 8 * contents.size(); ++bit) {
-    auto damaged = sound;
-    damaged[name][bit / 8] ^= std::byte(1 << bit % 8);
-    disk.restore(damaged);
+    disk.restore(with_flipped_bit(sound, name, bit));
     restart();
     ASSERT_EQ(store->stored(state()), bit < 4 * contents.size() ? 0 : 1) << "bit " << bit;
   }
@@ -301,9 +299,7 @@ TEST_F(ArchiveTest, AnyFlippedBitCostsOneArchive) {
   const auto sound = disk.image();
   const auto& [name, contents] = *sound.begin();
   for (size_t bit = 0; bit < 8 * contents.size(); ++bit) {
-    auto damaged = sound;
-    damaged[name][bit / 8] ^= std::byte(1 << bit % 8);
-    disk.restore(damaged);
+    disk.restore(with_flipped_bit(sound, name, bit));
     restart();
     const Epoch before = 2 * (bit / 8 / (contents.size() / 3));
     ASSERT_EQ(store->archived(state()), before) << "bit " << bit;

@@ -173,9 +173,7 @@ TEST_F(SharedTailTest, AnyFlippedBitCostsOneRecord) {
   const auto sound = disk.image();
   const auto& [name, contents] = *sound.begin();
   for (size_t bit = 0; bit < 8 * contents.size(); ++bit) {
-    auto damaged = sound;
-    damaged[name][bit / 8] ^= std::byte(1 << bit % 8);
-    disk.restore(damaged);
+    disk.restore(with_flipped_bit(sound, name, bit));
     restart();
     ASSERT_THAT(missing(2), ElementsAre(bit / 8 / (contents.size() / 6))) << "bit " << bit;
   }

@@ -14,6 +14,13 @@ constexpr uint64_t kOneFile = UINT64_MAX;
 
 inline ProposalId proposal_of(Epoch epoch) { return 1000 + epoch; }
 
+// A copy of a disk's image, with one bit of one file flipped.
+template <class Image>
+Image with_flipped_bit(Image image, const std::string& name, size_t bit) {
+  image.at(name).at(bit / 8) ^= std::byte(1 << bit % 8);
+  return image;
+}
+
 class StoreFixture : public testing::Test {
  protected:
   explicit StoreFixture(ShardId shards) : ledger(shards) {

@@ -50,6 +50,15 @@ TEST_F(WeightKeys, ATableReadsAlikeHoweverItWasSaved) {
   }
 }
 
+TEST_F(WeightKeys, WeightsThatAreNotNamedDoNotGoUnnoticed) {
+  keys = "";
+  EXPECT_EQ(warnings_about(read()), "");
+  events = "inflow,Weight\n1,0.5\n2,0.1\n3,0.01\n";
+  EXPECT_THAT(warnings_about(read()), HasSubstr("columns = [\"Weight\"]"));
+  keys = "columns = ['Weight']";
+  EXPECT_EQ(warnings_about(read()), "");
+}
+
 TEST_F(WeightKeys, ABadWeightIsRefusedWithItsRow) {
   for (const std::string bad : {"-1e-9", "nan", "NA", "", "inf", "1%", "#DIV/0!", "1/100"}) {
     rates = "event,rate\n\na,1\nb," + bad + "\nc,1\n";

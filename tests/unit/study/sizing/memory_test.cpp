@@ -87,19 +87,44 @@ TEST(MemoryPlan, AStatedErrorNeedsNoRoomForRetriesAndLittleForDryCells) {
   EXPECT_LT(least(0.2), least(1) / 2);
 }
 
-TEST(MemoryPlan, TheMemoryForFullSpeedIsDividedSoThatARetryFitsAndRunsAreForeseen) {
+class StatedLockgate : public testing::Test {
+ protected:
+  StatedLockgate() { std::iota(demand.primaries.begin(), demand.primaries.end(), 0); }
+
   const Study study = stated_lockgate();
   const Layout layout = study.fresh_layout();
-  const MemoryPlan plan(study, layout, 4000);
+  const MemoryPlan plan{study, layout, 4000};
   const uint32_t shards = plan.primaries_among(48);
   MemoryDemand demand{.primaries = std::vector<ShardId>(shards)};
-  std::iota(demand.primaries.begin(), demand.primaries.end(), 0);
+};
+
+TEST_F(StatedLockgate, TheMemoryForFullSpeedIsDividedSoThatARetryFitsAndRunsAreForeseen) {
   const double forecast = forecast_overflow(layout, 4000);
   EXPECT_GT(forecast, 0.2);
   for (const double share : {0.01, forecast, 2.4}) {
+    for (int tenths = 0; tenths < 10; ++tenths) {  // the room keeps ahead of the retries
+      const double tenth = share * plan.markers(shards) / 10;
+      demand.overflow = uint64_t(tenths * tenth);
+      const MemoryBudget budget = plan.divide(plan.for_full_speed(shards, share, 4), 4, demand);
+      EXPECT_GE(double(budget.overflow) + 2, (tenths + 1) * tenth) << share;
+      EXPECT_GE(budget.staging, 7 * layout.run_bytes({0, shards})) << share;
+    }
+    demand.overflow = uint64_t(share * plan.markers(shards) / 2);  // halfway through the retries
     const MemoryBudget budget = plan.divide(plan.for_full_speed(shards, share, 4), 4, demand);
     EXPECT_GE(double(budget.overflow) + 2, share * plan.markers(shards));
     EXPECT_GE(budget.staging, 7 * layout.run_bytes({0, shards}));
+  }
+}
+
+TEST_F(StatedLockgate, RoomThatRetriesHaveNotTakenStagesRuns) {
+  const double memory = 2 * plan.least(shards);
+  EXPECT_GE(plan.divide(memory, 4, demand).staging / layout.run_bytes({0, shards}), 16);
+  for (; double(demand.overflow) < plan.markers(shards) / 2; demand.overflow += 100'000'000) {
+    const MemoryBudget budget = plan.divide(memory, 4, demand);
+    EXPECT_GE(double(budget.overflow), double(demand.overflow) + plan.markers(shards) / 10);
+    EXPECT_LE(plan.most(shards, double(budget.staging), 4) +
+                  plan.for_overflow(shards, double(budget.overflow) / plan.markers(shards)),
+              memory);
   }
 }
 

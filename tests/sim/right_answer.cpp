@@ -1,0 +1,183 @@
+#include "sim/right_answer.h"
+
+#include <cmath>
+#include <numeric>
+
+#include "estimator/moments/moments.h"
+#include "estimator/reference.h"
+
+namespace quorra::simulated {
+namespace {
+
+using estimator::MapQuestion;
+using estimator::Option;
+using estimator::Plane;
+using Kind = estimator::Statistic::Kind;
+
+// Those of a field that keeps its values. No threshold of a simulated study is rounded by float32.
+template <class Real>
+std::vector<estimator::Reading<Real>> exact_readings(
+    const std::vector<Real>& values, std::span<const estimator::Statistic> statistics) {
+  std::vector<double> sorted(values.begin(), values.end());
+  std::ranges::sort(sorted);
+  const auto exact = [&](const estimator::Statistic& one) -> Real {
+    if (sorted.empty()) return std::numeric_limits<Real>::quiet_NaN();
+    if (one.kind == Kind::kMaximum) return sorted.back();
+    if (one.kind == Kind::kPercentile) return estimator::exact_quantile(sorted, one.argument);
+    return Real(sorted.end() - std::ranges::upper_bound(sorted, one.argument)) / sorted.size();
+  };
+  std::vector<estimator::Reading<Real>> readings;
+  for (const estimator::Statistic& one : statistics)
+    readings.push_back({exact(one), exact(one), exact(one), 0});
+  return readings;
+}
+
+struct Moment {
+  long double value;  // NaN if there is none
+  long double scale;  // rounding the values by some share moves it by about that share of this
+};
+
+template <class Real>
+Moment exact_moment(const std::vector<Real>& values, Kind kind) {
+  const auto count = static_cast<long double>(values.size());
+  const long double mean = std::accumulate(values.begin(), values.end(), 0.0L) / count;
+  long double second = 0, fourth = 0;
+  for (const Real value : values) {
+    const long double square = (value - mean) * (value - mean);
+    second += square / count, fourth += square * square / count;
+  }
+  const long double size = std::sqrt(second + mean * mean), kurtosis = fourth / (second * second);
+  if (kind == Kind::kMean) return {mean, size};
+  QUORRA_CHECK(kind == Kind::kKurtosis);
+  return {kurtosis, kurtosis * size / std::sqrt(second)};
+}
+
+template <class Real>
+class Answering {
+ public:
+  Answering(const Cluster& cluster, const Sample& sample, SlabIndex slab,
+            const MapQuestion& question)
+      : cluster_(cluster), sample_(sample), slab_(slab), question_(question) {}
+
+  RightAnswer answer() && {
+    for (uint64_t cell = question_.first_cell; cell < question_.end_cell;
+         cell += question_.stride) {
+      std::vector<Real>& values = series_.emplace_back();
+      for (const Sample::Run& run : sample_.runs)
+        values.insert(values.end(), run.weight, value_of(run, cell));
+    }
+    add_readings(part({Option::kNone}));
+    if (sample_.weighted) {
+      add_weighted_moments(part({Option::kMoments}));
+      add_from_sums(part({Option::kSensitivity}));
+    } else {
+      add_from_sums(part({Option::kMoments, Option::kSensitivity}));
+    }
+    return std::move(answer_);
+  }
+
+ private:
+  MapQuestion part(std::initializer_list<Option> options) const {
+    MapQuestion part = question_;
+    std::erase_if(part.statistics, [&](const estimator::Statistic& one) {
+      return std::ranges::count(options, about(one.kind).needs) == 0;
+    });
+    return part;
+  }
+
+  Real value_of(const Sample::Run& run, uint64_t cell) const {
+    const auto sent = [&](RunId id, Token token) {
+      return static_cast<Real>(cluster_.shape.value_of(id, token, slab_, cell));
+    };
+    if (sample_.baseline.empty()) return sent(run.id, run.token);
+    const RunId partner = run.id - run.id % cluster_.shape.scenarios;
+    return sent(run.id, run.token) - sent(partner, sample_.baseline.at(partner));
+  }
+
+  void add_readings(const MapQuestion& question) {
+    const estimator::Reference<Real> reference(layout_.estimator, sample_.slotted_runs);
+    const uint32_t phase = layout_.slab(0, slab_).step % layout_.bundling.phases;
+    std::vector<std::vector<estimator::Reading<Real>>> cells;
+    cells.reserve(series_.size());
+    for (const std::vector<Real>& values : series_) {
+      cells.push_back(field_.keep_values ? exact_readings(values, question.statistics)
+                                         : reference.read(phase, values, question.statistics));
+    }
+    for (size_t statistic = 0; statistic < question.statistics.size(); ++statistic) {
+      for (const Plane plane : question.planes) {
+        for (const auto& cell : cells) Encoder(answer_.bytes).put(cell[statistic][size_t(plane)]);
+      }
+    }
+  }
+
+  // The estimate is the true figure but for rounding, and the bounds hold that.
+  void add_weighted_moments(const MapQuestion& question) {
+    for (const estimator::Statistic& statistic : question.statistics) {
+      for (const Plane plane : question.planes) {
+        for (const std::vector<Real>& values : series_) {
+          const Moment moment = exact_moment(values, statistic.kind);
+          const auto value = static_cast<Real>(moment.value);
+          const double slack = 2 * std::numeric_limits<Real>::epsilon() * double(moment.scale);
+          RightAnswer::Range range = {value - slack, value + slack};
+          if (plane == Plane::kLower) range = {value - INFINITY, value};
+          if (plane == Plane::kUpper) range = {value, value + INFINITY};
+          answer_.ranges[answer_.bytes.size()] = range;
+          Encoder(answer_.bytes).put(value);
+        }
+      }
+    }
+  }
+
+  // From the whole mesh as one slab, which is never logged, saved, undone or moved. Each run counts
+  // once, whatever it weighs.
+  void add_from_sums(const MapQuestion& question) {
+    if (question.statistics.empty()) return;
+    const auto sums =
+        estimator::moments::make_supplement(layout_.spec_of(field_), field_.precision);
+    // A weighted read makes its sums afresh, and so has no cause to stagger their settling.
+    const uint32_t phase =
+        sample_.weighted ? 0 : (slab_ - field_.first_slab) % layout_.bundling.phases;
+    const estimator::Slab slab{0, uint32_t(layout_.places[field_.place].cells), phase};
+    estimator::SlabState state;
+    std::vector<Real> values(slab.cells);
+    for (const Sample::Run& run : sample_.runs) {
+      for (uint64_t cell = question.first_cell; cell < question.end_cell; ++cell)
+        values[cell] = value_of(run, cell);
+      state = state.with(sums->code(slab, state, run.id, std::as_bytes(std::span(values)).data()));
+      if (sums->is_due(slab, state)) state = estimator::SlabState(sums->settle(slab, state));
+    }
+    sums->answer(slab, state, question, answer_.bytes);
+  }
+
+  const Cluster& cluster_;
+  const Sample& sample_;
+  const SlabIndex slab_;
+  const MapQuestion& question_;
+  const study::Layout& layout_ = cluster_.layout;
+  const study::Field& field_ = layout_.fields[layout_.field_of(slab_)];
+  std::vector<std::vector<Real>> series_;  // by cell, with each run as many times as it weighs
+  RightAnswer answer_{.value_bytes = sizeof(Real)};
+};
+
+}  // namespace
+
+RightAnswer RightAnswer::of(const Cluster& cluster, const Sample& sample, SlabIndex slab,
+                            const MapQuestion& question) {
+  return cluster.layout.value_bytes_of(slab) == sizeof(float)
+             ? Answering<float>(cluster, sample, slab, question).answer()
+             : Answering<double>(cluster, sample, slab, question).answer();
+}
+
+bool RightAnswer::accepts(ByteView answer) const {
+  if (answer.size() != bytes.size()) return false;
+  Bytes right = bytes;
+  for (const auto& [offset, range] : ranges) {
+    const ByteView bits = answer.subspan(offset, value_bytes);
+    const double given = value_bytes == sizeof(float) ? decode<float>(bits) : decode<double>(bits);
+    if (std::isnan(range.least) ? std::isnan(given) : range.least <= given && given <= range.most)
+      std::ranges::copy(bits, &right[offset]);
+  }
+  return std::ranges::equal(answer, right);
+}
+
+}  // namespace quorra::simulated
