@@ -11,10 +11,12 @@ nav:
       - README.md
       - docs/README.md
   - Guide:
+      - docs/guide/install.md
       - docs/guide/tutorial.md
-      - docs/guide/launcher.md
-      - docs/guide/operations.md
+      - docs/guide/feed.md
+      - docs/guide/cluster.md
       - docs/guide/results.md
+      - docs/guide/operations.md
       - docs/guide/*.md
   - Reference:
       - docs/reference/study-file.md

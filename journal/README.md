@@ -147,4 +147,6 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Overload](overload.md): bounding a rank's memory, and why small staging left the ranks idle.
 - [Ten times as many ranks](ten-times.md): what stalled the leader, how flows are kept few, reading from the ranks, and what broke on forty machines.
 - [Lockgate on 48 machines](lockgate.md): how shedding slow ranks nearly stopped the study.
-- [Lockgate with its stated error](lockgate-with-error.md): rehearsals on a sixth of the mesh.
+- [Lockgate with its stated error](lockgate-with-error.md): two rehearsals, a try that stalled, and the whole study.
+- [Shedding that fed itself](shedding-storm.md): after every rank restarted under a crowd.
+- [The checks before 0.5.0](release-checks.md): fresh seeds, scenarios, sanitizers and scale, with what still fails.

@@ -533,16 +533,53 @@ The last round, on the final code, had two failures. Neither study has been chan
 
 **`plain-bundles` lost both copies of a shard.** Bits flipped on one host during a stop. Seven seconds after the start, with the status saying fully replicated, another host's disk was emptied. Three of eight shorter studies did the same.
 In each, the rank had repaired the shards that it led, which it must load, and the lost shard was one that it only backed up. Files that a stop's index vouches for are not scrubbed in haste until 10 s after the start.
-With 14 s more before the second fault, twelve of twelve held; eleven of those emptied another host. The guarantees count damage from when it happens, so this is no broken promise. But the status could withhold `fully_replicated` until those files have been read.
+With 14 s more before the second fault, twelve of twelve held; eleven of those emptied another host. The guarantees count damage from when it happens, so this is no broken promise. But the status could withhold `fully_replicated` until those files have been read. It [now does](resuming.md#a-copy-counts-once-it-has-been-read).
 
 **`long-runs` blamed two sound attempts.** The lab's solver does not sync its own checkpoint. After a power cut it began afresh, while Quorra's saves had reached checkpoint 2, so two jobs "got no further", as the guide defines it.
-A real solver that loses a late checkpoint could spend all its attempts so.
+A real solver that loses a late checkpoint could spend all its attempts so. That is [mended](continued-runs.md#what-earns-a-free-job).
 
-One export in a storm was refused with "in use by another `quorra run`", which misleads. We did not find out why.
+One export in a storm was refused with "in use by another `quorra run`", which misleads. [The cause](bugs/export-during-a-failover-is-refused.md) was found later.
 
 The recorder's `forgetful` solvers now spill, so only the lab has unbuffered runs.
 
+## The audit of 0.5.0
+
+**The lab had been loosened.** When `first_disk_returns` gained its cut, its study lost the uncut return of a second host, and the fault lost its own two waits of 60 s, which left only the 90 s between faults. Both are back, and the cut is a study of its own.
+
+**The checker had gaps.** It passed over a file's extremes, exceedances, levels, rates and changes, and whether the file was stale. It did not look at weighted bounds, `/v1/epochs`, gauges that were left out, or the `rate` and `level` of no runs.
+A study that ended before its faults counted as held. All of these are now checked, and each study of the campaign draws a fresh seed.
+
+Fourteen promises had never been reached, because the lab has one solver and no mesh. Teaching that solver to write files, hold GPUs and end early would have complicated every study.
+So `side_studies.py` plays small studies beside the lab's, and kills their nodes. `mishaps.py` has the new faults: reset links, packets changed under a right checksum, damaged spills, and a boot of the earlier release.
+
+| Found by | What happened |
+|---|---|
+| Reading `_change` from the file; `options_are_combined` | With `sensitivity` and `compare_with` on one field, a study ran to its end, and then could write no `maps.nc`. Without that pair, 60 random combinations showed nothing. |
+| `one-host`, and then `outages` | Six solvers ran in five places. Claims that got no answer in an outage took effect later, and the launcher started them all. |
+| `mangled`, `long-runs` | A damaged spill, or a save that meets a failing disk, counts against `max_attempts`. No damaged value was sent. |
+
+One older check was wrong. It wanted an exact exceedance to have equal bounds, and failed in two studies. In each a double had been rounded to the very threshold, so the upper bound rightly
+allowed for that run. It now allows for such ties, in that bound alone, and both records pass.
+
+Four new checks were wrong at first:
+
+- A weighted mean's interval is as wide as ten steps of float32 at the largest value, and not at the mean.
+- The CSV file gives a time and its units, and not a date.
+- An expression is worked out at each send and then interpolated. The check had interpolated first, and now uses an expression for which both agree.
+- Straight after a killed `quorra reweight`, the next may say "try again". Only `quorra run` is promised to resume at once, so `reweight` is now repeated.
+
+A script that looked for its input with `/usr/bin/find` was given that input. It thus did not reach the known issue, and was not kept.
+
+The first two findings were mended, and their studies held on `2ffb4ab9`. There the audit itself failed twice, and neither is mended, so both can recur:
+
+- `all-together` met a tie at the threshold in a weighted map, whose checks do not allow for one. In one cell, the upper bounds of the exceedance and the rate were higher by a rate of 1/4096. The estimates were right.
+- `steered-restore` had finished before `extended_unawares` could strike. `steered` did play that fault.
+
 ## Earlier figures
+
+### The campaign, for twins, relays and first disks
+
+Of 125 promises, 86 held, 25 were broken and 14 were not reached. The 73 studies that held had 350 faults, 39,983 acknowledged runs and 75,061 answers.
 
 ### The campaign, for snapshots, bundles and absent hosts
 

@@ -37,3 +37,45 @@ one what would break without it. [docs/internals/protocol.md](../docs/internals/
 An entry is published only when every voter has synced it, so one stopped rank delays acknowledgments
 until it is replaced. A majority would do for the ledger, but an epoch needs every holder anyway, and
 one rule for all entries is easier to prove. Admission waits only for etcd.
+
+## Beside Raft and Viewstamped Replication
+
+The ledger borrows most of its rules from [Raft](https://raft.github.io/raft.pdf) (Ongaro and Ousterhout, 2014) and
+[Viewstamped Replication](https://hdl.handle.net/1721.1/71763), or VR (Liskov and Cowling, 2012). What they call committed is here *published*. From Raft come terms, the choice of the newest ledger,
+the check before a read, and joint quorums for a change of voters. As in VR, a new leader fetches the newest ledger from a quorum, and a
+restarted process is doubted until it has heard something that was said after it began. These things differ:
+
+- **The leader is not a voter.** The ledger lives on the same disks as the shards, so the ranks' directories are enough to rebuild both.
+- **etcd chooses the leader, and has a copy of the ledger.** That copy keeps answers right when too many disks are lost, and the ranks' copies do so when etcd forgets. The price is
+  a write to etcd for each entry.
+- **Disks may go back in time.** Raft assumes that what was synced is never lost. VR assumes that a restarted replica remembers
+  nothing, so it cannot restart after all have stopped. Quorra must survive both a blackout and an old disk. So a restarted rank does vote, but a quorum that includes it has to be larger.
+- **Entries are chained by hashes, and a snapshot keeps every head.** Raft trusts its storage, and whatever lies before a snapshot. Here either may be a rival history.
+
+## Further rules
+
+These are details of [the protocol](../docs/internals/protocol.md), as of 0.5.0.
+
+Two rules bound a rank's memory. Folded attempts give up their staging, unless they are unbuffered and so could not be sent again. And a primary refuses a proposal whose record would
+be too large, so that the leader proposes fewer attempts.
+
+A new leader cannot take over while too many voters have no room for a promise. At such a **standstill** it shows the last entry that it knows to be
+published, if the caught-up voters who answer, after the request, that they have persisted nothing later overlap every quorum. Anything later would have needed one of them.
+A replaced process has nothing later either, so if quorums span two hosts, a quorum must also answer from where the leader's ledger has them, with no entry that it lacks.
+
+The high-water mark has three more rules:
+
+- Only a mark of 0 lets a leader found the study, so nothing is published until it has been raised. A leader with another directory may be the one to publish, so the founder first records its
+  ranks beside the mark, and no later founding goes ahead without them.
+- It is raised before a voter set is published that can bear a greater loss than the last, since the earlier quorums do not allow for that loss.
+- A coordinator that cannot read it does not lead. One that cannot raise it makes way for another host's, or else proposes no epoch.
+
+One host can cause [two published histories](../docs/internals/protocol.md#nobody-goes-back), if it goes back to when the study had no other, since it then knows of nobody to ask. So a host that resumes alone first listens for 2 s,
+and the others keep calling wherever a host once listened alone. It takes their mark; if none reaches it, it serves its old study.
+
+| Further operation | Effect |
+|---|---|
+| `ComparePlaces` | Fences a sealed attempt whose further places or times differ from the others'. `Admit` does so for [the mesh](../docs/reference/api.md#checking-the-mesh). |
+| `ResetFailures` | A run's failed attempts, or one of them, no longer count against it. |
+| `Pack` | An older study's stated error is in packed tiles from the next epoch, so every copy is converted at one run count. |
+| `Settings`, `FixRows`, `Draft`, `Define`, `Amend` | Record or revise the study's definition. `Define` does nothing if the ledger has another revision, or more runs, than it was checked against. |

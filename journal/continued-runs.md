@@ -29,6 +29,10 @@ Exit codes alone would let a run loop for ever. Counting its sends would stop a 
 or change a file if the solver never saves, and `max_continuations` bounds both. We first demanded a strictly higher number. But a solver that is killed between its save
 and its own checkpoint must reach that number again, so each may be repeated once.
 
+"Higher" first meant higher than any job had saved. In [an audit](audit.md), a power cut took a solver's own checkpoint, which it had not synced, and every job that repeated saved steps cost an attempt.
+A job is now compared with where the one before it left off. The job that falls back is free too, if it saved anything, but only from further on than the run has fallen before.
+Were every fall free, a solver that never resumes, and whose jobs reach 98, 101 and 99, would get all of `max_continuations`. Syncing the solver's files for it was not built: they may be in another machine's cache.
+
 ## The feed
 
 It does not save. It sees neither the solver's checkpoints nor which files a restart will write again, so it reads the restart folder when the last job has ended.
@@ -41,14 +45,14 @@ Runs that send every step held, but for the mended solver and the trial below. T
 
 | The solver | Now |
 |---|---|
-| saved, sent a last output or a field of one step, and finished | It is a pause, judged field by field. It earns a free job, since a storm that truly ended on a save had cost an attempt. |
+| saved, sent a last output or a field of one step, and finished | It has not reached [the end that it gave](runs-of-any-length.md#the-run-must-say-where-it-ends), so it is a pause, and earns a free job. We first counted the sends since the save, which missed the last row, and cost a storm that truly ended on a save one more job. |
 | did not resume, but sent its initial state first, or began its clock anew | If the folder has its files, sends 1, 2, 4, 8 and so on must be as before. A digest of every send would cost a write to a shared disk each time. |
 | loaded a later checkpoint than `resume()` had chosen | Its first interval may not be twice the earlier attempt's. To demand the same time would refuse adaptive time steps. |
 | kept its checkpoint elsewhere | The fresh folder had lost the note that refused it. That note now stays. |
 | was fed, and wrote over its earlier output | The feed notes the first two frames before each job. |
 | was fed, and copied a trial's output to its folder | A file that is older than the folder is not sent, if the file system says when that was made. |
 | failed for good, was mended and retried | It had resumed the old solver's diverging values. A folder that was stuck is set aside; one that was still getting further is kept. |
-| finished far from any save, and exited with 75 | [Still open](bugs/a-run-that-finishes-and-asks-to-be-continued-counts.md). The study stops. |
+| finished far from any save, and exited with 75 | [A pause too](bugs/a-run-that-finishes-and-asks-to-be-continued-counts.md). |
 
 The feed had also refused a restart's repeated frames, and killed a solver 1.5 s into the checkpoint that it wrote at its time limit. A run whose folder was deleted earned no job until it had got as far as before.
 

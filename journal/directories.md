@@ -44,3 +44,24 @@ nobody had decided to spend one. Comparing `/etc/machine-id` was considered. Clo
 change it at each boot, and it would miss a disk that failed to mount. So the data decides: if the folder *above* a
 rank's directory is missing too, the command stops and names `--replace`. The price is that a host whose `--data-dir`
 is emptied at each boot needs that option.
+
+## The smaller rules of hosts
+
+Locks may be local to each machine, since nodes also write heartbeats. A machine that freezes for over 3 s may be taken for dead, and its nodes then stop when they wake.
+Each node's log has up to two parts of 64 MiB.
+
+A rank moves only to a host that sees its data. Commands such as `export` only borrow the nodes of stopped hosts. An invitation works while one of the hosts that it lists is running.
+
+A new host also offers a coordinator and an etcd member, which replace any that are silent for half a minute. On a stopped host,
+`quorra server` only restarts the old nodes. More ranks help only while there are shards for them: a study begins with 4 to 16 for each rank, or more if it is large.
+
+In a batch job, add `--foreground`. The command then stays, and drains its host when it is signalled. If it is killed first,
+another host does that, unless there are only two and they share no directory.
+
+When `quorra drain` returns, you may switch the machine off and delete its nodes' data. A drain may be repeated, and refuses to leave
+too few nodes. It cannot move `quorra run` itself. If one of two hosts is gone for good, give the other `replicas` ranks with
+`quorra server --ranks N --no-wait`, and then drain the dead one. Or drain only its etcd member, and move its ranks with `quorra server --replace RANK...`.
+
+A rank that runs short of disk gives up pinned epochs. When it reaches its quota, or its small reserve, its shards move to
+ranks with room. If there are none, commits wait, `quorra status` names the disks, and the maps can still be read. For that, each rank overwrites a spare file, and etcd moves
+up to 200 MB to `/dev/shm`. Where overwriting takes room, as on ZFS, the maps last only as long as the ranks run.

@@ -49,3 +49,19 @@ A quota is invisible to this, and other programs may take the reserve. The rank 
 | Two | 2.78, of 3.54 planned | 2.25, of 2.48 planned |
 
 The disk's plan stays above the measurement because it allows for checkpoints that fall behind, and here none did.
+
+## The arithmetic
+
+This is how [a rank's disk](../docs/internals/formats.md#how-much-disk) adds up, as of 0.5.0.
+
+Let S be the size of a shard's state if none of its cells is constant. Its primary writes a checkpoint when the log has grown to 2 S or to 1,024 runs (32 if the state is left on disk), and each backup then
+fetches that checkpoint. Log files are S/4 long, and are deleted whole. So one copy of a shard takes between S and 3.25 S, and 2 S more for
+a moment while it changes checkpoint. The shards' first checkpoints are staggered, so a rank needs about 2.1 S for each copy that it holds.
+
+A shared log stays until its last shard has let go of it, which brings that to about 2.4 S. If the logs take more than the plan gave them, or the disk is short,
+a shared log's remaining records are moved to their shards' own logs.
+
+If checkpoints fall behind, a copy whose log is S/2 over its limit takes no more records until its checkpoint is in place. Its shard is then late,
+and the disk stays bounded. Handoffs take at most `server.handoff_disk` more, and only during a fault. Pinned epochs can hold on to at most two older checkpoints, with their logs.
+
+For Lockgate, the states add up to 123 GB, and two replicas come to about 520 GB.

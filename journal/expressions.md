@@ -39,3 +39,8 @@ The hazard makes six passes, over 88 bytes a cell: three checks, a copy of the f
 
 Feeding 20 steps of 4,000,000 cells from NetCDF took 0.5 to 1.0 s for a plain array. With `max(s - z, 0)` it took 1.65 to 1.92 s in three runs, and 1.20 to 1.49 s once the
 arrays were stacked as rows, and not as columns. With 2,000 cells, either takes 0.4 s. `run.parameters` is one request to the leader, and took 19 to 55 ms.
+
+## What the solver holds
+
+Fields that are combined must be sent at the same steps or times. Those that come early wait in the solver's memory, up to `runs.client_memory`.
+Each derived field costs it 8 or 16 bytes for each of its cells. For `cell_area`, a node has an equal share of each cell around it.

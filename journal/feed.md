@@ -71,3 +71,14 @@ Each of these faults leaves the very bytes that some sound solver writes, so to 
 | The files' times have no units, and their intervals are all too long by one factor | Counts in another unit. |
 | Runs write at different intervals, in a study with no times | Is steady or adaptive. Such maps are by step, and claim no time. |
 | Particles are renumbered as they move | Mixes its particles. `--ids` settles it. |
+
+## What it deletes, and how long it waits
+
+`--delete` also removes a `.pvtu`'s pieces, an XDMF file's arrays and the steps that
+`STEPS` leaves out, but not the solver's inputs. Without a command, it waits until the run counts, and takes only files below the current folder all of whose steps were sent.
+
+| How long the feed waits | |
+|---|---|
+| For the first step | `step_timeout` for each of the study's steps, and two more, or 30 s if that is longer. `--start-timeout SECONDS` sets another limit, and 0 none. The report counts this under starting the solvers. |
+| Between steps | `step_timeout`. A field with one step, or with fewer than another (up to 256 MiB), is held back until the other output begins, so that it does not start this clock. |
+| For a process that the solver leaves behind | 30 s to close its files, or `step_timeout` if that is less. With `@last` or an early end, half that long for it to end; if it goes on computing or writing, the run is refused. |

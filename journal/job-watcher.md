@@ -30,13 +30,16 @@ what it does not get itself within 0.2 s.
 
 Starting `true` took 63 ms under the watcher, and 4 ms without (medians of 30 alternating pairs, at a load of 130 on 32 cores; the worst were 347 and 20 ms).
 
+## What a tester who had not written it found
+
+An `LD_LIBRARY_PATH` in `runs.environment`, with a solver's own `libstdc++`, kept the watcher from loading, so every run failed. The watcher now has the launcher's value, and gives the command the study's. So too for `LD_PRELOAD`.
+Nothing was wrong with open or closed input, a missing program, a crash, a stopped command, a background child or `OMP_PROC_BIND`.
+
 ## What remains
 
 No NFS or Lustre was tried, only `noatime` mounts. In none of these cases is anything shared.
 
-- **A use that leaves no trace.** `find ../$name` examines the link without following it, on any file system. And a process that has neither tripwires nor a file system that records, but is not the first rank, goes unseen:
-  on the further nodes of an `sbatch` job, or in a container whose feed runs outside. If the script passes over the missing input in silence, [its run counts](bugs/a-dead-end-is-passed-over-unseen.md).
-  Real folders of dead ends would catch `find`, for a link to each entry of every crowded folder. That is untried.
+- [A use that leaves no trace](work-directories.md#uses-that-leave-no-trace).
 - A step that is killed outright, as by `MPI_Abort`, records nothing. Its run fails with "Not a directory" until the script names the place.
 - On a node without a watcher, a stranger who has read the folder's name on another node could make it. That would feed only a run which uses a place that nothing names.
 - **A signal that no watcher gets,** before the library has seen the handler. The kernel keeps no record of a signal that was handled, so only a tracer, or a replacement for `sigaction`, could know. The first shuts out debuggers.

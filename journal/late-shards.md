@@ -206,3 +206,14 @@ which recent runs have waited for most ranks, or half of the time for which they
 - A rank is late for every run once it has missed two reports, or its whole host has missed one.
 - A keeper is judged in the same way, and another is named beside it. Nothing is handed off unless that makes up every copy,
   and the runs of a backlog take turns.
+
+These rules keep handoffs safe. Handoffs are scrubbed but never copied again, because catching up is their repair.
+
+| Rule | Without it |
+|---|---|
+| A keeper deletes a handoff only when its published ledger shows the attempt fenced, or committed by an epoch that every holder of every shard has. While disks are short, its own shard is enough. | A keeper whose ledger was behind would delete a run that counts. |
+| It deletes one of an unknown attempt only once it has caught up. | The same. If it never did, what a restore left would hold up its drain for ever. |
+| A holder's report counts only if it knows the present placement. A former holder's never does. | The rank might still obey an old order to delete that copy. |
+| A primary is counted on for a batch only if it has all of it. | With one run only staged and another only handed off, nobody could fold the epoch. |
+| A batch with handoffs is small enough for its record to fit uncompressed. | A late primary might have to refuse an epoch that counts. |
+| A keeper that has used up `server.handoff_disk` takes no more until the late shards have caught up. | A shard could stay a whole budget behind for ever. |

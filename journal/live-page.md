@@ -63,3 +63,34 @@ with the map at 2.34 and the cell at 3.15.
   *Change* or *Hold* is chosen.
 - **Without geometry**, wrapping ids into rows would invent neighbours. Cells against time invents nothing, and
   is the usual diagram for a 1-D channel anyway.
+
+## The rules of drawing
+
+**Colours.** Equal steps in value look like equal steps in colour. The bar's range is chosen from a sample of all the
+steps, so it holds still while you play them. An end of the bar is pointed if the map goes beyond it. You can type other
+ends.
+
+**Dry cells.** Cells that are exactly zero have the colour of sand. If the field is called `water`, `alpha.water` or
+`h`, or has `depth` in its name, the page calls these cells dry, along with any below 10⁻⁶. *Dry up to* sets another cutoff. A time that never
+comes is grey.
+
+**Earlier epochs.** The servers keep an earlier epoch only until their next checkpoints, and a study that has been
+stopped keeps few, if any. *Change* compares with the epoch that had half as many runs. If that has gone, it takes a
+later one, and says so. The page then asks the servers to keep that epoch, so choose *Change* early if you want to
+follow a long stretch. The servers rebuild such an epoch from their logs, which is slow on a large mesh.
+
+| If the study has | The map is |
+|---|---|
+| A 2-D grid | Drawn to scale. If there are more cells than pixels, each pixel shows one of its cells, and the caption says so. Zoom in to see them all. |
+| A 3-D grid, or a mesh of solid cells | A slice across x, y or z, or in any plane, which you can move. |
+| A plane mesh, or one that is one cell thick | Seen along its thinnest axis. |
+| A curved surface, such as a boundary patch | Seen along x, y or z, or from any direction. Nearer faces hide those behind. |
+| Values at nodes | Drawn like cells: each pixel has the value of the nearest node, and nothing is interpolated. |
+| A 1-D grid, a mesh of lines, or no geometry | Drawn with the cells across and time upwards, and the chosen step marked. |
+
+A grid costs the browser the same at any size. An unstructured mesh is loaded whole, and for each step the page fetches
+the range of cell ids that is in view. For 8 million quadrilaterals, that is 550 MB once, and then up to 32 MB for each
+map.
+
+Every coordinator serves the page. If the one that you loaded it from dies or hangs, the open page turns to another. To
+reload the page after that, you need the other coordinator's link, which is under *Servers*.

@@ -68,3 +68,41 @@ Code and machines both changed, so we cannot say what each gave.
 
 Faults took half of the second rehearsal, and would take a tenth of the whole study, so its percentiles should be lower. But a map is six times as large, and took 0.36 s here with no fault. Expect to miss that bar, and perhaps the longest wait.
 It needs 97 servers of 3 cores, 36 solver machines of 8, three heads and a viewer: about 590 cores for 85 minutes, of which the last retries take ten. A rank's files reached 20.5 GB of its 24. The disk that can really lose writes holds only 8 GB, so only a head can have a true power loss.
+
+The rehearsals' values were independent of a run's time, so their largest floods did not finish last. The spillway's do, but half of its cells are dry, which would halve the load.
+So the whole study takes a new family, `river`: every cell is wet, a run's values rise together with its flood, and a larger flood takes longer.
+
+## The first try stalled
+
+It ran on `b6a69b01`, with 96 ranks on 137 machines, and we gave it up after 20 minutes and 566 runs. We took none of the planned faults, and checked none of its answers.
+
+**With no fault, runs waited for up to 36 s.** The ranks were under half busy, and used 3.5 of their 12 GB, but each staged only 7 runs. A run of 3.84 GB takes about 5 s to leave its machine,
+and holds a slot on every rank meanwhile. So seven slots gave barely a run a second, and a queue that had formed never cleared. The rehearsals' runs were a sixth as large, and hid this.
+
+- We first blamed the slots that [staging lends](rank-memory.md#meeting-the-bar) to long epochs. None were lent. The budget itself was 8 slots, because room for retries came before all further staging.
+- Our first mend gave staging all that retries did not need. **We put it on the cluster without working out its figure, and it changed nothing:** the room for retries was their worst case, which is more than any such machine has.
+- Now that room is an eighth of the spare memory, and twice what retries have really taken. Staging gives way as they take more. A rank of the second try staged 21 runs.
+
+**Then we killed all 96 ranks at once, to restart them on that first mend, and the study did not recover.** Each needed 10 s to scan its files and 45 s to load its shards. Meanwhile some solver was always failing
+to hear from each busy rank, so the leader shed about half of them as out of reach. Their heirs had to load in turn, and were shed next. In five minutes 17 runs counted. The solvers' machines began to swap, which made it worse.
+The rest of the budget would not have finished the study, so we gave the machines back, and changed the shedding in haste. A simulation later showed that [this change made it worse](shedding-storm.md), and it has been replaced.
+
+## The second try
+
+The question was still open, and the budget left allowed 80 ranks.
+It ran to its end, and [docs/evidence](../docs/evidence/lockgate.md) has its figures. **The answer: the promises about data hold, and the bars for time do not.**
+The ranks were 27% busy, and took 21 ns a value. No cell overflowed, though the largest floods finished last.
+
+We looked into the 79 waits of over 5 s among the first 3,606 runs:
+
+- **38 came within 45 s, near run 150, with no fault.** A healthy rank had been late, and was shed just as the first runs' finishes came thickest. Another had been shed a minute before. The machines
+  of the first try lost up to a tenth of their time to their hosts, so it may really have been slow.
+- **Most of the other 41 were runs that had not been sent in time.** Their machines sent 3 to 12 GB during the wait, at about 700 MB/s, while later runs passed them. They often came in pairs from one machine.
+  A run gets its slot at most 20 s before it should end, which leaves little room for a wrong forecast or a shared link. We did not find out which it was.
+
+Lost time was 1.26% in `send`, 0.31% in `finish` and 0.16% in `attach`. A run's 64 ranks are threads on a machine of 8 cores, and each step is charged its slowest rank's time, so we suspect that much of
+`send` is waiting for a core. The rehearsals, with 11 ranks, lost a third as much. That is not proved.
+
+A map from the ranks never took much under 0.9 s: it is 160 MB through one tunnel and a pipe. None was refused, even when machines were lost.
+
+To try next: more slots, since a slot is planned at nearly seven times its values and every rank had 5 GB to spare; and more patience with a late rank in a study's first few hundred runs.

@@ -79,7 +79,7 @@ The solvers, however, waited far longer than the targets allow. That study ran a
 rate. [A shorter one at the true rate](lockgate.md#at-the-true-rate), on later code, came much closer.
 
 [bench/machines](../bench/machines/README.md) tells how to repeat it, and
-[bench/results/lockgate.json](../bench/results/lockgate.json) has every figure.
+`bench/results/lockgate.json` at `48a8698c` has every figure.
 
 ### What differed from the real study
 

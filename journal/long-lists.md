@@ -25,3 +25,25 @@ coordinator's loop. So a long search also takes its turn.
 
 A snapshot and the list of epochs have a number for each run at most, and were left alone. Reading the code showed one more cost that grows with the runs: a claim by `count` shuffled all of
 them afresh, on the same loop. The order is now kept.
+
+## The limits in full
+
+These are the details of [the HTTP API's limits](../docs/reference/http-api.md#limits), as of 0.5.0.
+
+**Memory.** Requests for the same thing at the same epoch share one answer. A coordinator holds at most 1.5 GiB of
+answers. When that runs short, it disconnects clients that are reading too slowly, and a request that finds no room
+within 10 s gets 503.
+
+**Connections.** A connection has 10 s to send its first request, and is closed after 30 s in which it reads nothing.
+A request may have 64 parameters. There may be 512 connections at once. Beyond that, one makes way for each new one: first those that have shown no
+credential, and then viewers', while either have over a quarter of the places. Idle ones go before busy ones, and older before newer.
+As many requests with the viewer token may be waiting for their answers, even if their clients have gone. More get 503. Only a quarter of them may be
+held back by `wait`, and beyond that it is ignored.
+
+**Long lists.** A list from `/v1/runs` or `/v1/attempts` is long if it has over 1,000 items, or if over 10,000 runs must
+be searched to find them. So is a large answer of `/v1/manifest`. Long lists are written one at a time, each for all the clients that are waiting with the same
+request, and none is begun while 256 MiB of them are still unsent. A request that has waited 10 s for its turn gets 503.
+Short lists never wait.
+
+The newest epoch is read from the server ranks' memory. So is one of which a snapshot was taken while it was the
+newest, and for 30 s the last that was shown, if their states are under 512 MiB and they have room. Any other must first be rebuilt from their logs, which can take many times as long.

@@ -115,3 +115,16 @@ in NumPy from as many runs.
 
 Coverage is the share of the designs in which both the first-order and the total index lie where [the guide](../docs/guide/sensitivity.md#reading-a-share) says, for the worst input.
 [The journal](bugs/margins-leave-out-heavy-tails.md) has it for long tails.
+
+## What the margins allow for
+
+Each value is logged as one of 255 even levels, from the least to the greatest that its series has had. It is rounded up or down at random, so the sums have no bias.
+A value beyond those is logged whole, and a dry one is exact. **The moments are the exact ones of values that were each moved by at most 0.4% of their series' range.**
+Their margins allow for that, and for rounding to the field's precision. So they hold for certain, but are pessimistic. The real error is a few hundredths of the sampling error, which no margin here includes.
+
+For the shares, each series is regressed on polynomials of degree 1 to 6 in each input's quantile. Unlike a moment's, a share's margin does include the sampling error. That grows with the unexplained share and the kurtosis,
+and above all where the response climbs steeply at an end of an input's range, since much of a long tail's variance lies beyond any run. Expect about
+± 12 points from 1,000 runs if half of the variance is due to an `extreme-value` inflow with `shape = 0.1`, and ± 2 if it is normal. No margin can allow for an event so rare that no run has met it.
+
+Just after there are enough runs, if one input's margin in a cell is over 100%, none of its shares can be trusted. A correlation between inputs that is too slight for a warning widens the margins.
+A column with more than seven values that have no natural order may have part of its effect left unexplained. The median series of a real dam break was 75% unexplained.

@@ -35,3 +35,13 @@ run's length: in a separate trial they took 15 to 170 ms and 90 to 360 ms, and a
   1,252 of 50,400 series. The example now uses float64 for it.
 - **A sloping weir made Debian's interFoam diverge** in its first steps, without Quorra, under every
   scheme that we tried. We did not find out why. The example has a square sill.
+
+## The smaller rules
+
+If a field has no times and fewer `steps` than the study or another field, they are spread evenly and end with the last, so a single step is the final state.
+A run that sent a field at other times than the counted runs did, as after an edit of `[time]` or `writeInterval`, is refused at its end.
+
+**Only the solver sends.** `postProcess`, `-postProcess` and `potentialFoam` load the function object, and it does nothing.
+
+**Only values in cells and on patches can be sent.** Quorra stops the solver if a field is unknown, is a tensor, or lies on inner faces or
+points. It does so too if a field that has values only on the boundary, such as `yPlus`, has not been given a place.

@@ -56,3 +56,16 @@ Nearly all of that is Slurm's start of a step: a bare `srun --mpi=pmix` took 0.2
 Slurm its visit to each core in turn, which is slow when they are all busy. A run that ends while there is no leader waits longer
 for its successor; the longest wait of all was 6.4 s. In one of the ten, a solver seems to have stood still for about five minutes before it attached, outside Quorra's calls.
 In four runs of `packing-faults`, 92 faults cost no run an attempt, and the window was kept.
+
+## The smaller rules
+
+The servers go on one node for each server rank, and on at least three, unless `--server-nodes` says otherwise. A run spans nodes only if none has room for it.
+One with GPUs stays on one node, or takes whole nodes.
+
+With a Slurm job for each run, a job asks for `--gpus` itself, and its slot is 0. The next job is submitted when the last is acknowledged. The jobs are all named `quorra-` followed by the study's
+[timeline](../docs/guide/backups.md#timelines), and each job's comment gives its run and attempt. Slurm's accounting is not needed.
+The study's directory must be on a file system that the compute nodes share, and the servers must listen at an address
+that those nodes can reach.
+
+If Slurm refuses a job, the launcher shows the refusal and tries again, after 1 s, 2 s, 4 s and so on up to two minutes.
+A plain mistake, such as a partition that does not exist or a time beyond its limit, stops the study.

@@ -114,3 +114,18 @@ But frames become G times smaller, and `Staging` must count bytes in place of sl
 
 On paper bursts gain only 3 to 5 ms, since L must cover the runs that finish out of turn. **Dropping a slab's values once they are classified** would halve staging too, with no change to grants. But slabs fall into step,
 because each classifies all that is staged, so they would have to be kept apart. It also saves little before run 300, when rounds are near and the peak comes, and nothing with moments. We built neither.
+
+## The parts of the plan
+
+| Part | Size |
+|---|---|
+| Estimators | Up to 1.5 times the state of its primary shards, or 1.25 with a stated error, plus two shards and up to 180 MB |
+| [Overflow](../docs/reference/accuracy.md#overflow) | Usually none; at most the spare memory, or `overflow_memory` |
+| Staging, for runs that are about to finish | `staging_memory`: by default its share of 10 to 24 runs, and at least 512 MB. Raise it if many more finish together. A stated error adds room for their codes. |
+| Log records and handoffs | A quarter of the staging for each replica, and a sixth more. Kept values come on top. |
+| The ledger | About 120 bytes a run, and three times that while a rank fetches it |
+| Pinned epochs and spare buffers | What the other parts leave unused |
+| The program | About 90 MB, with 16 MB or more for each thread, and up to 82 kB for each solver's connection |
+
+The least memory stages only one run. The ranks of a host share its memory, or its control group's, equally. The plan leaves out the host's other processes,
+and large answers that a coordinator has yet to read.

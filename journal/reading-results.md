@@ -59,3 +59,11 @@ silence alone, which would give up on coordinators that are being restarted; a l
 
 Recording failed runs in the file showed that its epoch no longer proves it current, since a run can fail without a new one.
 So the proof now also compares the planned count and the failed runs with the ranks' ledger.
+
+## The smaller rules
+
+A dataset pins its epoch until it is closed or garbage-collected. Each shard keeps at most two old checkpoints for pins, and none if its rank is short of disk.
+A rank that takes over a shard may get only its newest checkpoint. So a pin can expire early.
+
+An export reads straight from the ranks, as Python does for more than 16 MB of a study that it opened by its directory. If they cannot be reached, both go through a coordinator.
+Its file gets its name only when it is complete, and a later export removes the draft of one that was killed. With `--step`, a file has the attributes `only_step` and `time_of_FIELD`.

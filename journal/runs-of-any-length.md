@@ -21,7 +21,7 @@ sends seconds overshoots, which an arrival time refuses. Under the other rule, o
 
 | Solver | The evidence |
 |---|---|
-| Linked | Every MPI rank calls `finish`, after the same sends at the very same times. No field has a step missing at a time that another has reached. |
+| Linked | It stopped where it had said it would. Every MPI rank calls `finish`, after the same sends at the very same times. No field has a step missing at a time that another has reached. |
 | Through the feed | Exit code 0, nothing left working, and `--ended`. The code alone will not do: Fortran's `STOP` gives 0. The files must also begin at the study's first time, since no count now shows an extra initial state. |
 | OpenFOAM | It reached the `endTime` that it began with. A guard against divergence lowers that, and then ends in the usual way. |
 
@@ -39,11 +39,36 @@ A solver that caught SIGTERM, as at a time limit, left its loop and called `fini
 
 Each send looks for new handlers, by seven system calls. From Python, a send of 2,000 cells took 7.3 to 7.5 µs with `after_end`, and 4.5 to 5.0 without (medians of 20,000, in three alternating pairs).
 Each handler has its own wrapper, since a single one would call itself for ever through a solver that chains to
-the handler that it found. A signal before `attach` is seen only by [the job's watcher](job-watcher.md). A solver that stops itself by the clock, or by `break` in Python's
-`with`, and then finishes, has said that it ended well.
+the handler that it found. A signal before `attach` is seen only by [the job's watcher](job-watcher.md).
 
 Three more wrong runs counted, and are now refused: a field that was sent by time and stopped maps before the others; a short run of files without times that lacked
 a middle one; and NaN in the feed's `where(h > 0.01, h, 0)`, which became dry land.
+
+## The run must say where it ends
+
+That left two wrong answers: [a signal before `attach`](bugs/a-signal-before-attach-makes-a-short-run.md), and [a finish followed by a continue code](bugs/a-run-that-finishes-and-asks-to-be-continued-counts.md).
+A `break` at a limit on the clock was a third, which only the guide warned of. All had one cause. `finish` follows the loop, whatever ended that. It had been safe there while steps were counted,
+so adding `after_end` to a study made a sound solver unsound.
+
+| Option | Verdict, by argument |
+|---|---|
+| Watch from when the library is loaded | The handler is set later, and the kernel keeps no record of a signal that was handled. |
+| Replace `sigaction` | It would be in every solver's process, and Python loads the library too late. |
+| Refuse a run of one or two sends | Some are true, and a solver may look at its flag only every tenth step. |
+| Count a short run after its job's exit | `finish` would have to report success before the run counts, which is the one thing it promises. A solver started by hand has no launcher. |
+| Confirm each by one more job | One without checkpoints is computed twice, and one that stops after a fixed number of steps confirms itself. |
+| Ask for the end only if there is a handler or a continue code | Runtimes and MPI libraries set handlers, so the same solver would pass on one cluster and fail on the next. |
+| **Every short run gives its last step or time, before it sends that** | Chosen. It costs one line, and needs no knowledge of why a loop was left. |
+
+We had rejected both halves of this, above. But a call that is refused after the last send cannot be written after the loop. And a run that ends when the water has drained does know that one send ahead,
+since it judges the values that it is about to send. A run that goes on past its end has none until it gives another. The end is part of a save.
+
+The feed learns of a good end only after its last send, from `--ended`. It and the OpenFOAM object have their own evidence, and use `quorra_declare_ended`.
+
+What is left is a solver that gives a false end, or writes the text of `--ended` when it was cut short. Up to the acknowledgment, its calls are those of a true short run, so no design in which `finish` acknowledges can refuse
+only one of them. Signals are still watched, since a solver may answer one by lowering its last step. A continue code after such a run still stops the study.
+
+`ends_at` took 0.1 µs from C++ and Fortran, and 1.4 to 2.0 µs from Python, on 2,000 and on 4,000,000 cells (means of 20,000 calls in one process, one trial each, on a busy machine).
 
 ## Wrong guesses
 
@@ -72,3 +97,9 @@ peak hazards, speeds at the peak, volumes and flooded areas all agreed with NumP
 ## Left as it is
 
 A run's progress is its count of sends, so one that sends by time [shows 100% too soon](bugs/progress-by-time-is-full-too-soon.md).
+
+## A second look at `ends_at`
+
+A tester who had not written it moved the end across resumes, let MPI ranks disagree on it, sent by time to derived fields alone, and stopped a fed solver gracefully. Those held.
+But a run that named a step of a coarse field counted wherever its finer fields stopped before the next such step. No short field may now go beyond the named step's time.
+Fields whose times cannot be compared are still taken at the solver's word.

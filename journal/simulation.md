@@ -129,3 +129,29 @@ library's uninstrumented count of references to an exception, now suppressed; it
 etcd bug above. Address and UndefinedBehavior sanitizers reported nothing. Their failed test found two
 nodes still present just after `quorra run` had returned. We suspect the leak check at exit, but have
 not shown it.
+
+## What the checker checks
+
+These are the details of [the simulation](../docs/internals/testing.md#the-simulation), as of 0.5.0. One seed picks the study, its values, budgets and load, and its faults:
+
+- **Processes** are killed, paused or slowed, crash halfway through a write, or lose power.
+- **The network** delays and repeats frames, resets or silences links, and is cut in one direction or both.
+- **Disks** drop or tear unsynced writes, come back empty or old, fill up, fail and flip bits, singly or a host at a time.
+- **etcd** is unavailable, loses answers, applies writes late, and forgets.
+- **Ranks and hosts** join, drain or are destroyed, and `replicas` is raised and lowered.
+
+A `Checker`, which shares no state with the nodes, records what clients do and are told. A failure names the promise that was broken.
+
+| Promise | How it is checked |
+|---|---|
+| bit for bit | Every answer equals the scalar estimator's, given the manifest's attempts. No two attempts send the same values. |
+| durable when shown | When an epoch is first acknowledged, `replicas` disks have synced each shard of every run so far. |
+| exactly once, only whole runs count, one manifest | Each manifest extends the last, and lists only sealed attempts, one for each run. |
+| stable outcomes, never stale | Nothing contradicts, or is older than, what anyone had been told before it was asked for. |
+| no run is lost to a server | An admitted attempt is refused only if it is unbuffered, a duplicate or on another mesh, or if its own machine was at fault. |
+| a duplicate is told so | An attempt that starts after its run was counted is told the epoch that counted it. |
+| one mesh | All counted attempts that gave a fingerprint are on one mesh. |
+| one ledger | Each snapshot is what its entries add up to. |
+| bounded staging | Each rank stages no more than its budget. |
+| progress | When the faults stop, the study ends within 240 s, apart from time in which the servers can only wait for a solver. After one node is lost for good, an acknowledgment comes within 10 s, or a hedge and 2 s if its share can be handed off. |
+| bounded and replicated at rest | In the end every shard has exactly `replicas` holders, on as many hosts as possible, and no disk has much more than its shards' files. |

@@ -50,3 +50,20 @@ A disk that hangs was not tried.
 
 A run with a budget of 8 MiB once grew by 12.1 MiB. The budget had counted only the values that await their spill, and not the frames that are read back and queued for the ranks.
 A third of it, up to 64 MiB, is now left for those. That cause comes from reading the code.
+
+## When the disk lets it down
+
+If the disk is slower than the solver, sends wait for it. If a write fails, the rest of the run stays in memory, and its log says so.
+
+A tester who had not written that sent 33 spilled runs to between 2 and 12 ranks, which were left alone, paused together or in turn, or all killed. Each counted at its first attempt, and the maps' extremes were right.
+The table has the growth of the solver's peak memory, in MiB, with one trial for each fault.
+
+| Budget | A slab | No fault | Ranks paused | Ranks killed |
+|---|---|---|---|---|
+| 2 | 0.4 MB | 6, 16 | 6 to 12 | 13, 24 |
+| 8 | 0.4 MB | 10 | 10 to 14 | 15, 19 |
+| 16 | 4 MB | 14 | 20 | 24 |
+| 64 | 0.4 MB | 48 | 28 | 49 |
+| A run of 57, which is not spilled | 0.4 MB | 58 | 58 | 75 |
+
+So the budget bounds the values that are kept, and not the process, which went over by up to 22 MiB. That did not grow with a run four times as long, and a run that is not spilled takes about as much more when its ranks are killed. We did not trace it.

@@ -6,9 +6,9 @@ cell by cell. Its worst bound at full size was 25 points, and six in ten interva
 
 No fixed size can promise an error in every order: half way through a study, later runs can still make any value seen so far the
 median. So either the error or the memory must give way. We chose the memory. [accuracy.md](../docs/reference/accuracy.md#why-it-holds) has the
-argument, and the comparison with Greenwald-Khanna, t-digest and KLL, which a first prototype made.
+argument. A first prototype made [the comparison](#other-summaries) with Greenwald-Khanna, t-digest and KLL.
 
-The sections up to [the last](#at-every-count-in-any-order) describe a design with *corridors*, which assumed that all planned runs would count, in shuffled order.
+The sections before [At every count](#at-every-count-in-any-order) describe a design with *corridors*, which assumed that all planned runs would count, in shuffled order.
 
 Unless said otherwise, figures are for `error = 2` and 4,000 runs in biased order, on 256 series of each of 17 kinds of data.
 
@@ -149,3 +149,49 @@ log's size in the score, as a measure of the escapes. That gave 60 slots, and 15
 
 **The plan's overflow** is a round's escapes, which is a hard bound, and a little more than the reserve. We tried 25 settings, with 1 to 19 percentiles,
 errors from 0.5 to 25 and 120 to 100,000 runs. In each, 40 bands of 1% to 80% of the values came last. None passed its plan.
+
+## Other summaries
+
+A prototype of this estimator was compared with others of about its size, on 12 kinds of data with 4,000 runs in random order. The
+entries are the mean and the worst real error, over all the kinds.
+
+| Summary | Bytes | Log | p50 | p99 | What it promises |
+|---|---|---|---|---|---|
+| `error = 2` | 257 | 0.72 | 0.16, 2.0 | 0.06, 0.40 | The error, in advance, and a bound for each cell |
+| Greenwald-Khanna, targeted and of fixed size | 256 | 1.0 | 0.93, 3.4 | 0.16, 0.68 | A bound for each cell |
+| t-digest | 244 | 4.0 | 2.3, 41 | 0.06, 1.6 | Nothing |
+| KLL, at its smallest | 296 | 4.0 | 2.1, 13 | 1.4, 13 | A probable error, the same at every rank |
+
+The prototype assumed shuffled runs, and so was smaller. Greenwald-Khanna is the nearest relative. It answers with a marker instead of stepping between
+two. The other two need every value whole, so their log would store the runs.
+
+## Further figures
+
+These are from `scripts/bench accuracy --error`, as recorded at `05626539`. [The manual's](../docs/reference/accuracy.md#a-stated-error) were measured again for 0.5.0.
+
+| `error` | Runs | Mean error | Mean bound | Bytes a series: at the end | and at most | Log, bytes a value |
+|---|---|---|---|---|---|---|
+| 2 | 4,000 | 0.24 | 1.24 | 196 | 311 | 1.2 |
+| 2 | 1,000 | 0.44 | 1.20 | 202 | 298 | 1.7 |
+| 2 | 200 | 0.52 | 1.12 | 195 | 298 | 3.6 |
+| 1 | 4,000 | 0.15 | 0.62 | 334 | 540 | 1.9 |
+| 1 | 1,000 | 0.23 | 0.59 | 349 | 499 | 2.9 |
+| 1 | 200 | 0.22 | 0.50 | 334 | 479 | 4.4 |
+
+At 4,000 runs, about 1 in 100,000 intervals of p1 and p99 reached an extreme that was not the answer, and none of p5 or p95
+reached p10 or p90.
+
+With `error = 2` and 4,000 runs, and all series peaking together:
+
+| How the runs finish | Bytes a series: at the end | and at most | Log, bytes a value |
+|---|---|---|---|
+| Up to 35% fail for good: at random, in one tail or in the middle | 246 | 270 | 1.3 |
+| Those are retried at the end | 430 | 542 | 1.5 |
+| Runs on one side of some rank hang until they fill every slot | 234 | 475 | 1.2 |
+| Sorted | 249 | 606 | 5.0 |
+| Closing in from both ends, or spreading out | 453 | 1,004 | 5.2 |
+
+After a random tenth, 27,000 roughly sorted values took ten times the planned state.
+
+Robbins-Monro steps split the gaps before they fill, and read the estimate, which is then kept between markers that certify it. They decide the typical error and the memory, but not the promise.
+[`packed/series-inl.h`](../src/estimator/packed/series-inl.h) is the definition.

@@ -82,3 +82,58 @@ trials, so other data can exceed it: on the noise and atom families, up to 1 cel
 3, and the worst seen was 4.6. `bracketed-wide` has room to spare. Values that close in on the
 median from both ends defeat the estimate, though never the guarantee: slack, once inherited, is
 never recovered.
+
+## The rules in full
+
+These are the details of [`bracketed`](../docs/reference/accuracy.md#how-it-works), as of 0.5.0.
+
+For each series, the estimator keeps the minimum, the maximum and 15 **markers**. A marker is a value *v*, with what is
+known of how many runs were at or below it. That number is certain to lie between two integers, *low* and *high*. The
+marker also has a best guess at the number, called its *rank*.
+
+1. **Starting.** The first 33 values are sorted. They give the extremes, and every second one between those becomes a marker
+   whose count is exact.
+2. **Counting.** Each later value adds 1 to the counts of every marker at or above it. So all that matters is which gap
+   between markers the value fell in, and that can be written as a 4-bit **code**. To recover from a crash, the servers
+   log this code instead of the value. They log the value itself only when the estimator needs it, as when it lies beyond
+   the extremes of the last round. Such a value is said to **escape**.
+3. **Moving a marker.** Markers move only at a **round**, each time the number of runs has grown by a quarter. The estimator
+   splits the gap that is most likely to hold a wanted percentile, weighted by the gap's size, and drops the marker that it
+   will miss least. If many values escaped beyond an extreme, it also puts markers among those, whose counts are exact. The
+   timesteps take turns at this.
+4. **Placing it.** The new marker's value *q* is one Robbins-Monro step from a neighbouring marker *a*: *q* = *a* + gain
+   × Σ (α − 1[*x* ≤ *a*]). The sum is over the values *x* so far, and α is the share of them that should lie below the
+   new marker. That makes it the number of runs that are missing at *a*, which is known from that marker's rank. The
+   gain is 1 / (*n f*), where the density *f* comes from the neighbouring gaps. Where that density cannot be trusted,
+   the marker instead waits for the next value that falls in the gap, and takes that **observed value**, which also
+   escapes. This is how atoms are found.
+5. **Correcting it.** Later values improve a young marker's guessed rank, but never narrow its *low* and *high*.
+6. **Reading a percentile.** The estimate is the same kind of step, from a marker to the percentile's own rank. If its
+   bound would then exceed 7.5 points, and a marker with a well-known rank is within 2.5 points, that marker's value is
+   given instead.
+
+**Why the guarantee holds.** The first markers have exact counts. Each value adds the same 0 or 1 to a marker's true
+count, to its *low* and to its *high*. A new marker between *a* and *b* takes the *low* of *a* and the *high* of *b*,
+which hold because counts rise with value. Escapes that are known to lie on one side of it narrow that range. Dropping a marker changes no other, and rounding only ever widens the range.
+So every marker's true count stays between its *low* and its *high*. It follows that the *k*-th smallest value lies
+above every marker whose *high* is below *k*, and at or below every marker whose *low* is at least *k*. Steps 3 to 6
+affect only how tight that interval is.
+
+A value that many runs share is an *atom*. One at a cell's minimum or maximum is found once two runs share it. Any other takes two markers.
+
+The error shrinks as runs are added. For the median of normally distributed data, with the default estimator:
+
+| Runs | 100 | 500 | 4,000 | 100,000 |
+|---|---|---|---|---|
+| Mean error | 1.0 | 0.6 | 0.12 | 0.03 |
+| Mean bound | 5.3 | 4.7 | 2.9 | 0.9 |
+
+**A small study's worst cell can be far off.** Over all the data, it was 5 points off after 1,000 runs and 17 after 200, and the
+worst bounds were 12 and 36. 
+
+## Measured again for 0.5.0
+
+`scripts/bench accuracy --runs N` now gives a worst cell of 12 points with 1,000 runs and 26.5 with 200, and worst bounds of 14.8 and 32. We first feared a regression,
+since 0.4.0's benchmark still gives 17 with 200. But the 26.5 is from `river`, a fifteenth family that 0.4.0's lacks, in a cluster's order. In random order it is 9.5.
+
+The manual's main table had used 256 series of each OpenFOAM field, and had a worst cell of 2.85. With the command's defaults, which anyone can repeat, that is 2.13.

@@ -67,3 +67,33 @@ most. Two rules protect live solvers from the servers' faults:
   timer for progress, though not its timer for silence.
 
 A claim has no timer in the leader, which cannot know how long a job may wait in a queue. The launcher watches its own claims.
+
+## Which lost attempts are charged
+
+| What happened | Does it count against `max_attempts`? |
+|---|---|
+| The solver crashed, sent bad data, or exited without finishing. | Yes |
+| It was silent for `silence_timeout`, or did not attach or send for `step_timeout`. | Yes |
+| Its Slurm job ran out of time or memory. | Yes |
+| It [asked to be continued](../docs/guide/long-runs.md), and had got further. | No |
+| Its Slurm job was suspended or pre-empted, or its allocation ended. | No. But each run is excused only three jobs that resume and then fail. |
+| It lost a node, was cancelled, died with its launcher or in an outage of Quorra's, or could not get its values to the servers. | Not the first ten times, after which the run is taken to be the cause. Never while other runs are cut off too and none is counted. |
+| It ended while it waited for the servers, or ran out of time after they had taken a tenth of that. | No |
+| It was one of three runs in a row that failed on one node, and nowhere else. That node then rests. | No |
+| The study was stopped. | No |
+| It could not be started. | No |
+
+The clocks of `silence_timeout` and `step_timeout` stand still while the servers are out of order or keep a solver waiting, and then go on from
+where they were. The one exception is the time allowed for attaching, which starts from zero if the launcher itself
+restarts.
+
+Runs that have nearly used up those ten go one at a time, so that none is blamed for its neighbour. `quorra retry` gives the ten anew.
+
+A run is tried again on other nodes, if there are any. The launcher ends every process of a lost attempt, with SIGTERM and then SIGKILL. A solver whose run has been
+acknowledged has `exit_timeout` to exit by itself. That is a minute by default, so raise it if your solver goes on to
+other work. Its log and the report say if it was killed.
+
+Ctrl-C ends every job. If the launcher is killed instead, its jobs go on, until the next launcher adopts them or
+`quorra down` ends them. Local jobs can be ended from another machine only while a server still runs on theirs. Otherwise `quorra down` names that machine
+and exits with 1, until you give it there. Those of a batch job it leaves to end with that job. If the study has been deleted or restored in the meantime, its old jobs are neither adopted nor
+counted.

@@ -11,7 +11,7 @@ Weights in the estimator's markers would serve every timestep, but could be neit
 | Where is the table kept? | After `design.table`'s text and a zero byte. Every digest, cache, proposal and invitation then has it, and no format changed. | A new member of the definition, which has four encodings. |
 | Which weights has an earlier epoch? | The present ones. A reader names their digest, and gets a 410 if they have changed. | Keeping old weights for pinned readers, who would go on seeing a withdrawn run. |
 | Is a withdrawn run's rate missing? | Yes: its event can still happen. So is that of a row beyond `runs.count`. | Dropping it, which lowers every level without a sign. |
-| May a column of `design.table` change? | If it has been only weights, and the study file has no placeholder for it. | Refusing, which would fix the weights of most studies. Templates and `run.parameters` lack such a column. |
+| May a column of `design.table` change? | If it has been only weights, and [no solver had it](#a-solver-that-opens-the-table). | Refusing, which would fix the weights of most studies. Templates and `run.parameters` lack such a column. |
 | What might wet a cell that no run has? | For the confidence interval, a run as light as the lightest. | The heaviest dry run, which leaves hilltops without an upper limit. |
 
 A series' weights are added up in ordered buckets, and only the bucket with the answer is sorted. Confidence limits sort the whole series.
@@ -45,8 +45,41 @@ So weights add about a tenth, and neither kind of map met the aim of 10 ns in th
 
 Nothing was wrong after twelve edits during exports, two edits at a failover to a paused coordinator, a restore or an extension. A third of the simulation's reads of kept fields now have uneven weights.
 
+## A solver that opens the table
+
+Such a solver could read a column of weights, whose edit then passed for reweighting. Now the edit needs evidence that no attempt had the column. Without it, the edit is refused, and the remedy is `weights.table`, which repeats no run.
+
+Each launcher notes the columns that it withholds, before its first job. As a mere neighbour the table is a [dead end](work-directories.md#dead-ends), so an attempt that finds it by any route is noticed. Nothing counts as withheld once an attempt has
+the table, or its command, variables, programs or files have the table's name or a path into the study file's folder. The ledger shows attempts that no launcher started. A host without notes refuses.
+
+| Option | Verdict, by argument |
+|---|---|
+| Blank the column in the attempt's copy | `awk` would read zeros, and count. |
+| Refuse such a study at its start | It is sound until the column is edited, which may be never. |
+| The original's time of access | Editors read it too, and many file systems keep none. |
+| Make the column a part of the model | A dead end that is tried late would change the model in mid-study. |
+
+## Which side is the hazard
+
+A level was at first always the highest value that is reached once in T years. For an arrival time that is "never" wherever any frequent event stays dry, so a GIS showed a
+100-year map on which the flood plain was safe. Rates and hazard curves ran the same way.
+
+| Option | Verdict, by argument |
+|---|---|
+| Say so, and point to the low percentiles | The first choice. The map still misled, and a percentile is normalised, so it has no return period. |
+| Give such fields no levels | Safe, but how soon the 100-year flood comes is what an evacuation plan needs. |
+| A key for the side | One more way to get it wrong. An `expression` can negate any other field. |
+| **Add the rates up from below** for `arrival_time`, `time_of_peak` and `lowest` | Chosen. A rank knows the field's kind, so no message changed. |
+
+Missing runs can only make such a level earlier, so it has `_level_lower`. It has no `_level_upper`, which would equal the level and seem to say that nothing is missing.
+Percentiles and exceedances are as in any field. In a GIS "no data" is never, so a bound of minus infinity stays as it is.
+
+The tester who found that also found that a level which the counted rates do not reach gave an empty outline, as if nothing flooded. That export is now refused, and one for a GIS warns of a missing rate.
+A column called `weight` without `[weights]` gets a warning. All else agreed with NumPy in a study with three scenarios, two sets of rates, a failed and a withdrawn run, continued runs of
+different lengths and nine kept fields: in Python, 4,128 GeoTIFF bands, outlines, XDMF and CSV. So did the runs' values in 20 ANUGA runs that were fed from `.sww` files.
+
 ## What is left
 
-- A solver that opens `design.table` by itself is not noticed, nor is one that read a column before that was named as weights.
+- A solver can still get the original by a path that the launcher never sees, as from an installed module or the user's own variables. The same holds for `weights.table`, and for any other file.
 - The gauges' CSV has weighted percentiles, but no levels.
 - Each set of weights is a pass over the values, and confidence planes take up to three more.

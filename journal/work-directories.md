@@ -130,6 +130,34 @@ A tester who had not written it ran 15 scripts once each, with `max_attempts = 1
 | Writes to `../out` after `finish` | The files were lost. | `finish` turns the dead ends into true links. The values have all been sent by then. |
 | `git rev-parse`, below a repository's top | Each run got a copy of `.git`. | It is shared at every level. |
 
+## Uses that leave no trace
+
+Two kinds of use [went unseen](bugs/a-dead-end-is-passed-over-unseen.md): `find ../$name`, which only calls `lstat` on the link; and any use from a node without tripwires, on a file system that keeps no times of access.
+
+We looked for one rule by which an unnamed input is either true or fails the attempt, and is never shared. We found none. The folders above a script have no bound, so a mirror must end somewhere. A link there hides an `lstat`, and a real folder hides a lookup. Only a tracer sees both.
+
+| Option | Verdict, by argument |
+|---|---|
+| True links, and a check for writes at `finish` | `find` does not follow a true link either. The check has no bound. |
+| Put the copy of the script's folder in the real folder above | Every read is true, and every write is shared, as in 0.4.0. |
+| Real folders of dead ends | Each attempt pays for every entry, and the fault moves down a level. |
+| `ptrace`, or a seccomp filter | They shut out debuggers and setuid container tools, and do not follow `srun`. |
+| Refuse a script whose `find` starts at a computed path | It refuses `find "$DATA"`, which is sound. |
+| A watcher on every node, by a further job step | It must overlap the user's steps, and `finish` would have to ask each. |
+| **Our own `find`, first on the job's `PATH`** | Chosen. It follows each argument once, and becomes the real `find`. It works at any depth, and refuses nothing. A script that has the word gets a watcher. |
+| **What cannot be watched counts as tried** | Chosen. The watcher of a job of several nodes applies it before the command starts, and any rank without tripwires at `finish`. Beyond 2,000 entries the job is refused. |
+
+The last covers the places that the script has a way to: those beside it if it works out its own folder, and those above if it also spells a way up. To cover all would refuse every script of several nodes on NFS, since `/home` is above most.
+It was tried with two nodes of a real Slurm, packed, and under `mpirun`, all on one machine with a `noatime` mount. Neither mend made the launcher smaller.
+
+A tester who had not written it found that our `find` lost exported functions, which Debian's `sh` drops. So `-exec bash -c` failed, while `find` ended with 0. It now runs under `bash -p`, which loses only the options in an exported `SHELLOPTS`.
+Its path also led through the watcher's entry in `/proc`, which no other node has. That remains only where strangers could exchange the study's folder, or its path has a colon. There, give other nodes `env find`.
+
+What still goes unseen:
+
+- a walk that starts at a dead end without following it, if it is not the `find` on the job's `PATH`, such as `/usr/bin/find`;
+- on a node without tripwires, another run's member of a series, or a place to which only unread code finds the way; and any use by a process that sends nothing, if the launcher does not know that the job has such a node.
+
 ## What stays shared
 
 Absolute paths and `{home}/`; and what a compiled program finds beside itself. The launcher sees none of those paths. A run that writes a large file, and puts back both its contents and

@@ -45,6 +45,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A drain that had been given up took effect afterwards](drain-that-was-given-up-takes-effect.md)
 - [A drain that left too few live ranks waited for ever](drain-counts-dead-ranks.md)
 - [A drained coordinator was made up for at the next start](drained-coordinator-returns-at-next-start.md)
+- [A fault of the solver's disk costs an attempt](a-solvers-disk-fault-costs-an-attempt.md)
 - [A fed solver that hung before its first file was never ended](fed-solver-that-hangs-early-is-never-ended.md)
 - [A feed without a command sent another run's file](feed-afterwards-sends-another-runs-file.md)
 - [A file of one step did not say which](a-file-of-one-step-does-not-say-which.md)
@@ -72,6 +73,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A killed `quorra run` left its solvers running if its lock had been deleted](jobs-outlive-run-whose-lock-was-deleted.md)
 - [A killed export left its draft for ever](killed-export-leaves-its-draft.md)
 - [A late shard could not leave holders that were wholly full](late-shard-cannot-leave-full-holders.md)
+- [A late shard never asked its keeper again](late-shard-never-asks-its-keeper-again.md)
 - [A launcher of your own got altered parameters](outside-launcher-gets-altered-parameters.md)
 - [A leader that could not call the ranks showed no map, and led for ever](leader-that-cannot-call-the-ranks-shows-no-map.md)
 - [A leader that could not raise its mark was elected again at once](leader-with-failed-witness-is-elected-again.md)
@@ -135,6 +137,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A shard stayed out of reach if all its holders were shed at once](shard-whose-holders-are-all-shed-stays-put.md)
 - [A shared primary group was taken for a private one](shared-primary-group-is-taken-for-private.md)
 - [A signal before `attach` makes a short run](a-signal-before-attach-makes-a-short-run.md)
+- [A signal handler could write to a closed descriptor](signal-handler-writes-to-a-closed-descriptor.md)
 - [A signal handler on a later MPI rank could not abandon during finish](abandon-on-a-later-rank-during-finish.md)
 - [A signal handler that raised deadlocked the ranks](raising-signal-handler-deadlocks-ranks.md)
 - [A slab of over 4 GiB aborted its rank at every checkpoint](slab-of-over-4-gib-aborts-its-rank.md)
@@ -203,6 +206,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An ended study did not open while a shard was down](ended-study-does-not-open-with-a-shard-down.md)
 - [An estimate could lie one place outside its bound](estimate-is-one-place-outside-its-bound.md)
 - [An export crashed if its close failed](export-crashes-if-its-close-fails.md)
+- [An export during a failover was refused as "in use"](export-during-a-failover-is-refused.md)
 - [An export for ParaView overwrote the user's HDF5 file](export-overwrites-file-beside-it.md)
 - [An export of nodes without cells crashed](export-of-nodes-without-cells-crashes.md)
 - [An export to `a.xdmf` changed the maps of `a.xmf`](xmf-and-xdmf-share-their-arrays.md)
@@ -331,6 +335,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The rows of a start that had failed could not be corrected](failed-start-fixes-its-rows.md)
 - [The rows of runs that `quorra extend` added could be edited](rows-added-by-extend-can-be-edited.md)
 - [The slower of two starts stopped the study, or replaced it](slower-of-two-starts-stops-the-study.md)
+- [The spare file was not renewed after a disk's fault](spare-file-is-not-renewed-after-a-fault.md)
 - [The status advised a remedy for a full host that was not enough](status-advises-a-second-host-that-cannot-help.md)
 - [The status crashed the leader as a rank with a full disk joined](status-crashes-leader-as-full-rank-joins.md)
 - [The status said "fully replicated" as a second host arrived](fully-replicated-as-second-host-arrives.md)

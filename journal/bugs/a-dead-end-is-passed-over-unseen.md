@@ -4,8 +4,10 @@
 
 **Found by.** Reading the design of dead ends.
 
-**Cause.** The folder was a dead end, and `find` examines a link without following it, which leaves no trace.
+**Cause.** The folder was a dead end, and `find` examines a link without following it, which leaves no trace. Nor does any use on a job's further nodes, if the file system keeps no times of access.
 
-**Still open,** with [two like cases](../job-watcher.md#what-remains). Name the place in the script.
+**Mend.** The job's `find` follows its arguments first. What further nodes could reach unseen is copied, or the job is refused.
 
-**Test.** `test_find_that_starts_at_a_dead_end_misses_no_input`, in `tests/system/test_dead_ends.py`, is expected to fail.
+**Still open** for [other such walks](../work-directories.md#uses-that-leave-no-trace), such as `/usr/bin/find`. Name the place in the script.
+
+**Test.** In `tests/system/test_dead_ends.py`: `test_find_that_starts_at_a_dead_end_misses_no_input`, of which one case is expected to fail, and the two tests after it.

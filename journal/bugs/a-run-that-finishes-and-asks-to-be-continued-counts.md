@@ -6,7 +6,6 @@
 
 **Cause.** `finish` returns the acknowledgment, so the run has counted before there is an exit code.
 
-**Still open.** A finish within one step of a save is refused. After any other, the launcher stops the study and names the run, but cannot take it back.
-To confirm every short run by one more job would catch it, at the price of another wait in the queue for each.
+**Mend.** A short run counts only if it stops [where it had said it would](../runs-of-any-length.md#the-run-must-say-where-it-ends). Any other finish is refused, and if the job has saved, the run is continued.
 
-**Test.** `test_a_run_that_finishes_and_then_asks_to_be_continued_does_not_count`, in `tests/system/test_partial_runs.py`, is expected to fail.
+**Test.** `test_a_run_that_finishes_and_then_asks_to_be_continued_does_not_count` and the next, in `tests/system/test_partial_runs.py`.

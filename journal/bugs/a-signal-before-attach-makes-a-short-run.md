@@ -6,9 +6,7 @@
 
 **Cause.** The library learns of signals by wrapping the solver's handlers, which it first does in `attach`.
 
-**Mend, in part.** The launcher's jobs have [a watcher](../job-watcher.md), which tells `finish` of any signal that was sent to the job. `tests/system/test_job_watcher.py` tries each scheduler.
+**Mend.** [A watcher](../job-watcher.md) came first, but it sees only signals to a launcher's job. Now a short run counts only if it stops
+[where it had said it would](../runs-of-any-length.md#the-run-must-say-where-it-ends), so the signal need not be seen.
 
-**Still open** for a solver that the launcher did not start, and for a signal to the solver's process alone, as from `timeout`. It must come before the first `attach` or `send` that follows
-the setting of the handler. Abandon the run after a signal.
-
-**Test.** `test_nor_is_one_that_was_stopped_before_it_attached`, in `tests/system/test_any_length.py`, is expected to fail.
+**Test.** `test_nor_is_one_that_was_stopped_before_it_attached`, in `tests/system/test_any_length.py`.

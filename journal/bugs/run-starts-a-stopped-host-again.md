@@ -6,7 +6,9 @@
 
 **Cause.** `quorra run` restarts the supervisor of each of its hosts that has not been drained. The stop of one host leaves no order, so it looks like a crash.
 
-**Still open.** The command now warns if it sees that a `quorra run` is going on, and the guide says so too. A mend needs an order in the roster that only a boot takes back.
-Until then, drain the host, or stop `quorra run` first.
+**Fix.** `quorra run` lists its hosts in the roster, with its process, and `quorra down --host` refuses those while that process has the study. A host that joined by itself can still be stopped.
+An order that only a boot takes back would have let the host stay down, but it is new state that every kind of start would have to heed.
 
-**Test.** `test_a_host_that_down_calls_stopped_stays_so_under_a_run`, in `tests/audit/test_known_issues.py`, checks the warning, and is then expected to fail.
+**Cost.** Such a host must be drained instead. Under `quorra view` or `export` of a stopped study, the command only warns.
+
+**Test.** `test_down_stops_no_host_that_the_run_would_start_again`.
