@@ -101,6 +101,8 @@ std::string Leader::waiting_for() const {
         "`quorra server`",
         describe_ranks(ledger, ranks));
   }
+  if (epochs_.recovery().loading() && !attempts_.sealed().empty())
+    return "the ranks to load their shards, before more runs are acknowledged";
   if (epochs_.handoffs_full()) {
     return "late shards to catch up, since no rank has room for more handoffs. server.handoff_disk "
            "says how much each may keep";
