@@ -2,9 +2,10 @@ import contextlib
 import itertools
 import locale
 import os
+import shutil
 import tempfile
 from pathlib import Path
-from typing import Any, Iterator, Mapping
+from typing import Any, Generator, Iterator, Mapping
 
 import pytest
 
@@ -18,11 +19,19 @@ from support.preload import FailingCalls
 from support.slurm import Slurm
 from support.users import can_become_ordinary, ordinary_user
 
+FAILED = pytest.StashKey[bool]()
+
 
 @pytest.hookimpl(tryfirst=True)  # before xdist reads the marks
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Function]) -> None:
     if config.getoption("loadgroup", False):
         arrange(items)
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
+    if (yield).get_result().failed:
+        item.stash[FAILED] = True
 
 
 @pytest.fixture(autouse=True)
@@ -39,6 +48,8 @@ def tmp_path(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Path]:
 
     One that is marked `among_strangers` gets a folder like /tmp. A stranger could not enter
     pytest's own, and would find nothing.
+
+    The files of a test that has not failed are removed. Together they would take 20 GB.
     """
     marks = {mark.name for mark in request.node.iter_markers()}
     if "ordinary" in marks and "as_root" not in marks and can_become_ordinary():
@@ -54,6 +65,8 @@ def tmp_path(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Path]:
         os.umask(umask)
     else:
         yield tmp_path
+        if FAILED not in request.node.stash:
+            shutil.rmtree(tmp_path, ignore_errors=True)
 
 
 @pytest.fixture
