@@ -142,7 +142,7 @@ class Cluster:
         )
         return result
 
-    def up(self, *options: Argument) -> "Cluster":
+    def up(self, *options: Argument) -> Self:
         self.quorra("up", self.study_file, *options)
         return self
 

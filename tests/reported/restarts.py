@@ -1,0 +1,100 @@
+"""What a restart of busy ranks costs. It measures time, so give it to pytest on a quiet machine.
+
+It needs root, and control groups of version 1. Each case takes up to four minutes.
+"""
+
+import contextlib
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+from typing import Any, Iterator
+
+import pytest
+
+from reported.stress_rig import Group, Study, repeating
+from support.cluster import send_signal
+from support.synthetic import Ensemble
+
+RANKS, WARM_UP, BATCH = 8, 120, 200
+ENSEMBLE = Ensemble("normal", cells=32_000, steps=40, seed=3)
+STUDY = {
+    "cells": ENSEMBLE.cells,
+    "steps": ENSEMBLE.steps,
+    "error": 2,
+    "runs": {"count": 4000, "concurrency": 300},
+    "server": {"ranks": RANKS, "threads": 1, "rank_timeout": 60},  # which leaves only shedding
+}
+
+
+@pytest.fixture
+def study(tmp_path: Path) -> Iterator[Study]:
+    """Each of its ranks has 6% of a core."""
+    cores, slowed = sorted(os.sched_getaffinity(0)), set()
+    with contextlib.ExitStack() as stack:
+        groups = [
+            stack.enter_context(Group("cpu", f"rank-{rank}", cfs_quota_us=6000))
+            for rank in range(RANKS)
+        ]
+        study = stack.enter_context(Study(tmp_path, STUDY)).up()
+        assert study.play(ENSEMBLE, WARM_UP, 12).wait(100) == 0
+
+        def slow_down() -> None:
+            for name, pid in study.rank_pids().items():
+                if pid in slowed:
+                    continue
+                slowed.add(pid)
+                rank = int(name.removeprefix("rank-"))
+                groups[rank].add(pid)
+                with contextlib.suppress(OSError):  # on one core, it cannot overdraw its quota
+                    for thread in os.listdir(f"/proc/{pid}/task"):
+                        os.sched_setaffinity(int(thread), {cores[-1 - rank % len(cores)]})
+
+        stack.enter_context(repeating(slow_down, 0.1))
+        yield study
+
+
+def play_batch(study: Study, first: int) -> tuple[float, Any]:
+    load = (f"--first-run={first}", "--seconds=10", "--ranks=4", "--start-interval=0.1")
+    return time.monotonic(), study.play(ENSEMBLE, first + BATCH, 100, *load)
+
+
+def kill_ranks(study: Study, count: int) -> None:
+    for pid in list(study.rank_pids().values())[:count]:
+        send_signal(pid, signal.SIGKILL)
+
+
+def time_a_restart(study: Study) -> float:
+    kill_ranks(study, RANKS)
+    began = last_late = time.monotonic()
+    while time.monotonic() < last_late + 3:  # a shard is shown as late only after a second
+        status = study.brief()
+        if status.get("late_shards") or not status.get("fully_replicated"):
+            last_late = time.monotonic()
+        assert last_late < began + 100, "the ranks did not come back, even with no load"
+        time.sleep(0.25)
+    return last_late - began
+
+
+NO_RECOVERY = pytest.mark.xfail(strict=True, reason="only a restart of most ranks is a recovery")
+
+
+@pytest.mark.timeout(600)
+@pytest.mark.parametrize("killed", [RANKS, pytest.param(RANKS // 2, marks=NO_RECOVERY)])
+def test_a_restart_under_load_costs_at_most_three_without(study: Study, killed: int) -> None:
+    began, solvers = play_batch(study, WARM_UP)
+    assert solvers.wait(150) == 0
+    calm = time.monotonic() - began
+    restart = time_a_restart(study)
+
+    began, solvers = play_batch(study, WARM_UP + BATCH)
+    time.sleep(15)
+    shed_before = study.in_logs("will give up its shards")
+    kill_ranks(study, killed)
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        solvers.wait(began + calm + 3 * restart - time.monotonic())
+    print(f"{time.monotonic() - began:.0f} s, for {calm:.0f}; a restart alone takes {restart:.0f}")
+    assert solvers.poll() == 0
+    assert study.in_logs("will give up its shards") == shed_before
+    assert sorted(study.check(ENSEMBLE)) == list(range(WARM_UP + 2 * BATCH))
