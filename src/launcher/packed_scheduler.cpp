@@ -145,6 +145,7 @@ std::optional<StartRefused> PackedScheduler::obstacle() const {
 bool PackedScheduler::give_way(JobId id, const study::FinishNotice& notice) {
   Step& step = steps_.at(id);
   if (step.phase != Step::Phase::kComputing) return false;
+  if (config_.gpus.slots() != SIZE_MAX) return false;  // the next run would find cores, but no GPU
   for (const auto& [node, ranks] : step.placement) {
     if (waiting_ranks_[node] + ranks > notice.spare_ranks) return false;
   }

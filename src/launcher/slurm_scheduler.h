@@ -72,7 +72,7 @@ struct ListedJob {
   std::string cluster;
 };
 
-// Leaves out the lines that are not of one of our jobs, such as warnings.
+// Leaves out the lines that cannot be read as one of our jobs, such as warnings.
 std::vector<ListedJob> read_squeue(const std::string& output);
 
 // Whether this process is in a Slurm job that has been given notice.

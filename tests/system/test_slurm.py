@@ -137,3 +137,16 @@ def test_servers_spread_over_an_allocation_and_the_study_resumes_in_the_next(
     assert manifest_of(cluster) == [0, 1, 2, 3]
     assert "of their time computing" in " ".join((cluster.dir / "report.txt").read_text().split())
     assert attempts_started(cluster) == [(0, 1), (1, 1), (2, 1), (2, 2), (3, 1), (3, 2)]
+
+
+@pytest.mark.parametrize("export", ["NONE", "KEPT"])
+def test_a_job_that_is_kept_from_the_users_variables_still_has_its_own(
+    make_study: MakeStudy, export: str
+) -> None:
+    cluster = make_study(count=2, slurm={"options": [f"--export={export}"]})
+    cluster.environment |= {"KEPT": "1", "OTHER": "1"}
+    cluster.revise({"runs": {"environment": {"PYTHONPATH": cluster.environment["PYTHONPATH"]}}})
+    seen = "[name for name in ('KEPT', 'OTHER') if name in os.environ]"
+    script_solver(cluster, f"assert {seen} == {['KEPT'][: export == 'KEPT']}")
+    cluster.run()
+    assert manifest_of(cluster) == [0, 1]

@@ -83,5 +83,43 @@ TEST_F(SlurmJobs, ThoseThatWereStruckDownWhileThereWasNoLauncherAreFoundBlameles
   EXPECT_THAT(blameless, testing::ElementsAre(1, 2, 3));
 }
 
+TEST(Squeue, EveryReleasesFormOfAnExitCodeIsRead) {
+  const std::map<std::string, int> forms = {{"0", 0},     {"768", 768}, {"9", 9}, {"0:0", 0},
+                                            {"3:0", 768}, {"0:9", 9},   {"", 0}};
+  for (const auto& [form, wait_status] : forms) {
+    const auto jobs =
+        read_squeue("11   FAILED   " + form + "  run:7:attempt:2  0:05 N/A|a|None|c|");
+    ASSERT_EQ(jobs.size(), 1) << form;
+    EXPECT_EQ(jobs[0].id, JobId(7, 2));
+    EXPECT_EQ(jobs[0].wait_status, wait_status) << form;
+    EXPECT_EQ(jobs[0].cluster, "c");
+  }
+}
+
+TEST_F(SlurmJobs, ALineThatCannotBeReadIsReportedAndIsNoJobsEnd) {
+  add_tool("sbatch", "echo 11");
+  add_tool("squeue", "echo '11 in a form that is yet to come'");
+  SlurmScheduler scheduler("timeline", {.poll_interval = {}});
+  start(scheduler, {1, 1});
+  EXPECT_EQ(scheduler.poll()->at({1, 1}).state, JobStatus::State::kQueued);
+  ASSERT_TRUE(scheduler.obstacle());
+  EXPECT_THAT(scheduler.obstacle()->what(), testing::HasSubstr("yet to come"));
+
+  add_tool("squeue", "echo '112 is another job'");
+  EXPECT_EQ(scheduler.poll()->at({1, 1}).state, JobStatus::State::kEnded);
+}
+
+TEST_F(SlurmJobs, OneThatCanNeverStartIsALastingObstacle) {
+  const std::map<std::string, bool> reasons = {
+      {"QOSMinCpuNotSatisfied", true},  {"QOSMaxMemoryPerNode", true}, {"AccountNotAllowed", true},
+      {"QOSMaxCpuPerUserLimit", false}, {"AssocGrpCpuLimit", false},   {"Priority", false}};
+  for (const auto& [reason, is_lasting] : reasons) {
+    add_tool("squeue", "echo '11 PENDING 0:0 run:1:attempt:1 0:00 N/A||" + reason + "|c|'");
+    SlurmScheduler scheduler("timeline", {});
+    scheduler.poll();
+    EXPECT_EQ(scheduler.obstacle() && scheduler.obstacle()->lasting, is_lasting) << reason;
+  }
+}
+
 }  // namespace
 }  // namespace quorra::launcher
