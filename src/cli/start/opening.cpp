@@ -1,16 +1,13 @@
 #include "cli/start/opening.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include "cli/start/scout.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/host_config.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
-#include "study/config/revision.h"
 #include "study/config/study_file.h"
-#include "study/config/withheld_columns.h"
 #include "study/directory/high_water_mark.h"
 #include "study/directory/trust.h"
 #include "study/mesh/measuring.h"
@@ -22,35 +19,6 @@ namespace quorra::cli {
 namespace {
 
 namespace fs = std::filesystem;
-
-// A study that has begun must start without its mesh's file, which this host may not have.
-std::optional<study::MeshFingerprint> take_mesh(const study::StudyDirectory& directory,
-                                                const study::PlaceSpec& place,
-                                                const std::optional<study::MeshFingerprint>& last) {
-  if (!place.mesh) return std::nullopt;
-  // A study that is resumed from its directory, as for an export, keeps its mesh.
-  if (last && !place.mesh->fingerprint.empty()) return last;
-  try {
-    const study::MeshFingerprint fingerprint = study::fingerprint_of(*place.mesh, place.cells);
-    if (!place.mesh->is_grid())
-      directory.store_mesh(*study::mesh_as_vtu(*place.mesh, place.cells), fingerprint);
-    return fingerprint;
-  } catch (const UserError& error) {
-    spdlog::warn("{}\n  Until then, the study keeps the mesh as it last was.", error.what());
-    return last;
-  }
-}
-
-void take_measures(const study::StudyDirectory& directory, study::PlaceSpec place, uint32_t index,
-                   const std::optional<study::MeshFingerprint>& mesh) try {
-  for (const std::string& name : study::measures_used(directory.layout(), index)) {
-    place.mesh = directory.recorded_mesh(place.mesh.value(), mesh);
-    const study::CellMeasure measure = study::measure_cells(place, name);
-    study::store_measure(directory, mesh.value(), name, measure);
-  }
-} catch (const UserError& error) {
-  spdlog::warn("{}\n  Runs that start from this directory may be refused.", error.what());
-}
 
 void check_vacant(const fs::path& path, const study::Study& study) {
   if (is_there(path / study::Entry::kNodes) || is_there(path / study::Entry::kRoster)) {
@@ -222,38 +190,16 @@ void borrow_to_read(cluster::Roster& roster, const HostStart& start) {
   if (!start.decision.was_up) cluster::borrow_nodes(roster, here, start.decision.running);
 }
 
-// Coordinators that ask different ones would each be elected.
-void check_same_etcd(const study::ServerSpec& before, const study::ServerSpec& now) {
-  if (before.etcd == now.etcd ||
-      std::ranges::find_first_of(before.etcd, now.etcd) != before.etcd.end())
-    return;
-  throw UserError(
-      "server.etcd has changed, while the servers are up with the old etcd.\n  Nothing was "
-      "changed. Stop them with `quorra down`, and give this command again.");
-}
-
 }  // namespace
 
 bool is_first_start(const cluster::Roster& roster) {
   return !roster.start_keys() && !roster.definition_of_format_7();
 }
 
-void check_same_study(const study::StudyDirectory& directory, const cluster::Roster& roster,
-                      const study::Study& study, bool servers_run) {
-  if (servers_run) check_same_etcd(cluster::start_keys(roster).server, study.server);
-  const std::optional<study::Cache> cache = cluster::cached_definition(roster);
-  if (!cache) return study::check_fits(study, directory.layout(), directory.path());
-  if (study::digest_of(cache->definition) == study::digest_of(study)) return;
-  const study::Study before = study::study_of(cache->definition, directory);
-  study::check_revision(before, study, directory.layout(), cache->mark.runs, directory.path());
-  study::check_columns_were_withheld(before, study, directory.path());
-}
-
 study::StudyDirectory open_or_create(const fs::path& path, const study::Study& study,
                                      const HostOptions& host_options) {
   if (study::StudyDirectory::holds_study(path)) {
     const study::StudyDirectory directory(path);
-    check_same_study(directory, cluster::Roster(directory), study, false);
     study::check_run_count(directory.layout(), study.runs.count);
     return directory;
   }
@@ -314,28 +260,6 @@ Assignment assign_nodes(const study::Study& study, const HostOptions& host_optio
   });
   host_configs.insert(host_configs.begin(), here);
   return {std::move(roster), std::move(host_configs)};
-}
-
-study::Proposal store_study(study::StudyDirectory& directory, const cluster::Roster& roster,
-                            const study::Study& study, bool is_unedited) {
-  directory.revise(study);
-  std::optional<study::Cache> cache = cluster::cached_definition(roster);
-  const std::optional<study::Proposal> pending = study::read_proposal(directory.path());
-  study::Definition file{study.text, study.table_text, {}, study.source_times};
-  if (pending || cache) file.meshes = (pending ? pending->definition : cache->definition).meshes;
-  file.meshes.resize(study.places.size());
-  for (size_t place = 0; place < file.meshes.size(); ++place) {
-    file.meshes[place] = take_mesh(directory, study.places[place], file.meshes[place]);
-    take_measures(directory, study.places[place], place, file.meshes[place]);
-  }
-  if (is_first_start(roster) && cache && cache->mark.revision == 0)
-    directory.store(cache.emplace(study::Cache{file}));
-  const bool is_an_edit = pending || !cache || cache->definition != file;
-  study::Proposal proposal =
-      study::proposal_for(std::move(file), study.runs.concurrency, cache, pending);
-  if (is_unedited) proposal.edits = {study::digest_of(study)};
-  is_an_edit ? directory.store(proposal) : directory.renew_mesh_fingerprints();
-  return proposal;
 }
 
 void check_room(const study::StudyDirectory& directory, const cluster::Roster& roster,

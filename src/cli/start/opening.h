@@ -24,11 +24,6 @@ struct HostOptions {
 // Whether no command has yet dealt out the nodes.
 bool is_first_start(const cluster::Roster& roster);
 
-// Refuses a study file that would change what is fixed, or any run's parameters, as far as this
-// directory can tell. The ledger has the last word.
-void check_same_study(const study::StudyDirectory& directory, const cluster::Roster& roster,
-                      const study::Study& study, bool servers_run);
-
 // Creates the study, unless it cannot fit; or checks that the directory holds this very study.
 // Call it within take_turn().
 study::StudyDirectory open_or_create(const std::filesystem::path& path, const study::Study& study,
@@ -47,11 +42,6 @@ struct Assignment {
 // only borrows what it needs.
 Assignment assign_nodes(const study::Study& study, const HostOptions& host_options,
                         Request::Command command, const HostStart& start);
-
-// What the study file asks of the ledger. This stores its meshes, and the proposal if it is an
-// edit. A file that `is_unedited` may replace no other.
-study::Proposal store_study(study::StudyDirectory& directory, const cluster::Roster& roster,
-                            const study::Study& study, bool is_unedited);
 
 // Refuses if the host, which is this machine, cannot hold its ranks and `more`. Warns if it has too
 // few descriptors for them.

@@ -5,8 +5,6 @@
 #include <thread>
 
 #include "api/client/access.h"
-#include "api/client/definition.h"
-#include "cli/operate/definition.h"
 #include "cli/operate/stopping.h"
 #include "cli/operate/turn.h"
 #include "cluster/roster/assignment.h"
@@ -15,7 +13,6 @@
 #include "launcher/templates.h"
 #include "platform/os/files.h"
 #include "study/config/resumed_study.h"
-#include "study/config/revision.h"
 #include "study/config/study_file.h"
 
 namespace quorra::cli {
@@ -98,7 +95,8 @@ bool reader_should_give_way(const cluster::Roster& roster) {
 
 StartedStudy::StartedStudy(const fs::path& study_file, const fs::path& path,
                            const HostOptions& host_options, Request::Command command)
-    : study_(study::read_study_to_start(study_file, path)),
+    : study_file_(study_file),
+      study_(study::read_study_to_start(study_file, path)),
       awaits_others_(host_options.ranks.has_value()) {
   if (command == Request::Command::kRun && study_.runs.command.empty()) {
     throw UserError(
@@ -139,21 +137,13 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   host_config_ = start.host_config;
   hosts_at_first_ =
       start.roster.hosts_recorded_before(std::chrono::system_clock::time_point::max());
-  // Again, now that the other hosts have been heard.
-  const bool keeps_keys = !reading_ && look_for_edits(start);
-  if (!reading_)
-    check_same_study(*directory_, start.roster, study_, !decision.running.empty() && !keeps_keys);
-  const cluster::StartKeys keys = cluster::start_keys(start.roster);
-  if (reading_) study_.runs.count = keys.runs;
-  if (keeps_keys) study_.server = keys.server;
-  if (!is_first_start(start.roster) &&
-      study::fewest_replicas(study_.server) > keys.server.replicas) {
-    fmt::print(stderr,
-               "If you have raised replicas before, and did not lower it again, the study's disks "
-               "have gone back.\n");
+  if (reading_) {
+    study_.runs.count = cluster::start_keys(start.roster).runs;
+  } else {
+    edit_.emplace(*directory_, study_file_, study_, start);
   }
   Assignment assignment = assign_nodes(study_, host_options, command, start);
-  if (reading_ ? is_first_start(start.roster) : !keeps_keys)
+  if (reading_ ? is_first_start(start.roster) : edit_->sets_start_keys())
     assignment.roster.set(cluster::StartKeys::of(study_));
   const bool stays_up = command == Request::Command::kUp;
   cluster::stop_processes(start.roster, {cluster::kLauncherName});
@@ -172,11 +162,7 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
     roster.set_kept_hosts(ProcessId::own(), hosts);
   }
   if (decision.was_up && !new_host_) new_host_.emplace(*directory_, roster, host_config_.host);
-  if (!reading_) {
-    if (heard_ && heard_ != study::read_cache(directory_->path())) directory_->store(*heard_);
-    proposal_ = store_study(*directory_, roster, study_, is_unedited_);
-    is_an_edit_ = study::has_proposal(directory_->path());
-  }
+  if (edit_) edit_->store(roster);
   roster.store(assignment.roster);
   may_borrow_ = !reading_ && (!decision.was_up || decision.running.empty()) &&
                 host_options.hosts.empty() && !awaits_others_;
@@ -197,35 +183,6 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   supervisors_->await_newborns();
   WriteGuard::check();
   stop_at_end_ = !decision.was_up;
-}
-
-// An edit starts from what the ledger has now, if a leader can say. But a file that is as this
-// directory last had it, on a host that has been away, is no edit, and must not undo another's.
-// Returns whether the roster shows that the ledger will refuse the file. Its keys must then wait
-// too, since a refusal brings back no rank that was drained.
-bool StartedStudy::look_for_edits(const HostStart& start) {
-  const std::optional<study::Cache> cache = study::read_cache(directory_->path());
-  const std::optional<study::Proposal> pending = study::read_proposal(directory_->path());
-  const auto proposal_after = [&](const std::optional<study::Cache>& seen) {
-    return study::proposal_for({study_.text, study_.table_text}, 0, seen, pending);
-  };
-  is_unedited_ = proposal_after(cache).edits == std::vector{study::digest_of(study_)} &&
-                 !start.decision.running.contains(host_config_.host);
-  if (!is_unedited_ && !start.decision.running.empty()) {
-    try {
-      api::ApiClient api(api::api_access(*directory_), 0ms, [] { return true; });
-      heard_ = api::fetch_definition(api, cache);
-    } catch (const api::ApiError&) {
-      // The ledger tells later whether the edit was stale.
-    }
-  }
-  const std::optional<study::Definition> unrecorded = start.roster.definition_of_format_7();
-  const std::string latest = unrecorded ? study::digest_of(*unrecorded) : start.roster.revision();
-  if (heard_ || latest.empty()) return false;
-  if (is_unedited_) return latest != study::digest_of(study_);
-  // Without the new etcd there might never be a ledger to ask.
-  return study::is_stale(proposal_after(cluster::cached_definition(start.roster)), latest) &&
-         study_.server.etcd == cluster::start_keys(start.roster).server.etcd;
 }
 
 void StartedStudy::take_run_lock(const cluster::Roster& roster) {
@@ -282,18 +239,12 @@ bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {
   if (new_host_) new_host_->dismiss();
   if (reading_) return true;
   settle_model();
-  apply_changes();
-  return !is_an_edit_ ||
+  return !edit_->settle(*roster_, run_lock_ != nullptr) ||
          supervisors_->wait_until_ready(timeout);  // for the copies that it asks for
 }
 
 void StartedStudy::leave_up() {
-  try {
-    // Even a file that is no edit may ask for more than the ledger has, as after a restore.
-    if (proposal_ && !is_an_edit_) directory_->store(*proposal_);
-  } catch (const FileError& error) {
-    if (!lacks_room(error.code())) throw;
-  }
+  if (edit_) edit_->leave_waiting();
   stop_at_end_ = false;
   if (new_host_) new_host_->dismiss();
 }
@@ -316,25 +267,8 @@ void StartedStudy::borrow_from_absent_hosts() try {
 }
 
 void StartedStudy::settle_model() try { model_->settle(*directory_); } catch (const UserError&) {
-  directory_->withdraw(*proposal_);  // or the rest of the edit would be applied later
+  edit_->withdraw();  // or the rest of the edit would be applied later
   throw;
-}
-
-void StartedStudy::apply_changes() try {
-  api::ApiClient api(api::api_access(*directory_));
-  settle(api, *roster_, *proposal_);
-  proposal_.reset();
-} catch (const api::ApiError& error) {
-  if (error.status != api::kStaleProposal) throw;
-  proposal_.reset();
-  const bool goes_on = is_unedited_ && !run_lock_;
-  const std::string message = fmt::format(
-      "the study has been started with another study file or table, which this command had not "
-      "seen.\n  {} Compare yours with those in {}. To use yours all the same, give this command "
-      "again.",
-      goes_on ? "The servers go by those." : "No run was launched.", directory_->path().string());
-  if (!goes_on) throw UserError(message);
-  fmt::print(stderr, "warning: {}\n", message);
 }
 
 std::unique_ptr<StartedStudy> start_if_stopped(const study::StudyDirectory& directory) {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "cli/operate/supervisors.h"
+#include "cli/start/edit.h"
 #include "cli/start/host_start.h"
 #include "cli/start/model_check.h"
 #include "cli/start/opening.h"
@@ -39,11 +40,10 @@ class StartedStudy {
                      Request::Command command);
   void take_run_lock(const cluster::Roster& roster);
   void borrow_from_absent_hosts();
-  bool look_for_edits(const HostStart& start);
   void settle_model();
-  void apply_changes();
   std::optional<cluster::ServerMode> mode_of_the_others();
 
+  std::filesystem::path study_file_;
   study::Study study_;
   bool awaits_others_;
   std::optional<ModelCheck> model_;
@@ -57,10 +57,7 @@ class StartedStudy {
   std::set<std::string> hosts_at_first_;
   // That of another host's `quorra run`, which may only be cut off from here.
   std::optional<cluster::ServerMode> displaced_mode_;
-  std::optional<study::Proposal> proposal_;  // until the ledger has judged it
-  std::optional<study::Cache> heard_;        // from a leader, at the start
-  bool is_an_edit_ = false;                  // so that the proposal has been stored
-  bool is_unedited_ = false;                 // since this directory last heard from the ledger
+  std::optional<Edit> edit_;  // unless the study is only read
   bool stop_at_end_ = false;
   bool may_borrow_ = false;
   bool reading_ = false;

@@ -1,0 +1,166 @@
+#include "cli/start/edit.h"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "api/client/definition.h"
+#include "cli/operate/definition.h"
+#include "cli/start/opening.h"
+#include "platform/os/files.h"
+#include "study/config/revision.h"
+#include "study/config/study_file.h"
+#include "study/config/withheld_columns.h"
+#include "study/mesh/measuring.h"
+#include "study/mesh/solver_file.h"
+#include "study/mesh/study_fingerprint.h"
+
+namespace quorra::cli {
+namespace {
+
+// A study that has begun must start without its mesh's file, which this host may not have.
+std::optional<study::MeshFingerprint> take_mesh(const study::StudyDirectory& directory,
+                                                const study::PlaceSpec& place,
+                                                const std::optional<study::MeshFingerprint>& last) {
+  if (!place.mesh) return std::nullopt;
+  // A study that is resumed from its directory, as for an export, keeps its mesh.
+  if (last && !place.mesh->fingerprint.empty()) return last;
+  try {
+    const study::MeshFingerprint fingerprint = study::fingerprint_of(*place.mesh, place.cells);
+    if (!place.mesh->is_grid())
+      directory.store_mesh(*study::mesh_as_vtu(*place.mesh, place.cells), fingerprint);
+    return fingerprint;
+  } catch (const UserError& error) {
+    spdlog::warn("{}\n  Until then, the study keeps the mesh as it last was.", error.what());
+    return last;
+  }
+}
+
+void take_measures(const study::StudyDirectory& directory, study::PlaceSpec place, uint32_t index,
+                   const std::optional<study::MeshFingerprint>& mesh) try {
+  for (const std::string& name : study::measures_used(directory.layout(), index)) {
+    place.mesh = directory.recorded_mesh(place.mesh.value(), mesh);
+    const study::CellMeasure measure = study::measure_cells(place, name);
+    study::store_measure(directory, mesh.value(), name, measure);
+  }
+} catch (const UserError& error) {
+  spdlog::warn("{}\n  Runs that start from this directory may be refused.", error.what());
+}
+
+// Coordinators that ask different ones would each be elected.
+void check_same_etcd(const study::ServerSpec& before, const study::ServerSpec& now) {
+  if (before.etcd == now.etcd ||
+      std::ranges::find_first_of(before.etcd, now.etcd) != before.etcd.end())
+    return;
+  throw UserError(
+      "server.etcd has changed, while the servers are up with the old etcd.\n  Nothing was "
+      "changed. Stop them with `quorra down`, and give this command again.");
+}
+
+// As far as this directory can tell. The ledger has the last word.
+void check_same_study(const study::StudyDirectory& directory, const cluster::Roster& roster,
+                      const study::Study& study, bool servers_run) {
+  if (servers_run) check_same_etcd(cluster::start_keys(roster).server, study.server);
+  const std::optional<study::Cache> cache = cluster::cached_definition(roster);
+  if (!cache) return study::check_fits(study, directory.layout(), directory.path());
+  if (study::digest_of(cache->definition) == study::digest_of(study)) return;
+  const study::Study before = study::study_of(cache->definition, directory);
+  study::check_revision(before, study, directory.layout(), cache->mark.runs, directory.path());
+  study::check_columns_were_withheld(before, study, directory.path());
+}
+
+}  // namespace
+
+Edit::Edit(study::StudyDirectory& directory, std::filesystem::path file, study::Study& study,
+           const HostStart& start)
+    : directory_(directory), file_(std::move(file)), study_(study) {
+  keeps_keys_ = look_for_edits(start);
+  // Again, now that the other hosts have been heard.
+  check_same_study(directory, start.roster, study, !start.decision.running.empty() && !keeps_keys_);
+  const cluster::StartKeys keys = cluster::start_keys(start.roster);
+  if (keeps_keys_) study.server = keys.server;
+  if (!is_first_start(start.roster) &&
+      study::fewest_replicas(study.server) > keys.server.replicas) {
+    fmt::print(stderr,
+               "If you have raised replicas before, and did not lower it again, the study's disks "
+               "have gone back.\n");
+  }
+}
+
+// An edit starts from what the ledger has now, if a leader can say. But a file that is as this
+// directory last had it, on a host that has been away, is no edit, and must not undo another's.
+// Returns whether the roster shows that the ledger will refuse the file. Its keys must then wait
+// too, since a refusal brings back no rank that was drained.
+bool Edit::look_for_edits(const HostStart& start) {
+  const std::optional<study::Cache> cache = study::read_cache(directory_.path());
+  const std::optional<study::Proposal> pending = study::read_proposal(directory_.path());
+  const auto proposal_after = [&](const std::optional<study::Cache>& seen) {
+    return study::proposal_for({study_.text, study_.table_text}, 0, seen, pending);
+  };
+  is_unedited_ = proposal_after(cache).edits == std::vector{study::digest_of(study_)} &&
+                 !start.decision.running.contains(start.host_config.host);
+  if (!is_unedited_ && !start.decision.running.empty()) {
+    try {
+      api::ApiClient api(api::api_access(directory_), 0ms, [] { return true; });
+      heard_ = api::fetch_definition(api, cache);
+    } catch (const api::ApiError&) {
+      // The ledger tells later whether the edit was stale.
+    }
+  }
+  const std::optional<study::Definition> unrecorded = start.roster.definition_of_format_7();
+  const std::string latest = unrecorded ? study::digest_of(*unrecorded) : start.roster.revision();
+  if (heard_ || latest.empty()) return false;
+  if (is_unedited_) return latest != study::digest_of(study_);
+  // Without the new etcd there might never be a ledger to ask.
+  return study::is_stale(proposal_after(cluster::cached_definition(start.roster)), latest) &&
+         study_.server.etcd == cluster::start_keys(start.roster).server.etcd;
+}
+
+void Edit::store(const cluster::Roster& roster) {
+  if (heard_ && heard_ != study::read_cache(directory_.path())) directory_.store(*heard_);
+  directory_.revise(study_);
+  std::optional<study::Cache> cache = cluster::cached_definition(roster);
+  const std::optional<study::Proposal> pending = study::read_proposal(directory_.path());
+  study::Definition file{study_.text, study_.table_text, {}, study_.source_times};
+  if (pending || cache) file.meshes = (pending ? pending->definition : cache->definition).meshes;
+  file.meshes.resize(study_.places.size());
+  for (size_t place = 0; place < file.meshes.size(); ++place) {
+    file.meshes[place] = take_mesh(directory_, study_.places[place], file.meshes[place]);
+    take_measures(directory_, study_.places[place], place, file.meshes[place]);
+  }
+  if (is_first_start(roster) && cache && cache->mark.revision == 0)
+    directory_.store(cache.emplace(study::Cache{file}));
+  is_an_edit_ = pending || !cache || cache->definition != file;
+  proposal_ = study::proposal_for(std::move(file), study_.runs.concurrency, cache, pending);
+  if (is_unedited_) proposal_->edits = {study::digest_of(study_)};
+  is_an_edit_ ? directory_.store(*proposal_) : directory_.renew_mesh_fingerprints();
+}
+
+bool Edit::settle(cluster::Roster& roster, bool launches) try {
+  api::ApiClient api(api::api_access(directory_));
+  cli::settle(api, roster, *proposal_);
+  proposal_.reset();
+  return is_an_edit_;
+} catch (const api::ApiError& error) {
+  if (error.status != api::kStaleProposal) throw;
+  proposal_.reset();
+  const bool goes_on = is_unedited_ && !launches;
+  const std::string message = fmt::format(
+      "the study has been started with another study file or table, which this command had not "
+      "seen.\n  {} Compare yours with those in {}. To use yours all the same, give this command "
+      "again.",
+      goes_on ? "The servers go by those." : "No run was launched.", directory_.path().string());
+  if (!goes_on) throw UserError(message);
+  fmt::print(stderr, "warning: {}\n", message);
+  return is_an_edit_;
+}
+
+void Edit::leave_waiting() try {
+  // Even a file that is no edit may ask for more than the ledger has, as after a restore.
+  if (proposal_ && !is_an_edit_) directory_.store(*proposal_);
+} catch (const FileError& error) {
+  if (!lacks_room(error.code())) throw;
+}
+
+void Edit::withdraw() { directory_.withdraw(*proposal_); }
+
+}  // namespace quorra::cli
