@@ -9,7 +9,7 @@ Two wrong answers had one cause: the library learns of a job's doings too late, 
 
 ## The design
 
-The launcher starts the command under `quorra --watch-job` if runs may end early. It does so too if there are dead ends, unless the scheduler is local and the file system records their use.
+The launcher starts the command under `quorra --watch-job` if there are dead ends, unless the scheduler is local and the file system records their use.
 The launcher's own mount says nothing of a compute node's.
 
 **Tripwires.** Each dead end leads through a second link, in a private folder of `/dev/shm`, which the watcher lays before the command starts. `finish`, and the watcher when the command ends, copy the fact of a use to the first link
@@ -24,7 +24,7 @@ removes them, with any that a killed watcher left. If the first rank finds neith
 | A shell as the parent | It passes on no signal while it waits, and its background commands ignore SIGINT. |
 | **A process of ours as the parent** | Chosen. `quorra` must now run on the compute nodes. |
 
-**Signals.** The watcher blocks them all. It writes a mark in the work directory before it takes one that means stop, and `finish` looks first at what waits in the watcher, then for the mark. So a slow watcher loses no race.
+**Signals.** The watcher blocks them all. It once left a mark for `finish` when one meant stop, but [short runs no longer depend on signals](runs-of-any-length.md#no-signal-is-watched).
 A signal for the watcher alone, as from `--signal=B:USR1`, must be passed on. One for the whole job must not be, since a second makes `mpirun` kill its ranks. A second process tells them apart: it passes on
 what it does not get itself within 0.2 s.
 
@@ -42,8 +42,6 @@ No NFS or Lustre was tried, only `noatime` mounts. In none of these cases is any
 - [A use that leaves no trace](work-directories.md#uses-that-leave-no-trace).
 - A step that is killed outright, as by `MPI_Abort`, records nothing. Its run fails with "Not a directory" until the script names the place.
 - On a node without a watcher, a stranger who has read the folder's name on another node could make it. That would feed only a run which uses a place that nothing names.
-- **A signal that no watcher gets,** before the library has seen the handler. The kernel keeps no record of a signal that was handled, so only a tracer, or a replacement for `sigaction`, could know. The first shuts out debuggers.
-  The second needs `LD_PRELOAD` for Python, which a solver started by hand does not have. To the library, such a solver is one that stopped by its own clock and said that it had ended well.
 
 ## Where the mirror lies
 

@@ -35,11 +35,9 @@ A solver that caught SIGTERM, as at a time limit, left its loop and called `fini
 | State each run's end beforehand | A run that ends when the water has drained does not know it. |
 | Refuse short runs from a process that has a handler | PETSc, Intel's Fortran and Python all have one. |
 | Let the launcher judge | The servers acknowledge a run before any scheduler has been asked, and there may be no launcher. |
-| **Wrap the solver's handlers** | Chosen, only for studies with `after_end`. A short run is refused if any MPI rank was told to stop. A whole one counts. |
+| Wrap the solver's handlers | Chosen at first, and [since removed](#no-signal-is-watched). Only for studies with `after_end`. A short run is refused if any MPI rank was told to stop. A whole one counts. |
 
-Each send looks for new handlers, by seven system calls. From Python, a send of 2,000 cells took 7.3 to 7.5 µs with `after_end`, and 4.5 to 5.0 without (medians of 20,000, in three alternating pairs).
-Each handler has its own wrapper, since a single one would call itself for ever through a solver that chains to
-the handler that it found. A signal before `attach` is seen only by [the job's watcher](job-watcher.md).
+Each send looked for new handlers, by seven system calls. From Python, a send of 2,000 cells took 7.3 to 7.5 µs with `after_end`, and 4.5 to 5.0 without (medians of 20,000, in three alternating pairs).
 
 Three more wrong runs counted, and are now refused: a field that was sent by time and stopped maps before the others; a short run of files without times that lacked
 a middle one; and NaN in the feed's `where(h > 0.01, h, 0)`, which became dry land.
@@ -66,9 +64,26 @@ since it judges the values that it is about to send. A run that goes on past its
 The feed learns of a good end only after its last send, from `--ended`. It and the OpenFOAM object have their own evidence, and use `quorra_declare_ended`.
 
 What is left is a solver that gives a false end, or writes the text of `--ended` when it was cut short. Up to the acknowledgment, its calls are those of a true short run, so no design in which `finish` acknowledges can refuse
-only one of them. Signals are still watched, since a solver may answer one by lowering its last step. A continue code after such a run still stops the study.
+only one of them. A continue code after such a run still stops the study.
 
 `ends_at` took 0.1 µs from C++ and Fortran, and 1.4 to 2.0 µs from Python, on 2,000 and on 4,000,000 cells (means of 20,000 calls in one process, one trial each, on a busy machine).
+
+## No signal is watched
+
+The wrappers were at first kept beside `ends_at`, in case a solver answered a signal by lowering its end. They could not keep that promise: they missed `sigtimedwait`, a handler that is in place only
+while the solver computes, and one signal in 150 under Python with MPI. They also refused sound runs, such as one that takes USR1 as an order to write a checkpoint, and goes on to its end.
+So the wrappers, the marks in the work directory and the watcher's part are gone, and the library imports no `sigaction`.
+
+That has one cost. A script may trap the job's signal, stop its solver gracefully, and then start the feed. If that solver writes the text of `--ended` all the same, the run counts, where the watcher's mark refused it.
+The same solver always counted if a stop file or its own clock had stopped it. The text should name the run's end, such as its last time.
+
+[A seeded test](../tests/system/test_cut_runs.py) stops solvers in four languages. Working out its cases showed three more ways for a cut run to count:
+
+| The cut run | The rule |
+|---|---|
+| It stopped between two fields' sends of its last time. | A field that was sent at each of the named field's other times must have the last. |
+| It was far shorter than a step, so any stop was within a thousandth of a step of its end. | It may also miss its end by at most a thousandth of its own length. |
+| It lacked steps of a field that cannot be compared with the named one. | Each field has its own end, and such a field must be given one. |
 
 ## Wrong guesses
 
@@ -102,4 +117,3 @@ A run's progress is its count of sends, so one that sends by time [shows 100% to
 
 A tester who had not written it moved the end across resumes, let MPI ranks disagree on it, sent by time to derived fields alone, and stopped a fed solver gracefully. Those held.
 But a run that named a step of a coarse field counted wherever its finer fields stopped before the next such step. No short field may now go beyond the named step's time.
-Fields whose times cannot be compared are still taken at the solver's word.

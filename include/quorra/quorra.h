@@ -5,8 +5,7 @@
  * A call marked "collective" is made by every rank of the run, and returns the same status and
  * message on all of them. After any status but QUORRA_OK the attempt is over, and further calls
  * repeat that status without communicating. A handle belongs to one thread at a time; different
- * handles are independent. The library never exits or throws. It touches signal handlers only if a
- * field has `after_end`: it then wraps the solver's own, to learn whether it was told to stop.
+ * handles are independent. The library never exits, throws or touches a signal handler.
  *
  * An attempt belongs to the process that attached. In a forked child, an inherited handle holds no
  * connection: send and finish return QUORRA_BAD_INPUT, abandon and detach do nothing, and the
@@ -168,12 +167,12 @@ QUORRA_API quorra_status quorra_resume(quorra_run* run, int64_t checkpoint, cons
 
 /* Collective. Says where a run that may be shorter than the study ends: `last` is the field's last
  * step or, if that is sent by time, the time that only its last send reaches. Call it before that
- * send, and again if the end moves. Never move it to where a job merely has to stop. */
+ * send, and again if the end moves. Never move it to where a job merely has to stop. One field
+ * speaks for all whose times or steps can be compared with its own. */
 QUORRA_API quorra_status quorra_ends_at(quorra_run* run, const char* field, double last);
 
 /* Collective. Says that the run has ended well, and waits for the acknowledgment. Call it after the
- * last step or time of every field; or where quorra_ends_at said, if the fields have `after_end`,
- * and no signal has told the solver to stop.
+ * last step or time of every field; or where quorra_ends_at said, if the fields have `after_end`.
  * QUORRA_OK: every cell reflects this run exactly once, from now on. */
 QUORRA_API quorra_status quorra_finish(quorra_run* run);
 

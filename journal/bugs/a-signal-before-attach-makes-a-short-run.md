@@ -9,4 +9,4 @@
 **Mend.** [A watcher](../job-watcher.md) came first, but it sees only signals to a launcher's job. Now a short run counts only if it stops
 [where it had said it would](../runs-of-any-length.md#the-run-must-say-where-it-ends), so the signal need not be seen.
 
-**Test.** `test_nor_is_one_that_was_stopped_before_it_attached`, in `tests/system/test_any_length.py`.
+**Test.** `tests/system/test_cut_runs.py`, and `test_a_job_that_was_stopped_before_it_attached_is_no_short_run` in `tests/system/test_job_watcher.py`.

@@ -4,8 +4,6 @@
 // See journal/continued-runs.md.
 #include <fmt/core.h>
 
-#include <cstring>
-
 #include "client/convert.h"
 #include "client/run_writer.h"
 #include "platform/os/files.h"
@@ -31,15 +29,6 @@ void write_note(const fs::path& file, const auto& note) {
 
 fs::path note_in(const fs::path& folder, const std::string& name) {
   return folder / study::kSavesFolder / name;
-}
-
-std::optional<Failure> cut_short_by(int signal) {
-  if (signal == 0) return std::nullopt;
-  return Failure{
-      QUORRA_FAILED,
-      fmt::format("it finished early after signal {} ({}), so it may have been cut short. "
-                  "If its job ran out of time, give it more",
-                  signal, ::strsignal(signal))};
 }
 
 }  // namespace
@@ -112,18 +101,16 @@ void RunWriter::check_goes_on_as_before(Send send) {
 }
 
 // A solver reaches finish in the same way whatever made it leave its loop, so that proves nothing.
-// A signal may even have moved the end that it states. See journal/runs-of-any-length.md.
-void RunWriter::agree_that_it_ended(int stop_signal) {
-  Result doubt = cut_short_by(stop_signal);
-  if (!doubt && !is_declared_ended_) {
-    doubt = failure_of(
-        [this] { step_order_->check_is_at_its_end(directory().definition().times.of_sources); });
-  }
+// See journal/runs-of-any-length.md.
+void RunWriter::agree_that_it_ended() {
+  if (is_declared_ended_) return;
+  const TimesOfSources& times = workings_->times();
+  const Result doubt = failure_of([&] { step_order_->check_is_at_its_end(times); });
   if (group_.agree({}, 0, !doubt).ready) return;
   // The refusal may keep the solver from exiting with its continue code.
-  if (first() && has_saved_)
+  if (first() && has_saved_ && !restart_dir().empty())
     failure_of(
-        [this] { replace_file(note_in(saves_folder_, study::pause_mark_of(attempt_)), ""); });
+        [this] { replace_file(note_in(restart_dir(), study::pause_mark_of(attempt_)), ""); });
   group_.agree(doubt);
 }
 

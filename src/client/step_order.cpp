@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include "client/convert.h"
+#include "study/step_times.h"
+#include "study/time_units.h"
 
 namespace quorra::client {
 namespace {
@@ -13,14 +15,6 @@ constexpr char kIfShorter[] = "If runs may end early, give the field after_end, 
 
 std::string When::describe() const {
   return time ? fmt::format("time {}", *time) : fmt::format("step {}", step);
-}
-
-double round_off(double first, double last, size_t steps) {
-  return steps > 1 ? (last - first) / steps / 1000 : std::abs(last) * 1e-9;
-}
-
-double round_off(const study::TimeSpec& time, uint32_t steps) {
-  return round_off(time.at(0), time.at(steps - 1), steps);
 }
 
 uint32_t StepOrder::find(std::string_view field) const {
@@ -43,7 +37,7 @@ uint32_t StepOrder::find(std::string_view field) const {
 
 Send StepOrder::check_next(std::string_view field, When when) const {
   const Send send{find(field), when};
-  const std::optional<When>& last = last_sent_[send.source];
+  const std::optional<When>& last = last_sent(send.source);
   if (last && last->time.has_value() != when.time.has_value()) {
     throw UserError(fmt::format("{} came after its {}. Send a field by step or by time, not both",
                                 describe(send), last->describe()));
@@ -70,82 +64,101 @@ Send StepOrder::check_next(std::string_view field, When when) const {
 }
 
 void StepOrder::note_sent(Send send) {
-  if (end_ && end_->source == send.source) end_->is_passed = has_reached(*end_);
-  last_sent_[send.source] = send.when;
+  Sent& sent = sent_[send.source];
+  if (sent.count++ == 0) sent.first = send.when;
+  sent.before_last = std::exchange(sent.last, send.when).value_or(When{});
   follower_[std::exchange(last_, send.source)] = send.source;
-}
-
-bool StepOrder::has_reached(const End& end) const {
-  const std::optional<When>& sent = last_sent_[end.source];
-  return sent && sent->time.value_or(sent->step) >= end.last;
 }
 
 // After its loop, a solver would name the place where it had stopped, whatever had stopped it.
 void StepOrder::expect_end(std::string_view field, double last) {
   const DefaultArithmetic arithmetic;
-  const End end = {find(field), last};
-  if (is_expected(end)) return;
+  const uint32_t source = find(field);
+  Sent& sent = sent_[source];
+  if (sent.end == last) return;
   if (std::isnan(last)) throw UserError("it gave ends_at NaN. Give the last step or time");
-  if (has_reached(end)) {
+  if (sent.last && sent.last->number() >= last) {
     throw UserError(fmt::format(
         "it gave {} as its end when it had already sent {}, as a run that was cut short could. "
         "Call ends_at before the last send",
-        last, describe({end.source, last_sent_[end.source].value()})));
+        last, describe_last(source)));
   }
-  end_ = end;
+  sent.end = last;
 }
 
 void StepOrder::restore(ByteView saved) {
-  std::optional<End> own = end_;
+  const std::vector<Sent> own = sent_;
   Decoder(saved).get(*this);
-  if (!own || is_expected(*own)) return;
-  own->is_passed = has_reached(*own);
-  end_ = own;
+  for (size_t source = 0; source < own.size(); ++source) {
+    if (own[source].end) sent_.at(source).end = own[source].end;
+  }
 }
 
 void StepOrder::check_is_at_its_end(const TimesOfSources& times) const {
-  if (!end_) {
-    throw UserError(
-        "it finished early without having said where it ends, so it may have been cut short. Call "
-        "ends_at with a field's last step or time, before sending that");
-  }
   const DefaultArithmetic arithmetic;
-  const study::Source& source = layout_.sources[end_->source];
-  if (after_end(end_->source, times).empty()) {
-    throw UserError(fmt::format(
-        "it finished early, but gave ends_at \"{}\", which it sent in full. Name a field that ends "
-        "with the run",
-        source.name));
+  std::vector<uint32_t> named, others;  // of those that are short
+  for (uint32_t index = 0; index < sent_.size(); ++index) {
+    if (sent_[index].last && steps_reached(index, times) < layout_.sources[index].steps)
+      (sent_[index].end ? named : others).push_back(index);
   }
-  const Send sent = {end_->source, last_sent_[end_->source].value()};
-  // A step of a coarse field says nothing of where the run ends before its next one.
-  const std::optional<study::TimeSpec>& own = times[sent.source];
-  for (uint32_t other = 0; own && !sent.when.time && other < last_sent_.size(); ++other) {
-    const std::optional<When>& last = last_sent_[other];
-    const std::optional<study::TimeSpec>& its = times[other];
-    if (!last || !its || its->units != own->units || after_end(other, times).empty()) continue;
-    if (last->time.value_or(its->at(last->step)) >
-        own->at(sent.when.step) + round_off(*own, source.steps)) {
-      throw UserError(
-          fmt::format("it said that it ends at {}, but went on to {}, so it may have been cut "
-                      "short. Give ends_at the field that goes furthest",
-                      describe(sent), describe({other, *last})));
+  for (const uint32_t source : named) check_kept_its_word(source, times);
+  for (const uint32_t source : others) {
+    const auto comparable = std::ranges::find_if(
+        named, [&](uint32_t one) { return how_far_beyond(one, {source}, times).has_value(); });
+    if (comparable == named.end()) {
+      throw UserError(fmt::format(
+          "it finished after {0} without having said where it ends, so it may have been cut "
+          "short. Before that field's last send, give its last {2}. Python and C++: "
+          "run.ends_at(\"{1}\", last); C: quorra_ends_at(run, \"{1}\", last); Fortran: call "
+          "run%ends_at(\"{1}\", last)",
+          describe_last(source), layout_.sources[source].name,
+          sent_[source].first.time ? "time" : "step"));
     }
+    check_ends_with(source, *comparable, times);
   }
-  const double slack = sent.when.time ? round_off(times[sent.source].value(), source.steps) : 0;
-  if (!end_->is_passed && has_reached({sent.source, end_->last - slack})) return;
+}
+
+void StepOrder::check_kept_its_word(uint32_t source, const TimesOfSources& times) const {
+  const Sent& sent = sent_[source];
+  const double end = sent.end.value();
+  double slack = 0;
+  if (sent.first.time) {
+    slack = std::min(study::kRoundOff * sent.lasted(),
+                     study::round_off(times[source].value(), layout_.sources[source].steps,
+                                      steps_reached(source, times), sent.lasted()));
+  }
+  const bool is_passed = sent.count > 1 && sent.before_last.number() >= end;
+  if (!is_passed && sent.last.value().number() + slack >= end) return;
   throw UserError(fmt::format(
       "it finished after {}, having said that it ends at {}, so it may have been cut short. {}",
-      describe(sent), end_->last,
-      end_->is_passed ? "If the end moves, call ends_at again"
-                      : "Send up to the end; or, to be continued, exit without finishing"));
+      describe_last(source), end,
+      is_passed ? "If the end moves, call ends_at again"
+                : "Send up to the end; or, to be continued, exit without finishing"));
+}
+
+// check_none_went_on() has found that it lacks no step up to the named source's end.
+void StepOrder::check_ends_with(uint32_t source, uint32_t named, const TimesOfSources& times) const {
+  const Sent &own = sent_[source], &its = sent_[named];
+  // A step of a coarse field says nothing of where the run ends before its next one.
+  if (!its.first.time && how_far_beyond(source, {named, its.last.value()}, times) > 1) {
+    throw UserError(
+        fmt::format("it said that it ends at {}, but went on to {}, so it may have been cut "
+                    "short. Give ends_at the field that goes furthest",
+                    describe_last(named), describe_last(source)));
+  }
+  if (own.first.time && own.count + 1 == its.count && own.last == its.before_last) {
+    throw UserError(fmt::format(
+        "it sent \"{}\" at every time but that of its last send, {}, so it may have been cut "
+        "short. Send every field up to the run's end",
+        layout_.sources[source].name, describe_last(named)));
+  }
 }
 
 bool StepOrder::check_complete() const {
   bool complete = true;
-  for (size_t index = 0; index < last_sent_.size(); ++index) {
+  for (size_t index = 0; index < sent_.size(); ++index) {
     const study::Source& source = layout_.sources[index];
-    const std::optional<When>& last = last_sent_[index];
+    const std::optional<When>& last = last_sent(index);
     if (!source.is_sent() || last == When{source.steps - 1}) continue;
     complete = false;
     if (last && (last->time || source.may_end_early())) continue;
@@ -158,57 +171,70 @@ bool StepOrder::check_complete() const {
   return complete;
 }
 
+// How far the source's last send is beyond another's step, in that step's round_off(). Nothing if
+// neither their times nor their steps can be compared.
+std::optional<double> StepOrder::how_far_beyond(uint32_t source, Send step,
+                                                const TimesOfSources& times) const {
+  const When last = last_sent(source).value();
+  const std::optional<study::TimeSpec>&from = times[source], &to = times[step.source];
+  const uint32_t steps = layout_.sources[step.source].steps;
+  if (from && to) {
+    const double time = last.time.value_or(from->at(last.step));
+    if (const auto same = study::convert_time(time, from->units, to->units))
+      return (*same - to->at(step.when.step)) / study::round_off(*to, steps, step.when.step);
+  }
+  if (last.time || layout_.sources[source].steps != steps) return std::nullopt;
+  return (last.step - step.when.step) / study::kRoundOff;
+}
+
 // A run has one end. If another field went on, this one's values were lost, or never made.
 void StepOrder::check_none_went_on(Send missing, const TimesOfSources& times) const {
-  const std::optional<study::TimeSpec>& own = times[missing.source];
-  const uint32_t own_steps = layout_.sources[missing.source].steps;
-  for (uint32_t other = 0; other < last_sent_.size(); ++other) {
-    const std::optional<When>& last = last_sent_[other];
-    const std::optional<study::TimeSpec>& its = times[other];
-    const uint32_t steps = layout_.sources[other].steps;
-    if (!last || (steps == 1 && !last->time)) continue;
-    if (own && its && own->units == its->units
-            ? last->time.value_or(its->at(last->step)) + round_off(*own, own_steps) <
-                  own->at(missing.when.step)
-            : steps != own_steps || last->step < missing.when.step) {
-      continue;
-    }
+  for (uint32_t other = 0; other < sent_.size(); ++other) {
+    const std::optional<When>& last = last_sent(other);
+    if (!last || (layout_.sources[other].steps == 1 && !last->time)) continue;
+    if (other == missing.source || how_far_beyond(other, missing, times).value_or(-INFINITY) < -1) continue;
     throw UserError(fmt::format(
         "it called finish after {}, but without {}. Send every field up to the run's end",
-        describe({other, *last}), describe(missing)));
+        describe_last(other), describe(missing)));
   }
+}
+
+uint32_t StepOrder::steps_reached(uint32_t source, const TimesOfSources& times) const {
+  const When last = last_sent(source).value();
+  if (!last.time) return last.step + 1;
+  const study::TimeSpec& time = times[source].value();
+  const uint32_t steps = layout_.sources[source].steps;
+  uint32_t step = 0;
+  while (step < steps &&
+         time.at(step) <= *last.time + study::round_off(time, steps, step, sent_[source].lasted()))
+    ++step;
+  return step;
 }
 
 std::vector<When> StepOrder::after_end(uint32_t index, const TimesOfSources& times) const {
   const study::Source& source = layout_.sources[index];
-  const When last = last_sent_[index].value();
+  const When last = last_sent(index).value();
+  const uint32_t reached = steps_reached(index, times);
   std::vector<When> rest;
-  if (!last.time) {
-    for (int64_t step = last.step + 1; step < source.steps; ++step) rest.push_back({step});
-    if (!rest.empty()) check_none_went_on({index, rest.front()}, times);
-    return rest;
-  }
-  const study::TimeSpec& time = times[index].value();
-  const double reached = *last.time + round_off(time, source.steps);
-  if (reached >= time.at(source.steps - 1)) return rest;
+  if (reached == source.steps) return rest;
   if (!source.may_end_early()) {
+    const study::TimeSpec& time = times[index].value();  // or check_complete() would have thrown
     throw UserError(fmt::format(
         "it called finish too early, after {}. Send it up to the study's last time, {} {}. {}",
-        describe({index, last}), time.at(source.steps - 1), time.units, kIfShorter));
+        describe_last(index), time.at(source.steps - 1), time.units, kIfShorter));
   }
-  rest.push_back(last);  // so that the new value holds from the very end, and not from a later step
-  for (uint32_t step = 0; step < source.steps; ++step) {
-    if (time.at(step) <= reached) continue;
-    if (rest.size() == 1) check_none_went_on({index, {step}}, times);
-    rest.push_back({.time = time.at(step)});
-  }
+  check_none_went_on({index, {reached}}, times);
+  // So that the new value holds from the very end, and not from a later step.
+  if (last.time) rest.push_back(last);
+  for (uint32_t step = reached; step < source.steps; ++step)
+    rest.push_back(last.time ? When{.time = times[index].value().at(step)} : When{step});
   return rest;
 }
 
 std::vector<Send> StepOrder::after_end(const TimesOfSources& times) const {
   const DefaultArithmetic arithmetic;
   std::multimap<size_t, Send> by_turn;
-  for (uint32_t index = 0; index < last_sent_.size(); ++index) {
+  for (uint32_t index = 0; index < sent_.size(); ++index) {
     if (!layout_.sources[index].is_sent()) continue;
     for (size_t turn = 0; const When& when : after_end(index, times))
       by_turn.emplace(turn++, Send{index, when});

@@ -14,6 +14,7 @@ struct When {
   bool operator==(const When&) const = default;
   QUORRA_FIELDS(step, time)
 
+  double number() const { return time.value_or(step); }
   // Such as "step 3", or "time 0.25".
   std::string describe() const;
 };
@@ -24,11 +25,6 @@ struct Send {
   When when;
 };
 
-// How far a solver's clock, which is a long sum, may be from a step's time and still mean it:
-// about a thousandth of a step.
-double round_off(double first, double last, size_t steps);
-double round_off(const study::TimeSpec& time, uint32_t steps);
-
 using TimesOfSources = std::vector<std::optional<study::TimeSpec>>;
 
 // What a run has sent, and what it may send next. Its encoding is its running state.
@@ -36,12 +32,12 @@ class StepOrder {
  public:
   // `layout` must outlive this object.
   explicit StepOrder(const study::Layout& layout)
-      : layout_(layout), last_sent_(layout.sources.size()), follower_(layout.sources.size()) {}
+      : layout_(layout), sent_(layout.sources.size()), follower_(layout.sources.size()) {}
 
   // Throws UserError unless this is the next step of a field that solvers send, or a later time.
   Send check_next(std::string_view field, When when) const;
   void note_sent(Send send);
-  const std::optional<When>& last_sent(uint32_t source) const { return last_sent_[source]; }
+  const std::optional<When>& last_sent(uint32_t source) const { return sent_[source].last; }
   // Whether every step has been sent, as a step. Throws UserError if the run cannot have ended.
   bool check_complete() const;
   // If it returned false: the sends that stand for the time after the run's end, field by field in
@@ -60,30 +56,36 @@ class StepOrder {
   std::string describe(Send send) const;
 
  private:
-  struct End {
-    uint32_t source = 0;
-    double last = 0;  // a step or a time, as the source is sent
-    bool is_passed = false;
-    QUORRA_FIELDS(source, last, is_passed)
+  // Of one source.
+  struct Sent {
+    std::optional<When> last;
+    When first, before_last;
+    uint64_t count = 0;
+    std::optional<double> end;  // that the solver has given: a step or a time, as it is sent
+    QUORRA_FIELDS(last, first, before_last, count, end)
+
+    double lasted() const { return last.value().number() - first.number(); }
   };
 
-  bool is_expected(const End& end) const {
-    return end_ && end_->source == end.source && end_->last == end.last;
-  }
-  bool has_reached(const End& end) const;
   uint32_t find(std::string_view field) const;
+  std::optional<double> how_far_beyond(uint32_t source, Send step, const TimesOfSources& times) const;
   void check_none_went_on(Send missing, const TimesOfSources& times) const;
+  uint32_t steps_reached(uint32_t source, const TimesOfSources& times) const;
   std::vector<When> after_end(uint32_t source, const TimesOfSources& times) const;
+  void check_kept_its_word(uint32_t source, const TimesOfSources& times) const;
+  void check_ends_with(uint32_t source, uint32_t named, const TimesOfSources& times) const;
+  std::string describe_last(uint32_t source) const {
+    return describe({source, last_sent(source).value()});
+  }
 
   const study::Layout& layout_;
-  std::vector<std::optional<When>> last_sent_;
-  std::optional<End> end_;
+  std::vector<Sent> sent_;
   // A solver keeps to an order, so the source that followed the last one before is tried first.
   std::vector<uint32_t> follower_;
   uint32_t last_ = 0;
 
  public:
-  QUORRA_FIELDS(last_sent_, end_)
+  QUORRA_FIELDS(sent_)
 };
 
 }  // namespace quorra::client

@@ -38,6 +38,8 @@ class Workings {
   // The solver has said that the run is over. Afterwards, every slab has been kept.
   // Returns whether the run has ended early.
   bool finish(const StepOrder& order);
+  // As they were when the run first needed them.
+  const TimesOfSources& times();
 
   // Layout::kept_as(), without the search.
   std::optional<uint32_t> kept_as(uint32_t source) const { return nodes_[source].field; }
@@ -96,11 +98,9 @@ class Workings {
   void advance(Node& node);
   void compute(Node& node, When when);
   double sum(const study::Source& source, std::span<const study::CellValues> inputs);
-  void keep_steps_up_to(Node& node, Sample sample, bool is_last);
-  void keep_last_step(Node& node);
+  void keep_steps_up_to(Node& node, Sample sample);
   void conclude(Node& node);
   void close(Node& node, std::vector<bool>& closed);
-  const TimesOfSources& times();
   uint32_t index_of(const Node& node) const { return &node - nodes_.data(); }
 
   const study::Layout& layout_;

@@ -7,6 +7,7 @@
 #include <sys/signalfd.h>
 #include <sys/wait.h>
 
+#include <csignal>
 #include <optional>
 
 #include "launcher/tripwires.h"
@@ -94,12 +95,8 @@ int run_watched(char** command) {
   while (!has_ended(child)) {
     ::poll(news.data(), news.size(), -1);
     if (tripwires) tripwires->record_listings();
-    sigset_t waiting;
-    ::sigpending(&waiting);
-    if (const int stop = study::waiting_stop_signal()) study::note_stop_signal(kWorkDir, stop);
     const timespec at_once = {};
-    if (const int number = ::sigtimedwait(&waiting, nullptr, &at_once);
-        number > 0 && number != SIGCHLD)
+    if (const int number = ::sigtimedwait(&all, nullptr, &at_once); number > 0 && number != SIGCHLD)
       std::ignore = ::write(numbers[1], &number, sizeof number);
   }
   ::kill(relay, SIGKILL);

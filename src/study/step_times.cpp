@@ -14,6 +14,13 @@ std::vector<double> seconds_of(const TimeSpec& time, uint32_t steps) {
   return seconds;
 }
 
+double round_off(const TimeSpec& time, uint32_t steps, uint32_t step, double lasted) {
+  const double due = time.at(step);
+  if (steps == 1) return kRoundOff * std::max(lasted, std::abs(due) * 1e-6);
+  return kRoundOff * std::min(step > 0 ? due - time.at(step - 1) : INFINITY,
+                              step + 1 < steps ? time.at(step + 1) - due : INFINITY);
+}
+
 MeshFingerprint fingerprint_of_times(std::span<const double> times) {
   Fingerprinter fingerprinter;
   double shortest = times.size() > 1 ? INFINITY : std::abs(times[0]) / 1000;

@@ -1,5 +1,4 @@
-// The times at which a run sends a field are compared with the other runs' as a place is: as a mesh
-// of one axis, with a cell for each step.
+// The times of a field's steps, as they are compared with a solver's, another field's or run's.
 #pragma once
 
 #include <string_view>
@@ -15,7 +14,14 @@ constexpr std::string_view kTimesOf = "times of ";
 // Of the first so many steps; as they are, if their units are not known.
 std::vector<double> seconds_of(const TimeSpec& time, uint32_t steps);
 
-// Needs at least one time. Two lists match if they differ by far less than a step.
+// How far a solver's clock, which is a long sum, may be from a step's time and still mean it: a
+// thousandth of the way to the nearest other step. If there is none, it is a thousandth of the time
+// for which the run has `lasted`. All are in the units of `time`.
+double round_off(const TimeSpec& time, uint32_t steps, uint32_t step, double lasted = 0);
+constexpr double kRoundOff = 1e-3;
+
+// Needs at least one time. They are compared as a mesh of one axis, with a cell for each step. Two
+// lists match if they differ by far less than a step.
 MeshFingerprint fingerprint_of_times(std::span<const double> times);
 
 }  // namespace quorra::study

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <chrono>
 #include <regex>
 #include <vector>
@@ -74,6 +75,17 @@ std::string standard_date(const std::string& text) {
                      has(kUtc, kSign) ? " UTC" : "");
 }
 
+// Of a standard_date(), since 1970; or 0 if it is empty.
+double seconds_at(const std::string& date) {
+  using namespace std::chrono;
+  if (date.empty()) return 0;
+  const auto number = [&](size_t at) { return at < date.size() ? std::atoi(&date[at]) : 0; };
+  const sys_days midnight = year(number(0)) / number(5) / number(8);
+  double second = 0;
+  if (date.size() > 17) std::from_chars(&date[17], date.data() + date.size(), second);
+  return (midnight + hours(number(11)) + minutes(number(14))).time_since_epoch() / 1s + second;
+}
+
 }  // namespace
 
 TimeUnits::TimeUnits(const std::string& text) : plain(text), standard(text) {
@@ -103,6 +115,15 @@ TimeUnits::TimeUnits(const std::string& text) : plain(text), standard(text) {
     seconds = unit.seconds;
     if (!since.empty() && goes_with_a_date(unit)) standard = unit.names.back() + "s since " + since;
   }
+}
+
+std::optional<double> convert_time(double time, const std::string& from, const std::string& to) {
+  if (from == to) return time;
+  const TimeUnits old(from), wanted(to);
+  if (!old.seconds || !wanted.seconds || old.since.empty() != wanted.since.empty())
+    return std::nullopt;
+  const double offset = seconds_at(old.since) - seconds_at(wanted.since);
+  return (time * *old.seconds + offset) / *wanted.seconds;
 }
 
 }  // namespace quorra::study

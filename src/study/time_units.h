@@ -25,4 +25,7 @@ struct TimeUnits {
   std::string standard;
 };
 
+// The same moment in other units; or nothing, if it is not known how they are related.
+std::optional<double> convert_time(double time, const std::string& from, const std::string& to);
+
 }  // namespace quorra::study

@@ -445,7 +445,10 @@ def test_l3_a_return_out_of_the_block_does_not_count_a_truncated_run(make):
         """,
     )
     study.go()
-    study.assert_right_or_refused({0: [1, 1, 2, 2, 3, 3]})
+    if TRIGGER:  # the refusal is an exception in the solver, whose log is quoted
+        assert not study.counted() and "may have been cut short" in study.said
+    else:
+        study.assert_right_or_refused({0: [1, 1, 2, 2, 3, 3]})
 
 
 @pytest.mark.parametrize("name", ["level_change", "level_mean"])

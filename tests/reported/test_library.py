@@ -72,6 +72,7 @@ def test_an_expression_with_a_peak_has_a_short_runs_last_step(make):
     fields = {"depth": {"after_end": 0}, "peak": PEAK, "share": {"expression": "depth / peak"}}
     cluster = make({"steps": 7, "time": {"step": 10}, "fields": fields}).up()
     with quorra.attach([0, 1], dir=cluster.dir, run=0) as run:
+        run.ends_at("depth", 40)
         clock = np.float32(0)
         for count in range(401):  # the clock ends at 39.99996
             now = float(clock) if TRIGGER else count / 10
@@ -162,6 +163,7 @@ def wait(seconds, came):
     return bool(came)
 {WAYS_TO_CATCH[way if TRIGGER else "one_handler"]}
 with quorra.attach([0, 1]) as run:
+    run.ends_at("depth", {len(STORM) - 1})
     for step, depth in enumerate({STORM}):
         run.send("depth", step, [depth, depth])
         is_slow = (attempt, step) == (1, 2)
@@ -201,7 +203,7 @@ for number in range({tries}):
             print("counted", number, flush=True)
         break
     except quorra.QuorraError as error:
-        assert "after signal" in str(error)
+        assert "cut short" in str(error)
     if comm.bcast(time.monotonic() - began > 95):
         break
 """
@@ -226,6 +228,7 @@ def test_a_finish_one_step_after_a_save_is_refused_in_any_folder(make):
     script = f"""
 saves = folder / "quorra" if TRIGGER else folder
 with quorra.attach([0, 1]) as run:
+    run.ends_at("depth", {len(STORM) - 1})
     first = run.resume(folder=saves) or 0
     for step in range(first, {len(STORM)}):
         if (attempt, step) == (1, 2):  # out of time: a save, a last output, and no more

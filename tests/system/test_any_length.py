@@ -1,6 +1,5 @@
 """Runs that end early or send by time, and the expressions and totals that are made from them."""
 
-import signal
 import sys
 from typing import Any
 
@@ -39,23 +38,6 @@ for id, (how, mine, words) in enumerate([
     with pytest.raises(quorra.BadInput, match=words), run:
         for when in mine:
             getattr(run, how)("depth", when, [1])
-"""
-# Only the last rank gets the signal.
-TOLD_TO_STOP = """
-import pytest, quorra, signal
-from mpi4py import MPI
-comm, told = MPI.COMM_WORLD, []
-for id, number in enumerate([signal.SIGTERM, signal.SIGINT], 10):
-    run = quorra.attach([comm.rank], comm, run=id)
-    signal.signal(signal.SIGTERM, lambda *_: told.append(1))
-    with pytest.raises(quorra.QuorraError, match="cut short"), run:
-        try:
-            run.ends_at("depth", 0)
-            run.send_at("depth", 0, [1])
-            signal.raise_signal(number * comm.rank)
-        except KeyboardInterrupt:
-            told.append(1)
-assert len(told) == 2 * comm.rank
 """
 DYING = """
 import os, quorra
@@ -99,28 +81,6 @@ def test_a_run_that_dies_or_whose_ranks_disagree_is_no_short_run(make_cluster: M
     assert list(counted_runs(cluster)) == [20]
 
 
-def test_a_solver_that_a_signal_has_stopped_is_no_short_run(make_cluster: MakeCluster) -> None:
-    cluster = make_cluster(SMALL).up()
-    solver = compile_solver("stoppable.cpp", cluster.home)
-    ways = [("plain", 0), ("whole", signal.SIGTERM), ("plain", signal.SIGUSR1)]
-    ways += [(how, signal.SIGTERM) for how in ("plain", "once", "chained", "blocked")]
-    for run, (how, number) in enumerate(ways):
-        run_solver(cluster, run, solver, how, int(number))
-    assert list(counted_runs(cluster)) == [0, 1]
-    for run, (_, number) in enumerate(ways[2:], 2):
-        assert f"after signal {number:d}" in attempts_at(cluster, run)[0]["reason"]
-    mpirun(cluster, 2, sys.executable, "-c", TOLD_TO_STOP)
-    run_solver(cluster, 3, solver, "plain", 0)
-    assert list(counted_runs(cluster)) == [0, 1, 3]
-
-
-def test_nor_is_one_that_was_stopped_before_it_attached(make_cluster: MakeCluster) -> None:
-    cluster = make_cluster(SMALL).up()
-    run_solver(cluster, 0, compile_solver("stoppable.cpp", cluster.home), "early", 15)
-    assert not counted_runs(cluster)
-    assert "having said that it ends at 2" in attempts_at(cluster, 0)[0]["reason"]
-
-
 def test_a_short_run_counts_only_if_it_stops_where_it_said_it_would(
     make_cluster: MakeCluster,
 ) -> None:
@@ -150,7 +110,7 @@ def test_a_short_run_counts_only_if_it_stops_where_it_said_it_would(
         "depth=inf 0": "Send up to the end",
         "depth=1 0 1 2": "call ends_at again",
         "depth=1 0.0 1.5 2.5 depth=1": "call ends_at again",
-        "bed=0.5 0 1": "which it sent in full",
+        "bed=0.5 0 1": "without having said where it ends",
         "depth=nan 0": "NaN",
         "dpeth=0 0": "unknown field",
         "arrival=0 0": "derives itself",

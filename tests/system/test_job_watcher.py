@@ -10,33 +10,28 @@ import pytest
 from support.cluster import QUORRA, TIMEOUT_S, MakeCluster
 from system.test_work_dirs import give_scheduler
 
-# Run 0 is told to stop as it starts. Both end after one step.
+# Run 0 is told to stop as it starts, and so sends only the first of its two steps.
 STOPPED_EARLY = """
 import os, signal, subprocess, time, quorra
-told, watcher = [], os.getppid()
+told = []
 signal.signal(signal.SIGTERM, lambda *_: told.append(1))
 if os.environ["QUORRA_RUN"] == "0":
     {order}
     while not told:
         time.sleep(0.01)
-try:
-    with quorra.attach([0, 1]) as run:
-        run.ends_at("depth", 0)
-        run.send("depth", 0, [1, 1])
-finally:
-    os.kill(watcher, signal.SIGCONT)
+with quorra.attach([0, 1]) as run:
+    run.ends_at("depth", 1)
+    for step in range(1 if told else 2):
+        run.send("depth", step, [1, 1])
 """
 TO_ALL = "os.killpg(0, signal.SIGTERM)"
-PAUSE_WATCHER = """os.kill(watcher, signal.SIGSTOP)
-    while "stopped" not in open(f"/proc/{watcher}/status").read(): pass
-    """
 BY_SLURM = "subprocess.run(['scancel', '--batch', '--signal=TERM', os.environ['SLURM_JOB_ID']])"
 
 
 @pytest.mark.parametrize(
     ("scheduler", "order"),
-    [("local", PAUSE_WATCHER + TO_ALL), ("packed", TO_ALL), ("slurm", BY_SLURM)],
-    ids=["slow watcher", "packed", "slurm"],
+    [("local", TO_ALL), ("packed", TO_ALL), ("slurm", BY_SLURM)],
+    ids=["local", "packed", "slurm"],
 )
 def test_a_job_that_was_stopped_before_it_attached_is_no_short_run(
     make_cluster: MakeCluster, request: pytest.FixtureRequest, scheduler: str, order: str
@@ -48,7 +43,7 @@ def test_a_job_that_was_stopped_before_it_attached_is_no_short_run(
     (cluster.home / "solver.py").write_text(STOPPED_EARLY.format(order=order))
     give_scheduler(cluster, request, scheduler)
     assert "1 of 2 runs counted" in cluster.run(check=False).stdout
-    assert "after signal 15" in (cluster.dir / "runs/0/1/solver.log").read_text()
+    assert "said that it ends at 1" in (cluster.dir / "runs/0/1/solver.log").read_text()
 
 
 # Real-time signals are queued, and passed on in order, so a second of the first would show.

@@ -69,7 +69,7 @@ def test_library_needs_only_the_c_library_of_rhel_9():
     assert max(int(minor) for minor in re.findall(r"GLIBC_2\.(\d+)", LINKED)) <= 34
 
 
-@pytest.mark.parametrize("unwanted", ["exit", "_exit", "signal", "MPI_Comm_rank"])
+@pytest.mark.parametrize("unwanted", ["exit", "_exit", "signal", "sigaction", "MPI_Comm_rank"])
 def test_library_leaves_the_process_to_the_solver(unwanted: str):
     imported = output_of("nm", "--dynamic", "--undefined-only", "--just-symbols", LIBRARY).split()
     assert unwanted not in {name.split("@")[0] for name in imported}
@@ -98,17 +98,8 @@ print(*(signal.Signals(number).name for number in changed))
 """
 
 
-@pytest.mark.parametrize("field, changed", [({}, []), ({"after_end": 0}, ["SIGUSR1"])])
-def test_library_touches_no_signal_but_to_wrap_the_handlers_of_a_run_that_may_end_early(
-    make_cluster: MakeCluster, field: dict[str, Any], changed: list[str]
-) -> None:
+@pytest.mark.parametrize("field", [{}, {"after_end": 0}])
+def test_library_touches_no_signal(make_cluster: MakeCluster, field: dict[str, Any]) -> None:
     cluster = make_cluster({"fields": {"depth": field}}).up()
     said = output_of(sys.executable, "-c", CHANGED_SIGNALS, cluster.dir, env=cluster.environment)
-    assert said.split() == ["handled", *changed]
-
-
-def test_no_other_part_of_the_library_can_touch_a_signal() -> None:
-    code = output_of("objdump", "--disassemble", "--demangle", "--no-show-raw-insn", LIBRARY)
-    callers = [each.partition("\n")[0] for each in code.split("\n\n") if "<sigaction@" in each]
-    assert [name for name in callers if "StopSignals" in name]
-    assert not [name for name in callers if "StopSignals" not in name and "@plt" not in name]
+    assert said.split() == ["handled"]

@@ -86,14 +86,17 @@ def test_a_field_that_is_sent_after_the_loop_does_not_hide_a_pause(
         run.send("bed", 0, np.ones(CELLS))
 
 
-def test_a_pause_that_ends_in_finish_is_a_continuation(make_cluster: MakeCluster) -> None:
+@pytest.mark.parametrize("below", ["", "quorra"])
+def test_a_pause_that_ends_in_finish_is_a_continuation(make_cluster: MakeCluster, below: str) -> None:
     """The storm's end falls on a save too, and needs no further job."""
-    script = """
+    script = f"""
 with attach() as run:
-    for step in range(run.resume() or 0, len(storm)):
+    for step in range(run.resume(folder=folder / "{below}") or 0, len(storm)):
         run.send("depth", step, storm[step])
         if step % 4 == 3:
             run.save(step + 1)
+            if "{below}":
+                own.write_text(str(step))
             break
 """
     (cluster := study_of(make_cluster, script)).run()

@@ -1,37 +1,28 @@
-// Leaves its loop when it is told to stop, and then finishes as usual. Prints what finish says.
-// Its arguments are how it takes the signal, and the signal that comes after step 1, or 0.
+// One of the solvers of test_cut_runs.py, which says what its arguments are.
 #include <csignal>
-#include <cstdio>
 #include <quorra/quorra.hpp>
 
-static volatile sig_atomic_t stop = 0;
-static struct sigaction older;
+static volatile sig_atomic_t told = 0;
 
 int main(int, char** argv) try {
-  const std::string how = argv[1];
-  const int number = std::stoi(argv[2]), caught = number ? number : SIGTERM;
-  struct sigaction action {};
-  action.sa_handler = [](int) { stop = 1; };
-  action.sa_flags = how == "once" ? SA_RESETHAND : 0;
-  sigaction(caught, &action, nullptr);
-  if (how == "early") raise(number);
-  quorra::Run run({0, 1});
-  run.ends_at("depth", 2);
-  if (how == "chained") {
-    action.sa_flags = SA_SIGINFO;
-    action.sa_sigaction = [](int, siginfo_t* it, void*) { older.sa_handler(it->si_signo); };
-    sigaction(caught, &action, &older);
-  } else if (how == "blocked") {
-    sigaddset(&action.sa_mask, caught);
-    sigprocmask(SIG_BLOCK, &action.sa_mask, nullptr);
+  const std::string way = argv[1];
+  const int last = std::stoi(argv[2]), by_time = std::stoi(argv[3]);
+  const int declares = std::stoi(argv[4]), stops = std::stoi(argv[5]);
+  std::signal(SIGUSR1, [](int) { told = 1; });
+  quorra::Run run({0});
+  try {
+    for (int send = 0;; ++send) {
+      if (send == declares) run.ends_at("depth", last);
+      if (send == stops && way == "error") throw std::domain_error("diverged");
+      if (send == stops && way == "exit") std::exit(0);
+      if (send == stops && way == "signal") std::raise(SIGUSR1);
+      if (told || (send == stops && way == "clock") || send / 2 > last) break;
+      const char* const field = send % 2 ? "speed" : "depth";
+      const std::vector values = {send + 1.0};
+      by_time ? run.send_at(field, send / 2, values) : run.send(field, send / 2, values);
+    }
+  } catch (const std::domain_error&) {
   }
-  for (int step = 0; step < (how == "whole" ? 4 : 3) && (!stop || !step || how == "whole");
-       ++step) {
-    run.send("depth", step, std::vector{1.0, 1.0});
-    if (step == 1) raise(number);
-  }
-  if (number && !stop && how != "blocked") return 1;
   run.finish();
-} catch (const quorra::Error& error) {
-  std::puts(error.what());
+} catch (const quorra::Error&) {
 }
