@@ -9,6 +9,7 @@
 #include <numeric>
 #include <optional>
 #include <quorra/quorra.hpp>
+#include <utility>
 
 #include "addToRunTimeSelectionTable.H"
 #include "calculatedFvPatchFields.H"
@@ -101,10 +102,13 @@ double read_interval(const dictionary& dict) {
       "writeInterval. For a steady run, add: steady yes;");
 }
 
+dictionary residual_control(const fvMesh& mesh) {
+  return mesh.solutionDict().subOrEmptyDict("SIMPLE").subOrEmptyDict("residualControl");
+}
+
 // Whether the last iteration met the case's residualControl, as the SIMPLE loop judges that.
 bool has_converged(const fvMesh& mesh) {
-  const dictionary limits =
-      mesh.solutionDict().subOrEmptyDict("SIMPLE").subOrEmptyDict("residualControl");
+  const dictionary limits = residual_control(mesh);
   bool judged = false;
   for (const entry& solved : mesh.solverPerformanceDict()) {
     for (const entry& limit : limits) {
@@ -194,21 +198,22 @@ class QuorraStream : public fvMeshFunctionObject {
       : fvMeshFunctionObject(name, time, dict), settings_(dict) {}
 
   bool execute() override {
+    note_turn();
     if (!is_solving() || first_turn_) return true;
-    first_turn_ = mesh_.getEvent();
+    first_turn_ = this_turn_;
     // A steady run attaches only when it has something to send.
     or_stop([this] { steady_ ? void(read_sources(settings_)) : attach_and_plan(); });
     return true;
   }
 
   bool write() override {
+    note_turn();
     if (!run_ || !is_solving()) return true;
     or_stop([this] {
       for (Source& source : sources_) {
         if (is_due(source)) send(source);
       }
     });
-    last_sent_ = mesh_.getEvent();
     const auto is_done = [](const Source& source) { return source.sent == source.times.size(); };
     if (std::all_of(sources_.begin(), sources_.end(), is_done)) finish();
     return true;
@@ -222,13 +227,7 @@ class QuorraStream : public fvMeshFunctionObject {
         for (Source& source : sources_) send(source);
       });
     }
-    // With after_end, the study would take this for a short run.
-    if (run_ && !steady_ && was_stopped()) {
-      or_stop([this] {
-        throw Mistake("it was stopped at " + time_.timeName() +
-                      ", before its endTime. For a shorter run, lower that before it starts");
-      });
-    }
+    if (run_ && !steady_) or_stop([this] { send_up_to_the_end(); });
     if (run_) finish();  // if it is too early, Quorra explains
     return true;
   }
@@ -240,6 +239,11 @@ class QuorraStream : public fvMeshFunctionObject {
 
  private:
   bool is_solving() const { return !postProcess && time_.timeIndex() != time_.startTimeIndex(); }
+
+  void note_turn() {
+    if (std::exchange(time_index_, time_.timeIndex()) != time_.timeIndex())
+      previous_turn_ = std::exchange(this_turn_, mesh_.getEvent());
+  }
 
   // OpenFOAM would turn an error into a warning, and compute to the end for nothing.
   template <class Work>
@@ -296,20 +300,32 @@ class QuorraStream : public fvMeshFunctionObject {
 
   bool was_stopped() const { return time_.value() < end_time_ - time_.deltaTValue() / 2; }
 
+  // With after_end, the study would fill in whatever is left.
+  void send_up_to_the_end() {
+    if (was_stopped()) {
+      throw Mistake("it was stopped at " + time_.timeName() +
+                    ", before its endTime. For a shorter run, lower that before it starts");
+    }
+    for (Source& source : sources_) {
+      if (is_due(source)) send(source);
+      if (source.sent < source.times.size() &&
+          source.times[source.sent] <= end_time_ + kTimeTolerance * interval_)
+        throw missed(source);
+    }
+  }
+
   // An early end proves nothing: a guard against divergence or a limit on the clock brings one too.
   void check_converged() const {
-    // mustConverge keeps unconverged runs out of the maps; the gain was not measured. Off because
-    // it refuses every run of a case that has no residualControl, or stops by a rule of its own.
-    // Turn it on for a steady case that has one. See
-    // journal/bugs/mustconverge-takes-any-stop-for-convergence.md.
-    if (!settings_.lookupOrDefault("mustConverge", false) || has_converged(mesh_)) return;
+    if (!settings_.lookupOrDefault("mustConverge", true) || has_converged(mesh_)) return;
     if (was_stopped()) {
       throw Mistake("it was stopped at " + time_.timeName() +
                     ", before it had met the residualControl in fvSolution. If that stop means "
-                    "that it has converged, remove mustConverge");
+                    "that it has converged, give the function object: mustConverge no;");
     }
+    if (residual_control(mesh_).empty() && !settings_.found("mustConverge")) return;
     throw Mistake("it had not converged by its endTime, " + time_.timeName() +
-                  ". Raise that, or loosen residualControl");
+                  ". Raise that, or loosen residualControl. To count it all the same, give the "
+                  "function object: mustConverge no;");
   }
 
   // A field is sent at the times that its maps show. If those show none, its steps are spread
@@ -410,11 +426,14 @@ class QuorraStream : public fvMeshFunctionObject {
   // Throws if its next step's time has gone by.
   bool is_due(const Source& source) const {
     if (source.sent == source.times.size()) return false;
-    const double wanted = source.times[source.sent];
-    const double lateness = (time_.value() - wanted) / interval_;
+    const double lateness = (time_.value() - source.times[source.sent]) / interval_;
     if (lateness <= kTimeTolerance) return lateness >= -kTimeTolerance;
-    throw Mistake("step " + Foam::name(source.sent) + " of " + source.study_field +
-                  " is due at time " + Foam::name(wanted) + ", but the solver is at " +
+    throw missed(source);
+  }
+
+  Mistake missed(const Source& source) const {
+    return Mistake("step " + Foam::name(source.sent) + " of " + source.study_field +
+                  " is due at time " + Foam::name(source.times[source.sent]) + ", but the solver is at " +
                   time_.timeName() +
                   ". The study's times must be among the output times, of which the first is one "
                   "writeInterval after the start. Use writeControl adjustableRunTime, or a deltaT "
@@ -463,7 +482,7 @@ class QuorraStream : public fvMeshFunctionObject {
   // One that has not changed since the start is a constant, unless it was never computed at all.
   template <class Type>
   void check_up_to_date(const VolField<Type>& field) const {
-    const bool old = field.eventNo() < solvers_first_change(mesh_, last_sent_);
+    const bool old = field.eventNo() < solvers_first_change(mesh_, previous_turn_);
     if (!on_any_rank(field.ownedByRegistry() && old)) return;
     const bool changed = on_any_rank(first_turn_ && field.eventNo() > *first_turn_);
     if (!changed && on_any_rank(has_nonzero(field.primitiveField()))) return;
@@ -476,7 +495,7 @@ class QuorraStream : public fvMeshFunctionObject {
   void check_inputs_of(const regIOobject& result) const {
     for (const word& name : inputs_of(result.name(), time_)) {
       const regIOobject* input = mesh_.findObject<regIOobject>(name);
-      if (!input || !input->ownedByRegistry() || !result.ownedByRegistry()) continue;
+      if (!input || !result.ownedByRegistry()) continue;
       if (on_any_rank(input->eventNo() > result.eventNo())) {
         throw Mistake(result.name() + " was made before " + name + " had been computed for time " +
                       time_.timeName() +
@@ -520,8 +539,10 @@ class QuorraStream : public fvMeshFunctionObject {
   bool counts_ = false;
   std::vector<Source> sources_;
   double interval_ = 0;
-  std::optional<label> first_turn_;  // this and the next are events: see solvers_first_change
-  label last_sent_ = mesh_.getEvent();
+  label time_index_ = time_.timeIndex();  // of this turn
+  std::optional<label> first_turn_;  // this and the next two are events: see solvers_first_change
+  label previous_turn_ = 0;
+  label this_turn_ = mesh_.getEvent();
   std::chrono::duration<double> spent_{};
 };
 

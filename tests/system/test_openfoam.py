@@ -122,6 +122,17 @@ def controls(old: str, new: str) -> str:
     return f"sed -i 's/{old}/{new}/' system/controlDict"
 
 
+def test_a_time_before_the_end_that_was_missed_is_not_filled_in(tmp_path: Path) -> None:
+    runs = [f"{controls('^endTime.*', f'endTime {end};')} && interFoam" for end in (0.1, 0.14)]
+    with short_study(tmp_path, runs) as cluster:
+        for field in cluster.study["fields"].values():
+            field |= {} if "derive" in field else {"after_end": 0}
+        cluster.study["time"] = {"times": [0.05, 0.12]}
+        cluster.revise({})
+        short, missed = endings(cluster)
+    assert short == "" and "is due at time 0.12" in missed
+
+
 RENUMBER = "renumberMesh -overwrite"
 DECOMPOSE = "decomposePar"
 IN_PARALLEL = "mpirun -n 4 --oversubscribe --bind-to none %s -parallel"

@@ -32,7 +32,7 @@ def steady_study(home: Path, runs: list[str], must_converge: bool) -> list[int]:
         edit_controls(home / "case", r"shear \{.*?\}", "")
         edit_controls(home / "case", r" wall_shear wallShearStress mag;", "")
         if not must_converge:
-            edit_controls(home / "case", r" mustConverge yes;", "")
+            edit_controls(home / "case", "steady yes;", "steady yes; mustConverge no;")
         cluster.run(check=False)
         return sorted(counted_runs(cluster.up()))
 
@@ -66,9 +66,12 @@ def test_must_converge_refuses_a_run_that_was_stopped(tmp_path: Path) -> None:
         f"sed -i 's|^    quorra$|{halt} quorra|' system/controlDict; {never}; "
         f"{soon} simpleFoam >out",
     ]
+    unjudged = "sed -i s/residualControl/unused/ system/fvSolution"
+    unjudged += "; sed -i 's/endTime 5000/endTime 20/' system/controlDict"
+    runs += [f"{unjudged}; {line}" for line in runs[:2]]
     counted = steady_study(tmp_path, runs, must_converge=True)
-    assert 0 in counted, "the control"
-    assert counted == [0], "runs that never converged count"
+    assert 0 in counted and 3 in counted, "the controls"
+    assert counted == [0, 3], "runs that never converged count"
 
 
 @pytest.mark.timeout(900)
