@@ -10,6 +10,7 @@
 #include <string>
 
 #include "launcher/core_time.h"
+#include "launcher/counted_jobs.h"
 #include "launcher/ending.h"
 #include "launcher/failure_streak.h"
 #include "launcher/pacer.h"
@@ -34,6 +35,7 @@ struct LauncherConfig {
   std::string owner{kFirstOwner};
   Post predecessor;
   std::optional<LauncherClock::time_point> end;  // of its allocation
+  std::filesystem::path dir;  // the study's: see BadEndings
 };
 
 class Launcher {
@@ -69,7 +71,9 @@ class Launcher {
     bool explained = false;  // its status says who was to blame for its end
     bool continues = false;  // it has asked for another job, and has earned it
     std::optional<TimePoint> attempt_ended;
-    bool timed_out = false;                    // by exit_timeout
+    bool has_leftovers = false;
+    std::optional<Lingering> lingering;  // since its run counted
+    bool is_cancelled = false;
     std::optional<std::string> changed_input;  // see Workspace
     std::optional<TimePoint> gave_way;         // it has held no place since
     std::optional<CoreTime::Finish> finish;
@@ -98,6 +102,10 @@ class Launcher {
   void excuse_the_departed();
   void take_over_lapsed_claims();
   void end_jobs_without_attempts(const Jobs& jobs);
+  void kill(JobId id, const BadEnding& ending);
+  void end_counted_jobs();
+  void note_how_it_ended(JobId id, const JobStatus& status);
+  void release(JobId id);
   void let_finishing_jobs_give_way();
   size_t free_places() const;
   void account_for(const Watch& seen, const JobStatus& status, bool counted);
@@ -124,6 +132,7 @@ class Launcher {
   Workspace& workspace_;
   RunBook book_;
   Stops stops_{config_.runs, servers_};
+  BadEndings bad_endings_{config_.dir};
   FailureStreak streak_;
   Pacer pacer_;
   std::optional<uint64_t> paced_claims_;

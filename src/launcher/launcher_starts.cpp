@@ -219,6 +219,7 @@ void Launcher::start_together(std::span<const protocol::Attempt> attempts) {
       const uint32_t slot = scheduler_.slot_for(id.run);
       JobSpec spec = workspace_.prepare_in(slot, id);
       spec.slot = slot;
+      spec.keeps_leftovers = true;
       spec.environment[kSlotVariable] = std::to_string(slot);
       spec.environment[study::kNotifyVariable] = config_.notify;
       scheduler_.line_up(id, spec);

@@ -160,7 +160,8 @@ class Shift {
         .window = study.runs.window,
         .notify = doorbell_.target(),
         .owner = peers_.owner(),
-        .predecessor = peers_.own()};
+        .predecessor = peers_.own(),
+        .dir = directory_.path()};
     if (allocation.end) {
       config.end = LauncherClock::now() + (*allocation.end - std::chrono::system_clock::now());
     }

@@ -198,6 +198,7 @@ void PackedScheduler::start(JobId id, const JobSpec& spec) {
 const std::map<JobId, JobStatus>* PackedScheduler::poll() {
   for (const auto& [id, status] : *processes_.poll()) {
     Step& step = steps_.contains(id) ? steps_.at(id) : adopted(id);
+    jobs_[id].has_leftovers = status.has_leftovers;
     if (status.state != State::kEnded || step.phase >= Step::Phase::kExited) continue;
     vacate(step);
     step.phase = Step::Phase::kExited;

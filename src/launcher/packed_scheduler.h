@@ -34,6 +34,10 @@ class PackedScheduler : public Scheduler {
   const std::map<JobId, JobStatus>* poll() override;
   bool look_into(JobId id) override;
   std::vector<JobId> learn_from(JobId id, bool counted) override;
+  // Until its command has ended, its ranks may be at work on other nodes.
+  std::optional<Activity> activity_of(JobId id) override {
+    return jobs_.at(id).has_leftovers ? processes_.activity_of(id) : std::nullopt;
+  }
   void cancel(JobId id) override { processes_.cancel(id); }
   void forget(JobId id) override;
   bool cancel_all() override { return processes_.cancel_all(); }

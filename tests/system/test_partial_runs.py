@@ -171,6 +171,12 @@ def test_a_solver_that_finishes_and_then_asks_to_be_continued_stops_the_study(
     assert len(attempts_started(cluster)) == 1
 
 
+def test_and_no_later_report_forgets_that_run(make_cluster: MakeCluster) -> None:
+    script = FINISHES_AND_ASKS.replace("run.send", "run.ends_at('depth', 0); run.send")
+    (cluster := study_of(make_cluster, script)).run(check=False)
+    assert "Run 0 counted, but then asked to be continued" in cluster.run().stdout
+
+
 @pytest.mark.parametrize("times", [(0, 4), (0, 1)], ids=["jumps", "its_clock_begins_anew"])
 def test_a_solver_that_does_not_resume_must_repeat_what_it_sent(
     make_cluster: MakeCluster, folder: Path, times: tuple[int, int]

@@ -1,0 +1,49 @@
+#include "launcher/activity.h"
+
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <sstream>
+
+#include "platform/os/files.h"
+
+namespace quorra::launcher {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Such a link has the permissions with which its file was opened.
+bool has_output_open(const fs::path& process, const fs::path& log) {
+  std::error_code gone, unknown;
+  for (fs::directory_iterator link(process / "fd", gone), end; link != end; link.increment(gone)) {
+    const fs::perms mode = fs::symlink_status(*link, unknown).permissions();
+    if ((mode & fs::perms::owner_write) != fs::perms::none && fs::is_regular_file(*link, unknown) &&
+        !fs::equivalent(*link, log, unknown))
+      return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+Activity activity_of_processes(const std::vector<pid_t>& pids, const fs::path& log) {
+  constexpr int kState = 3, kFirstTime = 14, kLastTime = 17;  // as proc(5) numbers them
+  Activity activity;
+  for (const pid_t pid : pids) {
+    const fs::path process = fmt::format("/proc/{}", pid);
+    const std::string stat = try_read_file(process / "stat").value_or("");
+    std::istringstream facts(stat.substr(stat.rfind(')') + 1));
+    std::string word;
+    for (int place = kState; place <= kLastTime && facts >> word; ++place) {
+      if (place == kState) activity.awaits_disk |= word == "D";
+      if (place >= kFirstTime) activity.core_s += std::stod(word) / ::sysconf(_SC_CLK_TCK);
+    }
+    std::istringstream counts(try_read_file(process / "io").value_or(""));
+    for (uint64_t count = 0; counts >> word >> count;)
+      activity.bytes_written += word == "wchar:" ? count : 0;
+    activity.has_output_open |= has_output_open(process, log);
+  }
+  return activity;
+}
+
+}  // namespace quorra::launcher
