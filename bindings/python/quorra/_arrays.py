@@ -81,7 +81,7 @@ class Cells:
         theirs, ours = ([n for n in one if n != 1] for one in (shape, self.ids.shape))
         if len(theirs) > 1 and len(ours) > 1 and theirs != ours:
             found = f"the shape {shape}, but the cell ids have {self.ids.shape}"
-        elif dims != self._dims and set(dims) == set(self._dims):
+        elif [it for it in dims if it in self._dims] != [it for it in self._dims if it in dims]:
             found = f"the dimensions {dims}, but the cell ids have {self._dims}"
         else:
             return
@@ -115,7 +115,8 @@ def _unmasked(given: Any) -> tuple[npt.NDArray[Any], Any]:
     neutral = {"scale_factor": 1, "add_offset": 0}
     packing = [name for name in neutral if _attribute(given, name) not in (None, neutral[name])]
     # Only netCDF4 and SciPy keep these attributes on a variable that they have unpacked.
-    if packing and (array.dtype.kind != "f" or isinstance(getattr(given, "attrs", 0), Mapping)):
+    unpacks = getattr(given, "maskandscale", getattr(given, "scale", False))
+    if packing and (isinstance(getattr(given, "attrs", 0), Mapping) or not unpacks):
         raise ValueError(f"came packed, with a {packing[0]} that was not applied. Decode it first")
     if packing and np.ma.isMaskedArray(masked):  # its fill values are those of the packed integers
         return array, missing

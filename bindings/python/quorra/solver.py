@@ -24,6 +24,8 @@ _SENDS = {
     ("time", 4): "quorra_send_at_f32",
     ("time", 8): "quorra_send_at_f64",
 }
+# A number comes as text if JSON would alter the way in which it is written.
+_PARAMETER_TYPES = {"whole": int, "real": float, "text": str}
 
 
 class _Source:
@@ -161,9 +163,15 @@ class Run:
         """The run's parameters, by name. The first use asks the study, and is not collective."""
         from quorra._api import Api
 
-        run = Api.of_directory(self._dir, self._patience).json(f"/v1/runs/{self.id}")
+        api = Api.of_directory(self._dir, self._patience)
+        run, study = api.json(f"/v1/runs/{self.id}"), api.json("/v1/study")
         weights = run.get("only_weights", ())  # which may change, so no result may depend on them
-        return {name: value for name, value in run["parameters"].items() if name not in weights}
+        types = dict(zip(study["parameters"], study["parameter_types"]))
+        return {
+            name: _PARAMETER_TYPES[types[name]](value) if isinstance(value, str) else value
+            for name, value in run["parameters"].items()
+            if name not in weights
+        }
 
     def send(
         self,
