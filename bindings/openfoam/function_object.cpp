@@ -433,11 +433,11 @@ class QuorraStream : public fvMeshFunctionObject {
 
   Mistake missed(const Source& source) const {
     return Mistake("step " + Foam::name(source.sent) + " of " + source.study_field +
-                  " is due at time " + Foam::name(source.times[source.sent]) + ", but the solver is at " +
-                  time_.timeName() +
-                  ". The study's times must be among the output times, of which the first is one "
-                  "writeInterval after the start. Use writeControl adjustableRunTime, or a deltaT "
-                  "that divides writeInterval");
+                   " is due at time " + Foam::name(source.times[source.sent]) +
+                   ", but the solver is at " + time_.timeName() +
+                   ". The study's times must be among the output times, of which the first is one "
+                   "writeInterval after the start. Use writeControl adjustableRunTime, or a deltaT "
+                   "that divides writeInterval");
   }
 
   void send(Source& source) {

@@ -15,6 +15,7 @@ namespace fs = std::filesystem;
 
 // A restart may change the time steps, but to miss a send doubles an interval.
 constexpr double kLongestStretch = 1.9;
+constexpr size_t kTimesNoted = 4;  // the first, of each field
 
 template <class Note>
 std::optional<Note> read_note(const fs::path& file) try {
@@ -70,16 +71,30 @@ void RunWriter::keep_to_trace(Send send, study::CellValues values) {
   }));
 }
 
+// The second time matters too, since a solver may send its initial state and then load a
+// checkpoint.
 void RunWriter::check_begins_as_before(Send send) {
-  if (restart_dir().empty()) return;
+  const uint64_t index = step_order_->sends_of(send.source);
+  if (index >= kTimesNoted || restart_dir().empty()) return;
   const fs::path note = note_in(restart_dir(), study::kBeganNote);
-  const std::optional<double> began = read_note<double>(note);
-  if (!began) return write_note(note, *send.when.time);
-  if (*send.when.time <= *began) return;
-  throw UserError(fmt::format(
-      "it began with {}, later than an earlier attempt did. A solver that goes on from its own "
-      "checkpoint must save with it, and resume{}",
-      step_order_->describe(send), ask_for_fresh_start(restart_dir())));
+  using Times = std::vector<std::vector<double>>;
+  Times noted = read_note<Times>(note).value_or(Times());
+  noted.resize(layout().sources.size());
+  std::vector<double>& earlier = noted[send.source];
+  const double time = send.when.time.value();
+  if (index >= earlier.size()) {
+    earlier.push_back(time);
+    return write_note(note, noted);
+  }
+  const DefaultArithmetic arithmetic;
+  const bool jumps = index == 1 && time > earlier.back() &&
+                     time - earlier[0] >= kLongestStretch * (earlier[1] - earlier[0]);
+  if (!jumps && (index > 0 || time <= earlier[0])) return;
+  throw UserError(
+      fmt::format("it {} {}, later than an earlier attempt did. A solver that goes on from its own "
+                  "checkpoint must save with it, and resume{}",
+                  jumps ? "went straight to" : "began with", step_order_->describe(send),
+                  ask_for_fresh_start(restart_dir())));
 }
 
 // A solver that is killed between its own checkpoint and the save has a later one than resume's.

@@ -4,6 +4,7 @@
 #include "client/run_writer.h"
 #include "client/shared_folder.h"
 #include "platform/os/files.h"
+#include "study/directory/shared_inputs.h"
 #include "study/rules.h"
 
 namespace quorra::client {
@@ -40,6 +41,9 @@ void RunWriter::write_save(int64_t checkpoint) {
           "to. Set QUORRA_SPILL_DIR");
     }
     keep_to_saved_meshes();
+    // What is saved will count under an attempt whose own inputs may be sound.
+    if (config_.attempt.claim != 0)
+      study::check_inputs_were_own(work_dir(), config_.claim_token, first());
   }));
   agree_on_files(
       [&] {
@@ -92,7 +96,7 @@ void RunWriter::read_save(int64_t& checkpoint) {
   }
   agree_on_reading([&] { failure ? std::rethrow_exception(failure) : void(); });
   agree_on_reading([&] { first() ? saves_->drop_later() : void(); });
-  has_begun_ = true;
+  has_resumed_ = true;
   fork_ = {head->name(), checkpoint < 0};
   checkpoint = head->checkpoint;
 }

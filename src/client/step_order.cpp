@@ -137,7 +137,8 @@ void StepOrder::check_kept_its_word(uint32_t source, const TimesOfSources& times
 }
 
 // check_none_went_on() has found that it lacks no step up to the named source's end.
-void StepOrder::check_ends_with(uint32_t source, uint32_t named, const TimesOfSources& times) const {
+void StepOrder::check_ends_with(uint32_t source, uint32_t named,
+                                const TimesOfSources& times) const {
   const Sent &own = sent_[source], &its = sent_[named];
   // A step of a coarse field says nothing of where the run ends before its next one.
   if (!its.first.time && how_far_beyond(source, {named, its.last.value()}, times) > 1) {
@@ -192,7 +193,8 @@ void StepOrder::check_none_went_on(Send missing, const TimesOfSources& times) co
   for (uint32_t other = 0; other < sent_.size(); ++other) {
     const std::optional<When>& last = last_sent(other);
     if (!last || (layout_.sources[other].steps == 1 && !last->time)) continue;
-    if (other == missing.source || how_far_beyond(other, missing, times).value_or(-INFINITY) < -1) continue;
+    if (other == missing.source || how_far_beyond(other, missing, times).value_or(-INFINITY) < -1)
+      continue;
     throw UserError(fmt::format(
         "it called finish after {}, but without {}. Send every field up to the run's end",
         describe_last(other), describe(missing)));

@@ -38,6 +38,7 @@ class StepOrder {
   Send check_next(std::string_view field, When when) const;
   void note_sent(Send send);
   const std::optional<When>& last_sent(uint32_t source) const { return sent_[source].last; }
+  uint64_t sends_of(uint32_t source) const { return sent_[source].count; }
   // Whether every step has been sent, as a step. Throws UserError if the run cannot have ended.
   bool check_complete() const;
   // If it returned false: the sends that stand for the time after the run's end, field by field in
@@ -68,7 +69,8 @@ class StepOrder {
   };
 
   uint32_t find(std::string_view field) const;
-  std::optional<double> how_far_beyond(uint32_t source, Send step, const TimesOfSources& times) const;
+  std::optional<double> how_far_beyond(uint32_t source, Send step,
+                                       const TimesOfSources& times) const;
   void check_none_went_on(Send missing, const TimesOfSources& times) const;
   uint32_t steps_reached(uint32_t source, const TimesOfSources& times) const;
   std::vector<When> after_end(uint32_t source, const TimesOfSources& times) const;

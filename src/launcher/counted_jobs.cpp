@@ -58,13 +58,15 @@ std::optional<BadEnding> Lingering::verdict(Scheduler& scheduler, JobId id, cons
       (is_overdue || !is_set))
     return BadEnding{"its command left idle processes behind, which were killed."};
   if (is_overdue) {
-    return BadEnding{fmt::format("the solver was killed {:g} s later, because it had not exited. To "
-                                 "give it longer, raise runs.exit_timeout.",
-                                 seconds(limit)),
-                     true};
+    return BadEnding{
+        fmt::format("the solver was killed {:g} s later, because it had not exited. To "
+                    "give it longer, raise runs.exit_timeout.",
+                    seconds(limit)),
+        true};
   }
   if (is_set) return std::nullopt;
-  if (left_ && seconds(now - *left_ - kTimeToExit) * kMonitorShare >= (latest ? latest->core_s : 0)) {
+  if (left_ &&
+      seconds(now - *left_ - kTimeToExit) * kMonitorShare >= (latest ? latest->core_s : 0)) {
     return BadEnding{
         "its command left processes behind, which were killed. Let it end them or wait for them.",
         true};
@@ -114,7 +116,8 @@ std::vector<std::string> BadEndings::describe(const RunBook& book) const try {
   for (const auto& [id, ending] : own_) note(id);
   if (!study_dir_.empty()) {
     for (const std::filesystem::path& file : list_folder(folder())) {
-      if (JobId id; std::sscanf(file.filename().c_str(), "%u-%u", &id.run, &id.attempt) == 2) note(id);
+      if (JobId id; std::sscanf(file.filename().c_str(), "%u-%u", &id.run, &id.attempt) == 2)
+        note(id);
     }
   }
   std::vector<std::string> paragraphs;

@@ -35,7 +35,7 @@ struct LauncherConfig {
   std::string owner{kFirstOwner};
   Post predecessor;
   std::optional<LauncherClock::time_point> end;  // of its allocation
-  std::filesystem::path dir;  // the study's: see BadEndings
+  std::filesystem::path dir;                     // the study's: see BadEndings
 };
 
 class Launcher {

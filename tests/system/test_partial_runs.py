@@ -87,7 +87,9 @@ def test_a_field_that_is_sent_after_the_loop_does_not_hide_a_pause(
 
 
 @pytest.mark.parametrize("below", ["", "quorra"])
-def test_a_pause_that_ends_in_finish_is_a_continuation(make_cluster: MakeCluster, below: str) -> None:
+def test_a_pause_that_ends_in_finish_is_a_continuation(
+    make_cluster: MakeCluster, below: str
+) -> None:
     """The storm's end falls on a save too, and needs no further job."""
     script = f"""
 with attach() as run:
@@ -300,3 +302,16 @@ time.sleep(600)
     solver = sys.executable, "-c", PRELUDE + script
     cluster.quorra("feed", f"--field=depth={folder}/out.nc", "--", *solver, check=False)
     assert (folder / "checkpoint").exists()
+
+
+@pytest.mark.parametrize("times", [(4, 5), (0, 4)], ids=["after_a_bed", "after_its_initial_state"])
+def test_what_is_sent_first_does_not_hide_a_checkpoint_that_is_elsewhere(
+    make_cluster: MakeCluster, folder: Path, times: tuple[int, int]
+) -> None:
+    attach = by_hand(make_cluster, bed={"steps": 1})
+    (run := attach()).send("bed", 0, np.ones(CELLS))
+    send_at(run, 0, 1, 2, 3)
+    run.abandon("out of time")
+    with pytest.raises(quorra.BadInput, match="an earlier attempt"), attach() as run:
+        run.send("bed", 0, np.ones(CELLS))
+        send_at(run, *times)

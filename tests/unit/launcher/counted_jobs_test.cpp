@@ -12,8 +12,7 @@ using namespace std::chrono_literals;
 // A counted job, whose doings are a function of the seconds since then.
 struct Job : Scheduler {
   using Doings = std::function<std::optional<Activity>(uint64_t)>;
-  explicit Job(Doings doings, bool has_leftovers = false,
-               LauncherClock::duration exit_timeout = {})
+  explicit Job(Doings doings, bool has_leftovers = false, LauncherClock::duration exit_timeout = {})
       : doings(std::move(doings)) {
     const LauncherClock::time_point start{1h};
     for (Lingering lingering(start);; ++killed_at) {
