@@ -16,7 +16,7 @@ PostgreSQL, etcd and Kafka infer nothing from inodes. They compare stored ids, a
 | Before | Now |
 |---|---|
 | Opening a copy yielded a random secret, and starting it stored one. | Only `quorra restore` changes a secret. The guess only refuses, and `QUORRA_ORIGINAL` overrules it. |
-| Every node made the guess again, up to ten times a second, and every supervisor rewrote `origin`. Cached attributes then stopped healthy ranks. | Commands make it once. Nodes and solvers never do. |
+| Every node made the guess again, up to ten times a second, and every supervisor rewrote `origin`. Cached attributes then stopped healthy ranks. | Commands make it once, and so does a solver that has no claim. Nodes never do. |
 | `restore` saw ranks' folders in `nodes/`, and took them for the data. Stale ones dropped a run. | It uses them only with `--gathered`. |
 | A host with an old or empty disk was refused, and the refusal's advice forked it off. | It starts. The protocol already makes such ranks catch up before they vote. |
 | Every folder above a study had to be closed to others. | They earn one warning. |
@@ -72,6 +72,19 @@ study waits and names what it lacks.
 | A restored study's terms begin higher. | At a cold start with one rank of the old timeline, no rank said what was wrong in 120 s. | Kept, and tested. The test then failed now and again with the rule too: a leader that had read the old rank's ledger first could not exchange it for the restored one. Now it can, and the test forces that order. |
 | The leader ignores a solver that has seen more than it has. | The run counted in a study that had been rolled back, and its solver was never told. | Kept, and tested. |
 | `CopyTimer` remembers how far a download had come. | We deleted it. `CopyingThatHangsIsNoticedThoughTheLeaderKeepsChanging`, which had passed without it in 0.2.0, then failed: a hung rank was not called slow in time. | Kept, and now tested. |
+
+## A vacant path
+
+`rm -rf D` and a lost disk leave the same empty path, so only a record elsewhere can tell them apart. These were chosen from reading the code.
+
+| Option | Verdict |
+|---|---|
+| Refuse every second study at a path, without a flag | Starting afresh is the commonest thing that a newcomer does. |
+| Keep the record beside the study file | That folder may be read-only, or under version control, and a host that joins has none. |
+| Call the other hosts, and go on if none answers | After a blackout none does. |
+| A note in the home, of the mount point and of the other hosts until the study is stopped | Chosen. It refuses only where the study is known to exist still. |
+
+A study that was stopped, and whose only trace on this host has gone, cannot be told from one that was deleted on purpose. Nor can any, if the home went with it.
 
 ## What is left
 

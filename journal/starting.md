@@ -38,5 +38,3 @@ roster, and its supervisor running. A rank that has run may hold shards or a vot
 
 - `quorra export` of a study whose data has all gone takes its full minute to give up.
 - An old invitation given for a directory that has already joined is not tried. The host waits for the others, as after a reboot.
-- `examples/own-launcher` reads `origin` itself, so that it needs only the standard library. It compares inodes and the
-  path, but not the birth time, so it can miss a backup that was written over the study's own files.

@@ -31,11 +31,14 @@ def is_original(directory: Path) -> bool:
     """A copy has its original's secret and addresses. See docs/guide/backups.md for `origin`."""
     try:
         with open(directory / "origin") as origin:
-            inode, _, folder_inode, _, path = origin.read().split(maxsplit=4)
+            inode, birth_ns, folder_inode, _, path = origin.read().split(maxsplit=4)
             inodes = os.fstat(origin.fileno()).st_ino, directory.stat().st_ino
         then = Path(path.strip().strip('"'))  # a snapshot keeps the inodes, at another path
         in_place = not then.exists() or then.samefile(directory)
-        return in_place and inodes == (int(inode), int(folder_inode))
+        # A new file can get an old inode. Python cannot tell when a file was born.
+        born = subprocess.check_output(["stat", "-Lc", "%.9W", directory / "origin"], text=True)
+        births = {int(birth_ns), int("".join(filter(str.isdigit, born)))} - {0}
+        return in_place and inodes == (int(inode), int(folder_inode)) and len(births) < 2
     except (FileNotFoundError, ValueError):
         return False
 

@@ -33,7 +33,7 @@ int show_status(const std::string& path, bool as_json, bool with_accuracy) {
     const nlohmann::json unknown = {{"serving", false},
                                     {"stopped", false},
                                     {"nodes", nlohmann::json::array()},
-                                    {"waiting_for", copy_refusal(path)}};
+                                    {"waiting_for", copy_refusal(path, study::Origin::kMaybeCopy)}};
     fmt::print("{}\n", unknown.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
   }
   const study::StudyDirectory directory = open_original(path);

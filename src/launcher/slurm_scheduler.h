@@ -40,6 +40,9 @@ class SlurmScheduler : public Scheduler {
 
   study::SlurmSpec spec_;
   std::string job_name_;
+  // A file in each work directory, without which the job does nothing. While it is queued, that
+  // path may pass to a restored study, or to another.
+  std::string mark_;
   Environment environment_;
   std::string clusters_;  // if the user has named any
   std::map<JobId, std::string> cluster_of_;

@@ -13,12 +13,17 @@ import random
 import signal
 import subprocess
 import time
+import uuid
 from pathlib import Path
 from typing import Any, Callable, Iterator, Mapping, Optional, Self, TypeVar, Union
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("QUORRA_BUILD", ROOT / "build"))
 QUORRA = BUILD / "bin" / "quorra"
+
+# Quorra's notes of where studies are must not go into the real home.
+if not os.environ.get("XDG_STATE_HOME", "").startswith(str(BUILD.absolute())):
+    os.environ["XDG_STATE_HOME"] = str(BUILD.absolute() / "state" / uuid.uuid4().hex)
 
 # Generous, because tests share busy machines. Only a failing test ever waits this long.
 TIMEOUT_S = 120.0

@@ -16,6 +16,7 @@
 #include "study/config/study_file.h"
 #include "study/directory/high_water_mark.h"
 #include "study/directory/origin.h"
+#include "study/directory/whereabouts.h"
 
 namespace quorra::cli {
 namespace {
@@ -115,16 +116,6 @@ Survey survey(const study::StudyDirectory& directory, cluster::Roster& roster, c
   return found;
 }
 
-// Those that do not find the order to stop in this directory.
-std::set<std::string> hosts_apart(const cluster::Roster& roster) {
-  std::set<std::string> hosts;
-  for (const cluster::NodeSpec& spec : cluster::active(roster, cluster::Role::kSupervisor)) {
-    if (!cluster::uses_this_directory(roster, spec.host_config.host))
-      hosts.insert(spec.host_config.host);
-  }
-  return hosts;
-}
-
 // Also those that only the first answers tell of, which might otherwise get the order from a third
 // host, and stop unseen.
 std::set<std::string> hosts_that_answer(const study::StudyDirectory& directory,
@@ -144,7 +135,7 @@ std::set<std::string> hosts_that_answer(const study::StudyDirectory& directory,
 // So that a later stop, here or on a host that has the order, need not doubt these.
 void note_told(cluster::Roster& roster, const std::set<std::string>& heard,
                const std::set<std::string>& still_running) try {
-  const std::set<std::string> apart = hosts_apart(roster);
+  const std::set<std::string> apart = cluster::hosts_apart(roster);
   if (apart.empty()) return;
   for (const cluster::NodeSpec& spec : cluster::active(roster, cluster::Role::kSupervisor)) {
     const std::string& host = spec.host_config.host;
@@ -203,6 +194,7 @@ Unstopped bring_down(const study::StudyDirectory& directory, Jobs jobs) {
     fmt::print(stderr, "warning: other hosts could not be told to stop: {}\n", error.what());
   }
   stop_here(directory);
+  study::note_whereabouts(directory.path(), cluster::hosts_serving_apart(roster));
   level_high_water_marks(directory, roster);
   finish_restore(directory);  // the next is another, and not this one repeated
   for (const auto deadline = Clock::now() + kWaitForOtherHosts;;
@@ -224,7 +216,7 @@ Unstopped bring_down(const study::StudyDirectory& directory, Jobs jobs) {
         std::ranges::any_of(left, [&](auto& host) { return heard.contains(host); });
     if (stopping && Clock::now() < deadline) continue;
     note_told(roster, heard, left);
-    std::set<std::string> untold = hosts_apart(roster);
+    std::set<std::string> untold = cluster::hosts_apart(roster);
     std::erase_if(untold, [&](const std::string& host) {
       return heard.contains(host) || roster.was_told_to_stop(host);
     });

@@ -49,8 +49,8 @@ void check_origin(Command command, const Observation& seen) {
   const bool returns = command != Command::kRead && !own.drained && own.uses_this_directory &&
                        !own.running() && any_other_host(seen, &HostState::running) &&
                        !any_other_host(seen, &HostState::uses_this_directory);
-  if (seen.origin == study::Origin::kMaybeCopy && !returns)
-    throw UserError(copy_refusal(seen.path));
+  const std::string refusal = copy_refusal(seen.path, seen.origin);
+  if (!refusal.empty() && !returns) throw UserError(refusal);
   // Through another mount, neither the servers' locks nor their ports need be visible.
   const bool may_run_unseen =
       seen.origin == study::Origin::kUnknown ||

@@ -14,6 +14,7 @@
 #include "platform/os/files.h"
 #include "study/directory/high_water_mark.h"
 #include "study/directory/trust.h"
+#include "study/directory/whereabouts.h"
 
 namespace quorra::cli {
 namespace {
@@ -33,7 +34,7 @@ Observation observe(const study::StudyDirectory& directory, cluster::Roster& ros
   const std::set<std::string>& answering = replies.answering;
   others_mark = std::max(others_mark, replies.highest_mark);
   Observation seen{.path = directory.path(),
-                   .origin = study::examine_origin(directory.path()),
+                   .origin = origin_of(directory),
                    .host = cluster::local_host_config(roster, request.host_config).host,
                    .mode = roster.mode(),
                    .replicas = cluster::start_keys(roster).server.replicas};
@@ -70,7 +71,7 @@ Observation observe(const study::StudyDirectory& directory, cluster::Roster& ros
 // The host's supervisor may be just ending, or about to take again a lock whose file was deleted.
 bool is_unsettled(const Observation& seen) {
   const auto own = seen.hosts.find(seen.host);
-  return seen.origin != study::Origin::kMaybeCopy && own != seen.hosts.end() &&
+  return copy_refusal(seen.path, seen.origin).empty() && own != seen.hosts.end() &&
          own->second.supervisor == HostState::Supervisor::kElsewhere && !own->second.left_behind;
 }
 
@@ -136,6 +137,7 @@ void commit_to_start(const HostStart& start) {
   } else if (!start.decision.running.contains(here.host)) {
     study::renew_origin(directory.path());
   }
+  study::note_whereabouts(directory.path(), cluster::hosts_serving_apart(stored));
   if (start.group) study::open_to_group(directory.path(), *start.group);
 }
 

@@ -10,6 +10,7 @@
 #include "study/config/study_file.h"
 #include "study/directory/high_water_mark.h"
 #include "study/directory/trust.h"
+#include "study/directory/whereabouts.h"
 #include "study/mesh/measuring.h"
 #include "study/mesh/solver_file.h"
 #include "study/mesh/study_fingerprint.h"
@@ -34,6 +35,7 @@ void check_vacant(const fs::path& path, const study::Study& study) {
         path.string()));
   }
   study::StudyDirectory::check_vacant(path);
+  study::check_no_study_is_missing(path);
 }
 
 void set_count(cluster::Roster& roster, cluster::Role role, size_t wanted,

@@ -393,4 +393,22 @@ const HostConfig& least_busy(const Roster& roster, Role role,
       host_configs, {}, [&](const HostConfig& host_config) { return load[host_config.host]; });
 }
 
+std::set<std::string> hosts_apart(const Roster& roster) {
+  std::set<std::string> hosts;
+  for (const NodeSpec& spec : active(roster, Role::kSupervisor)) {
+    if (!uses_this_directory(roster, spec.host_config.host)) hosts.insert(spec.host_config.host);
+  }
+  return hosts;
+}
+
+std::set<std::string> hosts_serving_apart(const Roster& roster) {
+  if (roster.mode().kind == ServerMode::Kind::kDown) return {};
+  std::set<std::string> apart = hosts_apart(roster);
+  const auto stays_here = [&](const NodeSpec& spec) {
+    return !spec.lent && !apart.contains(spec.host_config.host);
+  };
+  if (std::ranges::none_of(active(roster, Role::kSupervisor), stays_here)) apart.clear();
+  return apart;
+}
+
 }  // namespace quorra::cluster

@@ -81,4 +81,9 @@ std::vector<HostConfig> hosts_open_to(const Roster& roster, Role role,
 const HostConfig& least_busy(const Roster& roster, Role role,
                              const std::vector<HostConfig>& host_configs);
 
+// The hosts that have other directories than this one.
+std::set<std::string> hosts_apart(const Roster& roster);
+// Those, while the study is meant to run, and some host that is meant to stay has this directory.
+std::set<std::string> hosts_serving_apart(const Roster& roster);
+
 }  // namespace quorra::cluster

@@ -10,6 +10,7 @@
 #include "cluster/roster/host_config.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
+#include "study/directory/whereabouts.h"
 
 namespace quorra::cluster {
 namespace {
@@ -81,6 +82,7 @@ void Supervisor::make_a_pass() {
   const std::vector<std::string> endings = restarter_.reap();
   if (!endings.empty() || changes_followed_ != roster_.map().changes()) disturbed_ = now;
   roster_.refresh();
+  if (changes_followed_ != roster_.map().changes()) log_failure([this] { note_other_hosts(); });
   if (!roster_.wants(host_)) return on_done_();
   for (const std::string& ending : endings) spdlog::warn(ending);
   if (changes_followed_ != roster_.map().changes()) {
@@ -100,6 +102,14 @@ void Supervisor::make_a_pass() {
     if (spec.role != Role::kCoordinator || now >= listen_until_)
       log_failure([&] { restarter_.keep(spec); });
   }
+}
+
+void Supervisor::note_other_hosts() {
+  const std::set<std::string> hosts = hosts_serving_apart(roster_);
+  // A directory that is being deleted loses its marks, and then seems to be no host's.
+  if (hosts == hosts_noted_ || directory_.is_replaced() || !uses_this_directory(roster_, host_))
+    return;
+  study::note_whereabouts(directory_.path(), hosts_noted_ = hosts);
 }
 
 void Supervisor::follow_roster() {
@@ -256,7 +266,8 @@ void Supervisor::trim_logs() {
     std::error_code error;
     if (spec.host_config.host != host_ || fs::file_size(log, error) < kLongestLog || error)
       continue;
-    fs::copy_file(log, log.string() + ".1", fs::copy_options::overwrite_existing, error);
+    fs::remove(log.string() + ".1", error);  // a copy that is made of hard links may share it
+    fs::copy_file(log, log.string() + ".1", error);
     fs::resize_file(log, 0, error);
   }
 }

@@ -31,6 +31,7 @@ class Supervisor {
  private:
   void tick();
   void make_a_pass();
+  void note_other_hosts();
   void follow_roster();
   void follow_hosts_that_were_alone();
   void demote_silent_hosts();
@@ -48,9 +49,10 @@ class Supervisor {
   Restarter restarter_;
   RosterGossip gossip_;
   uint64_t changes_followed_ = 0;
-  std::set<std::string> present_;  // the hosts that are neither drained nor absent
-  std::vector<Address> to_warn_;   // where a host would be if it had gone back to when it was alone
-  Time listen_until_;              // for such a warning, before any coordinator is started
+  std::set<std::string> hosts_noted_;  // see whereabouts.h
+  std::set<std::string> present_;      // the hosts that are neither drained nor absent
+  std::vector<Address> to_warn_;  // where a host would be if it had gone back to when it was alone
+  Time listen_until_;             // for such a warning, before any coordinator is started
   std::vector<NodeSpec> to_run_;
   std::vector<std::string> to_stop_;
   std::map<std::string, Time> watched_since_;  // by host

@@ -7,6 +7,7 @@
 #include <sys/statfs.h>
 #include <sys/statvfs.h>
 
+#include <algorithm>
 #include <iomanip>
 #include <sstream>
 #include <thread>
@@ -27,6 +28,8 @@ namespace fs = std::filesystem;
 // On NFS, a file that another host is replacing can be stale for a moment.
 constexpr int kTries = 5;
 constexpr auto kPauseBetweenTries = std::chrono::milliseconds(100);
+constexpr int kLooksForAHeartbeat = 30;
+constexpr time_t kSecondsOfRest = 600;  // far more than clocks differ by
 
 // A birth time or a file system's id is 0 if this host is not told it.
 struct Place {
@@ -133,6 +136,24 @@ Origin judge(const Record& record, const fs::path& study_path) {
   return same ? Origin::kMoved : Origin::kMaybeCopy;
 }
 
+// Not the commands', which have a heartbeat in a copy too.
+std::vector<fs::path> supervisors_locks(const fs::path& study_path) {
+  std::vector<fs::path> locks = list_folder(study_path / Entry::kLocks);
+  std::erase_if(locks,
+                [](auto& lock) { return !lock.filename().string().starts_with("supervisor-"); });
+  return locks;
+}
+
+Origin judge_by_both_files(const fs::path& study_path) {
+  const Origin by_spare = judge(read_record(study_path, true), study_path);
+  if (by_spare == Origin::kInPlace || by_spare == Origin::kMoved) return by_spare;
+  const Origin by_entry = judge(read_record(study_path, false), study_path);
+  // The spare may have been put back from a backup.
+  if (by_spare == Origin::kMaybeCopy && by_entry != Origin::kInPlace) return by_spare;
+  const bool is_damaged = by_entry == Origin::kUnknown && is_there(study_path / Entry::kOrigin);
+  return is_damaged ? Origin::kMaybeCopy : by_entry;
+}
+
 }  // namespace
 
 Folder Folder::at(const fs::path& path) {
@@ -219,14 +240,36 @@ void renew_origin(const fs::path& study_path) try {
 Origin examine_origin(const fs::path& study_path) {
   std::error_code missing;
   const char* vouched_for = std::getenv(kOriginalVariable);
-  if (vouched_for && fs::equivalent(vouched_for, reach(study_path), missing)) return Origin::kMoved;
-  const Origin by_spare = judge(read_record(study_path, true), study_path);
-  if (by_spare == Origin::kInPlace || by_spare == Origin::kMoved) return by_spare;
-  const Origin by_entry = judge(read_record(study_path, false), study_path);
-  // The spare may have been put back from a backup.
-  if (by_spare == Origin::kMaybeCopy && by_entry != Origin::kInPlace) return by_spare;
-  const bool is_damaged = by_entry == Origin::kUnknown && is_there(study_path / Entry::kOrigin);
-  return is_damaged ? Origin::kMaybeCopy : by_entry;
+  const Origin found = judge_by_both_files(study_path);
+  if (!vouched_for || !fs::equivalent(vouched_for, reach(study_path), missing)) return found;
+  return found == Origin::kMaybeCopy ? Origin::kVouchedFor : Origin::kMoved;
+}
+
+bool has_a_heartbeat(const fs::path& study_path) {
+  std::map<fs::path, std::string> notes;
+  for (const fs::path& lock : supervisors_locks(study_path)) {
+    std::error_code gone;
+    if (fs::hard_link_count(reach(lock), gone) == 1) notes[lock] = FileLock::examine(lock).note;
+  }
+  std::erase_if(notes, [](const auto& each) { return each.second.empty(); });
+  const auto beats = [](auto& each) { return FileLock::examine(each.first).note != each.second; };
+  for (int look = 0; look < kLooksForAHeartbeat && !notes.empty(); ++look) {
+    std::this_thread::sleep_for(kPauseBetweenTries);
+    if (std::ranges::any_of(notes, beats)) return true;
+  }
+  return false;
+}
+
+bool was_at_rest_when_copied(const fs::path& study_path) {
+  const auto began = static_cast<time_t>(Folder::at(study_path).birth_ns / 1'000'000'000);
+  const auto was_still = [&](const fs::path& lock) {
+    struct stat about;  // a copy keeps the time of the last heartbeat, and changes the other
+    return ::stat(reach(lock).c_str(), &about) == 0 &&
+           (about.st_mtime < began - kSecondsOfRest ||
+            about.st_mtime > about.st_ctime + kSecondsOfRest);
+  };
+  const std::vector<fs::path> locks = supervisors_locks(study_path);
+  return !locks.empty() && std::ranges::all_of(locks, was_still);
 }
 
 std::optional<fs::path> original_of(const fs::path& study_path) {

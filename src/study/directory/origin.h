@@ -20,12 +20,19 @@ constexpr char kOriginalVariable[] = "QUORRA_ORIGINAL";
 
 enum class Origin {
   kInPlace,
-  kMoved,    // renamed, mounted at another path, or vouched for by kOriginalVariable
+  kMoved,    // renamed, or mounted at another path
   kUnknown,  // the file and its spare are gone, as when scratch is cleaned of old files
   kMaybeCopy,
+  kVouchedFor,  // it looks like a copy, but kOriginalVariable names it
 };
 
 Origin examine_origin(const std::filesystem::path& study_path);
+
+// Whether servers are at work in this very directory, which shows it to be no copy. It watches
+// their locks for a heartbeat, for up to three seconds.
+bool has_a_heartbeat(const std::filesystem::path& study_path);
+// Whether a copy's locks show that the last heartbeat was nowhere near the time of the copying.
+bool was_at_rest_when_copied(const std::filesystem::path& study_path);
 
 // Makes this directory an original. Done again, it also exposes any earlier copy that is later
 // written over these very files.

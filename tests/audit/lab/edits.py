@@ -130,8 +130,8 @@ def table_edited(lab: Lab, more: str = "60") -> None:
     lab.write_table(lab.table[:count] + [round(random.random(), 4) for _ in lab.table[count:]])
     lab.revise({"runs": {"count": count + int(more)}})
     with ThreadPoolExecutor(1) as pool:
-        editor = random.choice(lab.hosts)  # with its disk unmounted, it would begin a new study
-        raging = pool.submit(machines.storm, lab, 8, keeps_power=editor)
+        editor = random.choice(lab.hosts)
+        raging = pool.submit(machines.storm, lab, 8)
         sleep(random.uniform(0, 4))
         people.apply_file(lab, editor)
         raging.result()

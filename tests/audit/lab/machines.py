@@ -387,7 +387,7 @@ def bits_flip(lab, who="any"):
 # Several at once
 
 
-def storm(lab, seconds=25, forget="", keeps_power=None):
+def storm(lab, seconds=25, forget=""):
     """Anything that loses no disk, with no time to recover. With `forget`, one rank's is lost."""
     end, off = now() + float(seconds), []
     victim = random.choice(lab.ranks())
@@ -407,7 +407,7 @@ def storm(lab, seconds=25, forget="", keeps_power=None):
             lab.cut([host])
         elif kind == "heal":
             lab.heal()
-        elif kind == "power" and host in rest(lab, keeps_power) and not lab.shared:
+        elif kind == "power" and host in lab.hosts and not lab.shared:
             host.power_off()
             host.power_on()
             off.append(host)

@@ -1,0 +1,119 @@
+"""An empty, moved or copied directory never stands for the study. Hosts are loopback addresses."""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from support.cluster import Cluster, MakeCluster, wait_until
+from support.mounts import needs_mounts, small_disk
+from support.studies import check_live, play, solver, synthetic_study
+
+STUDY = synthetic_study(20)
+
+
+def two_hosts(make_cluster: MakeCluster, state: Path) -> tuple[Cluster, Cluster]:
+    first, second = make_cluster(STUDY), make_cluster(STUDY)
+    for host in first, second:
+        host.environment["XDG_STATE_HOME"] = str(state)
+    first.up().quorra("invite", first.home / "invitation")
+    second.quorra("server", "--invitation", first.home / "invitation", "--host", "127.0.0.2")
+    play(first, [0, 1])
+
+    def notes() -> list[Path]:
+        return [note for note in state.glob("quorra/[!.]*") if "127.0.0." in note.read_text()]
+
+    wait_until(lambda: len(notes()) == 2, "each host to hear of the other")
+    return first, second
+
+
+def send_a_run(through: Cluster) -> "subprocess.CompletedProcess[str]":
+    environment = through.environment | {"QUORRA_DIR": str(through.dir), "QUORRA_RUN": "7"}
+    return subprocess.run(solver(), env=environment, capture_output=True, text=True)
+
+
+@pytest.mark.parametrize("number", [1, 2])
+def test_a_host_that_has_lost_its_directory_begins_no_second_study(
+    make_cluster: MakeCluster, tmp_path: Path, number: int
+) -> None:
+    hosts = two_hosts(make_cluster, tmp_path / "state")
+    lost, name = hosts[number - 1], f"127.0.0.{number}"
+    hosts[0].quorra("invite", tmp_path / "invitation")
+    lost.quorra("down", "--host", name)
+    shutil.rmtree(lost.dir)
+    for _ in range(2):
+        refusal = lost.quorra("up", lost.study_file, "--host", name, check=False)
+        assert refusal.returncode == 2 and "quorra boot" in refusal.stderr
+    lost.quorra("boot", "--host", name, "--invitation", tmp_path / "invitation")
+    lost.wait_for_committed(2)
+    assert check_live(lost) == [0, 1]
+
+
+def test_a_study_that_was_stopped_and_deleted_is_begun_afresh_on_any_host(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    hosts = two_hosts(make_cluster, tmp_path / "state")
+    hosts[0].down()
+    for host in hosts:
+        wait_until(lambda: not host.processes(), "its nodes to end")
+        shutil.rmtree(host.dir)
+        assert host.up().status()["committed"] == 0
+
+
+@needs_mounts
+def test_no_study_is_begun_in_the_place_of_one_whose_disk_is_not_mounted(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    study = make_cluster(STUDY)
+    with small_disk(tmp_path / "scratch", 400e6) as disk:
+        study.dir = disk / "user" / "study"
+        study.up().down()
+        shutil.rmtree(study.dir.parent)
+        study.up().down()  # afresh, on purpose
+    refusal = study.quorra("up", study.study_file, check=False)
+    assert refusal.returncode == 2 and f"{disk}, which is not mounted" in refusal.stderr
+    Path(refusal.stderr.rpartition("first delete ")[2].strip()).unlink()
+    study.up()
+
+
+@pytest.mark.parametrize("how", ["-a", "-al"])
+@pytest.mark.parametrize("stopped", [True, False])
+def test_a_solver_that_is_given_a_copy_is_refused(
+    make_cluster: MakeCluster, how: str, stopped: bool
+) -> None:
+    study, copy = make_cluster(STUDY).up(), make_cluster(STUDY)
+    if stopped:
+        study.down()
+    subprocess.run(["cp", how, study.dir, copy.dir])  # files may vanish
+    study.up()
+    refusal = send_a_run(copy)
+    assert refusal.returncode and "may be a copy" in refusal.stderr
+    assert study.status()["committed"] == 0
+
+
+def test_a_solver_is_not_refused_a_running_study_that_only_looks_like_a_copy(
+    make_cluster: MakeCluster,
+) -> None:
+    study, mount = make_cluster(STUDY).up(), make_cluster(STUDY)
+    subprocess.run(["cp", "-a", study.dir, mount.dir])
+    shutil.rmtree(mount.dir / "locks")  # a second mount has other inodes, and the same heartbeat
+    (mount.dir / "locks").symlink_to(study.dir / "locks")
+    assert send_a_run(mount).returncode == 0
+    assert check_live(study) == [7]
+
+
+def test_a_study_that_was_moved_while_it_ran_must_be_restored(make_cluster: MakeCluster) -> None:
+    study, moved = make_cluster(STUDY).up(), make_cluster(STUDY)
+    play(study, [0])
+    subprocess.run(["cp", "-a", study.dir, moved.dir])
+    play(study, [1])
+    study.down()
+    shutil.rmtree(study.dir)
+    moved.environment["QUORRA_ORIGINAL"] = str(moved.dir)
+    file = str(moved.study_file)
+    for command in ["down"], ["up", file], ["run", file], ["boot"], ["server"], ["export"]:
+        refusal = moved.quorra(*command, check=False)
+        assert refusal.returncode == 2 and "restore --force" in refusal.stderr, command
+    moved.quorra("restore", "--force")
+    assert check_live(moved.up()) == [0]
