@@ -9,7 +9,8 @@ namespace quorra::study {
 
 // So many keep every slab far below that size at the planned run count. `layout` need not be cut.
 uint64_t fewest_shards(const Layout& layout);
-// Empty, unless a slab could come near that size with so many runs.
-std::string why_slabs_too_large(const Layout& layout, uint32_t runs);
+// Empty, unless so many runs are more than the study can count, or could bring a slab near that
+// size.
+std::string why_too_many_runs(const Layout& layout, uint32_t runs);
 
 }  // namespace quorra::study

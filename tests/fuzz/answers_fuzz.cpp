@@ -31,7 +31,8 @@ void show_status(json status) {
 void plan_export(json snapshot) {
   for (const char* list : {"manifest", "failed"}) {
     for (const RunId run : snapshot.at(list).get<std::vector<RunId>>()) {
-      QUORRA_CHECK(run < 1 << 20);  // an export draws the parameters of every run up to this one
+      QUORRA_CHECK(run <
+                   study::kMostRuns);  // an export draws the parameters of every run up to this one
     }
   }
   const std::chrono::nanoseconds pin =

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from quorra.errors import QuorraError
 
-_MOST_RUNS = 1 << 20  # more than any estimator can count
+_MOST_RUNS = 100_000_000  # as in src/study/run_limit.h
 _MOST_STEPS = 1_000_000
 _MOST_CELLS = 1 << 40
 

@@ -9,14 +9,15 @@
 #include "platform/base/codec.h"
 #include "platform/base/errors.h"
 #include "platform/http/text.h"
+#include "study/run_limit.h"
 
 namespace quorra::api {
 namespace {
 
 using nlohmann::json;
+using study::kMostRuns;
 
-constexpr int kDeepest = 16;             // copying or printing a value recurses
-constexpr uint64_t kMostRuns = 1 << 20;  // more than any estimator can count
+constexpr int kDeepest = 16;   // copying or printing a value recurses
 constexpr double kHuge = 9e9;  // of runs a second; or of seconds, which must fit a Duration
 
 void require(bool condition, std::string_view name, std::string_view what) {

@@ -68,13 +68,7 @@ void check_run_count(uint32_t count, const protocol::Settings& present,
   if (const std::string why = study::why_uneven(study_info.layout.scenarios, count); !why.empty()) {
     throw http::Error(400, "that number " + why);
   }
-  for (const study::Field& field : study_info.layout.fields) {
-    const uint32_t most =
-        estimator::make_estimator(study_info.layout.spec_of(field), field.precision)->max_runs();
-    if (count > most)
-      throw http::Error(400, fmt::format("a study can have {} runs at most.", most));
-  }
-  if (const std::string why = why_slabs_too_large(study_info.layout, count); !why.empty()) {
+  if (const std::string why = why_too_many_runs(study_info.layout, count); !why.empty()) {
     throw http::Error(400, why);
   }
 }

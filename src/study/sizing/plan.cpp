@@ -243,17 +243,8 @@ void check_room_for_kept_values(const Study& study, const Layout& layout, uint32
 }
 
 void check_run_count(const Layout& layout, uint32_t runs) {
-  if (const std::string why = why_slabs_too_large(layout, runs); !why.empty()) {
+  if (const std::string why = why_too_many_runs(layout, runs); !why.empty()) {
     throw UserError(why + " Nothing was started.");
-  }
-  for (const Field& field : layout.fields) {
-    const uint32_t most =
-        estimator::make_estimator(layout.spec_of(field), field.precision)->max_runs();
-    if (runs <= most) continue;
-    throw UserError(fmt::format(
-        "runs.count is {}, but this study's estimator can count only {} runs.\n  Nothing was "
-        "started. Lower runs.count.",
-        runs, most));
   }
 }
 
