@@ -1,10 +1,13 @@
 // The commands that change a running study's course: each is one request to its servers.
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "api/client/access.h"
 #include "api/client/definition.h"
 #include "cli/command.h"
 #include "cli/operate/definition.h"
+#include "cli/operate/given_file.h"
 #include "cli/operate/original.h"
 #include "cli/operate/results.h"
 #include "cli/start/started_study.h"
@@ -12,6 +15,7 @@
 #include "launcher/retry.h"
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
+#include "study/config/resumed_study.h"
 #include "study/config/revision.h"
 #include "study/config/study_file.h"
 #include "study/config/weight_keys.h"
@@ -47,9 +51,44 @@ void put_edit_first(api::ApiClient& api, const study::StudyDirectory& directory)
   fmt::print(stderr, "warning: the last edit of the study's file was refused: {}\n", error.what());
 }
 
+study::Cache present_study(api::ApiClient& api, cluster::Roster& roster) {
+  if (std::optional<study::Cache> present = catch_up(api, roster)) return std::move(*present);
+  throw UserError("the study is still starting.\n  Try again.");
+}
+
+// Only the texts change, so the meshes' files need not be here.
+void replace_texts(api::ApiClient& api, cluster::Roster& roster, const study::Cache& present,
+                   const study::Study& edited, const study::GivenFile& given) {
+  const study::StudyDirectory& directory = roster.directory();
+  study::check_columns_were_withheld(study::study_of(present.definition, directory), edited,
+                                     directory.path());
+  study::Proposal proposal = study::proposal_for(
+      {edited.text, edited.table_text, present.definition.meshes, present.definition.times}, 0,
+      present, {});
+  proposal.given = given;
+  settle(api, roster, proposal);
+}
+
+// Spare rows may be edited until runs are given them.
+void take_spare_rows(api::ApiClient& api, cluster::Roster& roster, uint32_t count) {
+  const study::StudyDirectory& directory = roster.directory();
+  const std::optional<study::Cache> present = catch_up(api, roster);
+  if (!present) return;
+  const study::Study before = study::study_of(present->definition, directory);
+  if (before.design.file.empty() || !is_there(before.design.file)) return;
+  study::Study now =
+      study::parse_study(before.text, directory.study_file(), before.home, std::nullopt,
+                         study::locate_as_recorded(directory.layout()));
+  const auto added = [&](const study::Study& study) {
+    return study.design.given.rows | std::views::take(count) | std::views::drop(present->mark.runs);
+  };
+  if (std::ranges::equal(added(before), added(now))) return;
+  if (const auto given = apply_edit_of_tables(roster, *present, now))
+    replace_texts(api, roster, *present, now, *given);
+}
+
 // So that a start here can refuse an edit of their rows at once.
-void note_new_runs(api::ApiClient& api, const study::StudyDirectory& directory) try {
-  cluster::Roster roster(directory);
+void note_new_runs(api::ApiClient& api, cluster::Roster& roster) try {
   catch_up(api, roster);
 } catch (const std::runtime_error&) {
   // The study has grown, and the ledger would refuse that edit all the same.
@@ -59,8 +98,11 @@ int change_setting(const std::string& path, const json& change, std::string_view
   return steer(path, otherwise, [&](api::ApiClient& api) {
     const study::StudyDirectory directory(path);
     put_edit_first(api, directory);
+    std::optional<cluster::Roster> roster;
+    if (change.contains("run_count"))
+      take_spare_rows(api, roster.emplace(directory), change["run_count"]);
     const json now = api.post("/v1/settings", change);
-    if (change.contains("run_count")) note_new_runs(api, directory);
+    if (roster) note_new_runs(api, *roster);
     fmt::print("The study has {} runs, {} at once{}.\n", now["run_count"].dump(),
                now["concurrency"].dump(), now["paused"] ? ", and is paused" : "");
   });
@@ -133,29 +175,24 @@ Command::Action define_reweight(CLI::App& app) {
   const auto file = std::make_shared<std::string>();
   app.add_option("file", *file, "The study's file, with its new [weights]")->required();
   return [file, path = add_directory_option(app)] {
-    const study::Study edited = study::read_study(*file);
+    study::Study edited = study::read_study_to_start(*file, *path);
     const study::StudyDirectory directory = open_original(*path);
     const auto servers = start_if_stopped(directory);
     return steer(*path, "try again", [&](api::ApiClient& api) {
       put_edit_first(api, directory);
       cluster::Roster roster(directory);
-      const std::optional<study::Cache> present = catch_up(api, roster);
-      if (!present) throw UserError("the study is still starting.\n  Try again.");
-      study::Proposal proposal{
-          present->definition, {study::digest_of(present->definition)}, edited.runs.concurrency};
-      const study::Study before = study::study_of(present->definition, directory);
-      if (!study::changes_only_weights(before, edited)) {
+      const study::Cache present = present_study(api, roster);
+      const study::Study before = study::study_of(present.definition, directory);
+      const study::GivenFile given = given_file(directory, *file, edited);
+      apply_edit(roster, given, present, edited);
+      if (!study::changes_only_weights(before, edited) ||
+          edited.runs.count > std::max(before.runs.count, present.mark.runs)) {
         throw UserError(fmt::format(
             "{} or its design.table changes more than the weights, so nothing was changed.\n  Undo "
             "the other edits, or give it to `quorra run` or `quorra up`.",
             *file));
       }
-      study::check_columns_were_withheld(before, edited, directory.path());
-      if (edited.text.find("concurrency") == std::string::npos)  // its default is this machine's
-        proposal.concurrency = api.get("/v1/status").at("settings").at("concurrency");
-      proposal.definition.study = edited.text;
-      proposal.definition.table = edited.table_text;
-      settle(api, roster, proposal);
+      replace_texts(api, roster, present, edited, given);
       const std::string statement = weights_statement(edited.weights, directory.layout().fields);
       fmt::print("{}\n", statement.empty() ? "Every run now counts alike." : statement);
       if (servers && is_there(api::maps_file(directory))) rewrite_maps(api, directory);

@@ -11,6 +11,7 @@ bool EditWatch::shows_an_edit(const nlohmann::json& answer, api::ApiClient& clie
   study::Study published = api::published_study(client, directory_);
   const std::string digest = study::digest_of(published);
   if (digest == digest_ || !study::changes_only_weights(known_, published)) return true;
+  if (!known_.runs.stop_at.empty() && published.runs.count != known_.runs.count) return true;
   known_ = std::move(published);
   digest_ = digest;
   return false;

@@ -86,7 +86,7 @@ f/ {"fences":[{"run":5,"attempt":1,"reason":"why","counts":false}]}
 p/ {"runs":[5]}
 t/ {"run_count":9,"concurrency":4,"max_attempts":1,"paused":true}
 x/ {"hex":"0000"}
-y/ {"pieces":[1],"edits":["0"],"concurrency":2}
+y/ {"pieces":[1],"edits":["0"],"revision":1,"concurrency":2}
 y/ {"pieces":[],"first":true}
 z/?unless=0
 d/ {"rank":"a","draining":true}

@@ -62,7 +62,9 @@ study::Study published_study(ApiClient& api, const study::StudyDirectory& direct
 
 void propose(ApiClient& api, const study::Proposal& proposal) {
   send(api, proposal.definition,
-       {{"edits", proposal.edits}, {"concurrency", proposal.concurrency}});
+       {{"edits", proposal.edits},
+        {"revision", proposal.revision},
+        {"concurrency", proposal.concurrency}});
 }
 
 void record_first(ApiClient& api, const study::Definition& definition) {

@@ -7,6 +7,7 @@
 #include "api/service/routes.h"
 #include "api/service/verdict.h"
 #include "platform/http/framing.h"
+#include "study/config/merge.h"
 #include "study/config/revision.h"
 #include "study/config/withheld_columns.h"
 
@@ -25,7 +26,7 @@ struct Request {
 };
 
 Request request_in(const Call& call) {
-  const Json body = call.body({"pieces", "first", "edits", "concurrency"});
+  const Json body = call.body({"pieces", "first", "edits", "revision", "concurrency"});
   const auto is_digest = [](const Json& value) { return value.is_number_unsigned(); };
   const Json& pieces = body.at("pieces");
   if (!std::all_of(pieces.begin(), pieces.end(), is_digest) ||
@@ -38,8 +39,9 @@ Request request_in(const Call& call) {
                       "the study's file and its table have over 512 MiB, so they were not "
                       "recorded. Leave out the columns or rows that no run needs.");
   }
-  if (!request.first)
-    request.proposal = {{}, body.at("edits"), whole_member(body, "concurrency", 1)};
+  if (request.first) return request;
+  request.proposal = {
+      {}, body.at("edits"), whole_member(body, "concurrency"), whole_member(body, "revision")};
   return request;
 }
 
@@ -80,10 +82,10 @@ protocol::Terms judge(Request request, const std::vector<Piece>& pieces, const S
   const auto before = is_defined ? study_info.study_of(standing.revision) : nullptr;
   if (before && !is_same) {
     request.proposal.definition = study::definition_in(proposed.bytes());
-    if (study::is_stale(request.proposal, study::digest_of(*before))) {
+    if (study::is_stale(request.proposal, study::digest_of(*before), standing.revision.number)) {
       throw http::Error(kStaleProposal,
-                        "the study has been started with another study file or table, which this "
-                        "edit had not seen.");
+                        "the study has been edited on another host, which this edit had not "
+                        "seen.\n  Give the command again. It applies only what you have changed.");
     }
   }
   const auto revised = study_info.study_of(proposed);
@@ -98,7 +100,14 @@ protocol::Terms judge(Request request, const std::vector<Piece>& pieces, const S
       study::refuse_edit_of_column(edited[0], "solvers that Quorra did not start may have read it");
   }
   protocol::Terms terms = terms_of(*revised);
-  terms.settings.concurrency = request.proposal.concurrency;
+  if (const uint32_t last = standing.settings_of_study_file.concurrency;
+      !study::has_key(*revised, "runs.concurrency")) {
+    // The default follows the machine that launches the runs, until `quorra concurrency` is given.
+    const bool is_an_edit = !before || study::has_key(*before, "runs.concurrency");
+    if (request.proposal.concurrency > 0) terms.settings.concurrency = request.proposal.concurrency;
+    if (!is_an_edit && (request.proposal.concurrency == 0 || standing.settings.concurrency != last))
+      terms.settings.concurrency = last;
+  }
   if (request.first) terms = {standing.settings_of_study_file, terms.rows};
   if (terms.rows > 0 && terms.rows < standing.settings.run_count)
     throw UserError(fmt::format("design.table has only {} rows.", terms.rows));

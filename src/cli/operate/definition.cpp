@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "api/client/definition.h"
+#include "cli/operate/given_file.h"
 #include "cli/report/status.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
@@ -20,10 +21,7 @@ constexpr auto kPoll = 100ms;
 // Blocks for up to a few seconds, if any host has a directory of its own.
 void call_other_hosts(cluster::Roster& roster) {
   roster.refresh();
-  const auto shares = [&](const cluster::NodeSpec& spec) {
-    return cluster::uses_this_directory(roster, spec.host_config.host);
-  };
-  if (!std::ranges::all_of(cluster::active(roster, cluster::Role::kSupervisor), shares))
+  if (has_other_directories(roster))
     cluster::gossip_once(roster.directory(), roster, cluster::Tell::kRevision);
 }
 
@@ -49,8 +47,16 @@ void record_first(api::ApiClient& api, cluster::Roster& roster) {
   }
 }
 
-void adopt_start_keys(cluster::Roster& roster, const study::Definition& definition) {
-  roster.set(cluster::StartKeys::of(study::study_of(definition, roster.directory())));
+cluster::StartKeys start_keys_in(const study::Cache& cache,
+                                 const study::StudyDirectory& directory) {
+  return cluster::StartKeys::of(study::study_of(cache.definition, directory));
+}
+
+// A refusal brings back no rank, so a start leaves this until the ledger has accepted its file.
+void drain_to_match(cluster::Roster& roster, uint32_t ranks) {
+  const auto differs = [&] { return cluster::start_keys(roster).server.ranks != ranks; };
+  if (differs()) call_other_hosts(roster);  // which may have drained some meanwhile
+  if (differs()) cluster::keep_only_ranks(roster, ranks);
 }
 
 }  // namespace
@@ -69,7 +75,7 @@ std::optional<study::Cache> catch_up(api::ApiClient& api, cluster::Roster& roste
   if_there_is_room(roster, [&] {
     if (cache != known) directory.store(*cache);
     roster.refresh();
-    if (!roster.start_keys()) adopt_start_keys(roster, cache->definition);
+    if (!roster.start_keys()) roster.set(start_keys_in(*cache, directory));
     // Otherwise another has announced one meanwhile, which may be later than this.
     if (roster.revision() == announced) roster.set_revision(study::digest_of(cache->definition));
   });
@@ -78,11 +84,18 @@ std::optional<study::Cache> catch_up(api::ApiClient& api, cluster::Roster& roste
 
 void settle(api::ApiClient& api, cluster::Roster& roster, const study::Proposal& proposal) {
   const study::StudyDirectory& directory = roster.directory();
-  const auto conclude = [&] {
+  const auto conclude = [&](bool is_accepted) {
     const std::optional<study::Cache> cache = catch_up(api, roster);
     if_there_is_room(roster, [&] {
+      if (cache && is_accepted) record_given(roster, proposal.given, cache->mark.revision);
+    });
+    if_there_is_room(roster, [&] {
       if (study::read_proposal(directory.path()).value_or(proposal) != proposal) return;
-      if (cache) adopt_start_keys(roster, cache->definition);
+      if (cache) {
+        const cluster::StartKeys keys = start_keys_in(*cache, directory);
+        if (is_accepted) drain_to_match(roster, keys.server.ranks);
+        roster.set(keys);
+      }
       directory.withdraw(proposal);
     });
   };
@@ -91,10 +104,10 @@ void settle(api::ApiClient& api, cluster::Roster& roster, const study::Proposal&
   try {
     api::propose(api, proposal);
   } catch (const api::ApiError& error) {
-    if (!error.temporary()) conclude();
+    if (!error.temporary()) conclude(false);
     throw;
   }
-  conclude();
+  conclude(true);
   if (roster.map().changes() != changes) call_other_hosts(roster);
 }
 

@@ -5,7 +5,9 @@
 
 #include "api/client/definition.h"
 #include "cli/operate/definition.h"
+#include "cli/operate/given_file.h"
 #include "cli/start/opening.h"
+#include "cluster/roster/assignment.h"
 #include "platform/os/files.h"
 #include "study/config/revision.h"
 #include "study/config/study_file.h"
@@ -68,37 +70,44 @@ void check_same_study(const study::StudyDirectory& directory, const cluster::Ros
   study::check_columns_were_withheld(before, study, directory.path());
 }
 
+bool replaces_only_itself(const study::Proposal& proposal) {
+  return proposal.edits == std::vector{study::digest_of(proposal.definition)};
+}
+
 }  // namespace
 
-Edit::Edit(study::StudyDirectory& directory, std::filesystem::path file, study::Study& study,
+Edit::Edit(study::StudyDirectory& directory, const std::filesystem::path& file, study::Study& study,
            const HostStart& start)
-    : directory_(directory), file_(std::move(file)), study_(study) {
-  keeps_keys_ = look_for_edits(start);
-  // Again, now that the other hosts have been heard.
+    : directory_(directory),
+      study_(study),
+      given_(given_file(directory, file, study, is_first_start(start.roster))) {
+  if (!is_first_start(start.roster)) apply_to_present(start);
+  keeps_keys_ = will_be_stale(start.roster);
   check_same_study(directory, start.roster, study, !start.decision.running.empty() && !keeps_keys_);
   const cluster::StartKeys keys = cluster::start_keys(start.roster);
   if (keeps_keys_) study.server = keys.server;
-  if (!is_first_start(start.roster) &&
-      study::fewest_replicas(study.server) > keys.server.replicas) {
+  if (is_first_start(start.roster)) return;
+  if (study.server.ranks != keys.server.ranks &&
+      study.server.ranks < cluster::active(start.roster, cluster::Role::kRank).size()) {
+    cluster::Roster fewer = start.roster;
+    cluster::keep_only_ranks(fewer, study.server.ranks);
+    check_room(directory, fewer, study, start.host_config, 0);
+    study.server.ranks = keys.server.ranks;  // until the ledger has accepted the file
+  }
+  if (study::fewest_replicas(study.server) > keys.server.replicas) {
     fmt::print(stderr,
                "If you have raised replicas before, and did not lower it again, the study's disks "
                "have gone back.\n");
   }
 }
 
-// An edit starts from what the ledger has now, if a leader can say. But a file that is as this
-// directory last had it, on a host that has been away, is no edit, and must not undo another's.
-// Returns whether the roster shows that the ledger will refuse the file. Its keys must then wait
-// too, since a refusal brings back no rank that was drained.
-bool Edit::look_for_edits(const HostStart& start) {
+// An edit starts from what the ledger has now, if a leader can say. A file that is as this
+// directory last had it, on a host that has been away, is no edit.
+void Edit::apply_to_present(const HostStart& start) {
   const std::optional<study::Cache> cache = study::read_cache(directory_.path());
-  const std::optional<study::Proposal> pending = study::read_proposal(directory_.path());
-  const auto proposal_after = [&](const std::optional<study::Cache>& seen) {
-    return study::proposal_for({study_.text, study_.table_text}, 0, seen, pending);
-  };
-  is_unedited_ = proposal_after(cache).edits == std::vector{study::digest_of(study_)} &&
-                 !start.decision.running.contains(start.host_config.host);
-  if (!is_unedited_ && !start.decision.running.empty()) {
+  const bool is_unedited = replaces_only_itself(proposal_after(cache)) &&
+                           !start.decision.running.contains(start.host_config.host);
+  if (!start.decision.running.empty()) {
     try {
       api::ApiClient api(api::api_access(directory_), 0ms, [] { return true; });
       heard_ = api::fetch_definition(api, cache);
@@ -106,16 +115,25 @@ bool Edit::look_for_edits(const HostStart& start) {
       // The ledger tells later whether the edit was stale.
     }
   }
-  const std::optional<study::Definition> unrecorded = start.roster.definition_of_format_7();
-  const std::string latest = unrecorded ? study::digest_of(*unrecorded) : start.roster.revision();
-  if (heard_ || latest.empty()) return false;
-  if (is_unedited_) return latest != study::digest_of(study_);
-  // Without the new etcd there might never be a ledger to ask.
-  return study::is_stale(proposal_after(cluster::cached_definition(start.roster)), latest) &&
-         study_.server.etcd == cluster::start_keys(start.roster).server.etcd;
+  if (auto present = heard_ ? heard_ : cluster::cached_definition(start.roster))
+    apply_edit(start.roster, given_, std::move(*present), study_, is_unedited);
 }
 
-void Edit::store(const cluster::Roster& roster) {
+study::Proposal Edit::proposal_after(const std::optional<study::Cache>& seen) const {
+  return study::proposal_for({study_.text, study_.table_text}, 0, seen,
+                             study::read_proposal(directory_.path()));
+}
+
+bool Edit::will_be_stale(const cluster::Roster& roster) const {
+  if (heard_ || roster.revision().empty()) return false;
+  const study::Proposal proposal = proposal_after(cluster::cached_definition(roster));
+  // Without an edit's new etcd there might never be a ledger to ask.
+  return study::is_stale(proposal, roster.revision()) &&
+         (replaces_only_itself(proposal) ||
+          study_.server.etcd == cluster::start_keys(roster).server.etcd);
+}
+
+void Edit::store(const cluster::Roster& roster, bool launches) {
   if (heard_ && heard_ != study::read_cache(directory_.path())) directory_.store(*heard_);
   directory_.revise(study_);
   std::optional<study::Cache> cache = cluster::cached_definition(roster);
@@ -130,8 +148,9 @@ void Edit::store(const cluster::Roster& roster) {
   if (is_first_start(roster) && cache && cache->mark.revision == 0)
     directory_.store(cache.emplace(study::Cache{file}));
   is_an_edit_ = pending || !cache || cache->definition != file;
-  proposal_ = study::proposal_for(std::move(file), study_.runs.concurrency, cache, pending);
-  if (is_unedited_) proposal_->edits = {study::digest_of(study_)};
+  proposal_ = study::proposal_for(std::move(file), 0, cache, pending);
+  proposal_->given = given_;
+  if (launches) proposal_->concurrency = study_.runs.concurrency;
   is_an_edit_ ? directory_.store(*proposal_) : directory_.renew_mesh_fingerprints();
 }
 
@@ -142,15 +161,12 @@ bool Edit::settle(cluster::Roster& roster, bool launches) try {
   return is_an_edit_;
 } catch (const api::ApiError& error) {
   if (error.status != api::kStaleProposal) throw;
-  proposal_.reset();
-  const bool goes_on = is_unedited_ && !launches;
-  const std::string message = fmt::format(
-      "the study has been started with another study file or table, which this command had not "
-      "seen.\n  {} Compare yours with those in {}. To use yours all the same, give this command "
-      "again.",
-      goes_on ? "The servers go by those." : "No run was launched.", directory_.path().string());
-  if (!goes_on) throw UserError(message);
-  fmt::print(stderr, "warning: {}\n", message);
+  if (!replaces_only_itself(*std::exchange(proposal_, std::nullopt)) || launches)
+    throw UserError(error.what());
+  fmt::print(stderr,
+             "warning: the study has been edited on another host, and the servers go by that.\n  "
+             "Bring your file up to date from those in {}.\n",
+             directory_.path().string());
   return is_an_edit_;
 }
 

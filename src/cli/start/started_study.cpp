@@ -162,7 +162,7 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
     roster.set_kept_hosts(ProcessId::own(), hosts);
   }
   if (decision.was_up && !new_host_) new_host_.emplace(*directory_, roster, host_config_.host);
-  if (edit_) edit_->store(roster);
+  if (edit_) edit_->store(roster, command == Request::Command::kRun);
   roster.store(assignment.roster);
   may_borrow_ = !reading_ && (!decision.was_up || decision.running.empty()) &&
                 host_options.hosts.empty() && !awaits_others_;

@@ -144,12 +144,13 @@ Replies gossip_once(const study::StudyDirectory& directory, Roster& roster, Tell
   OsLoop loop;
   OsNetwork network(loop, directory.credentials());
   RosterGossip gossip(loop, network, roster);
-  const std::vector<std::string_view> endings[] = {{},
-                                                   {Roster::kSpecSuffix, Roster::kAbsenceSuffix},
-                                                   {Roster::kModeKey, Roster::kToldSuffix},
-                                                   {Roster::kStartKeysKey, Roster::kRevisionKey},
-                                                   {Roster::kSpecSuffix, Roster::kNodeStatusSuffix},
-                                                   {Roster::kNodeStatusSuffix}};
+  const std::vector<std::string_view> endings[] = {
+      {},
+      {Roster::kSpecSuffix, Roster::kAbsenceSuffix},
+      {Roster::kModeKey, Roster::kToldSuffix},
+      {Roster::kStartKeysKey, Roster::kRevisionKey, Roster::kGivenSuffix},
+      {Roster::kSpecSuffix, Roster::kNodeStatusSuffix},
+      {Roster::kNodeStatusSuffix}};
   gossip.tell_only(endings[static_cast<size_t>(tell)]);
   if (tell == Tell::kNothing) gossip.ask_for_marks();
   gossip.call({}, SIZE_MAX);

@@ -117,6 +117,7 @@ class Roster {
   static constexpr char kNodeStatusSuffix[] = ".presence";
   static constexpr char kAbsenceSuffix[] = ".absence";
   static constexpr char kToldSuffix[] = ".told.presence";
+  static constexpr char kGivenSuffix[] = ".given";
   static constexpr char kModeKey[] = "tenure";
   static constexpr char kStartKeysKey[] = "start-keys";
   static constexpr char kRevisionKey[] = "revision.presence";

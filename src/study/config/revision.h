@@ -27,6 +27,6 @@ Proposal proposal_for(Definition file, uint32_t concurrency, const std::optional
                       const std::optional<Proposal>& pending);
 
 // Whether it was made without sight of the `present` definition, which differs from it.
-bool is_stale(const Proposal& proposal, const std::string& present);
+bool is_stale(const Proposal& proposal, const std::string& present, uint32_t revision = 0);
 
 }  // namespace quorra::study

@@ -403,7 +403,7 @@ std::pair<Design, Design> designs_without_weights(const Study& before, const Stu
 bool changes_only_weights(const Study& before, const Study& after) {
   const auto other_keys = [](const Study& study) {
     toml::table keys = toml::parse(study.text);
-    keys.erase("weights"), keys.erase("return_periods");
+    keys.erase("weights"), keys.erase("return_periods"), keys["runs"].as_table()->erase("count");
     for (auto&& [name, field] : *keys["fields"].as_table()) field.as_table()->erase("weighted");
     return keys;
   };

@@ -19,7 +19,7 @@ std::vector<std::string> columns_of_weights_alone(const Study& study);
 // The designs of a study `before` and `after` an edit, less the columns that are only weights.
 std::pair<Design, Design> designs_without_weights(const Study& before, const Study& after);
 
-// Whether an edit changes nothing but the weights, return periods and withdrawals.
+// Whether an edit changes nothing but the weights, return periods, withdrawals and runs.count.
 bool changes_only_weights(const Study& before, const Study& after);
 
 }  // namespace quorra::study

@@ -53,25 +53,31 @@ std::optional<Record<Proposal>> proposal_in(const fs::path& study_path) {
   const std::optional<std::string> contents = read_file(study_path / Entry::kProposal);
   std::optional<Decoder> decoder = if_sound(contents);
   if (!decoder) return std::nullopt;
-  return Record<Proposal>{decoder->next<Proposal>(), decoder->next<Copies>()};
+  Record<Proposal> record{decoder->next<Proposal>(), decoder->next<Copies>()};
+  if (decoder->rest().empty()) return record;
+  decoder->get(record.contents.revision);
+  decoder->get(record.contents.given);
+  return record;
 }
 
 // Returns whether the file is now Quorra's copy of `text`.
 bool renew_copy(const fs::path& file, bool was_ours, const std::string& old_text,
-                const std::string& text) {
+                const std::string& text, bool is_an_edit) {
   if (text.empty()) return false;
   if (std::error_code error;
       fs::symlink_status(reach(file), error).type() != fs::file_type::not_found) {
     if (!was_ours) return false;
     const std::optional<std::string> present = try_read_file(file);
-    if (present != old_text || present == text) return present == text;
+    // Another process may have renewed it. But if it has an edit already, the user made that here.
+    if (present != old_text) return present == text && !is_an_edit;
+    if (present == text) return true;
   }
   replace_file(file, text);
   return true;
 }
 
 // Makes the copies, which are of what was last started here, those of `now`.
-Copies renew_copies(const fs::path& study_path, const Definition& now) {
+Copies renew_copies(const fs::path& study_path, const Definition& now, bool is_an_edit = false) {
   Record<Definition> old;
   try {
     if (auto proposal = proposal_in(study_path)) {
@@ -83,9 +89,9 @@ Copies renew_copies(const fs::path& study_path, const Definition& now) {
     // It is about to be replaced, and the copies are then left alone.
   }
   return {renew_copy(study_path / Entry::kStudyFile, old.copies.study_file, old.contents.study,
-                     now.study),
+                     now.study, is_an_edit),
           renew_copy(study_path / Entry::kTable, old.copies.table,
-                     design_table_in(old.contents.table), design_table_in(now.table))};
+                     design_table_in(old.contents.table), design_table_in(now.table), is_an_edit)};
 }
 
 std::string digest_of(const std::string& study, const std::string& table) {
@@ -145,8 +151,9 @@ void store_cache(const fs::path& study_path, const Cache& cache) {
 }
 
 void store_proposal(const fs::path& study_path, const Proposal& proposal) {
+  const Copies copies = renew_copies(study_path, proposal.definition, true);
   replace_file(study_path / Entry::kProposal,
-               checksummed(proposal, renew_copies(study_path, proposal.definition)));
+               checksummed(proposal, copies, proposal.revision, proposal.given));
 }
 
 void withdraw_proposal(const fs::path& study_path, const Proposal& proposal) {

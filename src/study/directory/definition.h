@@ -51,11 +51,28 @@ struct Cache {
   QUORRA_FIELDS(definition, mark)
 };
 
+struct KeyDigest {
+  std::string name;
+  uint64_t digest = 0;  // of its value
+  bool operator==(const KeyDigest&) const = default;
+  QUORRA_FIELDS(name, digest)
+};
+
+// A study file as its user gave it, and the items of the roster that are to record that.
+struct GivenFile {
+  std::vector<KeyDigest> keys;
+  std::vector<std::string> items;
+  bool operator==(const GivenFile&) const = default;
+  QUORRA_FIELDS(keys, items)
+};
+
 // An edit that the ledger has not yet judged.
 struct Proposal {
   Definition definition;
   std::vector<std::string> edits;  // the digests of what it may replace; none if that is anything
-  uint32_t concurrency = 0;        // since its default is that of the proposer's machine
+  uint32_t concurrency = 0;        // the default of the machine that will launch runs, if any
+  uint32_t revision = 0;  // the latest that it may replace, since a text can come back; 0: any
+  GivenFile given;
   bool operator==(const Proposal&) const = default;
   QUORRA_FIELDS(definition, edits, concurrency)
 };

@@ -1,0 +1,150 @@
+#include "cli/operate/given_file.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include "cluster/roster/assignment.h"
+#include "platform/os/held_folder.h"
+#include "study/config/merge.h"
+#include "study/config/revision.h"
+#include "study/config/study_file.h"
+
+namespace quorra::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Record {
+  uint32_t revision = 0;
+  study::GivenFile given;
+  QUORRA_FIELDS(revision, given)
+};
+
+// A restored study begins with none, since its ledger may have gone back.
+std::string item_for(const study::StudyDirectory& directory, const std::string& subject) {
+  return fmt::format("{:016x}{}", checksum(bytes_of(directory.timeline() + subject)),
+                     cluster::Roster::kGivenSuffix);
+}
+
+// The same on all hosts that share the folder, but not on those that have their own at that path.
+std::string identity_of(const fs::path& folder) {
+  struct statx about {};  // one that cannot be examined matches none that can
+  ::statx(AT_FDCWD, reach(folder).c_str(), 0, STATX_INO | STATX_BTIME, &about);
+  std::error_code error;
+  return fmt::format("{} {} {} {}/", about.stx_ino, about.stx_btime.tv_sec, about.stx_btime.tv_nsec,
+                     fs::canonical(folder, error).string());
+}
+
+std::optional<study::GivenFile> last_given(const cluster::Roster& roster,
+                                           const std::vector<std::string>& items,
+                                           const study::Mark& mark) {
+  std::map<std::pair<uint32_t, uint64_t>, study::GivenFile> by_age;
+  for (const std::string& key : items) {
+    const auto item = roster.map().items().find(key);
+    if (item == roster.map().items().end()) continue;
+    const auto [revision, given] = decode<Record>(bytes_of(item->second.text));
+    if (revision <= std::max(mark.revision, 1u)) by_age[{revision, item->second.version}] = given;
+  }
+  return by_age.empty() ? std::nullopt : std::optional(by_age.rbegin()->second);
+}
+
+// Of a file that has no record. With one directory it is meant as it stands. With several, it may
+// be a copy of any age.
+std::vector<study::KeyDigest> presumed_keys(const cluster::Roster& roster,
+                                            const study::Cache& present) {
+  if (has_other_directories(roster)) {
+    if (const auto first =
+            last_given(roster, {item_for(roster.directory(), "first")}, present.mark))
+      return first->keys;
+    if (present.mark.revision > 1 && present.mark.entry > 0) return {};
+  }
+  return study::key_digests(present.definition);
+}
+
+void refuse_once(const study::StudyDirectory& directory, const study::GivenFile& given,
+                 const study::Definition& present, const std::vector<std::string>& conflicts) {
+  cluster::Roster roster(directory);
+  const std::string item = item_for(directory, "refused " + given.items.at(0));
+  const std::string both =
+      fmt::format("{} {:016x}", study::digest_of(present), checksum(encode(given.keys)));
+  if (roster.map().items().contains(item) && roster.map().items().at(item).text == both) return;
+  roster.map().post(item, both);
+  throw UserError(fmt::format(
+      "this edit changes what another copy of the study's file has changed meanwhile.\n  {}\n  "
+      "Nothing was changed. "
+      "Compare yours with those in {}. To use yours all the same, give this command again.",
+      fmt::join(conflicts, "\n  "), directory.path().string()));
+}
+
+void apply_changes(const study::StudyDirectory& directory,
+                   const std::vector<study::KeyDigest>& before, const study::GivenFile& given,
+                   const study::Definition& present, study::Study& study) {
+  const study::Merged merged = study::merge(before, {study.text, study.table_text}, present);
+  if (!merged.conflicts.empty()) refuse_once(directory, given, present, merged.conflicts);
+  if (merged.kept.empty()) return;
+  fmt::print(stderr,
+             "warning: another copy of the study's file has changed {}, and that stands.\n  Bring "
+             "yours up to date from those in {}.\n",
+             fmt::join(merged.kept, ", "), directory.path().string());
+  study = study::parse_study(merged.study, "the two edits together", study.home, merged.table,
+                             study::locate_as_recorded(directory.layout()));
+}
+
+}  // namespace
+
+bool has_other_directories(const cluster::Roster& roster) {
+  return !std::ranges::all_of(cluster::active(roster, cluster::Role::kSupervisor),
+                              [&](const cluster::NodeSpec& spec) {
+                                return cluster::uses_this_directory(roster, spec.host_config.host);
+                              });
+}
+
+study::GivenFile given_file(const study::StudyDirectory& directory, const fs::path& file,
+                            const study::Study& study, bool is_first) {
+  const std::string folder = identity_of(study.home);
+  study::GivenFile given{study::key_digests({study.text, study.table_text})};
+  for (const std::string& subject : {folder + file.filename().string(),
+                                     host_name() + ' ' + identity_of(directory.path()), folder})
+    given.items.push_back(item_for(directory, subject));
+  if (is_first) given.items.push_back(item_for(directory, "first"));
+  return given;
+}
+
+void apply_edit(const cluster::Roster& roster, const study::GivenFile& given, study::Cache present,
+                study::Study& study, bool is_unedited) {
+  const std::vector<std::string> file_and_host = {given.items.at(0), given.items.at(1)};
+  std::optional<study::GivenFile> last =
+      is_unedited ? given : last_given(roster, file_and_host, present.mark);
+  // An edit that is still waiting comes before this one.
+  if (auto waiting = study::read_proposal(roster.directory().path());
+      waiting &&
+      !study::is_stale(*waiting, study::digest_of(present.definition), present.mark.revision)) {
+    present.definition = std::move(waiting->definition);
+    if (std::ranges::find_first_of(file_and_host, waiting->given.items) != file_and_host.end())
+      last = waiting->given;
+  }
+  if (study::digest_of(present.definition) == study::digest_of(study)) return;
+  apply_changes(roster.directory(), last ? last->keys : presumed_keys(roster, present), given,
+                present.definition, study);
+}
+
+std::optional<study::GivenFile> apply_edit_of_tables(const cluster::Roster& roster,
+                                                     const study::Cache& present,
+                                                     study::Study& study) {
+  const auto last =
+      last_given(roster, {item_for(roster.directory(), identity_of(study.home))}, present.mark);
+  if (!last) return std::nullopt;
+  study::GivenFile given = *last;
+  std::copy_n(study::key_digests({study.text, study.table_text}).rbegin(), study::kKeysOfTables,
+              given.keys.rbegin());
+  apply_changes(roster.directory(), last->keys, given, present.definition, study);
+  return given;
+}
+
+void record_given(cluster::Roster& roster, const study::GivenFile& given, uint32_t revision) {
+  const std::string text(text_of(encode(Record{revision, given})));
+  for (const std::string& item : given.items) roster.map().post(item, text);
+}
+
+}  // namespace quorra::cli

@@ -1,0 +1,31 @@
+// An edit is the difference between a study file and the one that was last given: on this host, or
+// as this very file on any host. The roster records those. See journal/edits.md.
+#pragma once
+
+#include "cluster/roster/roster.h"
+
+namespace quorra::cli {
+
+// Whether any host has a directory of its own.
+bool has_other_directories(const cluster::Roster& roster);
+
+// `study` has been read from `file`.
+study::GivenFile given_file(const study::StudyDirectory& directory,
+                            const std::filesystem::path& file, const study::Study& study,
+                            bool is_first = false);
+
+// Turns `study`, which is the given file's, into the `present` study with that file's edit. Throws
+// UserError, once, if another edit has changed the same keys.
+void apply_edit(const cluster::Roster& roster, const study::GivenFile& given, study::Cache present,
+                study::Study& study, bool is_unedited = false);
+
+// Likewise, if the present study's file has been read with its tables as they now are on disk.
+// Nothing if no file has been given from their folder.
+std::optional<study::GivenFile> apply_edit_of_tables(const cluster::Roster& roster,
+                                                     const study::Cache& present,
+                                                     study::Study& study);
+
+// Once the ledger has accepted it, and is at this revision.
+void record_given(cluster::Roster& roster, const study::GivenFile& given, uint32_t revision);
+
+}  // namespace quorra::cli
