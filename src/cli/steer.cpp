@@ -19,7 +19,6 @@
 #include "study/config/revision.h"
 #include "study/config/study_file.h"
 #include "study/config/weight_keys.h"
-#include "study/config/withheld_columns.h"
 
 namespace quorra::cli {
 namespace {
@@ -59,9 +58,6 @@ study::Cache present_study(api::ApiClient& api, cluster::Roster& roster) {
 // Only the texts change, so the meshes' files need not be here.
 void replace_texts(api::ApiClient& api, cluster::Roster& roster, const study::Cache& present,
                    const study::Study& edited, const study::GivenFile& given) {
-  const study::StudyDirectory& directory = roster.directory();
-  study::check_columns_were_withheld(study::study_of(present.definition, directory), edited,
-                                     directory.path());
   study::Proposal proposal = study::proposal_for(
       {edited.text, edited.table_text, present.definition.meshes, present.definition.times}, 0,
       present, {});

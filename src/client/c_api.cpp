@@ -81,8 +81,9 @@ quorra_status give_times(const quorra_run* run, const char* field, bool in_secon
                     .times.of_sources.at(source - run->layout().sources.data());
     if (!time) return;
     if (!times) throw quorra::UserError("an argument is NULL.");
-    if (!in_seconds) time->units.clear();
     const quorra::client::DefaultArithmetic arithmetic;
+    run->rely_on_times(source->name, quorra::study::seconds_of(*time, source->steps));
+    if (!in_seconds) time->units.clear();
     std::ranges::copy(quorra::study::seconds_of(*time, source->steps), times);
     *count = source->steps;
   });

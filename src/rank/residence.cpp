@@ -32,7 +32,7 @@ void Residence::reconcile() {
   study::MemoryDemand demand{ranks_on_host(),
                              context_.appended().settings().run_count,
                              {primaries.begin(), primaries.end()}};
-  demand.slotted = !context_.appended().is_packed();
+  demand.slotted = context_.appended().last_slotted_epoch() > 0;
   demand.disk_exhausted = context_.space.exhausted();
   for (const wire::Copy& copy : context_.directive.copies) {
     if (copy.load && shards_.contains(copy.shard) && !context_.is_primary(copy.shard))

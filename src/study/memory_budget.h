@@ -16,7 +16,7 @@ struct MemoryDemand {
   std::vector<ShardId> primaries;
   std::vector<ShardId> arriving;  // to be loaded, so that it can become their primary
   bool disk_exhausted = false;
-  bool slotted = false;   // a stored study's states shrink only with its next epoch
+  bool slotted = false;   // format 7 or 8 has counted some of its runs
   uint64_t overflow = 0;  // at least the most that its shards have had together
   bool operator==(const MemoryDemand&) const = default;
 };

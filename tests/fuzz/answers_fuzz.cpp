@@ -5,6 +5,7 @@
 #include "cli/report/summary.h"
 #include "harness.h"
 #include "platform/http/framing.h"
+#include "study/run_limit.h"
 
 namespace quorra {
 namespace {

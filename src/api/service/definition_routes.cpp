@@ -8,8 +8,8 @@
 #include "api/service/verdict.h"
 #include "platform/http/framing.h"
 #include "study/config/merge.h"
+#include "study/config/reliance.h"
 #include "study/config/revision.h"
-#include "study/config/withheld_columns.h"
 
 namespace quorra::api {
 namespace {
@@ -57,25 +57,9 @@ std::optional<std::vector<Piece>> gather(const Request& request, std::map<uint64
   return missing.empty() ? std::optional(pieces) : std::nullopt;
 }
 
-// Who has started attempts.
-struct Starters {
-  bool anyone = false;
-  bool no_launcher = false;
-};
-
-Starters starters_in(const protocol::LedgerState& ledger) {
-  Starters starters;
-  const auto add = [&](const protocol::Attempt& attempt) {
-    starters = {true, starters.no_launcher || attempt.owner.empty()};
-  };
-  for (size_t place = 0; place < ledger.attempts_ended(); ++place) add(ledger.ended(place));
-  for (const RunId run : ledger.running()) add(ledger.open_attempt(run));
-  return starters;
-}
-
 // Throws unless the pieces may replace the definition that stands. Parsing may take seconds.
 protocol::Terms judge(Request request, const std::vector<Piece>& pieces, const Standing& standing,
-                      Starters starters, const StudyInfo& study_info) try {
+                      const StudyInfo& study_info) try {
   const protocol::Revision proposed{.digest = protocol::digest_of(pieces), .pieces = pieces};
   const bool is_defined = standing.revision.number > 0;
   const bool is_same = is_defined && proposed.digest == standing.revision.digest;
@@ -95,9 +79,9 @@ protocol::Terms judge(Request request, const std::vector<Piece>& pieces, const S
   } else if (!is_same) {
     study::check_revision(*before, *revised, study_info.layout, standing.settings.run_count,
                           study_info.path());
-    const auto edited = study::edited_columns_of_weights(*before, *revised);
-    if (!edited.empty() && (before->runs.command.empty() ? starters.anyone : starters.no_launcher))
-      study::refuse_edit_of_column(edited[0], "solvers that Quorra did not start may have read it");
+    study::check_what_runs_relied_on(standing.fingerprints, *before, *revised,
+                                     study::definition_in(standing.revision.bytes()).meshes,
+                                     request.proposal.definition.meshes);
   }
   protocol::Terms terms = terms_of(*revised);
   if (const uint32_t last = standing.settings_of_study_file.concurrency;
@@ -135,6 +119,7 @@ void record(RouteContext& context, const CallPtr& call, const Standing& judged,
   };
   const auto submit = [=, &context](const protocol::LedgerState& ledger) {
     if (ledger.revision().number != judged.revision.number) return confirm(ledger);
+    if (ledger.fingerprints_of_counted_runs() != judged.fingerprints) return confirm(ledger);
     // Several hosts may propose the same at once, and every rank would keep each copy for ever.
     if (!context.defining.expired()) throw http::Error(503, "another edit is being recorded.");
     if (terms.settings.run_count > ledger.settings().run_count)
@@ -175,13 +160,12 @@ void post_pieces(RouteContext& context, const CallPtr& call) try {
 void post_proposals(RouteContext& context, const CallPtr& call) {
   context.read(call, [=, &context, request = request_in(*call)](const auto& ledger) {
     if (request.first && ledger.revision().number > 0) return accept(call);
-    context.offload(call, [=, &context, sent = context.pieces, standing = Standing::of(ledger),
-                           starters = starters_in(ledger)] {
+    context.offload(call, [=, &context, sent = context.pieces, standing = Standing::of(ledger)] {
       Json missing = Json::array();
       const auto pieces = gather(request, sent, standing.revision, missing);
       if (!pieces) return call->reply(Json{{"missing", missing}});
       record(context, call, standing, *pieces,
-             judge(request, *pieces, standing, starters, context.study_info));
+             judge(request, *pieces, standing, context.study_info));
     });
   });
 }

@@ -7,7 +7,8 @@
 namespace quorra::api {
 
 Standing Standing::of(const protocol::LedgerState& ledger) {
-  return {ledger.revision(), ledger.settings(), ledger.settings_of_study_file(), ledger.rows()};
+  return {ledger.revision(), ledger.settings(), ledger.settings_of_study_file(), ledger.rows(),
+          ledger.fingerprints_of_counted_runs()};
 }
 
 protocol::Rows rows_of(const study::ParameterTable& table, uint32_t count) {

@@ -11,7 +11,8 @@ struct Standing {
   protocol::Revision revision;
   protocol::Settings settings;
   protocol::Settings settings_of_study_file;
-  protocol::Rows rows;  // which bind the first definition
+  protocol::Rows rows;                                         // which bind the first definition
+  std::map<std::string, study::MeshFingerprint> fingerprints;  // that counted runs gave
 
   static Standing of(const protocol::LedgerState& ledger);
 };

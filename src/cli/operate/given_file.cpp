@@ -89,6 +89,7 @@ void apply_changes(const study::StudyDirectory& directory,
              fmt::join(merged.kept, ", "), directory.path().string());
   study = study::parse_study(merged.study, "the two edits together", study.home, merged.table,
                              study::locate_as_recorded(directory.layout()));
+  study = study::with_first_inputs(std::move(study), directory.layout());
 }
 
 }  // namespace

@@ -11,7 +11,6 @@
 #include "platform/os/files.h"
 #include "study/config/revision.h"
 #include "study/config/study_file.h"
-#include "study/config/withheld_columns.h"
 #include "study/mesh/measuring.h"
 #include "study/mesh/solver_file.h"
 #include "study/mesh/study_fingerprint.h"
@@ -67,7 +66,6 @@ void check_same_study(const study::StudyDirectory& directory, const cluster::Ros
   if (study::digest_of(cache->definition) == study::digest_of(study)) return;
   const study::Study before = study::study_of(cache->definition, directory);
   study::check_revision(before, study, directory.layout(), cache->mark.runs, directory.path());
-  study::check_columns_were_withheld(before, study, directory.path());
 }
 
 bool replaces_only_itself(const study::Proposal& proposal) {

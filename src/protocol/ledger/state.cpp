@@ -329,6 +329,14 @@ uint32_t LedgerState::runs_without_centres() const {
   return manifest_.size() - (own == meshes_.end() ? 0 : own->second.committed);
 }
 
+std::map<std::string, study::MeshFingerprint> LedgerState::fingerprints_of_counted_runs() const {
+  std::map<std::string, study::MeshFingerprint> fingerprints;
+  for (const auto& [place, shared] : meshes_) {
+    if (shared.committed > 0) fingerprints[place] = shared.mesh;
+  }
+  return fingerprints;
+}
+
 // An attempt that is fenced leaves no trace, so its mesh binds nobody afterwards.
 void LedgerState::hold_to_one_mesh(const Attempt& attempt, const PlaceMesh& given) {
   auto& [live, committed, lowest_committed, mesh] = meshes_[given.place];

@@ -98,6 +98,8 @@ class LedgerState {
 
   // Of the newest manifest, those that gave no fingerprint of the study's own place.
   uint32_t runs_without_centres() const;
+  // Those that counted runs gave, by place; the study's own has no name.
+  std::map<std::string, study::MeshFingerprint> fingerprints_of_counted_runs() const;
 
   RunState state_of(RunId run) const;
   RunAttempts attempts_at(RunId run) const;

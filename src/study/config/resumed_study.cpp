@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "platform/os/files.h"
+#include "study/config/revision.h"
 #include "study/config/study_file.h"
 #include "study/sampling/saved_table.h"
 
@@ -49,7 +50,8 @@ Study read_study_to_start(const fs::path& study_file, const fs::path& directory)
   if (!StudyDirectory::holds_study(directory)) return read_study(study_file);
   const Locator locate = locate_as_recorded_and_check(directory);
   const auto old = read_as_it_began(study_file, directory, locate);
-  if (!old) return read_study(study_file, locate);
+  const Layout layout = StudyDirectory(directory).layout();
+  if (!old) return with_first_inputs(read_study(study_file, locate), layout);
   const auto& [study, runs] = *old;
   for (uint32_t run = runs; run < study.runs.count; ++run) {
     if (!std::ranges::all_of(study.design.given.rows[run], &std::string::empty)) continue;
@@ -57,7 +59,7 @@ Study read_study_to_start(const fs::path& study_file, const fs::path& directory)
         fmt::format("{} has an empty row for run {}.\n  Delete the empty rows from there on.",
                     study.design.file.string(), run));
   }
-  return study;
+  return with_first_inputs(study, layout);
 }
 
 }  // namespace quorra::study

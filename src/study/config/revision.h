@@ -9,6 +9,10 @@
 
 namespace quorra::study {
 
+// `sensitivity = true` means the inputs with which the study began, whichever columns have become
+// weights since, or have ceased to be.
+Study with_first_inputs(Study study, const Layout& layout);
+
 // With the directory's copies of its meshes.
 Study study_of(const Definition& definition, const StudyDirectory& directory);
 

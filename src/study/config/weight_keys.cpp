@@ -128,18 +128,28 @@ bool is_reordered(const Column& one, const Column& other) {
   return distance() < kRounding * as_given;
 }
 
-// By one of its columns, either way. A few rows often are by chance.
-bool is_sorted(const ParameterTable& table) {
+// As shares of their sum, since a table may be scaled as it is sorted.
+Column shares_in(const Column& weights) {
+  double sum = 0;
+  for (const std::string& text : weights) sum += number_in(text).value_or(0);
+  Column shares;
+  for (const std::string& text : weights)
+    shares.push_back(fmt::to_string(number_in(text).value_or(0) / sum));
+  return shares;
+}
+
+// Whether weights have only changed places, or have come to rise or fall throughout. A few rows
+// often do that by chance.
+bool may_be_sorted(const Column& now, const Column& before) {
   constexpr size_t kFewestRows = 6;
-  for (size_t column = 0; column < table.names.size(); ++column) {
-    const Column values = values_in(table, column, table.rows.size());
-    const auto keys = sort_keys(values);
-    if (table.names[column] != kIndexColumn && keys.size() >= kFewestRows &&
-        keys.front() != keys.back() &&
-        (std::ranges::is_sorted(keys) || std::ranges::is_sorted(keys, std::greater())))
-      return true;
-  }
-  return false;
+  const auto keys = sort_keys(now), old_keys = sort_keys(before);
+  const auto are_newly = [&](auto order) {
+    return std::ranges::is_sorted(keys, order) && !std::ranges::is_sorted(old_keys, order);
+  };
+  const Column shares = shares_in(now), old_shares = shares_in(before);
+  return (!std::ranges::equal(shares, old_shares, are_alike) && is_reordered(shares, old_shares)) ||
+         (keys.size() >= kFewestRows && keys.front() != keys.back() &&
+          (are_newly(std::less()) || are_newly(std::greater())));
 }
 
 // Whether the rows say whose they are: by their runs' numbers, or by what design.table has for
@@ -164,8 +174,7 @@ bool names_its_runs(const WeightTable& given, const Study& study) {
   return has_no_repeats(keys) || (study.weights.in_design_table && !keys[0].empty());
 }
 
-// Refuses a table that has a column of `known` in another order. Weights may be exchanged on
-// purpose, so they count only in a sorted table. Ids count under any name.
+// Refuses a table that has a column of `known` in another order. Ids count under any name.
 void check_against(const WeightTable& given, const Study& study, const ParameterTable& known,
                    size_t stride, std::string_view source) {
   const ParameterTable& table = given.table;
@@ -176,7 +185,7 @@ void check_against(const WeightTable& given, const Study& study, const Parameter
       const bool is_weight = std::ranges::count(study.weights.sets, table.names[column]) > 0;
       if (table.names[column] != known.names[other] && (is_weight || !are_ids)) continue;
       const Column found = values_in(table, column, expected.size());
-      if (!is_reordered(found, expected) || (is_weight && !is_sorted(table))) continue;
+      if (!(is_weight ? may_be_sorted : is_reordered)(found, expected)) continue;
       const size_t row = std::ranges::mismatch(found, expected, are_alike).in1 - found.begin();
       if (row == found.size()) continue;
       given.refuse(
@@ -315,10 +324,14 @@ void read_withdrawn(TomlTable& keys, Study& study) {
 
 void choose_fields(TomlTable fields, Study& study) {
   Weights& weights = study.weights;
-  for (const Field& field : study.fields) {
+  const std::vector<std::string> columns = columns_of_weights_alone(study);
+  for (Field& field : study.fields) {
     TomlTable keys = fields.subtable(field.name);
     bool weighted = !weights.sets.empty();
     keys.get("weighted", weighted);
+    if (!weighted && !keys.is_list("sensitivity"))
+      std::erase_if(field.inputs,
+                    [&](const Input& input) { return std::ranges::count(columns, input.name); });
     if (!weighted) continue;
     if (weights.sets.empty()) keys.refuse("weighted", "needs [weights], with its `columns`.");
     if (!field.keep_values) {
@@ -386,6 +399,18 @@ std::vector<std::string> columns_of_weights_alone(const Study& study) {
   std::vector<std::string> names = study.weights.sets;
   for (const Braces& braces : all_braces_in(study.text)) std::erase(names, braces.name);
   return names;
+}
+
+Design design_without_weights(const Study& study) {
+  Design design = study.design;
+  for (const std::string& name : columns_of_weights_alone(study)) drop_column(design.given, name);
+  return design;
+}
+
+std::string table_for_attempts(const Study& study) {
+  // awk reads it as 0 without the sign.
+  return with_columns_set_to("-NaN", columns_of_weights_alone(study),
+                             design_table_in(study.table_text));
 }
 
 std::pair<Design, Design> designs_without_weights(const Study& before, const Study& after) {

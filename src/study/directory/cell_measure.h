@@ -28,4 +28,9 @@ void store_measure(const StudyDirectory& directory, const MeshFingerprint& mesh,
                    std::string_view name, const CellMeasure& measure);
 CellMeasure read_measure(const StudyDirectory& directory, uint32_t place, std::string_view name);
 
+// The name under which a run declares the measure that it has used.
+inline std::string order_of_measure(const std::string& place, std::string_view name) {
+  return std::string(kOrderOf) + "cells on \"" + place + "\", or their " + std::string(name) + ',';
+}
+
 }  // namespace quorra::study

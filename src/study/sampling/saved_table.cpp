@@ -270,4 +270,20 @@ std::string plain_csv_of_numbers(std::string_view bytes, std::string_view source
   return sheet.text(/*keep_lines=*/true);
 }
 
+std::string with_columns_set_to(const std::string& value, const std::vector<std::string>& columns,
+                                const std::string& text) {
+  if (columns.empty()) return text;
+  const std::vector<CsvRow> rows = split_rows(as_plain_text(text), ',', "");
+  std::string result;
+  for (const CsvRow& row : rows) {
+    for (size_t column = 0; column < row.fields.size(); ++column) {
+      const bool is_set =
+          &row != rows.data() && std::ranges::count(columns, rows[0].fields.at(column));
+      result += (is_set ? value : quoted(row.fields[column])) + ',';
+    }
+    result.back() = '\n';
+  }
+  return result;
+}
+
 }  // namespace quorra::study

@@ -19,4 +19,8 @@ std::string plain_csv(std::string_view bytes, std::string_view source,
 constexpr char kIndexColumn[] = "unnamed_index";
 std::string plain_csv_of_numbers(std::string_view bytes, std::string_view source);
 
+// Of a table that parse_csv() can read.
+std::string with_columns_set_to(const std::string& value, const std::vector<std::string>& columns,
+                                const std::string& text);
+
 }  // namespace quorra::study

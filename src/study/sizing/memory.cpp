@@ -158,6 +158,19 @@ std::optional<uint32_t> MemoryPlan::states_in_memory(const Load& load, uint32_t 
   return std::nullopt;
 }
 
+// A study from before format 9 was sized by a smaller plan, which had no exact maps. It goes on
+// with that memory, by leaving states on disk.
+double MemoryPlan::to_start(uint32_t primaries) const {
+  if (layout_.bundling.cells > 0) return least(primaries);
+  const uint32_t states = std::min(being_rebuilt(fewest_threads()), primaries);
+  return most(with_states_of(states, largest(primaries)), 0, fewest_threads()) -
+         exact_maps(fewest_threads());
+}
+
+double MemoryPlan::exact_maps(unsigned threads) const {
+  return std::min(threads, kMostQueryThreads) * exact_map_;
+}
+
 uint32_t MemoryPlan::primaries_among(uint32_t ranks) const {
   return (layout_.shards() + ranks - 1) / ranks;
 }
@@ -223,7 +236,7 @@ double MemoryPlan::most(const Load& load, double staging, unsigned threads) cons
       kLedgerWithinProgram;
   return ledger + buffers + std::min<double>(kLeastBufferSlack, buffers / 8) + load.bookkeeping +
          transfers + kProgramBytes + links(staging / load.slot) + threads * of_thread +
-         std::min(threads, kMostQueryThreads) * exact_map_;
+         exact_maps(threads);
 }
 
 double MemoryPlan::most(uint32_t primaries, double staging, unsigned threads) const {
@@ -286,6 +299,8 @@ double MemoryPlan::staging_within(double memory, const Load& load, double wanted
 }
 
 MemoryBudget MemoryPlan::divide(double memory, unsigned threads, const MemoryDemand& demand) const {
+  if (const uint32_t own = demand.primaries.size(); own > 0 && memory >= to_start(own))
+    memory = std::max(memory, std::min(least(own), std::ceil(to_start(own) + exact_maps(threads))));
   const uint32_t most_loaded = std::max(most_primaries(memory, threads), 1u);
   Load load;
   for (const ShardId shard : demand.primaries) add(load, {shard, shard + 1});
@@ -324,10 +339,14 @@ MemoryBudget MemoryPlan::divide(double memory, unsigned threads, const MemoryDem
                              ? staging_within(memory, load, double(server.staging_memory), threads)
                              : staging_within(needed + for_staging, load, memory, threads);
   const double left = std::max(memory - most(load, staging, threads), 0.0);
-  const double overflow = server.overflow_memory
-                              ? double(server.overflow_memory)
-                              : std::min(load.overflow + kSpareMemoryForOverflow * spare,
-                                         left / cost_of_overflow(load));
+  // Series that were converted from slots outgrow today's plan, beyond which the budget is
+  // reckoned.
+  const bool keeps_to_budget = server.overflow_memory != 0 && !demand.slotted;
+  const double overflow =
+      std::max(double(server.overflow_memory),
+               keeps_to_budget ? 0
+                               : std::min(load.overflow + kSpareMemoryForOverflow * spare,
+                                          left / cost_of_overflow(load)));
   const auto of_values = [&](double bytes) { return uint64_t(std::ceil(bytes * values_share)); };
   return {.whole = uint64_t(memory),
           .most_loaded = most_loaded,
@@ -336,13 +355,13 @@ MemoryBudget MemoryPlan::divide(double memory, unsigned threads, const MemoryDem
           .buffered_staging = of_values(buffered_staging(primaries_among(server.ranks))),
           .records = uint64_t(records(load, staging)),
           .overflow = uint64_t(planned + overflow),
-          .waits_at_overflow = server.overflow_memory != 0 && !demand.slotted,
+          .waits_at_overflow = keeps_to_budget,
           .plans_each_shard = load.dry == 0};
 }
 
 void MemoryPlan::check(const Machine& machine, Share share) const {
   const uint32_t primaries = primaries_among(share.all);
-  const double needed = least(primaries);
+  const double needed = to_start(primaries);
   if (needed * share.here > machine.memory) {
     const std::string spread =
         needed > machine.memory
@@ -360,7 +379,8 @@ void MemoryPlan::check(const Machine& machine, Share share) const {
   }
   const double staged = std::min(double(study_.server.staging_memory),
                                  slot(primaries) * std::min(study_.runs.concurrency, runs_));
-  if (most(primaries, staged, fewest_threads()) * share.here > machine.memory) {
+  const double for_staging = most(primaries, staged, fewest_threads()) - least(primaries);
+  if ((needed + for_staging) * share.here > machine.memory) {
     throw UserError(fmt::format(
         "the study cannot fit: server.staging_memory is {} for each of the {} ranks on this "
         "machine,\n  which has {} to spare for that and their records. Lower it, or leave it out.",

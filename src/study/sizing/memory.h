@@ -76,6 +76,9 @@ class MemoryPlan {
   // How many of the shards of `load` can be in memory while the rest are rebuilt from disk.
   std::optional<uint32_t> states_in_memory(const Load& load, uint32_t most_loaded, double memory,
                                            unsigned threads) const;
+  // What a rank must have to be started with so many shards.
+  double to_start(uint32_t primaries) const;
+  double exact_maps(unsigned threads) const;
   uint32_t being_rebuilt(unsigned threads) const;
   double worst_records_of_run(const Load& load) const;
   double records(const Load& load, double staging) const;
