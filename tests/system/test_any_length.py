@@ -210,10 +210,12 @@ def test_runs_from_either_side_of_an_edit_are_not_mixed(
 
     play(0)
     cluster.down()
+    unedited = cluster.study_file.read_text()
     cluster.revise(edit)
+    assert "runs have counted" in cluster.quorra("up", cluster.study_file, check=False).stderr
+    cluster.study_file.write_text(unedited)
     cluster.up()
-    with pytest.raises(quorra.Refused, match="run 0"):
-        play(1)
+    play(1)
 
 
 def test_a_python_run_knows_its_parameters_and_times(make_cluster: MakeCluster) -> None:

@@ -87,8 +87,10 @@ def test_a_wrong_mesh_table_can_be_put_right_but_cannot_let_in_a_second_mesh(mak
     cluster.revise({"mesh": GRID})
     complete(cluster.up(), 0, CENTRES)
     cluster.revise({"mesh": {"origin": [7, 100]}})
-    with pytest.raises(quorra.Refused, match="its mesh is not that of run 0"):
-        complete(cluster.up(), 1, CENTRES + [10, 0])
+    assert "changes the mesh" in cluster.quorra("up", cluster.study_file, check=False).stderr
+    with pytest.raises(quorra.BadInput, match=NOT_THE_STUDYS):
+        complete(cluster, 1, CENTRES + [10, 0])
+    complete(cluster, 1, CENTRES)
 
 
 def test_live_maps_follow_a_grid_that_is_corrected_while_the_study_runs(make_cluster):

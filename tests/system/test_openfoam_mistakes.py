@@ -164,17 +164,14 @@ def test_an_edit_of_the_times_does_not_mix_two_times_in_a_map(
         edit_controls(tmp_path / "case", r"endTime +1;", "endTime 0.2;")
         cluster.run()
         cluster.revise({"time": {"start": 0.1, "step": 0.1, "units": "s"}})
-        cluster.run()  # this only labels the maps
-        assert list(quorra.open(cluster.dir)["time"].values) == [0.1, 0.2]
-
         cluster.revise({"runs": {"count": 2}})
         refused = cluster.run(check=False)
         assert refused.returncode != 0
-        assert "at other times than run 0" in " ".join((refused.stdout + refused.stderr).split())
+        assert "changes the times" in refused.stderr
 
         cluster.revise({"time": {"start": 50, "step": 50, "units": "ms"}, "runs": {"count": 3}})
-        cluster.run(check=False)
-        assert counted_runs(cluster.up()) == [0, 2]
+        cluster.run()
+        assert counted_runs(cluster.up()) == [0, 1, 2]
 
 
 @pytest.mark.timeout(900)

@@ -25,7 +25,7 @@ def test_an_answer_has_the_present_weights_and_says_which_runs_have_none(
     assert sorted(old["runs_without_weight"]) == list(range(0, RUNS, 11))
 
     rates = rates[::-1].copy()
-    (cluster.home / "rates.csv").write_text(csv(RATES | {"wetter": rates}))
+    (cluster.home / "rates.csv").write_text(csv({"run": range(RUNS), **RATES, "wetter": rates}))
     cluster.revise({"weights": {"withdrawn": [5]}})
     cluster.up()
 

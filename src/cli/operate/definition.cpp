@@ -1,5 +1,7 @@
 #include "cli/operate/definition.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -11,6 +13,7 @@
 #include "platform/os/files.h"
 #include "study/config/revision.h"
 #include "study/config/study_file.h"
+#include "study/mesh/measuring.h"
 
 namespace quorra::cli {
 namespace {
@@ -61,6 +64,27 @@ void drain_to_match(cluster::Roster& roster, uint32_t ranks) {
 
 }  // namespace
 
+void take_measures(const study::StudyDirectory& directory, study::PlaceSpec place, uint32_t index,
+                   const std::optional<study::MeshFingerprint>& mesh) try {
+  for (const std::string& name : study::measures_used(directory.layout(), index)) {
+    place.mesh = directory.recorded_mesh(place.mesh.value(), mesh);
+    const study::CellMeasure measure = study::measure_cells(place, name);
+    study::store_measure(directory, mesh.value(), name, measure);
+  }
+} catch (const UserError& error) {
+  spdlog::warn("{}\n  Runs that start from this directory may be refused.", error.what());
+}
+
+void store_with_measures(const study::StudyDirectory& directory, const study::Cache& cache) {
+  const study::MeshFingerprints& meshes = cache.definition.meshes;
+  for (uint32_t place = 0; place < meshes.size(); ++place) {
+    if (!meshes[place] || study::measures_used(directory.layout(), place).empty()) continue;
+    take_measures(directory, study::study_of(cache.definition, directory).places.at(place), place,
+                  meshes[place]);
+  }
+  directory.store(cache);
+}
+
 std::optional<study::Cache> catch_up(api::ApiClient& api, cluster::Roster& roster) {
   const study::StudyDirectory& directory = roster.directory();
   const std::optional<study::Cache> known = study::read_cache(directory.path());
@@ -73,7 +97,7 @@ std::optional<study::Cache> catch_up(api::ApiClient& api, cluster::Roster& roste
   }
   if (!cache) return std::nullopt;
   if_there_is_room(roster, [&] {
-    if (cache != known) directory.store(*cache);
+    if (cache != known) store_with_measures(directory, *cache);
     roster.refresh();
     if (!roster.start_keys()) roster.set(start_keys_in(*cache, directory));
     // Otherwise another has announced one meanwhile, which may be later than this.

@@ -7,6 +7,12 @@
 
 namespace quorra::cli {
 
+// Stores what the study's expressions use of that place's mesh. It only warns if it cannot.
+void take_measures(const study::StudyDirectory& directory, study::PlaceSpec place, uint32_t index,
+                   const std::optional<study::MeshFingerprint>& mesh);
+// Stores a definition that has come from another host, with those.
+void store_with_measures(const study::StudyDirectory& directory, const study::Cache& cache);
+
 // Leaves the ledger's definition in the directory's cache, and has the other hosts look for it. A
 // ledger that has none is first given the newest that the hosts have. Nothing if that is refused,
 // for lack of the runs' rows.

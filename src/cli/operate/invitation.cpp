@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "cli/operate/definition.h"
 #include "cli/operate/turn.h"
 #include "cluster/roster/gossip.h"
 #include "platform/os/files.h"
@@ -166,7 +167,7 @@ std::vector<cluster::MapItem> accept_invitation(const fs::path& file, const fs::
                     path.string(), file.string()));
   }
   drop_files_that_have_no_readable_copy(invitation, path);
-  if (!study::read_cache(path)) directory.store(study::Cache{invitation.definition});
+  if (!study::read_cache(path)) store_with_measures(directory, {invitation.definition});
   return invitation.items;
 }
 

@@ -11,7 +11,6 @@
 #include "platform/os/files.h"
 #include "study/config/revision.h"
 #include "study/config/study_file.h"
-#include "study/mesh/measuring.h"
 #include "study/mesh/solver_file.h"
 #include "study/mesh/study_fingerprint.h"
 
@@ -34,17 +33,6 @@ std::optional<study::MeshFingerprint> take_mesh(const study::StudyDirectory& dir
     spdlog::warn("{}\n  Until then, the study keeps the mesh as it last was.", error.what());
     return last;
   }
-}
-
-void take_measures(const study::StudyDirectory& directory, study::PlaceSpec place, uint32_t index,
-                   const std::optional<study::MeshFingerprint>& mesh) try {
-  for (const std::string& name : study::measures_used(directory.layout(), index)) {
-    place.mesh = directory.recorded_mesh(place.mesh.value(), mesh);
-    const study::CellMeasure measure = study::measure_cells(place, name);
-    study::store_measure(directory, mesh.value(), name, measure);
-  }
-} catch (const UserError& error) {
-  spdlog::warn("{}\n  Runs that start from this directory may be refused.", error.what());
 }
 
 // Coordinators that ask different ones would each be elected.

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "estimator/kept_series.h"
 #include "study/config/toml_table.h"
 #include "study/directory/directory.h"
 #include "study/mesh/locating.h"
@@ -71,8 +70,8 @@ void read_named(TomlTable table, const PlaceSpec& place, const Locator& locate,
   }
 }
 
-void read_key(TomlTable& table, const estimator::EstimatorSpec& spec, const PlaceSpec& place,
-              const Locator& locate, std::vector<uint64_t>& ids, GaugeLabels& labels) {
+void read_key(TomlTable& table, const PlaceSpec& place, const Locator& locate,
+              std::vector<uint64_t>& ids, GaugeLabels& labels) {
   if (!table.has("gauges")) return;
   table.is_table("gauges") ? read_named(table.subtable("gauges"), place, locate, ids, labels)
                            : table.get("gauges", ids);
@@ -82,11 +81,6 @@ void read_key(TomlTable& table, const estimator::EstimatorSpec& spec, const Plac
   if (ids.back() >= place.cells) {
     table.refuse("gauges", fmt::format("names cell {}, but cell ids run from 0 to {}.", ids.back(),
                                        place.cells - 1));
-  }
-  if (const uint64_t most = estimator::most_gauges(spec, place.cells); ids.size() > most) {
-    table.refuse("gauges", fmt::format("names {} cells, and each keeps all of its values.\n"
-                                       "  Name at most {}, to stay within 1% of the state.",
-                                       ids.size(), most));
   }
 }
 
@@ -123,8 +117,7 @@ Locator locate_as_recorded_and_check(const std::filesystem::path& directory) {
 }
 
 void read_gauges(TomlTable& top, const Locator& locate, Study& study) {
-  read_key(top, study.estimator, study.places[0], locate, study.estimator.gauges,
-           study.gauge_labels);
+  read_key(top, study.places[0], locate, study.estimator.gauges, study.gauge_labels);
   TomlTable tables = top.subtable("fields");
   // A field has the gauges of what it is derived from, or else the study's, if that is on its
   // place.
@@ -135,8 +128,7 @@ void read_gauges(TomlTable& top, const Locator& locate, Study& study) {
     table.get("from", from);
     const auto source = std::ranges::find(study.sources, from, &Source::name);
     if (source != study.sources.end() && source->place == field.place) read_from(from, field);
-    read_key(table, study.estimator, study.place_of(field), locate, field.gauges,
-             field.gauge_labels);
+    read_key(table, study.place_of(field), locate, field.gauges, field.gauge_labels);
   };
   for (FieldSpec& field : study.fields) {
     if (field.place == 0) {

@@ -6,6 +6,7 @@
 
 #include <cmath>
 
+#include "estimator/kept_series.h"
 #include "estimator/moments/moments.h"
 #include "estimator/stated/promise.h"
 #include "platform/base/readable.h"
@@ -245,6 +246,15 @@ void check_room_for_kept_values(const Study& study, const Layout& layout, uint32
 void check_run_count(const Layout& layout, uint32_t runs) {
   if (const std::string why = why_too_many_runs(layout, runs); !why.empty()) {
     throw UserError(why + " Nothing was started.");
+  }
+  for (const Field& field : layout.fields) {  // by the count with which the study began
+    const uint64_t most =
+        estimator::most_gauges(layout.estimator, layout.places[field.place].cells);
+    if (field.gauges.size() <= most) continue;
+    throw UserError(
+        fmt::format("`gauges` names {} cells for {}, and each keeps all of its values.\n  Name at "
+                    "most {}, to stay within 1% of the state.",
+                    field.gauges.size(), field.name, most));
   }
 }
 

@@ -40,6 +40,14 @@ TEST(Answers, TheLargestStudyIsWithinRange) {
   }
 }
 
+TEST(Answers, SoIsTheLargestWithAStatedErrorOrScenarios) {
+  for (const uint32_t runs : {4'194'304, 100'000'000}) {
+    const json settings = {
+        {"run_count", runs}, {"concurrency", 1}, {"max_attempts", 1}, {"paused", false}};
+    EXPECT_NO_THROW(read_answer("/v1/settings", settings.dump()));
+  }
+}
+
 TEST(Answers, NestingThatWouldOverflowTheStackIsRefused) {
   const std::string deep = "{\"a\":" + std::string(500'000, '[') + std::string(500'000, ']') + "}";
   EXPECT_THROW(read_answer("/v1/anything", deep), CorruptData);

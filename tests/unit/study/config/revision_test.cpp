@@ -60,6 +60,15 @@ TEST(Proposal, ReplacesAnyOfThoseThatWaitedBeforeIt) {
   EXPECT_FALSE(replaces(last, kUnseen));
 }
 
+TEST(Proposal, DoesNotReplaceATextThatHasComeBack) {
+  const Cache cache{kA, {1, 5}};
+  const Proposal first = proposal_for(kB, 1, cache, {}), second = proposal_for(kC, 1, cache, first);
+  EXPECT_FALSE(is_stale(first, digest_of(kA), 1));
+  EXPECT_TRUE(is_stale(first, digest_of(kA), 3));
+  EXPECT_FALSE(is_stale(second, digest_of(kB), 2));
+  EXPECT_TRUE(is_stale(second, digest_of(kA), 3));
+}
+
 TEST(Proposal, ReplacesAnythingOnceTheCacheIsLostOrTheStudyIsRestored) {
   EXPECT_TRUE(replaces(proposal_for(kB, 1, {}, {}), kUnseen));
   EXPECT_TRUE(replaces(proposal_for(kB, 1, Cache{kA, {3, 0}}, {}), kUnseen));

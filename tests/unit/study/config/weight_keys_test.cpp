@@ -117,6 +117,33 @@ TEST_F(WeightKeys, AColumnOfTheDesignMayChangeOnlyIfItWasNothingButWeights) {
   }
 }
 
+TEST_F(WeightKeys, WeightsAreNoInput) {
+  keys = "columns = ['rate']", more = "fields.depth = {weighted = false, sensitivity = true}";
+  events = "run,event,rate,inflow\n0,\"a, b\",.1,1\n1,c,.2,2\n2,d,.3,3\n";
+  const Study study = read();
+  EXPECT_THAT(study.fields[0].inputs, ElementsAre(testing::Field(&Input::name, "event"),
+                                                  testing::Field(&Input::name, "inflow")));
+  EXPECT_EQ(design_without_weights(study).given.describe(1), "event=c, inflow=2");
+  EXPECT_EQ(table_for_attempts(study),
+            "run,event,rate,inflow\n0,\"a, b\",-NaN,1\n1,c,-NaN,2\n2,d,-NaN,3\n");
+}
+
+TEST_F(WeightKeys, RatesThatBeganAsAnInputCanBeCorrected) {
+  keys = "", more = "fields.depth = {weighted = false, sensitivity = true}";
+  const Layout layout = read().fresh_layout();
+  auto next = [&, before = read()]() mutable {
+    const Study study = with_first_inputs(read(), layout);
+    check_revision(before, study, layout, 3, "dir");
+    before = study;
+  };
+  keys = "columns = ['rate']";
+  EXPECT_NO_THROW(next());
+  events = "event,inflow,rate\na,1.5,3\nb,2.5,1\nc,3.5,2\n";
+  EXPECT_NO_THROW(next());
+  events += "d,0.5,1\n";
+  EXPECT_THROW(next(), UserError) << "it changes each run's quantile of the inflow";
+}
+
 TEST_F(WeightKeys, ASortedTableIsKnownByAnyColumnThatShowsIt) {
   events = "event,inflow\na,1.5004\nb,2.5004\nc,3.5004\n";
   for (const char* sorted :
@@ -137,8 +164,15 @@ TEST_F(WeightKeys, SortingTheFormerWeightsIsNoReweighting) {
   runs = "count = 6", events = "inflow\n1\n2\n3\n4\n5\n6\n";
   rates = "rate\n.3\n.1\n.6\n.2\n.5\n.4\n";
   const Study before = read();
-  rates = "rate\n.1\n.3\n.6\n.2\n.5\n.4\n";
-  EXPECT_EQ(refusal(before), "");
+  for (const char* moved : {"rate\n.1\n.3\n.6\n.2\n.5\n.4\n", "rate\n4\n5\n2\n6\n1\n3\n",
+                            "rate\n.1\n.2\n.3\n.4\n.5\n9\n"}) {
+    rates = moved;
+    EXPECT_THAT(refusal(before), HasSubstr("have been sorted")) << moved;
+  }
+  for (const char* corrected : {"rate\n.3\n.9\n.6\n.2\n.5\n.4\n", "rate\n3\n1\n6\n2\n5\n4\n"}) {
+    rates = corrected;
+    EXPECT_EQ(refusal(before), "") << corrected;
+  }
   rates = "run,rate\n0,.6\n1,.5\n2,.4\n3,.3\n4,.2\n5,.1\n";
   EXPECT_EQ(refusal(before), "");
   rates = "rate\n.6\n.5\n.4\n.3\n.2\n.1\n";

@@ -36,6 +36,33 @@ TEST_F(Lockgate, RankCanLoadItsShareOnJustTheMachinesThatAreAccepted) {
   EXPECT_LT(plan.most_primaries(too_small.memory / 4, 1), share);
 }
 
+TEST_F(Lockgate, AStudyFromBeforeFormat9GoesOnWithLessMemoryThanTodaysPlan) {
+  Study kept = study;
+  kept.fields[0].keep_values = true;
+  for (const Study& stored : {study, kept}) {
+    Layout old = stored.fresh_layout();
+    old.bundling = {};
+    const MemoryPlan then(stored, old, stored.runs.count);
+    MemoryDemand demand{.primaries = std::vector<ShardId>(then.primaries_among(48))};
+    std::iota(demand.primaries.begin(), demand.primaries.end(), 0);
+    const double memory = 0.7 * then.least(demand.primaries.size());
+    EXPECT_NO_THROW(then.check({64, memory}, {1, 48}));
+    EXPECT_TRUE(then.divide(memory, 1, demand).states_in_memory);
+    EXPECT_THROW(then.check({64, 50e6}, {1, 48}), UserError);
+  }
+}
+
+TEST(ConvertedStudy, DoesNotWaitAtItsBudgetForOverflow) {
+  Study study = study_of(30'000, 2, 2);
+  study.server.overflow_memory = 1'000'000;
+  const Layout layout = study.fresh_layout();
+  const MemoryPlan plan(study, layout, study.runs.count);
+  EXPECT_TRUE(plan.divide(1e9, 1, {.primaries = {0}}).waits_at_overflow);
+  const MemoryBudget converted = plan.divide(1e9, 1, {.primaries = {0}, .slotted = true});
+  EXPECT_FALSE(converted.waits_at_overflow);
+  EXPECT_GT(converted.overflow, 100e6);
+}
+
 TEST_F(Lockgate, ThreadsLeaveRoomForThePlannedFailovers) {
   for (const uint32_t among : {left_by_a_rank(48), left_by_a_host(48)}) {
     const Machine machine{64, plan.least(plan.primaries_among(among))};

@@ -1,0 +1,151 @@
+"""An edit is what its user has changed, whichever host, copy of the file and command brings it."""
+
+import random
+from typing import Any
+
+import numpy as np
+import pytest
+
+import quorra
+from support.cluster import Cluster, MakeCluster, private_network, wait_until
+from support.viewer import Viewer
+
+Keys = dict[str, Any]
+FIRST: Keys = {"withdrawn": [], "max_attempts": 5, "concurrency": 4, "replicas": 2, "units": "m"}
+CHOICES: Keys = {
+    "withdrawn": [[], [1], [2], [1, 2]],
+    "max_attempts": [5, 6, 7],
+    "concurrency": [4, 5, 6],
+    "replicas": [1, 2],
+    "units": ["m", "ft", "cm"],
+}
+ONLY_SOLVERS = "--ranks", "0", "--coordinators", "0", "--etcd", "0"
+
+
+def write(host: Cluster, keys: Keys) -> None:
+    host.revise(
+        {
+            "fields": {"depth": {"keep_values": True, "units": keys["units"]}},
+            "weights": {"withdrawn": keys["withdrawn"]},
+            "runs": {name: keys[name] for name in ("max_attempts", "concurrency")},
+            "server": {"replicas": keys["replicas"], "threads": 1},
+        }
+    )
+
+
+def served(host: Cluster) -> Keys:
+    status = host.wait_for(lambda status: True, "a leader")
+    viewer = Viewer(host, patience=60)
+    return {
+        "withdrawn": (viewer.json("/v1/snapshot").get("weights") or {}).get("withdrawn", []),
+        **{name: status["settings"][name] for name in ("max_attempts", "concurrency")},
+        "replicas": status["replicas"],
+        "units": viewer.json("/v1/study")["fields"][0]["units"],
+    }
+
+
+def start_apart(make_cluster: MakeCluster, count: int) -> dict[str, Cluster]:
+    """Each host has its own directory and file. The first has all the nodes."""
+    network = private_network()
+    hosts = {f"{network}{number + 1}": make_cluster() for number in range(count)}
+    (address, first), *others = hosts.items()
+    for host in hosts.values():
+        write(host, FIRST)
+    first.up("--host", address).quorra("invite", first.home / "invitation")
+    for address, host in others:
+        host.quorra("server", "--invitation", first.home / "invitation", "--host", address, *ONLY_SOLVERS)
+    return hosts
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_random_edits_starts_and_stops_leave_what_their_users_meant(make_cluster: MakeCluster, seed: int) -> None:
+    choose = random.Random(seed).choice
+    hosts = start_apart(make_cluster, 3)
+    leader, *others = hosts
+    meant, given = dict(FIRST), {address: FIRST for address in hosts}
+    for step in range(12):
+        event, address = choose(["stop", "boot", "steer", "restart", "", ""]), choose(others)
+        if event in ("stop", "boot"):
+            hosts[address].quorra("down" if event == "stop" else "boot", "--host", address)
+        elif event == "steer":
+            meant["concurrency"] = 20 + step
+            hosts[leader].quorra("concurrency", 20 + step)
+        elif event == "restart":
+            hosts[leader].kill_everything()
+            hosts[leader].up("--host", leader)
+
+        address, verb = choose(list(hosts)), choose(["up", "up", "reweight"])
+        host, last = hosts[address], given[address]
+        key = "withdrawn" if verb == "reweight" else choose(list(CHOICES))
+        file = last | {key: choose(CHOICES[key])}
+        write(host, file)
+        host.study_file.write_text(host.study_file.read_text() + choose(["", f"# {step}\n"]))
+        words = [verb, str(host.study_file), *(["--host", address] if verb == "up" else [])]
+        print(step, event, address, verb, last, file, meant)
+        in_study = meant | {"concurrency": meant.get("of_file", FIRST["concurrency"])}
+        if file != last and in_study[key] not in (last[key], file[key]):
+            refused = host.quorra(*words, check=False)
+            assert refused.returncode == 2 and key in refused.stderr
+            if choose([True, False]):  # its user thinks better of it
+                write(host, file := last)
+        host.quorra(*words)
+        if file != last and file[key] != in_study[key]:
+            meant[key] = file[key]
+            if key == "concurrency":
+                meant["of_file"] = file[key]
+        given[address] = file
+        wait_until(lambda: served(hosts[leader])["replicas"] == meant["replicas"], "the copies")
+        assert served(hosts[leader]) == {name: meant[name] for name in FIRST}
+
+
+def test_a_file_that_hosts_share_may_be_given_on_any_of_them(make_cluster: MakeCluster) -> None:
+    first, second = start_apart(make_cluster, 2).values()
+    for host, withdrawn in (first, [1]), (second, [2]), (first, [1]), (second, []):
+        write(first, FIRST | {"withdrawn": withdrawn})
+        host.quorra("reweight", first.study_file)
+        assert served(first)["withdrawn"] == withdrawn
+
+
+def test_one_host_may_go_back_and_forth_between_two_files(make_cluster: MakeCluster) -> None:
+    cluster, other = make_cluster(), make_cluster()
+    write(cluster, FIRST)
+    write(other, FIRST | {"withdrawn": [1]})
+    cluster.up().quorra("reweight", other.study_file)
+    assert served(cluster)["withdrawn"] == [1]
+    assert served(cluster.up()) == FIRST
+
+
+def test_an_extension_takes_the_spare_rows_as_they_now_are(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"design": {"table": "cases.csv"}, "runs": {"count": 1}})
+    (table := cluster.home / "cases.csv").write_text("inflow\n1\n2\n3\n")
+    cluster.up()
+    table.write_text("inflow\n10\n20\n30\n")
+    assert "parameters of run 0" in cluster.quorra("extend", 2, check=False).stderr
+    table.write_text("inflow\n1\n20\n30\n")
+    cluster.quorra("extend", 2)
+    table.write_text("inflow\n1\n20\n300\n")
+    cluster.up().quorra("extend", 3)
+    runs = Viewer(cluster).json("/v1/runs")["runs"]
+    assert [run["parameters"]["inflow"] for run in runs] == [1, 20, 300]
+
+
+def test_times_are_labels_until_a_counted_run_has_asked_for_them(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"steps": 2, "time": {"step": 1}}).up()
+    for run_id, step in enumerate([60, 600]):
+        with quorra.attach(np.arange(1000), dir=cluster.dir, run=run_id) as run:
+            for index, time in enumerate(run.times if run_id else [0, 0]):
+                run.send("depth", index, np.full(1000, float(time)))
+        cluster.revise({"time": {"step": step}})
+        said = cluster.quorra("up", cluster.study_file, check=not run_id).stderr
+    assert "changes the times of depth" in said
+    cluster.revise({"time": {"step": 1, "units": "min"}})
+    assert quorra.open(cluster.up().dir)["time"].values.tolist() == [0, 1]
+
+
+def test_no_study_grows_beyond_what_its_clients_can_read(make_cluster: MakeCluster) -> None:
+    scenarios = {f"s{number}": {"height": number} for number in range(25)}
+    runs = {"count": 25, "extensions": [500_000]}
+    cluster = make_cluster({"cells": 2, "steps": 1, "error": 2, "scenarios": scenarios, "runs": runs})
+    refused = cluster.up().quorra("extend", 100_000_025, check=False)
+    assert "only 100000000 runs" in refused.stderr
+    assert cluster.status()["settings"]["run_count"] == 25
