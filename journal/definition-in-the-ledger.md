@@ -35,7 +35,7 @@ every supervisor before any ledger can be had, and so must `overflow_memory` bef
 that a coordinator starts with, stay in the roster as `start-keys`. No answer depends on them, and a refused edit puts the ledger's back.
 
 **That a file which differs from the ledger's is always an edit.** A host that has been away, and is started with its old file,
-would then undo the others' edit. A file that equals the host's own cache proposes nothing.
+would then undo the others' edit. Nor can the host's cache tell: see [what an edit is](edits.md).
 
 ## What it costs
 
@@ -67,7 +67,6 @@ one; old invitations and backups; restores from different stops; and 0.4.0 given
 
 - A definition has at most 512 MiB. Every rank keeps every revision's new pieces, so an edit near the top of a large table costs that table again.
 - If the only hosts with a stored study's last edit are all off at its first start, the edit is not recorded, and must be given again.
-- An edit of `ranks` is acted on at once, so it stands even if the ledger then refuses the file for a reason that the host could not see.
 - A stored study's first start needs some room on the directory's disk. 0.4.0 could start with none.
 
 ## A host that stops just after an edit

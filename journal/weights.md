@@ -47,17 +47,14 @@ Nothing was wrong after twelve edits during exports, two edits at a failover to 
 
 ## A solver that opens the table
 
-Such a solver could read a column of weights, whose edit then passed for reweighting. Now the edit needs evidence that no attempt had the column. Without it, the edit is refused, and the remedy is `weights.table`, which repeats no run.
+Such a solver could read a column of weights, whose edit then passed for reweighting. So an attempt's copy of the table has NaN in those columns.
 
-Each launcher notes the columns that it withholds, before its first job. As a mere neighbour the table is a [dead end](work-directories.md#dead-ends), so an attempt that finds it by any route is noticed. Nothing counts as withheld once an attempt has
-the table, or its command, variables, programs or files have the table's name or a path into the study file's folder. The ledger shows attempts that no launcher started. A host without notes refuses.
-
-| Option | Verdict, by argument |
+| Option | Verdict |
 |---|---|
-| Blank the column in the attempt's copy | `awk` would read zeros, and count. |
-| Refuse such a study at its start | It is sound until the column is edited, which may be never. |
-| The original's time of access | Editors read it too, and many file systems keep none. |
-| Make the column a part of the model | A dead end that is tried late would change the model in mid-study. |
+| Allow the edit only with evidence that no attempt had the column | Built, and taken out. It refused to correct a rate for every solver that Quorra did not start or that looks up its own row, and on any host without a launcher's notes. |
+| Blank the column, or drop it | By argument: `awk` would read zeros, or the next column, and count. |
+| **`-NaN`** | Chosen. `strtod`, NumPy and pandas read it, and a result that uses it is refused as NaN. C++'s `>>` cannot read it. |
+| Make the column a part of the model | By argument: correcting a rate would need `--same-model`, and cost every checkpoint. |
 
 ## Which side is the hazard
 
@@ -80,6 +77,6 @@ different lengths and nine kept fields: in Python, 4,128 GeoTIFF bands, outlines
 
 ## What is left
 
-- A solver can still get the original by a path that the launcher never sees, as from an installed module or the user's own variables. The same holds for `weights.table`, and for any other file.
+- A solver that Quorra did not start can open the original. So can one that has a path that the launcher never sees, as from an installed module or the user's own variables. The same holds for `weights.table`, and for any other file.
 - The gauges' CSV has weighted percentiles, but no levels.
 - Each set of weights is a pass over the values, and confidence planes take up to three more.

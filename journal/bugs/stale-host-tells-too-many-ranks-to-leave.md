@@ -8,8 +8,6 @@ Two ranks served, with every copy, but one of them stayed `leaving` for good. Ea
 **Cause.** The host counted four ranks, and chose two to leave. The leader rightly begins no drain that would leave fewer ranks than replicas.
 
 **Fix.** A command that starts a host asks its leaving ranks to stay, while the study has fewer others than it needs. That cannot undo a drain,
-since a rank that the ledger has let go retires by itself. The choice could not wait for the other hosts, which may be down for as long as the command runs.
-
-**Cost.** Until such a command, the rank would still leave if another were added. Where enough ranks remain, the drain and the edit both take effect, and the study has one rank fewer than its file says.
+since a rank that the ledger has let go retires by itself. And those that are to leave are now chosen only once the ledger has accepted the file, and the other hosts have been heard.
 
 **Test.** `test_a_host_that_missed_a_drain_leaves_no_rank_waiting_to_leave`.

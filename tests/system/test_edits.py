@@ -37,7 +37,7 @@ def served(host: Cluster) -> Keys:
     status = host.wait_for(lambda status: True, "a leader")
     viewer = Viewer(host, patience=60)
     return {
-        "withdrawn": (viewer.json("/v1/snapshot").get("weights") or {}).get("withdrawn", []),
+        "withdrawn": list(quorra.open(host.dir, patience=60).get("withdrawn_run", [])),
         **{name: status["settings"][name] for name in ("max_attempts", "concurrency")},
         "replicas": status["replicas"],
         "units": viewer.json("/v1/study")["fields"][0]["units"],
@@ -53,12 +53,16 @@ def start_apart(make_cluster: MakeCluster, count: int) -> dict[str, Cluster]:
         write(host, FIRST)
     first.up("--host", address).quorra("invite", first.home / "invitation")
     for address, host in others:
-        host.quorra("server", "--invitation", first.home / "invitation", "--host", address, *ONLY_SOLVERS)
+        host.quorra(
+            "server", "--invitation", first.home / "invitation", "--host", address, *ONLY_SOLVERS
+        )
     return hosts
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_random_edits_starts_and_stops_leave_what_their_users_meant(make_cluster: MakeCluster, seed: int) -> None:
+def test_random_edits_starts_and_stops_leave_what_their_users_meant(
+    make_cluster: MakeCluster, seed: int
+) -> None:
     choose = random.Random(seed).choice
     hosts = start_apart(make_cluster, 3)
     leader, *others = hosts
@@ -133,7 +137,7 @@ def test_times_are_labels_until_a_counted_run_has_asked_for_them(make_cluster: M
     cluster = make_cluster({"steps": 2, "time": {"step": 1}}).up()
     for run_id, step in enumerate([60, 600]):
         with quorra.attach(np.arange(1000), dir=cluster.dir, run=run_id) as run:
-            for index, time in enumerate(run.times if run_id else [0, 0]):
+            for index, time in enumerate(run.times if run_id else np.zeros(2)):
                 run.send("depth", index, np.full(1000, float(time)))
         cluster.revise({"time": {"step": step}})
         said = cluster.quorra("up", cluster.study_file, check=not run_id).stderr
@@ -145,7 +149,9 @@ def test_times_are_labels_until_a_counted_run_has_asked_for_them(make_cluster: M
 def test_no_study_grows_beyond_what_its_clients_can_read(make_cluster: MakeCluster) -> None:
     scenarios = {f"s{number}": {"height": number} for number in range(25)}
     runs = {"count": 25, "extensions": [500_000]}
-    cluster = make_cluster({"cells": 2, "steps": 1, "error": 2, "scenarios": scenarios, "runs": runs})
+    cluster = make_cluster(
+        {"cells": 2, "steps": 1, "error": 2, "scenarios": scenarios, "runs": runs}
+    )
     refused = cluster.up().quorra("extend", 100_000_025, check=False)
     assert "only 100000000 runs" in refused.stderr
     assert cluster.status()["settings"]["run_count"] == 25

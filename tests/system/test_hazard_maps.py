@@ -166,7 +166,9 @@ def test_no_solver_is_given_a_column_that_may_change(make_cluster: MakeCluster) 
     assert "a template uses {rate}" in cluster.run(check=False).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows what such a solver read")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing shows what such a solver read"
+)
 def test_a_column_that_a_solver_reads_for_itself_may_not_change(make_cluster: MakeCluster) -> None:
     table = {"design": {"table": "events.csv"}, "weights": {"columns": ["rate"]}}
     kept = {"fields": {"depth": {"keep_values": True}}, "runs": {"count": 2}, "steps": 1}
@@ -186,7 +188,10 @@ with quorra.attach([0]) as run:
 """
 
 
-def test_nor_may_one_that_a_launched_solver_finds(make_cluster: MakeCluster) -> None:
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attempts get the table as it is")
+def test_a_launched_solver_that_opens_the_table_finds_no_rates_in_it(
+    make_cluster: MakeCluster,
+) -> None:
     command = [sys.executable, "solver.py", "{inflow}"]
     table = {"design": {"table": "events.csv"}, "weights": {"columns": ["rate"]}}
     kept = {"fields": {"depth": {"keep_values": True}}, "cells": 1, "steps": 1}
@@ -194,10 +199,13 @@ def test_nor_may_one_that_a_launched_solver_finds(make_cluster: MakeCluster) -> 
     cluster = make_cluster({**table, **kept, **ONE_RANK, "runs": runs})
     (cluster.home / "solver.py").write_text(SENDS_ITS_RATE)
     (events := cluster.home / "events.csv").write_text(csv({"inflow": [1, 2], "rate": [0.5, 0.1]}))
-    cluster.run()
+    assert cluster.run(check=False).returncode != 0
+    assert "NaN" in (cluster.dir / "report.txt").read_text()
+    (cluster.home / "solver.py").write_text(SENDS_ITS_RATE.replace("[:, 1]", "[:, 0]"))
+    cluster.run("--retry-failed")
     events.write_text(csv({"inflow": [1, 2], "rate": [0.7, 0.2]}))
-    for verb in ("run", "reweight"):
-        assert "a way to read it" in cluster.quorra(verb, cluster.study_file, check=False).stderr
+    cluster.quorra("reweight", cluster.study_file)
+    assert sorted(saved(cluster).run_weight.values) == [0.2, 0.7]
 
 
 def test_a_stopped_study_is_reweighted_with_its_maps_file(make_cluster: MakeCluster) -> None:

@@ -50,16 +50,18 @@ Study read_study_to_start(const fs::path& study_file, const fs::path& directory)
   if (!StudyDirectory::holds_study(directory)) return read_study(study_file);
   const Locator locate = locate_as_recorded_and_check(directory);
   const auto old = read_as_it_began(study_file, directory, locate);
-  const Layout layout = StudyDirectory(directory).layout();
-  if (!old) return with_first_inputs(read_study(study_file, locate), layout);
-  const auto& [study, runs] = *old;
-  for (uint32_t run = runs; run < study.runs.count; ++run) {
+  const StudyDirectory begun(directory);
+  Study study =
+      with_first_inputs(old ? old->first : read_study(study_file, locate), begun.layout());
+  check_fixed_keys(study, begun);
+  if (!old) return study;
+  for (uint32_t run = old->second; run < study.runs.count; ++run) {
     if (!std::ranges::all_of(study.design.given.rows[run], &std::string::empty)) continue;
     throw UserError(
         fmt::format("{} has an empty row for run {}.\n  Delete the empty rows from there on.",
                     study.design.file.string(), run));
   }
-  return with_first_inputs(study, layout);
+  return study;
 }
 
 }  // namespace quorra::study

@@ -22,6 +22,9 @@ Study study_of(const Definition& definition, const StudyDirectory& directory);
 void check_revision(const Study& before, const Study& revised, const Layout& layout, uint32_t runs,
                     const std::filesystem::path& directory);
 
+// The part of that which holds for a file of any age, since it is about keys that never change.
+void check_fixed_keys(const Study& revised, const StudyDirectory& directory);
+
 // The little of that which the layout alone can tell, for a directory that has lost its cache.
 void check_fits(const Study& revised, const Layout& layout, const std::filesystem::path& directory);
 

@@ -82,6 +82,7 @@ const Names kEditable = {"runs.count = 800",
                          "fields.depth.tolerance = 2",
                          "fields.depth.weighted = false",
                          "mesh.units = 'ft'",
+                         "places.wall.mesh.shape = [2]",
                          "mesh.crs = 'EPSG:27700'",
                          "time.units = 'seconds since 2020-01-01'"};
 
@@ -125,12 +126,12 @@ const Names kFixed = {"name = 'b'",
                       "fields.arrival.above = 2",
                       "fields.then.peak_of = 'spare'",
                       "time.step = 2",
-                      "time.start = 1",
-                      "time.units = 'h'"};
+                      "time.start = 1"};
 
 const Names kFixedOnceReliedOn = {"fields.speed.time.times = [1, 3]",
                                   "fields.speed.time.units = 'h'",
                                   "fields.spare.time.step = 2",
+                                  "time.units = 'h'",
                                   "mesh.shape = [2, 3]",
                                   "mesh.origin = [9, 9]",
                                   "mesh.spacing = [5, 5]"};

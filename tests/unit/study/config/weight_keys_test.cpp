@@ -3,6 +3,7 @@
 #include "platform/os/files.h"
 #include "study/config/revision.h"
 #include "study/config/study_file.h"
+#include "study/config/weight_keys.h"
 #include "unit/scratch.h"
 
 namespace quorra::study {

@@ -1,0 +1,11 @@
+# A refused edit drained a rank, or overwrote the user's table
+
+**How it showed.** A host that had missed an edit started with fewer `ranks`. Its file was refused, but a rank had retired. And rows that were added to the directory's own `design.csv` were gone after a refusal.
+
+**Found by.** Model-run tests of the known issues, and of the operator's tools.
+
+**Cause.** A start chose the ranks to leave before the ledger had answered. An edited copy that was given to a start still counted as Quorra's.
+
+**Fix.** Ranks are drained once the ledger has accepted the file. A copy that the user has edited is theirs.
+
+**Test.** `test_a_file_that_is_refused_drains_no_rank`, and `test_a_refused_edit_leaves_the_users_table_alone`.
