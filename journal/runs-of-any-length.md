@@ -85,6 +85,8 @@ The same solver always counted if a stop file or its own clock had stopped it. T
 | It was far shorter than a step, so any stop was within a thousandth of a step of its end. | It may also miss its end by at most a thousandth of its own length. |
 | It lacked steps of a field that cannot be compared with the named one. | Each field has its own end, and such a field must be given one. |
 
+A tester found [two more](bugs/a-cut-run-passes-for-having-reached-its-end.md), in studies that keep only peaks.
+
 ## Wrong guesses
 
 - A run first had to come within a millionth of the study's span to reach a step. Float32 clocks of 900 to 1,500 sums missed by up to 15 millionths,

@@ -82,14 +82,19 @@ void RunWriter::check_begins_as_before(Send send) {
   noted.resize(layout().sources.size());
   std::vector<double>& earlier = noted[send.source];
   const double time = send.when.time.value();
-  if (index >= earlier.size()) {
+  bool is_late = false, jumps = false;
+  if (index == 0 && earlier.size() > 1) {
+    is_late = time - earlier[0] >= (kLongestStretch - 1) * (earlier[1] - earlier[0]);
+  } else if (index == 1 && !earlier.empty()) {
+    const double began = step_order_->last_sent(send.source).value().number();
+    const double usual = earlier.size() > 1 ? earlier[1] - earlier[0] : time - began;
+    jumps = time > earlier.back() && time - earlier[0] >= kLongestStretch * usual;
+  }
+  if (!is_late && !jumps) {
+    if (index < earlier.size()) return;
     earlier.push_back(time);
     return write_note(note, noted);
   }
-  const DefaultArithmetic arithmetic;
-  const bool jumps = index == 1 && time > earlier.back() &&
-                     time - earlier[0] >= kLongestStretch * (earlier[1] - earlier[0]);
-  if (!jumps && (index > 0 || time <= earlier[0])) return;
   throw UserError(
       fmt::format("it {} {}, later than an earlier attempt did. A solver that goes on from its own "
                   "checkpoint must save with it, and resume{}",

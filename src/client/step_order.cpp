@@ -96,16 +96,30 @@ void StepOrder::restore(ByteView saved) {
 
 void StepOrder::check_is_at_its_end(const TimesOfSources& times) const {
   const DefaultArithmetic arithmetic;
-  std::vector<uint32_t> named, others;  // of those that are short
+  // These see what is sent after the last step, too.
+  const bool has_peaks = std::ranges::any_of(
+      layout_.fields, [](const study::Field& field) { return field.derived && !field.never; });
+  std::vector<uint32_t> named, others;
   for (uint32_t index = 0; index < sent_.size(); ++index) {
-    if (sent_[index].last && steps_reached(index, times) < layout_.sources[index].steps)
-      (sent_[index].end ? named : others).push_back(index);
+    const Sent& sent = sent_[index];
+    if (is_short(index, times)) {
+      (sent.last && sent.end ? named : others).push_back(index);
+    } else if (has_peaks && sent.first.time && !sent.end) {
+      others.push_back(index);
+    } else if (has_peaks && sent.first.time &&
+               sent.end > times[index].value().at(layout_.sources[index].steps - 1)) {
+      named.push_back(index);
+    }
   }
   for (const uint32_t source : named) check_kept_its_word(source, times);
   for (const uint32_t source : others) {
     const auto comparable = std::ranges::find_if(
         named, [&](uint32_t one) { return how_far_beyond(one, {source}, times).has_value(); });
-    if (comparable == named.end()) {
+    if (comparable != named.end()) {
+      if (sent_[source].last) check_ends_with(source, *comparable, times);
+    } else if (!sent_[source].last) {
+      refuse_early_finish(source);
+    } else if (is_short(source, times)) {
       throw UserError(fmt::format(
           "it finished after {0} without having said where it ends, so it may have been cut "
           "short. Before that field's last send, give its last {2}. Python and C++: "
@@ -114,7 +128,6 @@ void StepOrder::check_is_at_its_end(const TimesOfSources& times) const {
           describe_last(source), layout_.sources[source].name,
           sent_[source].first.time ? "time" : "step"));
     }
-    check_ends_with(source, *comparable, times);
   }
 }
 
@@ -122,12 +135,14 @@ void StepOrder::check_kept_its_word(uint32_t source, const TimesOfSources& times
   const Sent& sent = sent_[source];
   const double end = sent.end.value();
   double slack = 0;
-  if (sent.first.time) {
-    slack = std::min(study::kRoundOff * sent.lasted(),
-                     study::round_off(times[source].value(), layout_.sources[source].steps,
-                                      steps_reached(source, times), sent.lasted()));
+  if (sent.first.time && sent.count > 1) {
+    const uint32_t steps = layout_.sources[source].steps;
+    const uint32_t next = std::min(steps_reached(source, times), steps - 1);
+    slack = std::min({study::kRoundOff * sent.lasted(), sent.last_interval() / 2,
+                      study::round_off(times[source].value(), steps, next, sent.lasted())});
   }
-  const bool is_passed = sent.count > 1 && sent.before_last.number() >= end;
+  const bool is_passed =
+      sent.count > 1 && sent.before_last.number() >= end && is_short(source, times);
   if (!is_passed && sent.last.value().number() + slack >= end) return;
   throw UserError(fmt::format(
       "it finished after {}, having said that it ends at {}, so it may have been cut short. {}",
@@ -147,12 +162,22 @@ void StepOrder::check_ends_with(uint32_t source, uint32_t named,
                     "short. Give ends_at the field that goes furthest",
                     describe_last(named), describe_last(source)));
   }
-  if (own.first.time && own.count + 1 == its.count && own.last == its.before_last) {
-    throw UserError(fmt::format(
-        "it sent \"{}\" at every time but that of its last send, {}, so it may have been cut "
-        "short. Send every field up to the run's end",
-        layout_.sources[source].name, describe_last(named)));
-  }
+  if (!own.first.time) return;
+  // It may be sent less often than the other, but not stop.
+  const study::TimeSpec time = times[named].value_or(study::TimeSpec());
+  const When end = its.last.value();
+  const double lag = study::convert_time(end.time.value_or(time.at(end.step)), time.units,
+                                         times[source].value().units)
+                         .value_or(INFINITY) -
+                     own.last.value().number();
+  const double usual =
+      own.count > 1 ? std::max(own.last_interval(), own.lasted() / (own.count - 1)) : 0;
+  const bool lacks_only_the_last = own.count + 1 == its.count && own.last == its.before_last;
+  if (lag <= 2 * usual && !lacks_only_the_last) return;
+  throw UserError(fmt::format(
+      "it called finish after {}, but stopped at {}, so it may have been cut short. Send every "
+      "field up to the run's end",
+      describe_last(named), describe_last(source)));
 }
 
 bool StepOrder::check_complete() const {
@@ -162,14 +187,19 @@ bool StepOrder::check_complete() const {
     const std::optional<When>& last = last_sent(index);
     if (!source.is_sent() || last == When{source.steps - 1}) continue;
     complete = false;
-    if (last && (last->time || source.may_end_early())) continue;
-    throw UserError(
-        fmt::format("it called finish too early, after {} of the {} steps of \"{}\". Send every "
-                    "step of every field first{}{}",
-                    last ? last->step + 1 : 0, source.steps, source.name, last ? ". " : "",
-                    last ? kIfShorter : ""));
+    if (last ? !last->time && !source.may_end_early() : !source.rule.after_end)
+      refuse_early_finish(index);
   }
   return complete;
+}
+
+void StepOrder::refuse_early_finish(uint32_t index) const {
+  const study::Source& source = layout_.sources[index];
+  const uint64_t count = sent_[index].count;
+  throw UserError(
+      fmt::format("it called finish too early, after {} of the {} steps of \"{}\". Send every "
+                  "step of every field first{}{}",
+                  count, source.steps, source.name, count ? ". " : "", count ? kIfShorter : ""));
 }
 
 // How far the source's last send is beyond another's step, in that step's round_off(). Nothing if
@@ -202,7 +232,7 @@ void StepOrder::check_none_went_on(Send missing, const TimesOfSources& times) co
 }
 
 uint32_t StepOrder::steps_reached(uint32_t source, const TimesOfSources& times) const {
-  const When last = last_sent(source).value();
+  const When last = last_sent(source).value_or(When{-1});
   if (!last.time) return last.step + 1;
   const study::TimeSpec& time = times[source].value();
   const uint32_t steps = layout_.sources[source].steps;
@@ -215,7 +245,7 @@ uint32_t StepOrder::steps_reached(uint32_t source, const TimesOfSources& times) 
 
 std::vector<When> StepOrder::after_end(uint32_t index, const TimesOfSources& times) const {
   const study::Source& source = layout_.sources[index];
-  const When last = last_sent(index).value();
+  const When last = last_sent(index).value_or(When{});
   const uint32_t reached = steps_reached(index, times);
   std::vector<When> rest;
   if (reached == source.steps) return rest;

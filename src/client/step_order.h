@@ -47,7 +47,7 @@ class StepOrder {
 
   // As quorra_ends_at. Throws UserError.
   void expect_end(std::string_view field, double last);
-  // For a run that is short. Throws UserError unless it has stopped just where it said it would.
+  // Throws UserError unless the run has stopped where it said it would. A short one must have said.
   void check_is_at_its_end(const TimesOfSources& times) const;
 
   // Takes up an earlier attempt's encoding. An end that this one has given outranks that one's.
@@ -66,6 +66,7 @@ class StepOrder {
     QUORRA_FIELDS(last, first, before_last, count, end)
 
     double lasted() const { return last.value().number() - first.number(); }
+    double last_interval() const { return last.value().number() - before_last.number(); }
   };
 
   uint32_t find(std::string_view field) const;
@@ -73,6 +74,11 @@ class StepOrder {
                                        const TimesOfSources& times) const;
   void check_none_went_on(Send missing, const TimesOfSources& times) const;
   uint32_t steps_reached(uint32_t source, const TimesOfSources& times) const;
+  bool is_short(uint32_t source, const TimesOfSources& times) const {
+    return layout_.sources[source].is_sent() &&
+           steps_reached(source, times) < layout_.sources[source].steps;
+  }
+  [[noreturn]] void refuse_early_finish(uint32_t source) const;
   std::vector<When> after_end(uint32_t source, const TimesOfSources& times) const;
   void check_kept_its_word(uint32_t source, const TimesOfSources& times) const;
   void check_ends_with(uint32_t source, uint32_t named, const TimesOfSources& times) const;

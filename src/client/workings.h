@@ -36,7 +36,7 @@ class Workings {
   // Takes a solver's send, which has been checked and passed on.
   void take(Send send, study::CellValues values);
   // The solver has said that the run is over. Afterwards, every slab has been kept.
-  // Returns whether the run has ended early.
+  // Returns false if every step was sent as a step, so that the run is surely whole.
   bool finish(const StepOrder& order);
   // As they were when the run first needed them.
   const TimesOfSources& times();

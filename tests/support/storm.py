@@ -56,6 +56,15 @@ def sent(run: int) -> tuple[Any, Any, Any]:
     return times, depth, speed.astype("f4")
 
 
+def at_steps(name: str, times: Any, values: Any) -> Any:
+    """Linearly, but for a step beside a missing value, which takes the nearer send."""
+    place = np.interp(TIMES, times, np.arange(len(times)))
+    before, nearer, after = (values[at.astype(int)] for at in (place, place + 0.5, np.ceil(place)))
+    missing = FIELDS[name].get("missing", np.nan)
+    is_beside = (before == missing) | (after == missing)
+    return np.where(is_beside, nearer, np.interp(TIMES, times, values))
+
+
 def expected(run: int) -> dict[str, Any]:
     times, depth, speed = sent(run)
     later = TIMES[TIMES > times[-1]]
@@ -75,7 +84,7 @@ def expected(run: int) -> dict[str, Any]:
     }
     series["hectares"] = series["area"] / 1e4
     return {
-        name: np.transpose([np.interp(TIMES, times, cell) for cell in values.T])
+        name: np.transpose([at_steps(name, times, cell) for cell in values.T])
         for name, values in series.items()
     } | {
         "peak": depth.max(0),

@@ -99,7 +99,7 @@ def test_a_field_that_lacks_only_the_last_time_is_cut_short(make_cluster: MakeCl
     fields = {name: {"after_end": 0} for name in ("depth", "speed")}
     cluster = make_cluster({"cells": 1, "steps": 3, "time": {"step": 60}, "fields": fields}).up()
     run = quorra.attach([0], dir=cluster.dir, run=0)
-    with pytest.raises(quorra.BadInput, match='"speed" at every time but'), run:
+    with pytest.raises(quorra.BadInput, match='stopped at time 1 of "speed"'), run:
         run.ends_at("depth", 2)
         for send in range(5):
             run.send_at([*fields][send % 2], send // 2, [1])

@@ -31,7 +31,7 @@ class Cells:
         if ids.dtype.kind == "u" and (ids >= np.uint64(2**63)).any():
             raise ValueError(f"include {ids.max()}. For ghost cells, pass -1 in a signed array")
         self.ids: npt.NDArray[np.int64] = np.array(ids, np.int64, order="C")
-        self._dims = tuple(getattr(cell_ids, "dims", ()))
+        self._dims = _dimensions(cell_ids)
 
     def values(self, given: Any, takes_nan: bool = False) -> npt.NDArray[Any]:
         """Contiguous float32 or float64. It leaves a wrong length for libquorra to explain."""
@@ -46,7 +46,7 @@ class Cells:
             floats = np.asarray(array, "f4" if array.dtype == np.float32 else "f8", order="C")
         if array.size != self.ids.size:
             return floats
-        self._check_order(array.shape, tuple(getattr(given, "dims", ())))
+        self._check_order(array.shape, _dimensions(given))
         if takes_nan:
             floats = np.where(missing, floats.dtype.type(np.nan), floats)
         elif cell := self._first_cell(missing):
@@ -95,6 +95,11 @@ class Cells:
         return f"cell {ids[ids >= 0][0]}" if (ids >= 0).any() else None
 
 
+def _dimensions(given: Any) -> tuple[Any, ...]:
+    """Their names, as xarray has them, or netCDF4 and SciPy."""
+    return tuple(given.dims if hasattr(given, "dims") else getattr(given, "dimensions", ()))
+
+
 def _unmasked(given: Any) -> tuple[npt.NDArray[Any], Any]:
     """The plain array, and where it has no value: booleans of its shape, or else np.False_."""
     if isinstance(given, Sequence) and not isinstance(given, (str, bytes, memoryview)):
@@ -118,7 +123,9 @@ def _unmasked(given: Any) -> tuple[npt.NDArray[Any], Any]:
     unpacks = getattr(given, "maskandscale", getattr(given, "scale", False))
     if packing and (isinstance(getattr(given, "attrs", 0), Mapping) or not unpacks):
         raise ValueError(f"came packed, with a {packing[0]} that was not applied. Decode it first")
-    if packing and np.ma.isMaskedArray(masked):  # its fill values are those of the packed integers
+    if packing and not getattr(given, "mask", True):
+        raise ValueError("came unpacked without its mask, which hides its fill value. Turn that on")
+    if packing:  # its fill values are those of the packed numbers
         return array, missing
     fills = _attribute(given, "_FillValue"), _attribute(given, "missing_value"), NETCDF_FILL
     return array, missing | holds(array, fills)

@@ -140,6 +140,18 @@ void check_places_and_times(const Study& study, const std::string& file) {
   for (const std::optional<TimeSpec>& time : study.source_times.of_sources) {
     if (time) check_date(*time, file);
   }
+  for (const FieldSpec& field : study.fields) {
+    if (!field.derived || !field.derived->is_time()) continue;
+    const TimeUnits named(field.units);
+    const auto& time = study.source_times.of_sources.at(field.derived->source);
+    if (!time || !named.seconds) continue;
+    if (const TimeUnits own(time->units); own.seconds && own.seconds != named.seconds) {
+      throw UserError(fmt::format(
+          "{}: fields.{}.units is \"{}\", but its values are in {}, the units of its source's "
+          "[time].\n  Remove it, or give [time] in the units that you want.",
+          file, field.name, field.units, own.plain));
+    }
+  }
   for (const PlaceSpec& place : study.places) {
     if (place.mesh) reference_system(*place.mesh, file);
   }
