@@ -20,6 +20,7 @@ import xarray
 import quorra
 from support import meshes
 from support.cluster import TIMEOUT_S, Cluster, MakeCluster, send_signal, wait_until
+from support.given_values import send_runs
 from support.preload import HOLD, FailingCalls
 from support.studies import check_file, check_maps, play, synthetic_study
 from support.viewer import Viewer, page_link
@@ -401,3 +402,19 @@ def test_a_slow_export_does_not_replace_later_maps(make_cluster: MakeCluster) ->
                 time.sleep(0.1)
         assert slow.stderr and b"later maps" in slow.stderr.read()
     assert xarray.load_dataset(cluster.dir / "maps.nc").sizes["run"] == 6
+
+
+def test_any_runs_text_is_read_from_a_stopped_study_however_often_it_is_opened(
+    make_cluster: MakeCluster,
+) -> None:
+    storms = np.array(list("abcde"))
+    study = {"cells": 4, "steps": 1, "design": {"table": "cases.csv"}, "runs": {"count": 5}}
+    cluster = make_cluster(study)
+    (cluster.home / "cases.csv").write_text("\n".join(["storm", *storms]))
+    send_runs(cluster.up(), np.ones((5, 1, 4)), at_once=1)
+    cluster.down()
+    with quorra.open(cluster.dir) as kept:
+        for chosen in ([0, 2], [4, 2, 0], [1, 4], [0, 1, 3], [3]):
+            with quorra.open(cluster.dir) as other:
+                assert list(other.parameter_storm[chosen].values) == list(storms[chosen])
+            assert list(kept.parameter_storm[chosen].values) == list(storms[chosen])

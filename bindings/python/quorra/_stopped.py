@@ -101,10 +101,39 @@ def _digest(maps: Any) -> str:
     return hashlib.sha256(repr(facts).encode()).hexdigest()
 
 
+class _OpenMaps:
+    """A file that is open for as long as this lasts."""
+
+    def __init__(self, file: Path) -> None:
+        self.netcdf = _open_netcdf(file)
+        weakref.finalize(self, self.netcdf.close)
+        self.digest = _digest(self.netcdf)
+
+
+class _Share:
+    """One reader's share of the only handle that this process has for a file.
+
+    With two handles, closing one leaves HDF5 with dangling pointers in the other's strings.
+    """
+
+    _open = weakref.WeakValueDictionary[tuple[int, ...], _OpenMaps]()
+
+    def __init__(self, file: Path) -> None:
+        status = file.stat()
+        key = status.st_dev, status.st_ino, status.st_mtime_ns
+        self.shared = self._open[key] = self._open.get(key) or _OpenMaps(file)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(object.__getattribute__(self, "shared").netcdf, name)
+
+    def close(self) -> None:
+        del self.shared
+
+
 def _reopen(file: Path, digest: str, mode: str) -> Any:
     """xarray opens a file again after close(), in another process, or to save on descriptors."""
-    maps = _open_netcdf(file)
-    if _digest(maps) == digest:
+    maps = _Share(file)
+    if maps.shared.digest == digest:
         return maps
     maps.close()
     raise Expired(
@@ -114,8 +143,8 @@ def _reopen(file: Path, digest: str, mode: str) -> Any:
 
 
 def _open_maps(file: Path, **options: Any) -> xr.Dataset:
-    with NETCDF4_PYTHON_LOCK, _open_netcdf(file) as maps:
-        digest = _digest(maps)
+    with NETCDF4_PYTHON_LOCK, contextlib.closing(_Share(file)) as maps:
+        digest = maps.shared.digest
     opener = xr.backends.CachingFileManager(_reopen, file, digest, mode="r")
     store = xr.backends.NetCDF4DataStore(opener)
     # Times stay numbers, as they are while the study runs.
@@ -126,9 +155,11 @@ def _open_maps(file: Path, **options: Any) -> xr.Dataset:
 
 def _read_part(_file: object, variable: xr.Variable, *indices: Indices) -> NDArray[Any]:
     """It is given the file's name, which may be a _Scratch, only to keep that."""
-    whole = (slice(one[0], one[-1] + 1) for one in indices)
+    whole = tuple(slice(one[0], one[-1] + 1) for one in indices)
     keys = (cut if cut.stop - cut.start == one.size else one for cut, one in zip(whole, indices))
     with _NETCDF:
+        if variable.dtype.kind in "OU":  # netCDF4 makes strides of indices, and strings have none
+            return variable[whole].values[np.ix_(*(one - one[0] for one in indices))]
         return variable[tuple(keys)].values
 
 
