@@ -34,6 +34,14 @@ whole study. Meanwhile [a missing file says nothing of its holder](flaky-tests.m
 **A failed start on a new host is undone only if none of its servers has run.** It used to leave the host in the
 roster, and its supervisor running. A rank that has run may hold shards or a vote, so only `quorra drain` can retire it safely.
 
+## Whose the servers are
+
+The roster's mode names the command that started the servers, and the latest version wins on every host. A command that ends first asks the other hosts, and stops
+the servers only if that mode is still its own. If it took them from another host's command and never got as far as launching, it gives them back.
+
+A reader's mode has the next version, and not the time. Otherwise a host that had missed a start, and was cut off, would take the study from its `quorra run` with an export.
+The price is that a reader on a host that has missed a whole start and stop cannot call the others up with `quorra boot`. `quorra up` still can.
+
 ## What is left
 
 - `quorra export` of a study whose data has all gone takes its full minute to give up.

@@ -43,6 +43,7 @@ std::string hold_up(const json& status, StartedStudy& started) {
 void check_still_launching(StartedStudy& started) {
   const std::optional<cluster::NodeSpec> launcher = started.roster().spec(cluster::kLauncherName);
   if (!launcher || launcher->host_config.host == started.host_config().host) return;
+  started.give_way_to(launcher->host_config.host);
   throw UserError(
       fmt::format("a `quorra run` on {} has taken over the launching, so this one has stopped.\n  "
                   "Every acknowledged run is kept. Watch the study with `quorra status`.",

@@ -31,7 +31,6 @@ struct LauncherConfig {
   double expected_capacity = 0;  // see Pacer
   uint32_t window = 0;           // the most outstanding runs; 0: any number
   std::string notify;            // the solvers' study::kNotifyVariable
-  // Every attempt with this owner is ours, or was left to us by the launcher that we replace.
   std::string owner{kFirstOwner};
   Post predecessor;
   std::optional<LauncherClock::time_point> end;  // of its allocation
@@ -86,7 +85,12 @@ class Launcher {
 
   static protocol::Fence excused(JobId id, std::string reason, Excuse excuse);
 
-  bool is_first() const { return config_.owner == kFirstOwner; }
+  bool is_first() const { return is_a_first_owner(config_.owner); }
+  // It claimed the attempt, or has replaced the launcher that did.
+  bool is_ours(const protocol::Attempt& attempt) const {
+    return is_first() && is_a_first_owner(attempt.owner) ? attempt.owner <= config_.owner
+                                                         : attempt.owner == config_.owner;
+  }
   void watch(const Jobs& jobs);
   void follow_the_ledger();
   void look_into_ended_jobs();

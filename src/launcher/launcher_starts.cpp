@@ -52,7 +52,7 @@ void Launcher::start_leftover_claims() {
   std::vector<protocol::Attempt> leftovers;
   for (const auto& [run, attempt] : book_.open()) {
     const JobId id = {run, attempt.number};
-    if (attempt.owner == config_.owner && attempt.state == protocol::Attempt::State::kClaimed &&
+    if (is_ours(attempt) && attempt.state == protocol::Attempt::State::kClaimed &&
         !watched_.contains(id) && !workspace_.was_prepared(id)) {
       leftovers.push_back(attempt);
     }
@@ -83,7 +83,7 @@ size_t Launcher::free_places() const {
       std::ranges::count_if(watched_, [](const auto& job) { return !job.second.gave_way; });
   std::map<std::string_view, size_t> held_by_owner;
   for (const auto& [run, attempt] : book_.open()) {
-    if (attempt.owner != config_.owner) ++held_by_owner[attempt.owner];
+    if (!is_ours(attempt)) ++held_by_owner[attempt.owner];
   }
   for (const auto& [owner, jobs] : peers_.jobs) {
     if (needs_all_jobs())

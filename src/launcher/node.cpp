@@ -90,12 +90,14 @@ class Shift {
         further_(further),
         stop_(stop),
         stop_is_doubtful_(site.stop_is_doubtful),
+        term_(site.term),
         servers_(further ? further_launchers_servers(directory, study, stop)
                          : first_launchers_servers(directory, study, stop)),
         work_dirs_(study, directory.path(), directory.credentials(),
                    directory.layout().estimator.planned_runs),
         scheduler_(make_scheduler(study.runs, site.allocation)),
-        peers_(directory.path(), further ? site.allocation.name : "", study.runs.silence_timeout),
+        peers_(directory.path(), further ? site.allocation.name : "", study.runs.silence_timeout,
+               term_ ? std::optional(term_().value_or(0)) : std::nullopt),
         doorbell_(site.host, site.listen.empty() ? site.host : site.listen, peers_.own().notify),
         launcher_(make_config(study, site.allocation), *servers_, *scheduler_, work_dirs_) {
     hold_to_one_model(work_dirs_.templates(), directory, stop);
@@ -121,7 +123,8 @@ class Shift {
       }
     }
     post(true);  // first, or further launchers would take up the runs that we give up
-    if (!ending) has_left_jobs_ = !launcher_.stop(stop_is_doubtful_());
+    const bool jobs_are_adopted = scheduler_->queues() && term_ && !term_();
+    if (!ending && !jobs_are_adopted) has_left_jobs_ = !launcher_.stop(stop_is_doubtful_());
     return ending;
   }
   bool has_left_jobs() const { return has_left_jobs_; }
@@ -179,6 +182,7 @@ class Shift {
   const bool further_;
   const std::atomic<bool>& stop_;
   const std::function<bool()> stop_is_doubtful_;
+  const std::function<std::optional<uint64_t>()> term_;
   std::unique_ptr<Servers> servers_;
   WorkDirs work_dirs_;
   std::unique_ptr<Scheduler> scheduler_;

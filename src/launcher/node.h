@@ -18,6 +18,8 @@ struct Site {
   Allocation allocation;  // what it may pack runs into
   // Whether the signal to stop may have come from a job.
   std::function<bool()> stop_is_doubtful = [] { return false; };
+  // The first launcher's term (see peers.h), until another host has taken over.
+  std::function<std::optional<uint64_t>()> term;
 };
 
 // The first launcher, of which a study may have only one at a time. Returns when the study has

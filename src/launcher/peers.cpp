@@ -53,13 +53,17 @@ LauncherClock::duration span_of(double seconds) {
 }  // namespace
 
 Peers::Peers(const std::filesystem::path& study_dir, const std::string& allocation,
-             LauncherClock::duration silence)
+             LauncherClock::duration silence, std::optional<uint64_t> term)
     : folder_(study_dir / study::Entry::kLauncher / "posts"),
       name_(allocation.empty() ? kFirstName : allocation),
       silence_(silence),
       own_(parse(read_file(folder_ / name_).value_or("")).value_or(Post{})) {
   run_length_s_ = own_.run_length_s;
-  own_.owner = std::string(kFirstOwner) + (allocation.empty() ? "" : " in " + allocation);
+  if (!allocation.empty()) {
+    own_.owner = fmt::format("{} in {}", kFirstOwner, allocation);
+  } else if (term || own_.owner.empty()) {
+    own_.owner = fmt::format("{} #{:016x}", kFirstOwner, term.value_or(UINT64_MAX));
+  }
 }
 
 void Peers::post(Post post, TimePoint now) {

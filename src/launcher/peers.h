@@ -11,8 +11,12 @@
 
 namespace quorra::launcher {
 
-// The owner of the first launcher's attempts. A further one's begins with it.
+// How the owner of every launcher's attempts begins. A further one adds its allocation. The first
+// adds its *term*, which grows when another host takes over, so that a later one's name sorts last.
 constexpr std::string_view kFirstOwner = "quorra launcher";
+inline bool is_a_first_owner(std::string_view owner) {
+  return owner.substr(0, owner.find(" #")) == kFirstOwner;
+}
 
 // What a launcher says of itself.
 struct Post {
@@ -50,9 +54,9 @@ class Peers {
   using TimePoint = LauncherClock::time_point;
 
   // `allocation` is a further launcher's, and empty for the first. One that has not posted for
-  // `silence` is taken to have left.
+  // `silence` is taken to have left. Without a `term`, it has that of the one that it replaces.
   Peers(const std::filesystem::path& study_dir, const std::string& allocation,
-        LauncherClock::duration silence);
+        LauncherClock::duration silence, std::optional<uint64_t> term = 0);
 
   const std::string& owner() const { return own_.owner; }
   // At first, that of the launcher which this one replaces.

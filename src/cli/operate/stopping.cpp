@@ -176,7 +176,8 @@ bool may_be_running(const study::StudyDirectory& directory, const std::string& h
   return found.running.contains(host) || found.silent.contains(host);
 }
 
-Unstopped bring_down(const study::StudyDirectory& directory, Jobs jobs) {
+Unstopped bring_down(const study::StudyDirectory& directory, Jobs jobs,
+                     const std::optional<cluster::ServerMode>& started) {
   cluster::Roster roster(directory);
   if (jobs == Jobs::kEnded) stop_launching(directory, roster);
   // Asked first, so that the order is newer than any start that they know of.
@@ -185,6 +186,7 @@ Unstopped bring_down(const study::StudyDirectory& directory, Jobs jobs) {
   const bool has_far_jobs = has_others || !launcher::other_machine_with_jobs(directory).empty();
   const cluster::ServerMode down = {.ends_jobs = has_far_jobs && jobs == Jobs::kEnded};
   if (has_others) heard = hosts_that_answer(directory, roster);
+  if (started && roster.mode().supersedes(*started)) return {};
   note_told(roster, heard, {});  // first, so that it travels with the order
   try {
     roster.set(down);
@@ -202,6 +204,7 @@ Unstopped bring_down(const study::StudyDirectory& directory, Jobs jobs) {
     // A reader that found its own host stopped has started it again, and would keep it running.
     if (roster.mode().reading) roster.set(down);
     const Survey now = survey(directory, roster, cluster::Tell::kMode);
+    if (started && roster.mode().supersedes(*started)) return {};
     // A host that is slow to answer may know of a start that the order did not override.
     const auto is_late = [&](const std::string& host) {
       return !heard.contains(host) && !cluster::uses_this_directory(roster, host);

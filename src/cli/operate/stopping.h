@@ -19,8 +19,10 @@ struct Unstopped {
   std::set<std::string> untold;
 };
 
-// Stops the whole study, and waits for that.
-Unstopped bring_down(const study::StudyDirectory& directory, Jobs jobs = Jobs::kEnded);
+// Stops the whole study, and waits for that. A command that ends gives the mode with which it
+// `started` the servers, and then overrides no later start.
+Unstopped bring_down(const study::StudyDirectory& directory, Jobs jobs = Jobs::kEnded,
+                     const std::optional<cluster::ServerMode>& started = {});
 // False only if the host, wherever it is, is known to have stopped.
 bool may_be_running(const study::StudyDirectory& directory, const std::string& host);
 // Stops the nodes that run on this machine; those of one host, if it is named.

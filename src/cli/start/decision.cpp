@@ -179,10 +179,12 @@ Decision decide(const Request& request, const Observation& seen) {
   }
   check_data(request, seen);
 
+  const bool started_elsewhere = seen.mode.kind == Mode::kRun && seen.mode.host != seen.host;
   bool runs_here = false;
   for (const auto& [name, host] : seen.hosts) {
-    // What a killed `quorra run` left running is on its way down, so it is of no use.
-    if (host.left_behind || (whole_study && host.runs_here && seen.mode.kind != Mode::kUp)) {
+    // What a killed `quorra run` left running on its own machine is on its way down.
+    const bool goes_on = seen.mode.kind == Mode::kUp || (started_elsewhere && name == seen.host);
+    if (host.left_behind || (whole_study && host.runs_here && !goes_on)) {
       decision.to_stop.insert(name);
     } else if (host.running()) {
       decision.running.insert(name);
@@ -192,8 +194,10 @@ Decision decide(const Request& request, const Observation& seen) {
   // Those may be serving out of this host's hearing, or be about to boot.
   decision.has_unseen_hosts =
       any_other_host(seen, [](const HostState& host) { return !host.uses_this_directory; });
-  decision.was_up =
-      seen.mode.kind == Mode::kUp && (!decision.running.empty() || decision.has_unseen_hosts);
+  const bool may_run = !decision.running.empty() || decision.has_unseen_hosts;
+  decision.are_anothers = may_run && started_elsewhere;
+  decision.was_up = (may_run && seen.mode.kind == Mode::kUp) ||
+                    (decision.are_anothers && request.command == Command::kRead);
   if (whole_study && runs_here && !own.runs_here && !request.host_config.host.empty()) {
     throw UserError(
         fmt::format("the study is up already, but not at {}.\n  Nothing was changed. Use `quorra "

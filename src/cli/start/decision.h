@@ -63,8 +63,9 @@ struct Observation {
 };
 
 struct Decision {
-  std::string why_idle;  // for kBoot: why nothing is to be started; or empty
-  bool was_up = false;   // the servers are running or are meant to be, and outlive the command
+  std::string why_idle;       // for kBoot: why nothing is to be started; or empty
+  bool was_up = false;        // the servers are running or are meant to be, and outlive the command
+  bool are_anothers = false;  // a command on another host started them, and some may be running
   bool has_unseen_hosts = false;  // with directories of their own
   std::set<std::string> to_stop;  // hosts whose nodes on this machine go first
   std::set<std::string> running;  // the others that run, and so keep their nodes

@@ -7,6 +7,7 @@
 #include "api/client/access.h"
 #include "cli/operate/stopping.h"
 #include "cli/operate/turn.h"
+#include "cli/start/readers.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
 #include "launcher/ending.h"
@@ -23,13 +24,6 @@ namespace fs = std::filesystem;
 constexpr char kWaitingLock[] = "waiting";
 constexpr auto kLongestReading = 10min;
 constexpr auto kReadersPatience = 60s;
-
-// `quorra server` says so, if it is given while the study is being read.
-bool was_told_to_stay_up(const study::StudyDirectory& directory) {
-  cluster::Roster roster(directory, cluster::Roster::Changes::kInMemory);
-  if (roster.mode().reading) cluster::gossip_once(directory, roster);
-  return roster.mode().kind == cluster::ServerMode::Kind::kUp;
-}
 
 // A batch job that was refused would lose its place in the queue. `quorra view` gives way, and the
 // other readers end by themselves.
@@ -58,14 +52,14 @@ void give_back(const study::StudyDirectory& directory) try {
 }
 
 // A study that had only lost its power is still wanted, so its hosts must be able to boot.
-void end_reading(const study::StudyDirectory& directory, const std::string& host) {
+void end_reading(const study::StudyDirectory& directory, const cluster::ServerMode& own) {
   cluster::Roster roster(directory);
   if (roster.mode().was_up) {
-    stop_here(directory, host);
+    stop_here(directory, own.host);
     roster.refresh();
     if (roster.mode().was_up) roster.set(cluster::ServerMode{cluster::ServerMode::Kind::kUp});
   } else {
-    bring_down(directory, Jobs::kLeftAlone);
+    bring_down(directory, Jobs::kLeftAlone, own);
   }
   give_back(directory);
 }
@@ -147,7 +141,7 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
     assignment.roster.set(cluster::StartKeys::of(study_));
   const bool stays_up = command == Request::Command::kUp;
   cluster::stop_processes(start.roster, {cluster::kLauncherName});
-  if (!stays_up) take_run_lock(start.roster);
+  if (reading_ ? !decision.was_up : !stays_up) take_run_lock(start.roster);
 
   // Nothing has been changed so far, and nothing is refused from here on.
   WriteGuard::check();
@@ -169,10 +163,11 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   if (!decision.was_up) {
     using Kind = cluster::ServerMode::Kind;
     const cluster::ServerMode before = roster.mode();
-    if (before.kind == Kind::kRun && before.host != host_config_.host && decision.has_unseen_hosts)
-      displaced_mode_ = before;
-    roster.set(cluster::ServerMode{stays_up ? Kind::kUp : Kind::kRun, host_config_.host, reading_,
-                                   reading_ && (before.kind == Kind::kUp || before.was_up)});
+    if (decision.are_anothers) displaced_mode_ = before;
+    found_host_running_ = decision.running.contains(host_config_.host);
+    own_mode_ = {stays_up ? Kind::kUp : Kind::kRun, host_config_.host, reading_,
+                 reading_ && (before.kind == Kind::kUp || before.was_up)};
+    roster.set(*own_mode_);
   } else if (!reading_ && (decision.running.empty() || decision.has_unseen_hosts)) {
     roster.set(roster.mode());  // anew, since this host may have missed a stop
   }
@@ -182,7 +177,6 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   // Or the next command could find nothing running, take the study for its own, and stop it.
   supervisors_->await_newborns();
   WriteGuard::check();
-  stop_at_end_ = !decision.was_up;
 }
 
 void StartedStudy::take_run_lock(const cluster::Roster& roster) {
@@ -196,38 +190,50 @@ void StartedStudy::take_run_lock(const cluster::Roster& roster) {
 }
 
 StartedStudy::~StartedStudy() {
+  if (reading_ && own_mode_ && has_served_) {
+    await_other_readers([this] { return reader_should_give_way(*roster_); });
+  }
   supervisors_.reset();  // waits for any that a stop could not find yet
   if (directory_->is_replaced() || (run_lock_ && run_lock_->displaced())) return;
   try {
     // The jobs of a launcher that was killed are not a reader's to end: the next will adopt them.
-    if (run_lock_ && !reading_) stop_launching(*directory_, *roster_);
+    if (run_lock_ && !reading_ && !has_given_way_) stop_launching(*directory_, *roster_);
     if (run_lock_) sign_off_if_drained(*directory_, *roster_, host_config_.host);
-    if (stop_at_end_ && !(run_lock_ && was_told_to_stay_up(*directory_))) {
-      if (const std::optional<cluster::ServerMode> mode = mode_of_the_others()) {
-        roster_->set(*mode);
-        cluster::gossip_once(*directory_, *roster_, cluster::Tell::kMode);
-        stop_here(*directory_, host_config_.host);
-      } else if (reading_) {
-        end_reading(*directory_, host_config_.host);
-      } else {
-        bring_down(*directory_, Jobs::kEnded);
-      }
-    } else if (run_lock_) {
+    if (own_mode_) stop_own_servers();
+    roster_->refresh();
+    if (run_lock_ && roster_->mode().kind != cluster::ServerMode::Kind::kDown)
       roster_->set_runner(host_config_.host, std::nullopt);
-    }
   } catch (const UserError& error) {
     fmt::print(stderr, "warning: the servers may be left running: {}\n", error.what());
   }
 }
 
-// If the study may have been running elsewhere when this command took it for stopped. A host whose
-// disk has gone back in time learns of the others only when they call it.
-std::optional<cluster::ServerMode> StartedStudy::mode_of_the_others() {
-  roster_->refresh();
-  if (roster_->mode().kind == cluster::ServerMode::Kind::kDown) return std::nullopt;
-  if (!std::ranges::includes(hosts_at_first_, roster_->hosts_recorded_before(began_)))
-    return cluster::ServerMode{cluster::ServerMode::Kind::kUp};
-  return displaced_mode_;
+// They are this command's only while the roster still says so.
+void StartedStudy::stop_own_servers() {
+  using Kind = cluster::ServerMode::Kind;
+  cluster::Roster known(*directory_, cluster::Roster::Changes::kInMemory);
+  if (!cluster::hosts_apart(known).empty()) cluster::gossip_once(*directory_, known);
+  if (known.mode().supersedes(*own_mode_)) return roster_->store(known);
+  // A host whose disk has gone back in time learns of the others only when they call it.
+  if (!std::ranges::includes(hosts_at_first_, known.hosts_recorded_before(began_)))
+    displaced_mode_ = {Kind::kUp};
+  if (displaced_mode_ && known.mode().kind != Kind::kDown) {
+    roster_->set(*displaced_mode_);
+    cluster::gossip_once(*directory_, *roster_, cluster::Tell::kMode);
+    if (!found_host_running_) stop_here(*directory_, host_config_.host);
+  } else if (reading_) {
+    end_reading(*directory_, *own_mode_);
+  } else {
+    bring_down(*directory_, Jobs::kEnded, own_mode_);
+  }
+}
+
+void StartedStudy::give_way_to(const std::string& host) {
+  has_given_way_ = true;
+  if (own_mode_ == roster_->mode())
+    roster_->set(cluster::ServerMode{cluster::ServerMode::Kind::kRun, host});
+  own_mode_.reset();
+  cluster::stop_processes(*roster_, {cluster::kLauncherName});
 }
 
 bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {
@@ -235,17 +241,18 @@ bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {
                                       [this] { borrow_from_absent_hosts(); })) {
     return false;
   }
-  displaced_mode_.reset();
+  has_served_ = true;
   if (new_host_) new_host_->dismiss();
   if (reading_) return true;
   settle_model();
-  return !edit_->settle(*roster_, run_lock_ != nullptr) ||
-         supervisors_->wait_until_ready(timeout);  // for the copies that it asks for
+  const bool is_edited = edit_->settle(*roster_, run_lock_ != nullptr);
+  displaced_mode_.reset();  // not before, or a file that is refused would stop the study
+  return !is_edited || supervisors_->wait_until_ready(timeout);  // for the copies that it asks for
 }
 
 void StartedStudy::leave_up() {
   if (edit_) edit_->leave_waiting();
-  stop_at_end_ = false;
+  own_mode_.reset();
   if (new_host_) new_host_->dismiss();
 }
 
@@ -272,11 +279,13 @@ void StartedStudy::settle_model() try { model_->settle(*directory_); } catch (co
 }
 
 std::unique_ptr<StartedStudy> start_if_stopped(const study::StudyDirectory& directory) {
+  join_readers(directory);
   const auto deadline = std::chrono::steady_clock::now() + kReadersPatience;
   for (bool is_first = true; !is_running(directory); is_first = false) {
     try {
       auto started = std::make_unique<StartedStudy>(directory);
-      if (started->wait_until_ready(kReadersPatience)) return started;
+      if (started->wait_until_ready(kReadersPatience))
+        return started->has_the_servers() ? std::move(started) : nullptr;
     } catch (const InUse&) {  // its servers are starting, stopping or choosing a leader
       if (std::chrono::steady_clock::now() > deadline) throw;
       if (is_first) fmt::print(stderr, "Waiting for the study's servers to answer.\n");

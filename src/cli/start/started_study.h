@@ -20,12 +20,16 @@ class StartedStudy {
                const HostOptions& host_options, Request::Command command);
   // Resumes the study as it was last started, until this object ends.
   explicit StartedStudy(const study::StudyDirectory& directory);
-  // Stops the servers that it started, unless they are to be left up.
+  // Stops the servers that it started, unless they are to be left up, or another command has them.
   ~StartedStudy();
 
   // Waits for the servers, and hands them what the study file has changed. False if interrupted.
   bool wait_until_ready(std::chrono::seconds timeout);
   void leave_up();
+  // Leaves the servers, and the jobs that it can adopt, to the `quorra run` on that host.
+  void give_way_to(const std::string& host);
+  // Whether they end with this object.
+  bool has_the_servers() const { return own_mode_.has_value(); }
 
   const study::Study& study() const { return study_; }
   const study::StudyDirectory& directory() const { return *directory_; }
@@ -41,7 +45,7 @@ class StartedStudy {
   void take_run_lock(const cluster::Roster& roster);
   void borrow_from_absent_hosts();
   void settle_model();
-  std::optional<cluster::ServerMode> mode_of_the_others();
+  void stop_own_servers();
 
   std::filesystem::path study_file_;
   study::Study study_;
@@ -55,10 +59,13 @@ class StartedStudy {
   std::optional<Supervisors> supervisors_;
   std::chrono::system_clock::time_point began_;
   std::set<std::string> hosts_at_first_;
+  std::optional<cluster::ServerMode> own_mode_;  // with which this command started the servers
   // That of another host's `quorra run`, which may only be cut off from here.
   std::optional<cluster::ServerMode> displaced_mode_;
   std::optional<Edit> edit_;  // unless the study is only read
-  bool stop_at_end_ = false;
+  bool found_host_running_ = false;
+  bool has_served_ = false;
+  bool has_given_way_ = false;
   bool may_borrow_ = false;
   bool reading_ = false;
 };
@@ -70,8 +77,9 @@ bool reader_should_give_way(const cluster::Roster& roster);
 bool is_running(const study::StudyDirectory& directory);
 
 // Starts the study's servers, and returns once they are ready. They stop when the result is
-// destroyed. It is null if they were running already. If another command has them, and they do not
-// answer, it waits a minute for them to do so, or for that command to end.
+// destroyed, and the other readers have ended. It is null if they were meant to be running. If
+// another command has them, and they do not answer, it waits a minute for them to do so, or for
+// that command to end.
 std::unique_ptr<StartedStudy> start_if_stopped(const study::StudyDirectory& directory);
 
 }  // namespace quorra::cli

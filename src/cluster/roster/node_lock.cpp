@@ -214,7 +214,11 @@ LockWatch::LockWatch(const std::vector<fs::path>& files) {
 }
 
 bool LockWatch::is_held(const fs::path& file) const {
-  return beating_.contains(file) || NodeLock::holder(file);
+  if (beating_.contains(file)) return true;
+  // holder() goes by the clocks, and so may take a silent holder's last heartbeat for a recent one.
+  if (is_silent(file) && FileLock::examine(file).note == silent_.at(file))
+    return FileLock::holder(file).has_value();
+  return NodeLock::holder(file).has_value();
 }
 
 bool LockWatch::is_held_by_a_node(const fs::path& file) const try {

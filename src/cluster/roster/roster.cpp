@@ -320,8 +320,10 @@ void Roster::set(const ServerMode& mode) {
   constexpr uint64_t kRepeats = 1000;
   map_.refresh(kModeKey);
   const auto known = map_.items().find(kModeKey);
-  map_.post_anew(kModeKey, to_text(mode),
-                 known == map_.items().end() ? 0 : known->second.version + kRepeats);
+  const uint64_t last = known == map_.items().end() ? 0 : known->second.version;
+  // A reader, like a stop, gives way to any start that it had not heard of.
+  if (mode.reading) return map_.merge({{kModeKey, last + kRepeats / 2, to_text(mode)}});
+  map_.post_anew(kModeKey, to_text(mode), last + kRepeats);
 }
 
 uint64_t Roster::version_of_supervisors_status(const std::string& host) const {
@@ -355,6 +357,13 @@ bool Roster::is_kept_by_a_run(const std::string& host) const {
   return kept && std::ranges::count(kept->second, host) > 0 && supervisor &&
          supervisor->state == NodeSpec::State::kActive &&
          read<std::string>(runner_key(kept->second.front())) == kept->first && is_running(kRunLock);
+}
+
+std::optional<uint64_t> Roster::launching_term(const std::string& host) const {
+  const std::optional<NodeSpec> launcher = spec(kLauncherName);
+  if (!launcher) return 0;  // as in a directory that has been deleted
+  if (launcher->host_config.host != host) return std::nullopt;
+  return map_.items().at(launcher->name + kSpecSuffix).version;
 }
 
 std::optional<StartKeys> Roster::start_keys() const { return read<StartKeys>(kStartKeysKey); }

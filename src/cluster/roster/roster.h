@@ -83,6 +83,10 @@ struct ServerMode {
       false;            // for kRun: it is `view` or `export`, for which a stopped study was started
   bool was_up = false;  // for `reading`: the study was not stopped, but had lost its hosts' power
   bool ends_jobs = false;  // for kDown: each host is to end those that a killed launcher has left
+
+  // Whether another command has the servers, for one that started them with `own`.
+  bool supersedes(const ServerMode& own) const { return kind != Kind::kDown && *this != own; }
+  bool operator==(const ServerMode&) const = default;
 };
 
 // The keys of a study's file that its servers need in order to start, and so before they can have
@@ -150,6 +154,9 @@ class Roster {
   // That process, on the first of these hosts, restarts their supervisors for as long as it lives.
   void set_kept_hosts(const ProcessId& process, const std::vector<std::string>& hosts);
   bool is_kept_by_a_run(const std::string& host) const;
+  // A number that grows whenever another host takes over the launching. Nothing once one has taken
+  // it from this host.
+  std::optional<uint64_t> launching_term(const std::string& host) const;
   // Nothing until the study has been started by this release.
   std::optional<StartKeys> start_keys() const;
   void set(const StartKeys& keys);

@@ -161,9 +161,12 @@ void Attempts::hear_local_launcher(const std::string& process) {
 // machine. A later launcher could not tell that from the ledger.
 void Attempts::fence_for_silence(Token token, const Watch& watch) {
   const CoordinatorConfig& config = context_.config;
+  const auto without_term = [](std::string_view owner) {
+    return owner.substr(0, owner.find(" #"));
+  };
   bool doubtful = !watch.last_heard;
   if (!doubtful && !watch.outlived_its_seal() && !config.local_launcher.empty() &&
-      context_.appended().find(token)->owner == config.local_launcher) {
+      without_term(context_.appended().find(token)->owner) == config.local_launcher) {
     const Duration away = context_.now() - launcher_heard_.value_or(watch.began);
     doubtful = !launcher_heard_ || away > config.silence_timeout / 2;
     if (doubtful && away < study::kLauncherSilence) return;        // it may only be slow

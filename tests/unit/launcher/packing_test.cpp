@@ -182,6 +182,20 @@ TEST(Packing, TwoLaunchersDoNotBothTakeTheLastPlace) {
   }
 }
 
+TEST(Peers, ALauncherGivesUpItsPredecessorsAttemptsButNeverItsSuccessors) {
+  ModelStudy study({100, 4, 1});
+  study.config.owner = "quorra launcher #2";
+  study.submit(protocol::Claim{0, 1, "quorra launcher"});
+  study.submit(protocol::Claim{1, 1, "quorra launcher #1"});
+  study.submit(protocol::Claim{2, 1, "quorra launcher #3"});
+  study.submit(protocol::Claim{3, 1, "quorra launcher in A"});
+  study.run_for(200ms);
+  EXPECT_FALSE(study.has_job_of(2));
+  study.stop();
+  for (const RunId run : {0, 1, 2, 3})
+    EXPECT_EQ(study.ledger.state_of(run) == protocol::RunState::kRunning, run >= 2) << run;
+}
+
 TEST(Packing, AttemptsBeyondTheirAllocationsSlotsHaveGivenWay) {
   ModelStudy first({100, 4, 1});
   first.allocation = 2;

@@ -126,6 +126,20 @@ TEST_F(Start, OnlyANewHostOrACountOnAServingHostAddsNodes) {
               ElementsAre(Pair(Role::kCoordinator, 1), Pair(Role::kRank, 3), Pair(Role::kEtcd, 1)));
 }
 
+TEST_F(Start, AnotherHostsSilenceIsNoStop) {
+  seen_.mode = {Mode::kRun, "b"};
+  b_.supervisor = Supervisor::kNone;
+  run_here(a_);
+  for (const bool shared : {false, true}) {
+    b_.uses_this_directory = shared;
+    for (const Command command : {Command::kRead, Command::kRun, Command::kUp}) {
+      EXPECT_THAT(decision(command).to_stop, IsEmpty());
+      EXPECT_TRUE(decision(command).are_anothers);
+      EXPECT_EQ(decision(command).was_up, command == Command::kRead);
+    }
+  }
+}
+
 TEST_F(Start, AHostIsNeverStartedTwice) {
   a_.supervisor = Supervisor::kElsewhere;
   for (const Command command : {Command::kBoot, Command::kServer, Command::kUp, Command::kRead})
