@@ -4,6 +4,7 @@ import locale
 import os
 import shutil
 import tempfile
+import uuid
 from pathlib import Path
 from typing import Any, Generator, Iterator, Mapping
 
@@ -32,6 +33,15 @@ def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Func
 def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
     if (yield).get_result().failed:
         item.stash[FAILED] = True
+
+
+@pytest.fixture(autouse=True)
+def own_notes(monkeypatch: pytest.MonkeyPatch) -> Iterator[None]:
+    """A test may get the path of an earlier one, whose study Quorra must not remember."""
+    notes = Path(os.environ["XDG_STATE_HOME"] + "-" + uuid.uuid4().hex)
+    monkeypatch.setenv("XDG_STATE_HOME", str(notes))
+    yield
+    shutil.rmtree(notes, ignore_errors=True)
 
 
 @pytest.fixture(autouse=True)
