@@ -118,8 +118,7 @@ const std::vector<BatchSystem>& batch_systems() {
        "srun --overlap --whole -N1 -n1 -w {host} sh -c",
        "srun --overlap --whole --mem=0 --kill-on-bad-exit=1 --distribution=arbitrary "
        "--ntasks={ranks} --nodelist={nodefile}",
-       "(SLURM|SRUN)_(NNODES|JOB_NUM_NODES|NPROCS|NTASKS.*|GPUS|(CPUS|GPUS|TRES)_PER_TASK|"
-       "MEM_PER_.*)",
+       "(SLURM|SRUN)_(NNODES|JOB_NUM_NODES|NPROCS|NTASKS.*|(CPUS|TRES)_PER_TASK|MEM_PER_.*)",
        {{"SLURM_OVERLAP", "1"}, {"SLURM_EXPORT_ENV", "ALL"}}},
       {"PBS", "PBS_NODEFILE", "PBS_JOBID", nodes_in_file, end_in_pbs, kSsh, kMpirun, "", {}},
       {"LSF",
