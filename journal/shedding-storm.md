@@ -17,8 +17,31 @@ reach, those for lateness, and the time until every run counted. The test gives 
 With patience, complaints about a rank that loads are dropped. Others must last 3 s for each host that is complained of or
 loading, up to 120 s, and the full 120 s if most solvers that speak of the rank reach it.
 
+## A recovery
+
+Patience did not end the stall on real processes. Eight ranks had 6% of a core each, under 100 runs at once, and were all killed. Each figure is the runs that counted in the next 75 s, in one trial on a busy machine, with the change made to `5863fa19`.
+
+| Change | Runs |
+|---|---|
+| No restart | 423, 438, 468 |
+| None | 64, 65, 71 |
+| Nobody is shed while any rank rebuilds | 63, 71, 72 |
+| A: ranks that went together are awaited together | 49, 90, 44 |
+| H: nothing is handed off during a recovery | 30, 200, 54 |
+| S: nobody is shed during a recovery | 107, 55, 74 |
+| A and S | 100, 114, 99 |
+| H and S | 178, 294, 100 |
+| A and H | 306, 304, 288 |
+| **All three, which we kept** | **336, 284, 286** |
+
+S gains nothing there. It is for ranks that miss each other: a scenario of 96 ranks shed 23 without it.
+
+These failed. Ending H with the loads gave 0 to 149, since the backlog arrives at once. Leaving earlier orders for handoffs standing gave 120 to 163.
+With four ranks killed, a recovery from a quarter of the shards gave 34 to 174, and no handoffs while 32 runs wait gave 61 to 117.
+
 ## Open
 
+- A restart of four of those ranks begins no recovery, and gave 93, 133 and 127. One epoch was given up eight times while shards moved.
 - Patience has been tried on this storm only in simulation, and nobody but its author has tried to break it.
 - A simulated load reports no progress, which may be why ranks are shed for lateness here.
 - The ranks that were said to lack disk held 11 to 20 of 25.6 GB. `room_for_copies` is what is left after the copies that a
