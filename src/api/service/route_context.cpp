@@ -61,13 +61,25 @@ RouteContext::~RouteContext() {
   loop_.finish_work();
 }
 
+// What was worked out from the ledger holds only for one term. Between two, others may have edited
+// the study, or the history that this process served may have been dropped.
+void RouteContext::follow(const protocol::LedgerState& ledger) {
+  const uint64_t term = coordinator_.published_head(ledger.index()).value().term;
+  if (std::exchange(term_, term) != term) {
+    tally = {};
+    placement_.reset();
+  }
+  study_info.follow(ledger);
+  study_info.set_leading(true);
+}
+
 coordinator::Coordinator::Reader RouteContext::reader(const CallPtr& call, LedgerStep step,
                                                       Task otherwise) {
   return lifetime_.guard([=, this](const protocol::LedgerState* ledger) {
     call->run_or_fail([&] {
       if (ledger) {
         check_not_behind(*call, coordinator_);
-        study_info.follow(*ledger);
+        follow(*ledger);
         return step(*ledger);
       }
       if (otherwise) return otherwise();

@@ -73,11 +73,13 @@ class RouteContext {
  private:
   void gather(const CallPtr& call, MakeQuery make, Snapshot snapshot);
   coordinator::Coordinator::Reader reader(const CallPtr& call, LedgerStep step, Task otherwise);
+  void follow(const protocol::LedgerState& ledger);
   void refresh_placement();
   void note_unreadable(const std::vector<Address>& holders, Time since);
 
   Loop& coordinator_loop_;
   coordinator::Coordinator& coordinator_;
+  uint64_t term_ = 0;
   std::shared_ptr<const Placement> placement_;
   Epoch kept_in_memory_ = 0;  // the last for which that was asked
   Time kept_at_;

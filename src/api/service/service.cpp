@@ -49,14 +49,22 @@ void get_leader(RouteContext& context, const CallPtr& call) {
                    {"waiting_for", health.waiting_for}});
 }
 
+// Any coordinator describes the study. One that serves does so from its ledger as that is now.
+void describe(RouteContext& context, const CallPtr& call, const Task& answer) {
+  const Task begin = [=, &context] { context.offload(call, answer); };
+  if (!call->health.serving) return begin();
+  context.read(
+      call, [begin](const protocol::LedgerState&) { begin(); }, begin);
+}
+
 void get_study(RouteContext& context, const CallPtr& call) {
-  context.offload(call, [&context, call] {
+  describe(context, call, [&context, call] {
     call->reply(http::Response{.payload = context.study_info.description()});
   });
 }
 
 void get_mesh(RouteContext& context, const CallPtr& call) {
-  context.offload(call, [&context, call] {
+  describe(context, call, [&context, call] {
     call->reply(http::Response{.content_type = http::kFramedType,
                                .payload = context.study_info.mesh(call->text("place"))});
   });
@@ -222,7 +230,7 @@ class QueryService::Router {
     call->argument = call->request.path.substr(route.path.size());
     context_->after({}, call, [this, call, &route] {
       const coordinator::Health& health = call->health = context_->health();
-      study_info_.set_leading(health.leading);
+      if (!health.serving) study_info_.set_leading(false);
       const bool another_leads = !health.leading && health.leader && health.leader->url != url();
       if (route.needs_leader && another_leads && !call->request.relayed) return relay(route, *call);
       route.answer(*context_, call);

@@ -1,0 +1,11 @@
+# An edit that a host confirmed on its old disk was dropped in silence
+
+**Found by:** a model-run test of the core under faults.
+
+**How it showed.** A host went back to when it was alone, was cut off, and confirmed the withdrawal of a run. When the link returned, the run was back in the maps.
+
+**Cause.** Such a host's history was dropped unless it had counted a run.
+
+**Fix.** An edit weighs as much as a run does. The study then names the two histories, and waits for a choice. A cancellation or a pause is still dropped, since the ledger's state does not say when one was made.
+
+**Test:** `test_a_withdrawal_that_a_host_confirmed_on_its_old_disk_is_not_dropped_in_silence`, in `tests/reported/test_passed_faults.py`.
