@@ -175,14 +175,11 @@ struct Remaining {
 Remaining ask_to_leave(api::ApiClient& api, const std::vector<cluster::NodeSpec>& ranks) {
   Remaining remaining;
   for (const cluster::NodeSpec& rank : ranks) {
-    try {
-      const nlohmann::json answer = api.post("/v1/drain", {{"rank", rank.name}});
-      remaining.shards += answer.at("shards").get<uint32_t>();
-      remaining.votes |= answer.at("votes").get<bool>();
-      remaining.handoffs |= answer.at("handoffs") != 0;
-    } catch (const api::ApiError& error) {
-      if (error.status != 404) throw;  // otherwise it never joined, and so holds nothing
-    }
+    // One that has yet to join may still do so, and must then be given nothing.
+    const nlohmann::json answer = api.post("/v1/drain", {{"rank", rank.name}, {"expected", true}});
+    remaining.shards += answer.at("shards").get<uint32_t>();
+    remaining.votes |= answer.at("votes").get<bool>();
+    remaining.handoffs |= answer.at("handoffs") != 0;
   }
   return remaining;
 }

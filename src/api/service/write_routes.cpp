@@ -225,6 +225,7 @@ void post_settings(RouteContext& context, const CallPtr& call) {
 
 static std::optional<http::Error> objection_to(const protocol::Drain& drain, RouteContext& context,
                                                const protocol::LedgerState& ledger) {
+  if (!ledger.members().contains(drain.rank)) return std::nullopt;
   const size_t staying = coordinator::count_heirs(ledger, context.health(), drain.rank);
   const uint32_t replicas = study::fewest_replicas(context.study_info.latest()->server);
   if (!drain.draining || staying >= replicas) return std::nullopt;
@@ -234,8 +235,9 @@ static std::optional<http::Error> objection_to(const protocol::Drain& drain, Rou
 }
 
 void post_drain(RouteContext& context, const CallPtr& call) {
-  const Json body = call->body({"rank", "draining"});
+  const Json body = call->body({"rank", "draining", "expected"});
   const protocol::Drain drain = {body.at("rank"), body.value("draining", true)};
+  const bool expected = drain.draining && body.value("expected", false);
   const auto confirm = [&context, call, rank = drain.rank](const protocol::LedgerState& ledger) {
     uint32_t handoffs = 0;
     uint32_t shards = ledger.loads().contains(rank) ? ledger.loads().at(rank) : 0;
@@ -254,11 +256,12 @@ void post_drain(RouteContext& context, const CallPtr& call) {
     // It has waited for a takeover, so its sender may have given up, and be taken to have failed.
     if (!call->health.serving)
       throw http::Error(503, "the study has just begun to serve. Ask again.");
-    if (!ledger.members().contains(drain.rank)) {
+    const bool has_joined = ledger.members().contains(drain.rank);
+    if (!has_joined && !expected) {
       throw http::Error(404, fmt::format("no rank is called '{}'. See the status.", drain.rank));
     }
     if (const auto refusal = objection_to(drain, context, ledger)) throw http::Error(*refusal);
-    const bool is_new = !ledger.members().at(drain.rank).draining;
+    const bool is_new = has_joined && !ledger.members().at(drain.rank).draining;
     context.submit(call, {drain}, [=, &context](const protocol::LedgerState& later) {
       const auto refusal = objection_to(drain, context, later);
       if (!is_new || !refusal) return confirm(later);
