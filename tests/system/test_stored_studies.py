@@ -2,7 +2,6 @@
 
 import fcntl
 import subprocess
-import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -28,7 +27,7 @@ def hosts(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[list[Clust
     name = request.param.name.removesuffix(".tar.xz")
     subprocess.run(["tar", "--no-same-owner", "-xf", request.param, "-C", tmp_path], check=True)
     # Two copies of one archive have the same addresses and secret, and would find each other.
-    with open(Path(tempfile.gettempdir(), f"quorra-stored-{name}.lock"), "a") as lock:
+    with open(f"/tmp/quorra-stored-{name}.lock", "a") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         with hosts_of(CASES[name], tmp_path) as hosts:
             for host in hosts:

@@ -181,8 +181,12 @@ void LedgerState::apply(const Register& registration) {
   member.copying = {registration.card.name};
 }
 
+// A rank that has yet to register is thus draining from the moment that it does.
 void LedgerState::apply(const Drain& drain) {
-  if (members_.contains(drain.rank)) members_[drain.rank].draining = drain.draining;
+  if (!drain.draining && !members_.contains(drain.rank)) return;
+  Member& member = members_[drain.rank];
+  member.card.name = drain.rank;
+  member.draining = drain.draining;
 }
 
 void LedgerState::apply(const Place& place) {
