@@ -266,6 +266,20 @@ void await_handover(const study::StudyDirectory& directory, cluster::Roster& ros
   if (wanted) fmt::print(stderr, "warning: the study is still waiting for {}\n", *wanted);
 }
 
+// Success lets the user delete the nodes' data. That of a rank which has since been replaced is no
+// longer in the ledger, and may yet be the only copy.
+void check_no_shard_is_missing(const study::StudyDirectory& directory) try {
+  const std::string wanted =
+      api::ApiClient(api::api_access(directory), 0ms).get("/v1/status").at("waiting_for");
+  if (!wanted.starts_with("a current copy of shards")) return;
+  throw UserError(fmt::format(
+      "the nodes have retired, but the study is waiting for {}\n  Delete nothing. If a replaced "
+      "rank's old host has its data, give `quorra server --replace RANK` there.",
+      wanted));
+} catch (const api::ApiError& error) {
+  if (!error.temporary()) throw;
+}
+
 // It is the user's own command, so Quorra cannot move it.
 void warn_of_launcher(const cluster::Roster& roster, const std::vector<cluster::NodeSpec>& named) {
   const std::optional<cluster::NodeSpec> launcher = roster.spec(cluster::kLauncherName);
@@ -366,6 +380,7 @@ int drain(const std::string& path, const std::vector<std::string>& names, Decide
   make_up_for_other_drains(directory, roster, server, told.answering);
   cluster::stop_nodes(roster, leaving);
   await_handover(directory, roster, watched, hosts_up, was_serving);
+  if (!are_all_ranks(named)) check_no_shard_is_missing(directory);
 
   for (const cluster::NodeSpec& spec : leaving) {
     if (spec.role != cluster::Role::kSupervisor) fmt::print("Retired {}\n", spec.name);

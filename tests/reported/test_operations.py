@@ -96,12 +96,13 @@ def test_a_host_that_has_the_only_copies_of_replaced_ranks_is_not_drained(
     first.wait_for(lambda status: status["settled"], "the moves to end")
     play_ids(first, range(3))
 
-    first.quorra("server", "--replace", rank, "--no-wait", check=False)
-    time.sleep(5)
-    if first.quorra("drain", net + "2", check=False).returncode == 0:
-        second.kill_everything()
-        shutil.rmtree(second.dir)
-        assert one_run(first, 3, 15), first.status()["waiting_for"]
+    first.quorra("server", "--replace", rank, "--no-wait")
+    wait_until(lambda: "a current copy" in first.status()["waiting_for"], "shards to be missed")
+    drained = first.quorra("drain", net + "2", check=False)
+    assert drained.returncode == 2 and "Delete nothing" in drained.stderr
+
+    second.quorra("server", "--host", net + "2", "--replace", rank)
+    assert one_run(first, 3, 60), first.status()["waiting_for"]
 
 
 @pytest.mark.parametrize("mover", [["cp", "-a"], ["mv"]], ids=["copied", "renamed"])

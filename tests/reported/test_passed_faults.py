@@ -89,7 +89,9 @@ def boot_from_snapshot_alone(site: Site, n01: Machine, n02: Machine) -> None:
     n02.plug("down")
     n01.on()
     n01.shell(f"rm -r {site.dir}; cp -a snapshot {site.dir}; rm {site.dir}/locks/*")
-    n01.must("boot", "--host", "n01", QUORRA_ORIGINAL=str(site.dir))
+    # A real snapshot keeps its inodes, so its file `origin` is true.
+    n01.shell(f"cd {site.dir}; echo $(stat -c %i origin) 0 $(stat -c %i .) 0 {site.dir} > origin")
+    n01.must("boot", "--host", "n01")
 
 
 def test_a_host_that_has_served_its_old_disk_lists_the_right_runs_once_it_has_caught_up(

@@ -3,7 +3,6 @@
 import fcntl
 import socket
 import subprocess
-import tempfile
 from pathlib import Path
 from typing import Any, Iterator
 
@@ -98,7 +97,7 @@ def hosts(tmp_path: Path) -> Iterator[list[Cluster]]:
     """A study of 0.4.0 whose last host has missed an edit."""
     archive = ROOT / "tests/stored/format-7/special/missed-edit.tar.xz"
     subprocess.run(["tar", "--no-same-owner", "-xf", archive, "-C", tmp_path], check=True)
-    with open(Path(tempfile.gettempdir(), "quorra-stored-missed-edit.lock"), "a") as lock:
+    with open("/tmp/quorra-stored-missed-edit.lock", "a") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         with missed_edit.unedited_hosts(tmp_path) as hosts:
             for host in hosts:
