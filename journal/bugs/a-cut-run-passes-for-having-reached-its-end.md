@@ -8,4 +8,4 @@
 
 **Mend.** A run may miss its end by at most half of its last interval, and a thousandth of its length. An end beyond the last map holds if any derived field could show it. A field without its own end may lag by at most two of its own intervals.
 
-**Test.** The first three, in `tests/system/test_solver_scripts.py`.
+**Test.** The first three, in `tests/reported/test_clients.py`.

@@ -8,4 +8,4 @@
 
 **Mend.** A start refuses a known unit of time that is not the source's. A stored study still opens, and its label can be edited.
 
-**Test.** `test_a_time_is_in_the_units_that_its_field_names`, in `tests/system/test_solver_scripts.py`.
+**Test.** `test_a_time_is_in_the_units_that_its_field_names`, in `tests/reported/test_clients.py`.

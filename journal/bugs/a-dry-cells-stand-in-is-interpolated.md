@@ -8,4 +8,4 @@
 
 **Mend.** A step beside such a send takes the nearer of the two. A `missing` of 0 is still interpolated, since a depth does pass through it.
 
-**Test.** `test_a_dry_cells_stand_in_is_not_interpolated`, in `tests/system/test_solver_scripts.py`.
+**Test.** `test_a_dry_cells_stand_in_is_not_interpolated`, in `tests/reported/test_clients.py`.

@@ -8,4 +8,4 @@
 
 **Mend.** A packed variable without its mask is refused, and netCDF4's names are read too.
 
-**Test.** `test_a_packed_fill_value_is_missing_without_its_mask` and the next, in `tests/system/test_solver_scripts.py`.
+**Test.** `test_a_packed_fill_value_is_missing_without_its_mask` and the next, in `tests/reported/test_clients.py`.

@@ -8,4 +8,4 @@
 
 **Mend.** It must be later by nine tenths of an interval, as it is if a send has been missed.
 
-**Test.** `test_a_run_that_begins_afresh_may_take_a_longer_first_step`, in `tests/system/test_solver_scripts.py`.
+**Test.** `test_a_run_that_begins_afresh_may_take_a_longer_first_step`, in `tests/reported/test_clients.py`.

@@ -8,4 +8,4 @@
 
 **Mend.** One that was never sent is filled in, if its `after_end` is a number and its first step is after the declared end.
 
-**Test.** `test_a_short_run_may_end_before_a_fields_first_step`, in `tests/system/test_solver_scripts.py`.
+**Test.** `test_a_short_run_may_end_before_a_fields_first_step`, in `tests/reported/test_clients.py`.

@@ -8,4 +8,4 @@
 
 **Mend.** Each of the run's calls has them off throughout.
 
-**Test.** `test_a_solver_may_trap_inexact_results`, in `tests/system/test_solver_scripts.py`.
+**Test.** `test_a_solver_may_trap_inexact_results`, in `tests/reported/test_clients.py`.

@@ -54,8 +54,8 @@ void RunWriter::write_save(int64_t checkpoint) {
           if (saves_->slabs().size() + slabs.size() != slabs_sent_)
             throw Failure{QUORRA_REFUSED, "its attempt was given up before it could be saved"};
         }
-        Saved saved = {slabs_sent_, rounded_fields_,      saved_meshes_,
-                       id_digests_, encode(*step_order_), workings_->save()};
+        Saved saved = {slabs_sent_, rounded_fields_,     saved_meshes_,
+                       id_digests_, step_order_->save(), workings_->save()};
         saves_->write(checkpoint, std::move(slabs), encode(saved));
       },
       false);

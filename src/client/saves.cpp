@@ -8,8 +8,8 @@
 namespace quorra::client {
 namespace {
 
-// Raise it with any change to what a rank saves, RunWriter's state included.
-constexpr uint64_t kVersion = 2;
+// Raising it makes every continued run begin afresh after an upgrade. Add to the end of a record.
+constexpr uint64_t kVersion = 1;
 
 struct Seal {
   uint64_t checksum = 0;  // of all that follows

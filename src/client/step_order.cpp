@@ -86,12 +86,27 @@ void StepOrder::expect_end(std::string_view field, double last) {
   sent.end = last;
 }
 
+// The last sends, and then the rest of each Sent, which earlier releases did not save.
+Bytes StepOrder::save() const {
+  std::vector<std::optional<When>> last(sent_.size());
+  std::ranges::transform(sent_, last.begin(), &Sent::last);
+  Bytes saved = encode(last);
+  Encoder(saved).put(sent_);
+  return saved;
+}
+
 void StepOrder::restore(ByteView saved) {
-  const std::vector<Sent> own = sent_;
-  Decoder(saved).get(*this);
-  for (size_t source = 0; source < own.size(); ++source) {
-    if (own[source].end) sent_.at(source).end = own[source].end;
+  Decoder decoder(saved);
+  const auto last = decoder.next<std::vector<std::optional<When>>>();
+  std::vector<Sent> sent(last.size());
+  if (!decoder.rest().empty()) decoder.get(sent);
+  for (size_t source = 0; source < sent_.size(); ++source) {
+    Sent& one = sent.at(source);
+    one.last = last.at(source);
+    if (one.last && one.count == 0) one.first = *one.last, one.count = one.last->step + 1;
+    if (sent_[source].end) one.end = sent_[source].end;
   }
+  sent_ = std::move(sent);
 }
 
 void StepOrder::check_is_at_its_end(const TimesOfSources& times) const {

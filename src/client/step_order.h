@@ -27,7 +27,7 @@ struct Send {
 
 using TimesOfSources = std::vector<std::optional<study::TimeSpec>>;
 
-// What a run has sent, and what it may send next. Its encoding is its running state.
+// What a run has sent, and what it may send next.
 class StepOrder {
  public:
   // `layout` must outlive this object.
@@ -50,7 +50,8 @@ class StepOrder {
   // Throws UserError unless the run has stopped where it said it would. A short one must have said.
   void check_is_at_its_end(const TimesOfSources& times) const;
 
-  // Takes up an earlier attempt's encoding. An end that this one has given outranks that one's.
+  Bytes save() const;
+  // Takes up an earlier attempt's save. An end that this one has given outranks that one's.
   void restore(ByteView saved);
 
   // Such as: step 3 of "depth".
@@ -63,7 +64,7 @@ class StepOrder {
     When first, before_last;
     uint64_t count = 0;
     std::optional<double> end;  // that the solver has given: a step or a time, as it is sent
-    QUORRA_FIELDS(last, first, before_last, count, end)
+    QUORRA_FIELDS(first, before_last, count, end)
 
     double lasted() const { return last.value().number() - first.number(); }
     double last_interval() const { return last.value().number() - before_last.number(); }
@@ -91,9 +92,6 @@ class StepOrder {
   // A solver keeps to an order, so the source that followed the last one before is tried first.
   std::vector<uint32_t> follower_;
   uint32_t last_ = 0;
-
- public:
-  QUORRA_FIELDS(sent_)
 };
 
 }  // namespace quorra::client

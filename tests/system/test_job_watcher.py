@@ -84,8 +84,12 @@ def test_it_ends_as_the_command_does(tmp_path: Path, line: str, code: int) -> No
     )
 
 
-def test_a_solvers_own_libraries_are_not_the_watchers(make_cluster: MakeCluster) -> None:
-    line = f"echo $LD_LIBRARY_PATH; LD_LIBRARY_PATH= {sys.executable} solver.py"
+def test_a_solvers_own_libraries_are_not_the_watchers(
+    make_cluster: MakeCluster, request: pytest.FixtureRequest
+) -> None:
+    line = (
+        f"echo ${{QUORRA_WATCHER:?}} $LD_LIBRARY_PATH; LD_LIBRARY_PATH= {sys.executable} solver.py"
+    )
     libraries = {"LD_LIBRARY_PATH": "{home}/lib"}
     runs = {"count": 1, "max_attempts": 1, "command": ["sh", "-c", line], "environment": libraries}
     cluster = make_cluster(
@@ -95,5 +99,7 @@ def test_a_solvers_own_libraries_are_not_the_watchers(make_cluster: MakeCluster)
     (cluster.home / "solver.py").write_text(solver)
     (cluster.home / "lib").mkdir()
     (cluster.home / "lib/libstdc++.so.6").write_text("as useless to Quorra as an old one")
+    cluster.revise({"runs": {"scheduler": "packed"}})
+    give_scheduler(cluster, request, "packed")
     cluster.run()
     assert str(cluster.home / "lib") in (cluster.dir / "runs/0/1/solver.log").read_text()
