@@ -15,7 +15,7 @@ for a late shard, nor stop another from being moved or truncated. The floor is o
   held bytes is emptied: its records are copied to their shards' own logs, and synced, before it goes. So a record is copied at most once. A rank that is short of disk allows
   no waste. A file that a departing shard held is emptied too, once the study is at rest, or a restart would bring that shard back.
 - **Damage costs the records that it touches,** and those are fetched from the other copy as before. The scan steps over a bad block 4 KiB at a time, where it used to give up 64 KiB.
-  If a header cannot be read at a restart, anybody's record may lie there. So every shard holds that file, and tries it again, until it has a later checkpoint.
+  If a header cannot be read at a restart, anybody's record may lie there. So every shard holds that file, and tries it again, until [it is replaced](last-copies.md).
 - **The name begins with `shard-`,** so the faults that choose files by that prefix strike the shared ones too.
 
 ## What one file gained

@@ -27,7 +27,7 @@ std::shared_ptr<File> DiskSpace::take_spare(const std::string& name) {
   const std::lock_guard lock(spare_mutex_);
   spare_bytes_ = 0;
   try {
-    volume_.disk.open(kSpareFile);
+    if (volume_.disk.open(kSpareFile)->has_other_names()) return nullptr;
   } catch (const CorruptData&) {
     return nullptr;
   } catch (const DiskFault&) {

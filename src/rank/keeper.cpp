@@ -112,30 +112,19 @@ void Keeper::read(Lane lane, wire::HandoffId id, std::function<void(const Buffer
   if (!kept_.contains(id)) return done({});
   const HandoffExtent extent = kept_.at(id);
   const auto segment = std::make_shared<Buffer>();
-  const auto unreadable = std::make_shared<bool>();
-  const auto work = [&volume = context_.volume, extent, segment, unreadable] {
-    try {
-      *segment = read_handoff(volume, extent);
-    } catch (const Unreadable&) {
-      *unreadable = true;
-      throw;
-    }
-  };
   context_.run(
-      lane, work,
-      [this, id, file = extent.file, segment, unreadable, done = std::move(done)](bool sound) {
+      lane,
+      [&volume = context_.volume, extent, segment] { *segment = read_handoff(volume, extent); },
+      [this, id, file = extent.file, segment, done = std::move(done)](bool sound) {
         if (const auto found = kept_.find(id);
             !sound && found != kept_.end() && found->second.file == file) {
           spdlog::warn("a handoff of shard {} is damaged here", id.shard);
           ++context_.volume.damage_found;
           kept_.erase(found);
-          if (*unreadable) {
-            const auto [entry, is_new] = unreadable_.try_emplace(file);
-            auto& [last_epoch, handoffs] = entry->second;
-            last_epoch.reset();
-            if (is_new || !handoffs.empty()) handoffs.push_back(id);
-          }
-          remove_if_unused(file);
+          const auto [entry, is_new] = unreadable_.try_emplace(file);
+          auto& [last_epoch, handoffs] = entry->second;
+          last_epoch.reset();
+          if (is_new || !handoffs.empty()) handoffs.push_back(id);
         }
         done(*segment);
       });
@@ -169,24 +158,24 @@ bool Keeper::is_needless(UnreadableFile& file, bool caught_up) const {
 
 void Keeper::retry_unreadable(bool caught_up) {
   if (unreadable_.empty() || context_.loop.now() < retry_at_) return;
-  auto next = unreadable_.upper_bound(last_retried_);
-  if (next == unreadable_.end()) next = unreadable_.begin();
-  const bool needless = is_needless(next->second, caught_up);
-  last_retried_ = next->first;
   retry_at_ = Time::max();
+  std::map<std::string, bool> needless;
+  for (auto& [name, file] : unreadable_) needless[name] = is_needless(file, caught_up);
   const auto found = std::make_shared<FoundHandoffs>();
   context_.run(
       Lane::kBackground,
-      [&volume = context_.volume, file = last_retried_, found] {
-        *found = find_handoffs(volume, file);
+      [&volume = context_.volume, needless, found] {
+        for (const auto& [name, may_go] : needless) find_handoffs(volume, name, *found);
       },
       [this, found, needless](bool) {
         retry_at_ = context_.loop.now() + kBetweenScrubs;
         for (const auto& [id, extent] : found->sound) {
           if (!arrivals_.contains(id)) kept_.try_emplace(id, extent);
         }
-        if (found->unreadable_files.empty() || needless) unreadable_.erase(last_retried_);
-        remove_if_unused(last_retried_);
+        for (const auto& [name, may_go] : needless) {
+          if (may_go || !found->unreadable_files.contains(name)) unreadable_.erase(name);
+          remove_if_unused(name);
+        }
       });
 }
 

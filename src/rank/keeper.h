@@ -79,7 +79,6 @@ class Keeper {
   protocol::InboundChannels& inbound_;
   HandoffExtents kept_;
   std::map<std::string, UnreadableFile> unreadable_;
-  std::string last_retried_;
   Time retry_at_;
   std::map<protocol::ChannelId, Sender> senders_;
   std::map<wire::HandoffId, Arrival> arrivals_;

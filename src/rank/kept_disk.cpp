@@ -12,13 +12,9 @@ void KeptDisk::reconcile() {
     if (id >= context_.volume.keeping_shards) continue;
     Tally& tally = tallies_[id];
     if (const Epoch archived = shard.store()->archived(ledger); archived != tally.archived) {
-      tally = {};
-      for (const SegmentPtr& archive : shard.store()->archives(ledger, 0)) {
-        tally.archived = tally.through = archive->label().epoch;
-        tally.bytes += archive->bytes();
-      }
+      tally = {archived, archived};
     }
-    known += tally.bytes;
+    known += shard.store()->archive_bytes() + tally.bytes;
     std::ranges::move(shard.store()->records(ledger, tally.through, ledger.epoch()),
                       std::back_inserter(unread));
   }

@@ -4,8 +4,8 @@
 
 namespace quorra::rank {
 
-// Counts a rank's kept values against server.kept_disk, if that is set. Each value counts once,
-// whether it is in an archive or still in a record.
+// Counts a rank's kept values against server.kept_disk, if that is set. They are its archives,
+// and what its records have that is in no archive yet.
 class KeptDisk {
  public:
   KeptDisk(RankContext& context, const Shards& shards) : context_(context), shards_(shards) {}

@@ -292,10 +292,10 @@ def test_a_file_that_cannot_even_be_opened_or_synced_is_rebuilt(make_faulty_clus
     assert check_live(cluster) == list(range(6))
 
 
-def test_a_listing_that_fails_ends_no_running_rank(make_faulty_cluster, faults):
+def test_a_search_for_its_files_that_fails_ends_no_running_rank(make_faulty_cluster, faults):
     cluster = make_faulty_cluster(synthetic_study(8)).up()
     play(cluster, [0])
-    with faults.during("readdir", EIO, "node_rank", "nodes/rank-1"):
+    with faults.during("open", EIO, "node_rank", "nodes/rank-1/shard-"):
         wait_until(lambda: faults.struck() > 12 or starts(cluster, "rank-1") > 1, "the scrubber")
         assert starts(cluster, "rank-1") == 1
 

@@ -25,6 +25,7 @@ FAULTS = [
     "cut all power, with handoffs outstanding",
     "stop and resume, with handoffs outstanding",
     "begin an export, with handoffs outstanding",
+    "misread every copy, with handoffs outstanding",
     "cut one way, with handoffs outstanding",
     "cut a rank from the servers, with handoffs outstanding",
 ]

@@ -9,8 +9,8 @@ namespace quorra::simulated {
 
 class SimulatedDisk::Handle final : public File {
  public:
-  Handle(SimulatedDisk& disk, std::shared_ptr<Inode> inode)
-      : disk_(disk), inode_(std::move(inode)) {}
+  Handle(SimulatedDisk& disk, std::shared_ptr<Inode> inode, std::string name)
+      : disk_(disk), inode_(std::move(inode)), name_(std::move(name)) {}
 
   uint64_t size() const override {
     if (disk_.broken_.contains(inode_)) throw DiskFault("input/output error");
@@ -26,8 +26,13 @@ class SimulatedDisk::Handle final : public File {
     const auto [first, end] = disk_.unreadable_part(*inode_);
     if (offset < end && (first < offset + out.size() || end == SIZE_MAX))
       throw Unreadable("input/output error");
+    const Misreading fault = disk_.misreading_of(name_);
+    if (fault == Misreading::kError) throw Unreadable("input/output error");
+    if (fault == Misreading::kShort) throw CorruptData("a file ends too soon");
     disk_.bytes_read += out.size();
     std::copy_n(inode_->data.begin() + offset, out.size(), out.begin());
+    if (fault == Misreading::kZeros) std::ranges::fill(out, std::byte{0});
+    if (fault == Misreading::kWrongByte && !out.empty()) out.back() ^= std::byte{1};
   }
 
   void append(std::span<const ByteView> pieces) override {
@@ -83,6 +88,7 @@ class SimulatedDisk::Handle final : public File {
 
   SimulatedDisk& disk_;
   std::shared_ptr<Inode> inode_;
+  std::string name_;
   bool failed_ = false;
   bool refused_ = false;
 };
@@ -254,14 +260,15 @@ std::vector<std::string> SimulatedDisk::list() const {
 
 std::shared_ptr<File> SimulatedDisk::open(const std::string& name) {
   const auto found = state_.names.find(name);
-  if (found == state_.names.end()) throw CorruptData("there is no file " + name);
+  if (found == state_.names.end() || misreading_of(name) == Misreading::kAbsent)
+    throw CorruptData("there is no file " + name);
   check_inode(name);
-  return std::make_shared<Handle>(*this, found->second);
+  return std::make_shared<Handle>(*this, found->second, name);
 }
 
 std::shared_ptr<File> SimulatedDisk::create(const std::string& name) {
   change_names({{name, std::make_shared<Inode>(Inode{++inodes_made_})}});
-  return open(name);
+  return std::make_shared<Handle>(*this, state_.names.at(name), name);
 }
 
 void SimulatedDisk::rename(const std::string& from, const std::string& to) {

@@ -52,6 +52,14 @@ class SimulatedDisk final : public Disk {
     ++healings_;
     broken_.clear();
   }
+  // While it is set, every file whose name begins so is misread, though no byte on the disk is
+  // wrong.
+  enum class Misreading { kNone, kError, kShort, kZeros, kWrongByte, kAbsent };
+  static constexpr Misreading kMisreadings[] = {Misreading::kError, Misreading::kShort,
+                                                Misreading::kZeros, Misreading::kWrongByte,
+                                                Misreading::kAbsent};
+  Misreading misreading = Misreading::kNone;
+  std::string misread_prefix;
   // While set, syncs of a file with new contents fail as failing_syncs does, for lack of room.
   bool full_at_sync = false;
   // The kind of file system. NFS cannot set room aside, and ZFS also needs room to overwrite.
@@ -98,6 +106,9 @@ class SimulatedDisk final : public Disk {
   };
 
   uint64_t room() const;
+  Misreading misreading_of(const std::string& name) const {
+    return name.starts_with(misread_prefix) ? misreading : Misreading::kNone;
+  }
   void check_inode(const std::string& name) const;
 
   std::pair<size_t, size_t> unreadable_part(const Inode& inode) const;

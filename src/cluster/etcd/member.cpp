@@ -13,6 +13,7 @@
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
 #include "platform/os/os_disk.h"
+#include "platform/os/os_file.h"
 
 namespace quorra::cluster {
 namespace {
@@ -93,7 +94,7 @@ void MemberProcess::start(const JoinTicket& ticket, bool alone) {
   note_alone(alone);
   const std::string data = memory_ ? MemberData::kName : data_.open();
   if (!memory_) disk_->sync_names();  // which throws if a successor may have missed that link
-  const Descriptor log(open_file(path(kLog).c_str(), O_WRONLY | O_CREAT | O_APPEND, 0600));
+  const Descriptor log = open_log(path(kLog), 0600);
   const std::filesystem::path home = memory_ ? memory_->path_through_descriptor() : directory_;
   const Descriptor folder(open_file(home.c_str(), O_PATH | O_DIRECTORY));
   if (!folder)

@@ -56,6 +56,14 @@ void copy_tree(const fs::path& from, const fs::path& to) {
   }
 }
 
+// As in a backup that is made of hard links, which etcd would write into.
+bool has_other_names(const fs::path& path) {
+  std::error_code unseen;
+  if (fs::is_directory(reach(path), unseen))
+    return std::ranges::any_of(list_folder(path), has_other_names);
+  return fs::hard_link_count(reach(path), unseen) > 1 && !unseen;
+}
+
 }  // namespace
 
 MemberData::MemberData(fs::path directory)
@@ -70,7 +78,7 @@ MemberData::MemberData(fs::path directory)
     return !owner || !owner->has_ended();
   });
   // Before the links go, since they are the only sign that this is needed.
-  if (may_wake && is_there(directory_ / kName)) {
+  if (is_there(directory_ / kName) && (may_wake || has_other_names(directory_ / kName))) {
     remove_tree(directory_ / kFenced);
     std::error_code error;
     fs::rename(reach(directory_ / kName), reach(directory_ / kFenced), error);

@@ -16,6 +16,7 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 #include "platform/os/keepsake.h"
+#include "platform/os/os_file.h"
 #include "platform/os/process.h"
 #include "study/directory/trust.h"
 
@@ -48,7 +49,7 @@ int start_detached(const std::vector<std::string>& words, const std::filesystem:
                    const Descriptor& input) {
   make_folder(log.parent_path());
   // If the log cannot be opened the output is discarded, so that a full disk stops no node.
-  const Descriptor output(open_file(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW, 0644));
+  const Descriptor output = open_log(log, 0644);
   try {
     return start_process({.command = words,
                           .environment = own_environment(),

@@ -26,8 +26,7 @@ class DiskFault : public DiskError {
   using DiskError::DiskError;
 };
 
-// The medium did not give up some bytes. That is damage, to be repaired from another copy. But it
-// may also pass, and strike every copy at once, so the file is kept for as long as it could matter.
+// The medium did not give up some bytes that the file has. That may pass.
 class Unreadable : public CorruptData {
   using CorruptData::CorruptData;
 };
@@ -42,6 +41,8 @@ class File {
   // Of the file as this object opened or last synced it. Opening it again gives another version if
   // anybody else has written to it, or replaced it by a copy. 0 if that cannot be told.
   virtual uint64_t version() const { return 0; }
+  // As in a backup that is made of hard links. It must then not be written to any more.
+  virtual bool has_other_names() const { return false; }
   // Throws CorruptData if the file ends too soon, and Unreadable.
   virtual void read(uint64_t offset, MutableBytes out) const = 0;
   virtual void append(std::span<const ByteView> pieces) = 0;

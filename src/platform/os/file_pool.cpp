@@ -18,6 +18,7 @@ class FilePool::Handle final : public File {
   uint64_t ticket() const { return ticket_; }
 
   uint64_t size() const override { return present()->size(); }
+  bool has_other_names() const override { return present()->has_other_names(); }
   uint64_t version() const override {
     const std::lock_guard lock(mutex_);
     return own_version_;

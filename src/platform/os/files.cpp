@@ -353,8 +353,10 @@ void remove_file(const fs::path& path) {
 bool overwrite_file(const fs::path& path, std::string_view contents) {
   WriteGuard::check();
   const Descriptor file(open_file(path.c_str(), O_WRONLY | O_NOFOLLOW));
-  return file && write_all(file.get(), contents) &&
-         ::ftruncate(file.get(), std::ssize(contents)) == 0 && ::fdatasync(file.get()) == 0;
+  struct stat status {};  // with another name, it is also a file of some backup
+  return file && ::fstat(file.get(), &status) == 0 && status.st_nlink == 1 &&
+         write_all(file.get(), contents) && ::ftruncate(file.get(), std::ssize(contents)) == 0 &&
+         ::fdatasync(file.get()) == 0;
 }
 
 bool lacks_room(int error) { return error == ENOSPC || error == EDQUOT; }

@@ -50,10 +50,12 @@ bool lock_directory(int directory) {
 constexpr std::string_view kPermitPrefix = ".writer-";
 constexpr char kVoidLockName[] = ".lock-is-void";
 
-std::vector<std::string> files_in(const fs::path& path) {
+// `path` is only for messages, since it may lead elsewhere by now.
+std::vector<std::string> files_in(const Descriptor& folder, const fs::path& path) {
   std::vector<std::string> names;
   std::error_code error;
-  for (fs::directory_iterator entry = open_folder(path, error), end; entry != end;
+  const fs::path held = fmt::format("/proc/self/fd/{}", folder.get());
+  for (fs::directory_iterator entry = open_folder(held, error), end; entry != end;
        entry.increment(error)) {
     std::error_code unseen;
     if (entry->is_regular_file(unseen) || means_damage(unseen.value())) {
@@ -98,6 +100,7 @@ class Permit {
   }
 
   int folder() const { return directory_.get(); }
+  std::vector<std::string> files() const { return files_in(directory_, path_); }
   bool revoked_a_strangers() const { return revoked_a_strangers_; }
 
   // Asks the file server, and not this machine's cache. Throws DiskError.
@@ -131,7 +134,7 @@ class Permit {
   }
 
   std::vector<std::string> permits() const {
-    std::vector<std::string> names = files_in(path_);
+    std::vector<std::string> names = files();
     std::erase_if(names, [](const std::string& name) { return !name.starts_with(kPermitPrefix); });
     return names;
   }
@@ -148,6 +151,7 @@ class FencedFile final : public File {
       : file_(std::move(file)), permit_(std::move(permit)) {}
 
   uint64_t size() const override { return file_->size(); }
+  bool has_other_names() const override { return file_->has_other_names(); }
   uint64_t version() const override { return file_->version(); }
   void read(uint64_t offset, MutableBytes out) const override { file_->read(offset, out); }
   void drop_cache() override { file_->drop_cache(); }
@@ -198,7 +202,7 @@ class OsDisk final : public Disk {
   bool may_get_late_writes() const override { return permit_->revoked_a_strangers(); }
 
   std::vector<std::string> list() const override {
-    std::vector<std::string> names = files_in(path_);
+    std::vector<std::string> names = permit_->files();
     std::erase_if(names, [](const std::string& name) {
       return name.starts_with(kPermitPrefix) || name == kVoidLockName;
     });

@@ -94,6 +94,7 @@ class OsFile final : public File {
       : file_(std::move(file)), path_(std::move(path)) {}
 
   uint64_t size() const override { return status().st_size; }
+  bool has_other_names() const override { return status().st_nlink > 1; }
 
   uint64_t version() const override {
     const struct stat now = status();
@@ -113,9 +114,12 @@ class OsFile final : public File {
         out = out.subspan(count);
         offset += count;
         bytes_read.fetch_add(count, std::memory_order_relaxed);
+      } else if (direct) {
+        direct = Descriptor();  // a plain read succeeds where it could not, or tells why
       } else if (count == 0) {
-        throw CorruptData(path_.string() + " ends too soon");
-      } else if (errno != EINTR && !std::exchange(direct, Descriptor())) {
+        if (offset >= size()) throw CorruptData(path_.string() + " ends too soon");
+        throw Unreadable(fmt::format("cannot read {} to its end", path_.string()));
+      } else if (errno != EINTR) {
         if (!means_damage(errno)) throw_disk_error("read", path_, errno);
         throw Unreadable(fmt::format("cannot read {}: {}", path_.string(), error_text(errno)));
       }
@@ -167,7 +171,7 @@ class OsFile final : public File {
     return Descriptor(open(self.c_str(), O_RDWR | O_DIRECT | O_CLOEXEC));
   }
 
-  // Like pread().
+  // Like pread(), but 0 need not mean the file's end.
   static ssize_t read_direct(const Descriptor& direct, uint64_t offset, MutableBytes out) {
     if (offset % kDiskBlock == 0 && is_aligned(out.data()) && out.size() >= kDiskBlock) {
       return pread(direct.get(), out.data(), out.size() & -kDiskBlock, offset);
@@ -213,6 +217,19 @@ class OsFile final : public File {
 
 std::shared_ptr<File> make_os_file(Descriptor file, std::filesystem::path path) {
   return std::make_shared<OsFile>(std::move(file), std::move(path));
+}
+
+Descriptor open_log(const std::filesystem::path& path, int mode) try {
+  const auto open = [&] {
+    return Descriptor(open_file(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_NOFOLLOW, mode));
+  };
+  Descriptor log = open();
+  struct stat status {};
+  if (!log || fstat(log.get(), &status) != 0 || status.st_nlink == 1) return log;
+  replace_file(path, read_file(path).value_or(""), mode);
+  return open();
+} catch (const UserError&) {
+  return Descriptor();
 }
 
 uint64_t bytes_read_from_files() { return bytes_read; }

@@ -16,40 +16,30 @@ wire::HandoffId id_of(const Volume& volume, const SegmentHeader& header) {
   return {header.label.proposal, header.label.shard};
 }
 
-// Adds the file's sound handoffs, as far as its headers can be followed.
-void recover_file(Volume& volume, const std::string& name, FoundHandoffs& found) try {
+}  // namespace
+
+void find_handoffs(Volume& volume, const std::string& name, FoundHandoffs& found) try {
   const std::shared_ptr<File> file = volume.open_as_stored(name);
   const uint64_t size = file->size();
-  bool damaged = size == 0;
-  for (HandoffExtent next{name}; next.offset < size; next.offset += next.bytes) {
-    const uint64_t left = size - next.offset;
-    next.bytes = left;
+  HandoffExtent next{name};
+  for (; next.offset + SegmentHeader::kBytes <= size; next.offset += next.bytes) {
+    std::byte start[SegmentHeader::kBytes];
+    file->read(next.offset, start);
+    const SegmentHeader header = parse_header(volume.study_id, start);
+    next.bytes = header.total_bytes();
+    if (next.bytes > size - next.offset) break;  // its write was torn
     try {
-      std::byte start[SegmentHeader::kBytes];
-      file->read(next.offset, start);
-      const SegmentHeader header = parse_header(volume.study_id, start);
-      next.bytes = std::min(left, header.total_bytes());
       read_handoff(volume, next);
       found.sound.try_emplace(id_of(volume, header), next);
-    } catch (const Unreadable&) {
-      found.unreadable_files.insert(name);
     } catch (const CorruptData&) {
-      damaged = true;
+      found.unreadable_files.insert(name);
     }
   }
-  volume.damage_found += damaged;
-} catch (const Unreadable&) {
+  volume.damage_found += size == 0 || next.offset < size;
+} catch (const CorruptData&) {
   found.unreadable_files.insert(name);
 } catch (const DiskFault&) {
   found.unreadable_files.insert(name);
-}
-
-}  // namespace
-
-FoundHandoffs find_handoffs(Volume& volume, const std::string& file) {
-  FoundHandoffs found;
-  recover_file(volume, file, found);
-  return found;
 }
 
 FoundHandoffs recover_handoffs(Volume& volume) {
@@ -59,9 +49,10 @@ FoundHandoffs recover_handoffs(Volume& volume) {
     uint64_t serial = 0;
     if (std::sscanf(name.c_str(), "handoff-%18" SCNu64, &serial) != 1) continue;
     volume.next_file = std::max(volume.next_file.load(), serial + 1);
-    recover_file(volume, name, found);
+    find_handoffs(volume, name, found);
     if (!found.unreadable_files.contains(name)) unused.insert(name);
   }
+  volume.damage_found += found.unreadable_files.size();
   for (const auto& [id, extent] : found.sound) unused.erase(extent.file);
   for (const std::string& name : unused) volume.discard(name);
   volume.disk.sync_names();

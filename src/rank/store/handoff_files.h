@@ -22,13 +22,13 @@ using HandoffSlabs = std::map<wire::HandoffId, std::vector<ByteView>>;
 
 struct FoundHandoffs {
   HandoffExtents sound;
-  std::set<std::string> unreadable_files;  // which may hold more
+  std::set<std::string> unreadable_files;  // or damaged or gone; they may hold more
 };
 
 // Checks every handoff on the disk, and removes the files that surely have no sound one.
 FoundHandoffs recover_handoffs(Volume& volume);
-// Checks those in one file. Throws CorruptData if it is gone.
-FoundHandoffs find_handoffs(Volume& volume, const std::string& file);
+// Adds the sound ones in one file, as far as its headers can be followed.
+void find_handoffs(Volume& volume, const std::string& name, FoundHandoffs& found);
 // Writes some handoffs of one attempt. Returns once their file and its name are synced.
 HandoffExtents write_handoffs(Volume& volume, const HandoffSlabs& handoffs);
 // Reads the whole segment from the medium. Throws CorruptData if it is damaged or gone.

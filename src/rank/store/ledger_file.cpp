@@ -103,21 +103,20 @@ void skip_owner(ByteView& rest, uint64_t study_id, const RankName& rank) {
                   rank, owner.rank, is_ours ? "this" : "another"));
 }
 
-Bytes contents_of(const File& file) {
-  Bytes contents(file.size());
-  file.read(0, contents);
-  return contents;
-}
-
-// Empty if it is missing, and nothing if it cannot be read.
-std::optional<Bytes> contents_of(Disk& disk, const std::string& name) try {
-  return contents_of(*disk.open(name));
-} catch (const Unreadable&) {
-  return std::nullopt;
-} catch (const DiskFault&) {
-  return std::nullopt;
-} catch (const CorruptData&) {
-  return Bytes();
+// Empty if it is missing. Nothing if it cannot be read, or not even its first frame is sound.
+std::optional<Bytes> contents_of(Disk& disk, const std::string& name) {
+  std::shared_ptr<File> file;
+  try {
+    file = disk.open(name);
+    Bytes contents(file->size());
+    file->read(0, contents);
+    if (ByteView rest = contents; !rest.empty()) next_frame(rest);
+    return contents;
+  } catch (const DiskFault&) {
+    return std::nullopt;
+  } catch (const CorruptData&) {
+    return file ? std::nullopt : std::optional(Bytes());
+  }
 }
 
 ByteView after_sound_frames(ByteView contents) {
@@ -198,8 +197,8 @@ LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
       if (term > recovered_promise()) recovered_promises_.push_back(term);
     }
   }
+  if (!contents || (!found.empty() && !whole)) check_that_reads_work(!contents);
   if (!contents && !std::exchange(set_aside_, true)) {
-    check_that_reads_work();
     spdlog::warn("its copy of the ledger cannot be read, and will be fetched again");
     disk.rename(kName, kAsideName);
     disk.sync_names();
@@ -227,11 +226,17 @@ LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
   if (taken_back || ledger.head().index > 0) remove_aside();
 }
 
-// A disk that can read nothing has no damage that could be repaired, and must not count as a copy.
-void LedgerFile::check_that_reads_work() {
+// A disk that misreads everything has no damage that could be repaired. It must not count as a
+// copy, and what it seems to lack must not be written over.
+void LedgerFile::check_that_reads_work(bool at_any_cost) {
   const std::string name = kReadingTestName;
-  const ByteView pieces[] = {std::as_bytes(std::span(name))};
-  write_somehow(name, pieces)->drop_cache();
+  const std::vector<ByteView> pieces = views_of(owner_frame_);
+  try {
+    (at_any_cost ? write_somehow(name, pieces) : write_new_file(disk_, name, pieces))->drop_cache();
+  } catch (const DiskError&) {
+    if (at_any_cost) throw;
+    return;  // a disk that takes no writes tears the ledger's end
+  }
   const bool readable = contents_of(disk_, name).has_value();
   disk_.remove(name);
   if (!readable) throw DiskError("its disk cannot read even what has just been written");
@@ -332,6 +337,7 @@ void LedgerFile::write(const Update& update) {
   Pieces frames;
   append_update(frames, update);
   const std::string bytes = protocol::joined(frames);
+  if (file_ && file_->has_other_names()) leave_file();
   file_ ? append(bytes_of(bytes)) : rewrite(bytes_of(bytes));
   growth_ += bytes.size();
   if (!update.excerpt.entries.empty() || update.excerpt.snapshot) remove_aside();
@@ -366,7 +372,11 @@ void LedgerFile::append(ByteView frame) try {
   bytes_ += frame.size();
   size_ = std::max(size_, bytes_);
 } catch (const DiskFull&) {
-  // Whatever followed a torn frame would be lost.
+  leave_file();  // whatever followed a torn frame would be lost
+  throw;
+}
+
+void LedgerFile::leave_file() {
   Bytes contents = contents_of(disk_, kName).value_or(Bytes());
   const bool is_short = contents.size() < bytes_;
   contents.resize(bytes_);
@@ -374,7 +384,6 @@ void LedgerFile::append(ByteView frame) try {
     throw DiskError("its copy of the ledger cannot be read back");
   to_rewrite_ = {protocol::Piece(std::string(text_of(contents)))};
   file_.reset();
-  throw;
 }
 
 // An older copy that ends in filler may have the same size.

@@ -75,10 +75,11 @@ class LedgerFile {
   void adopt(std::shared_ptr<File> file, uint64_t bytes);  // which has the name by now
   // Like write_new_file(), but uses the spare file if there is no room. Filler may then follow.
   std::shared_ptr<File> write_somehow(const std::string& name, std::span<const ByteView> pieces);
-  void check_that_reads_work();
+  void check_that_reads_work(bool at_any_cost);
   bool is_as_left(const File& file) const;
   std::shared_ptr<File> confirm_old_file(const Bytes& contents);
   void append(ByteView frame);
+  void leave_file();  // so that the next write makes it anew
   void remove_aside();
 
   Disk& disk_;

@@ -2,6 +2,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 #include "rank/store/shard_store.h"
@@ -32,8 +33,8 @@ void ShardStore::append(std::span<const SegmentHeader> headers, std::span<const 
 
 void ShardStore::archive(std::span<const SegmentHeader> headers, std::span<const Buffer> pieces) {
   const std::lock_guard writing(archive_.writing);
+  std::unique_lock lock(mutex_);
   const auto is_held = [this](const SegmentHeader& header) {
-    const std::lock_guard lock(mutex_);
     const auto [first, end] = archives_.equal_range(header.label.epoch);
     return std::any_of(first, end, [&](const auto& entry) {
       const StoredSegment& held = *entry.second;
@@ -41,8 +42,15 @@ void ShardStore::archive(std::span<const SegmentHeader> headers, std::span<const
              held.sections() >= header.sections;
     });
   };
-  // A second copy would never be removed.
-  if (!std::ranges::all_of(headers, is_held)) append_to(archive_, headers, pieces, UINT64_MAX);
+  if (std::ranges::all_of(headers, is_held)) return;
+  const uint32_t first_run = headers.front().label.runs - headers.front().sections;
+  const bool is_repair =
+      !archives_.empty() && first_run < archives_.rbegin()->second->label().runs &&
+      std::ranges::any_of(std::views::values(archives_), &StoredSegment::damaged);
+  lock.unlock();
+  // Repairs get a file of their own, which can go if what they stand in for is sound after all.
+  if (std::exchange(archive_has_repairs_, is_repair) != is_repair) archive_.file.reset();
+  append_to(archive_, headers, pieces, UINT64_MAX);
 }
 
 void ShardStore::append_to(Tail& tail, std::span<const SegmentHeader> headers,
@@ -50,7 +58,7 @@ void ShardStore::append_to(Tail& tail, std::span<const SegmentHeader> headers,
   if (destroyed_) return;
   std::shared_ptr<File> log = std::move(tail.file);  // if anything fails, it is never used again
   // What followed a cut would lie inside the segment that was cut.
-  if (!log || log->size() != tail.bytes) {
+  if (!log || log->size() != tail.bytes || log->has_other_names()) {
     const std::string name = new_file_name(tail.suffix);
     log = volume_.disk.create(name);
     try {
@@ -130,11 +138,11 @@ void ShardStore::move_out_of(const std::string& name) {
         pieces.push_back(record->read_whole());
         headers.push_back(parse_header(volume_.study_id, pieces.back().view()));
         bytes += record->bytes();
+        done.insert(record);
       }
     } catch (const CorruptData&) {
       ++volume_.damage_found;
     }
-    if (!record->unreadable()) done.insert(record);
   }
   if (!pieces.empty()) append(headers, pieces, 0);  // closed, so that it can be truncated
 
@@ -157,7 +165,7 @@ void ShardStore::move_out_of(const std::string& name) {
 }
 
 ShardStore::Draft ShardStore::begin_checkpoint() {
-  std::string name = new_file_name("checkpoint");
+  std::string name = new_file_name(Draft::kSuffix);
   return {volume_.disk.create(name), name};
 }
 
@@ -173,17 +181,22 @@ void ShardStore::extend(const Draft& draft, std::span<const Buffer> pieces) {
 }
 
 bool ShardStore::adopt(const Draft& draft) {
+  const std::string name = new_file_name("checkpoint");
+  bool adopted = false;
   try {
     draft.file->sync();
+    volume_.disk.rename(draft.name, name);
     volume_.disk.sync_names();
+    adopted = !scan(name, volume_.disk.open(name)).sound.empty();
   } catch (const DiskFull&) {
-    volume_.discard(draft.name);
+    for (const std::string& each : {draft.name, name}) volume_.discard(each);
     throw;
+  } catch (const CorruptData&) {
+    // It has vanished.
   }
-  bool adopted = !scan(draft.name, draft.file).sound.empty();
   const std::lock_guard writing(log_.writing);
   adopted = adopted && !destroyed_;
-  if (!adopted) volume_.discard(draft.name);
+  if (!adopted) volume_.discard(name);
   return adopted;
 }
 
@@ -196,7 +209,7 @@ void ShardStore::destroy() {
     const std::lock_guard lock(mutex_);
     destroyed_ = true;
     files.swap(files_);
-    total_bytes_ = own_files_ = 0;
+    archive_bytes_ = total_bytes_ = own_files_ = 0;
     checkpoints_.clear();
     records_.clear();
     archives_.clear();

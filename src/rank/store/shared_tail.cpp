@@ -11,7 +11,8 @@ void SharedTail::append(std::span<const Records> batch, uint64_t file_limit) {
   // If anything fails, it is never used again. What followed a cut would lie inside the record that
   // was cut.
   std::shared_ptr<File> file = std::exchange(file_, {}).lock();
-  if (!file || bytes_ >= file_limit || file->size() != bytes_ || !volume_.shared.resume(name_)) {
+  if (!file || bytes_ >= file_limit || file->size() != bytes_ || file->has_other_names() ||
+      !volume_.shared.resume(name_)) {
     file.reset();
     name_ = fmt::format("{}{}.log", SharedFiles::kPrefix, volume_.next_file++);
     bytes_ = 0;

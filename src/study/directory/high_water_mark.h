@@ -31,7 +31,7 @@ class FileHighWaterMark : public HighWaterMark {
  private:
   StudyDirectory directory_;
   std::filesystem::path file_;
-  bool has_raised_ = false;  // so the files are its own, and linked nowhere else
+  bool has_raised_ = false;  // so `created` has been removed
   std::mutex raising_;
 };
 

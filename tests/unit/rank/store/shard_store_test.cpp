@@ -6,6 +6,8 @@
 namespace quorra::rank {
 namespace {
 
+using Misreading = simulated::SimulatedDisk::Misreading;
+
 constexpr uint64_t kOneFilePerRecord = 1;
 
 class ShardStoreTest : public StoreFixture {
@@ -112,6 +114,51 @@ TEST_F(ShardStoreTest, WhatCouldNotBeReadIsKeptAndCountsAgainOnceItCanBe) {
   }
 }
 
+TEST_F(ShardStoreTest, ALogThatWasMisreadLongAgoIsKeptWhenItIsMisreadAgain) {
+  log_through(8, kOneFile);
+  const auto misread = [this](Epoch first, Epoch last) {
+    disk.misreading = Misreading::kError;
+    for (const SegmentPtr& record : store->records(state(), first - 1, last)) record->verify();
+    truncate({});
+    disk.misreading = {};
+    store->scrub();
+  };
+  misread(1, 8);
+  for (const Epoch epoch : {9, 10, 11}) commit(epoch), log(epoch, proposal_of(epoch), kOneFile);
+  checkpoint(10);
+  misread(11, 11);
+  restart();
+  EXPECT_EQ(store->stored(state()), 11);
+}
+
+TEST_F(ShardStoreTest, ACheckpointThatWasHalfWrittenGoesAtTheNextStart) {
+  const ShardStore::Draft draft = store->begin_checkpoint();
+  store->extend(draft, {{segment(SegmentKind::kCheckpoint, 0, 2, proposal_of(2))[0]}});
+  EXPECT_THAT(ShardStore::recover(volume, 1), testing::IsEmpty());
+  EXPECT_THAT(disk.list(), testing::IsEmpty());
+}
+
+TEST_F(ShardStoreTest, APinOfNoRunsTakesNoOtherPinsPlace) {
+  log_through(8, kOneFilePerRecord);
+  for (const Epoch epoch : {2, 4, 6}) checkpoint(epoch);
+  truncate({0, 3, 5});
+  EXPECT_TRUE(store->recipe(state(), 3) && store->recipe(state(), 5));
+}
+
+TEST_F(ShardStoreTest, AStartThatMisreadsTheLedgerLeavesItAsItIs) {
+  protocol::Ledger first(1), last(1);
+  LedgerFile(disk, kStudy, "rank-0", first).write({1, ledger.excerpt_after({})});
+  for (const Misreading way :
+       {Misreading::kError, Misreading::kShort, Misreading::kZeros, Misreading::kWrongByte}) {
+    protocol::Ledger misread(1);
+    disk.misreading = way;
+    EXPECT_THROW(LedgerFile(disk, kStudy, "rank-0", misread), DiskError);
+  }
+  disk.misreading = {};
+  const LedgerFile file(disk, kStudy, "rank-0", last);
+  EXPECT_EQ(last.head(), ledger.head());
+}
+
 TEST_F(ShardStoreTest, AnUnreadableFileGoesOnceALaterCheckpointHasReplacedIt) {
   log_through(1, kOneFilePerRecord);
   const std::string name = store->record(1, proposal_of(1))->file_name();
@@ -120,10 +167,7 @@ TEST_F(ShardStoreTest, AnUnreadableFileGoesOnceALaterCheckpointHasReplacedIt) {
   checkpoint(8);
   truncate({});
   EXPECT_THAT(disk.list(), testing::Contains(name)) << "it may have the records of 9 and 10";
-  for (const Epoch epoch : {9, 10}) {
-    ledger.append(
-        {1, {protocol::Admit{epoch, epoch}, protocol::Commit{epoch, proposal_of(epoch), {epoch}}}});
-  }
+  for (const Epoch epoch : {9, 10}) commit(epoch);
   checkpoint(10);
   truncate({});
   EXPECT_EQ(disk.list().size(), 1);
@@ -328,6 +372,50 @@ TEST_F(ArchiveTest, NeitherRestartsNorRepeatsAddToTheFiles) {
   }
   EXPECT_EQ(store->archived(state()), 8);
   EXPECT_EQ(disk.list().size(), 1);
+}
+
+TEST_F(ArchiveTest, ARepairOfAnyLengthGoesIfTheFaultPasses) {
+  for (Epoch epoch = 1; epoch <= 8; ++epoch) archive(epoch - 1, epoch);
+  const uint64_t once = disk.used_bytes();
+  for (Epoch repaired = 1; repaired <= 6; ++repaired) {
+    disk.restore({});
+    restart();
+    for (Epoch epoch = 1; epoch <= 6; ++epoch) archive(epoch - 1, epoch);
+    for (const Epoch next : {7, 8}) {
+      disk.misreading = Misreading::kError;
+      store->scrub();
+      for (Epoch epoch = 1; epoch <= repaired; ++epoch) archive(epoch - 1, epoch);
+      disk.misreading = {};
+      store->scrub();
+      archive(next - 1, next);
+      truncate({});
+    }
+    EXPECT_EQ(store->archived(state()), 8);
+    EXPECT_EQ(disk.used_bytes(), once) << repaired << " were repaired";
+  }
+}
+
+TEST_F(ArchiveTest, NoSeriesOfMisreadingsCostsThePresentOrAPin) {
+  log_through(8, kOneFilePerRecord);
+  for (const Epoch epoch : {2, 4, 6}) archive(epoch - 2, epoch), checkpoint(epoch);
+  const auto sound = disk.image();
+  for (int trial = 0; trial < 2000; ++trial) {
+    disk.restore(sound);
+    restart();
+    const std::vector<Epoch> pins{world.between(1, 8), world.between(1, 8)};
+    for (int step = 0; step < 8; ++step) {
+      disk.misreading = world.pick(simulated::SimulatedDisk::kMisreadings);
+      const std::vector<std::string> names = disk.list();
+      ASSERT_FALSE(names.empty());
+      disk.misread_prefix = world.chance(0.3) ? "" : world.pick(names);
+      world.chance(0.3) ? restart() : store->scrub();
+      truncate(pins, world.chance(0.5));
+    }
+    disk.misreading = {};
+    world.chance(0.5) ? restart() : store->scrub();
+    ASSERT_EQ(store->stored(state()), 8) << "trial " << trial;
+    for (const Epoch pin : pins) ASSERT_TRUE(store->recipe(state(), pin)) << "trial " << trial;
+  }
 }
 
 TEST_F(ShardStoreTest, AnotherStudysFilesCountForNothing) {

@@ -25,13 +25,13 @@ class StoreFixture : public testing::Test {
  protected:
   explicit StoreFixture(ShardId shards) : ledger(shards) {
     ledger.append({1, {protocol::Settings{.run_count = 100}}});
-    for (Epoch epoch = 1; epoch <= 8; ++epoch) {
-      ledger.append(
-          {1,
-           {protocol::Admit{epoch, epoch}, protocol::Commit{epoch, proposal_of(epoch), {epoch}}}});
-    }
+    for (Epoch epoch = 1; epoch <= 8; ++epoch) commit(epoch);
   }
 
+  void commit(Epoch epoch) {
+    ledger.append(
+        {1, {protocol::Admit{epoch, epoch}, protocol::Commit{epoch, proposal_of(epoch), {epoch}}}});
+  }
   std::vector<Buffer> segment(SegmentKind kind, ShardId shard, Epoch epoch,
                               ProposalId proposal) const {
     const Buffer contents = Buffer::copy_of(Bytes(payload_bytes, std::byte(shard + epoch)));
