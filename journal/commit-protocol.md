@@ -68,7 +68,7 @@ The high-water mark has three more rules:
 - Only a mark of 0 lets a leader found the study, so nothing is published until it has been raised. A leader with another directory may be the one to publish, so the founder first records its
   ranks beside the mark, and no later founding goes ahead without them.
 - It is raised before a voter set is published that can bear a greater loss than the last, since the earlier quorums do not allow for that loss.
-- A coordinator that cannot read it does not lead. One that cannot raise it makes way for another host's, or else proposes no epoch.
+- A coordinator that cannot read it does not lead. One that cannot raise it makes way for another host's, or else proposes no epoch and [acknowledges no run](bugs/witness-trails-the-acknowledgment.md).
 
 One host can cause [two published histories](../docs/internals/protocol.md#nobody-goes-back), if it goes back to when the study had no other, since it then knows of nobody to ask. So a host that resumes alone first listens for 2 s,
 and the others keep calling wherever a host once listened alone. It takes their mark; if none reaches it, it serves its old study.

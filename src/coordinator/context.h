@@ -16,9 +16,11 @@ struct LeaderContext {
   const CoordinatorConfig& config;
   Task changed;
   // Asked before publishing up to this entry. False until the high-water mark shows that the study
-  // has begun, or has outgrown voters who could all go back in time. A later leader might otherwise
-  // found it again, or believe those voters. `changed` then follows.
+  // has begun, has outgrown voters who could all go back in time, and has counted these runs. A
+  // later leader might otherwise found it again, or believe old disks. `changed` then follows.
   std::function<bool(uint64_t index)> may_publish;
+  // Likewise, before a solver is told that the entry has counted its run.
+  std::function<bool(uint64_t index)> may_acknowledge;
 
   protocol::Ledger ledger;
   Term term = 0;  // 0 until etcd's ledger has been read

@@ -87,6 +87,7 @@ void Node::offload(Lane lane, Task work, Task done) {
   const Duration delay = lane == Lane::kBackground ? background_delay
                          : lane == Lane::kLoad     ? load_delay
                          : lane == Lane::kCompute  ? compute_delay
+ : lane == Lane::kCommitDisk ? commit_disk_delay
                                                    : Duration{};
   delayed_until_ = std::max(delayed_until_, world().now() + delay);
   Task report = [this, entry = work_under_way_.insert(work_time), done = std::move(done)] {

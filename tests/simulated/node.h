@@ -62,6 +62,7 @@ class Node final : public Loop, public Network {
   bool work_stalls = true;      // now and then a wait is twenty times as long as the usual longest
   Duration background_delay{};  // added to the first of the two waits
   Duration compute_delay{};     // likewise
+  Duration commit_disk_delay{};
   Duration load_delay{};        // likewise
 
   Time now() const override { return world().read_clock() - time_lost_; }

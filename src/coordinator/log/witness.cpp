@@ -10,6 +10,8 @@ namespace quorra::coordinator {
 namespace {
 
 constexpr uint32_t kSecondsUntilHung = 20;
+// Acknowledgments wait meanwhile, and another host's coordinator may have a disk that answers.
+constexpr uint32_t kSecondsUntilHungIfAwaited = 5;
 
 // Empty if it succeeds.
 std::string failure_of(const Task& task) try {
@@ -45,7 +47,7 @@ void Witness::raise() {
   seconds_raising_ = 0;
   const auto failure = std::make_shared<std::string>();
   loop_.offload(
-      Lane::kBackground,
+      Lane::kCommitDisk,
       [&mark = mark_, failure, index = published_] {
         *failure = failure_of([&] { mark.raise(index); });
       },
@@ -59,14 +61,16 @@ void Witness::raise() {
       });
 }
 
-bool Witness::has_reached(uint64_t index) {
+bool Witness::await(uint64_t index) {
   if (index <= std::max(read_as_, raised_to_)) return true;
   awaited_ = true;
+  if (!raise_has_failed_) raise();  // otherwise once a second is enough
   return false;
 }
 
 void Witness::every_second() {
-  if (seconds_raising_ && ++*seconds_raising_ >= kSecondsUntilHung)
+  const uint32_t patience = awaited_ ? kSecondsUntilHungIfAwaited : kSecondsUntilHung;
+  if (seconds_raising_ && ++*seconds_raising_ >= patience)
     set_problem("a write in the study's witness/ folder does not return");
   raise();
 }

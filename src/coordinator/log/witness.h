@@ -9,8 +9,8 @@
 
 namespace quorra::coordinator {
 
-// One coordinator's keeping of the high-water mark. The mark may trail the published ledger by a
-// second or so, but it never stops unnoticed.
+// One coordinator's keeping of the high-water mark. Unless somebody awaits it, the mark may trail
+// the published ledger by a second or so. It never stops unnoticed.
 class Witness {
  public:
   struct Reading {
@@ -18,7 +18,7 @@ class Witness {
     std::set<std::string> founders;  // if the index is 0
   };
 
-  // `raised` is called when the mark rises, if has_reached() has said no since it last did.
+  // `raised` is called when the mark rises, if await() has said no since it last did.
   Witness(Loop& loop, HighWaterMark& mark, Task raised)
       : loop_(loop), mark_(mark), raised_(std::move(raised)) {}
 
@@ -29,17 +29,17 @@ class Witness {
   // The ledger has been published this far, or no later leader can undo that it will be.
   void note(uint64_t index) { published_ = std::max(published_, index); }
   uint64_t published() const { return published_; }
-  // Each of these raises the mark to published(). Only the last blocks.
-  void raise();
+  // Both raise the mark to published(). Only the second blocks.
   void every_second();
   void raise_before_stopping();
 
-  // Whether the mark is known to be this high.
-  bool has_reached(uint64_t index);
+  // Whether the mark is known to be this high. If not, it is raised to published() at once.
+  bool await(uint64_t index);
   // Why the mark cannot be read or raised; or empty.
   const std::string& problem() const { return problem_; }
 
  private:
+  void raise();
   void set_problem(std::string problem);
 
   Loop& loop_;
