@@ -25,7 +25,7 @@ lowering from a missed raise, so only a person's start of the file drops those c
 
 **What the model found.** We expected the high-water mark to expose any disks from before a raise, once the raise waits for the mark. With two elections Spin showed otherwise: the mark is a
 length, and a deposed leader's unpublished entries can make an old ledger as long. A mark with a hash would tell, but it would also bar for ever a host whose own short history has been
-superseded. So that is part of [the stated limit](../docs/reference/limits.md#disks-that-go-back), and a test shows that it is real.
+superseded. It was a stated limit until the mark [gained a term](bugs/a-deposed-leaders-entries-reach-the-mark.md).
 
 **What the simulation found.** The first rule for the surplus only dropped holders. If the one holder on a second host was being drained, that left two on one host, the move was refused, and the
 drain never ended: 6 of 4,000 seeds with crowded hosts and edits. One of them now makes way for a rank elsewhere. A first scenario for damaged copies also passed with the rereading taken out. It catches

@@ -59,7 +59,8 @@ std::string Leader::waiting_for() const {
   if (const auto& lost = placement_.without_copies(); !lost.empty()) {
     return fmt::format(
         "a current copy of shards {}, at epoch {}. They can be neither read nor added to until one "
-        "of their directories is back: {}. Files that could not be read there are tried again every second",
+        "of their directories is back: {}. Files that could not be read there are tried again "
+        "every second",
         describe_shards(lost), ledger.epoch(), absent_holders(lost));
   }
   if (const auto missing = sequencer_.missing_voters(); !missing.empty()) {

@@ -23,9 +23,11 @@ struct SimulatedContacts final : Contacts {
 
 struct SimulatedHighWaterMark final : HighWaterMark {
   std::optional<uint64_t> read() override { return index; }
-  void raise(uint64_t published) override {
+  Terms terms() override { return marked_terms; }
+  void raise_to(uint64_t published, Terms terms) override {
     if (failing) throw UserError("cannot write witness/");
     index = std::max(index.value_or(0), std::min(published, ceiling));
+    if (ceiling == UINT64_MAX) marked_terms.include(terms);
   }
   std::set<std::string> founders() override { return founding_ranks; }
   void add_founders(const std::set<std::string>& ranks) override {
@@ -34,6 +36,7 @@ struct SimulatedHighWaterMark final : HighWaterMark {
   }
 
   std::optional<uint64_t> index = 0;
+  Terms marked_terms;
   uint64_t ceiling = UINT64_MAX;  // it falls behind from here on
   bool failing = false;
   std::set<std::string> founding_ranks;

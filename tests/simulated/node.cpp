@@ -84,11 +84,11 @@ void Node::offload(Lane lane, Task work, Task done) {
     if (!work_stalls) return Duration(world().below(2 * typical.count() + 1));
     return std::min<Duration>(world().around(typical), 50s);
   };
-  const Duration delay = lane == Lane::kBackground ? background_delay
-                         : lane == Lane::kLoad     ? load_delay
-                         : lane == Lane::kCompute  ? compute_delay
- : lane == Lane::kCommitDisk ? commit_disk_delay
-                                                   : Duration{};
+  const Duration delay = lane == Lane::kBackground   ? background_delay
+                         : lane == Lane::kLoad       ? load_delay
+                         : lane == Lane::kCompute    ? compute_delay
+                         : lane == Lane::kCommitDisk ? commit_disk_delay
+                                                     : Duration{};
   delayed_until_ = std::max(delayed_until_, world().now() + delay);
   Task report = [this, entry = work_under_way_.insert(work_time), done = std::move(done)] {
     work_under_way_.erase(entry);

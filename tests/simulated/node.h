@@ -63,7 +63,7 @@ class Node final : public Loop, public Network {
   Duration background_delay{};  // added to the first of the two waits
   Duration compute_delay{};     // likewise
   Duration commit_disk_delay{};
-  Duration load_delay{};        // likewise
+  Duration load_delay{};  // likewise
 
   Time now() const override { return world().read_clock() - time_lost_; }
   uint64_t random() override { return world().random(); }

@@ -56,6 +56,7 @@ class Takeover {
   EtcdLedger& etcd_;
   const Rivals& rivals_;
   const std::optional<uint64_t> high_water_mark_;
+  const HighWaterMark::Terms marked_terms_;
   const std::set<RankName> founders_;
   std::vector<protocol::Head> contradicting_;  // ledgers that were fetched, and not adopted
   Stage stage_ = Stage::kLoading;

@@ -27,6 +27,7 @@ std::optional<Witness::Reading> Witness::read() {
   Reading reading;
   const std::string failure = failure_of([&] {
     reading.index = mark_.read();
+    reading.terms = mark_.terms();
     if (reading.index == 0) reading.founders = mark_.founders();
   });
   // A disk that can be read may be read-only still. Only the next raise can tell.
@@ -48,8 +49,8 @@ void Witness::raise() {
   const auto failure = std::make_shared<std::string>();
   loop_.offload(
       Lane::kCommitDisk,
-      [&mark = mark_, failure, index = published_] {
-        *failure = failure_of([&] { mark.raise(index); });
+      [&mark = mark_, failure, index = published_, terms = terms_] {
+        *failure = failure_of([&] { mark.raise_to(index, terms); });
       },
       [this, failure, index = published_] {
         seconds_raising_.reset();
@@ -76,7 +77,7 @@ void Witness::every_second() {
 }
 
 void Witness::raise_before_stopping() {
-  if (published_ > raised_to_) set_problem(failure_of([&] { mark_.raise(published_); }));
+  if (published_ > raised_to_) set_problem(failure_of([&] { mark_.raise_to(published_, terms_); }));
 }
 
 void Witness::set_problem(std::string problem) {

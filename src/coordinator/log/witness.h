@@ -14,7 +14,8 @@ namespace quorra::coordinator {
 class Witness {
  public:
   struct Reading {
-    std::optional<uint64_t> index;   // as of HighWaterMark, or what has been noted if that is more
+    std::optional<uint64_t> index;  // as of HighWaterMark, or what has been noted if that is more
+    HighWaterMark::Terms terms;
     std::set<std::string> founders;  // if the index is 0
   };
 
@@ -28,6 +29,7 @@ class Witness {
 
   // The ledger has been published this far, or no later leader can undo that it will be.
   void note(uint64_t index) { published_ = std::max(published_, index); }
+  void note_terms(const HighWaterMark::Terms& terms) { terms_.include(terms); }
   uint64_t published() const { return published_; }
   // Both raise the mark to published(). Only the second blocks.
   void every_second();
@@ -46,6 +48,7 @@ class Witness {
   HighWaterMark& mark_;
   Task raised_;
   uint64_t published_ = 0;
+  HighWaterMark::Terms terms_;
   uint64_t raised_to_ = 0;
   std::optional<uint32_t> seconds_raising_;
   uint64_t read_as_ = 0;

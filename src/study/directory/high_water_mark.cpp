@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <sstream>
 
 #include "platform/base/bytes.h"
@@ -30,16 +29,28 @@ std::optional<std::string> line_in(const std::string& text) {
   return text == with_checksum(line) ? std::optional(line) : std::nullopt;
 }
 
-// All are of one length, so that a mark can be overwritten.
-std::string mark_of(uint64_t index) { return with_checksum(fmt::format("{:020}", index)); }
+struct Level {
+  uint64_t index = 0;
+  HighWaterMark::Terms terms;
 
-// A damaged file reads as 1: the study may have been founded, and nothing more is known from it.
-uint64_t index_in(const std::string& text) {
-  uint64_t index = 1;
-  if (const auto line = line_in(text))
-    std::from_chars(line->data(), line->data() + line->size(), index);
-  return index;
-}
+  // A damaged file reads as 1: the study may have been founded, and nothing more is known from it.
+  static Level in(const std::optional<std::string>& text) {
+    Level mark;
+    if (!text) return mark;
+    std::istringstream line(line_in(*text).value_or(""));
+    if (!(line >> mark.index)) return {1};
+    line >> mark.terms.any >> mark.terms.across_hosts;
+    return mark;
+  }
+  // All are of one length, so that a mark can be overwritten.
+  std::string text() const {
+    return with_checksum(fmt::format("{:020} {:020} {:020}", index, terms.any, terms.across_hosts));
+  }
+  void include(const Level& other) {
+    index = std::max(index, other.index), terms.include(other.terms);
+  }
+  bool operator==(const Level&) const = default;
+};
 
 std::array<std::filesystem::path, 2> twins(const std::filesystem::path& file) {
   return {file, FileHighWaterMark::twin_of(file)};
@@ -57,6 +68,15 @@ std::map<std::string, std::string> read_marks(const std::filesystem::path& folde
   return files;
 }
 
+std::optional<Level> highest_mark(const std::filesystem::path& folder) {
+  std::optional<Level> highest;
+  for (const auto& [name, text] : read_marks(folder)) {
+    if (name.starts_with(kFounders) && line_in(text)) continue;
+    (highest ? *highest : highest.emplace()).include(Level::in(text));
+  }
+  return highest;
+}
+
 }  // namespace
 
 FileHighWaterMark::FileHighWaterMark(const StudyDirectory& directory,
@@ -69,7 +89,7 @@ std::string FileHighWaterMark::twin_of(const std::string& name) {
 
 void FileHighWaterMark::begin(const std::filesystem::path& study_path) {
   for (const auto& file : twins(study_path / Entry::kWitness / kCreated))
-    replace_file(file, mark_of(0));
+    replace_file(file, Level().text());
 }
 
 void FileHighWaterMark::lower(const StudyDirectory& directory) {
@@ -84,33 +104,35 @@ void FileHighWaterMark::lower(const StudyDirectory& directory) {
 }
 
 std::optional<uint64_t> FileHighWaterMark::read() {
-  std::optional<uint64_t> highest;
-  for (const auto& [name, text] : read_marks(file_.parent_path())) {
-    if (name.starts_with(kFounders) && line_in(text)) continue;
-    highest = std::max(highest.value_or(0), index_in(text));
-  }
-  return highest;
+  const std::optional<Level> highest = highest_mark(file_.parent_path());
+  return highest ? std::optional(highest->index) : std::nullopt;
 }
 
-void FileHighWaterMark::raise(uint64_t index) {
+HighWaterMark::Terms FileHighWaterMark::terms() {
+  return highest_mark(file_.parent_path()).value_or(Level()).terms;
+}
+
+void FileHighWaterMark::raise_to(uint64_t index, Terms terms) {
   const std::lock_guard lock(raising_);
-  const std::optional<std::string> own = try_read_file(file_), twin = try_read_file(twin_of(file_));
-  const uint64_t first = own ? index_in(*own) : 0, second = twin ? index_in(*twin) : 0;
-  if (std::max(first, second) <= 1) {  // unless one is sound, neither may be passed over
+  const Level own = Level::in(try_read_file(file_)),
+              twin = Level::in(try_read_file(twin_of(file_)));
+  if (std::max(own.index, twin.index) <= 1) {  // unless one is sound, neither may be passed over
     for (const auto& file : twins(file_)) read_file(file);
   }
-  index = std::max({index, first, second});
-  if (index == std::min(first, second) || directory_.is_replaced()) return;
+  Level mark{index, terms};
+  mark.include(own), mark.include(twin);
+  if ((mark == own && mark == twin) || directory_.is_replaced()) return;
   // A new file takes several times the work. While both are sound, a torn one leaves its twin.
-  const auto overwrite = [&](const auto& file) { return overwrite_file(file, mark_of(index)); };
-  if (has_raised_ && std::min(first, second) > 1 && std::ranges::all_of(twins(file_), overwrite))
+  const auto overwrite = [&](const auto& file) { return overwrite_file(file, mark.text()); };
+  if (has_raised_ && std::min(own.index, twin.index) > 1 &&
+      std::ranges::all_of(twins(file_), overwrite))
     return;
   for (const auto& file : twins(file_)) {
     try {
-      replace_file(file, mark_of(index));
+      replace_file(file, mark.text());
     } catch (const UserError&) {
       // The ranks may have other disks than this one, and go on when it is full.
-      if (!overwrite_file(file, mark_of(index))) throw;
+      if (!overwrite(file)) throw;
     }
   }
   has_raised_ = true;

@@ -24,7 +24,8 @@ class FileHighWaterMark : public HighWaterMark {
   static std::string twin_of(const std::string& name);
 
   std::optional<uint64_t> read() override;
-  void raise(uint64_t index) override;
+  Terms terms() override;
+  void raise_to(uint64_t index, Terms terms) override;
   std::set<std::string> founders() override;
   void add_founders(const std::set<std::string>& ranks) override;
 

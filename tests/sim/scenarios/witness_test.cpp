@@ -39,6 +39,24 @@ TEST(Witness, ExposesDisksThatGoBackAtTheMomentOfAnAcknowledgment) {
   }
 }
 
+// The twin is the same study, in which the first leader went on. It stands for a deposed leader's
+// entries, which may be any number.
+TEST(Witness, ExposesDisksWithALongerLedgerOfAnEarlierLeader) {
+  for (const uint32_t ranks_per_host : {1, 2}) {
+    const Shape shape{.ranks = 2, .ranks_per_host = ranks_per_host};
+    SimulatedStudy twin(shape), study(shape);
+    twin.complete_runs(0, 1);
+    for (uint32_t claim = 100; claim < 150; ++claim)
+      twin.submit({protocol::Claim{5, claim, "a launcher"}});
+    study.complete_runs(0, 1);
+    study.leader()->node().kill();
+    study.complete_runs(1, 2);
+    study.world.run_for(2s);
+    ASSERT_GT(twin.status().published, study.high_water_mark.index);
+    expect_refusal_after_going_back_to(study, disks_of(twin));
+  }
+}
+
 TEST(Witness, ThatFailsDuringACommitHoldsBackTheAcknowledgmentButNotTheMaps) {
   SimulatedStudy study({.ranks = 2});
   Solver& solver = study.start_run(0, 1);
