@@ -17,7 +17,8 @@ namespace {
 
 // What programs write for a value that they lack. A spreadsheet's errors begin with #.
 const std::set<std::string_view> kGaps = {"",     "NA",   "N/A",  "n/a", "na", "<NA>",
-                                          "NULL", "null", "None", "-",   "?",  "."};
+                                          "NULL", "null", "None", "-",   "?",  ".",
+                                          "NaN",  "nan",  "NAN",  "-nan"};
 constexpr size_t kLongestNumber = 64;
 
 bool matches(const std::string& text, const std::regex& pattern) {
@@ -25,7 +26,7 @@ bool matches(const std::string& text, const std::regex& pattern) {
 }
 
 bool is_number(std::string_view text) {
-  return parse_number(text.substr(text.starts_with('+'))).has_value();
+  return !kGaps.contains(text) && parse_number(text.substr(text.starts_with('+'))).has_value();
 }
 
 bool is_gap(const std::string& text) { return kGaps.contains(text) || text.starts_with('#'); }
@@ -195,22 +196,41 @@ class Sheet {
     return numbers > 0 && numbers >= words;
   }
 
-  // Whoever separates by semicolons has decimal commas, or none. Tabs say nothing.
+  void refuse_thousands(size_t column, char mark) {
+    for (const CsvRow& row : values()) {
+      if (!may_have_thousands(row.fields[column], mark)) continue;
+      refuse(
+          row,
+          fmt::format("has {}, whose \"{}\" may mark thousands, to judge by the other numbers",
+                      row.fields[column], mark),
+          "Save the numbers without marks between thousands, and with one kind of decimal mark.");
+    }
+  }
+
+  // Between semicolons a comma is decimal, unless the other numbers say otherwise.
   void use_decimal_points(const std::vector<size_t>& columns) {
     const auto find = [&](const auto& is_it) {
       return std::ranges::find_if(values(), [&](const CsvRow& row) {
         return std::ranges::any_of(columns, [&](size_t at) { return is_it(row.fields[at]); });
       });
     };
-    const auto shows_comma = [&](const std::string& value) {
-      return has_decimal_comma(value) && (separator_ == ';' || !may_have_thousands(value, ','));
+    const auto shows = [&](char mark) {
+      return values().end() != find([&](const std::string& value) {
+               return (is_number(value) || has_decimal_comma(value)) &&
+                      value.find(mark) != value.npos && !may_have_thousands(value, mark);
+             });
     };
-    if (find(shows_comma) == values().end()) return;
-    const auto doubtful = find([](auto& value) { return may_have_thousands(value, '.'); });
-    if (doubtful != values().end()) {
-      refuse(
-          *doubtful, "has a point that may mark thousands, since other numbers have commas",
-          "Save the numbers without marks between thousands, and with one kind of decimal mark.");
+    const bool shows_comma = shows(','), shows_point = shows('.');
+    if (separator_ != ';' && !shows_comma) return;
+    const bool has_comma = find(has_decimal_comma) != values().end();
+    for (const size_t column : columns) {
+      // A sheet that gave 1,200 three decimals would have given 950 some too.
+      const bool has_whole = std::ranges::any_of(values(), [&](const CsvRow& row) {
+        const std::string& value = row.fields[column];
+        return value.size() > 1 && is_number(value) && value.find('.') == value.npos;
+      });
+      if (shows_point || (has_whole && !shows_comma)) refuse_thousands(column, ',');
+      if (has_comma || (has_whole && !shows_point)) refuse_thousands(column, '.');
     }
     for (CsvRow& row : values()) {
       for (const size_t column : columns) {

@@ -31,7 +31,7 @@ TEST(SavedTable, EveryProgramsFileGivesTheSameTable) {
 TEST(SavedTable, APlainFileIsKeptAsItIs) {
   for (const char* text :
        {"\xEF\xBB\xBFq, mesh\r\n1.50,\"a, \"\"b\"\"\"\r\n\r\n2e3,", "period\n10\n100\nPMF\n",
-        "q,day,note\n+1,01.02.2020,\n1d3,2020-02-01,x;y\nnan,3,\n", "mesh\nfine\ncoarse\n", "",
+        "q,day,note\n+1,01.02.2020,\n1d3,2020-02-01,x;y\n-2,3,\n", "mesh\nfine\ncoarse\n", "",
         "u,gates,banks\n(1.5 0 0),1 2 3,\"1,2,3\"\n(2 0 0),1 12,\"4,5,6\"\n"})
     EXPECT_EQ(plain_csv(text, "t.csv"), text);
 }
@@ -50,6 +50,12 @@ TEST(SavedTable, WhatASolverWouldMisreadIsNamed) {
       {"q,n\n\"1,5\",2\n", "\"1,5\" for q"},
       {"q\tn\n1,200\t2\n", "\"1,200\" for q"},
       {"q;n\n1.200;0,5\n", "may mark thousands"},
+      {"q;n\n950.5;1\n1,200;2\n", "has 1,200, whose \",\" may mark thousands"},
+      {"q;n\n1,200;0.035\n", "may mark thousands"},
+      {"q;n\n950;1\n1,200;2\n", "may mark thousands"},
+      {"q;n\n950;1\n1.200;2\n", "may mark thousands"},
+      {"q\n101\nNaN\n103\n", "\"NaN\" for q"},
+      {"q\n101\n-nan\n", "\"-nan\" for q"},
       {"q;n\n1.200,5;2\n", "\"1.200,5\" for q"},
       {"q,n\n1 200,2\n", "\"1 200\" for q"},
       {"q,n\n1,2\n5-,2\n", "\"5-\" for q"},
@@ -63,7 +69,14 @@ TEST(SavedTable, WhatASolverWouldMisreadIsNamed) {
   }
 }
 
+TEST(SavedTable, ThreeDecimalsAreNotTakenForThousands) {
+  EXPECT_EQ(plain_csv("q;n\n1,250;1\n2,500;2\n", "t.csv"), "q,n\n1.250,1\n2.500,2\n");
+  EXPECT_EQ(plain_csv("q;n\n1,125;0,5\n12;1\n", "t.csv"), "q,n\n1.125,0.5\n12,1\n");
+  EXPECT_EQ(plain_csv("q;n\n1.125;0.5\n12;1\n", "t.csv"), "q,n\n1.125,0.5\n12,1\n");
+}
+
 TEST(SavedTable, AColumnOfTextIsLeftAsItIsWritten) {
+  EXPECT_EQ(plain_csv("q\n1\nnan\n", "t.csv", {"q"}), "q\n1\nnan\n");
   EXPECT_EQ(plain_csv("gates;q\n1,2;1,5\n;2\n", "t.csv", {"gates"}),
             "gates,q\n\"1,2\",1.5\n\"\",2\n");
 }
