@@ -226,7 +226,7 @@ Command::Action define(CLI::App& app) {
       ->capture_default_str();
   app.add_flag("--json", options->as_json, "Print one JSON object");
   return [=] {
-    const study::Study study = study::read_study(options->study_file);
+    const study::Study study = study::read_new_study(options->study_file);
     launcher::check_placeholders(study, {});
     fmt::print(stderr, "{}", study::warnings_about(study));
     const json plan = plan_of(study, *options);

@@ -47,7 +47,7 @@ std::optional<std::pair<Study, uint32_t>> read_as_it_began(const fs::path& file,
 }  // namespace
 
 Study read_study_to_start(const fs::path& study_file, const fs::path& directory) {
-  if (!StudyDirectory::holds_study(directory)) return read_study(study_file);
+  if (!StudyDirectory::holds_study(directory)) return read_new_study(study_file);
   const Locator locate = locate_as_recorded_and_check(directory);
   const auto old = read_as_it_began(study_file, directory, locate);
   const StudyDirectory begun(directory);

@@ -40,6 +40,7 @@ runs.count = 400
 
 // The command and what it is given are the model's, which has a check of its own.
 const Names kEditable = {"runs.count = 800",
+                         "low_percentiles = true",
                          "runs.concurrency = 1",
                          "runs.max_attempts = 1",
                          "runs.scheduler = 'slurm'",
