@@ -28,6 +28,6 @@ refused wherever neither day-first nor month-first gives their order. And `cp *`
 passes, unless it counts down or the numbers may be decimals; so does a shuffled count from 0. Three files in a folder's own order may still look like a wrap, and be refused.
 
 **What is left.** Files with no times of their own, and with other misleading names, count wrongly if their order of writing is lost too: they were copied in the order of those names,
-or written within one tick of the disk's clock. So does a count that wraps round more than once and still has equal steps. `--preview` shows the order.
+or written within one tick of the disk's clock. `--preview` shows the order.
 
 **Tests.** `tests/system/test_feed_order.py`.

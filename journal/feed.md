@@ -15,7 +15,7 @@ returns an array of full length. A text file that is cut inside its last number 
 The first four were rejected by argument, and not built. The chosen rule is still a guess about the solver, so three checks stand behind it.
 No local process may have the file open for writing, since a solver may open the next file before it flushes the last. Every piece of the next
 parallel file must exist, since each rank goes at its own pace. And before the run is finished, every file that was read must have the size and
-time that it had then, or must still be deleted. A wrong guess therefore refuses a run, unless another machine is writing to a file that has been deleted.
+time that it had then, or must [still be empty](feed-deletion.md). A wrong guess therefore refuses a run.
 
 An HDF5 file, and so a NetCDF-4 one, is not consistent while it is being written, so it waits for the exit. SELAFIN is only appended to, so
 the same rule is applied to its frames, which are read again at the end.
@@ -68,7 +68,7 @@ Each of these faults leaves the very bytes that some sound solver writes, so to 
 | A lone legacy text file is cut inside its last number, and the solver exits with 0 | Writes a shorter number, and no last newline. |
 | An HDF5 array with no times keeps the zeros with which it was laid out, and the solver exits with 0 | Writes only where it is wet. |
 | The files count time from another moment than the study | Replays a storm under that storm's own dates. |
-| The files' times have no units, and their intervals are all too long by one factor | Counts in another unit. |
+| The files' times have no units, and their intervals are too long by one factor in every run | Counts in another unit. |
 | Runs write at different intervals, in a study with no times | Is steady or adaptive. Such maps are by step, and claim no time. |
 | Particles are renumbered as they move | Mixes its particles. `--ids` settles it. |
 

@@ -56,7 +56,7 @@ nlohmann::json describe_source(size_t index, const study::Study& study,
   nlohmann::json field = {{"cells", place.cells}, {"steps", source.steps}, {"place", place.name}};
   field["any_times"] = options.any_times;
   const auto kept = std::ranges::find(study.fields, source.name, &study::FieldSpec::name);
-  field["units"] = kept == study.fields.end() ? "" : kept->units;
+  field["units"] = study.source_units[index];
   field["is_single"] =
       kept != study.fields.end() && estimator::value_bytes(kept->precision) == sizeof(float);
   field["may_end_early"] = source.may_end_early();
@@ -73,25 +73,36 @@ nlohmann::json describe_source(size_t index, const study::Study& study,
   return field;
 }
 
-// Whether its result is in the units of its inputs, as a difference is.
-bool keeps_units(const study::Formula& formula) {
-  using enum study::Formula::Operation;
-  constexpr std::array kKeeping = {kInput, kAdd, kSubtract, kNegate, kAbs, kHypot, kMin, kMax};
-  return std::ranges::all_of(formula.program, [&](const study::Formula::Instruction& one) {
-    return one.operation == kNumber ? one.operand == 0
-                                    : std::ranges::count(kKeeping, one.operation) > 0;
-  });
+nlohmann::json describe(const study::Formula& formula) {
+  nlohmann::json program;
+  for (const auto& [operation, operand] : formula.program) program.push_back({operation, operand});
+  return {{"names", formula.names}, {"code", encode(formula)}, {"program", program}};
+}
+
+// The fields that take their values from others, each after those.
+nlohmann::json describe_made_fields(const study::Study& study) {
+  auto made = nlohmann::json::array();
+  for (size_t index = 0; index < study.sources.size(); ++index) {
+    if (const auto& formula = study.sources[index].rule.formula)
+      made.push_back({study.sources[index].name, study.source_units[index], describe(*formula)});
+  }
+  for (const study::FieldSpec& field : study.fields) {
+    if (!field.derived || field.derived->is_time()) continue;
+    const study::Formula same{.names = {study.sources[field.derived->source].name},
+                              .program = {{study::Formula::Operation::kInput}}};
+    made.push_back({field.name, field.units, describe(same)});
+  }
+  return made;
 }
 
 // Of FIELD=FILES:=EXPRESSION[@STEPS]. Null for any other --field.
 nlohmann::json describe_formula(const std::string& source) try {
-  const size_t colon = source.find(':');
-  if (colon == source.npos || source[colon + 1] != '=') return nullptr;
+  const size_t colon = source.find(":=");
+  if (colon == source.npos) return nullptr;
   const std::string rest = source.substr(colon + 2);
   const study::Formula formula = study::parse_expression(rest.substr(0, rest.rfind('@')));
   if (formula.names.empty()) throw UserError("names no array.\n  Name one of the files'.");
-  return {
-      {"names", formula.names}, {"code", encode(formula)}, {"keeps_units", keeps_units(formula)}};
+  return describe(formula);
 } catch (const UserError& mistake) {
   throw UserError(fmt::format("--field {} {}", source, mistake.what()));
 }
@@ -139,12 +150,27 @@ fs::path scratch_directory_for(const study::Study& study) {
   return path;
 }
 
+// JSON holds only UTF-8, and a path may be any bytes. So each byte goes as a letter of Latin-1.
+nlohmann::json bytewise(const nlohmann::json& value) {
+  nlohmann::json result = value;
+  if (value.is_string()) {
+    std::string letters;
+    for (const unsigned char byte : value.get<std::string>()) {
+      if (byte >= 0x80) letters += static_cast<char>(0xC0 | byte >> 6);
+      letters += static_cast<char>(byte < 0x80 ? byte : byte & 0xBF);
+    }
+    return letters;
+  }
+  if (value.is_structured()) std::transform(value.begin(), value.end(), result.begin(), bytewise);
+  return result;
+}
+
 int feed(const std::string& path, const FeedOptions& options) {
   const bool has_file = !options.study_file.empty();
   if (path.empty() && !has_file)
     throw UserError("--dir is required.\n  Or, with --preview, give the study file with --study.");
   nlohmann::json formulas;
-  for (const std::string& source : options.sources) formulas[source] = describe_formula(source);
+  for (const std::string& source : options.sources) formulas.push_back(describe_formula(source));
   std::vector<std::string> command = study::feed_command("main");
   const study::StudyDirectory directory(
       has_file ? scratch_directory_for(study::read_study(fs::path(options.study_file)))
@@ -154,6 +180,7 @@ int feed(const std::string& path, const FeedOptions& options) {
       {"dir", directory.path()},
       {"sources", options.sources},
       {"formulas", formulas},
+      {"made_fields", describe_made_fields(study)},
       {"ended", options.ended},
       {"command", options.command},
       {"ids", options.ids},
@@ -179,7 +206,7 @@ int feed(const std::string& path, const FeedOptions& options) {
   }
   if (const auto work_dir = launcher::announce_late_attach(directory.path()))
     job["launch"] = describe_launch(*work_dir, study);
-  command.push_back(job.dump());
+  command.push_back(bytewise(job).dump());
   std::vector<char*> words(command.size() + 1);
   std::ranges::transform(command, words.begin(), [](std::string& word) { return word.data(); });
   ::execvp(words[0], words.data());

@@ -643,7 +643,7 @@ def test_a_file_is_not_deleted_while_another_pattern_has_yet_to_read_it() -> Non
     one, other = (Series(name, delete=True, ids="", since=0) for name in ("*.vtu", "./out*"))
     for series in one, other:
         assert Path("out-1.vtu").exists() and len(list(series.whole_outputs(True))) == 1
-        one.delete_spent([other])
+        one.empty_spent([other])
     assert not Path("out-1.vtu").exists()
 
 

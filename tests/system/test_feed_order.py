@@ -89,6 +89,9 @@ def test_names_that_read_in_two_ways_need_their_times(pattern: str, stems: str) 
         ("t*.vtu", "t-21000 t-20000"),
         ("t*.vtu", "t-100 t-50"),
         ("h*.vtu", "h12 h18 h00 h06"),
+        ("m*.vtu", "m00 m45 m30 m15"),
+        ("m*.vtu", "m00 m46 m31 m15"),
+        ("n*.vtu", "n000 n400 n800 n200 n600"),
         ("*.vtu", "10012020 9022020 10032020"),
     ],
 )

@@ -165,6 +165,7 @@ def test_a_scratch_disks_files_are_dated_by_its_own_clock(
 ) -> None:
     """The work directory is 1000 s old by its disk's clock, which is not this one."""
     lag = {Path.cwd(): ahead}
+    sharing.clock_ahead.cache_clear()  # the other case may have had the same folders
     monkeypatch.setattr(sharing, "_time_in", lambda folder: time.time() - lag.get(folder, 0))
     os.utime("..", (time.time() - ahead - 1000,) * 2)
     for age, is_new in (990, True), (1010, False):

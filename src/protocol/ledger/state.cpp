@@ -359,9 +359,9 @@ void LedgerState::hold_to_one_mesh(const Attempt& attempt, const PlaceMesh& give
   if (given.place.starts_with(study::kOrderOf)) {
     return apply(Fence{
         attempt.run, attempt.number,
-        fmt::format("its {} is not that of run {}, so the maps would mix different places. If the "
-                    "study's mesh was edited, put it back. If not, write every run's array in the "
-                    "same order",
+        fmt::format("its {} is not that of run {}, so the maps would mix different places or "
+                    "times. If the study's mesh was edited, put it back. If not, write every run's "
+                    "array in the same order, and at the same times",
                     given.place, other)});
   }
   const std::string what = given.place.empty() ? "mesh" : fmt::format("place \"{}\"", given.place);

@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import itertools
-from typing import Any
+from typing import Any, Iterable
 
 import numpy as np
 
@@ -13,6 +13,8 @@ from quorra.feed.output import When
 
 # Of an interval. A solver that chooses its own time steps writes at the first after each time.
 _MOST_LATENESS = 0.5
+_MOST_ROUND_OFF = 0.02  # of an interval, in a time that is sent as it is
+_BARE_UNITS = 1, 60, 3600, 86400, 1e-3  # in seconds
 _READABLE = 'Give them as numbers, with an attribute such as units = "s".'
 _RISING = "Did the solver stall, or are these the pieces of one step?"
 
@@ -41,7 +43,15 @@ def are_ordered_unlike(one: Any, other: Any) -> bool:
     return apart > max(width, 4 * sorted_apart)
 
 
-def _in_units_of(one: When, other: When) -> When:
+def are_apart(one: Any, other: Any) -> bool:
+    """Whether two arrays both have centres, and those differ, as on a staggered grid."""
+    if one is None or other is None:
+        return False
+    apart, _, extent = _distances(one[:, :2], other[:, :2])
+    return bool(apart > 1e-6 * extent.max() + np.spacing(np.float32(np.abs(one).max())))
+
+
+def in_units_of(one: When, other: When) -> When:
     """Each file may count from a date of its own."""
     if one.units == other.units or one.time is None:
         return one
@@ -63,6 +73,13 @@ def is_a_moment(when: When) -> bool:
     return abs(when.time or 0) > 0 and not (when.is_beside or is_rough)
 
 
+def _late_steps(elapsed: Any, due: Any, round_off: float = 0) -> Any:
+    """Or early ones. Both count from the first step."""
+    intervals = np.diff(due)
+    allowed = _MOST_LATENESS * np.maximum(intervals, intervals[0]) + round_off
+    return np.flatnonzero(np.abs(elapsed - due)[1:] > allowed) + 1
+
+
 class Times:
     """Those that a field's files give to the steps that are sent. `time` is the study's, if any.
 
@@ -78,26 +95,48 @@ class Times:
         self._found: dict[int, When] = {}  # by step
         self._doubt = ""
         self._steps = 0
+        self._lag = 0.0  # the most by which the arrays of one step differ in their times
+        self._last_sent: float | None = None
+        self.bare_interval = ""
 
-    def add(self, when: When) -> None:
-        when = _in_units_of(when, next(iter(self._found.values()), when))
+    def add(self, when: When, of_arrays: Iterable[When] = ()) -> None:
+        when = self._like_first(when)
+        for other in map(self._like_first, of_arrays):
+            self._doubt = self._doubt or other.doubt
+            if when.time is not None and other.time is not None:
+                lag = abs(other.time - when.time) - max(other.round_off, when.round_off)
+                self._lag = max(self._lag, lag)
         if when.time is not None:
             self._found[self._steps] = when
         self._doubt = self._doubt or when.doubt
         self._steps += 1
 
     def as_studys(self, when: When, any_times: bool) -> float:
-        """A file's time in the study's units, and from its date if both have one."""
+        """A file's time in the study's units, and from its date if both have one.
+
+        Call it for each step in turn, after add().
+        """
         if self._studys is None:
             raise BadInput(
                 f"'{self._field}' is sent @times, and has none.\n  Give it a [time] table."
             )
-        time = when.time if any_times else self._converted(when)
-        if time is None:
+        ours = when if any_times else self._converted(self._like_first(when))
+        if ours.time is None:
             raise BadInput(
                 f"the times of '{self._field}' in {self._files} cannot be had in {self._units}.\n  "
                 f"{_READABLE} If they are in the study's units as they are, add --any-times."
             )
+        time = ours.time - when.start if any_times else self._unrounded(ours.time, ours.round_off)
+        if self._last_sent is not None:
+            self._check_rise([self._last_sent, time], may_repeat=False)
+            self._check_lag()
+        elif time - self._studys[0] > _MOST_LATENESS * self._interval():
+            raise BadInput(
+                f"{self._files} begins at {time:g} {self._units}, and the steps of '{self._field}' "
+                f"at {self._studys[0]:g}.\n  A run that is sent @times must begin by then. Correct "
+                "time.start, or give time.units the date from which it counts."
+            )
+        self._last_sent = time
         return time
 
     def shortfall(self, last: float) -> str:
@@ -120,6 +159,7 @@ class Times:
         """Says what it found."""
         if self._doubt and self._steps > 1:
             raise self._unchecked(self._doubt)
+        self._check_lag()
         if not self._found:
             return "not checked: the files have none"
         first, times = [*self._found.values()][0], np.array(
@@ -143,18 +183,47 @@ class Times:
             return f"{found}; they rise, and the study has none to compare"
         return f"{found}; {self._check_intervals(first, times, round_off)}"
 
-    def _converted(self, when: When) -> float | None:
+    def _like_first(self, when: When) -> When:
+        return in_units_of(when, next(iter(self._found.values()), when))
+
+    def _converted(self, when: When) -> When:
         (word, moment), (ours, our_moment) = map(clock.split_units, (when.units, self._units))
         if moment and our_moment:
-            return _in_units_of(when, When(units=self._units)).time
-        return _in_units_of(when._replace(units=word), When(units=ours)).time
+            return in_units_of(when, When(units=self._units))
+        return in_units_of(when._replace(units=word), When(units=ours))
+
+    def _interval(self) -> float:
+        return self._studys[1] - self._studys[0] if len(self._studys) > 1 else np.inf
+
+    def _unrounded(self, time: float, round_off: float) -> float:
+        """The study's own time, if that is what the file has rounded."""
+        near = np.flatnonzero(np.abs(np.subtract(self._studys, time)) <= 0.501 * round_off)
+        if len(near) == 1:
+            return float(self._studys[near[0]])
+        if round_off > _MOST_ROUND_OFF * self._interval():
+            raise BadInput(
+                f"{self._files} has its times only to the nearest {round_off:.3g} "
+                f"{clock.split_units(self._units)[0]}, so '{self._field}' would be sent at wrong "
+                "ones.\n  Write them as doubles, or send the study's steps, without @times."
+            )
+        return time
+
+    def _check_lag(self) -> None:
+        times = [one.time for one in self._found.values()] if self._lag > 0 else []
+        if len(times) > 1 and self._lag >= _MOST_LATENESS * np.ptp(np.array(times)) / (
+            len(times) - 1
+        ):
+            raise BadInput(
+                f"the arrays of '{self._field}' in {self._files} are not at the same times.\n  "
+                "Let the solver write them together."
+            )
 
     def _check_start(self) -> None:
         """In a short run, no count shows a step that is missing, or one too many, at the start."""
         if self._studys is None or self._steps >= len(self._studys):
             return
-        start, due = self._converted(self._found.get(0, When())), self._studys[0]
-        if start is not None and abs(start - due) > _MOST_LATENESS * (self._studys[1] - due):
+        start, due = self._converted(self._found.get(0, When())).time, self._studys[0]
+        if start is not None and abs(start - due) > _MOST_LATENESS * self._interval():
             raise BadInput(
                 f"{self._files} begins at {start:g} {self._units}, and the maps of '{self._field}' "
                 f"at {due:g}.\n  A run that ends early must begin with the study. Correct [time], "
@@ -181,7 +250,7 @@ class Times:
         studys = np.array(self._studys, float)[steps]
         words = [clock.split_units(one)[0] for one in (units, self._units)]
         theirs, ours = (clock.seconds_in(word, first.calendar) for word in words)
-        elapsed, due, intervals = times - times[0], studys - studys[0], np.diff(studys)
+        elapsed, due = times - times[0], studys - studys[0]
         scale, verdict = 1.0, "their intervals are the study's"
         if theirs and ours:
             scale = theirs / ours
@@ -192,8 +261,8 @@ class Times:
                 due[-1] / elapsed[-1],
                 "only in proportion to the study's, lacking units",
             )
-        allowed = _MOST_LATENESS * np.maximum(intervals, intervals[0]) + round_off * scale
-        if (wrong := np.flatnonzero(np.abs(elapsed * scale - due)[1:] > allowed) + 1).size:
+            self.bare_interval = self._meant_interval(elapsed, due, ours or 1)
+        if (wrong := _late_steps(elapsed * scale, due, round_off * scale)).size:
             at = wrong[0]
             raise BadInput(
                 f"{self._files} has steps {steps[0]} and {steps[at]} of '{self._field}' at the "
@@ -202,3 +271,12 @@ class Times:
                 "the study's [time] or the solver's output times, or give the study no times."
             )
         return verdict
+
+    def _meant_interval(self, elapsed: Any, due: Any, ours: float) -> str:
+        """In the same words for every run with these steps, however late it writes each."""
+        for scale in 1, *(size / ours for size in _BARE_UNITS):
+            if not _late_steps(elapsed * scale, due).size:
+                return f"{self._interval() / scale:.3g}"
+        if len(due) > 2 and np.allclose(elapsed / elapsed[-1], due / due[-1], 0, 1e-6):
+            return f"{self._interval() * elapsed[-1] / due[-1]:.3g}"
+        return "unknown" * (self._steps == len(self._studys))

@@ -13,11 +13,11 @@ import numpy as np
 from quorra.errors import BadInput
 from quorra.feed import array_meshes, classic_netcdf, names, quantities
 from quorra.feed.beside import Places, cells_before_ghosts
-from quorra.feed.decoding import Surroundings, Variable, attributes_of_hdf5
+from quorra.feed.decoding import Surroundings, Variable, group_attributes_of_hdf5, is_fill
 from quorra.feed.grid import Dimension, Grid
 from quorra.feed.hdf5_sources import is_hdf5
 from quorra.feed.meshes import Mesh, Sought, mesh_of_grid
-from quorra.feed.output import Output, Step, Wanted, from_here
+from quorra.feed.output import Output, Step, Wanted, When, from_here
 from quorra.feed.timeline import times_of
 
 HDF5_SUFFIXES = (".h5", ".hdf", ".hdf5")
@@ -32,7 +32,7 @@ def _is_bare_dimension(variable: Variable) -> bool:
 def _may_matter(path: str) -> bool:
     """Of a variable in another group than an array's, which is not opened otherwise."""
     *_, group, name = path.split("/")
-    return names.may_place(name) or names.is_time(name) or "coord" in group.lower()
+    return names.may_place(name) or names.is_time(name) or is_fill(name) or "coord" in group.lower()
 
 
 def _first_centres(grid: Grid, cells: int) -> Any:
@@ -77,7 +77,7 @@ class _ArrayFile(Output):
         self._check_ids(array)
         around, dimensions = self._surroundings(array), self._dimensions(array)
         if not array.fills():  # the file may give one for all its arrays
-            array = array._replace(attributes=around.as_variable().fills() | array.attributes)
+            array = array._replace(attributes=around.fills() | array.attributes)
         cells = wanted.cells
         if dimensions and dimensions[-1].size > cells:
             if cells_before_ghosts(around, dimensions[-1].size) == cells:
@@ -85,8 +85,9 @@ class _ArrayFile(Output):
         axis = self._time_axis(wanted, dimensions, around)
         time = None if axis is None else dimensions.pop(axis)
         sizes = [one for one in dimensions[: -1 if wanted.vector else None] if one.size > 1]
-        times, units = times_of(around, time or Dimension("", 1)), quantities.units_of(around)
-        rows = quantities.rows_of(array, len(times)) if times and not times[0].name else []
+        units, hints = quantities.units_of(array, around.as_variable())
+        rows = quantities.rows_of(array, time.size) if time and time.role != "time" else []
+        times = [When()] * len(rows) or times_of(around, time or Dimension("", 1))
         moves = True
         for step, when in enumerate(times):
             if moves:
@@ -96,6 +97,7 @@ class _ArrayFile(Output):
                 centres = functools.cache(functools.partial(_first_centres, grid, cells))
                 placed_by = ", ".join(dict.fromkeys(one.name for one in places.found.values()))
                 facts: Any = {"directions": grid.directions(), "placed_by": placed_by}
+                facts |= {"is_turned": not grid.is_in_order(), "hints": hints}
                 blank = Step(np.empty(0), centres, corners=places.corners, **facts)
             index = ... if axis is None else (*[slice(None)] * axis, step)
             values = grid.turn(array.read(index, wanted.fill_value))[:cells]
@@ -104,7 +106,7 @@ class _ArrayFile(Output):
             yield blank._replace(
                 values=values,
                 when=when._replace(is_beside=not time),
-                units=its_units,
+                units=its_units or units,
                 row=row,
                 is_classes=is_classes,
             )
@@ -255,8 +257,7 @@ class Hdf5(_ArrayFile):
         return array if array.axes == (array.name,) else None
 
     def _group_attributes(self, array: Variable) -> Iterator[dict[str, Any]]:
-        for name in map(str, PurePosixPath(array.stored.name).parents):
-            yield attributes_of_hdf5(self._file.get(name, self._file))
+        return group_attributes_of_hdf5(self._file, array)
 
     def _near(self, array: Variable) -> Iterator[Variable]:
         for name in map(str, PurePosixPath(array.stored.name).parents):

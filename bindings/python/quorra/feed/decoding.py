@@ -7,7 +7,7 @@ import math
 import operator
 import re
 from pathlib import PurePosixPath
-from typing import Any, Callable, Iterable, NamedTuple
+from typing import Any, Callable, Iterable, Iterator, NamedTuple
 
 import numpy as np
 
@@ -15,7 +15,7 @@ from quorra._arrays import NETCDF_FILL, holds
 
 # In lower case, and with only their letters.
 _FILL_NAMES = re.compile(
-    "(code)?(fill|missing|invalid|undef|dry)val(ue)?s?|nodata(val|value)?s?|undef"
+    "(code)?(fill|missing|invalid|undef|dry|null)val(ue)?s?|nodata(val|value)?s?|undef"
 )
 _PACKING = {"scalefactor": "scale_factor", "addoffset": "add_offset"}
 _OTHER_PACKING = "scale", "gain", "slope", "scaling", "scalingfactor", "multiplier"
@@ -23,6 +23,16 @@ _OTHER_PACKING = "scale", "gain", "slope", "scaling", "scalingfactor", "multipli
 
 def _letters(name: str) -> str:
     return re.sub("[^a-z]", "", name.lower())
+
+
+def is_fill(name: str) -> bool:
+    return bool(_FILL_NAMES.fullmatch(_letters(name)))
+
+
+def group_attributes_of_hdf5(file: Any, array: Variable) -> Iterator[dict[str, Any]]:
+    """Of its group, and then of each above that."""
+    for name in map(str, PurePosixPath(array.stored.name).parents):
+        yield attributes_of_hdf5(file.get(name, file))
 
 
 def attributes_of_hdf5(owner: Any) -> dict[str, Any]:
@@ -152,7 +162,7 @@ class Variable(NamedTuple):
     def fills(self) -> dict[str, Any]:
         """The attributes that give a value for none."""
         named = self.attributes.items()
-        return {name: value for name, value in named if _FILL_NAMES.fullmatch(_letters(name))}
+        return {name: value for name, value in named if is_fill(name)}
 
     def _packing(self) -> dict[str, str]:
         """How it spells CF's attributes. Raises ValueError if it is packed in another way."""
@@ -210,6 +220,16 @@ class Surroundings:
     def as_variable(self) -> Variable:
         """One that has the groups' attributes."""
         return Variable("", None, self.attributes)
+
+    def fills(self) -> dict[str, Any]:
+        """Those of its groups: attributes, or single numbers, which a subgroup may hold."""
+        found = self.as_variable().fills()
+        for one in self.closest_first():
+            if is_fill(one.name) and one.is_numeric and one.size == 1:
+                is_below = str(PurePosixPath(one.group).parent) == self.array.group != "/"
+                if self.is_near(one) or is_below:
+                    found.setdefault(one.name, np.asarray(one.stored[...]))
+        return found
 
     def holders(self) -> list[Variable]:
         """Those whose attributes may place a raster, with the array's grid mapping early on."""

@@ -9,7 +9,7 @@ import numpy as np
 
 from quorra import _native
 from quorra.errors import QuorraError
-from quorra.feed.output import Step
+from quorra.feed.output import Step, When
 
 
 def evaluate(formula: dict[str, Any], inputs: Any) -> Any:
@@ -24,13 +24,23 @@ def evaluate(formula: dict[str, Any], inputs: Any) -> Any:
     return results
 
 
-def side_by_side(arrays: list[Iterator[Step]]) -> Iterator[tuple[Step, ...]]:
-    """Each step of them all. One that has no axis of time, such as the bed, is in every step."""
-    firsts = [list(itertools.islice(steps, 1)) for steps in arrays]
-    lasting = {at: one[0] for at, one in enumerate(firsts) if one and one[0].when.is_beside}
+def side_by_side(arrays: list[Iterator[Step]], may_last: bool) -> Iterator[tuple[Step, ...]]:
+    """Each step of them all. One that has no axis of time, such as the bed, is in every step.
+
+    So is one that has just one step, if it `may_last`.
+    """
+    firsts = [list(itertools.islice(steps, 2 * (len(arrays) > 1))) for steps in arrays]
+    others_go_on = any(len(one) > 1 for one in firsts)
+    lasting = {
+        at: one[0]._replace(when=When())
+        for at, one in enumerate(firsts)
+        if len(one) == 1 and (one[0].when.is_beside or (others_go_on and may_last))
+    }
     if len(lasting) == len(arrays):
         lasting = {}
     moving = [at for at in range(len(arrays)) if at not in lasting]
-    for steps in zip(*(itertools.chain(firsts[at], arrays[at]) for at in moving), strict=True):
+    for steps in itertools.zip_longest(*(itertools.chain(firsts[at], arrays[at]) for at in moving)):
+        if any(one is None for one in steps):
+            raise ValueError("the arrays that are combined have different numbers of steps")
         found = lasting | dict(zip(moving, steps))
         yield tuple(found[at] for at in range(len(arrays)))

@@ -96,7 +96,7 @@ class Grid:
                 values = values.take(np.argsort(keys, kind="stable"), axis)
         return values.transpose(*self._axes, -1).reshape(self._wanted.cells, -1)
 
-    def _is_in_order(self) -> bool:
+    def is_in_order(self) -> bool:
         falls = any((np.diff(keys) < 0).any() for keys in self._keys.values())
         return self._axes == sorted(self._axes) and not (self._sorts and falls)
 
@@ -185,7 +185,7 @@ class Grid:
     def _doubt_of_guess(self) -> str:
         """Guessed coordinates turn an array only if the study's mesh agrees."""
         if any(one.is_guessed for one in self._found.values()):
-            if not (self._is_in_order() or self._fits_mesh()):
+            if not (self.is_in_order() or self._fits_mesh()):
                 return "the x and y that would turn it may be its edges, or another grid's"
         return ""
 
@@ -193,11 +193,11 @@ class Grid:
         """A mesh that is read from a file may have its cells just as the array has them."""
         if not self._has_mesh_file():
             return ""
-        if (self._found or not self._is_in_order()) and not (
+        if (self._found or not self.is_in_order()) and not (
             self._is_comparable or self._wanted.any_mesh
         ):
             return "it has no x to compare with the study's mesh"
-        if self._is_in_order():
+        if self.is_in_order():
             return ""
         choices = (self._axes, True), (sorted(self._axes), False)
         for self._axes, self._sorts in choices:

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import functools
 import json
 import os
@@ -45,8 +46,8 @@ def _read_sources(job: dict[str, Any]) -> list[Source]:
         for field in (one for one in job["fields"].values() if one["place"] == place):
             field["positions"] = positions
     sources = [
-        Source(text, job["fields"], any_mesh, misfit, job["formulas"][text])
-        for text in job["sources"]
+        Source(text, job["fields"], any_mesh, misfit, formula)
+        for text, formula in zip(job["sources"], job["formulas"])
     ]
     sources.sort(
         key=lambda source: (
@@ -143,7 +144,7 @@ def _watch(
             if not may_go_on and sender.is_on_own_place(sources[series][0]):
                 break  # or the next would attach without that place's centres
         for series in sources if job["command"] else ():
-            series.delete_spent([other for other in sources if other is not series])
+            series.empty_spent([other for other in sources if other is not series])
         if ended:
             patience.check_leftovers(list(sources))
         elif not sender.has_attached():
@@ -176,8 +177,10 @@ def _spare_unsent(sources: dict[Series, list[Source]]) -> None:
             found.update((path.resolve(), (name, one.component)) for name in one.arrays)
     sent = {path for path, _ in whole} - {path for path, _ in partly - whole}
     unsent = {file for series in sources for file in series.files_but(sent)}
-    for series in sources:
+    for series, its_own in sources.items():
         series.spare(unsent)
+        if len(sources) > 1 and all(one.steps_read == 1 for one in its_own):
+            series.spare_unless_new()
 
 
 def _run_to_its_end(job: dict[str, Any], child: Child, sender: Sender) -> None:
@@ -202,7 +205,7 @@ def _check_beginnings(job: dict[str, Any]) -> None:
             check_beginning(source, job)
 
 
-def _feed(job: dict[str, Any], sender: Sender) -> None:
+def _feed(job: dict[str, Any], sender: Sender, at_exit: contextlib.ExitStack) -> None:
     all_sources = _read_sources(job)
     child, ending = Child(), Ending(job)
     for source in (one for one in all_sources if not one.only_last):
@@ -222,7 +225,9 @@ def _feed(job: dict[str, Any], sender: Sender) -> None:
     for pattern in dict.fromkeys(source.files for source in all_sources):
         its_own = [source for source in all_sources if source.files == pattern]
         arrays = {name for source in its_own for name in source.arrays}
-        sources[Series(pattern, since=since, arrays=arrays, **options)] = its_own
+        series = Series(pattern, since=since, arrays=arrays, **options)
+        sources[series] = its_own
+        at_exit.callback(series.stubs.remove)
     if job["command"] and (stale := [path for series in sources for path in series.unread()]):
         raise BadInput(f"{stale[0]} is there before the solver has begun. Remove it.")
     try:
@@ -262,27 +267,34 @@ def _stop(number: int, _: object) -> None:
     raise Stopped(number)
 
 
+def _decoded(value: Any) -> Any:
+    """Each letter of its texts stands for a byte."""
+    if isinstance(value, dict):
+        return {key: _decoded(one) for key, one in value.items()}
+    if isinstance(value, list):
+        return [*map(_decoded, value)]
+    return os.fsdecode(value.encode("latin-1")) if isinstance(value, str) else value
+
+
 def main(job_text: str) -> int:
     """`job_text` is the JSON that src/cli/feed.cpp makes. Returns the exit code."""
     for number in STOP_SIGNALS:
         if signal.getsignal(number) != signal.SIG_IGN:
             signal.signal(number, _stop)
-    job = json.loads(job_text)
+    job = _decoded(json.loads(job_text))
     if job["preview"]:
         # A trial is no run, so nothing can show whose its files are.
         is_trial = "QUORRA_RUN" not in os.environ and not job["command"]
         job |= {"delete": False, "own_files": job["own_files"] or is_trial}
     sender = Preview(job) if job["preview"] else Sender(job)
 
-    def remove_scratch() -> None:
-        if job["dir_is_scratch"]:
-            shutil.rmtree(job["dir"], ignore_errors=True)
-
     try:
-        _feed(job, sender)
+        with contextlib.ExitStack() as at_exit:
+            if job["dir_is_scratch"]:
+                at_exit.callback(shutil.rmtree, job["dir"], ignore_errors=True)
+            _feed(job, sender, at_exit)
         return 0
     except Stopped as stop:
-        remove_scratch()
         # As a linked solver would die, so that the launcher alone decides who is to blame.
         signal.signal(stop.args[0], signal.SIG_DFL)
         signal.raise_signal(stop.args[0])
@@ -291,5 +303,3 @@ def main(job_text: str) -> int:
         print(f"error: {error}", file=sys.stderr, flush=True)
         sender.abandon(str(error))
         return error.code if isinstance(error, SolverFailed) else _REFUSED
-    finally:
-        remove_scratch()

@@ -83,6 +83,10 @@ def is_stack(dimension: str) -> bool:
     return bool(re.search(stacks, dimension.lower()))
 
 
+def is_start(name: str) -> bool:
+    return plain(name) in ("starttime", "timestart", "tstart", "timeoffset", "timeorigin")
+
+
 def is_time(name: str) -> bool:
     before = "(res|sim|simulation|model|out|output|ocean|valid|solution|save|x)?"
     units = "(s|secs?|seconds|min|minutes|h|hours|days)"

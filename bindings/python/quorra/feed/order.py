@@ -12,6 +12,7 @@ import contextlib
 import functools
 import itertools
 import locale
+import math
 import re
 from decimal import Decimal
 from pathlib import Path
@@ -179,7 +180,20 @@ def _are_copies_of_a_count(written: Mapping[Path, int]) -> bool:
             # As `cp *` writes them, but so does a solver that counts down, or has 0_25 and 0_5.
             return is_count or not (counts_down or re.search(r"\d\D\d", Path(names[0]).name))
     falls = sum(later < time for time, later in itertools.pairwise([*times, times[0]]))
-    return is_count and falls > 1 and not counts_down
+    return is_count and falls > 1 and not (counts_down or _may_wrap(written))
+
+
+def _may_wrap(written: Mapping[Path, int]) -> bool:
+    """Whether, in the order of writing, the numbers go round a dial of ten or more."""
+    if not (reading := _read(_COUNTS, written, "")):
+        return False
+    numbers = [int(reading.numbers[path][0]) for path in sorted(written, key=written.__getitem__)]
+    steps = [later - one for one, later in itertools.pairwise(numbers)]
+    if math.gcd(*(step - steps[0] for step in steps)) > max(max(numbers) - min(numbers), 9):
+        return True
+    # A solver that chooses its own time steps is a little late each time.
+    turns = ([step % dial for step in steps] for dial in (24, 60) if max(numbers) <= dial)
+    return any(2 * max(one) < 3 * min(one) for one in turns)
 
 
 def check_none_is_missing(paths: list[Path]) -> None:

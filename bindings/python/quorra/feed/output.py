@@ -43,6 +43,7 @@ class When(NamedTuple):
     name: str = ""  # of what says so
     doubt: str = ""  # why the times that the file has cannot be read
     is_beside: bool = False  # and not along an axis, so it may be the run's start or length
+    start: float = 0  # the part of `time` that the file gives apart
 
 
 class Step(NamedTuple):
@@ -54,7 +55,9 @@ class Step(NamedTuple):
     corners: Callable[[], Any] = lambda: None  # of all the cells, in any form
     directions: dict[str, str] = {}  # in which the axes of a raster run
     placed_by: str = "the file's mesh"  # what the centres or the directions come from
+    is_turned: bool = False  # from the order in which the file has it
     units: str = ""
+    hints: tuple[str, ...] = ()  # units that it has if it measures what one of them does
     is_classes: bool = False  # the values are their numbers
     row: str = ""  # its name, if the array's rows are different quantities, and not steps
 

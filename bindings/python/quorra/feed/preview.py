@@ -81,7 +81,7 @@ class Preview(Sender):
         return source.steps_in(_Watched(output, self._rows[source]))
 
     def send(self, source: Source, values: Any) -> None:
-        row, step = self._rows[source][-1], self._sent[source.field]
+        row, step = self._rows[source][source.steps_read - 1], self._sent[source.field]
         if step < source.steps or source.by_time:
             row.step, row.sent_at = step, source.time
             self._measure(source, row, values)

@@ -9,13 +9,13 @@ from typing import Any
 
 import numpy as np
 
-from quorra.feed import clock
-from quorra.feed.decoding import Surroundings, Variable
+from quorra.feed import clock, names
+from quorra.feed.decoding import Variable
 
 # Each with its size, and its powers of length, time, pressure and temperature.
 _LENGTH, _TIME = (1, 0, 0, 0), (0, 1, 0, 0)
 _UNITS = {
-    "m|met(er|re)s?|m(nn|aod|ahd|asl)": (1, _LENGTH),
+    "m|met(er|re)s?|m(nh?n|a?od|ah?d|asl|nap|cd|taw|ngf|navd|msl)": (1, _LENGTH),
     "km|kilomet(er|re)s?": (1e3, _LENGTH),
     "dm|decimet(er|re)s?": (1e-1, _LENGTH),
     "cm|centimet(er|re)s?": (1e-2, _LENGTH),
@@ -35,6 +35,11 @@ _UNITS = {
     "hpa|mbar": (100, (0, 0, 1, 0)),
     "kpa": (1e3, (0, 0, 1, 0)),
     "bar": (1e5, (0, 0, 1, 0)),
+    "n|newtons?": (1, (2, 0, 1, 0)),
+    "kn": (1e3, (2, 0, 1, 0)),
+    "kg|kilograms?": (1, (1, 2, 1, 0)),
+    "g|grams?": (1e-3, (1, 2, 1, 0)),
+    "mg|milligrams?": (1e-6, (1, 2, 1, 0)),
     "psf": (47.880259, (0, 0, 1, 0)),
     "psi": (6894.7573, (0, 0, 1, 0)),
     # These sizes only tell the scales apart.
@@ -42,7 +47,7 @@ _UNITS = {
     "degc|celsius": (2, (0, 0, 0, 1)),
     "degf|fahrenheit": (3, (0, 0, 0, 1)),
 }
-# Other powers are likelier to be of words that were misread, as in "m a.s.l.".
+# Other powers are likelier to be of words that were misread.
 _KINDS = {_TIME, (0, 0, 1, 0), (0, 0, 0, 1)} | {
     (n, t, 0, 0) for n in (1, 2, 3) for t in (0, -1, -2)
 }
@@ -53,13 +58,33 @@ _SPELLINGS = {
     r"\b(square|sq) +([a-z]+)": r"\g<2>2",
     r"\b(c?m)s-1": r"\1 s-1",
     r"\blbf?/ft2": "psf",
+    "^kn$": "knots",
+    r"(?<=[a-z])[ .]([a-z]\.)+[a-z]\b.*| ?h2o$": "",  # as in "m a.s.l."
+    r"(?<=[a-z])[ _](above|below|from|relative|wrt)[ _].*": "",
+    "_per_": "/",
 }
+_NO_UNITS = re.compile(r"\W*(1|none|n/?a|null|unknown|undefined|no ?units?|units?|\w+less|si)?\W*")
+_US_SYSTEM = re.compile(r"customary|english|imperial|\b(us|ft|feet|foot)\b")
+_US_UNITS = (
+    "ft",
+    "in",
+    "ft/s",
+    "in/h",
+    "ft2",
+    "acre",
+    "ft2/s",
+    "ft3",
+    "acre ft",
+    "cfs",
+    "psf",
+    "psi",
+)
 _PLAIN_SIGNS = str.maketrans("¹²³⁻−", "123--", "^()[]{}")
 
 
 @functools.cache
-def _measure(units: str) -> tuple[float, tuple[int, ...]] | None:
-    """Words that follow the units, as in "ft NAVD88", are passed over."""
+def measure(units: str, whole: bool = False) -> tuple[float, tuple[int, ...]] | None:
+    """Their size and powers. Unless they must be `whole`, words may follow, as in "ft NAVD88"."""
     text = units.lower().translate(_PLAIN_SIGNS).replace(" per ", "/")
     text = re.sub(r"(°|deg(rees?)?)[ _]?([cf])[a-z]*", r"deg\3", text.replace("**", ""))
     for spelt, usual in _SPELLINGS.items():
@@ -71,52 +96,80 @@ def _measure(units: str) -> tuple[float, tuple[int, ...]] | None:
         known = next((it for spelt, it in _UNITS.items() if re.fullmatch(spelt, word)), None)
         if not known and (seconds := clock.seconds_in(word)):
             known = seconds, _TIME
-        if (known and has_ended) or (mark and not known):
+        if (known and has_ended) or ((mark or whole) and not known):
             return None
         has_ended = not known
         if known:
             power = int(digits or 1) * (-1 if mark else 1)
             size, powers = size * known[0] ** power, powers + np.multiply(known[1], power)
-    return (size, tuple(powers)) if powers.any() else None
-
-
-def is_known(units: str) -> bool:
-    return bool(_measure(units))
+    return (size, tuple(powers.tolist())) if powers.any() else None
 
 
 def is_length(units: str) -> bool:
-    return (_measure(units) or (0, ()))[1] == _LENGTH
+    return (measure(units) or (0, ()))[1] == _LENGTH
 
 
 def is_time(units: str) -> bool:
     return bool(clock.seconds_in(clock.split_units(units)[0]))
 
 
+def are_other_kinds(powers: tuple[float, ...], others: tuple[float, ...]) -> bool:
+    return powers != others and {powers, others} <= _KINDS
+
+
 def are_unlike(units: str, others: str) -> bool:
     """Whether they are known, and differ in their size or in what they measure."""
-    if not ((one := _measure(units)) and (other := _measure(others))):
+    if not ((one := measure(units)) and (other := measure(others))):
         return False
     if one[1] != other[1]:
-        return {one[1], other[1]} <= _KINDS
+        return are_other_kinds(one[1], other[1])
     return not math.isclose(one[0], other[0])
 
 
-def units_of(around: Surroundings) -> str:
-    """XMDF has them on the array's group, and HEC-RAS 5 under the name of the quantity."""
-    array = around.array
-    words = (one for one in map(array.text, array.attributes) if one.isalpha() and len(one) > 2)
-    named = array.units() or around.as_variable().text("DatasetUnits")
+def _are_only_units(text: str) -> bool:
+    """Of one that may be anything. A short word, such as h, is likelier to be a name."""
+    is_short = len(text) < 3 and text not in ("m", "cm", "mm", "km", "ft", "Ft", "FT", "Pa")
+    return not is_short and (measure(text, whole=True) or (0, ()))[1] in _KINDS
+
+
+def in_brackets(label: str) -> tuple[str, ...]:
+    """The units at its end, as in "Depth [ft]", if it has any."""
+    return tuple(filter(_are_only_units, re.findall(r"[\[(]([^\[(]+)[\])]\s*$", label)))
+
+
+def units_of(array: Variable, groups: Variable) -> tuple[str, tuple[str, ...]]:
+    """Those that it states, and else a Step's hints. `groups` has its groups' attributes.
+
+    They may be on its group, or under the name of the quantity, or be given for the whole file.
+    """
+    named = array.units() or groups.text("DatasetUnits")
     if not array.units() and is_length(named) and re.search("(?i)velocity[^/]*$", array.group):
         named += "/s"  # some of TUFLOW's XMDF files give only the length
-    return named or next(filter(_measure, words), "")
+    is_list = any(
+        np.size(it) > 1 for name, it in array.attributes.items() if name.lower() == "units"
+    )
+    if not (is_list or " or " in named or _NO_UNITS.fullmatch(named.lower())):
+        return named, ()
+    texts = (name for name, it in array.attributes.items() if np.ravel(it).dtype.kind in "SUO")
+    words = [word for name in texts for word in array.words(name)]
+    hints = [*dict.fromkeys(filter(_are_only_units, words))]
+    if len(hints) == 1 and not is_time(hints[0]):  # which may be its interval
+        return hints[0], ()
+    hints += [one for word in words for one in in_brackets(word)]
+    systems = (groups.text(name).lower() for name in groups.attributes if _is_for_all(name))
+    return "", (*hints, *_US_UNITS * any(map(_US_SYSTEM.search, systems)))
+
+
+def _is_for_all(attribute: str) -> bool:
+    return bool(re.fullmatch("(systemof|length|vertical)?units?(system)?", names.plain(attribute)))
 
 
 def rows_of(array: Variable, count: int) -> list[tuple[str, str]]:
     """The name and the units of each row, if its attributes say that those are not steps."""
     keyed = {
-        int(parts[1]): (parts[2], array.text(name))
+        int(parts[1]): (parts[2], array.text(name)) if parts[2] else (array.text(name), "")
         for name in array.attributes
-        if (parts := re.fullmatch(r"Row (\d+):? *(.*)", name))
+        if (parts := re.fullmatch(r"Row ?(\d+):? *(.*)", name))
     }
     if keyed:
         return [keyed.get(row, (f"row {row}", "")) for row in range(count)]
@@ -125,7 +178,8 @@ def rows_of(array: Variable, count: int) -> list[tuple[str, str]]:
         words = array.words(name)
         if count > 1 and np.shape(value)[:1] == (count,) and np.asarray(value).dtype.kind in "SUO":
             width = len(words) // count
-            if re.search("(?<!per )row|variable", name, re.IGNORECASE):
+            may_be_columns = array.stored.shape.count(count) > 1 and not any(map(is_time, words))
+            if re.search("(?<!per )row" + "|variable" * (not may_be_columns), name, re.IGNORECASE):
                 labels = words[::width]
             if re.search("unit" + "|variable" * (width == 2), name, re.IGNORECASE):
                 units = words[width - 1 :: width]

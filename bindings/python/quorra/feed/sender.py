@@ -12,6 +12,7 @@ from quorra import _native
 from quorra.errors import BadInput
 from quorra.feed.agreement import are_ordered_unlike
 from quorra.feed.ending import Ending
+from quorra.feed.meaning import check_made_fields
 from quorra.feed.output import Output
 from quorra.feed.source import Source
 
@@ -144,6 +145,7 @@ class Sender:
                 if doubt := ending.doubt():
                     raise BadInput(f"{fact}\n  {doubt}")
             source.check_times()
+        check_made_fields(self._job["made_fields"], {one.field: one.terms for one in sources})
         self._commit(sources)
 
     def abandon(self, reason: str) -> None:
@@ -157,5 +159,8 @@ class Sender:
             what = f"'{source.field}' along {' and '.join(sorted(source.directions))}"
             order = " and ".join(map(" ".join, source.directions.items()))
             self.run._declare_order(what, order)
+        for source in (one for one in sources if one.bare_interval()):
+            what = f"the steps of '{source.field}', or their interval,"
+            self.run._declare_order(what, source.bare_interval())
         self.run._declare_ended()
         print(f"quorra feed: run {self.run.id} counts from epoch {self.run.finish()}.", flush=True)

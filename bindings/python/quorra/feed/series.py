@@ -17,24 +17,14 @@ from typing import Callable, Collection, Iterator
 from xml.etree import ElementTree
 
 from quorra.errors import BadInput
-from quorra.feed import selafin, vtk_files, xdmf
+from quorra.feed import deletion, selafin, vtk_files, xdmf
 from quorra.feed.array_files import HDF5_SUFFIXES, NETCDF_SUFFIXES, Hdf5, Netcdf, reader_by_content
 from quorra.feed.continued import lasts
 from quorra.feed.hdf5_sources import arrays_behind
 from quorra.feed.order import OrderUnknown, check_end_is_not_older, check_writing, in_order
 from quorra.feed.output import Output, Part
 from quorra.feed.ownership import Ownership
-from quorra.feed.sharing import birth_of, is_since
-
-
-def _status(path: Path) -> os.stat_result:
-    with path.open("rb") as file:  # which makes an NFS client ask its server
-        return os.fstat(file.fileno())
-
-
-def _stamp(path: Path) -> tuple[int, int]:
-    status = _status(path)
-    return status.st_size, status.st_mtime_ns
+from quorra.feed.sharing import birth_of, is_since, stamp_of, status_of
 
 
 def _parts_of(path: Path | None) -> list[Part]:
@@ -45,7 +35,7 @@ def _parts_of(path: Path | None) -> list[Part]:
 
 
 class _Writers:
-    """This user's processes on this machine that had files open for writing when this was made."""
+    """This user's processes on this machine that had files open when this was made."""
 
     def __init__(self) -> None:
         self._links: dict[str, list[str]] = {}  # in /proc, by the name of their file
@@ -58,22 +48,17 @@ class _Writers:
                     with contextlib.suppress(OSError):
                         self._links.setdefault(os.readlink(link), []).append(link)
 
-    def of(self, files: set[Path], deleted: bool = False) -> str:
-        """Says which of them still has one of these, if any has."""
-        for name in (os.path.realpath(file) + " (deleted)" * deleted for file in files):
+    def of(self, files: set[Path], or_readers: bool = False) -> str:
+        """Says which of them still writes one of these, if any does."""
+        for name in (os.path.realpath(file) for file in files):
             for link in self._links.get(name, ()):
                 with contextlib.suppress(OSError):
-                    if os.lstat(link).st_mode & stat.S_IWUSR and os.readlink(link) == name:
+                    counts = or_readers or os.lstat(link).st_mode & stat.S_IWUSR
+                    if counts and os.readlink(link) == name:
                         process = Path(link).parents[1]
                         program = (process / "comm").read_text(errors="replace").strip()
                         return f"process {process.name} ({program}) has {name} open for writing"
         return ""
-
-
-def _files_near(pattern: str) -> set[Path]:
-    """All below the work directory, or a folder in which it may match, without following links."""
-    folders = {Path(one).resolve() for one in (".", *glob.glob(os.path.dirname(pattern)))}
-    return {Path(at, name) for one in folders for at, _, names in os.walk(one) for name in names}
 
 
 def _written_again(file: Path) -> BadInput:
@@ -81,6 +66,13 @@ def _written_again(file: Path) -> BadInput:
         f"the solver wrote to {file} again after it had begun the next step, so what was sent may "
         "be wrong.\n  If it must, feed its files once it has ended: "
         "sh -c 'SOLVER && quorra feed --field ...'"
+    )
+
+
+def _from_before(file: Path) -> BadInput:
+    return BadInput(
+        f"{file} is from before the solver began.\n  If it is left from a trial, remove it. If it "
+        "is an input, let the solver's script copy it into place."
     )
 
 
@@ -130,8 +122,10 @@ class Series:
         self._done: dict[Path, int] = {}  # in order, with the times at which they were written
         self._stamps: dict[Path, tuple[int, int] | None] = {}  # None once deleted
         self._spent: set[Path] = set()  # to be deleted
+        self._may_be_inputs: set[Path] = set()
+        self.stubs = deletion.Stubs()
         self._sent_from: dict[Path, set[Path]] = {}  # each file read, and those with its values
-        self._there_before = _files_near(pattern) if delete and since else set()
+        self._there_before = deletion.files_near(pattern) if delete and since else set()
         self._last_parts: list[Part] = []
         self._growing: selafin.Progress | None = None
         self._text_endings: dict[bool | None, Path] = {}
@@ -161,8 +155,10 @@ class Series:
         """By default, all that have been read."""
         for file in self._stamps if files is None else files:
             with contextlib.suppress(FileNotFoundError):
-                if _stamp(file) != self._stamps[file]:
+                if stamp_of(file) != self._stamps[file]:
                     raise _written_again(file)
+        if files is None and (deleted := self.stubs.written_again()):
+            raise _written_again(deleted)
 
     def check_are_new(self, taken: list[Path]) -> None:
         """Of the files that one field's steps came from. The first may be an initial state."""
@@ -189,27 +185,35 @@ class Series:
     def spare(self, real_paths: Collection[Path]) -> None:
         self._spent = {file for file in self._spent if file.resolve() not in real_paths}
 
-    def delete_spent(self, others: Collection[Series] = ()) -> str:
-        """Deletes what has been sent, unless one of `others` has yet to read it.
+    def spare_unless_new(self) -> None:
+        """For files that hold just one step, as a bed's does, beside other output."""
+        self._may_be_inputs |= {one for one in self._spent if not self._ownership.is_new(one)}
+        self._spent -= self._may_be_inputs
 
-        If a process has opened some of that for writing, it deletes nothing yet, and says which.
-        """
+    def empty_spent(self, others: Collection[Series]) -> None:
+        """Frees the space of what has been sent, unless it is open, or one of `others` needs it."""
         needed: set[Path] = set()
         for path in (path for other in others if self._spent for path in other.unread()):
             with contextlib.suppress(ElementTree.ParseError):
                 needed.update(part.file.resolve() for part in _parts_of(path))
             needed.add(path.resolve())
         files = {file for file in self._spent if file.resolve() not in needed}
-        if writer := _Writers().of(files) if files else "":
-            return writer
-        self.check_unchanged(files & self._stamps.keys())
-        for file in files:
-            file.unlink(missing_ok=True)
+        users = functools.cache(_Writers)
+        for file in (one for one in files if not users().of({one}, or_readers=True)):
+            self.check_unchanged({file} & self._stamps.keys())
+            self.stubs.replace(file)
             self._stamps[file] = None
-        self._spent -= files
-        if files and _Writers().of(files, deleted=True):  # no stamp would show what it writes
-            raise _written_again(min(files))
-        return ""
+            self._spent.remove(file)
+
+    def delete_spent(self) -> str:
+        """Call once the run counts. Says why some of what was sent is left, if any is."""
+        if writer := _Writers().of(self._spent) if self._spent else "":
+            return writer
+        self.check_unchanged(self._spent & self._stamps.keys())
+        while self._spent:
+            self._spent.pop().unlink(missing_ok=True)
+        left = sorted(filter(Path.exists, self._may_be_inputs))
+        return f"{left[0]} may be one of the solver's inputs." if left else ""
 
     def _unread_in_order(self, ended: bool) -> list[Path]:
         # A listing may miss a file that is made meanwhile, but not one that was made before it.
@@ -236,7 +240,7 @@ class Series:
     def _is_older_than_solver(self, file: Path) -> bool:
         if not (self._since and file.exists()):
             return False
-        changed = _status(file).st_ctime  # which a solver that moves or copies files cannot keep
+        changed = status_of(file).st_ctime  # which a solver that moves or copies files cannot keep
         return not is_since(changed, self._since)
 
     def _take_if_whole(
@@ -262,7 +266,7 @@ class Series:
         own, later = outputs_among(parts), outputs_among(later_parts)
         left_over = sorted(filter(self._is_older_than_solver, own | later))
         if left_over and ended:
-            raise BadInput(f"{left_over[0]} is from before the solver began. Remove it.")
+            raise _from_before(left_over[0])
         # Each rank writes its own piece, and goes on at its own pace.
         all_went_on = not (left_over or own & later) and all(map(Path.exists, own | later))
         if not (ended or all_went_on):
@@ -279,13 +283,18 @@ class Series:
         for file in sent_from | behind:
             self._ownership.check_is_own(file)
         read = {path} | own | behind | {one.file for one in parts if one.array in self._arrays}
-        self._stamps |= {file: _stamp(file) for file in read if file not in self._stamps}
+        self._stamps |= {file: stamp_of(file) for file in read if file not in self._stamps}
         self._done[path] = path.stat().st_mtime_ns
         self._sent_from[path] = sent_from | behind
         self._last_parts = parts
         shown_again = {one.file for one in parts if shown[one] > 1} - sent_from
         spent = ({path} | own) - {one.file for one in later_parts} - shown_again
+        if self._delete and not self._since:
+            wanted = [one for one in parts if one.is_piece or one.array in self._arrays]
+            doubtful = (spent & sent_from) - {path} - deletion.companions(path, wanted, shown)
+            self._may_be_inputs |= {one for one in doubtful if not self._ownership.is_new(one)}
         if self._delete:
+            spent -= self._may_be_inputs
             self._spent |= {one for one in spent if self._is_ours(one, path, one in sent_from)}
         return True
 
@@ -325,7 +334,7 @@ class Series:
             old = set(filter(self._is_older_than_solver, own))
             for file in sorted(old):
                 if old != own or not (file in its_next or file in self._stamps or not self._done):
-                    raise BadInput(f"{file} is from before the solver began. Remove it.")
+                    raise _from_before(file)
         elif own & its_next or not its_next:
             return None
         elif any(not one.exists() or self._is_older_than_solver(one) for one in own | its_next):

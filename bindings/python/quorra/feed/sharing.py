@@ -49,6 +49,16 @@ def is_since(stamp: float, moment: float) -> bool:
     return stamp >= (int(moment) if stamp.is_integer() else moment)
 
 
+def status_of(path: Path) -> os.stat_result:
+    with path.open("rb") as file:  # which makes an NFS client ask its server
+        return os.fstat(file.fileno())
+
+
+def stamp_of(path: Path) -> tuple[int, int]:
+    status = status_of(path)
+    return status.st_size, status.st_mtime_ns
+
+
 def birth_of(path: Path) -> float | None:
     """Not every file system knows it."""
     status, libc = ctypes.create_string_buffer(256), ctypes.CDLL(None)

@@ -11,10 +11,11 @@ import numpy as np
 
 from quorra._arrays import holds
 from quorra.errors import BadInput
-from quorra.feed import continued, formula, quantities
-from quorra.feed.agreement import Times, are_ordered_unlike, is_renumbered
+from quorra.feed import continued, formula, meaning, quantities
+from quorra.feed.agreement import Times, are_apart, are_ordered_unlike, is_renumbered
+from quorra.feed.names import is_time
 from quorra.feed.order import check_none_is_missing
-from quorra.feed.output import Output, Step, Wanted
+from quorra.feed.output import Output, Step, Wanted, When
 
 _SYNTAX = re.compile(
     r"""(?P<field>[\w.]+) = (?P<files>[^:]+?)
@@ -35,6 +36,7 @@ class Source:
         time: that of the last, in the study's units, if it is sent by time.
         taken: the files from which it has given a step, in order.
         left_out: the files that have a step which it has not given.
+        terms: what the files say that the last step's values are.
     """
 
     def __init__(
@@ -63,6 +65,8 @@ class Source:
         self.directions: dict[str, str] = {}
         self.taken: list[Path] = []
         self.left_out: set[Path] = set()
+        self.steps_read = 0
+        self.terms: meaning.Terms = frozenset()
         self._norm = bool(parts["norm"])
         self.component = int(parts["component"]) if parts["component"] else None
         names = parts["norm"].split(",") if self._norm else [parts["array"] or self.field]
@@ -89,8 +93,9 @@ class Source:
     def steps_in(self, output: Output) -> Iterator[Any]:
         """The values of those to send now."""
         is_continued = continued.lasts(output.path)
-        for arrays in formula.side_by_side([*map(output.steps, self._wanted)]):
-            first = min(arrays, key=lambda one: one.when.is_beside)
+        for arrays in formula.side_by_side([*map(output.steps, self._wanted)], not self._norm):
+            self.steps_read += 1
+            first = min(arrays, key=lambda one: (one.when.time is None, one.when.is_beside))
             if is_continued and self._frames.is_repeat(first.when, arrays):
                 continue
             self._seen += 1
@@ -101,14 +106,7 @@ class Source:
             if self.only_last and self.taken:
                 self.left_out.add(self.taken.pop())
             self.taken.append(output.path)
-            self._times.add(first.when)
-            if self.by_time:
-                self.time = self._times.as_studys(first.when, self._any_times)
-            for name, step in zip(self.arrays, arrays):
-                self._check_meaning(name, output, step)
-            self.directions = first.directions
-            self._check_cells(output, first)
-            self._findings.setdefault("cells", self._verdict_on_cells(first))
+            self._check(output, first.when, arrays)
             if self.only_last:  # its file may be gone by the end
                 self._newest = [self._combined(arrays)]
             else:
@@ -120,11 +118,15 @@ class Source:
     def check_times(self) -> None:
         """Call once all its steps have been given."""
         if self.by_time:
-            self._findings["times"] = "sent as the files have them"
+            self._findings["times"] = "they begin with the study's, and are sent as they are"
         elif not self._any_times:
             self._findings["times"] = self._times.check(only_last=self.only_last)
             if len(self.taken) < self.steps and not self._times.are_compared():
                 check_none_is_missing([*dict.fromkeys(self.taken)])
+
+    def bare_interval(self) -> str:
+        """Between its steps, if their times have no units, and so only other runs can check it."""
+        return self._times.bare_interval
 
     def shortfall(self, sent: int) -> str:
         """How much of a whole run so many steps are, unless they are all of it."""
@@ -151,33 +153,58 @@ class Source:
         others = "other runs" if self._wanted[0].in_degrees is None else "the study's mesh"
         return f"placed by {step.placed_by}{ways}; compared with {others}"
 
-    def _check_meaning(self, name: str, output: Output, step: Step) -> None:
+    def _check(self, output: Output, when: When, arrays: tuple[Step, ...]) -> None:
+        """Every array of every step that is sent passes through here, whatever the options."""
+        self._times.add(when, [one.when for one in arrays])
+        if self.by_time:
+            self.time = self._times.as_studys(when, self._any_times)
+
+        inputs = [self._meaning_of(name, output, one) for name, one in zip(self.arrays, arrays)]
+        self.terms = (
+            meaning.through(self._formula, inputs) if self._formula else meaning.sum_of(inputs)
+        )
+        meaning.check(self.terms, self.field, self._units)
+        own = " and ".join(dict.fromkeys(one.units for one in arrays if one.units))
+        own = f"in {own}" if own else "the file gives no units"
+        self._findings["values"] = f"{own}; the field's are {self._units or 'not given'}"
+
+        placed = max(arrays, key=lambda one: (one.is_turned, bool(one.placed_by)))
+        if len(arrays) > 1 and self.taken[-2:-1] != [output.path]:
+            self._check_places_agree(output, placed, arrays)
+        self.directions = placed.directions
+        self._check_cells(output, placed)
+        self._findings.setdefault("cells", self._verdict_on_cells(placed))
+
+    def _check_places_agree(self, output: Output, placed: Step, arrays: tuple[Step, ...]) -> None:
+        its_name = next(name for name, one in zip(self.arrays, arrays) if one is placed)
+        for name, one in zip(self.arrays, arrays):
+            if placed.is_turned and not (one.placed_by or one.is_turned):
+                raise BadInput(
+                    f"'{its_name}' in {output.path} must be turned to fit the study, and nothing "
+                    f"says whether '{name}' must.\n  Give both the same coordinates."
+                )
+            if not self._wanted[0].any_mesh and are_apart(placed.centres(), one.centres()):
+                raise BadInput(
+                    f"'{its_name}' and '{name}' in {output.path} are not at the same places.\n  "
+                    "To combine them cell by cell all the same, add --any-mesh."
+                )
+
+    def _meaning_of(self, name: str, output: Output, step: Step) -> meaning.Terms:
         what = f"'{name}' in {output.path}"
         if (first := self._rows.setdefault(name, step.row)) != step.row:
             raise BadInput(
                 f"the rows of {what} are not steps: one is {first}, and another {step.row}.\n"
                 "  Choose one: @0:1 sends the first."
             )
-        if step.row and quantities.is_time(step.units) and not quantities.is_time(self._units):
+        holds_times = quantities.is_time(step.units) or is_time(step.row)
+        if step.row and holds_times and not quantities.is_time(self._units):
             raise BadInput(
                 f"the row '{step.row}' of {what} holds times, and '{self.field}' does not.\n  @0:1 "
                 f'sends the first row. To map the times, give the field units = "{step.units}".'
             )
-        if step.is_classes and "class" not in self._units.lower():
-            if quantities.is_known(step.units) or quantities.is_known(self._units):
-                raise BadInput(
-                    f"{what} holds the numbers of classes, by its flags, and they would be "
-                    f"mapped as {self._units or step.units}.\n  Send an array of the values "
-                    'themselves. To map the numbers, give the field units = "class".'
-                )
-        keeps_units = not self._formula or self._formula["keeps_units"]
-        if keeps_units and quantities.are_unlike(step.units, self._units):
-            raise BadInput(
-                f"{what} is in {step.units}, and the maps would show it as {self._units}.\n  Give "
-                f"'{self.field}' units = \"{step.units}\", or let the solver write {self._units}."
-            )
-        own = f"in {step.units}" if step.units else "the file gives no units"
-        self._findings["values"] = f"{own}; the field's are {self._units or 'not given'}"
+        return meaning.terms_of(
+            what, step._replace(hints=quantities.in_brackets(name) or step.hints)
+        )
 
     def _check_cells(self, output: Output, step: Step) -> None:
         if self._wanted[0].any_mesh or step.centres is self._checked:

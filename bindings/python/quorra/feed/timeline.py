@@ -8,6 +8,7 @@ from typing import Any, Iterator
 import numpy as np
 
 from quorra.feed import clock, names
+from quorra.feed.agreement import in_units_of
 from quorra.feed.decoding import Surroundings, Variable
 from quorra.feed.grid import Dimension
 from quorra.feed.output import When
@@ -36,7 +37,32 @@ def times_of(around: Surroundings, axis: Dimension) -> list[When]:
         is_known = clock.seconds_in(clock.split_units(times[0].units)[0])
         return 0 if is_known else 1 if times[0].doubt else 2
 
-    return min(readings, key=rank)
+    best = min(readings, key=rank)
+    finer = (_refined(best, other) for other in readings if other is not best)
+    return _from_start(next(filter(None, finer), best), around)
+
+
+def _refined(rough: list[When], others: list[When]) -> list[When]:
+    """`others`, in the units of `rough`, if they are the same times with much less round-off."""
+    size, its_size = (clock.seconds_in(clock.split_units(it[0].units)[0]) for it in (rough, others))
+    if not (size and its_size):
+        return []
+    # Whole numbers and dates are rounded to their unit.
+    if rough[-1].round_off * size <= 10 * (others[-1].round_off or 1) * its_size:
+        return []
+    finer = [in_units_of(other, one) for one, other in zip(rough, others)]
+    times, its_times = (np.array([one.time for one in it], float) for it in (rough, finer))
+    return finer if (abs(times - its_times) <= rough[-1].round_off).all() else []
+
+
+def _from_start(times: list[When], around: Surroundings) -> list[When]:
+    """Times that begin before the start that their file states must count from it."""
+    stated = (np.ravel(it) for name, it in around.attributes.items() if names.is_start(name))
+    start = next((float(it[0]) for it in stated if it.size == 1 and it.dtype.kind in "iuf"), 0)
+    is_dated = clock.split_units(times[0].units)[1] or not 0 < start < _A_RECENT_DATE
+    if is_dated or times[0].time is None or times[0].time >= 0.999 * start:
+        return times
+    return [one._replace(time=(one.time or 0) + start, start=start) for one in times]
 
 
 def _may_be_a_label(times: list[When]) -> bool:

@@ -6,6 +6,7 @@ import ast
 import contextlib
 import functools
 import re
+from collections import ChainMap
 from pathlib import Path
 from typing import Any, Callable, Iterator
 from xml.etree import ElementTree
@@ -14,9 +15,10 @@ from xml.etree.ElementTree import Element
 import numpy as np
 
 from quorra.errors import BadInput
-from quorra.feed.decoding import Variable
+from quorra.feed.decoding import Variable, group_attributes_of_hdf5
 from quorra.feed.meshes import Block, Mesh, Sought, mesh_of
 from quorra.feed.output import Output, Part, Step, Wanted, When, from_here
+from quorra.feed.quantities import are_unlike, units_of
 from quorra.feed.vtk_xml import with_plain_numbers
 
 SUFFIXES = (".xmf", ".xdmf")
@@ -112,8 +114,9 @@ class Xdmf(Output):
             centres = functools.partial(_rows_of, self._cached_centres, mesh, place == "Cell", rows)
             when = When(next(iter(self._listed_times(grid) or listed[step:]), None))
             corners = functools.partial(self._cached_corners, mesh)
-            values, units = values if wanted.vector else values.ravel(), self._units(arrays[0][1])
-            yield Step(values, centres, when, corners, units=units)
+            units, hints = self._units(dict(arrays)[place])
+            values = values if wanted.vector else values.ravel()
+            yield Step(values, centres, when, corners, units=units, hints=hints)
 
     def _included_by(self, grid: Element) -> Iterator[Element]:
         """The grid whose mesh it shares."""
@@ -122,14 +125,20 @@ class Xdmf(Output):
                 with contextlib.suppress(SyntaxError):  # ElementTree has only part of XPath
                     yield from self._root.findall("." + "/" * ("(//" in pointer[0]) + pointer[1])
 
-    def _units(self, array: Element) -> str:
-        """Those of its dataset, if it is just that."""
-        if (item := self._followed(array.findall("DataItem")[0])).get("Format") != "HDF" or len(
-            item
-        ):
-            return ""
-        with self._dataset(item) as dataset:
-            return dataset.units()
+    def _units(self, array: Element) -> tuple[str, tuple[str, ...]]:
+        """Its own, or else those of its datasets, unless a Function may have changed them."""
+        labels = {it.get("Name", ""): it.get("Value", it.text) for it in array.iter("Information")}
+        found = [units_of(Variable("", None, labels | array.attrib), Variable("", None, {}))]
+        items = [it for one in array.iter("DataItem") for it in self._followed(one).iter()]
+        if not any(re.search("(?i)[*/]|sqrt", one.get("Function", "")) for one in items):
+            for item in (one for one in items if one.get("Format") == "HDF" and not len(one)):
+                with self._dataset(item) as dataset:
+                    groups = ChainMap(*group_attributes_of_hdf5(dataset.stored.file, dataset))
+                    found.append(units_of(dataset, Variable("", None, dict(groups))))
+        stated = tuple(dict.fromkeys(units for units, _ in found if units))
+        if any(are_unlike(stated[0], other) for other in stated):
+            raise self._unread(f"its {array.get('Name')} is in {' and in '.join(stated)}")
+        return "".join(stated[:1]), tuple(one for _, hints in found for one in hints)
 
     @contextlib.contextmanager
     def _dataset(self, item: Element) -> Iterator[Variable]:

@@ -1,0 +1,180 @@
+"""Follows the units that files state through all arithmetic, to each field that shows the values.
+
+A result is a set of terms: whatever was added or chosen to make it. Each term that measures what
+the field does must be in the field's units. See journal/feed-checks.md.
+"""
+
+from __future__ import annotations
+
+import itertools
+import math
+from typing import Any, Iterable, NamedTuple
+
+import numpy as np
+
+from quorra.errors import BadInput
+from quorra.feed import quantities
+from quorra.feed.output import Step
+
+# In the order of Formula::Operation, in src/study/formula.h, with their numbers of operands.
+_OPERATIONS = [
+    (word[:-2], int(word[-1]))
+    for word in """number:0 input:0 +:2 -:2 *:2 /:2 ^:2 negate:1 <:2 <=:2 >:2 >=:2 ==:2 !=:2 and:2
+    or:2 not:1 abs:1 sqrt:1 exp:1 log:1 log10:1 sin:1 cos:1 atan2:2 floor:1 hypot:2 min:2 max:2
+    where:3""".split()
+]
+_SUMS = {"+", "-", "negate", "abs", "floor", "hypot", "min", "max", "where"}
+_COMPARISONS = {"<", "<=", ">", ">=", "==", "!=", "atan2"}
+_ROUGH_FACTOR = 0.02  # as 0.3 is, for a foot
+_MOST_CASES = 256
+
+
+class Term(NamedTuple):
+    """By default, one of which nothing is known."""
+
+    sizes: frozenset[float] = frozenset([1.0])  # that its unit may have, since a factor may convert
+    powers: tuple[float, ...] = (0, 0, 0, 0)
+    is_open: bool = True  # a factor without units, such as 9.81, may have changed its powers
+    told: tuple[str, ...] = ()  # what the files say of its arrays
+    units: str = ""  # if it is one array, as it is
+    classes: str = ""  # the array whose class numbers it is
+    is_unread: bool = False  # its file states units that are not known
+    number: float | None = None
+
+
+Terms = frozenset[Term]
+_UNKNOWN = frozenset([Term()])
+
+
+def terms_of(what: str, step: Step) -> Terms:
+    """Of the array that is called `what` in messages."""
+    told = (f"{what} is in {step.units}",) * bool(step.units)
+    own = Term(told=told, units=step.units, classes=what * step.is_classes)
+    if known := quantities.measure(step.units):
+        return frozenset([own._replace(sizes=frozenset(known[:1]), powers=known[1], is_open=False)])
+    own = own._replace(is_unread=bool(step.units))
+    hinted: dict[Any, Term] = {}
+    for hint in () if step.units else step.hints:
+        if known := quantities.measure(hint):
+            first = Term(
+                frozenset(), known[1], told=(f"{what} is in {hint}, by its file's labels",)
+            )
+            term = hinted.get(known[1], first)
+            hinted[known[1]] = term._replace(sizes=term.sizes | {known[0]})
+    return frozenset([own, *hinted.values()])
+
+
+def _differ_in_size(one: Term, other: Term) -> bool:
+    pairs = itertools.product(one.sizes, other.sizes)
+    is_one_kind = one.powers == other.powers and any(one.powers)
+    return is_one_kind and not any(math.isclose(*two, rel_tol=_ROUGH_FACTOR) for two in pairs)
+
+
+def sum_of(parts: Iterable[Terms]) -> Terms:
+    """Raises BadInput if they measure one thing in two units."""
+    parts = list(parts)
+    for these, those in itertools.combinations(parts, 2):
+        for one, other in itertools.product(these, those):
+            if _differ_in_size(one, other):
+                raise BadInput(
+                    f"{', and '.join(dict.fromkeys(one.told + other.told))}, so they cannot be "
+                    "combined.\n  Convert one in the expression, as with * 0.3048."
+                )
+    terms = frozenset().union(*parts)
+    return frozenset(one for one in terms if one.number is None) or _UNKNOWN
+
+
+def _power(term: Term, exponent: float | None) -> Term:
+    if exponent is None:
+        return Term()
+    sizes = frozenset(float(np.power(size, exponent)) for size in term.sizes)
+    powers = tuple(round(power * exponent, 6) for power in term.powers)
+    number = None if term.number is None else float(np.power(term.number, exponent))
+    return Term(sizes, powers, term.is_open, term.told, is_unread=term.is_unread, number=number)
+
+
+def _product(one: Term, other: Term) -> Term:
+    sizes = frozenset(float(f"{a * b:.9g}") for a in one.sizes for b in other.sizes)
+    if len(sizes) > _MOST_CASES or one.powers[-1] or other.powers[-1]:
+        return Term()
+    numbers = [it.number for it in (one, other) if it.number is not None]
+    return Term(
+        sizes,
+        tuple(round(a + b, 5) for a, b in zip(one.powers, other.powers)),
+        one.is_open or other.is_open,
+        tuple(sorted({*one.told, *other.told})),
+        classes=(one.classes or other.classes) * len(numbers),
+        # Only the user knows what a factor, or another quantity, makes of such units.
+        is_unread=(one.is_unread or other.is_unread) and not (numbers or (one.told and other.told)),
+        number=math.prod(numbers) if len(numbers) == 2 else None,
+    )
+
+
+def _number(value: float) -> Terms:
+    return frozenset([Term(frozenset([1.0, 1 / abs(value or 1)]), number=value)])
+
+
+def _result(operation: str, operands: list[Terms]) -> Terms:
+    numbers = [next(iter(one)).number for one in operands]
+    if operation == "negate" and numbers[0] is not None:
+        return _number(-numbers[0])
+    if operation in ("+", "-") and any(numbers):  # which may turn kelvins into degrees
+        operands = [frozenset(Term() if it.powers[-1] else it for it in one) for one in operands]
+    if operation in _SUMS:
+        return sum_of(operands[-2:])
+    if operation in ("^", "sqrt"):
+        return frozenset(_power(one, [*numbers, 0.5][1]) for one in operands[0])
+    if operation in ("*", "/") and math.prod(map(len, operands)) <= _MOST_CASES:
+        others = [_power(one, -1.0) if operation == "/" else one for one in operands[1]]
+        return frozenset(_product(one, other) for one in operands[0] for other in others)
+    if operation in _COMPARISONS:
+        sum_of(operands)
+    return _UNKNOWN
+
+
+def through(formula: dict[str, Any], inputs: list[Terms]) -> Terms:
+    """`formula` is as src/cli/feed.cpp describes it."""
+    stack: list[Terms] = []
+    for code, operand in formula["program"]:
+        operation, count = _OPERATIONS[code]
+        if count == 0:
+            stack.append(inputs[int(operand)] if operation == "input" else _number(operand))
+        else:
+            with np.errstate(all="ignore"):
+                stack[-count:] = [_result(operation, stack[-count:])]
+    return stack[0]
+
+
+def check(terms: Terms, field: str, units: str) -> None:
+    """Raises BadInput unless the field may show them as being in `units`."""
+    known = quantities.measure(units)
+    for one in sorted(terms, key=lambda it: it.told):
+        if one.classes and "class" not in units.lower() and (known or any(one.powers)):
+            raise BadInput(
+                f"{one.classes} holds the numbers of classes, by its flags, and they would be "
+                f"mapped as {units or one.units}.\n  Send an array of the values "
+                'themselves. To map the numbers, give the field units = "class".'
+            )
+        if not known:
+            continue
+        # A hazard such as max(h, h * v) has terms of several kinds.
+        is_other_kind = all(
+            not it.is_open and quantities.are_other_kinds(it.powers, known[1])
+            for it in (terms if any(it.told and not it.units for it in terms) else [one])
+        )
+        is_other_size = _differ_in_size(one, Term(frozenset(known[:1]), known[1]))
+        if is_other_kind or is_other_size or one.is_unread:
+            raise BadInput(
+                f"{', and '.join(one.told)}, and the maps would show it as {units}.\n  Give "
+                + (f"'{field}' units = \"{one.units}\"" if one.units else f"'{field}' those units")
+                + f", or let the solver write {units}, or multiply by the factor that converts "
+                "them, as in =h * 0.3048."
+            )
+
+
+def check_made_fields(made: list[list[Any]], sent: dict[str, Terms]) -> None:
+    """`made` has the name, units and formula of each field that is made from others, in order."""
+    found = dict(sent)
+    for field, units, formula in made:
+        found[field] = through(formula, [found.get(name, _UNKNOWN) for name in formula["names"]])
+        check(found[field], field, units)
