@@ -34,7 +34,14 @@ A tester who had not written it found that results gathered in `{home}/results` 
 would also have stopped a launcher that restarted. What the study file names as `{home}/...` is now left out, unless it has a parameter. Then it is refused, since the solver would read the unfilled original.
 `quorra up --no-wait` let a changed command into a study of 0.4.0, by storing the file unchecked. It now waits if the command has changed.
 
+## Scripts, programs and other inputs
+
+At first these had no digest, because mending a solver and resuming is ordinary. But that [mixed two models in silence](bugs/edited-script-mixes-two-models.md). `ModelFiles` now plans an attempt's tree for each scenario, and digests the files that are used. The launcher does so again after it has copied each attempt's files, so no edit slips in between.
+
+To digest all that an attempt is given would stop a study whenever its user edits `plot.py`. So code that is only nearby, documents and logs count only if a file that counts mentions or imports them. A file of over 1 GiB is known by 1,024 blocks of 1 MiB. `quorra up` launches nothing, and does not compare these.
+A record that lacks them gains them at the next launch, and the statement says after how many runs.
+
 ## Limits
 
-The solver's own program, `links`, and scripts that are no templates have no digest: mending a solver and resuming is ordinary, and is what the guide says to do.
+There is no digest of shared data, of programs under `/usr` or in an environment, of a module whose name is put together, or of a place that is copied only because a run tried it. Nor is there one of `rain/{run}.csv`, since an extension adds such files.
 A study that 0.4.0 stored has its command in its definition, so a change of that is refused. Its templates are taken as they are at the first start, and the record says how many runs came before.

@@ -8,14 +8,14 @@
 ## The list
 
 The original folder has `.quorra-results`, with a log for each launcher, since NFS cannot append for several. A line has four checksums (of a key of the study, and of its name, its file's path and its command), then the
-result's size, time in nanoseconds and path, and a zero byte. Lines are synced before anything moves, and readers list a folder before they read its logs. So a kill leaves at worst a line without its file, or an old result under a hidden name.
+result's size, time in nanoseconds, for a file a colon and its digest plus one, its path, and a zero byte. Lines are synced before anything moves, and readers list a folder before they read its logs. So a kill leaves at worst a line without its file, or an old result under a hidden name.
 
 | Question | Answer | What was rejected |
 |---|---|---|
 | Where? | In the nearest folder that was an input. Readers look in all the folders above a path. | One in every new folder: OpenFOAM would pay a sync for each time. Extended attributes: NFSv3 has none. |
 | Who is not given a result? | Its study, whatever has become of it; and while it is unchanged, any with the same name, file or command. The report says so. | Everyone: a study could not read a spin-up's results. |
 | Which study is "this"? | A key from its secret. | Its directory: users delete that and begin again. |
-| What does a new file replace? | Another study's unchanged result. That is first renamed and judged again, since two runs may be after one name. | |
+| What does a new file replace? | Another study's unchanged result, which is kept in `.quorra-results/replaced-MARK`. That is first renamed and judged again, since two runs may be after one name. | |
 
 ## Files that no list has
 
@@ -50,4 +50,4 @@ Twenty runs that left 100,000 results took 9 s, and 32 s when repeated, which re
 
 A folder's entries were at first counted before its results were dropped. So 6,000 results made it crowded, it was linked, and runs appended to them. The test that kills a launcher among its moves found that.
 
-`cp -r` gives results new times, which makes inputs of them. Templates and shared folders are given whole, results and all.
+Results were at first known by their times, so `cp -r` [made inputs of them](bugs/earlier-results-become-inputs.md). Shared folders are given whole, results and all.

@@ -7,21 +7,30 @@ parser of shell lines, which knew `sed -i`, `cp -r`, `rsync`, `pushd` and `shift
 and time of reading. Each had exemptions for sound scripts, and both still failed in both directions. Nine of twelve runs that appended to an input counted with
 another's parameter, because a shared log grows in the same way. A run that only opened a shared HDF5 file `r+` was refused. No check can tell these apart.
 
-## The design
+## One tree
 
-Whatever the command or `links` names is copied, so nothing needs to know what a script does with it.
+**An attempt gets what its command would get by hand in a private copy of the project, or the study is refused.**
+
+The first design, below, guessed from a script's text what to copy, and split the study file's folder in two. A model-run test made 200 awkward projects that follow the guide, and 52 gave a wrong map. With a prototype of this design none did, and 5 were refused.
+`tests/system/test_as_by_hand.py` is that test. It also makes the edit that a refusal asks for, and requires the right map after it.
 
 | Question | Answer | Why |
 |---|---|---|
-| Where does a named folder go? | Under its name, as a real folder. | As a link to a private copy, `cp -r case a; cp -r case b` would give one folder twice. |
-| And a script, or a file that is a whole argument? | To `launcher/scripts/RUN-ATTEMPT/ITS/FULL/PATH`, with its neighbours. | It may import them, go to its folder, or be one part of a shapefile. In the work directory itself, a trial's outputs among them would pass for the run's. |
-| How many neighbours? | The files, and subfolders of up to 2,000 entries in all. Hidden and crowded folders are linked, as are three levels above. | The study file may lie in a repository or a home folder, and each attempt pays. |
-| `cd case; cat ../common/x` | `common` comes too, if the command, a script or a text in `case` has `../common`. | Through the old link, `..` was the user's folder. This is a guess, but a wrong one only leaves a file missing. |
-| Compiled programs | Run from where they are. | `$ORIGIN` must find their libraries. |
-| Results | A counted run's new files are renamed into the original folder, over nothing but an earlier study's result. | What it changed, or whose name is taken, stays in its work directory, even with `remove_work_dirs`. |
-| Do later runs get those results? | Never. Each path is [listed](result-lists.md) before it is moved to. | A list taken at the launcher's start is not enough: after a restart, `>> case/params` or OpenFOAM's latest time would be another run's. |
-| A launcher that is killed | The next does the collection again, from `launcher/mirrors/RUN-ATTEMPT`. | Each step can be repeated, and none follows a link. |
-| `touch STOP` beside a script | Empty files in the study file's folder are passed on to running attempts. | It worked when scripts ran in place, and the tests' own solvers wait so. |
+| Where are an attempt's files? | In `launcher/trees/RUN-ATTEMPT`, which has the shape of the machine's own tree. The work directory is the study file's folder there. Links stay links. | Two spellings of a path lead to one file, as they do by hand. |
+| What is copied? | What the study file names, what lies beside that in other folders than its own, and nearby code. | `TreePlan` gives each name one fate. Only results, batch logs and Quorra's own entries are left out. |
+| And every other name, up to the root? | It is a [dead end](#dead-ends). Outside the study file's folder, its use earns a copy. Inside, it stops the study. | To copy all of those gave 137 wrong maps of 200 where a trial had left its output. |
+| What is still guessed? | All is in `hints.cpp`. | A hint adds a copy, adds to the model, spares a file or refuses an attempt. |
+| Files that a run writes at the top | They stay in the work directory, unless `links` has `.`. `remove_work_dirs` spares them if a script works out its own folder, or is given a file that lies there. Otherwise the report says that they were deleted. | A result beside the script and a scratch file are now in one folder. To spare all would fill the disk of whoever asked for removal, and to refuse would stop sound studies. |
+| An absolute path in the command | A folder of the user's with up to 2,000 entries, or a script in the study file's folder, is copied. Other files that were there are watched, and a write refuses the attempts in flight. | An empty or missing one is where the runs put their output. That is judged once for each study. |
+| `du`, or a backup | The tree's top has a folder and a link that only an outsider uses. If it may have hidden a use, the attempt is repeated, with tripwires, and nothing is learnt. | The prototype turned its check off, and a run counted without its input. |
+| Does a killed launcher lose results? | The next does the collection again, from `launcher/mirrors/RUN-ATTEMPT`. | Each step can be repeated, and none follows a link. |
+| `touch STOP` beside a script | Empty files in the study file's folder are passed on to running attempts. | It works by hand. |
+
+The cost is one edit for a study whose script reads its neighbours, or lists its folder with `ls -l`. The launcher also grew, since the model and pasted paths are new work.
+
+Two things failed in the prototype. Relative paths for file arguments broke scripts that change folder. Absolute links that were made relative broke under `cp -r`.
+
+The sections from "What it costs" to "What a script names is its own" are about the first design. It copied named folders into the work directory, and scripts with their neighbours into a second place, the mirror.
 
 ## Large files
 
@@ -40,7 +49,7 @@ An attempt copies 64 MiB of what is named, and 8 MiB of neighbours, besides all 
 The link to a stand-in is a hard one, because `Path.resolve()` would follow a symbolic one away from the file's neighbours. That rules out `ctime`, which each new link changes. So a write
 is known by size and `mtime`: in `finish`, which is what keeps the run from counting, and about four times a second by the launcher, which makes the finding permanent.
 
-Stand-ins take at most 16 GiB, 1 GiB if only for neighbours, and a quarter of the free space each. Any further file is linked to its original, as is a compiled program that a shell line or `links` names. A change
+Stand-ins take at most 16 GiB, 1 GiB if only for neighbours, and a quarter of the free space each. Any further file is linked to its original. A change
 to one of those refuses the attempts that had it, and stops the launching.
 
 ## What it costs
@@ -147,7 +156,7 @@ We looked for one rule by which an unnamed input is either true or fails the att
 | **Our own `find`, first on the job's `PATH`** | Chosen. It follows each argument once, and becomes the real `find`. It works at any depth, and refuses nothing. A script that has the word gets a watcher. |
 | **What cannot be watched counts as tried** | Chosen. The watcher of a job of several nodes applies it before the command starts, and any rank without tripwires at `finish`. Beyond 2,000 entries the job is refused. |
 
-The last covers the places that the script has a way to: those beside it if it works out its own folder, and those above if it also spells a way up. To cover all would refuse every script of several nodes on NFS, since `/home` is above most.
+The last covers the places that the script has a way to: those in the study file's folder that a text mentions, those beside it if it works out its own folder, and those one level above if it also spells a way up. To cover all would refuse every script of several nodes on NFS, since `/home` is above most.
 It was tried with two nodes of a real Slurm, packed, and under `mpirun`, all on one machine with a `noatime` mount. Neither mend made the launcher smaller.
 
 A tester who had not written it found that our `find` lost exported functions, which Debian's `sh` drops. So `-exec bash -c` failed, while `find` ended with 0. It now runs under `bash -p`, which loses only the options in an exported `SHELLOPTS`.
@@ -160,5 +169,5 @@ What still goes unseen:
 
 ## What stays shared
 
-Absolute paths and `{home}/`; and what a compiled program finds beside itself. The launcher sees none of those paths. A run that writes a large file, and puts back both its contents and
+`{home}/`, installed programs, absolute paths in scripts and variables, and new files below a pasted path that is not copied. The launcher sees none of those. A run that writes a large file, and puts back both its contents and
 its time between two of the launcher's looks, is not noticed.

@@ -100,7 +100,7 @@ class Shift {
                term_ ? std::optional(term_().value_or(0)) : std::nullopt),
         doorbell_(site.host, site.listen.empty() ? site.host : site.listen, peers_.own().notify),
         launcher_(make_config(study, site.allocation), *servers_, *scheduler_, work_dirs_) {
-    hold_to_one_model(work_dirs_.templates(), directory, stop);
+    hold_to_one_model(work_dirs_.model_files(), directory, stop);
   }
 
   // Returns nothing, and ends every job, if it is stopped or `goes_on` says no. That is asked

@@ -2,19 +2,21 @@
 
 #include <map>
 
-#include "launcher/mirror.h"
 #include "launcher/scheduler.h"
 #include "platform/os/descriptor.h"
 #include "study/directory/shared_inputs.h"
 
 namespace quorra::launcher {
 
+// Set for a job whose solver may have a /dev/shm of its own.
+constexpr char kContainerVariable[] = "QUORRA_JOB_CONTAINER";
+
 // Where one attempt's tripwires are to be, on each of its machines. Nobody can foresee the name.
 std::filesystem::path new_place_for_tripwires();
 
 // `find` does not follow a link that it starts at, so it would pass over a dead end unseen. This
 // gives a watched job a `find` that does so first.
-void add_find(Mirror& mirror, JobSpec& spec, bool is_guarded);
+void add_find(const std::filesystem::path& top, JobSpec& spec, bool is_guarded);
 
 // For the watcher, before the command starts. Throws std::runtime_error if that must not.
 void prepare_for_dead_ends(const std::filesystem::path& work_dir, uint32_t claim);

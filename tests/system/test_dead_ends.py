@@ -92,6 +92,9 @@ def test_find_misses_no_input_there(make_cluster: MakeCluster) -> None:
     cluster = study_of(make_cluster, FINDS)
     (cluster.home / ".rain").mkdir()
     (cluster.home / ".rain/1.dat").write_text("1")
+    run_without_times_of_access(cluster, check=False)
+    assert 'links = [".rain"]' in (cluster.dir / "logs/launcher.log").read_text()
+    cluster.revise({"runs": {"links": [".rain"]}})
     run_without_times_of_access(cluster)
     assert_each_run_sent_its_number(cluster)
 
@@ -135,7 +138,7 @@ def test_find_that_starts_at_a_dead_end_misses_no_input(
     (cluster.home / "../rain/1.dat").write_text("1")
     cluster.run()
     assert_each_run_sent_its_number(cluster)
-    assert not list(cluster.dir.glob("launcher/scripts/*-2"))
+    assert not list(cluster.dir.glob("launcher/trees/*-2/**/rain"))
 
 
 EXPORTS_A_FUNCTION = """
@@ -213,9 +216,10 @@ send(sum(int(file.read_text()) for file in pathlib.Path().rglob("*.out")))
 def test_a_search_of_the_work_directory_finds_no_trials_output(make_cluster: MakeCluster) -> None:
     cluster = study_of(make_cluster, SEARCHES_FOR_ITS_OUTPUT)
     (cluster.home / "trial.out").write_text("9")
+    assert "trial.out" in (refused := cluster.run(check=False)).stdout + refused.stderr
+    (cluster.home / "trial.out").unlink()
     cluster.run()
     assert_each_run_sent_its_number(cluster)
-    assert [path.name for path in cluster.dir.glob("runs/0/*")] == ["1"]
 
 
 LISTS_THE_ATTEMPTS = """
@@ -228,10 +232,10 @@ send(run)
 def test_runs_has_only_work_directories_and_the_report_finds_what_stays(
     make_cluster: MakeCluster,
 ) -> None:
-    cluster = study_of(make_cluster, LISTS_THE_ATTEMPTS, remove_work_dirs=True)
+    cluster = study_of(make_cluster, LISTS_THE_ATTEMPTS, remove_work_dirs=True, links=["notes"])
     (cluster.home / "notes").write_text("old")
     report = cluster.run().stdout
-    (kept,) = cluster.dir.glob("launcher/scripts/0-1/**/notes")
+    (kept,) = cluster.dir.glob("runs/0/1/notes")
     assert kept.read_text() == "changed" and str(kept) in report
 
 

@@ -115,9 +115,12 @@ def test_a_copy_of_an_input_is_no_output(
     job: Any, tmp_path: Path, age: float, brought_by: str
 ) -> None:
     original = made(tmp_path / ("out.h5" if brought_by == "name" else "far/case/trial.h5"), age)
-    if brought_by == "a script":
-        made(f"../.mirror-{Path.cwd().name}/{original}")
-    elif brought_by != "name":
+    if brought_by in ("name", "a script"):
+        work_dir = Path.cwd()
+        likeness = f"{original.stat().st_size} {int(original.stat().st_mtime)}"
+        made(tmp_path / "trees/1-1/.quorra-inputs").write_text(likeness)
+        work_dir.symlink_to(work_dir.rename(tmp_path / "trees/1-1/home"))
+    else:
         job["launch"][brought_by] = ["mv far/case own" if brought_by == "command" else "far/case"]
     assert not is_sent(Afterwards(job, {}), Path(shutil.copy2(original, "out.h5")))
     assert is_sent(Afterwards(job, {}), made("out.h5"))

@@ -188,7 +188,6 @@ with quorra.attach([0]) as run:
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attempts get the table as it is")
 def test_a_launched_solver_that_opens_the_table_finds_no_rates_in_it(
     make_cluster: MakeCluster,
 ) -> None:
@@ -199,8 +198,8 @@ def test_a_launched_solver_that_opens_the_table_finds_no_rates_in_it(
     cluster = make_cluster({**table, **kept, **ONE_RANK, "runs": runs})
     (cluster.home / "solver.py").write_text(SENDS_ITS_RATE)
     (events := cluster.home / "events.csv").write_text(csv({"inflow": [1, 2], "rate": [0.5, 0.1]}))
-    assert cluster.run(check=False).returncode != 0
-    assert "NaN" in (cluster.dir / "report.txt").read_text()
+    failed = cluster.run(check=False)
+    assert failed.returncode != 0 and "NaN" in failed.stderr
     (cluster.home / "solver.py").write_text(SENDS_ITS_RATE.replace("[:, 1]", "[:, 0]"))
     cluster.run("--retry-failed")
     events.write_text(csv({"inflow": [1, 2], "rate": [0.7, 0.2]}))

@@ -67,7 +67,7 @@ def test_runs_that_never_succeed_are_listed_with_their_reasons_and_can_be_retrie
     cluster.quorra("retry", 1)
     assert [run["state"] for run in runs_of(cluster)[1:3]] == ["waiting", "failed"]
     script_solver(cluster)
-    cluster.run("--retry-failed")
+    cluster.run("--retry-failed", "--same-model")
     assert manifest_of(cluster) == [0, 1, 2, 3]
 
 

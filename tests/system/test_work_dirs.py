@@ -127,14 +127,14 @@ def test_runs_that_write_an_input_that_only_their_settings_name_each_read_their_
     make_cluster: MakeCluster, path: str
 ) -> None:
     """No text has the true name of those in capitals, so only a run can show that it needs them."""
-    cluster = study_of(make_cluster, BY_ITS_SETTINGS)
+    cluster = study_of(make_cluster, BY_ITS_SETTINGS, links=["settings", ".hidden"])
     (cluster.home / ".hidden").mkdir()
     (cluster.home / "settings").write_text(path)
     (cluster.home / path.lower()).write_text("9")
     cluster.run()
     assert_each_run_sent_its_number(cluster)
     assert (cluster.home / path.lower()).read_text() == "9"
-    assert (cluster.dir / "runs/0/2").exists() == path.isupper()
+    assert (cluster.dir / "runs/0/2").exists() == (path == "../DECK")
 
 
 BESIDE_ITS_MEMBER = """
@@ -186,7 +186,11 @@ def test_runs_may_open_a_large_file_for_writing(make_cluster: MakeCluster, chang
     cluster.run()
     assert_each_run_sent_its_number(cluster)
     assert terrain.stat().st_mtime_ns == written
-    assert changes or not list(cluster.dir.glob("launcher/scripts/*-2")), "copies take no room"
+    copies = [
+        *cluster.dir.glob("launcher/trees/*-2/**/*.h5"),
+        *cluster.dir.glob("runs/*/2/**/*.h5"),
+    ]
+    assert changes or not copies, "copies take no room"
 
 
 def launcher_of(cluster: Cluster) -> int:

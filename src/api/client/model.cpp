@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <map>
 
 namespace quorra::api {
@@ -11,7 +12,13 @@ constexpr size_t kMostChangesNamed = 8;
 
 std::string in_hex(uint64_t digest) { return fmt::format("{:016x}", digest); }
 
+bool has(const protocol::Model& model, const std::string& name) {
+  return std::ranges::binary_search(model, name, {}, &protocol::ModelPart::name);
+}
+
 }  // namespace
+
+bool covers_inputs(const protocol::Model& model) { return has(model, protocol::kOtherInputs); }
 
 std::string digest_of(const protocol::Model& model) { return in_hex(checksum(encode(model))); }
 
@@ -46,11 +53,29 @@ std::string changes_between(const protocol::Model& before, const protocol::Model
 }
 
 nlohmann::json offer_model(ApiClient& api, const protocol::UseModel& use) {
-  return api.post("/v1/models", {{"parts", parts_json(use.model)}, {"same", use.is_same}});
+  nlohmann::json answer =
+      api.post("/v1/models", {{"parts", parts_json(use.model)}, {"same", use.is_same}});
+  const bool only_adds_inputs = covers_inputs(use.model) &&
+                                !covers_inputs(model_in(answer.at("parts"))) &&
+                                objection_to(use.model, answer).empty();
+  return only_adds_inputs && !use.is_same ? offer_model(api, {use.model, true}) : answer;
 }
 
-std::string objection_to(const protocol::Model& model, const nlohmann::json& answer) {
-  const protocol::Model recorded = model_in(answer.at("parts"));
+std::string objection_to(protocol::Model model, const nlohmann::json& answer) {
+  protocol::Model recorded = model_in(answer.at("parts"));
+  const auto is_input = [](const auto& part) {
+    return part.name.starts_with(protocol::kInputPart);
+  };
+  if (!covers_inputs(recorded)) {
+    // Such a record may also lack templates that look like logs or study files, and have results.
+    std::erase_if(model, [&](const protocol::ModelPart& part) {
+      const std::string suffix = std::filesystem::path(part.name).extension();
+      return !has(recorded, part.name) && (is_input(part) || suffix == ".out" || suffix == ".toml");
+    });
+    if (answer.at("parts").dump().find(".quorra-results") != std::string::npos)
+      std::erase_if(recorded, [&](const auto& part) { return !has(model, part.name); });
+  }
+  if (!covers_inputs(model)) std::erase_if(recorded, is_input);
   if (recorded == model) return "";
   return fmt::format(
       "{}, after runs {}, so the maps would mix two models.\n  Undo the change, or use another "

@@ -18,12 +18,17 @@ Json model_json(const protocol::LedgerState& ledger, std::optional<Epoch> epoch 
     if (epoch && runs_before >= runs) break;
     const std::string digest = digest_of(model);
     const std::string changes = last ? changes_between(*last, model) : "";
-    if (last) {
+    const std::string counted = runs_before == 1 ? "1 run" : fmt::format("{} runs", runs_before);
+    if (last && !covers_inputs(*last) &&
+        objection_to(model, {{"parts", parts_json(*last)}, {"runs", runs}}).empty()) {
+      statement += fmt::format(" With {} counted, the scripts and other inputs were added: {}.",
+                               counted, digest);
+    } else if (last) {
       statement += fmt::format(" With {} counted, {}, which was declared to be the same model: {}.",
-                               runs_before == 1 ? "1 run" : fmt::format("{} runs", runs_before),
-                               changes, digest);
+                               counted, changes, digest);
     } else {
-      statement = fmt::format("The command and the templates have the digest {}.", digest);
+      statement = fmt::format("The command and the {} have the digest {}.",
+                              covers_inputs(model) ? "inputs" : "templates", digest);
       if (runs_before > 0)
         statement += fmt::format(" None was recorded for the first {} of the runs.", runs_before);
     }

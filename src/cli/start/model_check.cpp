@@ -13,9 +13,11 @@ namespace {
 namespace fs = std::filesystem;
 
 // Nothing where no run could be launched, as on a host that has only the study file.
-std::optional<protocol::Model> model_of(const study::Study& study, const fs::path& directory) try {
+std::optional<protocol::Model> model_of(const study::Study& study, const fs::path& directory,
+                                        bool with_inputs) try {
   if (study.runs.command.empty()) return std::nullopt;
-  return launcher::Templates(study, directory).model();
+  launcher::ModelFiles files(study, directory);
+  return with_inputs ? files.model() : files.without_inputs();
 } catch (const fs::filesystem_error&) {
   return std::nullopt;
 }
@@ -24,7 +26,7 @@ std::optional<protocol::Model> model_of(const study::Study& study, const fs::pat
 std::optional<protocol::Model> last_model_of(study::Study study, const fs::path& directory) try {
   if (!is_there(directory / study::Entry::kRuns)) return std::nullopt;
   study.runs = study::read_study(study::StudyDirectory(directory)).runs;
-  return model_of(study, directory);
+  return model_of(study, directory, false);
 } catch (const UserError&) {
   return std::nullopt;  // the start reports it, or mends it
 }
@@ -33,23 +35,31 @@ std::optional<protocol::Model> last_model_of(study::Study study, const fs::path&
 
 ModelCheck::ModelCheck(const study::Study& study, const fs::path& directory, bool is_same,
                        bool launches)
-    : model_(model_of(study, directory)), is_same_(is_same), launches_(launches) {
-  if (!model_ || !study::StudyDirectory::holds_study(directory)) return;
-  if (!is_same) launcher::check_noted_model(directory, *model_);
+    : is_same_(is_same), launches_(launches) {
+  const bool has_begun = study::StudyDirectory::holds_study(directory);
+  model_ = model_of(study, directory, launches || is_same);
+  if (!model_ || !has_begun) return;
+  if (!is_same_) launcher::check_noted_model(directory, *model_);
   last_ = last_model_of(study, directory);
+  is_a_change_ = last_ && last_ != model_of(study, directory, false);
 }
 
 void ModelCheck::settle(const study::StudyDirectory& directory) const {
   if (!model_) return;
   api::ApiClient api(api::api_access(directory));
-  if (api.get("/v1/model").at("digest").is_null()) {
+  const nlohmann::json recorded = api.get("/v1/model");
+  if (recorded.at("digest").is_null()) {
     if (!launches_ && !last_) return;
     if (last_) api::offer_model(api, {*last_});
   }
-  const nlohmann::json answer = api::offer_model(api, {*model_, is_same_});
+  const bool is_same = is_same_ || launcher::only_names_what_was_asked(directory.path(), *model_,
+                                                                       recorded.at("parts"));
+  const nlohmann::json answer = api::offer_model(api, {*model_, is_same});
   launcher::note_model(directory.path(), answer);
   const std::string objection = api::objection_to(*model_, answer);
   if (!objection.empty()) throw UserError(objection + ".");
+  if (launches_ && answer.at("parts") != recorded.at("parts"))
+    launcher::note_unnamed(directory.path(), {});
 }
 
 }  // namespace quorra::cli

@@ -9,17 +9,18 @@
 
 namespace quorra::cli {
 
-// Refuses to start a study whose command or templates are not those of its runs. Both calls throw
+// Refuses to start a study whose model is not that of its runs. Both calls throw
 // UserError.
 class ModelCheck {
  public:
   // Before the study is started. `is_same` is --same-model. Unless this command `launches` the
-  // runs, a study that has never had a launcher is left without a model.
+  // runs, a study that has never had a launcher is left without a model, and any study's scripts
+  // and other inputs may have changed.
   ModelCheck(const study::Study& study, const std::filesystem::path& directory, bool is_same,
              bool launches);
 
   // Whether this start would replace the only record of the last command, unless it is settled.
-  bool is_a_change() const { return last_ && last_ != model_; }
+  bool is_a_change() const { return is_a_change_; }
   // Once the servers are ready.
   void settle(const study::StudyDirectory& directory) const;
 
@@ -28,6 +29,7 @@ class ModelCheck {
   std::optional<protocol::Model> last_;  // by the file with which it was last started
   bool is_same_;
   bool launches_;
+  bool is_a_change_ = false;
 };
 
 }  // namespace quorra::cli

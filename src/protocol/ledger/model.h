@@ -1,5 +1,6 @@
 // The model is what turns a run's parameters into its values, as far as Quorra can see it: the
-// command and the templates. The ledger has their digests, so that two do not mix in one map.
+// command, the templates and the other inputs. The ledger has their digests, so that two do not mix
+// in one map.
 #pragma once
 
 #include <string>
@@ -18,8 +19,11 @@ struct ModelPart {
 
 using Model = std::vector<ModelPart>;  // ascending
 
-constexpr size_t kMostModelParts = 500;
+constexpr size_t kMostModelParts = 1000;
 constexpr size_t kLongestPartName = 200;
+// How the name begins of a file that is no template. A model that covers those has the second too.
+constexpr char kInputPart[] = "the input ";
+constexpr char kOtherInputs[] = "the input of another name";
 
 // An operation. It says what runs are launched from. Once a model is recorded and a run has counted
 // or is running, another is valid only if the user has said that it is the same.

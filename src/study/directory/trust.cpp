@@ -332,10 +332,14 @@ void Trust::take_linked_folders() const {
 }
 
 bool Trust::may_be_planted(const fs::path& entry) const {
-  const auto folder = status_of(entry.parent_path() / ".");
   const auto status = status_of(entry);
-  return folder && (folder->st_mode & S_ISVTX) && status && !trusts_user(status->st_uid) &&
-         status->st_uid != folder->st_uid;
+  return !status || may_be_planted(entry, status->st_uid);
+}
+
+bool Trust::may_be_planted(const fs::path& entry, uid_t owner) const {
+  if (trusts_user(owner)) return false;
+  const auto folder = status_of(entry.parent_path() / ".");
+  return !folder || ((folder->st_mode & S_ISVTX) && owner != folder->st_uid);
 }
 
 // It goes the way that the kernel does, since a link can be exchanged as well as its target. All

@@ -60,7 +60,10 @@ class Trust {
   // Unless they are private, they pass on the rights of that study's group.
   void take_linked_folders() const;
   // Whether this is a stranger's entry in a folder like /tmp, where anyone may take a free name.
+  // One that is not there may be about to come back. The second is for one that has been examined.
   bool may_be_planted(const std::filesystem::path& entry) const;
+  bool may_be_planted(const std::filesystem::path& entry, uid_t owner) const;
+  bool trusts_user(uid_t user) const;
 
   // A warning, if anyone else could put another folder in the place of `path`; or else empty.
   std::string warning_about_folders_above(const std::filesystem::path& path) const;
@@ -72,7 +75,6 @@ class Trust {
   std::string who_else_can_change(const std::filesystem::path& path, const struct stat& status,
                                   bool common) const;
   void check_way(const std::filesystem::path& name, const FolderOnTrial& folder) const;
-  bool trusts_user(uid_t user) const;
   bool trusts_group(gid_t group) const;
   // Whether the group of a file that has no access list may read it.
   bool shares_with(gid_t group) const;

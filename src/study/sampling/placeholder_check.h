@@ -1,9 +1,9 @@
 // Refuses a study in which something that is meant for a parameter would not be filled in.
 //
 // Braces mean much else, so a name in them is taken to be meant for a parameter only if it is that
-// parameter's, or nearly; or if it stands where a value would, while some parameter has no
-// placeholder. A parameter that has none and is not mentioned is allowed, since a solver can also
-// look it up. See journal/placeholders.md.
+// parameter's, or nearly; if it is a setting's whole value; or if it stands where a value would,
+// while some parameter has no placeholder. A parameter that has none and is not mentioned is
+// allowed, since a solver can also look it up. See journal/placeholders.md.
 #pragma once
 
 #include <set>

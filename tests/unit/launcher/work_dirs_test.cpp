@@ -36,24 +36,24 @@ TEST_F(WorkDirsTest, PathsInTheCommandAreRelativeToTheStudyFile) {
   study_.runs.command = {"sh", "./solver", "--in=in.txt", "../tool", ".", "out.txt", "mesh"};
   const JobSpec spec = work_dirs().prepare({1, 1});
   const auto own = [&](const char* name) {
-    return (spec.work_dir / "../../../launcher/scripts/1-1" / folder_.relative_path() / name)
+    return (folder_ / "study/launcher/trees/1-1" / folder_.relative_path() / name)
         .lexically_normal()
         .string();
   };
   EXPECT_THAT(spec.command, ElementsAre("sh", own("home/solver"), "--in=" + own("home/in.txt"),
-                                        own("tool"), ".", "out.txt", "mesh"));
+                                        own("home") + "/../tool", ".", "out.txt", "mesh"));
   for (const char* name : {"home/solver", "home/in.txt", "tool"})
     EXPECT_TRUE(is_regular_file(std::filesystem::symlink_status(own(name)))) << name;
   EXPECT_TRUE(exists(spec.work_dir / "mesh/a"));
 }
 
 TEST_F(WorkDirsTest, ANumberStaysANumberThoughAFileHasItsName) {
-  for (const char* file : {"1", "2e3", "4/U", "2024/rain"}) replace_file(study_.home / file, "");
+  for (const char* file : {"1", "2e3", "4/U", "2024/rain"}) replace_file(study_.home / file, "1");
   study_.runs.command = {"mpirun", "-np", "4", "x", "{q}", "--seed={run}", "--year", "2024"};
   const JobSpec spec = work_dirs().prepare({1, 1});
   EXPECT_THAT(spec.command,
               ElementsAre("mpirun", "-np", "4", "x", "2e3", "--seed=1", "--year", "2024"));
-  EXPECT_FALSE(exists(spec.work_dir / "4"));
+  EXPECT_FALSE(exists(spec.work_dir / "4/U"));
   for (const char* file : {"1", "2024/rain"}) EXPECT_TRUE(exists(spec.work_dir / file)) << file;
 }
 

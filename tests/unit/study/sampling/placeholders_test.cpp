@@ -70,12 +70,20 @@ TEST(Placeholders, WhatIsMeantForAParameterIsRefusedEvenIfThatHasAnotherPlacehol
 TEST(Placeholders, AParameterWithoutOneMakesAnyMarkSuspect) {
   for (const std::string mark :
        {"{discharge}", "${inflow}", "$inflow", "@inflow@", "%inflow%", "<inflow>"}) {
-    const std::string text = "inflow = " + mark;
+    const std::string text = "inflow of " + mark + " m3/s";
     EXPECT_THAT(refusal_of("in.txt", text), AllOf(HasSubstr("in.txt:1: "), HasSubstr(mark)));
     EXPECT_EQ(refusal_of("in.txt", text, "{inflow}"), "");
     EXPECT_EQ(refusal_of("in.txt", text, "", {mark}), "");
   }
   EXPECT_THAT(refusal_of("a.py", "q = '{inflw}'"), HasSubstr("Did you mean {inflow}?"));
+}
+
+TEST(Placeholders, AnUnknownNameThatIsASettingsWholeValueIsRefused) {
+  for (const char* text : {"Q = {flow}", "Q: {flow}\r\n", "Q {flow};", "<Q>{flow}</Q>",
+                           "{flow}  ! m3/s", "{\"Q\": \"{flow}\"}", "Q = {flow:.2f} m3/s"}) {
+    EXPECT_THAT(refusal_of("in.txt", text, "{inflow}"), HasSubstr("names no parameter")) << text;
+    EXPECT_EQ(refusal_of("in.txt", text, "{inflow}", {"{flow}", "{flow:.2f}"}), "") << text;
+  }
 }
 
 TEST(Placeholders, OneThatPythonElsewhereInItsFileKeepsFromBeingFilledIsRefused) {

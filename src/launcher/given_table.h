@@ -1,0 +1,29 @@
+// design.table as attempts get it, so that a solver which looks up its row finds the recorded one,
+// whatever the user saves meanwhile.
+#pragma once
+
+#include "study/study.h"
+
+namespace quorra::launcher {
+
+class GivenTable {
+ public:
+  // `study` must outlive it.
+  explicit GivenTable(const study::Study& study) : study_(study) {}
+
+  // The user's own bytes; or the recorded text, less its weights, if it has any or they have
+  // changed. Throws UserError if the file has lost the run's row, and that text is no substitute:
+  // the run is given the `original`, or reads another dialect.
+  std::string bytes_for(RunId run, bool original);
+
+ private:
+  void read();
+  bool has_row(RunId run) const;
+
+  const study::Study& study_;
+  std::string bytes_;
+  bool is_plain_ = true;
+  study::ParameterTable table_;
+};
+
+}  // namespace quorra::launcher

@@ -1,0 +1,26 @@
+// All that is guessed from the text of a command, a script or an input. A hint may add a copy, add
+// to the model, spare a file or keep an attempt from counting. It never leaves anything out.
+#pragma once
+
+#include <filesystem>
+#include <set>
+#include <string>
+
+namespace quorra::launcher {
+
+struct Hints {
+  std::set<std::string> words;    // that may be files' names
+  std::set<std::string> modules;  // that it may import
+  std::set<std::string> places;   // worth a copy before any run has tried them
+  bool finds_itself = false;      // so it may use its own folder
+  bool goes_up = false;           // and the one above
+  bool searches = false;          // with a program that passes over links
+
+  static Hints of(std::string_view text, bool is_code);
+  void add(const Hints& other);
+  // Then nothing of Quorra's runs where the solver does.
+  bool feed_from_a_container() const;
+  bool mention(const std::filesystem::path& file) const;
+};
+
+}  // namespace quorra::launcher

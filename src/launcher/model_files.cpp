@@ -1,0 +1,147 @@
+#include "launcher/model_files.h"
+
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "launcher/command_inputs.h"
+#include "platform/base/utf8.h"
+#include "platform/os/files.h"
+#include "platform/os/held_folder.h"
+#include "platform/os/process.h"
+
+namespace quorra::launcher {
+namespace {
+
+namespace fs = std::filesystem;
+using Parts = std::map<std::string, uint64_t>;
+
+constexpr uint64_t kLongestText = 4 << 20;
+
+// Templates and inputs each have half of the parts. Whatever has no room is added to the `rest`.
+void add_part(Parts& parts, std::string name, uint64_t digest, const std::string& rest) {
+  const bool fits = name.size() <= protocol::kLongestPartName && utf8_prefix(name) == name.size();
+  if (!fits || parts.size() + 1 >= protocol::kMostModelParts / 2) {
+    digest = checksum(bytes_of(name), digest);
+    name = rest;
+  }
+  parts[name] += digest;
+}
+
+// The machine's own programs differ from node to node.
+bool is_users_program(const fs::path& real) {
+  return !is_within(real, "/usr") && !real.filename().native().starts_with("quorra") &&
+         !is_environment(real.parent_path().parent_path()) && is_code(real, S_IXUSR);
+}
+
+}  // namespace
+
+ModelFiles::ModelFiles(const study::Study& study, const fs::path& study_dir, bool is_a_launchers)
+    : study_(study),
+      study_dir_(study_dir),
+      templates_(study, study_dir),
+      pasted_(study.home, study_dir, is_a_launchers) {}
+
+void ModelFiles::add(const std::string& name, const fs::path& file, study::FileState state,
+                     Inputs& found) const {
+  if (inputs_ && inputs_->contains(name) && inputs_->at(name).state == state) {
+    found[name] = inputs_->at(name);
+  } else if (state.size > kLongestText) {
+    found[name] = {state, digest_of(file, state)};
+  } else {
+    const std::string bytes = start_of(file, state.size);
+    const bool is_none = is_study_file(file, bytes) || is_our_output(bytes);
+    found[name] = {state, is_none ? 0 : digest_of_text(bytes)};
+  }
+}
+
+// Those that run from where they are.
+void ModelFiles::add_programs(Inputs& found) const {
+  const std::string line = fmt::to_string(fmt::join(study_.runs.command, " "));
+  for (const std::string& unfilled : words_in(line)) {
+    const std::string word = study::fill(unfilled, {{"home", study_.home}});
+    const fs::path path = on_search_path(word) ? find_program(word) : fs::path(word);
+    const auto state = path.is_absolute() ? study::FileState::of(path) : std::nullopt;
+    if (state && !found.contains(path.filename()) && is_users_program(fs::canonical(reach(path))))
+      add(path.filename(), path, *state, found);
+  }
+}
+
+// By the plan of an attempt in each scenario, less what only some of its runs are given.
+ModelFiles::Inputs ModelFiles::look() {
+  const fs::path home = fs::canonical(reach(study_.home));
+  const std::set<fs::path> shared = meant_to_be_shared(study_), tables = tables_of(study_);
+  const study::ParameterTable& settings = study_.design.settings;
+  Inputs found;
+  for (size_t row = 0; row < std::max<size_t>(1, settings.rows.size()); ++row) {
+    study::Placeholders values = {{"home", study_.home}};
+    for (size_t column = 0; column < settings.names.size(); ++column)
+      values[settings.names[column]] = settings.rows.at(row).at(column);
+    TreePlan plan(home, study_dir_, templates_.results(), memory_);
+    plan_inputs(study_, templates_, values, ".", pasted_, plan);
+    for (const auto& [path, node] : plan.nodes()) {
+      if (node.fate != TreePlan::Fate::kFile || !node.is_used) continue;
+      const fs::path name = fs::path(plan.spot_of(path)).lexically_relative(home);
+      // Our results may come to replace another study's.
+      if (!tables.contains(path) && !gathers_results(name, shared, study_) &&
+          !templates_.results().is_of_another_study(path, path))
+        add(name, path, node.state, found);
+    }
+  }
+  add_programs(found);
+  return found;
+}
+
+void ModelFiles::confirm() {
+  if (!check_) return;
+  const Inputs found = look();
+  if (std::exchange(inputs_, found) != found) check_(true);
+}
+
+void ModelFiles::forget() {
+  templates_.forget();
+  inputs_.reset();
+}
+
+protocol::Model ModelFiles::without_inputs() const {
+  const auto portable = [home = (study_.home / "").string()](std::string text) {
+    for (size_t at = 0; home != "/" && (at = text.find(home)) != text.npos;)
+      text.replace(at, home.size(), "{home}/");
+    return encode(text);
+  };
+  const std::string rest = "another of the templates";
+  Parts parts;
+  for (const std::string& argument : study_.runs.command)
+    parts["runs.command"] = checksum(portable(argument), parts["runs.command"]);
+  for (const auto& [name, value] : study_.runs.environment) {
+    if (has_parameter(value, study_))
+      add_part(parts, "runs.environment." + name, checksum(portable(value)), rest);
+  }
+  std::map<fs::path, uint64_t> digests;  // a later template replaces an earlier one
+  for (const Templates::File& file : templates_.files()) {
+    if (file.has_bytes() && !file.is_incidental) digests[file.place] = file.digest;
+  }
+  for (const auto& [place, digest] : digests) add_part(parts, place, digest, rest);
+  protocol::Model model;
+  for (const auto& [name, digest] : parts) model.push_back({name, digest});
+  return model;
+}
+
+protocol::Model ModelFiles::model() {
+  if (!inputs_) inputs_ = look();
+  const std::string prefix = protocol::kInputPart;
+  Parts parts = {{protocol::kOtherInputs, 0}};
+  for (const auto& [name, input] : *inputs_) {
+    // The way up to it depends on where the study is.
+    const std::string own =
+        name.starts_with("../") ? "../" + fs::path(name).filename().native() : name;
+    if (input.digest != 0) add_part(parts, prefix + own, input.digest, protocol::kOtherInputs);
+  }
+  protocol::Model model = without_inputs();
+  for (const auto& [name, digest] : parts) model.push_back({name, digest});
+  std::ranges::sort(model);
+  return model;
+}
+
+}  // namespace quorra::launcher
