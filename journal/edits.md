@@ -7,7 +7,7 @@ operator's tools and an audit showed each of these on real processes.
 ## The rule
 
 An edit is the difference, key by key, between a file and the one that was last given. It is applied to what the ledger has. If both have changed a key, and differently, it is refused once.
-Each table counts as one key. `up`, `run`, `reweight` and `extend` all go through [`given_file.h`](../src/cli/operate/given_file.h), and then through one proposal, which names the revision that it may replace.
+Each table and each mesh's file counts as one key. `up`, `run`, `reweight` and `extend` all go through [`given_file.h`](../src/cli/operate/given_file.h), and then through one proposal, which names the revision that it may replace.
 
 "Last given" is the later of two records in the roster: the last file that was given on this machine in this directory, and the last time that this very file was given anywhere.
 A file is known by its name, and by its folder's path, inode number and birth time.
@@ -15,8 +15,8 @@ A file is known by its name, and by its folder's path, inode number and birth ti
 | A file that has no record | It is compared with |
 |---|---|
 | The study has one directory | The study as it is, so the whole file applies. |
-| It has several | The study's first file. |
-| It has several, and was edited before there were records | Nothing. Keys that the file lacks stay, and any that differ are refused once. |
+| It has several | The study's first file. A value that the study had when this host joined is no edit either. |
+| It has several, and was edited before there were records | Only the latter. Keys that the file lacks stay, and others that differ are refused once. |
 
 ## Options
 
@@ -30,6 +30,11 @@ These were weighed on paper, against the tests that there were.
 | The records in the ledger | A new stored format, and a start must know its keys before there is a ledger. |
 | Merge `withdrawn` run by run | A list that leaves a run out could no longer bring it back. |
 
+## A wrong guess
+
+That every new revision is an edit. A study's first start makes two with the same text, and hosts look only when the text changes. So a sound edit was refused on a host that had fetched the first.
+The revision now binds only an edit that has waited, and only once the ledger has had two more.
+
 ## What it costs
 
 - When two edits are merged, the study's own copy of the file has one dotted key on each line, and no comments.
@@ -39,5 +44,5 @@ These were weighed on paper, against the tests that there were.
 ## Limits
 
 - Ranks that an edit adds start at once, since the ledger may need their memory to accept it. They stay if it refuses. Drains wait.
-- A mesh's file is not a key. If no counted run has gone by the mesh, a host's older copy of that file replaces a newer one.
+- The first mesh file that a host gives is taken as it is, unless counted runs contradict it.
 - Machines that were cloned from one image, with the project's folder in it, pass for sharing that folder.

@@ -8,4 +8,4 @@
 
 **Fix.** Ranks are drained once the ledger has accepted the file. A copy that the user has edited is theirs.
 
-**Test.** `test_a_file_that_is_refused_drains_no_rank`, and `test_a_refused_edit_leaves_the_users_table_alone`.
+**Test.** The tests of refused drains in `tests/reported/test_known.py`, and `test_a_refused_edit_leaves_the_users_table_alone`.

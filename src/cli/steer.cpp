@@ -138,9 +138,17 @@ Command::Action define_cancel(CLI::App& app) {
   app.add_option("runs", *runs, "Their ids")->required();
   return [runs, path = add_directory_option(app)] {
     return steer(*path, "start it with `quorra run` first", [&](api::ApiClient& api) {
-      const json answer = api.post("/v1/cancellations", {{"runs", *runs}});
+      constexpr size_t kPage = 500;
+      std::vector<json> answers;
+      for (size_t first = 0; first < runs->size(); first += kPage) {
+        const auto page = std::span(*runs).subspan(first, std::min(kPage, runs->size() - first));
+        const json answer =
+            api.post("/v1/cancellations", {{"runs", std::vector(page.begin(), page.end())}})
+                .at("runs");
+        answers.insert(answers.end(), answer.begin(), answer.end());
+      }
       std::vector<RunId> counted;
-      for (const json& run : answer.at("runs")) {
+      for (const json& run : answers) {
         if (run.at("state") == "committed") {
           counted.push_back(run.at("run"));
         } else {
@@ -179,7 +187,7 @@ Command::Action define_reweight(CLI::App& app) {
       cluster::Roster roster(directory);
       const study::Cache present = present_study(api, roster);
       const study::Study before = study::study_of(present.definition, directory);
-      const study::GivenFile given = given_file(directory, *file, edited);
+      study::GivenFile given = given_file(directory, *file, edited);
       apply_edit(roster, given, present, edited);
       if (!study::changes_only_weights(before, edited) ||
           edited.runs.count > std::max(before.runs.count, present.mark.runs)) {

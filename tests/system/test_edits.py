@@ -1,8 +1,10 @@
 """An edit is what its user has changed, whichever host, copy of the file and command brings it."""
 
+import contextlib
 import random
 from typing import Any
 
+import meshio
 import numpy as np
 import pytest
 
@@ -110,6 +112,32 @@ def test_a_file_that_hosts_share_may_be_given_on_any_of_them(make_cluster: MakeC
         assert served(first)["withdrawn"] == withdrawn
 
 
+def test_the_file_with_which_a_host_joined_is_no_edit(make_cluster: MakeCluster) -> None:
+    ((address, first),) = start_apart(make_cluster, 1).items()
+    for host in first, (second := make_cluster()):
+        write(host, FIRST | {"withdrawn": [1]})
+    first.up().quorra("invite", invitation := first.home / "invitation")
+    second.quorra("server", "--invitation", invitation, "--host", address + "0", *ONLY_SOLVERS)
+    write(first, FIRST)
+    first.up()
+    assert "weights.withdrawn" in second.quorra("reweight", second.study_file).stderr
+    assert served(first) == FIRST
+
+
+def test_an_untouched_mesh_file_does_not_replace_a_corrected_one(make_cluster: MakeCluster) -> None:
+    hosts = start_apart(make_cluster, 2)
+
+    def give(address: str, width: int) -> bytes:
+        points = [(width * x, y, 0) for x in range(1001) for y in (0.0, 1.0)]
+        quads = 2 * np.arange(1000)[:, None] + [0, 2, 3, 1]
+        meshio.Mesh(points, [("quad", quads)]).write(hosts[address].home / "mesh.vtu")
+        hosts[address].revise({"mesh": {"file": "mesh.vtu"}})
+        return (hosts[address].up("--host", address).dir / "fingerprint").read_bytes()
+
+    first, second = hosts
+    assert give(first, 1) == give(second, 1) != give(first, 2) == give(second, 1) != give(second, 3)
+
+
 def test_one_host_may_go_back_and_forth_between_two_files(make_cluster: MakeCluster) -> None:
     cluster, other = make_cluster(), make_cluster()
     write(cluster, FIRST)
@@ -155,3 +183,27 @@ def test_no_study_grows_beyond_what_its_clients_can_read(make_cluster: MakeClust
     refused = cluster.up().quorra("extend", 100_000_025, check=False)
     assert "only 100000000 runs" in refused.stderr
     assert cluster.status()["settings"]["run_count"] == 25
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run declares its times at its end")
+def test_the_times_do_not_change_under_the_first_run(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster({"steps": 2, "time": {"step": 1}}).up()
+    with contextlib.suppress(quorra.QuorraError):
+        with quorra.attach(np.arange(1000), dir=cluster.dir, run=0) as run:
+            for index, time in enumerate(run.times):
+                run.send("depth", index, np.full(1000, time))
+            cluster.revise({"time": {"step": 60}})
+            cluster.quorra("up", cluster.study_file, check=False)
+    maps = quorra.open(cluster.dir)
+    assert not maps["run"].size or maps["time"].values.tolist() == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows without ids go by position")
+def test_rates_that_are_shuffled_and_revised_at_once_need_ids(make_cluster: MakeCluster) -> None:
+    weights = {"table": "rates.csv", "columns": ["rate"]}
+    kept = {"depth": {"keep_values": True}}
+    cluster = make_cluster({"weights": weights, "fields": kept, "runs": {"count": 3}})
+    (cluster.home / "rates.csv").write_text("rate\n0.1\n0.2\n0.3\n")
+    cluster.up()
+    (cluster.home / "rates.csv").write_text("rate\n0.9\n0.2\n0.1\n")
+    assert cluster.quorra("reweight", cluster.study_file, check=False).returncode == 2

@@ -96,6 +96,7 @@ std::optional<study::Cache> catch_up(api::ApiClient& api, cluster::Roster& roste
     cache = api::fetch_definition(api, known);
   }
   if (!cache) return std::nullopt;
+  if (known) if_there_is_room(roster, [&] { record_joining(roster, known->definition); });
   if_there_is_room(roster, [&] {
     if (cache != known) store_with_measures(directory, *cache);
     roster.refresh();
@@ -106,7 +107,8 @@ std::optional<study::Cache> catch_up(api::ApiClient& api, cluster::Roster& roste
   return cache;
 }
 
-void settle(api::ApiClient& api, cluster::Roster& roster, const study::Proposal& proposal) {
+void settle(api::ApiClient& api, cluster::Roster& roster, const study::Proposal& proposal,
+            bool has_waited) {
   const study::StudyDirectory& directory = roster.directory();
   const auto conclude = [&](bool is_accepted) {
     const std::optional<study::Cache> cache = catch_up(api, roster);
@@ -126,7 +128,8 @@ void settle(api::ApiClient& api, cluster::Roster& roster, const study::Proposal&
   const uint64_t changes = roster.map().changes();
   catch_up(api, roster);  // so that the first definition is judged like any other
   try {
-    api::propose(api, proposal);
+    api::propose(api, {proposal.definition, proposal.edits, proposal.concurrency,
+                       has_waited ? proposal.revision : 0});
   } catch (const api::ApiError& error) {
     if (!error.temporary()) conclude(false);
     throw;
@@ -148,7 +151,7 @@ void settle_pending(api::ApiClient& api, cluster::Roster& roster,
     if (give_up() || !study::has_proposal(path)) return;
   }
   if (const std::optional<study::Proposal> proposal = study::read_proposal(path))
-    return settle(api, roster, *proposal);
+    return settle(api, roster, *proposal, true);
   if (!study::has_proposal(path)) return;
   roster.directory().withdraw({});
   throw UserError(

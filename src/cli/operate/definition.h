@@ -19,8 +19,10 @@ void store_with_measures(const study::StudyDirectory& directory, const study::Ca
 std::optional<study::Cache> catch_up(api::ApiClient& api, cluster::Roster& roster);
 
 // Has the ledger judge the proposal. Unless the error that it throws is temporary, the proposal is
-// then withdrawn, and the cache and the start keys are the ledger's.
-void settle(api::ApiClient& api, cluster::Roster& roster, const study::Proposal& proposal);
+// then withdrawn, and the cache and the start keys are the ledger's. One whose command has gone may
+// be older than it seems, so it does not replace a text that has been changed and changed back.
+void settle(api::ApiClient& api, cluster::Roster& roster, const study::Proposal& proposal,
+            bool has_waited = false);
 
 // The same for the directory's own, if it has one, once the ranks have said what room they have.
 // It is left waiting while the study is only being read, or a `quorra run` is starting.

@@ -15,6 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::string_view kMeshFile = "the mesh's file of place ";
+
 struct Record {
   uint32_t revision = 0;
   study::GivenFile given;
@@ -49,17 +51,25 @@ std::optional<study::GivenFile> last_given(const cluster::Roster& roster,
   return by_age.empty() ? std::nullopt : std::optional(by_age.rbegin()->second);
 }
 
+std::string item_of_joining(const study::StudyDirectory& directory) {
+  return item_for(directory, "joined " + identity_of(directory.path()));
+}
+
 // Of a file that has no record. With one directory it is meant as it stands. With several, it may
-// be a copy of any age.
+// be a copy of the first file, or of the one that the study had when this host joined.
 std::vector<study::KeyDigest> presumed_keys(const cluster::Roster& roster,
+                                            const study::GivenFile& given,
                                             const study::Cache& present) {
-  if (has_other_directories(roster)) {
-    if (const auto first =
-            last_given(roster, {item_for(roster.directory(), "first")}, present.mark))
-      return first->keys;
-    if (present.mark.revision > 1 && present.mark.entry > 0) return {};
+  if (!has_other_directories(roster) || present.mark.revision <= 1 || present.mark.entry == 0)
+    return study::key_digests(present.definition);
+  const auto keys_in = [&](const std::string& item) {
+    return last_given(roster, {item}, present.mark).value_or(study::GivenFile()).keys;
+  };
+  std::vector<study::KeyDigest> keys = keys_in(item_for(roster.directory(), "first"));
+  for (const study::KeyDigest& key : keys_in(item_of_joining(roster.directory()))) {
+    if (std::ranges::count(given.keys, key) > 0) keys.push_back(key);  // the later one counts
   }
-  return study::key_digests(present.definition);
+  return keys;
 }
 
 void refuse_once(const study::StudyDirectory& directory, const study::GivenFile& given,
@@ -112,11 +122,10 @@ study::GivenFile given_file(const study::StudyDirectory& directory, const fs::pa
   return given;
 }
 
-void apply_edit(const cluster::Roster& roster, const study::GivenFile& given, study::Cache present,
+void apply_edit(const cluster::Roster& roster, study::GivenFile& given, study::Cache present,
                 study::Study& study, bool is_unedited) {
   const std::vector<std::string> file_and_host = {given.items.at(0), given.items.at(1)};
-  std::optional<study::GivenFile> last =
-      is_unedited ? given : last_given(roster, file_and_host, present.mark);
+  std::optional<study::GivenFile> last = last_given(roster, file_and_host, present.mark);
   // An edit that is still waiting comes before this one.
   if (auto waiting = study::read_proposal(roster.directory().path());
       waiting &&
@@ -125,9 +134,15 @@ void apply_edit(const cluster::Roster& roster, const study::GivenFile& given, st
     if (std::ranges::find_first_of(file_and_host, waiting->given.items) != file_and_host.end())
       last = waiting->given;
   }
+  if (last) {
+    std::ranges::copy_if(
+        last->keys, std::inserter(given.keys, given.keys.begin()),
+        [](const study::KeyDigest& key) { return key.name.starts_with(kMeshFile); });
+  }
   if (study::digest_of(present.definition) == study::digest_of(study)) return;
-  apply_changes(roster.directory(), last ? last->keys : presumed_keys(roster, present), given,
-                present.definition, study);
+  if (is_unedited) last = given;
+  apply_changes(roster.directory(), last ? last->keys : presumed_keys(roster, given, present),
+                given, present.definition, study);
 }
 
 std::optional<study::GivenFile> apply_edit_of_tables(const cluster::Roster& roster,
@@ -141,6 +156,20 @@ std::optional<study::GivenFile> apply_edit_of_tables(const cluster::Roster& rost
               given.keys.rbegin());
   apply_changes(roster.directory(), last->keys, given, present.definition, study);
   return given;
+}
+
+bool has_another_mesh(study::GivenFile& given, size_t place, const study::MeshFingerprint& mesh) {
+  const study::KeyDigest key{fmt::format("{}{}", kMeshFile, place), checksum(encode(mesh))};
+  if (std::ranges::count(given.keys, key) > 0) return false;
+  std::erase_if(given.keys, [&](const study::KeyDigest& old) { return old.name == key.name; });
+  given.keys.insert(given.keys.begin(), key);
+  return true;
+}
+
+void record_joining(cluster::Roster& roster, const study::Definition& definition) {
+  const std::string item = item_of_joining(roster.directory());
+  if (!roster.map().items().contains(item) && has_other_directories(roster))
+    record_given(roster, {study::key_digests(definition), {item}}, 0);
 }
 
 void record_given(cluster::Roster& roster, const study::GivenFile& given, uint32_t revision) {

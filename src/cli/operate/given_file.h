@@ -16,7 +16,7 @@ study::GivenFile given_file(const study::StudyDirectory& directory,
 
 // Turns `study`, which is the given file's, into the `present` study with that file's edit. Throws
 // UserError, once, if another edit has changed the same keys.
-void apply_edit(const cluster::Roster& roster, const study::GivenFile& given, study::Cache present,
+void apply_edit(const cluster::Roster& roster, study::GivenFile& given, study::Cache present,
                 study::Study& study, bool is_unedited = false);
 
 // Likewise, if the present study's file has been read with its tables as they now are on disk.
@@ -24,6 +24,13 @@ void apply_edit(const cluster::Roster& roster, const study::GivenFile& given, st
 std::optional<study::GivenFile> apply_edit_of_tables(const cluster::Roster& roster,
                                                      const study::Cache& present,
                                                      study::Study& study);
+
+// After apply_edit(): whether that place's mesh file has changed since it was last given. It is
+// then to be recorded as it is now.
+bool has_another_mesh(study::GivenFile& given, size_t place, const study::MeshFingerprint& mesh);
+
+// Records the first definition that a directory has, if there are others.
+void record_joining(cluster::Roster& roster, const study::Definition& definition);
 
 // Once the ledger has accepted it, and is at this revision.
 void record_given(cluster::Roster& roster, const study::GivenFile& given, uint32_t revision);

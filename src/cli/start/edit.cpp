@@ -17,24 +17,6 @@
 namespace quorra::cli {
 namespace {
 
-// A study that has begun must start without its mesh's file, which this host may not have.
-std::optional<study::MeshFingerprint> take_mesh(const study::StudyDirectory& directory,
-                                                const study::PlaceSpec& place,
-                                                const std::optional<study::MeshFingerprint>& last) {
-  if (!place.mesh) return std::nullopt;
-  // A study that is resumed from its directory, as for an export, keeps its mesh.
-  if (last && !place.mesh->fingerprint.empty()) return last;
-  try {
-    const study::MeshFingerprint fingerprint = study::fingerprint_of(*place.mesh, place.cells);
-    if (!place.mesh->is_grid())
-      directory.store_mesh(*study::mesh_as_vtu(*place.mesh, place.cells), fingerprint);
-    return fingerprint;
-  } catch (const UserError& error) {
-    spdlog::warn("{}\n  Until then, the study keeps the mesh as it last was.", error.what());
-    return last;
-  }
-}
-
 // Coordinators that ask different ones would each be elected.
 void check_same_etcd(const study::ServerSpec& before, const study::ServerSpec& now) {
   if (before.etcd == now.etcd ||
@@ -119,6 +101,25 @@ bool Edit::will_be_stale(const cluster::Roster& roster) const {
           study_.server.etcd == cluster::start_keys(roster).server.etcd);
 }
 
+// A study that has begun must start without its mesh's file, which this host may not have.
+void Edit::take_mesh(size_t index, std::optional<study::MeshFingerprint>& mesh) try {
+  study::PlaceSpec& place = study_.places[index];
+  if (!place.mesh) return mesh.reset();
+  const study::MeshFingerprint own = study::fingerprint_of(*place.mesh, place.cells);
+  if (!place.mesh->is_grid()) {
+    if (!has_another_mesh(given_, index, own) && mesh && mesh != own) {
+      spdlog::warn("another host has replaced the mesh of {}, and that stands.",
+                   place.mesh->file.string());
+      place.mesh = directory_.recorded_mesh(*place.mesh, mesh);
+      return;
+    }
+    directory_.store_mesh(*study::mesh_as_vtu(*place.mesh, place.cells), own);
+  }
+  mesh = own;
+} catch (const UserError& error) {
+  spdlog::warn("{}\n  Until then, the study keeps the mesh as it last was.", error.what());
+}
+
 void Edit::store(const cluster::Roster& roster, bool launches) {
   if (heard_ && heard_ != study::read_cache(directory_.path())) directory_.store(*heard_);
   directory_.revise(study_);
@@ -128,7 +129,7 @@ void Edit::store(const cluster::Roster& roster, bool launches) {
   if (pending || cache) file.meshes = (pending ? pending->definition : cache->definition).meshes;
   file.meshes.resize(study_.places.size());
   for (size_t place = 0; place < file.meshes.size(); ++place) {
-    file.meshes[place] = take_mesh(directory_, study_.places[place], file.meshes[place]);
+    take_mesh(place, file.meshes[place]);
     take_measures(directory_, study_.places[place], place, file.meshes[place]);
   }
   if (is_first_start(roster) && cache && cache->mark.revision == 0)

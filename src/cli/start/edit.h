@@ -25,6 +25,7 @@ class Edit {
   void withdraw();
 
  private:
+  void take_mesh(size_t index, std::optional<study::MeshFingerprint>& mesh);
   void apply_to_present(const HostStart& start);
   study::Proposal proposal_after(const std::optional<study::Cache>& seen) const;
   bool will_be_stale(const cluster::Roster& roster) const;  // as far as the roster shows

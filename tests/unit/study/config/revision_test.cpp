@@ -63,10 +63,10 @@ TEST(Proposal, ReplacesAnyOfThoseThatWaitedBeforeIt) {
 TEST(Proposal, DoesNotReplaceATextThatHasComeBack) {
   const Cache cache{kA, {1, 5}};
   const Proposal first = proposal_for(kB, 1, cache, {}), second = proposal_for(kC, 1, cache, first);
-  EXPECT_FALSE(is_stale(first, digest_of(kA), 1));
+  EXPECT_FALSE(is_stale(first, digest_of(kA), 2)) << "as a first start leaves it";
   EXPECT_TRUE(is_stale(first, digest_of(kA), 3));
   EXPECT_FALSE(is_stale(second, digest_of(kB), 2));
-  EXPECT_TRUE(is_stale(second, digest_of(kA), 3));
+  EXPECT_TRUE(is_stale(second, digest_of(kA), 4));
 }
 
 TEST(Proposal, ReplacesAnythingOnceTheCacheIsLostOrTheStudyIsRestored) {
