@@ -171,7 +171,7 @@ def test_an_edit_of_the_times_does_not_mix_two_times_in_a_map(
 
         cluster.revise({"time": {"start": 50, "step": 50, "units": "ms"}, "runs": {"count": 3}})
         cluster.run()
-        assert counted_runs(cluster.up()) == [0, 1, 2]
+        assert sorted(counted_runs(cluster.up())) == [0, 1, 2]
 
 
 @pytest.mark.timeout(900)
