@@ -38,6 +38,9 @@ Gatherer::Gatherer(Loop& loop, Network& network, Task refresh, OnUnreadable on_u
       on_unreadable_(std::move(on_unreadable)) {}
 
 void Gatherer::learn(std::shared_ptr<const Placement> placement) {
+  if (placement_ && placement->term == placement_->term &&
+      placement->version <= placement_->version)
+    return;
   const auto before = std::exchange(placement_, std::move(placement));
   former_holders_.resize(placement_->holders.size());
   std::map<Address, Address> moved;  // ranks that have restarted at another address

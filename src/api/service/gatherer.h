@@ -14,6 +14,7 @@ struct Placement {
   uint64_t version = 0;
   std::vector<std::vector<Address>> holders;  // of each shard, the primary first
   std::map<RankName, Address> ranks;          // all that have not retired, holders or not
+  uint64_t term = 0;  // the versions of two terms may be of different histories
 };
 
 // Sends the Reads of a query to the ranks, and collects their answers, all for one epoch. Each Read

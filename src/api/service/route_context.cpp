@@ -186,7 +186,8 @@ void RouteContext::after(Duration delay, const CallPtr& call, Task step) {
 std::shared_ptr<const Placement> RouteContext::share_placement(
     const protocol::LedgerState& ledger) {
   if (placement_ && placement_->version == ledger.placement_version()) return placement_;
-  auto placement = std::make_shared<Placement>(Placement{ledger.placement_version()});
+  auto placement =
+      std::make_shared<Placement>(Placement{.version = ledger.placement_version(), .term = term_});
   for (ShardId shard = 0; shard < study_info.layout.shards(); ++shard) {
     if (ledger.holders(shard).empty()) throw http::Error(503, "the study has no ranks yet.");
     std::vector<Address>& addresses = placement->holders.emplace_back();
