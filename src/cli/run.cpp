@@ -12,7 +12,6 @@
 #include "cli/start_options.h"
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
-#include "cluster/roster/host_config.h"
 #include "cluster/supervisor/supervisor.h"
 #include "launcher/ending.h"
 #include "launcher/model_guard.h"
@@ -163,15 +162,6 @@ bool has_grown(const study::StudyDirectory& directory) {
   return counts["waiting"] > 0 || counts["running"] > 0;
 }
 
-void warn_if_jobs_cannot_reach(const StartedStudy& started) {
-  if (!study::kSchedulers[static_cast<size_t>(started.study().runs.scheduler)].uses_other_machines)
-    return;
-  if (!cluster::is_loopback(started.host_config().host)) return;
-  fmt::print(stderr,
-             "warning: the servers listen on loopback, so solvers on other machines cannot "
-             "reach them.\n  Start the study with --host auto, or --allocation.\n");
-}
-
 int run(const StartOptions& options, bool retry_failed) {
   StartedStudy started(options.study_file, *options.directory, options.host_options,
                        Request::Command::kRun);
@@ -179,7 +169,6 @@ int run(const StartOptions& options, bool retry_failed) {
   std::optional<launcher::Ending> ending;
   bool kept = true;
   if (started.wait_until_ready(std::chrono::seconds(options.timeout_s))) {
-    warn_if_jobs_cannot_reach(started);
     api::ApiClient api(api::api_access(started.directory()));
     if (retry_failed) launcher::retry_failed_runs(api);
     do {

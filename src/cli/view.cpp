@@ -12,7 +12,7 @@ namespace {
 
 int view(const study::StudyDirectory& directory) {
   const auto servers = start_if_stopped(directory);
-  fmt::print("{} is at {}\n", directory.identity().name, StatusReader(directory).page());
+  fmt::print("{} is at {}\n", directory.identity().name, StatusReader(directory).page(true));
   if (!servers) return 0;
   fmt::print("Its servers run, and launch nothing, until you press Ctrl-C.\n");
   std::fflush(stdout);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 #include <fstream>
 #include <iterator>
@@ -56,7 +57,7 @@ void write_input(const fs::path& file, const std::string& text) {
                      false);
 }
 
-// Some mpiruns pass nothing on to other nodes: not the variables, and not the directory.
+// Some mpiruns pass nothing on to other nodes: not the variables, the directory or the umask.
 std::string rank_script(const JobSpec& spec) {
   Environment environment = spec.environment;
   for (const char* name : {"PATH", "LD_LIBRARY_PATH", "PYTHONPATH", "QUORRA_GROUP"}) {
@@ -67,7 +68,12 @@ std::string rank_script(const JobSpec& spec) {
   for (const auto& [name, value] : environment) {
     script += fmt::format("export {}\n", shell_line({name + "=" + value}));
   }
-  return script + "exec " + shell_line(spec.command) + "\n";
+  static const mode_t kMask = [] {
+    const mode_t mask = ::umask(0077);
+    ::umask(mask);
+    return mask;
+  }();
+  return fmt::format("{}umask {:03o}\nexec {}\n", script, kMask, shell_line(spec.command));
 }
 
 // The guarded line begins with a command that does nothing, so that it also works if the launch

@@ -174,9 +174,7 @@ def test_a_stranger_on_the_hosts_other_address_gets_no_caller(make_cluster, tmp_
     study = make_cluster()
     command = study.command
     study.command = lambda *words: [*there, *command(*words)]
-    link = re.findall(
-        r"http\S+/view/\w+/", study.quorra("up", study.study_file, "--host=node1").stdout
-    )[0]
+    link = re.findall(r"http\S+/view/\w+/", study.up("--host=node1").quorra("view").stdout)[0]
     browse = [*there, "curl", "--noproxy", "*", "-sfm5", "-o", "/dev/null", "-K", "-"]
     assert subprocess.run(browse, input=f"url={link}", text=True).returncode == 0  # the control
 

@@ -86,7 +86,7 @@ def test_output_that_only_its_owner_can_read_has_the_link(
     log.parent.mkdir()
     with log.open("w") as output:
         (log if private == "the file" else log.parent).chmod(0o700)
-        subprocess.run(study.command("status"), stdout=output, check=True)
+        subprocess.run(study.command("view"), stdout=output, check=True)
     assert "/view/" in log.read_text()
 
 

@@ -122,6 +122,10 @@ class Cluster:
 
     def revise(self, changes: Mapping[str, Any]) -> None:
         self.study = merged(self.study, changes)
+        # A cluster's scheduler would otherwise have the servers listen on the real network.
+        is_clusters = self.study.get("runs", {}).get("scheduler") in ("slurm", "packed")
+        if is_clusters and "host" not in self.study.get("server", {}):
+            self.study = merged(self.study, {"server": {"host": "127.0.0.1"}})
         self.study_file.write_text(to_toml(self.study))
 
     # ---- The program ----

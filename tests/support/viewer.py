@@ -16,7 +16,7 @@ from support.synthetic import Array
 
 
 def page_link(cluster: Cluster) -> str:
-    found = re.search(r"http\S+/view/\w+/", cluster.quorra("status").stdout)
+    found = re.search(r"http\S+/view/\w+/", cluster.quorra("view").stdout)
     assert found
     return found[0]
 

@@ -157,7 +157,7 @@ def test_dataset_stays_on_its_epoch_through_checkpoints_and_a_new_leader(
     eager = {"checkpoint_log_ratio": 0.01, "pin_lifetime": 4}
     cluster = make_cluster({"runs": {"count": 100}, "server": eager}).up()
     play(cluster, [0, 1])
-    link = re.findall(r"http\S+/view/\S+", cluster.quorra("status").stdout)[0]
+    link = re.findall(r"http\S+/view/\S+", cluster.quorra("view").stdout)[0]
     by_directory, by_link = quorra.open(cluster.dir), quorra.open(link)
     play(cluster, range(2, 40))
     time.sleep(eager["pin_lifetime"])

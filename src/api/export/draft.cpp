@@ -55,10 +55,10 @@ void remove_abandoned(const fs::path& file, std::chrono::seconds idle) try {
 
 }  // namespace
 
-Draft::Draft(const fs::path& file)
+Draft::Draft(const fs::path& file, int mode)
     : name_(fmt::format("{}.{:08x}.partial", file.string(), std::random_device()())),
       final_(file),
-      file_(open_file(name_.c_str(), O_RDWR | O_CREAT | O_EXCL, 0644)) {
+      file_(open_file(name_.c_str(), O_RDWR | O_CREAT | O_EXCL, mode)) {
   if (!file_) throw std::runtime_error(error_text());
   struct flock lock = {.l_type = F_WRLCK};
   ::fcntl(file_.get(), F_OFD_SETLK, &lock);  // only for remove_abandoned()

@@ -13,7 +13,7 @@ namespace quorra::api {
 // is written to it sets off for the disk at once. Everything throws std::runtime_error.
 class Draft {
  public:
-  explicit Draft(const std::filesystem::path& file);
+  explicit Draft(const std::filesystem::path& file, int mode = 0644);
   ~Draft();
 
   // For libraries that take only a path.

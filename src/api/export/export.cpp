@@ -19,6 +19,7 @@
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
 #include "study/config/revision.h"
+#include "study/directory/spare.h"
 #include "study/mesh/study_fingerprint.h"
 
 namespace quorra::api {
@@ -371,7 +372,8 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   // The ranks work this out while the file is being laid out.
   auto judged =
       std::async(std::launch::async, [&] { return fetch_accuracy(directory, contents, hurry); });
-  const Draft draft(arrays);
+  const Draft draft(arrays,
+                    is_maps_file(arrays, directory) ? study::mode_within(directory.path()) : 0644);
   const auto file = with_only_chosen_maps(contents, format.create(draft.path(), contents));
   if (contents.gauge_values) fetch_gauge_values(client, contents, *file);
   if (format.has_maps()) fetch_maps(directory, contents, *file, options.progress, hurry);

@@ -96,9 +96,9 @@ json StatusReader::ask_coordinators() {
   return status;
 }
 
-std::string StatusReader::page() {
-  if (others_can_read(STDOUT_FILENO)) {
-    return "the link that `quorra status` prints in a terminal (other users can read this file)";
+std::string StatusReader::page(bool asked) {
+  if (asked ? others_can_read(STDOUT_FILENO) : !::isatty(STDOUT_FILENO)) {
+    return "the link that `quorra view` prints in a terminal (it is kept out of logs)";
   }
   if (api_.url().empty()) ask_coordinators();
   return api_.url().empty() ? "" : api::page_link(api_.url(), directory_.secret());

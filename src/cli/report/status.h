@@ -22,8 +22,9 @@ class StatusReader {
   // The same, less what the roster adds.
   nlohmann::json ask_coordinators();
   // The link to the live page, for printing; empty if no coordinator answers. It holds a token, so
-  // if other users can read standard output, this says how to get the link instead.
-  std::string page();
+  // it is only for a terminal, or for one who `asked` for it and whose output others cannot read.
+  // Otherwise this says how to get it.
+  std::string page(bool asked = false);
 
  private:
   std::string full_disk() const;

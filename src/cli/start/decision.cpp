@@ -200,7 +200,8 @@ Decision decide(const Request& request, const Observation& seen) {
                     (decision.are_anothers && request.command == Command::kRead);
   if (whole_study && runs_here && !own.runs_here && !request.host_config.host.empty()) {
     throw UserError(
-        fmt::format("the study is up already, but not at {}.\n  Nothing was changed. Use `quorra "
+        fmt::format("the study is up already, but not at {}.\n  Nothing was changed. Give the "
+                    "--host that it has, or use `quorra "
                     "down` first to move it, or `quorra server` to add a host.",
                     seen.host));
   }

@@ -58,11 +58,10 @@ size_t count_wanted(const cluster::Roster& roster, cluster::Role role, size_t no
 
 // Where runs are packed beside the servers, a host without a rank would only cost them a core.
 size_t hosts_to_use(const study::Study& study, const HostOptions& host_options) {
-  constexpr uint32_t kFewestThatSurviveALoss = 3;
   if (host_options.server_nodes != 0) return host_options.server_nodes;
   const bool shared =
       host_options.are_an_allocation && study.runs.scheduler == study::SchedulerKind::kPacked;
-  return shared ? std::max(kFewestThatSurviveALoss, study.server.ranks) : SIZE_MAX;
+  return shared ? std::max<size_t>(cluster::kHostsForQuorum, study.server.ranks) : SIZE_MAX;
 }
 
 std::vector<cluster::HostConfig> listed_hosts(const cluster::Roster& roster,
@@ -228,6 +227,12 @@ cluster::HostConfig asked_host_config(const study::Study& study, const HostOptio
   return asked;
 }
 
+std::string host_for_jobs(const study::Study& study, const study::StudyDirectory& directory) {
+  const study::SchedulerKind kind = study.runs.scheduler;
+  const bool run_elsewhere = study::kSchedulers[static_cast<size_t>(kind)].uses_other_machines;
+  return run_elsewhere ? cluster::host_in_place_of_loopback(cluster::Roster(directory)) : "";
+}
+
 Assignment assign_nodes(const study::Study& study, const HostOptions& host_options,
                         Request::Command command, const HostStart& start) {
   const cluster::HostConfig& here = start.host_config;
@@ -244,6 +249,8 @@ Assignment assign_nodes(const study::Study& study, const HostOptions& host_optio
   } else {
     const bool recount = founding || study.server.ranks != before.server.ranks;
     study::ServerSpec server = study.server;
+    if (founding && !server.ranks_given && host_configs.size() >= cluster::kHostsForQuorum)
+      server.ranks = cluster::kHostsForQuorum;
     if (founding) server.ranks = host_options.ranks.value_or(server.ranks);
     deal(roster, server, recount, host_options, host_configs, start);
   }

@@ -32,6 +32,9 @@ study::StudyDirectory open_or_create(const std::filesystem::path& path, const st
 // What the options and the study file say of this machine.
 cluster::HostConfig asked_host_config(const study::Study& study, const HostOptions& host_options);
 
+// For a start that names no host: one that its jobs can reach. Empty if the usual one will do.
+std::string host_for_jobs(const study::Study& study, const study::StudyDirectory& directory);
+
 struct Assignment {
   cluster::Roster roster;                         // in memory
   std::vector<cluster::HostConfig> host_configs;  // whose supervisors to start; this one's first

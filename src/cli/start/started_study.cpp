@@ -125,8 +125,9 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   directory_ = open_or_create(path, study_, host_options);
   reading_ = command == Request::Command::kRead;
   if (!reading_) await_reader(*directory_);
-  const HostStart start = prepare_start(
-      *directory_, {command, asked_host_config(study_, host_options), host_options.group});
+  cluster::HostConfig asked = asked_host_config(study_, host_options);
+  if (asked.host.empty() && !reading_) asked.host = host_for_jobs(study_, *directory_);
+  const HostStart start = prepare_start(*directory_, {command, asked, host_options.group});
   const Decision& decision = start.decision;
   host_config_ = start.host_config;
   hosts_at_first_ =

@@ -27,6 +27,7 @@ std::string dotted(const sockaddr* address) {
 }
 
 // The host's name, unless it stands for loopback here, as it does on many Debian machines.
+// Empty if it has no other address.
 std::string reachable_name() {
   char name[256] = {};
   gethostname(name, sizeof name - 1);
@@ -43,10 +44,6 @@ std::string reachable_name() {
     }
     freeifaddrs(interfaces);
   }
-  if (found.empty()) {
-    throw UserError(
-        "this machine has no address that others could reach.\n  Name one with --host.");
-  }
   return found;
 }
 
@@ -61,7 +58,11 @@ std::string usual_host(const Roster& roster) {
 }
 
 std::string name_for(const std::string& host) {
-  if (host == kAutomaticHost) return reachable_name();
+  if (host == kAutomaticHost) {
+    if (std::string name = reachable_name(); !name.empty()) return name;
+    throw UserError(
+        "this machine has no address that others could reach.\n  Name one with --host.");
+  }
   if (host != "0.0.0.0" && host.find_first_of("/ \t\n") == std::string::npos) return host;
   throw UserError(
       fmt::format("\"{}\" is not a host that others could reach.\n  Give a name, an address or "
@@ -136,6 +137,10 @@ HostConfig local_host_config(const Roster& roster, HostConfig host_config) {
   host_config = complete_host_config(roster, host_config);
   check_is_local(host_config);
   return host_config;
+}
+
+std::string host_in_place_of_loopback(const Roster& roster) {
+  return usual_host(roster) == kLoopback ? reachable_name() : "";
 }
 
 void check_first_host(HostConfig host_config) {

@@ -17,7 +17,10 @@ HostConfig complete_host_config(const Roster& roster, HostConfig host_config);
 // The same, for a host that must be this machine.
 HostConfig local_host_config(const Roster& roster, HostConfig host_config);
 
-// Refuses what that would, for a study that is yet to be created.
+// This machine's name for others, if it has one, and would otherwise listen on loopback; or empty.
+std::string host_in_place_of_loopback(const Roster& roster);
+
+// Refuses what local_host_config() would, for a study that is yet to be created.
 void check_first_host(HostConfig host_config);
 
 }  // namespace quorra::cluster

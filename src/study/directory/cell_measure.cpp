@@ -4,6 +4,7 @@
 
 #include "platform/os/files.h"
 #include "study/directory/checksummed.h"
+#include "study/directory/spare.h"
 
 namespace quorra::study {
 namespace {
@@ -36,7 +37,7 @@ void store_measure(const StudyDirectory& directory, const MeshFingerprint& mesh,
                    std::string_view name, const CellMeasure& measure) {
   const std::filesystem::path file = file_of(directory, mesh, name);
   const std::string contents = checksummed(measure);
-  if (try_read_file(file) != contents) replace_file(file, contents);
+  if (try_read_file(file) != contents) replace_file(file, contents, mode_within(directory.path()));
 }
 
 CellMeasure read_measure(const StudyDirectory& directory, uint32_t place, std::string_view name) {

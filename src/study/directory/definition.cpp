@@ -72,7 +72,7 @@ bool renew_copy(const fs::path& file, bool was_ours, const std::string& old_text
     if (present != old_text) return present == text && !is_an_edit;
     if (present == text) return true;
   }
-  replace_file(file, text);
+  replace_file(file, text, mode_within(file.parent_path()));
   return true;
 }
 
@@ -153,7 +153,8 @@ void store_cache(const fs::path& study_path, const Cache& cache) {
 void store_proposal(const fs::path& study_path, const Proposal& proposal) {
   const Copies copies = renew_copies(study_path, proposal.definition, true);
   replace_file(study_path / Entry::kProposal,
-               checksummed(proposal, copies, proposal.revision, proposal.given));
+               checksummed(proposal, copies, proposal.revision, proposal.given),
+               mode_within(study_path));
 }
 
 void withdraw_proposal(const fs::path& study_path, const Proposal& proposal) {

@@ -299,7 +299,7 @@ MeshFingerprints StudyDirectory::mesh_fingerprints() const {
 
 void StudyDirectory::store_mesh(const std::string& vtu, const MeshFingerprint& fingerprint) const {
   const fs::path copy = mesh_copy(path_, encode(fingerprint));
-  if (try_read_file(copy) != vtu) replace_file(copy, vtu);
+  if (try_read_file(copy) != vtu) replace_file(copy, vtu, mode_within(path_));
 }
 
 MeshSpec StudyDirectory::recorded_mesh(MeshSpec mesh, uint32_t place) const {

@@ -23,7 +23,7 @@ std::optional<std::string> text_in(Entry entry, const std::optional<std::string>
 
 // A secret stays as open as it was: to its owner alone, or to a group.
 int mode_of(const fs::path& study_path, Entry entry) {
-  if (entry != Entry::kSecret) return 0644;
+  if (entry != Entry::kSecret) return mode_within(study_path);
   for (const fs::path& file : {study_path / entry, spare_of(study_path, entry)}) {
     if (is_there(file))
       return 0600 | (static_cast<int>(fs::status(reach(file)).permissions()) & 0040);
@@ -46,6 +46,10 @@ std::optional<std::string> unsealed(std::string_view name, std::string_view cont
 
 fs::path spare_of(const fs::path& study_path, Entry entry) {
   return study_path / Entry::kSpare / entry;
+}
+
+int mode_within(const fs::path& study_path) {
+  return mode_of(study_path, Entry::kSecret) == 0600 ? 0600 : 0644;
 }
 
 void store_with_spare(const fs::path& study_path, Entry entry, std::string_view text) {

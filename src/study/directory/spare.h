@@ -19,6 +19,9 @@ std::optional<std::string> unsealed(std::string_view name, std::string_view cont
 
 std::filesystem::path spare_of(const std::filesystem::path& study_path, Entry entry);
 
+// For a file in the study's directory, which may be open to all: private if the secret is.
+int mode_within(const std::filesystem::path& study_path);
+
 // Writes whichever of the two differs.
 void store_with_spare(const std::filesystem::path& study_path, Entry entry, std::string_view text);
 
