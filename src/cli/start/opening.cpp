@@ -260,9 +260,12 @@ Assignment assign_nodes(const study::Study& study, const HostOptions& host_optio
   const uint32_t on_this_disk =
       one_disk ? study.server.ranks
                : cluster::active(roster, cluster::Role::kRank, here.host).size();
-  study::check_room_for_kept_values(study, directory.layout(), founding ? 0 : before.runs,
-                                    machine_of_ranks(directory, here),
-                                    {on_this_disk, study.server.ranks});
+  study::check_room_for_kept_values(
+      study, directory.layout(),
+      founding ? 0
+               : std::max(before.runs,
+                          study::read_cache(directory.path()).value_or(study::Cache()).mark.runs),
+      machine_of_ranks(directory, here), {on_this_disk, study.server.ranks});
 
   std::erase_if(host_configs, [&](const cluster::HostConfig& host_config) {
     return host_config.host == here.host;
