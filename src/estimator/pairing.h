@@ -7,16 +7,19 @@ namespace quorra::estimator {
 
 // Turns a series' wet values into its changes: each run that has weight, less its partner. A change
 // is rounded as a subtraction in that precision is. Where both are dry it is 0, and is left out.
+// If `dry` is only a mark, a change to or from it has a direction but no size, and is +-kUnknown.
 template <class Real>
 class Pairing {
  public:
   using Series = WeightedSeries<Real>;
   using Wet = typename Series::Wet;
+  static constexpr Real kUnknown = std::numeric_limits<Real>::max();
 
   // `partners` has a place in the manifest for each of its `runs` places. Throws UserError unless
   // each run with weight has a partner of its own.
-  Pairing(std::span<const uint32_t> partners, const Series& series, uint32_t runs, Real dry)
-      : pair_of_(runs, kNone), is_partner_(runs), dry_(dry) {
+  Pairing(std::span<const uint32_t> partners, const Series& series, uint32_t runs, Real dry,
+          bool is_mark)
+      : pair_of_(runs, kNone), is_partner_(runs), dry_(dry), is_mark_(is_mark) {
     for (uint32_t run = 0; run < runs; ++run) {
       if (!series.has_weight(run)) continue;
       const uint32_t partner = run < partners.size() ? partners[run] : kNone;
@@ -39,9 +42,15 @@ class Pairing {
     for (const Wet one : wet) {
       const uint32_t run = pair_of_[one.run];
       const Pair pair = std::exchange(pairs_[run], {{dry_, dry_}});
-      if (pair.wet) wet[count++] = {to_key(pair.values[0] - pair.values[1]), run};
+      if (pair.wet) wet[count++] = {to_key(change(pair.values[1], pair.values[0])), run};
     }
     wet.resize(count);
+  }
+
+  void hide_unknown(typename Series::Figures& figures) const {
+    for (Real& figure : figures) {
+      if (is_mark_ && std::abs(figure) == kUnknown) figure = NAN;
+    }
   }
 
   // Only such runs' values may be given to subtract().
@@ -54,11 +63,17 @@ class Pairing {
   };
   static constexpr uint32_t kNone = UINT32_MAX;
 
+  Real change(Real from, Real to) const {
+    const bool unknown = is_mark_ && (from == dry_) != (to == dry_);
+    return unknown ? std::copysign(kUnknown, to - from) : to - from;
+  }
+
   // All by place in the manifest. A pair has the place of its run with weight.
   std::vector<uint32_t> pair_of_;
   std::vector<uint8_t> is_partner_;
   std::vector<Pair> pairs_;
   Real dry_;
+  bool is_mark_;
 };
 
 }  // namespace quorra::estimator

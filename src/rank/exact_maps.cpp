@@ -7,6 +7,7 @@
 #include "estimator/pairing.h"
 #include "estimator/weighted_series.h"
 #include "rank/kept_scan.h"
+#include "study/dry_value.h"
 #include "study/hazard_side.h"
 
 namespace quorra::rank {
@@ -171,7 +172,8 @@ void fill_weighted_maps(const study::Layout& layout, const wire::Read& read, Kep
   Series weighted(maps.question, weighting, runs, study::hazard_side(layout.fields[read.field]));
   std::optional<estimator::Pairing<Real>> pairing;
   if (const ByteView partners = bytes_of(weighting.partners.view()); !partners.empty())
-    pairing.emplace(decode<std::vector<uint32_t>>(partners), weighted, runs, Real(scan.dry()));
+    pairing.emplace(decode<std::vector<uint32_t>>(partners), weighted, runs, Real(scan.dry()),
+                    study::dry_mark(layout.sources, layout.fields[read.field]).has_value());
   const auto dry = estimator::to_key(pairing ? 0 : static_cast<Real>(scan.dry()));
   weighted.assign({}, dry);
   std::vector<std::pair<size_t, typename Series::Figures>>
@@ -199,8 +201,11 @@ void fill_weighted_maps(const study::Layout& layout, const wire::Read& read, Kep
     for (const KeptScan::Series& series : window) {
       const auto& wet = slots[series.slot()];
       if (!wet.empty()) weighted.assign(wet, dry);
-      for (const auto& [index, if_dry] : wanted)
-        maps.put(series, index, wet.empty() ? if_dry : weighted.read(statistics[index]));
+      for (const auto& [index, if_dry] : wanted) {
+        auto figures = wet.empty() ? if_dry : weighted.read(statistics[index]);
+        if (pairing) pairing->hide_unknown(figures);
+        maps.put(series, index, figures);
+      }
     }
     if (sensitivity)
       sensitivity->fill(window, slots, estimator::to_value<Real>(dry), manifest, weighted);

@@ -2,7 +2,7 @@
 
 #include <cstring>
 
-#include "estimator/narrow.h"
+#include "study/dry_value.h"
 
 namespace quorra::rank {
 namespace {
@@ -14,18 +14,6 @@ struct DirectoryRow {
   Section section;
   QUORRA_FIELDS(window, section)
 };
-
-// What a cell has where no water comes. This is part of the format.
-double dry_value(const study::Layout& layout, const study::Field& field) {
-  if (field.never) return field.never->stored;
-  if (field.derived && field.derived->is_time()) return 0;
-  const auto source = field.derived
-                          ? layout.sources.begin() + field.derived->source
-                          : std::ranges::find(layout.sources, field.name, &study::Source::name);
-  const double dry = source == layout.sources.end() ? 0 : source->missing.value_or(0);
-  if (field.precision == estimator::Precision::kFloat64) return dry;
-  return estimator::fits_float32(dry) ? estimator::narrow(dry) : 0;
-}
 
 void put_number(size_t number, Bytes& out) {
   for (; number >= 128; number >>= 7) out.push_back(static_cast<std::byte>(number | 128));
@@ -112,7 +100,7 @@ KeptShape::KeptShape(const study::Layout& layout, ShardId shard) {
     Field& own = fields.emplace_back(Field{windows, 0, dense_bytes, value_bytes(field.precision)});
     if (!field.keep_values) continue;
     own.series = layout.places[field.place].cells_in({shard, shard + 1}) * field.steps;
-    own.dry = dry_value(layout, field);
+    own.dry = study::dry_value(layout.sources, field);
     windows += (own.series + kWindowSeries - 1) / kWindowSeries;
     dense_bytes += own.series * own.width;
   }

@@ -4,6 +4,7 @@
 #include "api/service/routes.h"
 #include "api/service/sensitivity.h"
 #include "platform/http/framing.h"
+#include "study/dry_value.h"
 
 namespace quorra::api {
 namespace {
@@ -44,6 +45,7 @@ class MapQuery final : public Query {
         layout_(study_info.layout),
         field_(study_info.field_named(call.argument)),
         width_(estimator::value_bytes(layout_.fields[field_].precision)),
+        mark_(study::dry_mark(layout_.sources, layout_.fields[field_])),
         selection_(parse_selection(study_info, layout_.fields[field_], call)),
         scenario_(layout_.scenarios, call),
         choice_(layout_.fields[field_], call),
@@ -101,6 +103,13 @@ class MapQuery final : public Query {
       }
       header_["sensitivity_warnings"] = sensitivity.warnings;
     }
+    if (mark_ && (needs(estimator::Option::kMoments) || needs(estimator::Option::kSensitivity))) {
+      using enum estimator::Statistic::Kind;
+      layers_.questions.push_back(
+          {{.statistics = {{kMinimum}, {kMaximum}}, .planes = {estimator::Plane::kEstimate}},
+           {kExtreme, kExtreme}});
+      marked_.resize(steps * selection_.cells());
+    }
     const Bytes head =
         as_json_ ? Bytes() : http::frame_text(snapshot.text_of(header_, with_manifest_));
     body_ =
@@ -127,6 +136,12 @@ class MapQuery final : public Query {
     const std::byte* from = answer.data();
     for (size_t row = 0; row < patch.rows; ++row) {
       for (const size_t layer : layers) {
+        if (layer == kExtreme) {
+          note_marks((first_step + step_index) * selection_.cells() + patch.position +
+                         row * patch.row.count,
+                     patch.row.count, from);
+          continue;
+        }
         const size_t map = layer * selection_.steps.size() + first_step + step_index;
         std::byte* to =
             values_ + (map * selection_.cells() + patch.position) * width_ + row * bytes;
@@ -137,8 +152,12 @@ class MapQuery final : public Query {
   }
 
   Buffer finish() override {
-    for (const auto& [layer, value] : layers_.constants) {
-      width_ == sizeof(float) ? fill(layer, static_cast<float>(value)) : fill(layer, value);
+    for (const auto& [layer, value] : layers_.constants)
+      fill(layer, value, [](size_t) { return true; });
+    for (size_t layer = 0; !marked_.empty() && layer < selection_.layers(); ++layer) {
+      const auto option = about(selection_.statistics[layer / selection_.planes.size()].kind).needs;
+      if (option == estimator::Option::kMoments || option == estimator::Option::kSensitivity)
+        fill(layer, NAN, [&](size_t series) -> bool { return marked_[series]; });
     }
     if (!as_json_) return body_;
     const std::byte* next = values_;
@@ -154,6 +173,21 @@ class MapQuery final : public Query {
     std::span<const size_t> layers;
   };
 
+  // In place of a layer, for an extreme that is fetched only to see whether it is the dry mark.
+  static constexpr size_t kExtreme = SIZE_MAX;
+
+  double next_value(const std::byte*& next) const {
+    Decoder value({std::exchange(next, next + width_), width_});
+    return width_ == sizeof(float) ? value.next<float>() : value.next<double>();
+  }
+
+  void note_marks(size_t first_series, size_t count, const std::byte*& extremes) {
+    for (size_t series = first_series; series < first_series + count; ++series) {
+      const double extreme = next_value(extremes);
+      if (scenario_.compares() ? std::isnan(extreme) : extreme == mark_) marked_[series] = true;
+    }
+  }
+
   bool needs(estimator::Option option) const {
     return std::ranges::any_of(selection_.statistics,
                                [&](const auto& one) { return about(one.kind).needs == option; });
@@ -168,11 +202,11 @@ class MapQuery final : public Query {
            selection_.planes[layer % planes] != estimator::Plane::kRankErrorBound;
   }
 
-  template <class Real>
-  void fill(size_t layer, Real value) {
+  void fill(size_t layer, double value, const auto& is_chosen) {
     const size_t count = selection_.steps.size() * selection_.cells();
-    for (size_t i = layer * count; i < (layer + 1) * count; ++i) {
-      std::memcpy(values_ + i * sizeof value, &value, sizeof value);
+    const Bytes bytes = width_ == sizeof(float) ? encode(static_cast<float>(value)) : encode(value);
+    for (size_t series = 0; series < count; ++series) {
+      if (is_chosen(series)) std::ranges::copy(bytes, values_ + (layer * count + series) * width_);
     }
   }
 
@@ -221,8 +255,7 @@ class MapQuery final : public Query {
 
   Json nest(std::span<const size_t> shape, const std::byte*& next) const {
     if (shape.empty()) {
-      Decoder value({std::exchange(next, next + width_), width_});
-      const double number = width_ == sizeof(float) ? value.next<float>() : value.next<double>();
+      const double number = next_value(next);
       return layout_.fields[field_].never ? value_json(number) : Json(number);
     }
     Json list = Json::array();
@@ -234,6 +267,7 @@ class MapQuery final : public Query {
   const study::Layout& layout_;
   const uint32_t field_;
   const size_t width_;
+  const std::optional<double> mark_;
   const Selection selection_;
   const ScenarioChoice scenario_;
   const WeightChoice choice_;
@@ -244,6 +278,7 @@ class MapQuery final : public Query {
   Buffer body_;
   std::byte* values_ = nullptr;
   LayerPlan layers_;
+  std::vector<bool> marked_;  // [step][cell]: whether a run has the dry mark, so no sum has meaning
   std::optional<estimator::Weighting> weighting_;
   size_t series_in_part_ = 0;
   std::vector<Target> targets_;  // of each part
