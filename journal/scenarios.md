@@ -59,4 +59,3 @@ with 40 and 3 runs. Reordered, renamed and swapped scenarios were refused. `stop
 
 - Python asks for each scenario's map by itself. On a busy machine, loading all of a live study with 256 took 111 s, and exporting it 4 s.
 - A map of one scenario reads the kept values of all.
-- The ledger counts running and failed runs for the whole study, so each scenario's confidence intervals allow for too many.

@@ -12,7 +12,7 @@ Weights in the estimator's markers would serve every timestep, but could be neit
 | Which weights has an earlier epoch? | The present ones. A reader names their digest, and gets a 410 if they have changed. | Keeping old weights for pinned readers, who would go on seeing a withdrawn run. |
 | Is a withdrawn run's rate missing? | Yes: its event can still happen. So is that of a row beyond `runs.count`. | Dropping it, which lowers every level without a sign. |
 | May a column of `design.table` change? | If it has been only weights, and [no solver had it](#a-solver-that-opens-the-table). | Refusing, which would fix the weights of most studies. Templates and `run.parameters` lack such a column. |
-| What might wet a cell that no run has? | For the confidence interval, a run as light as the lightest. | The heaviest dry run, which leaves hilltops without an upper limit. |
+| What might wet a cell that no run has? | For the confidence interval, a run as heavy as the heaviest, though that can leave hilltops without an upper limit. | The lightest, which [held the truth in 52% of cells](bugs/weighted-intervals-are-too-narrow.md). |
 
 A series' weights are added up in ordered buckets, and only the bucket with the answer is sorted. Confidence limits sort the whole series.
 

@@ -57,7 +57,7 @@ WeightedSeries<Real>::WeightedSeries(const MapQuestion& question, const Weightin
   for (const Weight weight : ascending)
     counted_ += weight, squares_ += double(weight) * double(weight);
   runs_with_weight_ = ascending.size();
-  if (!ascending.empty()) lightest_ = ascending.front();
+  if (!ascending.empty()) lightest_ = ascending.front(), heaviest_ = ascending.back();
 }
 
 template <class Real>
@@ -192,9 +192,10 @@ std::pair<Real, Real> WeightedSeries<Real>::confidence(double weight) {
   }
   const Real unbounded = from_below_ ? -INFINITY : INFINITY;
   Real severe = unbounded;
-  double sum = 0, squares = 0, heaviest = double(lightest_);
+  // Any event might have been worse here, however mild it was, and the heaviest would add most.
+  const auto heaviest = double(heaviest_);
+  double sum = 0, squares = 0;
   for (const auto& [key, own] : sorted_) {
-    heaviest = std::max(heaviest, double(own));
     const double most = gamma_limit(sum + heaviest, squares + heaviest * heaviest, kDeviations);
     if (most + double(missing_) < weight) severe = to_value<Real>(key);
     if (own > 0) {

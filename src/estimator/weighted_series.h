@@ -60,7 +60,7 @@ class WeightedSeries {
   const Weight missing_;
   const int exponent_;
   const bool rounded_, wants_confidence_, from_below_;
-  Weight counted_ = 0, lightest_ = 0;
+  Weight counted_ = 0, lightest_ = 0, heaviest_ = 0;
   double squares_ = 0;
   uint32_t runs_with_weight_ = 0;
 

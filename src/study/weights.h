@@ -30,8 +30,8 @@ struct Weights {
 };
 
 constexpr char kConfidenceWarning[] =
-    "With weights, confidence intervals are approximate. They are too narrow where a cell's value "
-    "hardly follows the variable by which the events were chosen.";
+    "With weights, confidence intervals are approximate, and allow for the heaviest run to have "
+    "any value. They are wide, or have no limit, if it outweighs the others by far.";
 
 // Which fields' maps are weighted, and which lack the withdrawn runs. Empty if the weights are.
 std::string weights_statement(const Weights& weights, std::span<const Field> fields);

@@ -52,7 +52,7 @@ void MapReader::learn_of(Epoch epoch, const std::string& bookmark) {
                .proposal = answer.at("proposal"),
                .manifest = Manifest(answer.at("manifest").get<std::vector<RunId>>()),
                .rounded_fields = answer.at("rounded_fields"),
-               .uncounted = answer.at("uncounted_runs"),
+               .uncounted = {answer.at("uncounted_runs"), answer.at("uncounted_by_scenario")},
                .weights = weights_named(answer.value("weights_digest", study::Weights().digest))};
 }
 

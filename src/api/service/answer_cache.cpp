@@ -21,7 +21,8 @@ AnswerCache::AnswerCache(Loop& loop, Gatherer& gatherer, size_t budget, Task rec
 
 void AnswerCache::get(const std::string& question, Snapshot snapshot, std::unique_ptr<Query> query,
                       Receiver receiver, Task ask_again) {
-  const Key key(snapshot.epoch, question);
+  // A run that fails begins no epoch, but changes the answers.
+  const Key key(snapshot.epoch, question + Json(snapshot.uncounted.by_scenario).dump());
   if (const auto found = kept_.find(key); found != kept_.end()) {
     ++counts_->shared;
     found->second.used = loop_.now();

@@ -27,9 +27,10 @@ std::span<const RunId> part_asked(const Call& call, std::span<const RunId> manif
 void show_manifest(RouteContext& context, const CallPtr& call,
                    const protocol::LedgerState& ledger) {
   const Epoch epoch = epoch_asked(*call, ledger);
-  const Snapshot snapshot = {.epoch = epoch,
-                             .manifest = context.manifests.of(ledger.manifest(epoch)),
-                             .uncounted = ledger.at(epoch).uncounted};
+  const Snapshot snapshot = {
+      .epoch = epoch,
+      .manifest = context.manifests.of(ledger.manifest(epoch)),
+      .uncounted = context.tally.uncounted(ledger, epoch, context.study_info.layout.scenarios)};
   context.offload(call, [&context, call, snapshot, count = ledger.settings().run_count] {
     const std::span<const RunId> runs = part_asked(*call, snapshot.manifest);
     Json answer = context.with_weights(snapshot, *call).describe();
@@ -85,6 +86,7 @@ void get_holders(RouteContext& context, const CallPtr& call) {
     context.offload(call, [&context, call, snapshot, placement = context.share_placement(ledger)] {
       Json answer = context.with_weights(snapshot, *call).describe();
       answer.update({{"proposal", snapshot.proposal},
+                     {"uncounted_by_scenario", snapshot.uncounted.by_scenario},
                      {"rounded_fields", snapshot.rounded_fields},
                      {"placement_version", placement->version},
                      {"addresses", placement->ranks}});

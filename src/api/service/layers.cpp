@@ -9,13 +9,12 @@ using Kind = estimator::Statistic::Kind;
 
 namespace {
 
-// Kish's count of equal runs that are as good as the counted ones; and the uncounted, at that rate.
+// How many equal runs are at least as good as the counted ones, wherever in a cell's order the
+// heaviest fall; and the uncounted, at that rate. The slack is for the rounding of equal weights.
 std::pair<uint32_t, uint32_t> effective_runs(const RunWeights& weights, uint32_t uncounted) {
   const double counted = weights.counted_rate();
   if (counted == 0) return {0, 0};
-  double squares = 0;
-  for (const double rate : weights.counted) squares += (rate / counted) * (rate / counted);
-  const double runs = std::round(1 / squares);
+  const double runs = std::floor(counted / std::ranges::max(weights.counted) + 1e-6);
   const double missing = std::min(std::ceil(runs * weights.missing_rate() / counted), 1e9);
   return {uint32_t(runs), uint32_t(missing) + (weights.set ? 0 : uncounted)};
 }
@@ -26,9 +25,9 @@ std::pair<uint32_t, uint32_t> effective_runs(const RunWeights& weights, uint32_t
 LayerPlan plan_layers(const Selection& selection, const Snapshot& snapshot,
                       const ScenarioChoice& scenario, uint32_t field, const study::Design& design,
                       const std::optional<RunWeights>& weights) {
-  const auto [runs, uncounted] =
-      weights ? effective_runs(*weights, snapshot.uncounted)
-              : std::pair(uint32_t(scenario.runs_in(snapshot).size()), snapshot.uncounted);
+  const auto [runs, uncounted] = weights ? effective_runs(*weights, scenario.uncounted_in(snapshot))
+                                         : std::pair(uint32_t(scenario.runs_in(snapshot).size()),
+                                                     scenario.uncounted_in(snapshot));
   // A change is that of the values as they are kept. One float either way would not bound any
   // other.
   const bool rounded = snapshot.rounded_fields.contains(field) && !scenario.compares();

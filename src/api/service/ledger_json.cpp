@@ -42,6 +42,8 @@ void RunTally::follow(const protocol::LedgerState& ledger) {
     if (counted) troubled_.erase(attempt.run);
     if (attempt.run >= starts_.size()) starts_.resize(attempt.run + 1, kUnknown);
     if (attempt.number == 1) starts_[attempt.run] = counted ? kCounted : kLost;
+    if (!counted) losses_.try_emplace(attempt.run, Loss{cursor_});
+    if (counted && attempt.number > 1) losses_.at(attempt.run).counted = cursor_;
   }
 }
 
@@ -58,6 +60,35 @@ std::vector<RunId> RunTally::failed(const protocol::LedgerState& ledger) {
     return ledger.state_of(run) == protocol::RunState::kFailed;
   });
   return runs;
+}
+
+// The ledger has how many runs were on their first attempt when an epoch began, but not which. They
+// are among those whose first attempt has ended since, or is still open.
+Uncounted RunTally::uncounted(const protocol::LedgerState& ledger, Epoch epoch,
+                              const estimator::Scenarios& scenarios) {
+  follow(ledger);
+  const protocol::EpochRecord record = ledger.at(epoch);
+  const size_t next = epoch < ledger.epoch() ? ledger.at(epoch + 1).ended : SIZE_MAX;
+  std::vector<uint32_t> lost(scenarios.count()), since(scenarios.count());
+  uint32_t running = record.uncounted;
+  for (const auto& [run, loss] : losses_) {
+    if (loss.counted < record.ended) continue;
+    ++(loss.first < next ? lost : since)[scenarios.of(run)];
+    running -= loss.first < record.ended;
+  }
+  QUORRA_CHECK(running <= record.uncounted);
+  const auto add = [&](RunId run) { since[scenarios.of(run)] += !losses_.contains(run); };
+  std::ranges::for_each(ledger.runs_between(epoch, ledger.epoch()), add);
+  std::ranges::for_each(ledger.running(), add);
+  Uncounted uncounted;
+  uint32_t all_since = 0;
+  for (uint32_t scenario = 0; scenario < scenarios.count(); ++scenario) {
+    if (const uint32_t own = lost[scenario] + std::min(running, since[scenario]))
+      uncounted.by_scenario[scenario] = own;
+    uncounted.all += lost[scenario], all_since += since[scenario];
+  }
+  uncounted.all += std::min(running, all_since);
+  return uncounted;
 }
 
 Json RunTally::count(const protocol::LedgerState& ledger, const coordinator::Health& health) {

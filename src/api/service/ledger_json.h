@@ -2,6 +2,8 @@
 #pragma once
 
 #include "api/service/call.h"
+#include "api/service/manifest.h"
+#include "estimator/scenarios.h"
 
 namespace quorra::api {
 
@@ -20,6 +22,9 @@ class RunTally {
   Json count(const protocol::LedgerState& ledger, const coordinator::Health& health);
   // Ascending.
   std::vector<RunId> failed(const protocol::LedgerState& ledger);
+  // Those that were running when the epoch began, or had lost an attempt before the next did.
+  Uncounted uncounted(const protocol::LedgerState& ledger, Epoch epoch,
+                      const estimator::Scenarios& scenarios);
 
   // How a run's first attempt ended, as of the last ledger that was followed.
   enum Start : uint8_t { kUnknown = 1, kCounted = 2, kLost = 4 };
@@ -28,9 +33,16 @@ class RunTally {
   RunId next_with(unsigned starts, RunId first, RunId end) const;
 
  private:
+  // Places among the ended attempts.
+  struct Loss {
+    size_t first;
+    size_t counted = SIZE_MAX;
+  };
+
   size_t cursor_ = 0;
-  std::vector<Start> starts_;  // by run
-  std::set<RunId> troubled_;   // not committed, and has had an attempt that counted against it
+  std::map<RunId, Loss> losses_;  // of the runs whose start is kLost
+  std::vector<Start> starts_;     // by run
+  std::set<RunId> troubled_;      // not committed, and has had an attempt that counted against it
 };
 
 }  // namespace quorra::api

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 
@@ -23,6 +24,16 @@ class Manifest : public std::span<const RunId> {
 
   std::shared_ptr<const void> storage_;
   uint32_t digest_ = 0;
+};
+
+// The runs that a manifest lacks, and for which its confidence intervals allow.
+struct Uncounted {
+  uint32_t all = 0;
+  std::map<uint32_t, uint32_t> by_scenario;  // of those that have any
+
+  uint32_t of(uint32_t scenario) const {
+    return by_scenario.contains(scenario) ? by_scenario.at(scenario) : 0;
+  }
 };
 
 // Makes one study's manifests. They share their memory, so only new runs cost time.

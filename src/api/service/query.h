@@ -16,7 +16,7 @@ struct Snapshot {
   Manifest manifest;
   bool recent = false;  // ranks may still have it in memory
   std::set<uint32_t> rounded_fields;
-  uint32_t uncounted = 0;  // as in protocol::EpochRecord
+  Uncounted uncounted;
   // As they are now, since they belong to no epoch.
   std::shared_ptr<const study::Weights> weights = std::make_shared<study::Weights>();
 
@@ -25,7 +25,7 @@ struct Snapshot {
     Json members = {{"epoch", epoch},
                     {"runs", manifest.size()},
                     {"manifest_digest", manifest.digest()},
-                    {"uncounted_runs", uncounted}};
+                    {"uncounted_runs", uncounted.all}};
     if (!weights->empty())
       members.update({{"weights_digest", weights->digest}, {"withdrawn", weights->withdrawn}});
     return members;

@@ -118,7 +118,7 @@ Snapshot RouteContext::snapshot(const Call& call, const protocol::LedgerState& l
           manifests.of(ledger.manifest(epoch)),
           epoch + 1 >= ledger.epoch(),
           ledger.rounded_fields(epoch),
-          ledger.at(epoch).uncounted};
+          tally.uncounted(ledger, epoch, study_info.layout.scenarios)};
 }
 
 Snapshot RouteContext::with_weights(Snapshot snapshot, const Call& call) const {

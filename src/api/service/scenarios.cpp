@@ -25,6 +25,11 @@ ScenarioChoice::ScenarioChoice(const estimator::Scenarios& scenarios, const Call
   baseline_ = named("compare_with");
 }
 
+uint32_t ScenarioChoice::uncounted_in(const Snapshot& snapshot) const {
+  return snapshot.uncounted.of(index_) +
+         (baseline_ && baseline_ != index_ ? snapshot.uncounted.of(*baseline_) : 0);
+}
+
 void ScenarioChoice::require_pairs(const study::Design& design) const {
   if (const std::string why = study::why_unpaired(design, index_, baseline_.value()); !why.empty())
     throw http::Error(400, "compare_with " + why);
@@ -43,8 +48,9 @@ std::vector<uint32_t> ScenarioChoice::partners_in(std::span<const RunId> manifes
 
 void ScenarioChoice::describe(const Snapshot& snapshot, bool with_manifest, Json& answer) const {
   if (scenarios_.names.empty()) return;
-  answer.update(
-      {{"scenario", scenarios_.names[index_]}, {"scenario_runs", runs_in(snapshot).size()}});
+  answer.update({{"scenario", scenarios_.names[index_]},
+                 {"scenario_runs", runs_in(snapshot).size()},
+                 {"uncounted_runs", uncounted_in(snapshot)}});
   if (baseline_) answer["compare_with"] = scenarios_.names[*baseline_];
   if (with_manifest) add_run_scenario(scenarios_, snapshot.manifest, answer);
 }

@@ -16,6 +16,8 @@ class ScenarioChoice {
   std::vector<RunId> runs_in(const Snapshot& snapshot) const {
     return scenarios_.runs_of(index_, snapshot.manifest);
   }
+  // A change lacks the baseline's too.
+  uint32_t uncounted_in(const Snapshot& snapshot) const;
 
   // Whether the call has `compare_with`.
   bool compares() const { return baseline_.has_value(); }

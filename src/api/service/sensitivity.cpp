@@ -26,12 +26,13 @@ Sensitivity sensitivity_at(const StudyInfo& study_info, uint32_t field, const Sn
     warnings.push_back(fmt::format("Sensitivity needs {} runs, and {} are counted.",
                                    estimator::fewest_runs_for(inputs.size()), regression.runs));
   }
-  if (snapshot.uncounted > kHarmlessUncounted * regression.runs) {
+  if (const uint32_t uncounted = scenario.uncounted_in(snapshot);
+      uncounted > kHarmlessUncounted * regression.runs) {
     warnings.push_back(fmt::format(
         "Runs that are still going or have failed are left out: {}, beside {} that are counted. If "
         "they differ from those, as slow runs often do, the shares may be further off than their "
         "margins.",
-        snapshot.uncounted, regression.runs));
+        uncounted, regression.runs));
   }
   for (const auto& [one, other] : dependent) {
     warnings.push_back(fmt::format(

@@ -69,8 +69,9 @@ struct Gathering : testing::Test {
   Gathering() { gatherer.learn(placement); }
 
   void ask(const std::string& question = "map", size_t bytes = 2) {
+    const Snapshot snapshot{.epoch = newest, .recent = true};
     answers.get(
-        question, {.epoch = newest, .recent = true}, std::make_unique<DigitQuery>(bytes),
+        question, snapshot, std::make_unique<DigitQuery>(bytes),
         [this](const http::Response& response) { responses.push_back(response); },
         [=, this] { node.after(1ms, [=, this] { ask(question, bytes); }); });
   }

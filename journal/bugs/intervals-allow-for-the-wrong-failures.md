@@ -1,0 +1,14 @@
+# Confidence intervals left out late failures, and took in those of other scenarios
+
+**How it showed.** The 75 largest of 300 floods failed last, and the p90's interval ended at 0.71, for a true 0.9. And cancelling 39 runs of one
+scenario made another's intervals infinite.
+
+**Found by.** Model-run tests of the maps' numbers, and of the known issues.
+
+**Cause.** The ledger fixes one count for the whole study when an epoch begins, and a failure begins none.
+
+**Fix.** `RunTally::uncounted` works out each scenario's count from the attempts: the runs that were going when the epoch began, or lost an attempt
+before the next. Nothing new is stored. So the newest epoch's intervals can widen between two readings. The ledger does not say which runs were going,
+so a scenario is charged with as many as may have been its own.
+
+**Test.** `test_failures_widen_their_own_scenarios_intervals_whenever_they_come`, in `tests/system/test_coverage.py`.
