@@ -1,5 +1,7 @@
 """The 100-year arrival time is an early one, and the 100-year lowest value a low one."""
 
+import re
+
 import numpy as np
 import pytest
 import xarray
@@ -114,3 +116,17 @@ def test_the_page_shows_how_early_the_water_comes(study: Cluster, page: Browser)
     page.wait_for_caption("annual rate of being at most")
     page.select("quantity", "levelUpper")
     page.wait_for_caption("the least that missing runs could make")
+
+
+def test_the_page_opens_on_a_depth_and_draws_arrivals_earlier_as_floods_get_rarer(
+    study: Cluster, page: Browser
+) -> None:
+    page.open(page_link(study) + "#cell=20")
+    page.wait_for_caption("mirror, 1-in-100-year level")
+    page.select("field", "arrival")
+    page.wait_for_caption("arrival, 1-in-100-year level")
+    path = page.script(
+        "return [...document.querySelectorAll('#hazard-curve path.line')].at(-1).getAttribute('d')"
+    )
+    across, down = np.reshape(re.findall(r"-?[\d.]+", path), (-1, 2)).astype(float).T
+    assert (np.diff(across) <= 0).all() and (np.diff(down) <= 0).all() and np.ptp(down) > 0

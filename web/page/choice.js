@@ -25,6 +25,7 @@ export function choiceOfField(field, from, surfaces, { step, quantity, input }) 
   const changes = { field: field.name, low: null, high: null, cutoff: null };
   if (!hasOption(field, QUANTITIES[quantity].option)) changes.quantity = "percentile";
   if (!field.sensitivity.includes(input)) changes.input = field.sensitivity[0] ?? null;
+  if (field.units !== from.units) changes.threshold = 0;
   changes.step = field.steps === from.steps ? step : field.steps >> 1;
   return field.place === from.place ? changes : { ...changes, ...firstView(field, surfaces) };
 }
@@ -45,7 +46,8 @@ export function firstChoice(study, surfaces) {
   const statistics = statisticsOf(study);
   const within = (low, high) => (value) => value >= low && value <= high;
   const plain = study.fields.find(({ place, derived }) => place === "mesh" && !derived);
-  const rated = study.fields.find(({ periods }) => periods.length > 0);
+  const withRates = study.fields.filter(({ periods }) => periods.length > 0);
+  const rated = withRates.find((one) => !one.low_is_worse) ?? withRates[0];
   const { sets, return_periods: periods } = study.weighting;
   const field = fieldNamed(study, given.get("field")) ?? rated ?? plain ?? study.fields[0];
   const view = firstView(field, surfaces);

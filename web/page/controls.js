@@ -132,7 +132,8 @@ export function showControls(page) {
     page.choose({ statistic }),
   );
   if (frame && choice.reference !== null && document.activeElement !== byId("reference")) {
-    const label = (epoch) => `epoch ${epoch}, ${counted(history.runsAt(epoch), "run")}`;
+    const whose = study.scenarios.length > 1 ? " in all scenarios" : "";
+    const label = (epoch) => `epoch ${epoch}, ${counted(history.runsAt(epoch), "run")}${whose}`;
     const epochs = history.offered(frame.epoch, choice.reference);
     offer(byId("reference"), named(epochs, label), choice.reference);
   }

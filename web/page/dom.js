@@ -63,3 +63,6 @@ export function sharpContext(canvas, width, height, density = devicePixelRatio) 
   context.setTransform(density, 0, 0, density, 0, 0);
   return context;
 }
+
+// How the name of a saved file begins.
+export const fileStem = (study, { scenario }) => [study.name, scenario].filter(Boolean).join("-");

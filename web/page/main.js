@@ -62,7 +62,12 @@ class Page {
     poll(1000, () => statedError.update(this.study, this.monitor.served));
     poll(500, () => this.#reloadIfRevised());
     poll(5000, () => this.#keepEpochs());
-    const behind = () => this.choice.held === null && this.frame?.epoch < this.monitor.served.epoch;
+    const behind = () => {
+      const { epoch, runs } = this.monitor.served;
+      return (
+        this.choice.held === null && (this.frame?.epoch < epoch || this.frame?.failed < runs.failed)
+      );
+    };
     this.loader.run((signal) => this.#load(signal), behind);
   }
 

@@ -19,6 +19,7 @@ export class Frames {
   #gauge = {}; // the last answer, and what it was for
   #current;
   #earlier;
+  #failed = 0;
   #manifests;
   #automatic = {}; // the colour bar's range, and what it was chosen for
 
@@ -30,9 +31,13 @@ export class Frames {
     this.#manifests = new Manifests(api);
   }
 
-  // `view` is the camera's. `newest` is the status's {epoch, committed}.
+  // `view` is the camera's. `newest` is the status's {epoch, committed, runs}.
   async load(choice, plane, view, newest, signal) {
     const { held } = choice;
+    // A run that fails begins no epoch, but widens the confidence intervals.
+    const { failed } = newest.runs;
+    if (failed > this.#failed) this.#current = new EpochReader(this.#api);
+    this.#failed = failed;
     const field = fieldNamed(this.#study, choice.field);
     const quantity = QUANTITIES[choice.quantity];
     const patches = await plane.patches(view);
@@ -57,7 +62,10 @@ export class Frames {
     ]);
     const { epoch } = now[0];
     const runs = runsIn(now[0]);
-    const manifest = await this.#manifests.of(now[0], signal);
+    const scenario = this.#study.scenarios.indexOf(choice.scenario);
+    const counted = await this.#manifests.of(now[0], scenario, signal);
+    const unpaired = new Set(now[0].compare_with ? now[0].runs_without_weight : []);
+    const manifest = unpaired.size > 0 ? counted.filter((run) => !unpaired.has(run)) : counted;
     const readings = maps.map((_, i) => {
       const layers = [now, also, earlier].flatMap((answers) => answers[i]?.layers ?? []);
       const positions = patches[i]?.positions;
@@ -90,7 +98,7 @@ export class Frames {
     const pictures = patches.map((patch, i) => paint(patch, readings[i], scale, choice.lines));
     const exact = isGauge ? await this.#exactAt(choice, epoch, { epoch }, signal) : null;
     const caveat = [
-      describeWeights(now[0], field),
+      describeWeights(now[0], field, counted),
       quantity.caveat?.(pictures.at(-1).layers, now[0]),
     ]
       .filter(Boolean)
@@ -105,6 +113,9 @@ export class Frames {
       title,
       caveat,
       hazard,
+      failed,
+      unpaired,
+      baseline: now[0].compare_with,
     };
     const warnings = now[0].sensitivity_warnings;
     return { ...about, epoch, runs, manifest, scale, pictures, series, exact, moments, warnings };

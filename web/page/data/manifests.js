@@ -2,36 +2,37 @@
 
 export class Manifests {
   #api;
-  #longest = { ids: new Uint32Array(), digests: Uint32Array.of(0) }; // a digest for each length
+  #longest = { ids: new Uint32Array(), scenarios: [], digests: Uint32Array.of(0) }; // a digest for each length
 
   constructor(api) {
     this.#api = api;
   }
 
-  // The ids of the runs that an answer reflects.
-  async of({ epoch, runs, manifest_digest: digest }, signal) {
+  // The ids of the runs in an answer's epoch that the scenario with this index has.
+  async of({ epoch, runs, manifest_digest: digest }, scenario, signal) {
     let known = this.#longest;
     // If the new runs do not give that digest, the study has been restored, and all are fetched.
     for (const first of [Math.min(known.ids.length, runs), 0]) {
       if (known.digests[runs] === digest) break;
       const answer = await this.#api.json("manifest", { epoch, first }, signal);
-      known = continued(known, first, answer.run_ids);
+      known = continued(known, first, answer);
     }
     if (known.digests[runs] !== digest) throw new Error("the study has just been restored.");
     this.#longest = known;
-    return known.ids.subarray(0, runs);
+    const ids = known.ids.subarray(0, runs);
+    return known.scenarios.length > 0 ? ids.filter((_, i) => known.scenarios[i] === scenario) : ids;
   }
 }
 
 // The `first` runs of those that are known, and then `more`.
-function continued(known, first, more) {
+function continued(known, first, { run_ids: more, run_scenario: whose = [] }) {
   const ids = new Uint32Array(first + more.length);
   ids.set(known.ids.subarray(0, first));
   ids.set(more, first);
   const digests = new Uint32Array(ids.length + 1);
   digests.set(known.digests.subarray(0, first + 1));
   for (let i = first; i < ids.length; ++i) digests[i + 1] = crc32(digests[i], ids[i]);
-  return { ids, digests };
+  return { ids, scenarios: known.scenarios.slice(0, first).concat(whose), digests };
 }
 
 function crc32(before, word) {

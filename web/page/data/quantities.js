@@ -179,8 +179,8 @@ export const QUANTITIES = {
     remark: (i, [, lower, upper]) =>
       `guaranteed ${lowerBound(100 * lower[i], 3)} to ${upperBound(100 * upper[i], 3)} %`,
     caveat: chanceCaveat,
-    title: ({ field, threshold }, units) =>
-      `${field}, chance of exceeding ${withUnits(figure(threshold, 15), units)}`,
+    title: ({ threshold }, units, _earlier, field) =>
+      `${field.name}, ${field.periods.length > 0 ? "chance in one event" : "chance"} of exceeding ${withUnits(figure(threshold, 15), units)}`,
     units: "%",
     palette: () => "ember",
     range: () => [0, 100],
@@ -227,7 +227,7 @@ export const QUANTITIES = {
     value: (i, [estimate, lower, upper]) =>
       Math.max(upper[i] - estimate[i], estimate[i] - lower[i]),
     infinity: "no limit",
-    caveat: (_, answer) => (answer.confidence_warning ? "approximate, and may be too small" : ""),
+    caveat: (_, answer) => (answer.confidence_warning ? "approximate" : ""),
     title: ({ field, statistic }) =>
       `${field}, how far the true ${statisticName(statistic)} may be, with 95% confidence`,
     palette: () => "ember",

@@ -23,10 +23,12 @@ export const runsIn = (answer) =>
   (answer.scenario_runs ?? answer.runs) -
   (answer.compare_with ? answer.runs_without_weight.length : 0);
 
-// For the caption of the map that is in this answer.
-export function describeWeights(answer, field) {
-  const { weights, withdrawn, missing_rate: missing } = answer;
-  if (!withdrawn) return "";
+// For the caption of the map that is in this answer, whose scenario has these `runs`.
+export function describeWeights(answer, field, runs) {
+  const { weights, missing_rate: missing } = answer;
+  if (!answer.withdrawn) return "";
+  const ofStudy = new Set(answer.withdrawn);
+  const withdrawn = runs.filter((run) => ofStudy.has(run));
   const lacking =
     field.periods.length > 0 ? `a rate of ${figure(missing, 3)} a year` : "some weight";
   const fate = field.keep_values ? "withdrawn" : "withdrawn, but still in this map";

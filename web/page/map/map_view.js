@@ -2,7 +2,7 @@
 // move the pictures that it has at once; finer ones are asked for when the hand rests.
 import { zeroName } from "../data/fields.js";
 import { QUANTITIES } from "../data/quantities.js";
-import { byId, download, sharpContext } from "../dom.js";
+import { byId, download, fileStem, sharpContext } from "../dom.js";
 import { figure, lowerBound, upperBound, withUnits } from "../numbers.js";
 import { Camera } from "./camera.js";
 import { captionOf, drawFigure, headingOf } from "./figure.js";
@@ -149,7 +149,7 @@ export class MapView {
     const { needs } = QUANTITIES[choice.quantity];
     const parts = [choice.quantity, ...needs.map((need) => choice[need])];
     const shows = parts.slice(choice.quantity === "percentile" ? 1 : 0).join("-");
-    const name = `${this.#study.name}-${choice.field}-${shows}-step${choice.step}-epoch${epoch}.png`;
+    const name = `${fileStem(this.#study, choice)}-${choice.field}-${shows}-step${choice.step}-epoch${epoch}.png`;
     canvas.toBlob((blob) => download(name, blob));
   }
 }

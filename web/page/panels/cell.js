@@ -33,6 +33,7 @@ export function showCell(
   const label = axisLabel(field.name, units);
   fill(
     byId("cell-body"),
+    choice.scenario ? note(`The values of ${field.name} itself, in ${choice.scenario}.`) : "",
     ...(hazard ? hazardParts(hazard, field) : []),
     field.steps > 1 ? bands(percentiles, timeAxis(field), choice.step, label) : "",
     figures(percentiles, field, choice.step),

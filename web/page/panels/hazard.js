@@ -1,7 +1,7 @@
 // The chosen cell's hazard curve, and its return levels.
 import { worstOf } from "../data/weights.js";
 import { note, table } from "../dom.js";
-import { axisLabel, figure, roundRange } from "../numbers.js";
+import { axisLabel, figure, lowerBound, roundRange, upperBound } from "../numbers.js";
 import { Chart } from "./chart.js";
 
 // The selection for the table, or null if the field has no rates.
@@ -46,11 +46,13 @@ function chartOf({ levels, rates, missing_rate: missing }, field) {
 
 function tableOf({ planes, layers }, field) {
   const isOpen = (value) => value === -Infinity || (value === Infinity && !field.never);
-  const limit = (value) => (isOpen(value) ? "no limit" : figure(value, 5));
+  const limit = (value, plane) =>
+    isOpen(value) ? "no limit" : (plane.endsWith("lower") ? lowerBound : upperBound)(value, 5);
   const rows = field.periods.map((period, i) => {
     const [level, most, ...ends] = planes.map((_, k) => layers[i * planes.length + k][0]);
-    const interval = ends.length > 0 ? [ends.map(limit).join(" to ")] : [];
-    return [figure(period, 15), figure(level, 5), limit(most), ...interval];
+    const interval =
+      ends.length > 0 ? [ends.map((end, k) => limit(end, planes[k + 2])).join(" to ")] : [];
+    return [figure(period, 15), figure(level, 5), limit(most, planes[1]), ...interval];
   });
   const headings = [
     "Years",

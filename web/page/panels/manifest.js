@@ -1,22 +1,32 @@
 // The runs behind the map on screen: a square for each of the study's runs, and their ids.
-import { byId, download, fill, sharpContext } from "../dom.js";
+import { byId, download, fileStem, fill, sharpContext } from "../dom.js";
 import { counted } from "../numbers.js";
 
 let shown = "";
 
-export function showManifest({ epoch, manifest }, study, total) {
+export function showManifest({ epoch, manifest, unpaired, baseline, choice }, study, total) {
   const canvas = byId("manifest-chart");
-  const wanted = String([epoch, total, canvas.clientWidth]);
+  const wanted = String([epoch, choice.scenario, baseline, total, canvas.clientWidth]);
   if (wanted === shown) return;
   shown = wanted;
   const { withdrawn, statement } = study.weighting;
   fill(byId("manifest-size"), `${counted(manifest.length, "run")}, epoch ${epoch}`);
-  fill(byId("manifest-runs"), [asRanges(manifest), statement].filter(Boolean).join(". "));
+  const leftOut =
+    unpaired.size > 0 &&
+    `Left out, with no partner in ${baseline} or no weight: ${asRanges(unpaired)}`;
+  fill(byId("manifest-runs"), [asRanges(manifest), leftOut, statement].filter(Boolean).join(". "));
   drawSquares(canvas, new Set(manifest), new Set(withdrawn), total);
   byId("manifest-save").onclick = () => {
     const weighting = statement ? study.weighting : undefined;
-    const text = JSON.stringify({ study: study.name, epoch, manifest: [...manifest], weighting });
-    download(`${study.name}-epoch${epoch}-manifest.json`, new Blob([text]));
+    const whose = { scenario: choice.scenario ?? undefined, compare_with: baseline };
+    const text = JSON.stringify({
+      study: study.name,
+      ...whose,
+      epoch,
+      manifest: [...manifest],
+      weighting,
+    });
+    download(`${fileStem(study, choice)}-epoch${epoch}-manifest.json`, new Blob([text]));
   };
 }
 
