@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "platform/base/errors.h"
+#include "study/dry_value.h"
 
 namespace quorra::api {
 namespace {
@@ -63,7 +64,11 @@ std::vector<FlatMap> flat_maps(const Contents& contents) {
       for (size_t i = 0, end = contents.count(field, variable); i < end; ++i) {
         const std::string name = flat_name(contents, field, variable, i);
         if (!is_chosen(contents, name)) continue;
-        maps.push_back({name, variable.long_name(field), field, variable});
+        const Blending blending{variable.kind == estimator::Statistic::Kind::kMainInput,
+                                variable.of_change || about(variable.kind).unitless
+                                    ? std::nullopt
+                                    : study::dry_mark(contents.study.sources, field)};
+        maps.push_back({name, variable.long_name(field), field, variable, blending});
       }
     }
   }
@@ -182,16 +187,13 @@ std::vector<double> as_doubles(const study::Field& field, const std::byte* value
   return numbers;
 }
 
-void hide_infinities(const study::Field& field, std::span<double> numbers) {
-  const auto hidden = [&](double number) {
-    return std::isinf(number) && (number > 0 || !field.never);
-  };
-  std::ranges::replace_if(numbers, hidden, double{NAN});
+void hide_never(const study::Field& field, std::span<double> numbers) {
+  if (field.never) std::ranges::replace(numbers, double{INFINITY}, double{NAN});
 }
 
 std::vector<double> values_for_gis(const Block& block, const std::byte* values) {
   std::vector<double> numbers = as_doubles(block.field, values, block.steps * block.cells);
-  hide_infinities(block.field, numbers);
+  hide_never(block.field, numbers);
   return numbers;
 }
 

@@ -7,11 +7,22 @@
 
 namespace quorra::api {
 
+// Nothing lies between two inputs' indices, or between a number and dry, never or unknown.
+struct Blending {
+  bool of_indices = false;
+  std::optional<double> dry_mark;
+
+  bool allows(double a, double b) const {
+    return !of_indices && std::isfinite(a - b) && a != dry_mark && b != dry_mark;
+  }
+};
+
 struct FlatMap {
   std::string name;
   std::string meaning;
   const study::FieldSpec& field;
   const Variable& variable;
+  Blending blending;
 };
 
 // Such as depth_p95_lower, or depth_2.5_exceedance.
@@ -68,9 +79,8 @@ struct Raster {
 std::string in_quotes(const std::string& text);
 
 std::vector<double> as_doubles(const study::Field& field, const std::byte* values, size_t count);
-// Puts NaN for never or no limit, as a GIS cannot choose colours for infinity. Where NaN
-// stands for never, a time with no lower limit stays as it is.
-void hide_infinities(const study::Field& field, std::span<double> numbers);
+// Puts NaN for never. A bound with no limit stays infinite, or the worst case would look dry.
+void hide_never(const study::Field& field, std::span<double> numbers);
 // The block's values, after both.
 std::vector<double> values_for_gis(const Block& block, const std::byte* values);
 

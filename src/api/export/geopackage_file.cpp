@@ -9,6 +9,7 @@
 #include "api/export/whole_maps.h"
 #include "platform/base/errors.h"
 #include "platform/os/descriptor_limit.h"
+#include "study/mesh/measuring.h"
 
 namespace quorra::api {
 namespace {
@@ -149,7 +150,17 @@ class GeopackageFile final : public WholeMaps {
         map.name,
         needs == estimator::Option::kRates ? "The counted runs' rates add up to too little. Choose "
                                              "a longer period, or wait for more runs."
-                                           : "Wait until one of its runs has counted."));
+                                           : "No run that gives it one has counted."));
+  }
+
+  double area_of(Polygon polygon) const {
+    double area = 0;
+    for (Ring& ring : polygon) {
+      for (Point& point : ring)
+        point = study::flattened(point[0], point[1], *place_in(contents()).mesh);
+      area += signed_area(ring);
+    }
+    return area;
   }
 
   void add_layer(const FlatMap& map) {
@@ -168,20 +179,27 @@ class GeopackageFile final : public WholeMaps {
                   map.name, system_);
     const std::string insert = fmt::format("INSERT INTO {} VALUES (NULL, ?, ?, ?, ?, ?)", table);
     const bool is_single = map.field.precision == estimator::Precision::kFloat32;
+    size_t unknown = 0;
     for (uint32_t step = 0; step < map.field.steps; ++step) {
       const std::vector<double> values = read(map, step);
       require_values(map, values);
+      if (map.variable.of_change || map.blending.dry_mark)
+        unknown += std::ranges::count_if(values, [](double value) { return std::isnan(value); });
       const double time = map.field.time ? map.field.time->at(step) : NAN;
       for (const double level : contents().options.levels) {
         // A float32's 0.3 is not above 0.3.
-        for (const Polygon& polygon : outliner_.above(values, is_single ? float(level) : level)) {
-          double area = 0;
-          for (const Ring& ring : polygon) area += signed_area(ring);
+        for (const Polygon& polygon :
+             outliner_.above(values, map.blending, is_single ? float(level) : level)) {
           database_.run(insert, geometry_of(polygon, system_), level,
-                        contents().steps_skipped(map.field) + step, time, area);
+                        contents().steps_skipped(map.field) + step, time, area_of(polygon));
         }
       }
     }
+    if (unknown == 0) return;
+    fmt::print(stderr,
+               "warning: the outline of {} leaves out {} values that are unknown, since some runs "
+               "are dry there. They may be flooded: outline the depth too.\n",
+               map.name, unknown);
   }
 
   const std::filesystem::path path_;

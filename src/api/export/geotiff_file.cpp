@@ -285,8 +285,8 @@ class ResampledGeotiff final : public WholeMaps {
       for (uint32_t step = 0; step < map.field.steps; ++step, ++band) {
         const std::vector<double> values = read(map, step);
         for (size_t row = first_row; row < first_row + rows; ++row) {
-          panel.sample(values, row, pixels);
-          hide_infinities(map.field, pixels);
+          panel.sample(values, map.blending, row, pixels);
+          hide_never(map.field, pixels);
           tiff_.put(band, row, 0, pixels);
         }
       }

@@ -111,19 +111,23 @@ class GisFile final : public NetcdfWriter {
     return axis == 1 && raster_->size[0] == 1 ? raster_->size[1] - 1 - index : index;
   }
 
+  // GDAL cannot tell the spacing from the coordinates of one row or column. It needs a transform,
+  // which it reads only beside a system.
+  bool is_thin() const { return raster_ && std::ranges::min(raster_->size) == 1; }
+
   void put_crs() {
-    if (!system_) return;
-    const int crs = put_grid_mapping(kCrs, system_->wkt);
-    put_text(crs, "grid_mapping_name", system_->grid_mapping.name);
-    for (const auto& [name, values] : system_->grid_mapping.parameters)
-      check(nc_put_att_double(id(), crs, name.c_str(), NC_DOUBLE, values.size(), values.data()));
-    // GDAL cannot tell the spacing from the coordinates of one row or column.
-    if (raster_ && std::ranges::min(raster_->size) == 1) {
+    if (!system_ && !is_thin()) return;
+    const int crs = put_grid_mapping(kCrs, system_ ? system_->wkt : R"(LOCAL_CS["unknown"])");
+    if (is_thin()) {
       const auto& [size, corner, spacing] = *raster_;
       put_text(crs, "GeoTransform",
                fmt::format("{} {} 0 {} 0 {}", corner[0], spacing[0],
                            corner[1] + size[1] * spacing[1], -spacing[1]));
     }
+    if (!system_) return;
+    put_text(crs, "grid_mapping_name", system_->grid_mapping.name);
+    for (const auto& [name, values] : system_->grid_mapping.parameters)
+      check(nc_put_att_double(id(), crs, name.c_str(), NC_DOUBLE, values.size(), values.data()));
     if (system_->epsg == 0) return put_text(crs, "wkt", system_->wkt);
     check(nc_put_att_int(id(), crs, "epsg", NC_INT, 1, &system_->epsg));
     put_text(crs, "EPSG_code", fmt::format("EPSG:{}", system_->epsg));
@@ -209,7 +213,7 @@ class GisFile final : public NetcdfWriter {
     check(nc_def_var_chunking(id(), variable, NC_CONTIGUOUS, nullptr));
     check(nc_put_att_double(id(), variable, "_FillValue", type, 1, &no_data));
     put_text(variable, "comment", map.meaning + (map.field.never ? "; no data means never" : ""));
-    if (system_) put_text(variable, "grid_mapping", kCrs);
+    if (system_ || is_thin()) put_text(variable, "grid_mapping", kCrs);
     if (raster_) return;
     put_text(variable, "mesh", "mesh2d");
     put_text(variable, "location", dimensions_[0]);

@@ -39,10 +39,12 @@ Ring with_only_corners(const Ring& ring) {
 // shell.
 class Outliner::Tracer {
  public:
-  Tracer(const Outliner& mesh, std::span<const double> values, double level)
+  Tracer(const Outliner& mesh, std::span<const double> values, const Blending& blending,
+         double level)
       : mesh_(mesh),
         view_(mesh.view_),
         values_(values),
+        blending_(blending),
         level_(level),
         areas_(view_.faces()),
         walked_(view_.corners.size()) {}
@@ -84,8 +86,9 @@ class Outliner::Tracer {
   Point crossing(uint32_t wet, uint32_t dry) const {
     const double drop = values_[wet] - values_[dry];
     const double share =
-        std::isfinite(drop) ? std::clamp((values_[wet] - level_) / drop, kClearance, 1 - kClearance)
-                            : 0.5;
+        blending_.allows(values_[wet], values_[dry])
+            ? std::clamp((values_[wet] - level_) / drop, kClearance, 1 - kClearance)
+            : 0.5;
     const Point &a = view_.points[wet], &b = view_.points[dry];
     return {a[0] + share * (b[0] - a[0]), a[1] + share * (b[1] - a[1])};
   }
@@ -127,6 +130,7 @@ class Outliner::Tracer {
   const Outliner& mesh_;
   const PlanView& view_;
   const std::span<const double> values_;
+  const Blending& blending_;
   const double level_;
   boost::disjoint_sets_with_storage<> areas_;  // of faces
   std::vector<bool> walked_;
@@ -139,8 +143,12 @@ Outliner::Outliner(PlanView view) : view_(std::move(view)) {
   if (add_hanging_nodes()) pair_sides();
 }
 
-std::vector<Polygon> Outliner::above(std::span<const double> values, double level) const {
-  return Tracer(*this, values, level).trace();
+std::vector<Polygon> Outliner::above(std::span<const double> values, const Blending& blending,
+                                     double level) const {
+  if (!view_.at_nodes) return Tracer(*this, values, blending, level).trace();
+  Outliner welded = *this;
+  if (welded.weld_points(values)) welded.pair_sides();
+  return Tracer(welded, values, blending, level).trace();
 }
 
 void Outliner::pair_sides() {
@@ -176,13 +184,20 @@ std::vector<uint32_t> Outliner::points_on_edge() const {
 }
 
 // A mesh that was joined from a solver's partitions has the points of their seams twice.
-bool Outliner::weld_points() {
+bool Outliner::weld_points(std::span<const double> at_nodes) {
+  constexpr double kRoundOff = 1e-5;
   std::vector<uint32_t> points = points_on_edge(), kept(view_.points.size());
   std::ranges::sort(points, {}, [&](uint32_t point) { return view_.points[point]; });
   std::iota(kept.begin(), kept.end(), 0);
   bool any = false;
   for (size_t i = 1; i < points.size(); ++i) {
     if (view_.points[points[i]] != view_.points[points[i - 1]]) continue;
+    if (!at_nodes.empty()) {
+      const double a = at_nodes[points[i]], b = at_nodes[points[i - 1]];
+      if (std::isnan(a) != std::isnan(b) ||
+          std::abs(a - b) > kRoundOff * std::min(std::abs(a), std::abs(b)))
+        return false;
+    }
     kept[points[i]] = kept[points[i - 1]];
     any = true;
   }

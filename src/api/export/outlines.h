@@ -16,7 +16,8 @@ class Outliner {
 
   // One for each connected area. With a value for each cell, they follow the cells' sides. With one
   // for each node, the map is linear within each triangle. NaN is above nothing.
-  std::vector<Polygon> above(std::span<const double> values, double level) const;
+  std::vector<Polygon> above(std::span<const double> values, const Blending& blending,
+                             double level) const;
 
  private:
   class Tracer;
@@ -31,7 +32,8 @@ class Outliner {
   void pair_sides();
   std::vector<uint32_t> points_on_edge() const;
   // These join faces that touch but share no side. They return whether they changed any.
-  bool weld_points();
+  // Values at nodes must agree along every seam, or it is a wall.
+  bool weld_points(std::span<const double> at_nodes = {});
   bool add_hanging_nodes();
 
   PlanView view_;

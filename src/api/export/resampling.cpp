@@ -36,15 +36,15 @@ std::optional<Raster> lattice_of(const PlanView& view) {
   return raster;
 }
 
-// Linear within the triangle. Nothing lies between a time and "never", so the nearest corner then
-// decides.
+// Linear within the triangle, if its values can be blended. Otherwise the nearest corner decides.
 double between_nodes(const PlanView& view, std::span<const uint32_t> nodes,
-                     std::span<const double> values, const Point& at) {
+                     std::span<const double> values, const Blending& blending, const Point& at) {
   const Point &a = view.points[nodes[0]], &b = view.points[nodes[1]], &c = view.points[nodes[2]];
   const std::array weights = {turn(at, b, c), turn(at, c, a), turn(at, a, b)};
   const double u = values[nodes[0]], v = values[nodes[1]], w = values[nodes[2]];
   const double value = u + (weights[1] * (v - u) + weights[2] * (w - u)) / turn(a, b, c);
-  if (std::isfinite(value)) return std::clamp(value, std::min({u, v, w}), std::max({u, v, w}));
+  if (blending.allows(u, v) && blending.allows(u, w))
+    return std::clamp(value, std::min({u, v, w}), std::max({u, v, w}));
   return values[nodes[std::ranges::max_element(weights) - weights.begin()]];
 }
 
@@ -123,16 +123,18 @@ size_t Panel::paint(uint32_t face, std::vector<double>& crossings) {
   return taken;
 }
 
-void Panel::sample(std::span<const double> values, size_t row, std::span<double> pixels) const {
+void Panel::sample(std::span<const double> values, const Blending& blending, size_t row,
+                   std::span<double> pixels) const {
   QUORRA_CHECK(row >= first_row_ && row < end_row_ && pixels.size() == raster_.size[0]);
   const uint32_t* const line = &faces_[(row - first_row_) * pixels.size()];
   const double y = y_of(row);
   for (size_t column = 0; column < pixels.size(); ++column) {
     const uint32_t face = line[column];
     const double x = raster_.corner[0] + (double(column) + 0.5) * raster_.spacing[0];
-    pixels[column] = face == kNoFace  ? NAN
-                     : view_.at_nodes ? between_nodes(view_, view_.face(face), values, {x, y})
-                                      : values[view_.cells[face]];
+    pixels[column] = face == kNoFace ? NAN
+                     : view_.at_nodes
+                         ? between_nodes(view_, view_.face(face), values, blending, {x, y})
+                         : values[view_.cells[face]];
   }
 }
 

@@ -18,7 +18,8 @@ class Panel {
   // How many of its pixels are on the mesh.
   size_t covered() const { return covered_; }
   // Fills in one of its rows, from a value for each cell or node. Off the mesh, that is NaN.
-  void sample(std::span<const double> values, size_t row, std::span<double> pixels) const;
+  void sample(std::span<const double> values, const Blending& blending, size_t row,
+              std::span<double> pixels) const;
 
  private:
   // Returns how many of its pixels were another face's.

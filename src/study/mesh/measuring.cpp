@@ -18,16 +18,6 @@ using Point = std::array<double, 2>;
       name, place.name, why));
 }
 
-// On a plane that keeps areas: for degrees, the cylindrical equal-area projection of WGS 84.
-Point flattened(double x, double y, const MeshSpec& spec) {
-  if (!spec.in_degrees()) return {x, y};
-  constexpr double kRadius = 6378137, kEccentricity = 0.0818191908426215;
-  constexpr double kDegree = std::numbers::pi / 180;
-  const double sine = kEccentricity * std::sin(y * kDegree);
-  return {kRadius * x * kDegree, kRadius * (1 / kEccentricity - kEccentricity) / 2 *
-                                     (sine / (1 - sine * sine) + std::atanh(sine))};
-}
-
 double area_of(const Mesh& mesh, size_t cell, const MeshSpec& spec) {
   const auto corner = [&](uint32_t point) {
     const double* const at = &mesh.points[size_t{3} * point];
@@ -96,6 +86,33 @@ CellMeasure measure_grid(const PlaceSpec& place, const MeshSpec& grid, size_t ax
 }
 
 }  // namespace
+
+Point flattened(double x, double y, const MeshSpec& spec) {
+  if (!spec.in_degrees()) return {x, y};
+  constexpr double kRadius = 6378137, kEccentricity = 0.0818191908426215;
+  constexpr double kDegree = std::numbers::pi / 180;
+  const double sine = kEccentricity * std::sin(y * kDegree);
+  return {kRadius * x * kDegree, kRadius * (1 / kEccentricity - kEccentricity) / 2 *
+                                     (sine / (1 - sine * sine) + std::atanh(sine))};
+}
+
+void unwrap_longitudes(Mesh& mesh) {
+  const auto is_torn = [&] {
+    for (size_t cell = 0; cell < mesh.types.size(); ++cell) {
+      if (mesh.widths(cell)[0] > 180) return true;
+    }
+    return false;
+  };
+  if (!is_torn()) return;
+  const std::vector<double> given = mesh.points;
+  double west = INFINITY, east = -INFINITY;
+  for (size_t i = 0; i < given.size(); i += 3)
+    west = std::min(west, given[i]), east = std::max(east, given[i]);
+  const double seam = west + east > 180 ? 0 : 180;
+  for (size_t i = 0; i < given.size(); i += 3)
+    mesh.points[i] -= 360 * std::round((given[i] - seam) / 360);
+  if (is_torn()) mesh.points = given;
+}
 
 CellMeasure measure_cells(const PlaceSpec& place, std::string_view name) {
   const MeshSpec& spec = place.mesh.value();
