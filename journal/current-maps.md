@@ -20,6 +20,26 @@ restore. Both now compare the bookmark of the entry that began the epoch, for eq
 whole text, and not the keys that matter to an export, so that no new key can be forgotten. The price is a needless export
 after a comment has been edited, and a read of the mesh's file whenever a stopped study is opened.
 
+## One identity
+
+Model-run testers then found nine more ways to be given a withdrawn run, old weights or an old baseline. `maps.nc`, the report and the two kinds of
+dataset each compared a few fields of their own, at one moment, and often with the directory's cache of the definition.
+
+**Files** now have a `MapsIdentity`, which one function makes from the ledger's definition. It includes a version of the export's contents. An export
+takes no study from its caller. It fetches the definition, and begins again if the revision has moved on, both before and after its file takes its name.
+The second look matters: an edit that comes earlier finds no `maps.nc` to write again. The report is written by the same function, and names the same identity.
+
+**Datasets** cannot use that identity, since a change of `max_attempts` would end them. They have a `basis`: the few things that can change an epoch's numbers, which
+`made_from` includes. One function compares it after every read, with the leader's, or with that of the ledgers on disk.
+
+- Sending the digest with each request, as `weights_digest` does, costs no further request. But each route must remember to take it, which is how `/v1/values` was missed,
+  and xarray answers from its cache without any request. So that cache is now behind the comparison.
+- Comparing a stopped dataset with `maps.nc` misses an edit by `quorra up`, which writes no file.
+- The first version left `run_weight` in memory, unchecked. The seeded test failed on two seeds of three.
+
+It costs one small request for each read of a kept field or of positions. A stopped study's dataset looks at a few files' times for each read, and starts `quorra` if they have changed.
+`quorra reweight` takes as long as an export if there is a `maps.nc`, even while the study runs. Every earlier `maps.nc` is written again once. None of these was timed.
+
 ## The mesh
 
 A moved project read whatever was at its mesh's old path. The study now keeps a copy, as it does of the table of

@@ -1,16 +1,18 @@
 #include <fmt/core.h>
+#include <unistd.h>
 
-#include "api/client/access.h"
-#include "api/client/definition.h"
 #include "api/export/file_seal.h"
+#include "api/service/basis.h"
 #include "cli/command.h"
 #include "cli/operate/original.h"
 #include "cli/operate/results.h"
 #include "cli/start/started_study.h"
 #include "cluster/roster/assignment.h"
+#include "cluster/supervisor/processes.h"
 #include "launcher/ending.h"
 #include "platform/base/readable.h"
 #include "platform/os/files.h"
+#include "rank/store/ledger_file.h"
 #include "study/config/study_file.h"
 #include "study/directory/trust.h"
 
@@ -23,7 +25,8 @@ bool ranks_are_out_of_reach(const study::StudyDirectory& directory) {
   std::set<std::string> hosts, seen;
   for (const cluster::NodeSpec& rank : cluster::active(roster, cluster::Role::kRank)) {
     hosts.insert(rank.host_config.host);
-    if (is_there(roster.data_dir(rank))) seen.insert(rank.host_config.host);
+    if (is_there(roster.data_dir(rank) / rank::LedgerFile::kName))
+      seen.insert(rank.host_config.host);
   }
   return 2 * seen.size() <= hosts.size() && !is_running(directory);
 }
@@ -40,17 +43,15 @@ std::string why_maps_cannot_be_written(const study::StudyDirectory& directory) {
   if (study::examine_origin(directory.path()) == study::Origin::kMaybeCopy)
     return "this may be a copy of the study";
   if (!study::is_owner(directory.path())) return "only the study's owner can write it";
+  if (::access(directory.path().c_str(), W_OK) != 0) return "its directory is read-only";
   return has_finished(directory) && ranks_are_out_of_reach(directory)
              ? "the ranks' disks cannot be read from here"
              : "";
 }
 
-// Whether the study's maps.nc will do: it is current, or it is all that can be had.
-bool keeps_maps_file(const study::StudyDirectory& directory) {
-  if (maps_file_is_current(directory)) return true;
+// For a maps.nc that may be out of date, but is all that can be had.
+void make_do_with_maps_file(const study::StudyDirectory& directory, const std::string& why) {
   const std::filesystem::path file = api::maps_file(directory);
-  const std::string why = is_there(file) ? why_maps_cannot_be_written(directory) : "";
-  if (why.empty()) return false;
   if (!api::has_sound_seal(file)) {
     throw UserError(
         fmt::format("{} is damaged or has been changed, and cannot be written again, since {}.\n  "
@@ -59,41 +60,59 @@ bool keeps_maps_file(const study::StudyDirectory& directory) {
                     file.string(), why));
   }
   fmt::print(stderr,
-             "warning: {} may lack the study's newest runs. It was left as it is, since {}.\n",
-             file.string(), why);
-  return true;
+             "warning: {} may lack the study's newest runs or edits. {}It was left as it is, since "
+             "{}.\n",
+             file.string(),
+             api::maps_file_is_of_another_release(directory)
+                 ? "Another release of Quorra wrote it, so see the changelog for maps that it got "
+                   "wrong. "
+                 : "",
+             why);
 }
 
-bool has_unread_weights(const study::StudyDirectory& directory, const study::Study& study) try {
-  return !study.weights.sets.empty() &&
-         study::parse_study(study.text, directory.study_file(), study.home, std::nullopt,
-                            study::locate_as_recorded(directory.layout()))
-                 .weights.digest != study.weights.digest;
+void warn_of_unread_weights(const study::StudyDirectory& directory) try {
+  const study::Study study = newest_study(directory);
+  if (study.weights.sets.empty() ||
+      study::parse_study(study.text, directory.study_file(), study.home, std::nullopt,
+                         study::locate_as_recorded(directory.layout()))
+              .weights.digest == study.weights.digest)
+    return;
+  fmt::print(stderr,
+             "warning: the table in {} has other weights than the study, and than these maps.\n  "
+             "To use them, give the study's file to `quorra reweight`, and export again.\n",
+             study.home.string());
 } catch (const UserError&) {
-  return false;  // a study does not need its tables' files
+  // A study does not need its tables' files.
 }
 
-int export_study(const std::string& path, api::ExportOptions options, bool if_stale) {
-  if (if_stale && keeps_maps_file(study::StudyDirectory(path))) return 0;
+int export_study(const std::string& path, api::ExportOptions options) {
   const study::StudyDirectory directory = open_original(path);
-  const bool is_the_studys = options.file.empty();
-  if (is_the_studys) options.file = api::maps_file(directory);
+  if (options.file.empty()) options.file = api::maps_file(directory);
   api::check_options(options);
   const auto servers = start_if_stopped(directory);
-  api::ApiClient api(api::api_access(directory));
-  const study::Study study = api::published_study(api, directory);
-  const api::Exported done = export_with_progress(directory, study, options);
-  if (has_unread_weights(directory, study)) {
-    fmt::print(stderr,
-               "warning: the table in {} has other weights than the study, and than these maps.\n  "
-               "To use them, give the study's file to `quorra reweight`, and export again.\n",
-               study.home.string());
-  }
-  if (is_the_studys && done.is_final) launcher::note_final_maps(directory.path());
+  const api::Exported done = write_results(directory, options).maps;
+  warn_of_unread_weights(directory);
   fmt::print("{} holds epoch {}, with {} runs, in {}.\n", options.file.string(), done.epoch,
              done.runs, readable_bytes(done.bytes));
   if (!done.warning.empty()) fmt::print(stderr, "warning: {}\n", done.warning);
-  return done.verdict.outside > 0 && !if_stale ? Command::kOutsideStatedError : 0;
+  return done.verdict.outside > 0 ? Command::kOutsideStatedError : 0;
+}
+
+void export_if_stale(const std::string& path) {
+  const study::StudyDirectory directory(path);
+  if (results_are_current(directory)) return warn_of_unread_weights(directory);
+  const bool has_maps = is_there(api::maps_file(directory));
+  if (const std::string why = has_maps ? why_maps_cannot_be_written(directory) : ""; !why.empty())
+    return make_do_with_maps_file(directory, why);
+  // An upgrade must not put a finished study's maps out of reach.
+  const bool is_archived =
+      has_finished(directory) && api::maps_file_is_of_another_release(directory);
+  try {
+    export_study(path, {});
+  } catch (const UserError& error) {
+    if (!is_archived || cluster::catch_stop_signals()) throw;
+    make_do_with_maps_file(directory, fmt::format("`quorra export` fails ({})", error.what()));
+  }
 }
 
 Command::Action define(CLI::App& app) {
@@ -120,6 +139,7 @@ Command::Action define(CLI::App& app) {
                    "In NAME.csv, each run's values in place of the percentiles"),
       app.add_option("--step", options->step, "Only this step, counting from 0")->needs(file),
       app.add_option("--field", options->fields, "Only these fields")
+          ->needs(file)
           ->delimiter(',')
           ->allow_extra_args(false),
       app.add_option("--map", options->maps,
@@ -129,6 +149,7 @@ Command::Action define(CLI::App& app) {
           ->needs(file),
       app.add_option("--percentile", options->percentiles,
                      "Any percentiles, in place of the study's")
+          ->needs(file)
           ->delimiter(',')
           ->allow_extra_args(false),
       app.add_flag("--sampling-error", options->sampling_error,
@@ -146,7 +167,11 @@ Command::Action define(CLI::App& app) {
   const auto only_check = std::make_shared<bool>();
   app.add_flag("--only-check", *only_check)->group("");  // for a dataset that outlives its study
   return [=] {
-    if (!*only_check) return export_study(*directory, *options, *if_stale);
+    if (*if_stale) {
+      export_if_stale(*directory);
+      return 0;
+    }
+    if (!*only_check) return export_study(*directory, *options);
     const std::filesystem::path maps = api::maps_file(study::StudyDirectory(*directory));
     if (api::has_sound_seal(maps)) return 0;
     throw UserError(fmt::format(
@@ -156,6 +181,17 @@ Command::Action define(CLI::App& app) {
 }
 
 const Command kExport("export", "Write the newest maps to a file, during or after a study", define);
+
+// For the Python package, which cannot read the ledger itself.
+const Command kBasis("basis", "", [](CLI::App& app) -> Command::Action {
+  return [path = add_directory_option(app)] {
+    const study::StudyDirectory directory(*path);
+    nlohmann::json basis = api::basis_of(newest_study(directory));
+    basis["study"] = fmt::format("{} {}", directory.id(), directory.timeline());
+    fmt::print("{}\n", basis.dump());
+    return 0;
+  };
+});
 
 }  // namespace
 }  // namespace quorra::cli

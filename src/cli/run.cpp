@@ -6,7 +6,6 @@
 #include "cli/operate/results.h"
 #include "cli/report/progress.h"
 #include "cli/report/status.h"
-#include "cli/report/summary.h"
 #include "cli/report/table.h"
 #include "cli/start/started_study.h"
 #include "cli/start_options.h"
@@ -14,7 +13,6 @@
 #include "cluster/roster/gossip.h"
 #include "cluster/supervisor/supervisor.h"
 #include "launcher/ending.h"
-#include "launcher/model_guard.h"
 #include "launcher/retry.h"
 #include "platform/os/files.h"
 #include "study/config/study_file.h"
@@ -28,7 +26,6 @@ using nlohmann::json;
 constexpr auto kPoll = 50ms;
 constexpr int kPollsPerStatus = 20;  // each costs a round of etcd and of every rank
 constexpr auto kTimeoutAtEnd = 5min;
-constexpr size_t kMostFailuresPrinted = 20;
 
 std::string hold_up(const json& status, StartedStudy& started) {
   if (status["waiting_for"] != "") return "Waiting for " + shown(status["waiting_for"]);
@@ -96,63 +93,12 @@ std::optional<launcher::Ending> launch_all(StartedStudy& started) {
   return std::nullopt;
 }
 
-std::string failures(json failed, size_t most) {
-  if (failed.empty()) return "";
-  const size_t count = failed.size();
-  if (count > most) failed.erase(failed.begin() + most, failed.end());
-  return fmt::format(
-      "\n{} failed on every attempt. The maps leave them out, which biases the percentiles if\n"
-      "failure depends on the parameters. Their logs are in runs/; --retry-failed tries again.\n"
-      "{}{}",
-      count == 1 ? "1 run" : fmt::format("{} runs", count), readable_runs(failed, "  "),
-      count > most ? "  ... report.txt lists them all.\n" : "");
-}
-
-std::string unchecked_meshes(const json& counts) {
-  if (counts.value("without_centres", 0) == 0) return "";
-  return fmt::format(
-      "The order of the cells was not checked for {} of the {} counted runs, because they gave no "
-      "centres of the study's mesh.",
-      shown(counts["without_centres"]), shown(counts["committed"]));
-}
-
 // Returns whether the maps keep the stated error, if there is one.
-bool write_results(const study::StudyDirectory& directory, const study::Study& study,
-                   const launcher::Ending& ending) {
-  api::ApiClient api(api::api_access(directory), kTimeoutAtEnd);
+bool show_results(const study::StudyDirectory& directory) {
   const std::filesystem::path maps = api::maps_file(directory);
-  const api::Exported exported = export_with_progress(directory, study, {.file = maps});
-  launcher::note_final_maps(directory.path());
-  const api::Verdict& verdict = exported.verdict;
-  const bool kept = verdict.outside == 0;
-  const json failed = api.get("/v1/runs?state=failed")["runs"];
-  const json counts = api.get("/v1/attempts")["runs"];
-  const json model = api.get("/v1/model");
-  launcher::note_model(directory.path(), model);
-  std::string tolerances = exported.tolerance_verdict;
-  using enum launcher::Ending::Outcome;
-  if (counts["total"] < study.runs.count && counts["committed"] > 0 &&
-      (ending.outcome == kComplete || ending.outcome == kSomeFailed)) {
-    tolerances +=
-        fmt::format(" So the study stopped at {} of its {} runs. To go on, lower a tolerance.",
-                    shown(counts["total"]), study.runs.count);
-  }
-  const std::string accuracy =
-      counts["committed"] == 0
-          ? ""
-          : paragraph(verdict.statement) + paragraph(kept ? verdict.text : "") +
-                paragraph(unchecked_meshes(counts)) + readable_accuracy(exported.accuracy);
-  const auto report = [&](size_t most_failures) {
-    return fmt::format("{}{}: {} of {} runs counted, {} resubmitted, {} failed.\n{}\n{}{}{}{}",
-                       paragraph(kept ? "" : "WARNING: " + verdict.text), directory.identity().name,
-                       shown(counts["committed"]), shown(counts["total"]),
-                       shown(counts["resubmitted"]), failed.size(), failures(failed, most_failures),
-                       paragraph(tolerances), paragraph(model.at("statement").get<std::string>()),
-                       paragraph(ending.remarks) + paragraph(ending.core_time), accuracy);
-  };
-  replace_file(directory.path() / study::Entry::kReport, report(SIZE_MAX));
-  fmt::print("\n{}\nThe maps are in {}\n", report(kMostFailuresPrinted), maps.string());
-  return kept;
+  const Results results = write_results(directory, {.file = maps}, /*at_end=*/true);
+  fmt::print("\n{}\nThe maps are in {}\n", results.report, maps.string());
+  return results.maps.verdict.outside == 0;
 }
 
 // Runs may be added or retried after the launcher has ended, while the results are being written.
@@ -174,7 +120,7 @@ int run(const StartOptions& options, bool retry_failed) {
     do {
       ending = launch_all(started);
       if (!ending || ending->outcome == launcher::Ending::Outcome::kOutOfTime) break;
-      kept = write_results(started.directory(), started.study(), *ending);
+      kept = show_results(started.directory());
     } while (ending->outcome != launcher::Ending::Outcome::kBroken &&
              has_grown(started.directory()));
   }

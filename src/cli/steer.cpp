@@ -7,11 +7,12 @@
 #include "api/client/definition.h"
 #include "cli/command.h"
 #include "cli/operate/definition.h"
+#include "cli/operate/final_report.h"
 #include "cli/operate/given_file.h"
 #include "cli/operate/original.h"
 #include "cli/operate/results.h"
 #include "cli/start/started_study.h"
-#include "launcher/ending.h"
+#include "cluster/supervisor/processes.h"
 #include "launcher/retry.h"
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
@@ -167,11 +168,16 @@ Command::Action define_cancel(CLI::App& app) {
   };
 }
 
-void rewrite_maps(api::ApiClient& api, const study::StudyDirectory& directory) {
-  api::ExportOptions options;
-  options.file = api::maps_file(directory);
-  if (export_with_progress(directory, api::published_study(api, directory), options).is_final)
-    launcher::note_final_maps(directory.path());
+// The servers may be those of a `quorra run` that is just ending.
+void rewrite_results(const study::StudyDirectory& directory) {
+  const api::ExportOptions whole = {.file = api::maps_file(directory)};
+  try {
+    write_results(directory, whole);
+  } catch (const std::runtime_error&) {
+    if (cluster::catch_stop_signals() || is_running(directory)) throw;
+    const auto servers = start_if_stopped(directory);
+    write_results(directory, whole);
+  }
 }
 
 // No launcher uses the weights, so this is the one edit that needs no restart.
@@ -199,7 +205,7 @@ Command::Action define_reweight(CLI::App& app) {
       replace_texts(api, roster, present, edited, given);
       const std::string statement = weights_statement(edited.weights, directory.layout().fields);
       fmt::print("{}\n", statement.empty() ? "Every run now counts alike." : statement);
-      if (servers && is_there(api::maps_file(directory))) rewrite_maps(api, directory);
+      if (is_there(api::maps_file(directory)) || has_report(directory)) rewrite_results(directory);
     });
   };
 }

@@ -8,7 +8,7 @@
 
 namespace quorra::study {
 
-std::string error_statement(const estimator::EstimatorSpec& spec) {
+std::string error_statement(const estimator::EstimatorSpec& spec, uint32_t counted) {
   if (spec.kind == estimator::EstimatorKind::kCompact) {
     return "The compact estimator guarantees nothing of an estimate, but that it lies between the "
            "least and the greatest value.";
@@ -18,7 +18,7 @@ std::string error_statement(const estimator::EstimatorSpec& spec) {
            "bound, its rank error, of the exact percentile of the runs that are counted.";
   }
   const estimator::StatedError& stated = spec.stated;
-  const uint32_t runs = stated.run_counts.front();
+  const uint32_t runs = std::max(stated.run_counts.front(), counted);
   std::vector<std::string> errors;
   std::vector<uint32_t> places;
   for (size_t i = 0; i < spec.percentiles.size(); ++i) {
@@ -27,10 +27,11 @@ std::string error_statement(const estimator::EstimatorSpec& spec) {
   }
   std::string text = fmt::format(
       "The estimate in every cell and step is within this many percentile points of the exact "
-      "percentile of the runs that are counted: {}. Among {} sorted values, each rounded to its "
-      "field's precision, that is at most {} places away. This holds at every epoch, for any "
-      "values "
-      "in any order, whichever runs fail, are retried or are added.",
+      "percentile of the runs that are counted: {}. This holds at every epoch, for any values in "
+      "any "
+      "order, whichever runs fail, are retried or are added. Among {} sorted values, each rounded "
+      "to "
+      "its field's precision, that is at most {} places away.",
       fmt::join(errors, ", "), runs, fmt::join(places, ", "));
   estimator::EstimatorSpec fewest_markers = spec;  // a field need not have the study's thresholds
   fewest_markers.thresholds.clear();

@@ -942,7 +942,7 @@ def test_exports_at_the_same_moment_leave_a_right_file(make_cluster: MakeCluster
 
 def test_a_partial_export_is_not_taken_for_the_studys_maps(make_cluster: MakeCluster) -> None:
     study = stopped_with(make_cluster(), [0, 1])
-    study.quorra("export", "--percentile", 42)
+    study.quorra("export", study.dir / "maps.nc", "--percentile", 42)
     assert check_live(study) == [0, 1]
 
 

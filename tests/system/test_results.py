@@ -204,7 +204,7 @@ def test_stopped_study_is_never_read_from_an_old_file(make_cluster: MakeCluster)
     written = (cluster.dir / "maps.nc").stat().st_mtime_ns
     assert check_maps(quorra.open(cluster.dir), cluster) == [0, 1]
     assert (cluster.dir / "maps.nc").stat().st_mtime_ns == written
-    cluster.quorra("export", "--percentile", "50")
+    cluster.quorra("export", cluster.dir / "maps.nc", "--percentile", "50")
     assert quorra.open(cluster.dir).percentile.size == 5
 
 

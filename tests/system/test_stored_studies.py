@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 import xarray
 
+import quorra
 from stored.studies import CASES, CELLS, HOSTS, RUNS, STEPS, STORED_RUNS, hosts_of, values
 from support.cluster import ROOT, Cluster
 from support.given_values import send_runs
@@ -153,3 +154,34 @@ def test_a_conversion_survives_kills_and_a_rank_that_is_away_throughout(
             maps = served(cluster)
             assert sorted(maps["run"].values) == list(range(STORED_RUNS + 30))
             assert_right_percentiles(cluster, maps)
+
+
+def only(pattern: str) -> pytest.MarkDecorator:
+    chosen = {path.parent.name: path for path in ARCHIVES if path.match(pattern)}
+    return pytest.mark.parametrize("hosts", chosen.values(), ids=chosen, indirect=True)
+
+
+@only("bracketed-stopped.*")
+def test_the_maps_of_an_earlier_release_are_out_of_date(
+    hosts: list[Cluster], tmp_path: Path
+) -> None:
+    (study,) = hosts
+    maps = (tmp_path / "served.nc").rename(study.dir / "maps.nc")
+    assert "holds epoch" in study.quorra("export", "--if-stale").stdout
+    assert_right_percentiles(study, xarray.load_dataset(maps))
+    assert study.quorra("export", "--if-stale").stdout == ""
+
+
+@only("format-10/bracketed-stopped.*")
+@pytest.mark.parametrize("fate", ["rm -r nodes", "find nodes -type f -delete"])
+def test_they_are_still_given_if_they_cannot_be_written_again(
+    hosts: list[Cluster], tmp_path: Path, fate: str
+) -> None:
+    (study,) = hosts
+    study.up().down()
+    (tmp_path / "served.nc").rename(study.dir / "maps.nc")
+    finished = "mkdir -p launcher && touch launcher/final-maps"
+    subprocess.run(f"{finished} && {fate}", shell=True, cwd=study.dir, check=True)
+    with pytest.warns(UserWarning, match="Another release of Quorra wrote it"):
+        maps = quorra.open(study.dir)
+    np.testing.assert_array_equal(maps.depth_max, values()[:STORED_RUNS].max(axis=0))

@@ -84,6 +84,10 @@ def _stepped(owner: Any) -> bool:
     )(owner)
 
 
+def _basis(basis: Any) -> bool:
+    return isinstance(basis, dict) and all(map(_text, basis.values()))
+
+
 def _study(study: Any) -> bool:
     field = _object(
         name=_text,
@@ -105,6 +109,7 @@ def _study(study: Any) -> bool:
         _object(
             name=_text,
             study_id=_text,
+            basis=_basis,
             percentiles=_list(_real(0, 100)),
             places=_list(lambda place: _place(place) and _text(place.get("name"))),
             fields=_list(lambda one: field(one) and _stepped(one)),
@@ -127,6 +132,7 @@ def _snapshot(snapshot: Any) -> bool:
         runs=_whole(0, _MOST_RUNS),
         manifest_digest=_whole(0, 2**32 - 1),
         epoch_bookmark=_text,
+        basis=_basis,
         pin_seconds=_real(0),
         planned_runs=_whole(0, _MOST_RUNS),
         uncounted_runs=_whole(0, _MOST_RUNS),

@@ -21,12 +21,24 @@ def _indices(key: Any, size: int) -> Indices:
 
 
 class LazyArray(BackendArray):
-    """`read` gets distinct ascending indices for each axis, none of them empty."""
+    """`read` gets distinct ascending indices for each axis, none of them empty.
 
-    def __init__(self, shape: tuple[int, ...], dtype: Any, read: Callable[..., Any]) -> None:
+    `check` raises if what has been read is out of date. It must precede every answer, so this
+    remembers an array that was read whole, and xarray must not: open it with cache=False.
+    """
+
+    def __init__(
+        self,
+        shape: tuple[int, ...],
+        dtype: Any,
+        read: Callable[..., Any],
+        check: Callable[[], None],
+    ) -> None:
         self.shape = shape
         self.dtype = np.dtype(dtype)
         self._read = read
+        self._check = check
+        self._whole: NDArray[Any] | None = None
 
     def __deepcopy__(self, memo: Any) -> LazyArray:
         return self  # it never changes
@@ -44,11 +56,22 @@ class LazyArray(BackendArray):
             return np.empty(shape, self.dtype)
         flat = [one.ravel() for one in wanted]
         distinct = [one if np.all(one[1:] > one[:-1]) else np.unique(one) for one in flat]
-        values = self._read(*distinct)
+        values = self._checked(distinct)
         for axis, (asked, read) in enumerate(zip(flat, distinct)):
             if asked is not read:
                 values = values.take(np.searchsorted(read, asked), axis)
-        return np.asarray(values).reshape(shape)
+        return values.reshape(shape)
+
+    def _checked(self, indices: list[Indices]) -> NDArray[Any]:
+        is_whole = tuple(one.size for one in indices) == self.shape
+        if self._whole is None:
+            values = np.asarray(self._read(*indices))
+        else:
+            values = self._whole if is_whole else self._whole[np.ix_(*indices)]
+        self._check()
+        if is_whole:
+            self._whole = values
+        return values
 
 
 class Selection(indexing.LazilyIndexedArray):

@@ -22,6 +22,7 @@ import xarray as xr
 from numpy.typing import NDArray
 from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
+from quorra._basis import Basis, check_basis
 from quorra._command import find_program
 from quorra._folder import held
 from quorra._lazy import Indices, LazyArray, Selection
@@ -57,6 +58,24 @@ def has_stopped(directory: Path) -> bool:
     except QuorraError:
         return False  # for all that can be told
     return not any(node["running"] for node in nodes)
+
+
+def basis_on_disk(directory: Path) -> Basis | None:
+    """That of the study as it is now; None if the directory has been moved or removed."""
+    # An edit that reaches this host changes one of these, by whichever way it comes.
+    names = ("secret", "spare/secret", "definition", "roster", "maps.nc")
+    marks = [directory / name for name in names] + sorted(directory.glob("witness/*"))
+    versions = []
+    for mark in marks:
+        with contextlib.suppress(FileNotFoundError, PermissionError):  # a colleague sees only some
+            status = mark.stat()
+            versions += [status.st_ino, status.st_ctime_ns]
+    return json.loads(_ask_once(directory, ("basis",), *versions)) if versions else None
+
+
+@functools.lru_cache(maxsize=64)
+def _ask_once(directory: Path, arguments: tuple[str, ...], *_versions: int) -> str:
+    return _quorra(directory, *arguments)
 
 
 @functools.cache
@@ -171,16 +190,17 @@ def _close(saved: xr.Dataset) -> None:
 class _SavedStudy(xr.backends.BackendEntrypoint):
     """xarray's own backend for NetCDF leaves values out of a reversed slice."""
 
-    open_dataset_parameters = ("filename_or_obj", "drop_variables")
+    open_dataset_parameters = ("filename_or_obj", "drop_variables", "check")
 
-    def open_dataset(self, filename_or_obj: Any, drop_variables: Any = None, **_: Any) -> Any:
+    def open_dataset(
+        self, filename_or_obj: Any, drop_variables: Any = None, check: Any = None, **_: Any
+    ) -> Any:
         saved = _open_maps(Path(filename_or_obj), cache=False)
         lazy = {}
         for name, one in saved.variables.items():
-            if one.ndim and name not in saved.dims:
-                array = LazyArray(
-                    one.shape, one.dtype, functools.partial(_read_part, filename_or_obj, one)
-                )
+            if name not in saved.dims:
+                read = functools.partial(_read_part, filename_or_obj, one)
+                array = LazyArray(one.shape, one.dtype, read, functools.partial(check, name))
                 lazy[name] = xr.Variable(one.dims, Selection(array), one.attrs, one.encoding)
         maps = xr.Dataset({**saved.variables, **lazy}, attrs=saved.attrs).set_coords(saved.coords)
         maps.encoding = saved.encoding
@@ -189,9 +209,20 @@ class _SavedStudy(xr.backends.BackendEntrypoint):
 
 
 def current_maps(directory: Path, percentiles: Sequence[float] = ()) -> xr.Dataset:
+    ask = functools.partial(basis_on_disk, directory)
+    while True:
+        basis = ask()
+        check = functools.partial(check_basis, basis=basis, ask=ask)
+        maps = _fresh_maps(directory, percentiles, engine=_SavedStudy, cache=False, check=check)
+        if ask() == basis:
+            return maps
+        maps.close()
+
+
+def _fresh_maps(directory: Path, percentiles: Sequence[float], **options: Any) -> xr.Dataset:
     _quorra(directory, "export", "--if-stale")
     with _NETCDF:
-        maps = xr.open_dataset(directory / "maps.nc", engine=_SavedStudy)
+        maps = xr.open_dataset(directory / "maps.nc", **options)
     if {*percentiles} <= {*maps.percentile.values}:
         return maps.sel(percentile=percentiles) if percentiles else maps
     maps.close()
@@ -200,7 +231,7 @@ def current_maps(directory: Path, percentiles: Sequence[float] = ()) -> xr.Datas
     weakref.finalize(file, _remove, folder, os.getpid())
     _quorra(directory, "export", file, f"--percentile={','.join(map(str, percentiles))}")
     with _NETCDF:
-        return xr.open_dataset(file, engine=_SavedStudy)
+        return xr.open_dataset(file, **options)
 
 
 class _Scratch(str):
@@ -212,14 +243,10 @@ def _remove(folder: Path, maker: int) -> None:
         shutil.rmtree(folder, ignore_errors=True)
 
 
-@functools.lru_cache(maxsize=64)
-def _check_once(directory: Path, *_version: int) -> None:
-    _quorra(directory, "export", "--only-check")
-
-
 def read_saved(
-    directory: Path | None,
+    directory: Path,
     identity: dict[str, str],
+    basis: Basis,
     epoch: int,
     runs: int,
     name: str,
@@ -232,23 +259,16 @@ def read_saved(
     manifest would not do: a study that is restored can reach both again, with other values.
     `labels` are the variable's percentiles or thresholds, since an export may have added to those.
     """
-    if directory is None:
-        raise Unavailable(
-            "the study's servers have stopped, so its link can no longer be read.\n"
-            "  Open the study again: by its directory, or by the link that `quorra view` prints."
-        )
     file = directory / "maps.nc"
     with contextlib.suppress(OSError, ValueError):  # it is missing, or not NetCDF
         with _NETCDF, _open_maps(file, drop_variables="cell") as saved:
-            if saved.attrs.get("study_id") == identity["study_id"] and name in saved.variables:
+            is_ours = saved.attrs.get("study_id") == identity["study_id"] and "basis" in saved.attrs
+            if is_ours and name in saved.variables:
                 if saved.epoch == epoch and saved.attrs.get("bookmark") == identity["bookmark"]:
-                    if saved.attrs.get("weights_digest", "none") != identity["weights_digest"]:
-                        raise Expired(
-                            "the study has stopped, and its maps.nc has other weights than this "
-                            f"dataset.\n  Open the study again: quorra.open({str(directory)!r})"
-                        )
+                    check_basis(name, basis, lambda: json.loads(saved.attrs["basis"]))
                     status = file.stat()
-                    _check_once(directory, status.st_ino, status.st_ctime_ns)
+                    version = status.st_ino, status.st_ctime_ns
+                    _ask_once(directory, ("export", "--only-check"), *version)
                     variable = saved.variables[name]
                     if labels:
                         axis = next(i for i, one in enumerate(variable.dims) if _is_labelled(one))
@@ -263,6 +283,7 @@ def read_saved(
                         f"{runs}, so it can be read no further.\n"
                         f"  Open the study again: quorra.open({str(directory)!r})"
                     )
+    check_basis(name, basis, lambda: basis_on_disk(directory))  # or serving it would not help
     raise Unavailable(
         f"the study has stopped, and no maps.nc holds this dataset's epoch, {epoch}.\n"
         f"  Open the study again, at its last epoch: quorra.open({str(directory)!r})\n"

@@ -26,4 +26,4 @@ class Unavailable(QuorraError):
 
 
 class Expired(QuorraError):
-    """The dataset's epoch is no longer kept. Open the study again, at its newest epoch."""
+    """The dataset's epoch is no longer kept, or an edit has changed its maps. Open it again."""

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import ctypes
 import os
 from pathlib import Path
@@ -11,7 +12,7 @@ import numpy as np
 
 from quorra._folder import held
 from quorra._native import library
-from quorra.errors import QuorraError
+from quorra.errors import Expired, QuorraError
 
 if TYPE_CHECKING:
     import xarray
@@ -41,9 +42,10 @@ def open(
     covers only the study's. For those that maps.nc lacks, a stopped study's servers are started
     for a moment, and write a temporary file.
 
-    A read that still fails after `patience` seconds raises Unavailable, and one whose epoch has
-    been let go raises Expired. No failure ever reads as NaN. If the study stops, reads go on
-    from its maps.nc if that holds the same epoch, and otherwise raise at once.
+    A read that still fails after `patience` seconds raises Unavailable. One whose epoch has been
+    let go, or whose numbers an edit of the study may have changed, raises Expired. No failure ever
+    reads as NaN. If the study stops, reads go on from its maps.nc if that holds the same epoch, and
+    otherwise raise at once.
     """
     # Solvers import this package too, and need none of these.
     import xarray
@@ -72,7 +74,10 @@ def open(
             return current_maps(directory, chosen)
     try:
         source: Any = api
-        return xarray.open_dataset(source, engine=LiveStudy, percentiles=chosen)
+        options: Any = {"engine": LiveStudy, "cache": False, "percentiles": chosen}
+        with contextlib.suppress(Expired):  # by an edit that came just now
+            return xarray.open_dataset(source, **options)
+        return xarray.open_dataset(source, **options)
     except Stopped:  # just now
         if api.directory is None:
             raise

@@ -55,6 +55,11 @@ std::optional<study::Cache> fetch_definition(ApiClient& api,
                  "Stop them with `quorra down`, and give this command again.");
 }
 
+bool has_been_edited(ApiClient& api, const std::optional<study::Cache>& fetched) {
+  const std::optional<study::Cache> now = fetch_definition(api, fetched);
+  return now && (!fetched || now->mark.revision != fetched->mark.revision);
+}
+
 study::Study published_study(ApiClient& api, const study::StudyDirectory& directory) {
   const auto cache = fetch_definition(api, study::read_cache(directory.path()));
   return study::study_of(cache ? cache->definition : directory.definition(), directory);

@@ -14,6 +14,9 @@ constexpr int kStaleProposal = 409;
 std::optional<study::Cache> fetch_definition(ApiClient& api,
                                              const std::optional<study::Cache>& known);
 
+// Whether the ledger's is no longer the one that fetch_definition() gave.
+bool has_been_edited(ApiClient& api, const std::optional<study::Cache>& fetched);
+
 // The study from which runs are launched and exported. Until the ledger has a definition, it is as
 // it was last started here; so compare its digest with the `definition` of the leader's answers.
 study::Study published_study(ApiClient& api, const study::StudyDirectory& directory);

@@ -14,6 +14,7 @@
 #include "api/export/flat_maps.h"
 #include "api/export/gauges.h"
 #include "api/export/hdf5.h"
+#include "api/service/basis.h"
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
@@ -26,6 +27,10 @@ namespace quorra::api {
 namespace {
 
 namespace fs = std::filesystem;
+
+// Raise it whenever the same study would be exported with other values, variables or labels. Every
+// older maps.nc is then out of date.
+constexpr std::string_view kContentsVersion = "v2-";
 
 // HDF5 locks each file that it opens, and fails if anyone who can read it has done so first. No
 // lock is needed, since a file never changes once it has its name. NetCDF offers no other switch.
@@ -113,11 +118,10 @@ std::vector<double> ascending(const std::vector<double>& values,
   return {distinct.begin(), distinct.end()};
 }
 
-std::optional<study::Mesh> load_mesh(const study::StudyDirectory& directory,
-                                     const study::Study& study, uint32_t place, bool needed) try {
+std::optional<study::Mesh> load_mesh(const study::Study& study, uint32_t place, bool needed) try {
   const auto& [name, cells, mesh] = study.places[place];
   if (!mesh || mesh->is_grid()) return std::nullopt;
-  return study::read_checked_mesh(directory.recorded_mesh(*mesh, place), cells);
+  return study::read_checked_mesh(*mesh, cells);
 } catch (const UserError& error) {
   if (needed) throw;
   fmt::print(stderr, "warning: the maps are written without the cells' positions: {}\n",
@@ -172,29 +176,6 @@ void warn_of_missing_rate(const Contents& contents) {
   }
 }
 
-// Of all that decides what a full export holds, apart from the epoch.
-std::string digest_of_sources(const study::StudyDirectory& directory, const study::Study& study,
-                              const RunSummary& summary) {
-  Bytes sources = encode(summary);
-  for (const std::string& text : {directory.id(), study.text, study.table_text}) {
-    Encoder(sources).put(text);
-  }
-  // What dates and reference systems are taken to mean does not follow from their texts alone.
-  for (const study::FieldSpec& field : study.fields) {
-    if (field.time && field.time->units.find(' ') != std::string::npos)
-      Encoder(sources).put(field.time->units);
-  }
-  for (uint32_t place = 0; place < study.places.size(); ++place) {
-    const std::optional<study::MeshSpec>& given = study.places[place].mesh;
-    if (given && !given->crs.empty()) Encoder(sources).put(given->units);
-    if (!given || given->is_grid()) continue;
-    const study::MeshSpec mesh = directory.recorded_mesh(*given, place);
-    Encoder(sources).put(mesh.fingerprint);
-    Encoder(sources).put(checksum(bytes_of(try_read_file(mesh.file).value_or(""))));
-  }
-  return fmt::format("{:016x}", checksum(sources));
-}
-
 // For a mesh that has only nodes, since XDMF needs cells.
 void add_vertices(study::Mesh& mesh) {
   for (uint32_t node = 0; node < mesh.points.size() / 3; ++node) {
@@ -214,8 +195,12 @@ void keep_fields_with_gauges(Contents& contents) {
   }
 }
 
-bool is_maps_file(const fs::path& file, const study::StudyDirectory& directory) {
-  return fs::weakly_canonical(file) == fs::weakly_canonical(maps_file(directory));
+// Empty unless the file is sound and whole.
+MapsIdentity identity_in_maps_file(const study::StudyDirectory& directory) {
+  guard_against_strangers();
+  calm_hdf5();
+  const fs::path file = maps_file(directory);
+  return has_sound_seal(file) ? netcdf_identity(file) : MapsIdentity();
 }
 
 // All that does not depend on the epoch.
@@ -251,7 +236,7 @@ Contents plan_contents(const study::StudyDirectory& directory, const study::Stud
   for (uint32_t place = 0; place < study.places.size() && format.has_maps(); ++place) {
     if (format.flat && place != contents.fields.front().place) continue;
     std::optional<study::Mesh>& mesh = contents.meshes[place];
-    mesh = load_mesh(directory, study, place, format.flat);
+    mesh = load_mesh(study, place, format.flat);
     if (format.is_xdmf() && !mesh) mesh = mesh_for_xdmf(study.places[place]);
     if (format.is_xdmf() && mesh->types.empty()) add_vertices(*mesh);
   }
@@ -293,26 +278,21 @@ void fetch_weights(ApiClient& client, Contents& contents) {
   }
 }
 
-Exported write_files(const study::StudyDirectory& directory, const study::Study& study,
-                     const ExportOptions& options) {
+// Nothing if the ledger's definition has ceased to be the `published` one.
+std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiClient& client,
+                                    const std::optional<study::Cache>& published,
+                                    const ExportOptions& options, const Hurry& hurry) try {
+  const study::Study study =
+      study::study_of(published ? published->definition : directory.definition(), directory);
   const Format format = format_of(options);
   const bool as_xdmf = format.is_xdmf();
   Contents contents = plan_contents(directory, study, options, format);
-  const ApiAccess access = api_access(directory);
   const study::Layout& layout = directory.layout();
   const fs::file_time_type replaces = version_of(options.file);
-  const Hurry hurry = [&options] { return !options.why_give_up().empty(); };
-  ApiClient client(access, kExportTimeout, hurry);
   const nlohmann::json snapshot = client.get("/v1/snapshot");
-  // Any definition that the ledger has from now on has the parameters of the snapshot's runs.
-  std::optional<study::Study> edited;
-  if (snapshot.value("definition", "") != study::digest_of(study)) {
-    const std::optional<study::Cache> published = fetch_definition(client, std::nullopt);
-    if (published) edited = study::study_of(published->definition, directory);
-    if (edited && edited->weights.digest != study.weights.digest)
-      return write_files(directory, *edited, options);
-    contents.lacks_parameters = !published;
-  }
+  if (has_been_edited(client, published)) return std::nullopt;
+  contents.lacks_parameters =
+      !published && snapshot.value("definition", "") != study::digest_of(study);
   // The maps need no table. But maps.nc may have the last record of the runs' parameters.
   if (contents.lacks_parameters && is_maps_file(options.file, directory)) {
     throw UserError(
@@ -329,9 +309,8 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   snapshot.at("failed").get_to(contents.failed);
   if (!contents.lacks_parameters) {
     const uint32_t planned = layout.estimator.planned_runs;
-    const study::Study& of_runs = edited ? *edited : study;
-    contents.parameters = parameters_of(contents.manifest, of_runs, planned);
-    contents.failed_parameters = parameters_of(contents.failed, of_runs, planned);
+    contents.parameters = parameters_of(contents.manifest, study, planned);
+    contents.failed_parameters = parameters_of(contents.failed, study, planned);
   }
   fetch_weights(client, contents);
   for (const study::FieldSpec& field : contents.fields) {
@@ -344,12 +323,14 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   if (model.at("digest").is_string()) contents.model = model["digest"];
   contents.model_statement = model.at("statement");
   contents.sensitivity_warning = fetch_sensitivity_warning(client, contents);
+  const MapsIdentity identity =
+      identity_of_maps(directory, study, {contents.planned_runs, contents.failed},
+                       snapshot.value("epoch_bookmark", ""));
   if (options.fields.empty() && options.percentiles.empty() && !options.step &&
       format.create == create_netcdf && !options.without_values && !contents.lacks_parameters) {
     contents.study_id = directory.id();
-    contents.made_from =
-        digest_of_sources(directory, study, {contents.planned_runs, contents.failed});
-    contents.bookmark = snapshot.value("epoch_bookmark", "");
+    contents.identity = identity;
+    contents.basis = basis_of(study).dump();
   }
 
   guard_against_strangers();
@@ -387,6 +368,7 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
     throw UserError(fmt::format("{} has been written with later maps meanwhile, and is left so.",
                                 options.file.string()));
   }
+  if (has_been_edited(client, published)) return std::nullopt;
   if (format.create == create_geotiff) set_pyramids_aside(options.file);
   std::optional<Draft> description;
   if (as_xdmf) {
@@ -397,15 +379,22 @@ Exported write_files(const study::StudyDirectory& directory, const study::Study&
   draft.move_into_place();
   if (description) description->move_into_place();
   if (format.create != create_netcdf && format.has_maps()) warn_of_missing_rate(contents);
-  return {contents.epoch,
-          contents.manifest.size(),
-          !contents.bookmark.empty() &&
-              contents.manifest.size() + contents.failed.size() >= contents.planned_runs,
-          fs::file_size(reach(arrays)),
-          warning_about(contents),
-          contents.verdict,
-          contents.tolerance_verdict,
-          accuracy};
+  return Exported{identity,
+                  published,
+                  study.runs.count,
+                  contents.epoch,
+                  contents.manifest.size(),
+                  contents.identity == identity &&
+                      contents.manifest.size() + contents.failed.size() >= contents.planned_runs,
+                  fs::file_size(reach(arrays)),
+                  warning_about(contents),
+                  contents.verdict,
+                  contents.tolerance_verdict,
+                  accuracy};
+} catch (const ApiError& error) {
+  // The servers refuse to go on with weights that they no longer have.
+  if (error.temporary() || !has_been_edited(client, published)) throw;
+  return std::nullopt;
 }
 
 }  // namespace
@@ -434,9 +423,14 @@ void check_options(const ExportOptions& options) {
             "--above takes only finite numbers.");
 }
 
-Exported export_maps(const study::StudyDirectory& directory, const study::Study& study,
-                     const ExportOptions& options) try {
-  return write_files(directory, study, options);
+Exported export_maps(const study::StudyDirectory& directory, const ExportOptions& options) try {
+  const Hurry hurry = [&options] { return !options.why_give_up().empty(); };
+  ApiClient client(api_access(directory), kExportTimeout, hurry);
+  while (true) {
+    const auto published = fetch_definition(client, study::read_cache(directory.path()));
+    if (auto done = write_files(directory, client, published, options, hurry))
+      return std::move(*done);
+  }
 } catch (const UserError&) {
   throw;
 } catch (const std::runtime_error& error) {
@@ -447,12 +441,29 @@ Exported export_maps(const study::StudyDirectory& directory, const study::Study&
                   options.file.string(), why.empty() ? error.what() : why));
 }
 
-std::string bookmark_in_maps_file(const study::StudyDirectory& directory, const study::Study& study,
-                                  const RunSummary& summary) {
-  guard_against_strangers();
-  calm_hdf5();
-  if (!has_sound_seal(maps_file(directory))) return "";
-  return netcdf_bookmark(maps_file(directory), digest_of_sources(directory, study, summary));
+bool is_maps_file(const fs::path& file, const study::StudyDirectory& directory) {
+  return fs::weakly_canonical(file) == fs::weakly_canonical(maps_file(directory));
+}
+
+MapsIdentity identity_of_maps(const study::StudyDirectory& directory, const study::Study& study,
+                              const RunSummary& summary, const std::string& bookmark) {
+  Bytes sources = encode(summary);
+  for (const std::string& text : {directory.id(), study::digest_of(study), basis_of(study).dump()})
+    Encoder(sources).put(text);
+  for (const study::PlaceSpec& place : study.places) {  // a damaged copy gives no positions
+    if (place.mesh && !place.mesh->is_grid())
+      Encoder(sources).put(checksum(bytes_of(try_read_file(place.mesh->file).value_or(""))));
+  }
+  return {bookmark, fmt::format("{}{:016x}", kContentsVersion, checksum(sources))};
+}
+
+bool maps_file_is(const study::StudyDirectory& directory, const MapsIdentity& identity) {
+  return identity_in_maps_file(directory) == identity;
+}
+
+bool maps_file_is_of_another_release(const study::StudyDirectory& directory) {
+  const std::string made_from = identity_in_maps_file(directory).made_from;
+  return !made_from.empty() && !made_from.starts_with(kContentsVersion);
 }
 
 }  // namespace quorra::api

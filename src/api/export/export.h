@@ -43,7 +43,29 @@ struct Verdict {
   uint64_t outside = 0;  // how many percentiles of cells and steps miss it
 };
 
+// What an export says of the runs beyond its manifest. This can change without a new epoch, since
+// runs can fail or be added.
+struct RunSummary {
+  uint32_t planned_runs = 0;
+  std::vector<RunId> failed;  // ascending
+  QUORRA_FIELDS(planned_runs, failed)
+};
+
+// All that decides what an export of the whole study holds.
+struct MapsIdentity {
+  // Of the entry that began the epoch. A study that goes back to a backup reaches its number again.
+  std::string bookmark;
+  std::string made_from;  // the version of an export's contents, and a digest of the rest
+  bool operator==(const MapsIdentity&) const = default;
+};
+// `study` must be of the ledger's definition.
+MapsIdentity identity_of_maps(const study::StudyDirectory& directory, const study::Study& study,
+                              const RunSummary& summary, const std::string& bookmark);
+
 struct Exported {
+  MapsIdentity identity;
+  std::optional<study::Cache> definition;  // the ledger's
+  uint32_t runs_in_file = 0;               // its runs.count
   Epoch epoch = 0;
   size_t runs = 0;
   bool is_final = false;  // it has all of the study, and every run has ended
@@ -57,26 +79,23 @@ struct Exported {
 // Throws UserError if the options suit no study. It is quick, and needs no servers.
 void check_options(const ExportOptions& options);
 
-// Exports the newest epoch, in bounded memory. If it throws UserError, it leaves no new file
-// behind, and any old one as it was.
-Exported export_maps(const study::StudyDirectory& directory, const study::Study& study,
-                     const ExportOptions& options);
+// Exports the newest epoch by the ledger's definition, in bounded memory, and begins again if that
+// is edited meanwhile. If it throws UserError, it leaves no new file behind, and any old one as it
+// was.
+Exported export_maps(const study::StudyDirectory& directory, const ExportOptions& options);
 
 // Where `quorra run` leaves the maps.
 inline std::filesystem::path maps_file(const study::StudyDirectory& directory) {
   return directory.path() / study::Entry::kMaps;
 }
 
-// What an export says of the runs beyond its manifest. This can change without a new epoch, since
-// runs can fail or be added.
-struct RunSummary {
-  uint32_t planned_runs = 0;
-  std::vector<RunId> failed;  // ascending
-  QUORRA_FIELDS(planned_runs, failed)
-};
-// The bookmark of the epoch that maps_file() holds. Empty unless it is sound, has every field and
-// percentile, and was made from this very summary, study file, table and mesh.
-std::string bookmark_in_maps_file(const study::StudyDirectory& directory, const study::Study& study,
-                                  const RunSummary& summary);
+// Whether `file` is that, by any name.
+bool is_maps_file(const std::filesystem::path& file, const study::StudyDirectory& directory);
+
+// Whether maps_file() is sound, has every field and percentile, and is of this identity.
+bool maps_file_is(const study::StudyDirectory& directory, const MapsIdentity& identity);
+
+// Whether it was written by a release whose exports held something else.
+bool maps_file_is_of_another_release(const study::StudyDirectory& directory);
 
 }  // namespace quorra::api

@@ -178,8 +178,8 @@ struct Contents {
   std::string model, model_statement;  // from /v1/model; empty if none was recorded
   // These are empty unless the file has all of the study's fields and percentiles.
   std::string study_id;
-  std::string made_from;  // a digest of all but the epoch
-  std::string bookmark;   // of the entry that began the epoch
+  MapsIdentity identity;
+  std::string basis;  // basis_of(), as JSON
 
   const estimator::Scenarios& scenarios() const { return study.design.scenarios; }
   // One for each map of this kind that a field has at each step.
@@ -360,8 +360,8 @@ class MapFile {
 
 // The contents outlive the file.
 std::unique_ptr<MapFile> create_netcdf(const std::filesystem::path& path, const Contents& contents);
-// Empty if the file is missing, or was made from something else.
-std::string netcdf_bookmark(const std::filesystem::path& path, const std::string& made_from);
+// Empty unless the file can be read, and has all of a study's fields and percentiles.
+MapsIdentity netcdf_identity(const std::filesystem::path& path);
 // Whether it has more runs, or as many and more that have failed.
 bool netcdf_is_later(const std::filesystem::path& path, const Contents& contents);
 // A table of the gauges alone.

@@ -234,8 +234,9 @@ void NetcdfWriter::put_identity(const Contents& contents) {
   put_text(NC_GLOBAL, "title", study.name);
   put_text(NC_GLOBAL, "source", "Quorra");
   put_text(NC_GLOBAL, "study_id", contents.study_id);
-  put_text(NC_GLOBAL, "made_from", contents.made_from);
-  put_text(NC_GLOBAL, "bookmark", contents.bookmark);
+  put_text(NC_GLOBAL, "made_from", contents.identity.made_from);
+  put_text(NC_GLOBAL, "bookmark", contents.identity.bookmark);
+  put_text(NC_GLOBAL, "basis", contents.basis);
   put_text(NC_GLOBAL, "estimator", estimator::name_of(study.estimator.kind));
   put_text(NC_GLOBAL, "comment",
            !study.weights.sets.empty() ? "With weights, the percentile p is the lowest value that "

@@ -156,7 +156,8 @@ class AccuracyQuery final : public Query {
     for (const estimator::AccuracySummary& summary : summaries_) {
       for (const estimator::PercentileAccuracy& one : summary.percentiles) outside += one.outside;
     }
-    std::string statement = study::error_statement(layout_.estimator), verdict;
+    const uint32_t runs = report_["runs"].get<uint32_t>() / layout_.scenarios.count();
+    std::string statement = study::error_statement(layout_.estimator, runs), verdict;
     if (layout_.scenarios.count() > 1)
       statement += " That holds for each scenario's runs by themselves.";
     for (const study::Field& field : layout_.fields) {

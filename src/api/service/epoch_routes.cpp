@@ -1,3 +1,4 @@
+#include "api/service/basis.h"
 #include "api/service/routes.h"
 #include "api/service/weights.h"
 
@@ -74,6 +75,7 @@ void get_snapshot(RouteContext& context, const CallPtr& call) {
       Json answer = weighed.describe();
       answer.update(members);
       answer["weighting"] = weighting_json(*weighed.weights, context.study_info.layout.fields);
+      answer["basis"] = basis_of(*context.study_info.latest());
       answer.update(context.study_info.name_definition(members["planned_runs"]));
       call->reply(http::Response{.text = snapshot.text_of(answer, with_manifest)});
     });

@@ -232,7 +232,10 @@ class QueryService::Router {
       const coordinator::Health& health = call->health = context_->health();
       if (!health.serving) study_info_.set_leading(false);
       const bool another_leads = !health.leading && health.leader && health.leader->url != url();
-      if (route.needs_leader && another_leads && !call->request.relayed) return relay(route, *call);
+      // Only the leader is sure not to be behind a bookmark.
+      const bool needs_leader =
+          route.needs_leader || (route.answer != get_leader && call->text(kBookmarkParameter));
+      if (needs_leader && another_leads && !call->request.relayed) return relay(route, *call);
       route.answer(*context_, call);
     });
   }

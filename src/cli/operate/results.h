@@ -5,12 +5,20 @@
 
 namespace quorra::cli {
 
-// Whether the ranks' own files prove that a stopped study's maps.nc has its newest epoch, and
-// an export would write the same again.
-bool maps_file_is_current(const study::StudyDirectory& directory);
+// Whether the ranks' own files prove that writing a stopped study's results would change nothing.
+bool results_are_current(const study::StudyDirectory& directory);
 
-// export_maps(), with a progress bar, and giving up at Ctrl-C.
-api::Exported export_with_progress(const study::StudyDirectory& directory,
-                                   const study::Study& study, api::ExportOptions options);
+// The study by the newest definition that can be had here, without starting its servers.
+study::Study newest_study(const study::StudyDirectory& directory);
+
+struct Results {
+  api::Exported maps;
+  std::string report;  // for printing; empty if none was written
+};
+
+// export_maps(), with a progress bar, and giving up at Ctrl-C. The study's own maps.nc takes its
+// report with it, if there is one, or if this is `at_end` of the runs.
+Results write_results(const study::StudyDirectory& directory, api::ExportOptions options,
+                      bool at_end = false);
 
 }  // namespace quorra::cli

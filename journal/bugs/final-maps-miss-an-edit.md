@@ -1,0 +1,11 @@
+# The final maps miss an edit
+
+**How it showed.** A withdrawal was confirmed while `quorra run` wrote `maps.nc`, and the file kept that run. Units and an origin that another host had corrected during the study were missing too.
+
+**Found by.** A model-run audit, and a model-run tester who followed up its leads.
+
+**Cause.** The export went by the study as the command had started it, unless the weights differed when it began.
+
+**Mend.** It always goes by the ledger's definition, and begins again after an edit. `quorra reweight` writes any `maps.nc` again. See [one identity](../current-maps.md#one-identity).
+
+**Test.** `test_a_withdrawal_while_the_maps_are_written_is_in_them`, in `tests/system/test_current_results.py`, and `test_the_final_maps_have_a_correction_that_another_host_made`, in `tests/reported/test_followed.py`.
