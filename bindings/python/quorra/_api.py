@@ -21,6 +21,7 @@ from quorra._folder import held
 from quorra._stopped import has_stopped
 from quorra.errors import Expired, QuorraError, Unavailable
 
+_USUAL_PATIENCE_S = 30.0  # with failures
 _GREETING_TIMEOUT_S = 2.0
 _ANSWER_TIMEOUT_S = 15.0
 _MOST_ANSWER_BYTES = 1 << 34  # a mesh can be larger than any map
@@ -61,7 +62,7 @@ class Api:
         urls: Callable[[], list[str]],
         token: str,
         trust: Callable[[], ssl.SSLContext],
-        patience: float,
+        patience: float | None,
         tunnel: str = "",
     ) -> None:
         """`tunnel` is one of the URLs that may lead to a coordinator that has another."""
@@ -76,7 +77,7 @@ class Api:
         self._failures_at_ranks = 0  # in a row; a firewall may hide them
 
     @classmethod
-    def of_directory(cls, directory: Path, patience: float) -> Api:
+    def of_directory(cls, directory: Path, patience: float | None) -> Api:
         with held(directory) as folder:
             secret = (folder / "secret").read_text().strip()
 
@@ -98,7 +99,9 @@ class Api:
         return api
 
     @classmethod
-    def of_link(cls, link: str, token: str | None, authority: Path | None, patience: float) -> Api:
+    def of_link(
+        cls, link: str, token: str | None, authority: Path | None, patience: float | None
+    ) -> Api:
         url, _, rest = link.partition("/view/")
         credential = (token or rest.split("/")[0]).strip()
         if not credential:
@@ -171,19 +174,24 @@ class Api:
 
     def _get(self, target: str) -> bytes:
         last_seen = time.monotonic()
-        deadline = last_seen + self._patience
+        deadline = None if self._patience is None else last_seen + self._patience
         target = self._with_bookmark(target)
         while True:
             try:
                 return self._get_from_any(target)
             except _Slow:
                 last_seen = time.monotonic()
-                deadline = last_seen + self._patience
+                if self._patience is not None and deadline and last_seen > deadline:
+                    raise Unavailable(
+                        f"the study has not answered within {self._patience:g} s. A "
+                        "rank's disk may be slow, or hang.\n  Read again, or ask for less."
+                    ) from None
             except Unavailable as error:
                 if not isinstance(error, _Gone):
                     last_seen = time.monotonic()
                 elif self._has_stopped(gone_for=time.monotonic() - last_seen):
                     raise Stopped("the study's servers have stopped.") from error
+                deadline = deadline or time.monotonic() + _USUAL_PATIENCE_S
                 if time.monotonic() > deadline:
                     raise
             time.sleep(0.2)

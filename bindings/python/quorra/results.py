@@ -23,7 +23,7 @@ def open(
     *,
     token: str | None = None,
     authority: str | os.PathLike[str] | None = None,
-    patience: float = 30.0,
+    patience: float | None = None,
     percentiles: float | Sequence[float] = (),
 ) -> xarray.Dataset:
     """Opens a study at its newest epoch, and stays there. Only what is sliced is read.
@@ -42,10 +42,11 @@ def open(
     covers only the study's. For those that maps.nc lacks, a stopped study's servers are started
     for a moment, and write a temporary file.
 
-    A read that still fails after `patience` seconds raises Unavailable. One whose epoch has been
-    let go, or whose numbers an edit of the study may have changed, raises Expired. No failure ever
-    reads as NaN. If the study stops, reads go on from its maps.nc if that holds the same epoch, and
-    otherwise raise at once.
+    A read raises Unavailable if a request has no answer after `patience` seconds. By default it
+    bears failures for 30 s, and waits for as long as the ranks make progress. One whose epoch has
+    been let go, or whose numbers an edit of the study may have changed, raises Expired. No failure
+    ever reads as NaN. If the study stops, reads go on from its maps.nc if that holds the same
+    epoch, and otherwise raise at once.
     """
     # Solvers import this package too, and need none of these.
     import xarray
