@@ -35,7 +35,8 @@ The second look matters: an edit that comes earlier finds no `maps.nc` to write 
 - Sending the digest with each request, as `weights_digest` does, costs no further request. But each route must remember to take it, which is how `/v1/values` was missed,
   and xarray answers from its cache without any request. So that cache is now behind the comparison.
 - Comparing a stopped dataset with `maps.nc` misses an edit by `quorra up`, which writes no file.
-- The first version left `run_weight` in memory, unchecked. The seeded test failed on two seeds of three.
+- The first version turned xarray's cache off, and checked only the lazy arrays. That left `run_weight` unchecked, which the seeded test found on two seeds of three.
+  A slice would also have been fetched again at each use, and forgotten what was written into its `.values`.
 
 It costs one small request for each read of a kept field or of positions. A stopped study's dataset looks at a few files' times for each read, and starts `quorra` if they have changed.
 `quorra reweight` takes as long as an export if there is a `maps.nc`, even while the study runs. Every earlier `maps.nc` is written again once. None of these was timed.

@@ -104,13 +104,14 @@ void export_if_stale(const std::string& path) {
   const bool has_maps = is_there(api::maps_file(directory));
   if (const std::string why = has_maps ? why_maps_cannot_be_written(directory) : ""; !why.empty())
     return make_do_with_maps_file(directory, why);
-  // An upgrade must not put a finished study's maps out of reach.
-  const bool is_archived =
-      has_finished(directory) && api::maps_file_is_of_another_release(directory);
+  const bool had_finished = has_finished(directory);
   try {
     export_study(path, {});
   } catch (const UserError& error) {
-    if (!is_archived || cluster::catch_stop_signals()) throw;
+    // An upgrade must not put a finished study's maps out of reach.
+    if (!had_finished || cluster::catch_stop_signals() ||
+        !api::maps_file_is_of_another_release(directory))
+      throw;
     make_do_with_maps_file(directory, fmt::format("`quorra export` fails ({})", error.what()));
   }
 }

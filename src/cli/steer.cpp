@@ -168,13 +168,13 @@ Command::Action define_cancel(CLI::App& app) {
   };
 }
 
-// The servers may be those of a `quorra run` that is just ending.
+// The servers may be those of a `quorra run` that is just ending, and writing later maps.
 void rewrite_results(const study::StudyDirectory& directory) {
   const api::ExportOptions whole = {.file = api::maps_file(directory)};
   try {
     write_results(directory, whole);
   } catch (const std::runtime_error&) {
-    if (cluster::catch_stop_signals() || is_running(directory)) throw;
+    if (cluster::catch_stop_signals()) throw;
     const auto servers = start_if_stopped(directory);
     write_results(directory, whole);
   }

@@ -229,4 +229,23 @@ def test_an_extended_study_states_the_places_of_its_own_count(make_cluster: Make
     cluster.quorra("extend", 40)
     play_ids(cluster, range(40))
     stated = quorra.open(cluster.dir).stated_error
-    assert "Among 40 sorted values" in stated and "at most 2 places" in stated
+    assert "Among 40 sorted values" in stated and "at most 2, 2, 2, 2, 2 places" in stated
+
+
+def test_parts_and_copies_are_remembered_apart_and_expire_unless_loaded(cluster: Cluster) -> None:
+    cluster.run()
+    parts, loaded = [], []
+    for reader in open_readers(cluster, is_up=False) + open_readers(cluster.up(), is_up=True):
+        part = reader.maps.depth_max.sel(scenario="none")
+        copy = part.copy()
+        copy.values[:] = -1
+        assert copy.max() == -1 and copy[0, 0] == -1 and part.min() >= 0
+        parts += [part, part.T, part[0, 0], part.copy(), reader.maps.depth_min.T]
+        loaded.append(part.copy().load())
+    write(cluster, FIRST | {"withdrawn": [3]})
+    cluster.quorra("reweight", cluster.study_file)
+    for part in parts:
+        with pytest.raises(quorra.Expired):
+            part.values
+    for part in loaded:
+        np.testing.assert_array_equal(part, VALUES[1::2].max(axis=0))

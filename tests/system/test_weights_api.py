@@ -40,7 +40,8 @@ def test_an_answer_has_the_present_weights_and_says_which_runs_have_none(
     values = VALUES[:, 1, 250]
     assert curve["levels"] == sorted(set(values[rates > 0]), reverse=True)
     np.testing.assert_allclose(curve["rates"], [rates[values >= x].sum() for x in curve["levels"]])
-    assert api.request(f"/v1/maps/depth?weights_digest={old['weights_digest']}")[0] == 410
+    for route in "maps", "values":
+        assert api.request(f"/v1/{route}/depth?weights_digest={old['weights_digest']}")[0] == 410
     for wrong in ("maps/depth?weights=drier", "maps/depth?statistics=level:0", "hazard/depth"):
         assert api.request(f"/v1/{wrong}")[0] == 400
     assert "only 120 rows" in cluster.quorra("extend", RUNS + 1, check=False).stderr

@@ -2,10 +2,12 @@
 
 from __future__ import annotations
 
+import copy
 from typing import Any, Callable
 
 import numpy as np
 from numpy.typing import NDArray
+from xarray import Dataset
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
@@ -21,24 +23,12 @@ def _indices(key: Any, size: int) -> Indices:
 
 
 class LazyArray(BackendArray):
-    """`read` gets distinct ascending indices for each axis, none of them empty.
+    """`read` gets distinct ascending indices for each axis, none of them empty."""
 
-    `check` raises if what has been read is out of date. It must precede every answer, so this
-    remembers an array that was read whole, and xarray must not: open it with cache=False.
-    """
-
-    def __init__(
-        self,
-        shape: tuple[int, ...],
-        dtype: Any,
-        read: Callable[..., Any],
-        check: Callable[[], None],
-    ) -> None:
+    def __init__(self, shape: tuple[int, ...], dtype: Any, read: Callable[..., Any]) -> None:
         self.shape = shape
         self.dtype = np.dtype(dtype)
         self._read = read
-        self._check = check
-        self._whole: NDArray[Any] | None = None
 
     def __deepcopy__(self, memo: Any) -> LazyArray:
         return self  # it never changes
@@ -56,22 +46,11 @@ class LazyArray(BackendArray):
             return np.empty(shape, self.dtype)
         flat = [one.ravel() for one in wanted]
         distinct = [one if np.all(one[1:] > one[:-1]) else np.unique(one) for one in flat]
-        values = self._checked(distinct)
+        values = self._read(*distinct)
         for axis, (asked, read) in enumerate(zip(flat, distinct)):
             if asked is not read:
                 values = values.take(np.searchsorted(read, asked), axis)
-        return values.reshape(shape)
-
-    def _checked(self, indices: list[Indices]) -> NDArray[Any]:
-        is_whole = tuple(one.size for one in indices) == self.shape
-        if self._whole is None:
-            values = np.asarray(self._read(*indices))
-        else:
-            values = self._whole if is_whole else self._whole[np.ix_(*indices)]
-        self._check()
-        if is_whole:
-            self._whole = values
-        return values
+        return np.asarray(values).reshape(shape)
 
 
 class Selection(indexing.LazilyIndexedArray):
@@ -92,3 +71,39 @@ class _Scattered(indexing.LazilyVectorizedIndexedArray):
             place = indexing.BasicIndexer(tuple(key[indexer.tuple] for key in keys))
             return Selection(self.array, place)
         return super().__getitem__(indexer)
+
+
+def checked(dataset: Dataset, check: Callable[[str], None]) -> Dataset:
+    """Makes a newly opened dataset call `check` with a variable's name, after each read of it."""
+    for name, variable in dataset.variables.items():
+        if name not in dataset.dims:
+            variable.data = _checked_memory(str(name), check)(variable._data.array)
+    return dataset
+
+
+def _checked_memory(name: str, check: Callable[[str], None]) -> type:
+    """In place of xarray's memory of what it has read, which gives that out for ever.
+
+    Each variable has a class, since xarray hands nothing else on to its parts and copies.
+    """
+
+    class CheckedMemory(indexing.CopyOnWriteArray):  # copy() would strip a MemoryCachedArray
+        def get_duck_array(self) -> NDArray[Any]:
+            values = np.asarray(self.array)
+            check(name)
+            self.array: Any = indexing.NumpyIndexingAdapter(values)
+            return values
+
+        def __array__(self, dtype: Any = None) -> NDArray[Any]:
+            return np.asarray(self.get_duck_array(), dtype)
+
+        def transpose(self, order: Any) -> CheckedMemory:
+            return CheckedMemory(self.array.transpose(order))
+
+        def __deepcopy__(self, memo: Any) -> CheckedMemory:
+            return CheckedMemory(copy.deepcopy(self.array, memo))
+
+        def __reduce__(self) -> Any:
+            return indexing.MemoryCachedArray, (self.array,)
+
+    return CheckedMemory

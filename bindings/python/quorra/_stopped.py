@@ -25,7 +25,7 @@ from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 from quorra._basis import Basis, check_basis
 from quorra._command import find_program
 from quorra._folder import held
-from quorra._lazy import Indices, LazyArray, Selection
+from quorra._lazy import Indices, LazyArray, Selection, checked
 from quorra._netcdf_settings import only_own_settings
 from quorra.errors import Expired, QuorraError, Unavailable
 
@@ -190,17 +190,15 @@ def _close(saved: xr.Dataset) -> None:
 class _SavedStudy(xr.backends.BackendEntrypoint):
     """xarray's own backend for NetCDF leaves values out of a reversed slice."""
 
-    open_dataset_parameters = ("filename_or_obj", "drop_variables", "check")
+    open_dataset_parameters = ("filename_or_obj", "drop_variables")
 
-    def open_dataset(
-        self, filename_or_obj: Any, drop_variables: Any = None, check: Any = None, **_: Any
-    ) -> Any:
+    def open_dataset(self, filename_or_obj: Any, drop_variables: Any = None, **_: Any) -> Any:
         saved = _open_maps(Path(filename_or_obj), cache=False)
         lazy = {}
         for name, one in saved.variables.items():
-            if name not in saved.dims:
+            if one.ndim and name not in saved.dims:
                 read = functools.partial(_read_part, filename_or_obj, one)
-                array = LazyArray(one.shape, one.dtype, read, functools.partial(check, name))
+                array = LazyArray(one.shape, one.dtype, read)
                 lazy[name] = xr.Variable(one.dims, Selection(array), one.attrs, one.encoding)
         maps = xr.Dataset({**saved.variables, **lazy}, attrs=saved.attrs).set_coords(saved.coords)
         maps.encoding = saved.encoding
@@ -212,17 +210,16 @@ def current_maps(directory: Path, percentiles: Sequence[float] = ()) -> xr.Datas
     ask = functools.partial(basis_on_disk, directory)
     while True:
         basis = ask()
-        check = functools.partial(check_basis, basis=basis, ask=ask)
-        maps = _fresh_maps(directory, percentiles, engine=_SavedStudy, cache=False, check=check)
+        maps = _fresh_maps(directory, percentiles)
         if ask() == basis:
-            return maps
+            return checked(maps, functools.partial(check_basis, basis=basis, ask=ask))
         maps.close()
 
 
-def _fresh_maps(directory: Path, percentiles: Sequence[float], **options: Any) -> xr.Dataset:
+def _fresh_maps(directory: Path, percentiles: Sequence[float]) -> xr.Dataset:
     _quorra(directory, "export", "--if-stale")
     with _NETCDF:
-        maps = xr.open_dataset(directory / "maps.nc", **options)
+        maps = xr.open_dataset(directory / "maps.nc", engine=_SavedStudy)
     if {*percentiles} <= {*maps.percentile.values}:
         return maps.sel(percentile=percentiles) if percentiles else maps
     maps.close()
@@ -231,7 +228,7 @@ def _fresh_maps(directory: Path, percentiles: Sequence[float], **options: Any) -
     weakref.finalize(file, _remove, folder, os.getpid())
     _quorra(directory, "export", file, f"--percentile={','.join(map(str, percentiles))}")
     with _NETCDF:
-        return xr.open_dataset(file, **options)
+        return xr.open_dataset(file, engine=_SavedStudy)
 
 
 class _Scratch(str):

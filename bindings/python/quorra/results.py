@@ -2,17 +2,16 @@
 
 from __future__ import annotations
 
-import contextlib
 import ctypes
 import os
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Sequence
+from typing import TYPE_CHECKING, Sequence
 
 import numpy as np
 
 from quorra._folder import held
 from quorra._native import library
-from quorra.errors import Expired, QuorraError
+from quorra.errors import QuorraError
 
 if TYPE_CHECKING:
     import xarray
@@ -49,10 +48,8 @@ def open(
     epoch, and otherwise raise at once.
     """
     # Solvers import this package too, and need none of these.
-    import xarray
-
     from quorra._api import Api, Stopped
-    from quorra._live import LiveStudy
+    from quorra._live import live_maps
     from quorra._stopped import current_maps
 
     chosen = np.unique(np.asarray(percentiles, float)).tolist()
@@ -74,11 +71,7 @@ def open(
         if not api.is_running():
             return current_maps(directory, chosen)
     try:
-        source: Any = api
-        options: Any = {"engine": LiveStudy, "cache": False, "percentiles": chosen}
-        with contextlib.suppress(Expired):  # by an edit that came just now
-            return xarray.open_dataset(source, **options)
-        return xarray.open_dataset(source, **options)
+        return live_maps(api, chosen)
     except Stopped:  # just now
         if api.directory is None:
             raise
