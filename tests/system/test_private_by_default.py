@@ -31,7 +31,6 @@ def test_a_study_in_an_open_folder_keeps_its_files_private(make_cluster: MakeClu
     names = {entry.name for entry in study.dir.iterdir() if entry.stat().st_mode & 0o077}
     assert (study.dir / "maps.nc").exists() and names <= {
         "notes.txt",
-        "report.txt",
         "origin",
         "authority.pem",
     }

@@ -7,6 +7,7 @@
 #include "launcher/ending.h"
 #include "launcher/model_guard.h"
 #include "platform/os/files.h"
+#include "study/directory/spare.h"
 
 namespace quorra::cli {
 namespace {
@@ -87,7 +88,8 @@ std::string write_report(api::ApiClient& api, const study::StudyDirectory& direc
                        accuracy);
   };
   replace_file(directory.path() / study::Entry::kReport,
-               report(SIZE_MAX) + "\n" + last_line(exported.identity));
+               report(SIZE_MAX) + "\n" + last_line(exported.identity),
+               study::mode_within(directory.path()));
   return report(kMostFailuresPrinted);
 }
 
