@@ -88,5 +88,5 @@ A second tester took up what was left, and XDMF and SELAFIN (`tests/system/test_
 
 The guide lists the limits that users meet. Starting dates are not compared, because an ensemble of historical events rightly has one for each run.
 
-Coordinates whose names, attributes and units all say nothing of a mesh look like data, as `qx` and `qy` are. Nor does an attribute such as `ymin` say which way up a raster is. Times without units are compared with the study's only in
+Coordinates whose names, attributes and units all say nothing of a mesh look like data, as `qx` and `qy` are. Times without units are compared with the study's only in
 proportion. A step that is late by less than its type's round-off passes.

@@ -31,7 +31,7 @@ Writing the tests showed a hole in 0.4.0's lock. That was named after the neares
 output folder. A run now looks for others' locks under every folder above.
 
 **Cost.** These need `{run}` or `--own-files` now: a loop by hand without a command, `mktemp -d`, `$$`, a job's id, `$QUORRA_RUN` or a parameter in the path, and a link that the
-solver makes out of its folder. A solver that copies its output from a shared path still shows the feed nothing, and nor does a run that comes and goes between two looks.
+solver makes out of its folder. A solver that copies its output from a shared path still shows the feed nothing. A run that comes and goes between two looks [leaves a mark](bugs/a-quick-run-supplies-anothers-arrays.md).
 
 **A tester who had not written it** found that `tar x` or `cp -p` of results into the work directory was refused, as were files moved from a disk whose clock was ahead. Such files
 now count if none of the run's is new, and if no input has the same size and time. Comparing their births with the log's was rejected: a quick `cp` falls in the same tick.

@@ -65,7 +65,6 @@ Each of these faults leaves the very bytes that some sound solver writes, so to 
 
 | The fault | The sound solver |
 |---|---|
-| A lone legacy text file is cut inside its last number, and the solver exits with 0 | Writes a shorter number, and no last newline. |
 | An HDF5 array with no times keeps the zeros with which it was laid out, and the solver exits with 0 | Writes only where it is wet. |
 | The files count time from another moment than the study | Replays a storm under that storm's own dates. |
 | The files' times have no units, and their intervals are too long by one factor in every run | Counts in another unit. |

@@ -169,7 +169,7 @@ def test_a_rounded_time_is_never_sent(minutes: int, has_dates: bool, tmp_path: P
         file["depth"], file["time"] = np.ones((len(times), 6)), np.float32(60000 + times / 1440)
         file["time"].attrs["units"] = "days since 1858-11-17"
         if has_dates:
-            file["Times"] = [f"2023-02-25T00:{one:02}:00".encode() for one in times]
+            file["timestamp"] = [f"2023-02-25T00:{one:02}:00".encode() for one in times]
     study = f'{STUDY}time.units = "s since 2023-02-25"\n{FIELDS[0]}'
     done = preview(tmp_path, "--field=depth=out.h5@times", study=study)
     if has_dates or minutes == 10:

@@ -416,7 +416,7 @@ def test_feet_are_not_mapped_as_metres() -> None:
     "alike, unlike",
     [
         (
-            "m, Meters, M, m AOD, metres above datum",
+            "m, Meters, M, m AOD, m_NAVD88, metres above datum",
             "ft NAVD88, Feet, US_survey_foot, ftNAVD, cm, mm, dm, 0.01 m, 1e-3 m, hours",
         ),
         (
@@ -429,7 +429,7 @@ def test_feet_are_not_mapped_as_metres() -> None:
         ),
         ("h, hours since 2020-01-01", "days since 2020-01-01, m"),
         ("Pa", "lb/ft2, kPa"),
-        ("degC, °C, degrees_Celsius", "K, degF"),
+        ("degC, °C, degrees_Celsius", "K, degK, F, degF"),
     ],
 )
 def test_units_are_known_however_they_are_spelt(alike: str, unlike: str) -> None:

@@ -7,7 +7,6 @@ notes how the files begin, and holds them to the note of the job before it.
 from __future__ import annotations
 
 import contextlib
-import glob
 import itertools
 import os
 from pathlib import Path
@@ -17,6 +16,7 @@ from quorra.errors import BadInput
 from quorra.feed import continued
 from quorra.feed.order import in_order
 from quorra.feed.ownership import with_run
+from quorra.feed.patterns import matches
 from quorra.feed.series import open_output
 from quorra.feed.source import Source
 
@@ -27,7 +27,7 @@ _STEPS = 2  # every job may write the initial state
 def _lines(source: Source, ids: str) -> Iterator[str]:
     """One for each step, up to the first that a killed job has left torn."""
     pattern = with_run(source.files)
-    written = {path: path.stat().st_mtime_ns for path in map(Path, glob.glob(pattern))}
+    written = {path: path.stat().st_mtime_ns for path in map(Path, matches(pattern))}
     with contextlib.suppress(Exception):  # each format's library has its own
         for path in in_order(pattern, written):
             with contextlib.closing(open_output(path, ids)) as output:

@@ -123,8 +123,13 @@ class Variable(NamedTuple):
         return [_text(one).strip(" \0") for one in words.ravel()]
 
     def numbers(self, index: Any = ...) -> Any:
-        """With NaN where it has no value. None if it is text."""
-        return np.ma.filled(self.read(index).astype(float), np.nan) if self.is_numeric else None
+        """With NaN where it has no value, and a longitude or latitude in degrees. None if text."""
+        if not self.is_numeric:
+            return None
+        values = np.ma.filled(self.read(index).astype(float), np.nan)
+        is_on_globe = re.search("(?i)lon|lat", f"{self.name} {self.text('standard_name')}")
+        is_in_radians = is_on_globe and re.match(r"(?i)rad(ians?)?(\b|_)", self.units())
+        return np.degrees(values) if is_in_radians else values
 
     def read(self, index: Any = ..., fill_value: float | None = None) -> Any:
         """Unpacked, and masked where it has no value. `fill_value` is a further one."""

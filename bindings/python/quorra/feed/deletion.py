@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import contextlib
-import glob
 import os
 import re
 import secrets
@@ -12,12 +11,15 @@ from pathlib import Path
 from typing import Collection
 
 from quorra.feed.output import Part
+from quorra.feed.patterns import matches
 from quorra.feed.sharing import stamp_of
 
 
 def files_near(pattern: str) -> set[Path]:
     """All below the work directory, or a folder in which it may match, without following links."""
-    folders = {Path(one).resolve() for one in (".", *glob.glob(os.path.dirname(pattern)))}
+    folders = {
+        Path(one).resolve() for one in (".", *matches(os.path.join(os.path.dirname(pattern), "")))
+    }
     return {Path(at, name) for one in folders for at, _, names in os.walk(one) for name in names}
 
 

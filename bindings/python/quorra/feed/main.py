@@ -243,6 +243,7 @@ def _feed(job: dict[str, Any], sender: Sender, at_exit: contextlib.ExitStack) ->
         raise
     finally:
         child.end()
+        ownership.look_for_rivals()  # a solver that failed may have written their files too
     for series, its_own in sources.items():
         series.check_unchanged()
         for source in its_own:

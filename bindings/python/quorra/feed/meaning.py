@@ -52,7 +52,7 @@ def terms_of(what: str, step: Step) -> Terms:
     own = Term(told=told, units=step.units, classes=what * step.is_classes)
     if known := quantities.measure(step.units):
         return frozenset([own._replace(sizes=frozenset(known[:1]), powers=known[1], is_open=False)])
-    own = own._replace(is_unread=bool(step.units))
+    own = own._replace(is_unread=quantities.are_stated(step.units))
     hinted: dict[Any, Term] = {}
     for hint in () if step.units else step.hints:
         if known := quantities.measure(hint):

@@ -6,6 +6,8 @@ from typing import Any, Callable, NamedTuple
 
 import numpy as np
 
+from quorra.errors import BadInput
+
 _POLYGON = 7  # this and the rest are VTK's numbers, by the number of corners
 _FLAT = {1: 1, 2: 3, 3: 5, 4: 9}
 _SOLID = {4: 10, 5: 14, 6: 13, 8: 12}
@@ -76,6 +78,11 @@ def evened(places: Any) -> Any:
 
 def mesh_of_grid(places: Any, at_nodes: bool) -> Mesh:
     """`places` are [row, column, x or y], of its nodes or else of its cells' centres."""
+    if any((np.diff(places, axis=axis) == 0).all(-1).any() for axis in (0, 1)) and not at_nodes:
+        raise BadInput(
+            "some of its cells have the same centre, as dummy cells do, so their neighbours' "
+            "corners cannot be told. Give mesh.file a file that has the corners"
+        )
     places = evened(places)
     if not at_nodes:
         places = edges_around(edges_around(places).swapaxes(0, 1)).swapaxes(0, 1)

@@ -19,6 +19,7 @@ from pathlib import Path
 from typing import Any, Collection, Iterable, Mapping, NamedTuple
 
 from quorra.errors import BadInput
+from quorra.feed.patterns import fixed_part
 
 _REALS = re.compile(r"(\d+\.\d+[eEdD][-+]\d{1,3}(?!\d)|\d+[eE][-+]\d{1,3}(?!\d)|\d+(?:\.\d+)?)")
 _DECIMALS = re.compile(r"(\d+(?:\.\d+)?)")
@@ -98,7 +99,7 @@ def in_order(pattern: str, written: Mapping[Path, int]) -> list[Path]:
     """`written` has the time at which each file was last written. Raises BadInput."""
     if len(written) < 2:
         return list(written)
-    fixed = re.split(r"[*?[]", str(Path(pattern)))[0]
+    fixed = fixed_part(str(Path(pattern)))
     ways = [(_REALS, False), (_DECIMALS, False), (_COUNTS, False)]
     ends_in_point = re.search(r"\d\.$", fixed)
     if ends_in_point and any(_WITH_A_POINT.match(str(path), len(fixed)) for path in written):

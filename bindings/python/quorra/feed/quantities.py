@@ -43,7 +43,7 @@ _UNITS = {
     "psf": (47.880259, (0, 0, 1, 0)),
     "psi": (6894.7573, (0, 0, 1, 0)),
     # These sizes only tell the scales apart.
-    "k|kelvin": (1, (0, 0, 0, 1)),
+    "k|degk|kelvins?": (1, (0, 0, 0, 1)),
     "degc|celsius": (2, (0, 0, 0, 1)),
     "degf|fahrenheit": (3, (0, 0, 0, 1)),
 }
@@ -60,10 +60,12 @@ _SPELLINGS = {
     r"\blbf?/ft2": "psf",
     "^kn$": "knots",
     r"(?<=[a-z])[ .]([a-z]\.)+[a-z]\b.*| ?h2o$": "",  # as in "m a.s.l."
-    r"(?<=[a-z])[ _](above|below|from|relative|wrt)[ _].*": "",
-    "_per_": "/",
+    r"(?<=[a-z]) (above|below|from|relative|wrt) .*": "",
+    "^([cf])$": r"deg\1",
 }
-_NO_UNITS = re.compile(r"\W*(1|none|n/?a|null|unknown|undefined|no ?units?|units?|\w+less|si)?\W*")
+_NO_UNITS = re.compile(
+    r"\W*(1|none|n/?a|null|unknown|undefined|no ?units?|units?|\w+less|si|metric)?\W*"
+)
 _US_SYSTEM = re.compile(r"customary|english|imperial|\b(us|ft|feet|foot)\b")
 _US_UNITS = (
     "ft",
@@ -85,8 +87,8 @@ _PLAIN_SIGNS = str.maketrans("¹²³⁻−", "123--", "^()[]{}")
 @functools.cache
 def measure(units: str, whole: bool = False) -> tuple[float, tuple[int, ...]] | None:
     """Their size and powers. Unless they must be `whole`, words may follow, as in "ft NAVD88"."""
-    text = units.lower().translate(_PLAIN_SIGNS).replace(" per ", "/")
-    text = re.sub(r"(°|deg(rees?)?)[ _]?([cf])[a-z]*", r"deg\3", text.replace("**", ""))
+    text = units.lower().translate(_PLAIN_SIGNS).replace("_", " ").replace(" per ", "/")
+    text = re.sub(r"(°|deg(rees?)?)[ _]?([cfk])[a-z]*", r"deg\3", text.replace("**", ""))
     for spelt, usual in _SPELLINGS.items():
         text = re.sub(spelt, usual, text)
     size, powers, has_ended = 1.0, np.zeros(4, int), False
@@ -103,6 +105,11 @@ def measure(units: str, whole: bool = False) -> tuple[float, tuple[int, ...]] | 
             power = int(digits or 1) * (-1 if mark else 1)
             size, powers = size * known[0] ** power, powers + np.multiply(known[1], power)
     return (size, tuple(powers.tolist())) if powers.any() else None
+
+
+def are_stated(units: str) -> bool:
+    """Unlike "-", or "ft or m"."""
+    return not (" or " in units or _NO_UNITS.fullmatch(units.lower()))
 
 
 def is_length(units: str) -> bool:
@@ -148,7 +155,7 @@ def units_of(array: Variable, groups: Variable) -> tuple[str, tuple[str, ...]]:
     is_list = any(
         np.size(it) > 1 for name, it in array.attributes.items() if name.lower() == "units"
     )
-    if not (is_list or " or " in named or _NO_UNITS.fullmatch(named.lower())):
+    if are_stated(named) and not is_list:
         return named, ()
     texts = (name for name, it in array.attributes.items() if np.ravel(it).dtype.kind in "SUO")
     words = [word for name in texts for word in array.words(name)]

@@ -9,7 +9,6 @@ from __future__ import annotations
 import collections
 import contextlib
 import functools
-import glob
 import os
 import stat
 from pathlib import Path
@@ -17,7 +16,7 @@ from typing import Callable, Collection, Iterator
 from xml.etree import ElementTree
 
 from quorra.errors import BadInput
-from quorra.feed import deletion, selafin, vtk_files, xdmf
+from quorra.feed import deletion, patterns, selafin, vtk_files, xdmf
 from quorra.feed.array_files import HDF5_SUFFIXES, NETCDF_SUFFIXES, Hdf5, Netcdf, reader_by_content
 from quorra.feed.continued import lasts
 from quorra.feed.hdf5_sources import arrays_behind
@@ -128,11 +127,11 @@ class Series:
         self._there_before = deletion.files_near(pattern) if delete and since else set()
         self._last_parts: list[Part] = []
         self._growing: selafin.Progress | None = None
-        self._text_endings: dict[bool | None, Path] = {}
+        self._text_endings: dict[bool | None, list[Path]] = {True: [], False: [], None: []}
 
     def unread(self) -> list[Path]:
         return sorted(
-            path for path in map(Path, glob.glob(self.pattern)) if path not in self._stamps
+            path for path in map(Path, patterns.matches(self.pattern)) if path not in self._stamps
         )
 
     def whole_outputs(self, solver_has_ended: bool) -> Iterator[Output]:
@@ -150,6 +149,8 @@ class Series:
             with contextlib.closing(self._open(path)) as output:
                 yield output
         self.exhausted = solver_has_ended
+        if self.exhausted:
+            self._check_endings()
 
     def check_unchanged(self, files: set[Path] | None = None) -> None:
         """By default, all that have been read."""
@@ -371,17 +372,18 @@ class Series:
 
     def _open(self, path: Path) -> Output:
         if path.suffix.lower() in vtk_files.SUFFIXES:
-            self._check_ending(path)
+            self._text_endings[vtk_files.ends_in_a_number(path)].append(path)
+            self._check_endings()
         progress, self._growing = self._growing, None
         if progress and not progress.is_unchanged():
             raise _written_again(path)
         return open_output(path, self._ids, progress)
 
-    def _check_ending(self, path: Path) -> None:
-        """Some writers end with no newline, but then they always do."""
-        self._text_endings[vtk_files.ends_in_a_number(path)] = path
-        if self._text_endings.keys() >= {True, False}:
+    def _check_endings(self) -> None:
+        """Some writers end with no newline, but then they always do. One file cannot show that."""
+        bare, ended = self._text_endings[True], self._text_endings[False]
+        if bare and (ended or (self.exhausted and len(bare) == 1)):
             raise BadInput(
-                f"{self._text_endings[True]} seems to have been cut short, since it does not end "
-                f"its last line, as {self._text_endings[False]} does. Was its disk full?"
+                f"{bare[0]} may have been cut short, since it does not end its last line.\n  Was "
+                f"its disk full? If it is whole, let the solver's script end it: echo >> {bare[0]}"
             )

@@ -19,6 +19,8 @@ _NETWORK_FILE_SYSTEMS = re.compile(r"nfs4?|lustre|gpfs|beegfs|ceph|cifs|smb3|pan
 _FLOCK = struct.Struct("hhqqi4x")
 _STATX, _STATX_BTIME = struct.Struct("I76xqI"), 0x800
 _RUNS_APART = 2**16
+_MARKS = ".quorra-shared"
+_APPEND = os.O_WRONLY | os.O_APPEND | os.O_CREAT | os.O_NOFOLLOW | os.O_NONBLOCK
 
 
 def _time_in(folder: Path) -> float:
@@ -91,6 +93,22 @@ def _ranges_of(path: Path) -> Iterator[int]:
             )
             digest = hashlib.sha256(os.fsencode(name)).digest()
             yield int.from_bytes(digest[:5], "big") * _RUNS_APART
+
+
+def leave_mark(folder: Path) -> bool:
+    """Notes that a run has shared it with another. Returns whether that could be done."""
+    try:
+        with open(os.open(folder / _MARKS, _APPEND, 0o666), "wb") as file:
+            return bool(file.write(b"\n"))
+    except OSError:
+        return False
+
+
+def marks_in(folder: Path) -> int:
+    try:
+        return status_of(folder / _MARKS).st_size if (folder / _MARKS).is_file() else 0
+    except OSError:
+        return 0
 
 
 class Reservations:

@@ -59,7 +59,9 @@ class Signs:
                 f"'{it.name}'" for it in around.near if it.is_numeric and _is_placing(it.name)
             )
             spelt = {names.plain(name) for it in around.holders() for name in it.attributes}
-            tops = ["north", "ytop"] + ["ymax", "maxy"] * (not spelt & {"ymin", "miny"})
+            has_way_up = len(self._places) > 1 or not spelt & {"ymin", "miny"}
+            tops = ["north", "ytop"] + ["ymax", "maxy"] * has_way_up
+            tops += ["extent", "bbox", "boundingbox", "bounds"] * (len(self._places) > 1)
             for name, value in (item for it in around.holders() for item in it.attributes.items()):
                 is_numbers = np.ravel(value).dtype.kind in "iuf" or "transform" in name.lower()
                 falls = _SPACING.fullmatch(names.plain(name)) and "-" in str(value).replace(

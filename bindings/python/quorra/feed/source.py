@@ -11,7 +11,7 @@ import numpy as np
 
 from quorra._arrays import holds
 from quorra.errors import BadInput
-from quorra.feed import continued, formula, meaning, quantities
+from quorra.feed import continued, formula, meaning, patterns, quantities
 from quorra.feed.agreement import Times, are_apart, are_ordered_unlike, is_renumbered
 from quorra.feed.names import is_time
 from quorra.feed.order import check_none_is_missing
@@ -47,10 +47,12 @@ class Source:
         misfit: Callable[[str, Any], str] = lambda place, centres: "",
         arithmetic: dict[str, Any] | None = None,
     ) -> None:
-        if not (parts := _SYNTAX.fullmatch(text)):
+        name, _, rest = text.partition("=")
+        folder, rest = patterns.split(rest)
+        if not (parts := _SYNTAX.fullmatch(f"{name}={rest}")):
             raise BadInput(f"--field {text} is not like FIELD=FILES or FIELD=FILES:ARRAY.")
         self.field: str = parts["field"]
-        self.files: str = parts["files"]
+        self.files: str = folder + parts["files"]
         if self.field not in fields:
             raise BadInput(f"'{self.field}' is not a field to send. Use: {', '.join(fields)}.")
         field = fields[self.field]
@@ -168,7 +170,7 @@ class Source:
         own = f"in {own}" if own else "the file gives no units"
         self._findings["values"] = f"{own}; the field's are {self._units or 'not given'}"
 
-        placed = max(arrays, key=lambda one: (one.is_turned, bool(one.placed_by)))
+        placed = max(arrays, key=lambda one: (one.is_turned, bool(one.placed_by), one.when is when))
         if len(arrays) > 1 and self.taken[-2:-1] != [output.path]:
             self._check_places_agree(output, placed, arrays)
         self.directions = placed.directions

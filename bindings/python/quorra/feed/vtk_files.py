@@ -26,6 +26,8 @@ _POINTS, _CELLS = 0, 1  # VTK's numbers
 _POLYHEDRON = 42
 _DUPLICATE = 1  # this and the next are bits of vtkGhostType
 _HIDDEN = {_POINTS: 2, _CELLS: 32}
+# The legacy reader cannot parse NaN, so it gets a stand-in, which both precisions hold exactly.
+_NAN, _FOR_NAN = re.compile(rb"(?i)(?<!\S)[-+]?nan(\(\w*\))?(?!\S)"), -(2.0**127)
 _SEVERAL_TIMES = re.compile(rb"""TimeValues\s*=\s*["']\s*[^\s"']+\s+[^\s"']""")
 
 
@@ -76,14 +78,21 @@ def _array(data: Any, place: int, name: str) -> Any:
     return array and vtk_to_numpy(array)
 
 
+def _bare(data: Any) -> Any:
+    """Its mesh, with no cell blanked, since VTK's filters would leave those out."""
+    bare = data.NewInstance()
+    bare.CopyStructure(data)
+    for place in _POINTS, _CELLS:
+        bare.GetAttributes(place).RemoveArray(GHOSTS)
+    return bare
+
+
 def _centres(data: Any, place: int) -> Any:
     from vtkmodules.util.numpy_support import vtk_to_numpy
     from vtkmodules.vtkFiltersCore import vtkAppendFilter, vtkCellCenters
 
-    bare = data.NewInstance()
-    bare.CopyStructure(data)
     points = vtkCellCenters() if place == _CELLS else vtkAppendFilter()
-    points.SetInputData(bare)
+    points.SetInputData(_bare(data))
     points.Update()
     return np.array(vtk_to_numpy(points.GetOutput().GetPoints().GetData()))
 
@@ -204,6 +213,8 @@ class Vtk(Output):
                 "write a file for each step."
             )
         plain = vtk_xml.with_plain_numbers(text) if re.search(b"ascii|ASCII", text) else text
+        if file.suffix.lower() == ".vtk" and b"nan" in plain.lower():
+            plain = _NAN.sub(repr(_FOR_NAN).encode(), plain)
         self._arrays[file] = list(vtk_xml.arrays_in(plain, rest))
         for array in self._arrays[file]:
             if fault := array.fatal_fault():
@@ -256,6 +267,9 @@ class Vtk(Output):
             if _array(self._data, place, wanted.name) is None:
                 continue
             values, rows = self._by_id(place, wanted)
+            if self.path.suffix.lower() == ".vtk" and (is_nan := values == _FOR_NAN).any():
+                values = values.copy()
+                values[is_nan] = np.nan
             shape = values.shape
             if len(values) == wanted.cells and values.ndim == 1 + wanted.vector:
                 step = Step(values, lambda: self._centres(place)[rows], When(self._time()))
@@ -269,10 +283,9 @@ class Vtk(Output):
     def meshes(self, sought: Sought) -> Iterator[Mesh]:
         from vtkmodules.vtkFiltersCore import vtkAppendFilter
 
-        bare, joiner = self._data.NewInstance(), vtkAppendFilter()
-        bare.CopyStructure(self._data)
+        joiner = vtkAppendFilter()
         joiner.SetOutputPointsPrecision(joiner.DOUBLE_PRECISION)
-        joiner.SetInputData(bare)
+        joiner.SetInputData(_bare(self._data))
         joiner.Update()
         cells = joiner.GetOutput()
         if sought.at_nodes:
