@@ -40,6 +40,8 @@ CellMeasure measure_mesh(const PlaceSpec& place, const MeshSpec& spec, size_t ax
   std::vector<double> values(place.cells);
   if (axis < 3) {
     for (size_t id = 0; id < place.cells; ++id) values[id] = mesh.position(id, spec.at_nodes)[axis];
+    if (axis == 2 && std::ranges::count(values, 0.0) == std::ssize(values))
+      refuse(place, kCellMeasures[axis], "the points of its mesh have no z");
     return {std::move(values)};
   }
   for (size_t cell = 0; cell < mesh.types.size(); ++cell) {
