@@ -53,6 +53,14 @@ void remove_abandoned(const fs::path& file, std::chrono::seconds idle) try {
   // A folder may be written that cannot be listed.
 }
 
+// ERDAS's pyramids have the same ending as TeX's files.
+bool is_erdas(const fs::path& file) {
+  constexpr std::string_view kTag = "EHFA_HEADER_TAG";
+  const Descriptor opened(open_file(file.c_str(), O_RDONLY | O_NONBLOCK));
+  std::string tag(kTag.size(), ' ');
+  return ::read(opened.get(), tag.data(), tag.size()) > 0 && tag == kTag;
+}
+
 }  // namespace
 
 Draft::Draft(const fs::path& file, int mode)
@@ -80,6 +88,45 @@ void Draft::sync() const {
 void Draft::move_into_place() const {
   fs::rename(reach(name_), reach(final_));
   remove_abandoned(final_, kLongestIdleDraft);
+}
+
+SetAside::~SetAside() {
+  const bool has_failed = std::uncaught_exceptions() > exceptions_;
+  bool is_whole = true;  // a description must not come back without its arrays
+  for (const auto& [from, to, is_kept] : moved_) {
+    if (has_failed) {
+      is_whole = is_whole && ::rename(reach_name(to).c_str(), reach_name(from).c_str()) == 0;
+      if (!is_whole)
+        fmt::print(stderr, "warning: the earlier {} is now {}.\n", from.string(), to.string());
+    } else if (!is_kept) {
+      ::unlink(reach_name(to).c_str());
+    }
+  }
+}
+
+void SetAside::move(const Moved& file) {
+  if (!is_there(file.from)) return;
+  if (::rename(reach_name(file.from).c_str(), reach_name(file.to).c_str()) == 0) {
+    moved_.insert(moved_.begin(), file);
+  } else if (errno != ENOENT) {  // which is another export's doing
+    throw std::runtime_error(fmt::format("{} is out of date, and cannot be moved: {}.",
+                                         file.from.string(), error_text()));
+  }
+}
+
+void SetAside::own(const fs::path& file) {
+  move({file, fmt::format("{}.{:08x}.old", file.string(), std::random_device()()), false});
+}
+
+void SetAside::side_files_of(const fs::path& file) {
+  std::vector<fs::path> sides;
+  if (file.extension().string().starts_with(".tif"))
+    sides = {fs::path(file).replace_extension(".aux")};
+  for (const char* ending : {".aux", ".aux.xml", ".ovr", ".msk", "-wal", "-shm", "-journal"})
+    sides.push_back(fs::path(file) += ending);
+  for (const fs::path& side : sides) {
+    if (side.extension() != ".aux" || is_erdas(side)) move({side, side.string() + ".old", true});
+  }
 }
 
 void write_at(const Descriptor& file, uint64_t offset, ByteView bytes) {

@@ -31,6 +31,31 @@ class Draft {
   std::jthread flusher_;
 };
 
+// Keeps the files of an earlier export from being read with the new one's. They come back if an
+// exception ends its life, so that a failed export leaves the earlier one whole.
+class SetAside {
+ public:
+  SetAside() = default;
+  SetAside(const SetAside&) = delete;
+  ~SetAside();
+
+  // For a part of the earlier export, which is removed in the end. Throws std::runtime_error.
+  void own(const std::filesystem::path& file);
+  // For whatever other programs have left beside it: pyramids, statistics and pending edits. Those
+  // are kept, with .old after their names.
+  void side_files_of(const std::filesystem::path& file);
+
+ private:
+  struct Moved {
+    std::filesystem::path from, to;
+    bool is_kept;
+  };
+  void move(const Moved& file);
+
+  const int exceptions_ = std::uncaught_exceptions();
+  std::vector<Moved> moved_;  // the last first
+};
+
 void write_at(const Descriptor& file, uint64_t offset, ByteView bytes);
 
 // Throws unless the file's disk has so much free, once its abandoned drafts have been removed.

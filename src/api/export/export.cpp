@@ -1,6 +1,5 @@
 #include "api/export/export.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <future>
@@ -15,12 +14,11 @@
 #include "api/export/gauges.h"
 #include "api/export/hdf5.h"
 #include "api/service/basis.h"
-#include "platform/os/descriptor.h"
-#include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
 #include "study/config/revision.h"
 #include "study/directory/spare.h"
+#include "study/mesh/measuring.h"
 #include "study/mesh/study_fingerprint.h"
 
 namespace quorra::api {
@@ -44,25 +42,6 @@ void guard_against_strangers() {
 fs::file_time_type version_of(const fs::path& file) {
   std::error_code absent;
   return fs::last_write_time(reach(file), absent);
-}
-
-// A GIS would go on showing them, from the file that is about to be replaced.
-void set_pyramids_aside(const fs::path& tiff) {
-  const auto is_erdas = [](const fs::path& file) {  // TeX's files have the same ending
-    constexpr std::string_view kTag = "EHFA_HEADER_TAG";
-    const Descriptor opened(open_file(file.c_str(), O_RDONLY | O_NONBLOCK));
-    std::string tag(kTag.size(), ' ');
-    return ::read(opened.get(), tag.data(), tag.size()) > 0 && tag == kTag;
-  };
-  for (const fs::path& file : {fs::path(tiff) += ".ovr", fs::path(tiff) += ".aux",
-                               fs::path(tiff).replace_extension(".aux")}) {
-    if (file.extension() == ".aux" ? !is_erdas(file) : !is_there(file)) continue;
-    std::error_code error;
-    fs::rename(reach_name(file), reach_name(file.string() + ".old"), error);
-    if (error)
-      fmt::print(stderr, "warning: {} is out of date, and cannot be moved: {}.\n", file.string(),
-                 error.message());
-  }
 }
 
 struct Format {
@@ -121,7 +100,9 @@ std::vector<double> ascending(const std::vector<double>& values,
 std::optional<study::Mesh> load_mesh(const study::Study& study, uint32_t place, bool needed) try {
   const auto& [name, cells, mesh] = study.places[place];
   if (!mesh || mesh->is_grid()) return std::nullopt;
-  return study::read_checked_mesh(*mesh, cells);
+  study::Mesh read = study::read_checked_mesh(*mesh, cells);
+  if (mesh->in_degrees()) study::unwrap_longitudes(read);
+  return read;
 } catch (const UserError& error) {
   if (needed) throw;
   fmt::print(stderr, "warning: the maps are written without the cells' positions: {}\n",
@@ -369,12 +350,14 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
                                 options.file.string()));
   }
   if (has_been_edited(client, published)) return std::nullopt;
-  if (format.create == create_geotiff) set_pyramids_aside(options.file);
+  SetAside earlier;
+  if (format.flat) earlier.side_files_of(options.file);
   std::optional<Draft> description;
   if (as_xdmf) {
     description.emplace(options.file).write(xdmf_text(contents, arrays.filename()));
     description->sync();
-    fs::remove(reach(options.file));  // it describes other arrays
+    earlier.own(options.file);
+    earlier.own(arrays);
   }
   draft.move_into_place();
   if (description) description->move_into_place();

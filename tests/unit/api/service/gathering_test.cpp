@@ -69,7 +69,8 @@ struct Gathering : testing::Test {
   Gathering() { gatherer.learn(placement); }
 
   void ask(const std::string& question = "map", size_t bytes = 2) {
-    const Snapshot snapshot{.epoch = newest, .recent = true};
+    Snapshot snapshot;
+    snapshot.epoch = newest, snapshot.recent = true;
     answers.get(
         question, snapshot, std::make_unique<DigitQuery>(bytes),
         [this](const http::Response& response) { responses.push_back(response); },
