@@ -392,6 +392,8 @@ void check_options(const ExportOptions& options) {
             "--field and --percentile.");
   refuse_if(options.resolution && format.create != create_geotiff,
             "--resolution is for a GeoTIFF.\n  End the file's name in .tif.");
+  refuse_if(format.is_xdmf() && options.file.filename().string().find(':') != std::string::npos,
+            "XDMF's readers cut a file's name at a colon.\n  Choose a name without one.");
   refuse_if(options.each_run && format.has_maps(),
             "--each-run is for the gauges.\n  End the file's name in .csv.");
   const double resolution = options.resolution.value_or(1);
