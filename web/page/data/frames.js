@@ -74,6 +74,7 @@ export class Frames {
         choice.cutoff ?? usualCutoff(field),
         positions ? layers.map((one) => pick(one, positions)) : layers,
         runs,
+        field.dry_mark,
       );
     });
     if (rescaling) {

@@ -35,6 +35,9 @@ export function statisticName(statistic) {
   return named ?? `${statistic.slice(1)}${suffix || "th"} percentile`;
 }
 
+// The number that marks dry ground is no distance from a level.
+const difference = (a, b, mark) => ((a === mark) === (b === mark) ? a - b : NaN);
+
 const fromZero = (_, high) => roundRange(0, high);
 
 // The percentile is known to float32's seven digits, but its rank is not (docs/reference/accuracy.md).
@@ -163,7 +166,7 @@ export const QUANTITIES = {
     legend: "spread",
     needs: [],
     ask: () => ({ statistics: "p5,p95" }),
-    value: (i, [p5, p95]) => p95[i] - p5[i],
+    value: (i, [p5, p95], mark) => difference(p95[i], p5[i], mark),
     title: ({ field }) => `${field}, spread between the 5th and 95th percentiles`,
     palette: () => "ember",
     range: fromZero,
@@ -239,7 +242,7 @@ export const QUANTITIES = {
     needs: ["statistic", "reference"],
     compares: true,
     ask: ({ statistic }) => ({ statistics: statistic }),
-    value: (i, [now, then]) => now[i] - then[i],
+    value: (i, [now, then], mark) => difference(now[i], then[i], mark),
     minusInfinity: "comes now, and did not then",
     title: ({ field, statistic }, _, earlier) =>
       `${field}, change in the ${statisticName(statistic)} ` +
@@ -307,10 +310,10 @@ export const QUANTITIES = {
 
 // Each cell's value, whether the field is within `cutoff` of zero there, and whether it is counted
 // apart. The value is Infinity if it rests on a time that never comes.
-export function evaluate(quantity, cutoff, layers, runs) {
+export function evaluate(quantity, cutoff, layers, runs, dryMark) {
   const values = new layers[0].constructor(layers[0].length);
   const zero = new Uint8Array(values.length).fill(1);
-  for (let i = 0; i < values.length; ++i) values[i] = quantity.value(i, layers);
+  for (let i = 0; i < values.length; ++i) values[i] = quantity.value(i, layers, dryMark);
   for (const layer of layers.slice(quantity.unitless ?? 0)) {
     for (let i = 0; i < values.length; ++i) {
       if (!(Math.abs(layer[i]) <= cutoff)) zero[i] = 0;
