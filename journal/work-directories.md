@@ -26,7 +26,7 @@ The first design, below, guessed from a script's text what to copy, and split th
 | Does a killed launcher lose results? | The next does the collection again, from `launcher/mirrors/RUN-ATTEMPT`. | Each step can be repeated, and none follows a link. |
 | `touch STOP` beside a script | Empty files in the study file's folder are passed on to running attempts. | It works by hand. |
 
-The cost is one edit for a study whose script reads its neighbours, or lists its folder with `ls -l`. The launcher also grew, since the model and pasted paths are new work.
+The cost is one edit for a study whose script reads its neighbours, or lists its folder with `ls -l`. Full paths are also longer than by hand, which a tool may mind: `sed -i --follow-symlinks` 4.9 failed on one of 209 bytes, and its script went on. The launcher also grew, since the model and pasted paths are new work.
 
 Two things failed in the prototype. Relative paths for file arguments broke scripts that change folder. Absolute links that were made relative broke under `cp -r`.
 

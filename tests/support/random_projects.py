@@ -42,7 +42,8 @@ READS = [
     'python3 -S -c \'import os, sys; print(sum(n[-4:] == ".txt" for d in os.walk(sys.argv[1]) '
     "for n in d[2]))' {folder}",
 ]
-WRITES = ["echo $q > {file}", "echo $q >> {file}", 'sed -i --follow-symlinks "s/^/$q/" {file}']
+# Not --follow-symlinks, with which sed 4.9 fails on a long path, even by hand.
+WRITES = ["echo $q > {file}", "echo $q >> {file}", 'sed -i "s/^/$q/" "$(realpath {file})"']
 RESUMES = ["[ -f state ] || echo $q > state", "echo $q >> state", "echo $q > state"]
 
 

@@ -68,12 +68,16 @@ def test_a_refused_edit_can_be_undone_whole(make_cluster: MakeCluster) -> None:
     assert inflows(cluster) == [1, 2]
 
 
-def test_a_study_that_recorded_no_model_is_held_to_its_command(make_cluster: MakeCluster) -> None:
+@pytest.mark.parametrize("has_work_dirs", [True, False])
+def test_a_study_that_recorded_no_model_is_held_to_its_command(
+    make_cluster: MakeCluster, has_work_dirs: bool
+) -> None:
     cluster = templated_study(make_cluster, TEXT).up()
     play_ids(cluster, [0])
     assert Viewer(cluster).json("/v1/model")["digest"] is None
     cluster.down()
-    (cluster.dir / "runs").mkdir(exist_ok=True)  # as the launcher of 0.4.0 left it
+    if has_work_dirs:
+        (cluster.dir / "runs").mkdir(exist_ok=True)  # as the launcher of 0.4.0 left it
 
     command = cluster.study["runs"]["command"]
     cluster.revise({"runs": {"command": [*command, "--turbulent"]}})

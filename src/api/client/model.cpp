@@ -52,13 +52,16 @@ std::string changes_between(const protocol::Model& before, const protocol::Model
   return fmt::to_string(fmt::join(changes, ", "));
 }
 
+bool only_adds_inputs(const protocol::Model& model, const nlohmann::json& answer) {
+  return covers_inputs(model) && !covers_inputs(model_in(answer.at("parts"))) &&
+         objection_to(model, answer).empty();
+}
+
 nlohmann::json offer_model(ApiClient& api, const protocol::UseModel& use) {
   nlohmann::json answer =
       api.post("/v1/models", {{"parts", parts_json(use.model)}, {"same", use.is_same}});
-  const bool only_adds_inputs = covers_inputs(use.model) &&
-                                !covers_inputs(model_in(answer.at("parts"))) &&
-                                objection_to(use.model, answer).empty();
-  return only_adds_inputs && !use.is_same ? offer_model(api, {use.model, true}) : answer;
+  return !use.is_same && only_adds_inputs(use.model, answer) ? offer_model(api, {use.model, true})
+                                                             : answer;
 }
 
 std::string objection_to(protocol::Model model, const nlohmann::json& answer) {

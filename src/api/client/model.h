@@ -16,6 +16,8 @@ bool covers_inputs(const protocol::Model& model);
 // Such as "runs.command was changed, case/U was added".
 std::string changes_between(const protocol::Model& before, const protocol::Model& after);
 
+// Whether the model of that answer is the same, but does not cover the inputs.
+bool only_adds_inputs(const protocol::Model& model, const nlohmann::json& answer);
 // Offers the model to the ledger, and returns what that then has: an answer of /v1/model.
 nlohmann::json offer_model(ApiClient& api, const protocol::UseModel& use);
 // Why runs may not be launched from `model` after that answer, with the remedy; or nothing. Inputs

@@ -19,8 +19,7 @@ Json model_json(const protocol::LedgerState& ledger, std::optional<Epoch> epoch 
     const std::string digest = digest_of(model);
     const std::string changes = last ? changes_between(*last, model) : "";
     const std::string counted = runs_before == 1 ? "1 run" : fmt::format("{} runs", runs_before);
-    if (last && !covers_inputs(*last) &&
-        objection_to(model, {{"parts", parts_json(*last)}, {"runs", runs}}).empty()) {
+    if (last && only_adds_inputs(model, {{"parts", parts_json(*last)}, {"runs", runs}})) {
       statement += fmt::format(" With {} counted, the scripts and other inputs were added: {}.",
                                counted, digest);
     } else if (last) {

@@ -24,7 +24,6 @@ std::optional<protocol::Model> model_of(const study::Study& study, const fs::pat
 
 // 0.4.0 recorded no model. Its command is known, but its templates only as they are now.
 std::optional<protocol::Model> last_model_of(study::Study study, const fs::path& directory) try {
-  if (!is_there(directory / study::Entry::kRuns)) return std::nullopt;
   study.runs = study::read_study(study::StudyDirectory(directory)).runs;
   return model_of(study, directory, false);
 } catch (const UserError&) {
@@ -49,11 +48,14 @@ void ModelCheck::settle(const study::StudyDirectory& directory) const {
   api::ApiClient api(api::api_access(directory));
   const nlohmann::json recorded = api.get("/v1/model");
   if (recorded.at("digest").is_null()) {
-    if (!launches_ && !last_) return;
-    if (last_) api::offer_model(api, {*last_});
+    const bool has_runs = recorded.at("runs") > 0;
+    const bool had_a_launcher = is_there(directory.path() / study::Entry::kRuns);
+    if (!launches_ && !(last_ && had_a_launcher) && !(is_a_change_ && has_runs)) return;
+    if (last_ && (had_a_launcher || has_runs)) api::offer_model(api, {*last_});
   }
-  const bool is_same = is_same_ || launcher::only_names_what_was_asked(directory.path(), *model_,
-                                                                       recorded.at("parts"));
+  const bool is_same =
+      is_same_ || api::only_adds_inputs(*model_, recorded) ||
+      launcher::only_names_what_was_asked(directory.path(), *model_, recorded.at("parts"));
   const nlohmann::json answer = api::offer_model(api, {*model_, is_same});
   launcher::note_model(directory.path(), answer);
   const std::string objection = api::objection_to(*model_, answer);

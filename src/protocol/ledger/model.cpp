@@ -9,7 +9,7 @@ bool ModelHistory::would_change(const UseModel& use, uint32_t counted, size_t ru
 
 void ModelHistory::apply(const UseModel& use, uint32_t counted, size_t running) {
   if (!would_change(use, counted, running)) return;
-  if (counted + running == 0) versions_.clear();
+  if (counted + running == 0 && !use.is_same) versions_.clear();
   versions_.push_back({use.model, counted});
 }
 
