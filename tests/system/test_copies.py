@@ -637,7 +637,8 @@ def test_a_job_counts_only_in_the_study_that_started_it(make_cluster, launcher, 
             cluster.revise({"runs": {"scheduler": "slurm", "slurm": {"poll_interval": 0.5}}})
 
         def launch(value: int) -> "subprocess.Popen[str]":
-            command = [sys.executable, "{home}/" + solver.name, str(value)]
+            script = str(solver) if launcher == "own" else "{home}/" + solver.name
+            command = [sys.executable, script, str(value)]
             cluster.revise({"runs": {"command": command}})
             if launcher != "own":
                 process = cluster.start_run()
