@@ -6,4 +6,6 @@
 
 **Fix.** The same bug is planted, but a scenario brings on its faults. The same checker must report the same broken promise, "never stale". That takes 20 ms.
 
+That change also deleted the two planted bugs above it in the list, which a model-run review noticed. They are back, and seeds catch both.
+
 **Test:** `test_the_tests_of_a_rule_catch`, in `tests/sim/test_planted_bugs.py`.
