@@ -15,7 +15,7 @@ class Sequencer {
   // An operation's number, in order of submission.
   using Ticket = uint64_t;
 
-  Sequencer(LeaderContext& context, const RankSessions& sessions, EtcdLedger& etcd)
+  Sequencer(LeaderContext& context, RankSessions& sessions, EtcdLedger& etcd)
       : context_(context), sessions_(sessions), etcd_(etcd) {}
 
   Ticket submit(protocol::Operation operation);
@@ -38,7 +38,7 @@ class Sequencer {
   bool newest_epoch_is_rebuildable() const;
 
   LeaderContext& context_;
-  const RankSessions& sessions_;
+  RankSessions& sessions_;
   EtcdLedger& etcd_;
   std::deque<protocol::Operation> queue_;
   Ticket appended_ = 0;
