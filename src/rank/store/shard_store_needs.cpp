@@ -15,8 +15,7 @@ constexpr size_t kMostPinnedCheckpoints = 2;
 bool ShardStore::may_rebuild(const protocol::LedgerState& ledger, Epoch epoch) const {
   const std::lock_guard lock(mutex_);
   for (; epoch > 0 && !checkpoints_.contains(epoch); --epoch) {
-    if (!records_.contains({epoch, ledger.at(epoch).proposal}))
-      return std::ranges::any_of(std::views::values(files_), &StoredFile::partly_unscanned);
+    if (!records_.contains({epoch, ledger.at(epoch).proposal})) return false;
   }
   return true;
 }
@@ -42,11 +41,16 @@ std::vector<std::string> ShardStore::truncate(const protocol::LedgerState& ledge
   const Epoch newest = needs.newest_checkpoint = epoch_of(checkpoint(ledger, ledger.epoch()));
   std::ranges::copy_if(pins, std::back_inserter(needs.earlier_pins),
                        [&](Epoch pin) { return 0 < pin && pin < newest; });
-  if (const std::lock_guard lock(mutex_); all_needed_ == needs) return {};
+  std::unique_lock lock(mutex_);
+  if (all_needed_ == needs) return {};
+  const bool may_hold_more =
+      std::ranges::any_of(std::views::values(files_), &StoredFile::partly_unscanned);
+  lock.unlock();
 
   std::map<SegmentPtr, Epoch> kept;  // from a checkpoint, to the last epoch that is read from it
   for (const Epoch pin : needs.earlier_pins) {
-    if (!record(pin, ledger.at(pin).proposal) && !may_rebuild(ledger, pin)) continue;
+    if (!may_hold_more && !record(pin, ledger.at(pin).proposal) && !may_rebuild(ledger, pin))
+      continue;
     const SegmentPtr base = checkpoint(ledger, pin);
     if (kept.contains(base) || kept.size() < kMostPinnedCheckpoints)
       kept[base] = std::max(kept[base], pin);
@@ -64,7 +68,7 @@ std::vector<std::string> ShardStore::truncate(const protocol::LedgerState& ledge
   // A tail may never be written to again, so an idle one can go like any other file.
   const std::unique_lock is_log_idle(log_.writing, std::try_to_lock);
   const std::unique_lock is_archive_idle(archive_.writing, std::try_to_lock);
-  const std::lock_guard lock(mutex_);
+  lock.lock();
   const std::string spare = needs.taken_on_trust ? "" : spare_archive_file(ledger);
   const auto is_needed = [&](const SegmentPtr& segment) {
     const Epoch epoch = epoch_of(segment);
