@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "launcher/input_files.h"
+
 namespace quorra::launcher {
 namespace {
 
@@ -49,6 +51,7 @@ Hints Hints::of(std::string_view text, bool is_code) {
   for (const char* start : {"import ", "from ", "import_module(", "-m "})
     add_after(start, "\n#;", "_", hints.modules);
   add_after("import (", ")", "_", hints.modules);
+  for (const char* quote : {"\"", "'"}) add_after(quote, "/\"' \n,)", "_.+-", hints.quoted);
   hints.finds_itself =
       has_any({"$0", "${0", "BASH_SOURCE", "__file__", "argv[0]", "path[0]", "__dir", "__DIR__",
                "__FILE__", "__spec__", "__path__", "inspect.", "co_filename", "import.meta",
@@ -65,6 +68,7 @@ Hints Hints::of(std::string_view text, bool is_code) {
 void Hints::add(const Hints& other) {
   words.insert(other.words.begin(), other.words.end());
   modules.insert(other.modules.begin(), other.modules.end());
+  quoted.insert(other.quoted.begin(), other.quoted.end());
   places.insert(other.places.begin(), other.places.end());
   finds_itself |= other.finds_itself;
   goes_up |= other.goes_up;
@@ -78,8 +82,16 @@ bool Hints::feed_from_a_container() const {
                              has);
 }
 
+bool Hints::ask_for_the_project() const {
+  const auto has = [&](const char* word) { return words.contains(word); };
+  return std::ranges::any_of(kSubmitFolders, has) || has("--show-toplevel") || has(".git");
+}
+
 bool Hints::mention(const std::filesystem::path& file) const {
   if (words.contains(file.filename())) return true;
+  if (words.contains(file.extension()) && words.contains(file.parent_path().filename()) &&
+      is_code(file, 0))
+    return true;  // as in lib/*.sh
   if (file.extension() == ".m") return words.contains(file.stem());
   const std::string name = file.filename();
   return (name.ends_with(".py") || name.ends_with(".so")) &&

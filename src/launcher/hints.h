@@ -8,9 +8,14 @@
 
 namespace quorra::launcher {
 
+// The variables in which batch systems name the folder that a job was submitted from.
+constexpr const char* kSubmitFolders[] = {"SLURM_SUBMIT_DIR", "PBS_O_WORKDIR", "SGE_O_WORKDIR",
+                                          "LS_SUBCWD", "OAR_WORKDIR"};
+
 struct Hints {
   std::set<std::string> words;    // that may be files' names
   std::set<std::string> modules;  // that it may import
+  std::set<std::string> quoted;   // the names that its strings begin with
   std::set<std::string> places;   // worth a copy before any run has tried them
   bool finds_itself = false;      // so it may use its own folder
   bool goes_up = false;           // and the one above
@@ -20,6 +25,8 @@ struct Hints {
   void add(const Hints& other);
   // Then nothing of Quorra's runs where the solver does.
   bool feed_from_a_container() const;
+  // From the batch system, or from git.
+  bool ask_for_the_project() const;
   bool mention(const std::filesystem::path& file) const;
 };
 

@@ -96,7 +96,7 @@ bool is_log_of_a_job(const fs::path& name) {
 }
 
 bool is_our_output(std::string_view text) {
-  return text.substr(0, 4096).find("Watch it at http") != text.npos;
+  return text.substr(0, 4096).find("Watch it at ") != text.npos;
 }
 
 bool may_be_a_log(const fs::path& name, bool is_beside_study_file) {
@@ -107,7 +107,8 @@ bool may_be_a_log(const fs::path& name, bool is_beside_study_file) {
 bool is_document(const fs::path& name) {
   return is_prose(name) ||
          is_named_as(name, {"*.md", "*.ipynb", "*.pdf", "*.png", "*.jpg", "*.svg", "*.html",
-                            "*.docx", "*.tex", "*.[oad]", "*.mod", "CMake*", "*.ninja*"});
+                            "*.docx", "*.tex", "*.[oad]", "*.mod", "CMake*", "*.ninja*", "*.sbatch",
+                            "*.slurm", "*.pbs"});
 }
 
 }  // namespace quorra::launcher

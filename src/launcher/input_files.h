@@ -36,6 +36,6 @@ bool is_log_of_a_job(const std::filesystem::path& name);
 bool is_our_output(std::string_view text);
 // These are inputs only if another input names them.
 bool may_be_a_log(const std::filesystem::path& name, bool is_beside_study_file);
-bool is_document(const std::filesystem::path& name);  // or what a build leaves
+bool is_document(const std::filesystem::path& name);  // or a build's file, or a batch script
 
 }  // namespace quorra::launcher

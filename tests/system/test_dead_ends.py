@@ -218,8 +218,10 @@ def test_a_search_of_the_work_directory_finds_no_trials_output(make_cluster: Mak
     (cluster.home / "trial.out").write_text("9")
     assert "trial.out" in (refused := cluster.run(check=False)).stdout + refused.stderr
     (cluster.home / "trial.out").unlink()
+    earlier = set(cluster.dir.glob("runs/0/*/solver.log"))
     cluster.run()
     assert_each_run_sent_its_number(cluster)
+    assert len(set(cluster.dir.glob("runs/0/*/solver.log")) - earlier) == 1
 
 
 LISTS_THE_ATTEMPTS = """

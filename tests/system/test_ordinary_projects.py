@@ -1,0 +1,102 @@
+"""Batch jobs, logs and a look at a running attempt neither stop a study nor change its results."""
+
+import subprocess
+
+import pytest
+
+from support.cluster import Cluster, MakeCluster
+from support.launched import attempts_started, said
+from system.test_work_dirs import WAITS, assert_each_run_sent_its_number, study_of, wait_for_all
+
+BY_THE_SUBMIT_FOLDER = """
+offset = pathlib.Path(os.environ["SLURM_SUBMIT_DIR"], "offset")
+value = int(offset.read_text()) if offset.exists() else 0
+offset.write_text("8")
+send(run + value - 7)
+"""
+
+
+@pytest.mark.parametrize("folder", ["..", "../jobs", "case"])
+def test_the_submit_folder_need_not_be_the_study_files(
+    make_cluster: MakeCluster, folder: str
+) -> None:
+    cluster = study_of(make_cluster, BY_THE_SUBMIT_FOLDER)
+    (submitted_in := (cluster.home / folder).resolve()).mkdir(exist_ok=True)
+    (submitted_in / "offset").write_text("7")
+    cluster.environment["SLURM_SUBMIT_DIR"] = str(submitted_in)
+    cluster.run()
+    assert_each_run_sent_its_number(cluster)
+    assert (submitted_in / "offset").read_text() == "7"
+
+
+@pytest.mark.parametrize("project", ["$PBS_O_WORKDIR", "$(git rev-parse --show-toplevel)"])
+def test_results_at_the_projects_top_are_not_deleted(
+    make_cluster: MakeCluster, project: str
+) -> None:
+    lines = f"os.system('echo 1 > {project}/peak')\nsend(run)"
+    cluster = study_of(make_cluster, lines, remove_work_dirs=True)
+    subprocess.run(["git", "init", "-q", cluster.home], check=True)
+    cluster.environment["PBS_O_WORKDIR"] = str(cluster.home)
+    assert "may be results" in " ".join(cluster.run().stdout.split())
+    assert len(list(cluster.dir.glob("runs/*/1/peak"))) == 2
+
+
+def test_the_studys_own_output_is_no_part_of_its_model(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, "send(run)", count=1, links=["."])
+    (cluster.home / "output.txt").write_text(cluster.run().stdout)
+    cluster.revise({"runs": {"count": 2}})
+    cluster.run()
+    assert_each_run_sent_its_number(cluster)
+
+
+@pytest.mark.parametrize("name", ["slurm-2.out", "study.sbatch"])
+def test_nor_is_the_batch_job_that_resumes_it(make_cluster: MakeCluster, name: str) -> None:
+    cluster = study_of(make_cluster, "send(run)", count=1)
+    cluster.run()
+    (cluster.home / "case" / name).write_text("module load quorra\n")
+    cluster.revise({"runs": {"count": 2}})
+    cluster.run()
+    assert_each_run_sent_its_number(cluster)
+
+
+@pytest.mark.parametrize(
+    "file, lines",
+    [
+        ("../lib/k.py", 'sys.path += [str(pathlib.Path(__file__).parents[1] / "lib")]\nimport k'),
+        ("../k/__init__.py", 'sys.path += [".."]\nimport k'),
+        ("../k.py", 'sys.path += [".."]\nimport k'),
+        ("lib/k.sh", 'os.system("for part in lib/*.sh; do . $part; done")'),
+    ],
+)
+def test_but_a_module_is_however_it_is_found(
+    make_cluster: MakeCluster, file: str, lines: str
+) -> None:
+    cluster = study_of(make_cluster, lines + "\nsend(run)", count=1)
+    (module := (cluster.home / file).resolve()).parent.mkdir(exist_ok=True)
+    module.write_text("K=1\n")
+    cluster.run()
+    module.write_text("K=22\n")
+    cluster.revise({"runs": {"count": 2}})
+    assert f"{module.name} was changed" in cluster.run(check=False).stderr
+
+
+def study_that_is_looked_at(make_cluster: MakeCluster) -> Cluster:
+    cluster = study_of(make_cluster, WAITS + "send(run)")
+    (cluster.home / "notes.txt").write_text("no input")
+    running = cluster.start_run()
+    wait_for_all(cluster, "ready")
+    subprocess.run(["ls", "-lL"], cwd=cluster.dir / "runs/0/1", capture_output=True)
+    (cluster.home / "go").touch()
+    assert running.wait(120) == 0, said(cluster)
+    return cluster
+
+
+def test_a_look_at_a_running_attempt_does_not_stop_the_study(make_cluster: MakeCluster) -> None:
+    assert_each_run_sent_its_number(study_that_is_looked_at(make_cluster))
+
+
+def test_an_unnamed_input_stops_a_large_study_soon(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, 'send(os.path.exists("rain"))', count=200)
+    (cluster.home / "rain").write_text("1")
+    assert 'links = ["rain"]' in cluster.run(check=False).stderr
+    assert len(attempts_started(cluster)) < 30
