@@ -585,8 +585,9 @@ def test_a_project_that_is_copied_runs_its_own_solver(make_cluster: MakeCluster)
     script_solver(study)
     study.run()
     study.dir.rename(copy.dir)
-    script_solver(study, "sys.exit('the old solver')")
     script_solver(copy)
+    shutil.copy(study.home / "solver.py", copy.home)
+    script_solver(study, "sys.exit('the old solver')")
     copy.run()
     assert manifest_of(copy) == [0, 1]
 

@@ -67,7 +67,7 @@ def feed(source, *command):
     return ["quorra", "feed", "--field", f"depth={source}", "--", *command]
 
 
-def test_k8_files_named_by_a_minute_that_wraps_go_in_the_order_of_writing(make):
+def test_files_named_by_a_minute_that_wraps_go_in_the_order_of_writing(make):
     line = f"{PYTHON} solver.py && quorra feed --field 'depth=out_*.vtk'"
     study = make(steps=4, runs={"command": ["sh", "-c", line]})
     study.script(
@@ -93,7 +93,7 @@ XDMF = (
 )
 
 
-def test_k9_a_run_that_comes_and_goes_does_not_supply_anothers_arrays(make):
+def test_a_run_that_comes_and_goes_does_not_supply_anothers_arrays(make):
     slow, quick = range(4), range(4, 8)  # pairs, since a look may fall on one by chance
     study = make(runs={"count": 8, "concurrency": 8}).up()
     study.write("light.xml", XDMF)
@@ -129,7 +129,7 @@ def test_k9_a_run_that_comes_and_goes_does_not_supply_anothers_arrays(make):
     assert TRIGGER or len(counted) == 8
 
 
-def test_k10_a_text_file_that_is_cut_in_its_last_number_is_refused(make):
+def test_a_text_file_that_is_cut_in_its_last_number_is_refused(make):
     study = make(runs={"command": feed("out.vtk", "cp", "{home}/made.txt", "out.vtk")})
     whole = VTK_HEAD + "2.500000e-03 7.812500e-03\n"
     study.write("made.txt", whole[: -len("e-03\n")] if TRIGGER else whole)
@@ -137,7 +137,7 @@ def test_k10_a_text_file_that_is_cut_in_its_last_number_is_refused(make):
     study.assert_right_or_refused({0: np.array([2.5e-3, 7.8125e-3], "f4").tolist()})
 
 
-def test_k11_delete_waits_for_a_writer_on_another_machine(site):
+def test_delete_waits_for_a_writer_on_another_machine(site):
     site.revise(
         cells=2,
         steps=3,
@@ -190,7 +190,7 @@ for step, file in enumerate(files):
         assert maps["depth_max"][:].ravel().tolist() == [1, 1, 2, 2, 3, 3]
 
 
-def test_k13_a_parameters_former_name_does_not_reach_the_solver_unfilled(make):
+def test_a_parameters_former_name_does_not_reach_the_solver_unfilled(make):
     name = "discharge" if TRIGGER else "inflow"
     command = ["sh", "-c", f"{PYTHON} send.py $(awk '/^Q/ {{print $3 + 0}}' case/input)"]
     study = make(design={"table": "cases.csv"}, runs={"command": command, "templates": ["case"]})
@@ -209,7 +209,7 @@ send(max(map(float, open(f"case/history-{run}.txt"))))
 
 
 @pytest.mark.parametrize("way", ["copied", "template"])
-def test_k14_a_trials_results_do_not_become_inputs(make, way):
+def test_a_trials_results_do_not_become_inputs(make, way):
     runs = {"command": [PYTHON, "solver.py", "case", "{inflow}"]}
     trial = make(design={"table": "cases.csv"}, runs=runs)
     trial.write("cases.csv", "inflow\n900\n")
@@ -230,7 +230,7 @@ def test_k14_a_trials_results_do_not_become_inputs(make, way):
     study.assert_right_or_refused({0: [101, 101]})
 
 
-def test_k15_a_raster_that_has_only_its_bounds_is_not_mapped_upside_down(make):
+def test_a_raster_that_has_only_its_bounds_is_not_mapped_upside_down(make):
     study = make(
         cells=6,
         mesh={"shape": [2, 3], "spacing": [10, 10]},
@@ -247,7 +247,7 @@ def test_k15_a_raster_that_has_only_its_bounds_is_not_mapped_upside_down(make):
     study.assert_right_or_refused({0: south_first.ravel().tolist()})
 
 
-def test_k15_runs_whose_bare_times_differ_do_not_share_a_map(make):
+def test_runs_whose_bare_times_differ_do_not_share_a_map(make):
     command = feed("out.h5", "cp", "{home}/made{run}.bin", "out.h5")
     study = make(
         steps=3,
@@ -264,7 +264,7 @@ def test_k15_runs_whose_bare_times_differ_do_not_share_a_map(make):
     assert len(counted) == 2 or TRIGGER
 
 
-def test_k16_a_write_to_a_large_input_that_is_undone_reaches_no_other_run(make):
+def test_a_write_to_a_large_input_that_is_undone_reaches_no_other_run(make):
     study = make(
         runs={"count": 2, "links": ["terrain.bin"], "command": [PYTHON, "solver.py", "{home}"]}
     )
@@ -298,7 +298,7 @@ def test_k16_a_write_to_a_large_input_that_is_undone_reaches_no_other_run(make):
     study.assert_right_or_refused({0: [9, 9], 1: [5, 5]})
 
 
-def test_k17_a_gis_puts_a_grid_of_one_row_in_its_place(make):
+def test_a_gis_puts_a_grid_of_one_row_in_its_place(make):
     from osgeo import gdal
 
     rows = 1 if TRIGGER else 2
@@ -312,7 +312,7 @@ def test_k17_a_gis_puts_a_grid_of_one_row_in_its_place(make):
     assert place[:2] == (1000, 10)
 
 
-def test_k17_an_outline_is_not_cut_where_partitions_meet(make):
+def test_an_outline_is_not_cut_where_partitions_meet(make):
     import meshio
 
     points: Any = [(0, 0), (10, 0), (10, 10), (0, 10), (20, 0), (20, 10), (10, 0), (10, 10)]
@@ -330,7 +330,7 @@ def test_k17_an_outline_is_not_cut_where_partitions_meet(make):
         assert file.execute("select area from depth_p50").fetchall() == [(200,)]
 
 
-def test_k18_failures_in_one_scenario_do_not_widen_anothers_intervals(make):
+def test_failures_in_one_scenario_do_not_widen_anothers_intervals(make):
     study = make(
         percentiles=[50],
         scenarios={"low": {"levee": 0}, "high": {"levee": 2}},
@@ -354,7 +354,7 @@ def test_k18_failures_in_one_scenario_do_not_widen_anothers_intervals(make):
     assert np.isfinite(before).all() and interval() == before
 
 
-def test_k19_exact_maps_are_not_called_unguaranteed(make):
+def test_exact_maps_are_not_called_unguaranteed(make):
     study = make(**{"estimator": "compact"} if TRIGGER else {}, runs={"count": 20}).up()
     send_runs(study, np.arange(40.0).reshape(20, 2))
     assert study.call("export") == 0
@@ -371,7 +371,7 @@ value = float(rain.read_text()) if rain.exists() else 0
 """
 
 
-def test_k4_a_fed_solver_in_a_container_does_not_count_without_an_input(make):
+def test_a_fed_solver_in_a_container_does_not_count_without_an_input(make):
     own_shm = ["unshare", "--mount", "sh", "-c", 'mount -t tmpfs none /dev/shm && exec "$@"', "-"]
     study = make(runs={"command": feed("out.vtk", *own_shm * TRIGGER, PYTHON, "solver.py")})
     study.write("../rain", "7")
@@ -387,7 +387,7 @@ def ranks_of(machine):
     return sorted(node["name"] for node in machine.nodes("rank"))
 
 
-def test_k36_a_file_that_is_refused_drains_no_rank(site):
+def test_a_file_that_is_refused_drains_no_rank(site):
     n01, n02, n03 = site.three_apart()
     before = site.study
     n03.must("down", "--host", "n03")
@@ -406,7 +406,7 @@ def test_k36_a_file_that_is_refused_drains_no_rank(site):
     assert is_drained != ("refused" in logs), "the file was refused, and yet a rank was drained"
 
 
-def test_k36_a_host_that_missed_a_drain_keeps_as_many_ranks_as_its_file_says(site):
+def test_a_host_that_missed_a_drain_keeps_as_many_ranks_as_its_file_says(site):
     n01, n02, n03 = site.three_apart()
     site.revise(server={"ranks": 5})
     n01.must("up", site.file, "--host", "n01")
@@ -424,7 +424,7 @@ def test_k36_a_host_that_missed_a_drain_keeps_as_many_ranks_as_its_file_says(sit
     assert len(ranks_of(n01)) == 3
 
 
-def test_l3_a_return_out_of_the_block_does_not_count_a_truncated_run(make):
+def test_a_return_out_of_the_block_does_not_count_a_truncated_run(make):
     study = make(
         steps=3,
         fields={"depth": {"keep_values": True, "after_end": 0}},
@@ -452,7 +452,7 @@ def test_l3_a_return_out_of_the_block_does_not_count_a_truncated_run(make):
 
 
 @pytest.mark.parametrize("name", ["level_change", "level_mean"])
-def test_l5_the_number_for_dry_ground_is_not_mapped_as_a_level(make, name):
+def test_the_number_for_dry_ground_is_not_mapped_as_a_level(make, name):
     field = {"keep_values": True, "missing": -9999}
     more: Any = {"compare_with": "old"} if name == "level_change" else {"moments": True}
     field |= more
@@ -471,7 +471,7 @@ def test_l5_the_number_for_dry_ground_is_not_mapped_as_a_level(make, name):
         assert not (abs(maps[name].values) > 13).any(), maps[name].sel(scenario="new").values
 
 
-def test_l6_sorting_a_table_of_weights_does_not_change_the_runs_rates(make):
+def test_sorting_a_table_of_weights_does_not_change_the_runs_rates(make):
     study = make(
         return_periods=[100], weights={"columns": ["rate"], "table": "rates.csv"}, runs={"count": 4}
     )
@@ -492,7 +492,7 @@ def test_l6_sorting_a_table_of_weights_does_not_change_the_runs_rates(make):
         assert float(maps["depth_level"].values.flat[0]) == pytest.approx(2, 1e-5)
 
 
-def test_l7_kept_values_leave_room_for_a_disks_other_users(make, tmp_path):
+def test_kept_values_leave_room_for_a_disks_other_users(make, tmp_path):
     cells, size = 500_000, 200e6
     with small_disk(tmp_path / "disk", size) as disk:
         study = make(
@@ -533,7 +533,7 @@ def test_l7_kept_values_leave_room_for_a_disks_other_users(make, tmp_path):
     ), f"{free / 1e6:.1f} MB are free after {counts[-1]} runs"
 
 
-def test_l10_the_interval_of_a_return_level_holds_it_in_95_percent_of_cells(make):
+def test_the_interval_of_a_return_level_holds_it_in_95_percent_of_cells(make):
     cells, runs = 2000, 100
     # Twenty frequent events, and eighty rare ones. Each value is uniform, whatever its event.
     rates = np.r_[[0.02] * 20, [1e-5] * 80] if TRIGGER else np.full(runs, 0.004)
@@ -552,7 +552,7 @@ def test_l10_the_interval_of_a_return_level_holds_it_in_95_percent_of_cells(make
     assert np.mean((lower <= true) & (true <= upper)) > 0.93
 
 
-def test_l19_a_steady_run_that_its_guard_stopped_does_not_count(make):
+def test_a_steady_run_that_its_guard_stopped_does_not_count(make):
     if not (BUILD / "lib/libquorraFoam.so").exists():
         subprocess.run([ROOT / "bindings/openfoam/build"], check=True)
     variables = {"WM_PROJECT_DIR": "/usr/share/openfoam", "LD_LIBRARY_PATH": str(BUILD / "lib")}
@@ -584,7 +584,7 @@ def test_l19_a_steady_run_that_its_guard_stopped_does_not_count(make):
     ), f"it counts after {iterations} iterations"
 
 
-def test_l24_a_solver_that_is_still_writing_its_results_is_not_killed(make):
+def test_a_solver_that_is_still_writing_its_results_is_not_killed(make):
     study = make(runs={"command": [PYTHON, "solver.py", "results"]})
     study.write("results/README", "Each run's restart file.")
     study.script(
@@ -602,7 +602,7 @@ def test_l24_a_solver_that_is_still_writing_its_results_is_not_killed(make):
     assert len(result.read_text().split()) == 70, f"{result.relative_to(study.home)} is cut"
 
 
-def test_l25_a_renumbered_mesh_is_not_accepted_for_counted_runs(make):
+def test_a_renumbered_mesh_is_not_accepted_for_counted_runs(make):
     import meshio
 
     points = np.array([(x, y, 0) for x in range(0, 50, 10) for y in (0, 10)], float)
@@ -624,7 +624,7 @@ def test_l25_a_renumbered_mesh_is_not_accepted_for_counted_runs(make):
     assert maps["depth_max"].values.ravel().tolist() == maps["cell_x"].values.tolist()
 
 
-def test_l26_a_solver_that_is_given_a_copy_does_not_count_in_the_original(make):
+def test_a_solver_that_is_given_a_copy_does_not_count_in_the_original(make):
     study = make(runs={"count": 2}).up()
     send_runs(study, np.ones((1, 2)))
     study.down()
@@ -641,7 +641,7 @@ def test_l26_a_solver_that_is_given_a_copy_does_not_count_in_the_original(make):
     assert counted_runs(study) == [0]
 
 
-def test_l27_a_second_study_does_not_destroy_the_firsts_results(make):
+def test_a_second_study_does_not_destroy_the_firsts_results(make):
     study = make(
         design={"table": "cases.csv"},
         runs={"command": [PYTHON, "solver.py", "results", "{inflow}"]},
@@ -664,7 +664,7 @@ def test_l27_a_second_study_does_not_destroy_the_firsts_results(make):
     assert b"hydrograph of 101" in [file.read_bytes() for file in files]
 
 
-def test_l28_a_study_that_was_moved_while_it_ran_does_not_serve_without_its_runs(make):
+def test_a_study_that_was_moved_while_it_ran_does_not_serve_without_its_runs(make):
     study = make(runs={"count": 4}).up()
     send_runs(study, np.ones((2, 2)))
     moved = make(runs={"count": 4})
@@ -683,7 +683,7 @@ def test_l28_a_study_that_was_moved_while_it_ran_does_not_serve_without_its_runs
     assert sorted(counted_runs(moved)) == [0, 1, 2, 3]
 
 
-def test_l29_fractions_for_percentiles_do_not_cost_a_whole_study(make):
+def test_fractions_for_percentiles_do_not_cost_a_whole_study(make):
     study = make(
         percentiles=[0.05, 0.5, 0.95] if TRIGGER else [5, 50, 95],
         fields={"depth": {}},
@@ -696,7 +696,7 @@ def test_l29_fractions_for_percentiles_do_not_cost_a_whole_study(make):
     assert study.maps()["depth"].values[:, 0, 0].tolist() == [0, 2, 4]
 
 
-def test_l30_jobs_are_not_started_where_they_cannot_reach_the_servers(site):
+def test_jobs_are_not_started_where_they_cannot_reach_the_servers(site):
     n01, _ = site.add("n01", "n02")
     (site.home / "nodes").write_text("n01 4\nn02 4\n")
     (site.home / "solver.py").write_text(
@@ -720,7 +720,7 @@ def test_l30_jobs_are_not_started_where_they_cannot_reach_the_servers(site):
     assert done.returncode == 0 or refused, "its solver still waits to attach"
 
 
-def test_l33_a_queued_job_does_not_change_a_restored_studys_input(slurm, make):
+def test_a_queued_job_does_not_change_a_restored_studys_input(slurm, make):
     study = make(
         runs={
             "scheduler": "slurm",
@@ -762,7 +762,7 @@ def test_l33_a_queued_job_does_not_change_a_restored_studys_input(slurm, make):
     assert study.counted() == {0: [150, 150]}
 
 
-def test_k29_a_step_that_aborts_for_want_of_an_input_is_given_it(tmp_path):
+def test_a_step_that_aborts_for_want_of_an_input_is_given_it(tmp_path):
     with small_disk(tmp_path / "disk", 300e6) as disk, Slurm(["127.0.0.1"], 8) as slurm:
         subprocess.run(["mount", "-o", "remount,noatime", disk], check=True)
         runs = {
@@ -845,7 +845,7 @@ def attach_with_room(study, ranks, rooms):
         yield done.returncode, done.stdout
 
 
-def test_k30_every_rank_returns_from_attach_if_one_runs_out_of_memory(make):
+def test_every_rank_returns_from_attach_if_one_runs_out_of_memory(make):
     study = make(
         cells=2_000_000, fields={"depth": {}}, runs={"count": 20}, server={"ranks": 2}
     ).up()
@@ -854,7 +854,7 @@ def test_k30_every_rank_returns_from_attach_if_one_runs_out_of_memory(make):
         assert TRIGGER or said.count("returned 0") == 2
 
 
-def test_k32_an_export_says_at_once_that_the_data_has_gone(make):
+def test_an_export_says_at_once_that_the_data_has_gone(make):
     study = make().up()
     send_runs(study, np.ones((1, 2)))
     study.down()
@@ -866,7 +866,7 @@ def test_k32_an_export_says_at_once_that_the_data_has_gone(make):
     assert time.monotonic() - began < 30
 
 
-def test_k40_the_example_launcher_refuses_what_quorra_takes_for_a_copy(own_ext4, make):
+def test_the_example_launcher_refuses_what_quorra_takes_for_a_copy(own_ext4, make):
     study = make(own_ext4 / "model").up()
     study.down()
     origin = study.dir / "origin"
@@ -894,7 +894,7 @@ def test_k40_the_example_launcher_refuses_what_quorra_takes_for_a_copy(own_ext4,
     assert subprocess.run(command, env=study.environment).returncode == (1 if is_copy else 0)
 
 
-def test_k41_allocations_keep_within_concurrency_without_overlap(make):
+def test_allocations_keep_within_concurrency_without_overlap(make):
     line = f'printf + >>"$0"; {shlex.join(solver())} && sleep 2; printf - >>"$0"'
     study = make(
         cells=1000,
@@ -925,7 +925,7 @@ def test_k41_allocations_keep_within_concurrency_without_overlap(make):
     assert "++" not in licences.read_text()
 
 
-def test_k43_a_rank_timeout_that_is_accepted_does_not_unseat_healthy_ranks(make):
+def test_a_rank_timeout_that_is_accepted_does_not_unseat_healthy_ranks(make):
     study = make(cells=200_000, server={"ranks": 3, "rank_timeout": "0.3s" if TRIGGER else "3s"})
     if study.call("up", study.study_file):
         assert TRIGGER and "rank_timeout" in study.said
