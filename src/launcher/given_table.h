@@ -11,9 +11,9 @@ class GivenTable {
   // `study` must outlive it.
   explicit GivenTable(const study::Study& study) : study_(study) {}
 
-  // The user's own bytes; or the recorded text, less its weights, if it has any or they have
-  // changed. Throws UserError if the file has lost the run's row, and that text is no substitute:
-  // the run is given the `original`, or reads another dialect.
+  // The user's own bytes, or the recorded text if they have lost the run's row; either less its
+  // weights. Throws UserError if that text is no substitute: the run is given the `original`, or
+  // reads another dialect.
   std::string bytes_for(RunId run, bool original);
 
  private:

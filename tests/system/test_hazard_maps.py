@@ -207,6 +207,36 @@ def test_a_launched_solver_that_opens_the_table_finds_no_rates_in_it(
     assert sorted(saved(cluster).run_weight.values) == [0.2, 0.7]
 
 
+SENDS_THE_SECOND_COLUMN = """
+import sys, quorra
+row = open("events.csv").readlines()[1].split(sys.argv[1]) + ["0"]  # as awk would
+with quorra.attach([0]) as run:
+    run.send("depth", 0, [float(row[1])])
+"""
+
+
+@pytest.mark.parametrize(
+    "separator, text",
+    [(";", "event;inflow;rate\na;7;0.5\n"), (",", ",inflow,tide,rate\n0,7,2,0.5\n")],
+    ids=["semicolons", "index"],
+)
+def test_a_launched_solver_finds_its_inputs_where_they_were_saved(
+    make_cluster: MakeCluster, separator: str, text: str
+) -> None:
+    table = {"design": {"table": "events.csv"}, "weights": {"columns": ["rate"]}}
+    kept = {"fields": {"depth": {"keep_values": True}}, "cells": 1, "steps": 1}
+    runs = {
+        "count": 1,
+        "command": [sys.executable, "solver.py", separator],
+        "links": ["events.csv"],
+    }
+    cluster = make_cluster({**table, **kept, **ONE_RANK, "runs": runs})
+    (cluster.home / "solver.py").write_text(SENDS_THE_SECOND_COLUMN)
+    (cluster.home / "events.csv").write_text(text)
+    cluster.run()
+    assert set(saved(cluster).depth.values.flat) == {7}
+
+
 def test_a_stopped_study_is_reweighted_with_its_maps_file(make_cluster: MakeCluster) -> None:
     cluster = hazard_study(make_cluster).up()
     send_runs(cluster, VALUES, range(20))

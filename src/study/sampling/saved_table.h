@@ -19,8 +19,9 @@ std::string plain_csv(std::string_view bytes, std::string_view source,
 constexpr char kIndexColumn[] = "unnamed_index";
 std::string plain_csv_of_numbers(std::string_view bytes, std::string_view source);
 
-// Of a table that parse_csv() can read.
-std::string with_columns_set_to(const std::string& value, const std::vector<std::string>& columns,
-                                const std::string& text);
+// Of a table that plain_csv() can read. Every other byte stays, since solvers read it as it is
+// saved.
+std::string with_numbers_set_to(std::string_view value, const std::vector<std::string>& columns,
+                                const std::string& bytes);
 
 }  // namespace quorra::study
