@@ -20,6 +20,7 @@
 #include "study/config/revision.h"
 #include "study/config/study_file.h"
 #include "study/config/weight_keys.h"
+#include "study/sampling/saved_table.h"
 
 namespace quorra::cli {
 namespace {
@@ -66,13 +67,22 @@ void replace_texts(api::ApiClient& api, cluster::Roster& roster, const study::Ca
   settle(api, roster, proposal);
 }
 
+bool has_edited_table(const study::Study& study) {
+  const study::Design& design = study.design;
+  if (design.file.empty()) return false;
+  const std::optional<std::string> saved = try_read_file(design.file);
+  const std::string recorded = study::design_table_in(study.table_text);
+  return saved && saved != recorded &&
+         study::plain_csv(*saved, design.file.string(), design.text_columns) != recorded;
+}
+
 // Spare rows may be edited until runs are given them.
 void take_spare_rows(api::ApiClient& api, cluster::Roster& roster, uint32_t count) {
   const study::StudyDirectory& directory = roster.directory();
   const std::optional<study::Cache> present = catch_up(api, roster);
   if (!present) return;
   const study::Study before = study::study_of(present->definition, directory);
-  if (before.design.file.empty() || !is_there(before.design.file)) return;
+  if (!has_edited_table(before)) return;
   study::Study now =
       study::parse_study(before.text, directory.study_file(), before.home, std::nullopt,
                          study::locate_as_recorded(directory.layout()));

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import sys
 from typing import Any
 
 import meshio
@@ -161,6 +162,45 @@ def test_an_extension_takes_the_spare_rows_as_they_now_are(make_cluster: MakeClu
     assert [run["parameters"]["inflow"] for run in runs] == [1, 20, 300]
 
 
+def test_an_extension_of_an_untouched_table_needs_no_other_file(make_cluster: MakeCluster) -> None:
+    tables = {"design": {"table": "cases.csv"}, "weights": {"table": "rates.csv", "columns": ["a"]}}
+    kept = {"depth": {"keep_values": True}}
+    cluster = make_cluster({**tables, "fields": kept, "runs": {"count": 1}})
+    (cluster.home / "cases.csv").write_text("inflow;tide\n1;0\n2;0\n")
+    (rates := cluster.home / "rates.csv").write_text("a\n0.1\n0.5\n")
+    cluster.up()
+    rates.unlink()
+    cluster.quorra("extend", 2)
+    assert cluster.status()["settings"]["run_count"] == 2
+
+
+SENDS_ITS_ARGUMENT = """
+import sys, quorra
+with quorra.attach([0]) as run:
+    run.send("depth", 0, [float(sys.argv[1])])
+"""
+
+
+def test_an_untouched_command_is_no_change_of_the_model(make_cluster: MakeCluster) -> None:
+    network, command = private_network(), [sys.executable, "solver.py"]
+    here, there = ("--host", network + "1"), ("--host", network + "2")
+    study = {"cells": 1, "steps": 1, "percentiles": [50], "server": {"ranks": 1}}
+    first, second = make_cluster(study), make_cluster(study)
+    for host in first, second:
+        host.revise({"runs": {"count": 1, "command": [*command, "1"]}})
+        (host.home / "solver.py").write_text(SENDS_ITS_ARGUMENT)
+    first.up(*here).quorra("invite", invitation := first.home / "invitation")
+    second.quorra("server", "--invitation", invitation, *there, *ONLY_SOLVERS)
+    first.run(*here)
+    first.revise({"runs": {"command": [*command, "2"]}})
+    first.run(*here, "--same-model")
+    first.quorra("extend", 3)
+    second.up(*there).run(*there)
+    second.run(*there, "--same-model")
+    first.run(*here)
+    assert quorra.open(first.dir).depth.values.item() == 2
+
+
 def test_times_are_labels_until_a_counted_run_has_asked_for_them(make_cluster: MakeCluster) -> None:
     cluster = make_cluster({"steps": 2, "time": {"step": 1}}).up()
     for run_id, step in enumerate([60, 600]):
@@ -172,6 +212,24 @@ def test_times_are_labels_until_a_counted_run_has_asked_for_them(make_cluster: M
     assert "changes the times of depth" in said
     cluster.revise({"time": {"step": 1, "units": "min"}})
     assert quorra.open(cluster.up().dir)["time"].values.tolist() == [0, 1]
+
+
+def test_a_run_from_before_an_edit_of_the_times_joins_none_from_after(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = make_cluster({"steps": 2, "time": {"step": 1}}).up()
+
+    def send_its_times(run: quorra.Run) -> None:
+        for index, time in enumerate(run.times):
+            run.send("depth", index, np.full(1000, time))
+
+    with pytest.raises(quorra.Refused, match="at other times than run 1"):
+        with quorra.attach(np.arange(1000), dir=cluster.dir, run=0) as earlier:
+            send_its_times(earlier)
+            cluster.revise({"time": {"step": 60}})
+            with quorra.attach(np.arange(1000), dir=cluster.up().dir, run=1) as later:
+                send_its_times(later)
+    assert quorra.open(cluster.dir)["run"].values.tolist() == [1]
 
 
 def test_no_study_grows_beyond_what_its_clients_can_read(make_cluster: MakeCluster) -> None:

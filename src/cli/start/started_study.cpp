@@ -99,7 +99,8 @@ StartedStudy::StartedStudy(const fs::path& study_file, const fs::path& path,
                     study_file.string()));
   }
   if (command == Request::Command::kRun) launcher::check_placeholders(study_, path);
-  model_.emplace(study_, path, host_options.is_same_model, command == Request::Command::kRun);
+  if (!study::StudyDirectory::holds_study(path))  // so that a refusal leaves no directory
+    model_.emplace(study_, path, host_options.is_same_model, command == Request::Command::kRun);
   start(path, host_options, command);
 }
 
@@ -136,6 +137,8 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
     study_.runs.count = cluster::start_keys(start.roster).runs;
   } else {
     edit_.emplace(*directory_, study_file_, study_, start);
+    if (!model_)  // only now, since the command may be that of another host's edit
+      model_.emplace(study_, path, host_options.is_same_model, command == Request::Command::kRun);
   }
   Assignment assignment = assign_nodes(study_, host_options, command, start);
   if (reading_ ? is_first_start(start.roster) : edit_->sets_start_keys())
