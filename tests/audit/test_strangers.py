@@ -73,6 +73,8 @@ def test_a_batch_jobs_output_gives_no_credential_away(
     """launcher.md has `quorra run` in sbatch, whose slurm-N.out everyone can read."""
     study = make_cluster(synthetic_study(2)).up()
     assert study.start_run().wait(TIMEOUT_S) == 0
+    with open(study.home / "run.log", "a") as log:
+        subprocess.run(study.command("view"), stdout=log, check=True)
     output = stranger_runs("cat", study.home / "run.log")
     assert not leaked(credentials(study), output.encode())
 
