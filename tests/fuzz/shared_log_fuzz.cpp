@@ -40,7 +40,8 @@ void fuzz(ByteView bytes) {
       store->scrub();
       store->move_out_of(kLog);
     }
-    QUORRA_CHECK(!volume.shared.is_held(kLog));
+    // A record that looks damaged stays where it is, since it may be the last copy.
+    QUORRA_CHECK(!volume.shared.is_held(kLog) || volume.damage_found > 0);
     ShardStore::write_stop_index(volume, stores);
   }
 }
