@@ -1,4 +1,7 @@
-"""Each file of open/ is one of the README's known issues: what goes wrong, and then its tests."""
+"""Each file of open/ is one of the README's known issues: what goes wrong, and then its tests.
+
+These must fail. But "by chance" follows one whose bug is a race, or depends on the machine.
+"""
 
 from pathlib import Path
 
@@ -9,19 +12,19 @@ from reported.trigger import TRIGGER
 HERE = Path(__file__).parent
 
 
-def open_bugs() -> dict[str, str]:
-    """What goes wrong in each test that is expected to fail, or in each such case of a test."""
-    reasons = {}
+def open_bugs() -> dict[str, pytest.MarkDecorator]:
+    marks = {}
     for file in HERE.glob("open/*.txt"):
-        reason, *tests = file.read_text().splitlines()
-        reasons.update({test: reason for test in tests if test})
-    return reasons
+        reason, _, *lines = file.read_text().splitlines()
+        for line in lines:
+            test = line.removesuffix(" by chance")
+            marks[test] = pytest.mark.xfail(reason=reason, strict=test == line)
+    return marks
 
 
 OPEN = open_bugs() if TRIGGER else {}
 
 
 def pytest_itemcollected(item: pytest.Function) -> None:
-    for name in {item.name, item.originalname}:
-        if reason := OPEN.get(f"{item.path.name}::{name}"):
-            item.add_marker(pytest.mark.xfail(reason=reason, strict=True))
+    if mark := OPEN.get(f"{item.path.name}::{item.originalname}"):
+        item.add_marker(mark)

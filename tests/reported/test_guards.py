@@ -257,7 +257,7 @@ def test_a_strangers_file_that_comes_and_goes_replaces_no_program(top, make_stud
     stranger_runs("sh", "-c", plant, "-", script, study.home / command[2])
     with coming_and_going(study.home / command[2], 300e-6):
         for _ in range(8):  # the file may also stop the study, and its owner then resumes it
-            done = study.run(check=False)
+            done = study.quorra("run", study.study_file, check=False, timeout=280)  # 1,500 runs
             if (private / "mark").exists() or done.returncode == 0:
                 break
     assert not (private / "mark").exists(), "the launcher ran the stranger's file"
