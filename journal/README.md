@@ -36,6 +36,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 ## Committing a run
 
 - [The commit protocol](commit-protocol.md): which steps proved unnecessary, and what the rest cost.
+- [Last copies](last-copies.md): why a rank keeps a file that looks bad.
 - [Late shards](late-shards.md): any rank may keep a late one's values, so that no acknowledgment waits for it.
 - [A slow rank, when runs end quickly](slow-rank.md): how handoffs first made it worse, and what mended most of that.
 - [Quorums of few](quorums-of-few.md): the rules that let two ranks lose acknowledged runs, and what mending them costs.
@@ -79,6 +80,8 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Fields](fields.md): walls, nodes and derived fields without a change to the protocol, and what "never" is.
 - [OpenFOAM](openfoam.md): streaming from a real solver, through a function object.
 - [Solvers that only write files](feed.md): how `quorra feed` knows that a step is whole.
+- [The feed's checks](feed-checks.md): units, times and places, in one spot.
+- [What `--delete` may remove](feed-deletion.md): only finished output.
 - [Whose files the feed takes](feed-ownership.md): only those that are provably a run's own.
 - [The order of the feed's files](feed-order.md): the order of writing must bear their names out.
 - [The feed's mesh and times](feed-mesh-and-times.md): checked or refused, and why not by MDAL, GDAL or xugrid.
@@ -102,6 +105,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Starting a study](starting.md): when locks mislead a command, and what counts as progress.
 - [The design of experiments](design-of-experiments.md): parameters that outlast retries and extensions.
 - [Each attempt's files are its own](work-directories.md): mirrored inputs, one stand-in for each large file, and collecting results.
+- [After a run has counted](after-a-run-has-counted.md): when its job is killed, and which files are collected.
 - [A watcher around each job](job-watcher.md): noticing signals, and dead ends on any file system.
 - [A folder lists its results](result-lists.md): keeping one study's results out of the next one's inputs.
 - [Placeholders and tables](placeholders.md): what is filled, what is refused, and how tables are read.
@@ -128,6 +132,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Many readers of an epoch that has passed](pinned-readers.md): keeping its state in idle memory.
 - [Exporting at the disk's speed](export-speed.md): reading while the disk writes.
 - [Exact maps from wet values](exact-maps.md): windows on disk.
+- [What an edit is](edits.md): the difference from the file that was last given.
 - [Weights](weights.md): applied when a map is read, and why a withdrawn run's rate is missing.
 
 ## Knowing that it works

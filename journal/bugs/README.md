@@ -6,6 +6,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 
 - ["Fully replicated" did not look at etcd](fully-replicated-does-not-look-at-etcd.md)
 - [A 95% confidence interval missed every time](default-design-breaks-confidence-intervals.md)
+- [A 95% interval of a return level held in 52% of cells](weighted-intervals-are-too-narrow.md)
 - [A Fortran array's row was sent with its neighbours' values](fortran-row-is-sent-with-its-neighbours.md)
 - [A Fortran solver's cell ids were read with their neighbours](fortran-ids-are-read-with-their-neighbours.md)
 - [A GeoTIFF showed an earlier export when zoomed out](old-pyramids-show-earlier-export.md)
@@ -14,27 +15,36 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A Slurm study that could not start waited in silence](slurm-study-that-cannot-start-is-silent.md)
 - [A `--data-dir` that was not UTF-8 was altered](data-dir-that-is-not-utf-8.md)
 - [A `missing_value` of 1e20 counted as data](rounded-missing-value-counts-as-data.md)
+- [A `return` or an exception makes a short run](a-return-or-an-exception-makes-a-short-run.md)
 - [A backup was refused if it was put back into the ranks' old folders](backup-put-into-old-folders-is-refused.md)
 - [A bad sector in `roster/` or `witness/` kept a study from starting](bad-sector-in-small-file-stops-start.md)
 - [A bad sector in a lock's file kept a study from starting](bad-sector-in-lock-stops-start.md)
 - [A batch job that was killed stopped the study](killed-batch-job-stops-study.md)
 - [A batch job that was suspended stopped the study](suspended-batch-job-stops-study.md)
 - [A bit that flipped on the network entered the maps](values-on-network-have-no-checksum.md)
+- [A check that cannot work passes for a sound attempt](failed-check-passes-for-no-input.md)
 - [A checkpoint's range was not checked](checkpoints-range-is-not-checked.md)
 - [A command on a host that could not hear the others stopped them all](failed-start-stops-other-hosts.md)
+- [A command stops servers that are another's](a-command-stops-servers-that-are-anothers.md)
 - [A command that was suspended in its turn kept all others waiting](suspended-command-keeps-the-setup-lock.md)
 - [A command was given the original of a template from another folder](command-gets-the-original-of-a-template.md)
 - [A coordinator accepted the study's secret over plain HTTP](secret-is-accepted-over-plain-http.md)
+- [A coordinator answered from what it knew in an earlier term](coordinator-answers-from-an-earlier-term.md)
 - [A copy of a study that was opened to one group was open to another](copy-of-opened-study-is-open-to-another-group.md)
 - [A count that the servers had refused could not be lowered](refused-count-cannot-be-lowered.md)
 - [A crowd's handshakes unseated each leader](handshakes-of-a-crowd-unseat-each-leader.md)
+- [A cut run passes for having reached its end](a-cut-run-passes-for-having-reached-its-end.md)
 - [A damaged `maps.nc` was read as other numbers](damaged-maps-file-is-read-as-other-numbers.md)
 - [A damaged `origin` or `group` needed a person, and other damage went unnoticed](damaged-origin-or-group-needs-a-person.md)
 - [A damaged high-water mark stopped the study, and blamed the ranks](damaged-high-water-mark.md)
 - [A damaged item of the roster stopped the study, and the error blamed something else](damaged-small-file-is-not-named.md)
+- [A dataset that was opened before the first run ended another reader's snapshot](a-pin-of-no-runs-ends-another.md)
 - [A dead end is passed over unseen](a-dead-end-is-passed-over-unseen.md)
 - [A dead host could not be drained back to one rank](dead-host-cannot-be-drained-back-to-one-rank.md)
 - [A dead launcher's claim held the study for ever](dead-launchers-claim-is-held-for-ever.md)
+- [A dead machine's clock keeps the next job out](a-dead-machines-clock-keeps-the-next-job-out.md)
+- [A deposed leader's entries could reach the high-water mark](a-deposed-leaders-entries-reach-the-mark.md)
+- [A derived time is labelled with other units](a-derived-time-is-labelled-with-other-units.md)
 - [A destroyed spare kept its vote, and displaced a live rank](destroyed-spare-keeps-its-vote.md)
 - [A drain could leave every copy on one host](drain-leaves-every-copy-on-one-host.md)
 - [A drain down to one rank deleted the only sound copy](drain-keeps-the-damaged-copy.md)
@@ -45,12 +55,16 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A drain that had been given up took effect afterwards](drain-that-was-given-up-takes-effect.md)
 - [A drain that left too few live ranks waited for ever](drain-counts-dead-ranks.md)
 - [A drained coordinator was made up for at the next start](drained-coordinator-returns-at-next-start.md)
+- [A dry cell's stand-in is interpolated](a-dry-cells-stand-in-is-interpolated.md)
 - [A fault of the solver's disk costs an attempt](a-solvers-disk-fault-costs-an-attempt.md)
 - [A fed solver that hung before its first file was never ended](fed-solver-that-hangs-early-is-never-ended.md)
 - [A feed without a command sent another run's file](feed-afterwards-sends-another-runs-file.md)
+- [A field with `compare_with` and `sensitivity` left its study without `maps.nc`](change-and-sensitivity-cannot-be-exported.md)
 - [A file of one step did not say which](a-file-of-one-step-does-not-say-which.md)
 - [A file that was cut short counted](file-that-is-cut-short-is-fed.md)
 - [A finished study on local disks could not be opened](finished-study-on-local-disks-cannot-be-opened.md)
+- [A first send hides a missing `resume`](a-first-send-hides-a-missing-resume.md)
+- [A float at the level is above it](a-float-at-the-level-is-above-it.md)
 - [A frozen etcd could write in its successor's files](frozen-etcd-writes-in-successors-files.md)
 - [A full disk is blamed on etcd](full-disk-is-blamed-on-etcd.md)
 - [A grid's pieces with halos were refused](grids-pieces-with-halos-are-refused.md)
@@ -60,9 +74,11 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A host that had missed a drain told one rank too many to leave](stale-host-tells-too-many-ranks-to-leave.md)
 - [A host that had missed an edit put the old table back, and relabelled counted runs](host-that-missed-an-edit-relabels-counted-runs.md)
 - [A host that had missed new ranks made them again, empty](host-that-missed-more-ranks-makes-them-again.md)
+- [A host that joined by invitation refused every run that needed `cell_area`](invited-host-lacks-cell-measures.md)
 - [A host that solvers could not reach stalled every run](host-that-solvers-cannot-reach-stalls-runs.md)
 - [A host that was replaced while only cut off gave stale answers](replaced-host-gives-stale-answers.md)
 - [A host that went back to when it was alone served before it had listened](host-that-was-alone-serves-before-it-listens.md)
+- [A host was drained while it had the only copies of a replaced rank](drain-succeeds-while-shards-are-missing.md)
 - [A host without ranks retired the ranks of a restored study](host-without-ranks-ruins-restore.md)
 - [A hung disk stopped every acknowledgment, and the status said that all was well](hung-disk-stops-runs-in-silence.md)
 - [A job that was killed in its drain returned with fewer ranks](job-killed-in-its-drain-returns-with-fewer-ranks.md)
@@ -75,6 +91,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A late shard could not leave holders that were wholly full](late-shard-cannot-leave-full-holders.md)
 - [A late shard never asked its keeper again](late-shard-never-asks-its-keeper-again.md)
 - [A launcher of your own got altered parameters](outside-launcher-gets-altered-parameters.md)
+- [A launcher that returns from a cut gives up its successor's runs](a-launcher-gives-up-its-successors-runs.md)
 - [A leader that could not call the ranks showed no map, and led for ever](leader-that-cannot-call-the-ranks-shows-no-map.md)
 - [A leader that could not raise its mark was elected again at once](leader-with-failed-witness-is-elected-again.md)
 - [A leader that had missed a rise of `replicas` went back to one copy](stale-leader-keeps-too-few-copies.md)
@@ -87,18 +104,29 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A line of about a minute at the leader's door could cost runs](a-minutes-line-costs-runs.md)
 - [A link that the solver made evaded the feed's reservation](link-evades-the-feeds-reservation.md)
 - [A linked folder of an opened study was open to another group](linked-folder-is-open-to-another-group.md)
+- [A lone text file that was cut in its last number counted](a-lone-text-file-is-cut-in-its-last-number.md)
 - [A longer table was refused on any host but the leader's](longer-table-is-refused-on-other-hosts.md)
 - [A look at `D.old` took the restored study's data](study-moved-aside-takes-restored-data.md)
+- [A look at a running attempt stops the study](a-look-at-an-attempt-stops-the-study.md)
+- [A lost attempt's dead ends broke a backup](lost-attempts-dead-ends-break-a-backup.md)
+- [A mesh in radians was taken for degrees](radians-are-taken-for-degrees.md)
+- [A moved study delivers results to its old folder](moved-study-delivers-to-its-old-folder.md)
+- [A netCDF4 variable arrives changed](a-netcdf4-variable-arrives-changed.md)
 - [A new leader showed no map if most ranks could not write](new-leader-shows-no-map-if-ranks-cannot-write.md)
 - [A new study deleted the user's files](new-study-deletes-users-files.md)
 - [A node whose lock had a bad sector was never restarted](bad-sector-in-lock-stops-restart.md)
 - [A node wrote its lock's note into any file of the owner's](node-locks-a-strangers-file.md)
 - [A packed integer was taken for the field's fill value](packed-integer-is-taken-for-the-fill-value.md)
 - [A parameter that was a number became a path](number-becomes-a-path.md)
+- [A partial run is forgotten by the next launcher](a-partial-run-is-forgotten-by-the-next-launcher.md)
 - [A path that all the runs shared passed for one run's own](shared-path-passes-for-a-runs-own.md)
+- [A pause counts if the solver names its own folder](a-pause-counts-if-the-solver-names-its-folder.md)
 - [A pause on tight disks stops the study](pause-on-tight-disks-stops-study.md)
 - [A pin beyond the 256th was not renewed in full](pin-beyond-256-is-not-renewed.md)
 - [A pinned epoch was lost when its former holder came back on another port](former-holder-on-a-new-port.md)
+- [A placeholder reaches the solver unfilled](placeholder-passes-if-another-is-filled.md)
+- [A planted bug needed a rare seed](planted-bug-needs-a-rare-seed.md)
+- [A queued job changes a restored study's input](a-queued-job-changes-a-restored-studys-input.md)
 - [A queued job's claim was taken over as the leader changed](new-leader-lets-queued-jobs-claim-lapse.md)
 - [A queued job's claim was taken over, and dead claims could hold every place](queued-jobs-claim-is-taken-over.md)
 - [A rank kept old checkpoints at rest](rank-keeps-old-checkpoints-at-rest.md)
@@ -108,28 +136,43 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A rank that is short of disk kills itself](rank-that-is-short-of-disk-kills-itself.md)
 - [A rank that missed a restore went unnoticed, if it had been killed or had lost its stamp](missed-restore-of-live-backup-goes-unnoticed.md)
 - [A rank that returned just after its stand-in had called never voted again](returning-rank-is-never-registered.md)
+- [A rank that was drained before it had joined was given shards](rank-that-was-drained-before-joining-gets-shards.md)
 - [A rank that was replaced on its partner's host left runs on that host alone](replacement-leaves-runs-on-one-host.md)
 - [A rank was borrowed with another folder, and given back without its runs](rank-is-borrowed-with-another-folder.md)
 - [A rank's own files used up its descriptors](ranks-files-use-up-its-descriptors.md)
+- [A raster that had only its bounds was mapped upside down](a-raster-with-only-bounds-is-upside-down.md)
+- [A read error that passed stopped a study, ended a snapshot, or doubled the archives](a-read-error-outlasts-its-fault.md)
+- [A read outwaits its patience](read-outwaits-its-patience.md)
 - [A read that only a hung rank could answer waited for ever](read-waits-for-hung-rank-for-ever.md)
 - [A reader after a power cut kept the hosts from booting](reader-after-power-cut-keeps-hosts-from-booting.md)
 - [A reader on the login node made the next job fail](reader-makes-next-job-fail.md)
+- [A reader stops the servers under another](a-reader-stops-the-servers-under-another.md)
+- [A refused edit drained a rank, or overwrote the user's table](refused-edit-has-effects.md)
 - [A refused extension at a count of `stop_at` restarted the launcher for ever](refused-extension-restarts-the-launcher.md)
 - [A relay passed for a host that was down](relay-passes-for-host-that-is-down.md)
 - [A request for no cells in JSON escaped the limit on memory](empty-selection-escapes-memory-limit.md)
+- [A restart of all busy ranks stalled the study](restart-of-all-ranks-stalls-the-study.md)
 - [A restore that was killed at its last step could not be repeated](killed-restore-cannot-be-repeated.md)
 - [A restore with `--data-dir` could not be repeated beside its original](killed-restore-takes-its-data-for-the-originals.md)
 - [A restore with an old invitation took the original's ranks](restore-with-an-old-invitation-takes-the-originals-ranks.md)
+- [A restored copy of hard links overwrote its original's kept values](copy-of-hard-links-writes-into-its-original.md)
 - [A restored copy took the data of an original that had been renamed](restored-copy-takes-renamed-originals-data.md)
 - [A restored copy took the data of an original that it could not find](copy-takes-data-of-original-it-cannot-find.md)
+- [A retry with a longer first step is refused](a-retry-with-a-longer-first-step-is-refused.md)
 - [A reversed slice of a stopped study lacked values](reversed-slice-of-a-stopped-study-lacks-values.md)
 - [A roster that could not be read for a moment stopped a host for good](unreadable-roster-is-taken-for-none.md)
+- [A run cannot end before a field's first step](a-run-cannot-end-before-a-fields-first-step.md)
 - [A run could be excused without limit](run-is-excused-without-limit.md)
 - [A run could be kept only by a host that was leaving](run-is-kept-only-by-a-host-that-is-leaving.md)
+- [A run counted with the arrays of one that came and went](a-quick-run-supplies-anothers-arrays.md)
 - [A run that finishes, and then asks to be continued, counts](a-run-that-finishes-and-asks-to-be-continued-counts.md)
 - [A run that killed its node was retried for ever](run-that-kills-its-node-is-retried-for-ever.md)
 - [A run that sends by time shows 100% too soon](progress-by-time-is-full-too-soon.md)
+- [A run that was fed `@times` could begin at any time](a-run-fed-by-time-may-begin-anywhere.md)
 - [A run's copy of its case was the original](copy-of-a-linked-case-is-the-original.md)
+- [A run's parameter is text in some rows](a-runs-parameter-is-text-in-some-rows.md)
+- [A run's results are deleted or replaced](results-are-deleted-or-replaced.md)
+- [A save keeps the steps of an attempt that missed an input](a-save-keeps-the-steps-of-an-attempt-that-missed-an-input.md)
 - [A script rewrote an input that all the runs share](script-rewrites-a-shared-input.md)
 - [A script that went to its own folder left its work directory](script-goes-to-its-own-folder.md)
 - [A search of the work directory finds the script's neighbours](a-search-finds-the-scripts-neighbours.md)
@@ -140,22 +183,31 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A signal handler could write to a closed descriptor](signal-handler-writes-to-a-closed-descriptor.md)
 - [A signal handler on a later MPI rank could not abandon during finish](abandon-on-a-later-rank-during-finish.md)
 - [A signal handler that raised deadlocked the ranks](raising-signal-handler-deadlocks-ranks.md)
+- [A signal that no wrapper sees makes a short run](a-signal-that-no-wrapper-sees-makes-a-short-run.md)
 - [A slab of over 4 GiB aborted its rank at every checkpoint](slab-of-over-4-gib-aborts-its-rank.md)
 - [A slab with no cells repeated its first thinning](slab-without-cells-repeats-first-thinning.md)
 - [A slow export replaced the final maps](slow-export-replaces-final-maps.md)
 - [A small place with many steps took many times the plan](small-place-with-many-steps-outgrows-plan.md)
 - [A snapshot was lost when its shards moved twice and nobody read](snapshot-is-lost-when-shards-move-twice-unread.md)
 - [A socket was still watched after libcurl had closed it](closed-socket-was-still-watched.md)
+- [A solver of a dropped history made a later drain stop the study](solver-of-a-dropped-history-stops-a-drain.md)
 - [A solver that exited with its attempt open could die of SIGSEGV](exit-with-open-attempt-crashes-solver.md)
+- [A solver that is given a copy counts in the original](a-solver-given-a-copy-counts-in-the-original.md)
+- [A solver that is still writing is killed, and its cut file is collected](a-solver-that-is-still-writing-is-killed.md)
+- [A solver that traps inexact results dies](a-solver-that-traps-inexact-results-dies.md)
 - [A sorted sweep took many times the planned memory](sorted-sweep-outgrows-the-plan.md)
+- [A sorted table of weights without ids gave runs each other's rates](weights-without-ids-change-places.md)
 - [A spent quota kills every rank](spent-quota-kills-every-rank.md)
 - [A stalled link waited for a minute on kernels before Linux 6.15](stalled-link-waits-a-minute-on-older-kernels.md)
 - [A start gave up on a rank that was reading its disk](start-gives-up-on-rank-that-reads-slowly.md)
 - [A start on a host that had missed an edit brought the old settings back](stale-start-brings-old-settings-back.md)
+- [A start that misread the ledger wrote over it](a-misread-ledger-is-written-over.md)
 - [A start that was killed as it took over a host's nodes never resumed](killed-takeover-never-resumes.md)
 - [A start that was refused had already changed the study](refused-start-changes-study.md)
 - [A start that was refused had already opened the study to a group](refused-start-opens-study-to-group.md)
 - [A start waited for ever for a disk that hung](start-waits-for-ever-for-hung-disk.md)
+- [A start with an untouched file undid another host's edit](untouched-file-undoes-an-edit.md)
+- [A step gets the sample of another time](a-step-gets-the-sample-of-another-time.md)
 - [A stop forgot the jobs that it could not cancel](stop-forgets-jobs-that-it-could-not-cancel.md)
 - [A stop on a host whose clock was ahead overrode the next start](stop-by-a-fast-clock-overrides-the-next-start.md)
 - [A stopped study's dataset mixed two epochs](stopped-studys-dataset-mixes-two-epochs.md)
@@ -168,18 +220,28 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A stranger's link redirected a linked folder](strangers-link-redirects-linked-folder.md)
 - [A stranger's trickling handshakes could starve other callers of etcd](trickling-handshakes-starve-callers-of-etcd.md)
 - [A study could be created over one that had just begun](study-is-created-over-another.md)
+- [A study of 0.4.0 was refused, or stopped, on the memory that it had](stored-study-outgrows-todays-plan.md)
 - [A study of one percentile spent its overflow budget on normal data](one-percentile-spends-overflow-budget.md)
 - [A study that grew from one rank kept one copy](study-grown-from-one-rank-keeps-one-copy.md)
 - [A study that had been made readable let strangers take its locks](readable-study-lets-strangers-take-its-locks.md)
+- [A study that was extended past 1,048,576 runs could never be opened again](extension-beyond-what-clients-read.md)
+- [A study that was moved while it ran serves without acknowledged runs](a-study-moved-while-it-ran-serves-without-runs.md)
 - [A study that was started again on full disks showed no map](restart-on-full-disks-shows-no-map.md)
 - [A study waited for memory that nobody would bring](study-waits-for-memory.md)
 - [A study was founded twice, and acknowledged runs vanished](study-can-be-founded-twice.md)
 - [A study with one replica on three hosts was "fully replicated"](fully-replicated-with-one-replica.md)
+- [A study with over 64 gauges could not raise `runs.count`](gauges-keep-a-study-from-growing.md)
+- [A study without its `runs` folder takes another command](study-without-runs-folder-takes-another-command.md)
+- [A table of weights is part of the model](weights-table-is-part-of-the-model.md)
+- [A table passed on `NaN`, and made 1.2 of `1,200`](a-table-passes-on-nan-and-thousands.md)
+- [A table with weights reached solvers in another form](a-weighted-table-reaches-solvers-in-another-form.md)
 - [A template that was not stored was run](template-that-was-not-stored-is-run.md)
 - [A template was copied into itself](template-is-copied-into-itself.md)
 - [A template's old output completed a run that had stopped early](templates-old-output-completes-a-run.md)
 - [A temporary folder's random name passed for a run's number](temporary-name-passes-for-a-runs-number.md)
+- [A third `quorra.open` of a finished study killed Python](third-open-of-a-finished-study-kills-python.md)
 - [A threshold below every float was not always exceeded](threshold-beyond-every-float.md)
+- [A time that OpenFOAM missed is filled in](a-time-that-openfoam-missed-is-filled-in.md)
 - [A tolerance was judged on too few series](tolerance-is-judged-on-too-few-series.md)
 - [A tolerance was met in 95% of the series when 91% met it](tolerance-is-judged-for-each-percentile-apart.md)
 - [A trial of the disk left its file](trial-of-a-disk-leaves-its-file.md)
@@ -188,20 +250,27 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A viewer's abandoned requests piled up without limit](abandoned-requests-pile-up.md)
 - [A wall that was numbered differently entered the maps](places-numbering-is-not-checked.md)
 - [After a drain of its host, `quorra run` had its solvers killed every 2 s](drain-of-the-runs-host-kills-its-solvers-for-ever.md)
+- [After a power cut, an epoch that was gone gave 503 without end](torn-log-keeps-a-gone-epoch-waiting.md)
 - [After a rollback the study waited for a retired rank, which nothing could start](retired-rank-is-needed-after-rollback.md)
 - [After its locks were dropped, a study never ended, and `quorra down` did not stop it](study-with-dropped-locks-never-ends.md)
 - [Allocations together started one run too many](allocations-start-one-run-too-many.md)
 - [An HDF5 virtual dataset counted with zeros](virtual-dataset-is-read-as-zeros.md)
 - [An OpenFOAM field that was made from a stale one passed as fresh](openfoam-field-made-from-a-stale-one-passes.md)
+- [An XDMF export with a colon in its name could not be read](xdmf-with-a-colon-cannot-be-read.md)
 - [An allocation that outlived a killed `quorra run` launched the old study](further-allocation-launches-the-old-study.md)
 - [An archive that could not be read was repaired into itself](unreadable-archive-is-repaired-into-itself.md)
 - [An attempt that a signal handler abandoned during `finish` stayed open](abandon-during-finish-tells-nobody.md)
+- [An attempt's copy has another shape than the user's folder](copy-has-another-shape.md)
 - [An earlier commit's ledger was taken for a damaged one](earlier-ledger-is-taken-for-damaged.md)
 - [An earlier edit of the study file undid `quorra concurrency`](earlier-edit-undoes-quorra-concurrency.md)
+- [An earlier release's maps pass for current](maps-of-an-earlier-release.md)
 - [An early field made the feed's healthy run time out](an-early-field-starts-the-step-timeout.md)
 - [An edit of `[time]` mixed two times in one map](edited-times-mix-two-times-in-a-map.md)
 - [An edit of `server.etcd` stopped a running study, or elected two leaders](edit-of-etcd-elects-two-leaders.md)
 - [An edit of the mesh turned the later rasters over](edit-of-the-mesh-turns-later-rasters-over.md)
+- [An edit of the times or the mesh moved runs that had counted](edit-moves-counted-runs.md)
+- [An edit that a host confirmed on its old disk was dropped in silence](edit-on-an-old-disk-is-dropped-in-silence.md)
+- [An edited script, input or table mixes two models](edited-script-mixes-two-models.md)
 - [An empty value shifted the rows of a table](empty-value-shifts-the-rows-of-a-table.md)
 - [An ended study did not open while a shard was down](ended-study-does-not-open-with-a-shard-down.md)
 - [An estimate could lie one place outside its bound](estimate-is-one-place-outside-its-bound.md)
@@ -209,34 +278,57 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An export during a failover was refused as "in use"](export-during-a-failover-is-refused.md)
 - [An export for ParaView overwrote the user's HDF5 file](export-overwrites-file-beside-it.md)
 - [An export of nodes without cells crashed](export-of-nodes-without-cells-crashes.md)
+- [An export of one field replaces the study's maps](one-field-replaces-the-maps.md)
 - [An export to `a.xdmf` changed the maps of `a.xmf`](xmf-and-xdmf-share-their-arrays.md)
 - [An export waited for servers that had been stopped](export-waits-for-servers-that-have-stopped.md)
+- [An export was read with parts of the one before, or destroyed it](export-is-mixed-with-the-one-before.md)
+- [An expression with a peak loses a short run's last map](an-expression-with-a-peak-loses-a-short-runs-last-map.md)
+- [An extended study states the places of its first count](stated-places-of-the-first-count.md)
 - [An extension could stall a study for memory](extension-outgrows-its-memory.md)
 - [An extension counted a shared disk once for each host](extend-counts-shared-disk-for-each-host.md)
+- [An extension needed the file of weights](an-extension-needs-the-file-of-weights.md)
 - [An extension that was not declared broke the stated error](undeclared-extension-breaks-stated-error.md)
 - [An inherited access list showed the secret](inherited-access-lists-are-kept.md)
+- [An input is left out, and nothing notices](input-is-left-out-unnoticed.md)
 - [An input that was never used got 44% of the variance](default-design-gives-unused-input-share.md)
 - [An old table relabelled counted runs while the other hosts' supervisors were paused](stale-table-wins-while-supervisors-are-paused.md)
 - [An open dataset expired as soon as ranks joined](snapshot-expires-when-ranks-join.md)
+- [An open dataset outlives an edit](open-dataset-outlives-an-edit.md)
 - [An open dataset read another threshold's map](open-dataset-reads-another-threshold.md)
 - [An unbuffered run was blamed if its job's time ran out in an outage](unbuffered-run-is-blamed-for-outage.md)
+- [An unconverged steady run counts](an-unconverged-steady-run-counts.md)
 - [An unreadable handoff stayed for as long as no more runs came](unreadable-handoff-is-freed-late.md)
+- [An untouched command passed for another model](an-untouched-command-passes-for-another-model.md)
+- [An upgrade discards every save](an-upgrade-discards-every-save.md)
+- [Another user reaches an attempt's files](strangers-reach-an-attempts-files.md)
 - [Bad sectors in both copies of a small file kept a host from booting](bad-sectors-in-both-copies-stop-boot.md)
+- [Brackets, a colon or Latin-1 in a folder's name failed every fed run](feed-misreads-a-folders-name.md)
 - [By default no error was stated](by-default-no-error-is-stated.md)
+- [By hand, `quorra feed --delete` removed the solver's terrain](feed-by-hand-deletes-the-terrain.md)
 - [C++ sent a strided view as if it were packed](cpp-sends-a-strided-view-as-packed.md)
 - [Cancelling ten runs stopped the study](cancelling-ten-runs-stops-study.md)
+- [Choosing runs of a stopped study raised IndexError for text](choosing-runs-with-text-raises.md)
+- [Confidence intervals left out late failures, and took in those of other scenarios](intervals-allow-for-the-wrong-failures.md)
 - [Correlated inputs got wrong shares with tight margins, and no warning](margins-leave-out-correlated-inputs.md)
 - [Dead hosts could not be drained while the study waited for etcd](dead-hosts-cannot-be-drained-without-etcd.md)
 - [Drains that had left no etcd member put new ones on every host](drains-put-etcd-on-solvers-hosts.md)
 - [Drawn parameters followed a table's pattern](drawn-parameters-follow-tables-pattern.md)
 - [Dropped locks started each rank twice](dropped-locks-start-each-rank-twice.md)
+- [Dummy centres made volumes a thousand times too large](dummy-centres-stretch-a-mesh.md)
+- [Earlier results become inputs](earlier-results-become-inputs.md)
+- [Feet were mapped as metres](feet-are-mapped-as-metres.md)
+- [Fields in other units need not stop together](fields-in-other-units-need-not-stop-together.md)
+- [Files for a GIS misstated bounds, indices, areas and places](gis-files-misstate-their-maps.md)
+- [Files named by a minute that wraps were sent out of order](feed-takes-a-wrapping-count-for-a-shuffled-copy.md)
 - [Files named like `dam2d-0001.vtu` were fed in reverse](numbered-files-are-fed-in-reverse.md)
 - [Fill values and packed integers in HDF5 counted as data](hdf5-fill-values-and-packing-are-ignored.md)
 - [Finished runs were blamed for waiting for disk room](runs-are-blamed-for-waiting-for-disk-room.md)
+- [Fractions for percentiles cost a whole study](fractions-are-taken-for-percentiles.md)
 - [Further allocations left a study that was resuming](allocations-leave-study-that-is-resuming.md)
 - [Gauges decided the tolerance](gauges-decide-tolerance.md)
 - [Hosts that brought only ranks left etcd on one host](hosts-with-only-ranks-leave-etcd-on-one.md)
 - [If SIGCHLD was ignored, a fed solver that crashed counted](crash-goes-unseen-if-sigchld-is-ignored.md)
+- [Jobs are started that cannot reach the servers](jobs-cannot-reach-the-servers.md)
 - [Kept values of late shards could not be read while the disks were short](kept-values-of-late-shards-cannot-be-read.md)
 - [Late shards cannot be read on short disks](late-shards-cannot-be-read-on-short-disks.md)
 - [Live maps repeated the stated error, and hid that it was broken](live-maps-hide-broken-stated-error.md)
@@ -252,7 +344,9 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [New ranks do not relieve short disks](new-ranks-do-not-relieve-short-disks.md)
 - [No bundle could be made while a library was preloaded](bundle-fails-under-a-preloaded-library.md)
 - [No map was served on a disk without a free block](no-map-on-disk-without-free-block.md)
+- [No study finished under Slurm 23.02 or later](no-study-finishes-under-current-slurm.md)
 - [Old files in a run's own scratch folder counted](old-files-in-scratch-complete-a-run.md)
+- [Old maps pass for current after an edit on another host](maps-compared-with-a-cache.md)
 - [One Fortran exponent shifted the cells of a VTK file in text](fortran-exponent-shifts-cells-of-text-vtk.md)
 - [One TLS handshake from a stranger crashed etcd](one-tls-handshake-crashes-etcd.md)
 - [One connection without a credential filled a coordinator's memory](endless-headers-fill-coordinators-memory.md)
@@ -273,38 +367,51 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [One unreadable block kept a rank out for ever](unreadable-block-is-never-repaired.md)
 - [One viewer could shut all other viewers out](one-viewer-shuts-out-the-others.md)
 - [One zeroed sector in a sole etcd member's log stopped the study](etcd-with-cut-log-takes-no-write.md)
+- [Only one array of an expression was placed](only-one-array-of-an-expression-is-placed.md)
 - [Only one field's files were checked against the mesh](only-one-fields-files-are-checked-for-mesh.md)
 - [OpenFOAM's single step was sent in the middle of the run](openfoams-single-step-is-not-the-final-state.md)
 - [OpenFOAM's steps were labelled with times that they did not have](openfoams-steps-get-times-that-they-lack.md)
+- [Opening a study does not warn of edited weights](unread-weights-in-silence.md)
 - [Pieces of an earlier attempt were fed as this one's](earlier-attempts-pieces-are-fed.md)
+- [Python takes a transposed or packed array](python-takes-a-transposed-or-packed-array.md)
 - [QGIS took most time units for hours](qgis-takes-other-time-units-for-hours.md)
+- [Radiation hides a stale OpenFOAM field](radiation-hides-a-stale-openfoam-field.md)
 - [Raising `replicas` hid what a smaller quorum had published](raising-replicas-hides-what-was-published.md)
 - [Raising `replicas` waited for a host that was stopped](raising-replicas-waits-for-a-stopped-host.md)
+- [Raising `runs.count` to what `extend` had already run was refused for want of disk](counted-runs-of-an-extension-need-disk-again.md)
+- [Ranks deleted their own files when their folder was moved aside](ranks-delete-their-files-in-a-moved-folder.md)
 - [Ranks stayed after a start that did not wait](ranks-stay-after-start-that-does-not-wait.md)
 - [Ranks that joined a study of one rank brought no second copy](ranks-that-join-bring-no-second-copy.md)
 - [Ranks that were added after a backup did not find their data](later-ranks-lose-their-folder-in-restore.md)
 - [Ranks were moved to hosts that could not see their data](ranks-are-moved-away-from-their-data.md)
+- [Rates in `design.table` passed for inputs](weights-pass-for-inputs.md)
 - [Respelling numbers renamed an array of VTK's](respelt-numbers-rename-a-vtk-array.md)
 - [Resuming on more hosts gave them no ranks](resuming-on-more-hosts-gives-them-no-ranks.md)
 - [Retried runs broke the stated error](retried-runs-break-stated-error.md)
 - [Retried runs that failed again blocked the rest](retried-runs-that-fail-again-block-rest.md)
 - [Running servers reported a table's old rows](running-servers-report-old-rows-of-table.md)
 - [Runs fed each other's output](runs-feed-each-others-output.md)
+- [Runs share a place that nobody asked to share](runs-share-a-place-unasked.md)
 - [Runs shared a linked place that no script names](a-place-that-no-script-names-is-shared.md)
 - [Runs shared an input that their command wrote](runs-share-an-input-that-their-command-writes.md)
 - [Runs that died with their launcher's host were blamed](runs-that-die-with-their-launchers-host-are-blamed.md)
 - [Runs that failed for good broke the stated error](failed-runs-break-stated-error.md)
 - [Runs were blamed for waiting on the servers](runs-are-blamed-for-waiting-on-servers.md)
+- [Runs whose times had no units, and differed by a factor, shared a map](runs-with-other-bare-times-share-a-map.md)
 - [Seeds of wider simulated shapes failed](wider-simulated-shapes-failed.md)
 - [Shards went to and fro between ranks whose disks were tight](shards-go-to-and-fro-on-tight-disks.md)
+- [Short reads made both holders delete sound checkpoints](short-reads-delete-sound-checkpoints.md)
 - [Silent connections shut etcd's client port for good](silent-connections-shut-etcds-port.md)
 - [Slow extreme runs spent the overflow budget](slow-extreme-runs-spend-overflow-budget.md)
 - [Solvers that lost full packets, or two hosts, stalled every run](solvers-cut-from-several-hosts-or-by-mtu.md)
+- [Staging went to runs that delivered nothing, and was taken from one that did](staging-goes-to-runs-that-deliver-nothing.md)
 - [Stale handoffs take the room for a copy](stale-handoffs-take-room-for-copy.md)
+- [The 100-year arrival time was the latest arrival](return-level-of-an-arrival-is-the-latest.md)
 - [The 257th pin ended the first](pins-beyond-256-are-dropped.md)
 - [The Python library replaced compiled code's signal handlers](python-library-replaces-signal-handlers.md)
 - [The built program loaded libraries from the current folder](libraries-are-loaded-from-current-folder.md)
 - [The cluster's faults counted against Slurm jobs](faults-of-cluster-count-against-slurm-runs.md)
+- [The drain of a rank that had yet to join failed other requests](early-drain-fails-the-status.md)
 - [The feed did not follow coordinates that lay beside an array](coordinates-beside-an-array-are-not-followed.md)
 - [The feed passed over meshes and times that it did not know](feed-passes-over-meshes-that-it-does-not-know.md)
 - [The feed read a stranger's piece, and a stranger's settings](feed-reads-a-strangers-piece.md)
@@ -316,14 +423,19 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The feed took `0p5` to come before `0p25`](feed-reads-0p25-as-two-counts.md)
 - [The feed waited for ever after its solver had exited](feed-waits-for-ever-after-its-solver.md)
 - [The feed's check of the times was silently off](feeds-check-of-times-is-silently-off.md)
+- [The final maps miss an edit](final-maps-miss-an-edit.md)
 - [The guide's restore set back every study on the same disk](guides-restore-sets-back-other-studies.md)
 - [The high-water mark could trail the growth of a study](trailing-mark-hides-that-study-grew.md)
+- [The high-water mark lacked a run that had just been acknowledged](witness-trails-the-acknowledgment.md)
 - [The high-water mark stopped silently, and a rollback went unnoticed](unwritten-mark-hides-rollback.md)
 - [The length of a vector of fill values counted as data](vector-of-fill-values-counts-as-data.md)
+- [The model has logs, and lacks modules](model-has-logs-and-lacks-modules.md)
 - [The next study reads what a trial's run left in the case](next-study-reads-a-trials-output.md)
+- [The number for dry ground was averaged as a level](dry-ground-is-averaged-as-a-level.md)
 - [The old process of a replaced rank voted as if it had missed nothing](replaced-rank-votes-as-caught-up.md)
 - [The page drew a chance as zero](page-draws-chance-as-zero.md)
 - [The page's *Change* said "never" where the water now arrives](change-says-never-where-water-now-arrives.md)
+- [The page's manifest, captions and bounds were not its map's](page-tells-of-other-scenarios.md)
 - [The plan left out the links of an exchange of shards](plan-leaves-out-links-of-an-exchange.md)
 - [The plan of memory allowed too little for the ledger](plan-leaves-out-copies-of-ledger.md)
 - [The plan of memory left out a long ledger, and the links' encryption](plan-leaves-out-ledger-and-tls.md)
@@ -331,6 +443,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The plan's disk left out overflow](plan-leaves-overflow-off-the-disk.md)
 - [The plan's least memory was too little](plans-least-memory-is-too-little.md)
 - [The repair of a file that was cut short did not survive a restart](repair-inside-a-cut-segment.md)
+- [The report names the wrong withdrawn runs](report-names-former-withdrawals.md)
 - [The roster's spares were empty after a power cut](rosters-spare-is-empty-after-power-cut.md)
 - [The rows of a start that had failed could not be corrected](failed-start-fixes-its-rows.md)
 - [The rows of runs that `quorra extend` added could be edited](rows-added-by-extend-can-be-edited.md)
@@ -342,14 +455,22 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The status said "fully replicated" while a rank's registration was under way](fully-replicated-while-a-registration-is-under-way.md)
 - [The study file's settings were taken for applied when they were not](settings-of-the-study-file-are-not-applied.md)
 - [The study stopped if a host left just as another returned](absent-host-loses-its-votes-too-soon.md)
+- [The submit folder is taken for the study file's](submit-folder-is-taken-for-the-study-files.md)
+- [The tests filled the disk, and then failed](tests-fill-the-disk.md)
+- [The time of a HEC-RAS peak counted as its level](the-time-of-a-peak-counts-as-its-level.md)
+- [The viewer's token, the maps and results are open to other users](the-token-and-the-maps-reach-other-users.md)
 - [Threads that read a dataset crashed Python when the study stopped](threads-crash-python-when-the-study-stops.md)
+- [Three hosts with the default `ranks` stop when one is lost](three-hosts-stop-when-one-is-lost.md)
 - [Three ranks needed a person if one was lost as another restarted](restart-during-a-loss-needs-a-person.md)
 - [Timeouts shorter than a heartbeat were accepted](short-silence-timeout-fails-healthy-runs.md)
 - [Times with a date made the maps unreadable](times-with-date-make-maps-unreadable.md)
 - [Two drains at once left too few ranks](two-drains-leave-too-few-ranks.md)
 - [Two hosts that were cut apart drained each other](two-hosts-drain-each-other.md)
+- [Two living runs had one slot](two-living-runs-have-one-slot.md)
 - [Two of three hosts that died together could not be drained](two-dead-hosts-cannot-be-drained.md)
+- [Two read errors that passed made a rank drop a sound log](two-read-errors-drop-a-sound-log.md)
 - [Two restores of one backup shared their terms](two-restores-of-one-backup-share-their-terms.md)
+- [VTK files with a blanked cell, or with NaN in legacy text, were refused](vtk-files-with-dry-cells-are-refused.md)
 - [VTK's pieces were not held to their parallel file](vtk-pieces-are-not-held-to-their-parallel-file.md)
 - [Waiting solvers kept the coordinators from recovering](waiting-solvers-swamp-coordinators.md)
 - [Water that arrived at 0.3 s "exceeded 0.3 s"](time-exceeds-itself.md)
@@ -369,15 +490,21 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [With three replicas, a full third host stopped every acknowledgment](full-third-host-stops-three-replicas.md)
 - [Without its lock files, a study could not resume on other hosts](purged-locks-hide-which-hosts-share.md)
 - [Without the right table, whole maps could not be exported](lost-table-keeps-maps-from-being-exported.md)
+- [XMDF's null value counted as a depth](a-null-value-counts-as-a-depth.md)
 - [`--any-mesh` changed where the values went](any-mesh-changes-where-values-go.md)
 - [`--delete` removed old files that the solver had only linked](feed-deletes-old-files-behind-a-new-link.md)
 - [`--hosts` took ranks away from hosts that have their own directories](listed-host-with-own-directory-loses-its-ranks.md)
+- [`--same-model` discards the saves, if no run has counted](same-model-discards-saves.md)
 - [`-postProcess` made a steady OpenFOAM run that had crashed count](post-processing-counts-run-that-crashed.md)
 - [`@last` took an early step from a solver in the background](last-step-is-taken-from-solver-in-background.md)
+- [`@times` sent FVCOM's steps at rounded times](feed-sends-steps-at-rounded-times.md)
 - [`abandon` in a signal handler crashed Python](abandon-in-signal-handler-crashes-python.md)
+- [`cell_z` was silently 0 on a mesh without z](cell-z-is-silently-zero.md)
 - [`finish` spun for ever after `MPI.Finalize()`](finish-spins-after-mpi-finalize.md)
 - [`finish` waited in silence for descriptors](finish-waits-in-silence-for-descriptors.md)
+- [`hypot` of small values is zero](hypot-of-small-values-is-zero.md)
 - [`mustConverge` took any early stop for convergence](mustconverge-takes-any-stop-for-convergence.md)
+- [`quorra cancel` of over 1,000 runs cancelled none](cancel-takes-only-a-thousand-runs.md)
 - [`quorra down` did not say that a host's boot line would start it again](down-succeeds-though-host-would-boot.md)
 - [`quorra down` on another host left solvers running](stop-on-another-host-leaves-solvers.md)
 - [`quorra down` overlooked a host that had just joined only to run solvers](down-overlooks-a-host-that-has-just-joined.md)
@@ -393,14 +520,17 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [`quorra feed --delete` deleted a file's unsent steps if another field took all of its own](feed-delete-deletes-a-file-that-one-field-took-whole.md)
 - [`quorra feed --delete` deleted steps that it had left out](feed-delete-deletes-steps-that-were-left-out.md)
 - [`quorra feed --delete` deleted the solver's inputs](feed-delete-deletes-solvers-inputs.md)
+- [`quorra feed --delete` hid that another machine was still writing](feed-deletes-what-another-machine-is-writing.md)
 - [`quorra restore` deleted the invitation that it was given](restore-deletes-its-invitation.md)
 - [`quorra restore` did not help after the data's disk was rolled back](restore-does-not-help-after-rollback.md)
 - [`quorra run` exited with 0 though runs were missing](run-exits-with-0-after-late-extension.md)
 - [`quorra run` starts a host again that `quorra down --host` has stopped](run-starts-a-stopped-host-again.md)
 - [`quorra server` hung after `quorra run` was killed](server-hangs-after-quorra-run-was-killed.md)
 - [`quorra up` on a host that had missed the stop let nobody boot](up-after-missed-stop-lets-nobody-boot.md)
+- [`quorra up` on an empty disk begins a second study](up-on-an-empty-disk-begins-a-second-study.md)
 - [`quorra up`, and even a read, took the other hosts' nodes away](up-takes-other-hosts-nodes-away.md)
 - [`quorra_abandon` in a signal handler crashed a solver in C](abandon-in-signal-handler-crashes-c.md)
 - [`restore --gathered` took the original's data through links](gathered-copy-takes-linked-data.md)
+- [`reweight` and `extend` edited by rules of their own](reweight-and-extend-edit-by-other-rules.md)
 - [etcd could not make its folder again on a full disk](etcd-cannot-remake-its-folder.md)
 - [etcd's members were put on hosts that were long dead](etcds-members-are-put-on-dead-hosts.md)
