@@ -135,6 +135,8 @@ class Times:
                 f"{self._files} begins at {time:g} {self._units}, and the steps of '{self._field}' "
                 f"at {self._studys[0]:g}.\n  A run that is sent @times must begin by then. Correct "
                 "time.start, or give time.units the date from which it counts."
+                + f" To leave out the files' start of {when.start:g}, add --any-times."
+                * bool(when.start and not any_times)
             )
         self._last_sent = time
         return time

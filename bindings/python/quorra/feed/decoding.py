@@ -42,11 +42,14 @@ def attributes_of_hdf5(owner: Any) -> dict[str, Any]:
             attributes[name] = owner.attrs[name]
         except (OSError, TypeError):  # a type that h5py lacks, which is no number or text
             continue
-    return attributes
+    return {name: it for name, it in attributes.items() if np.shape(it) is not None}  # or empty
 
 
 def _text(word: Any) -> str:
-    return word.decode("latin-1") if isinstance(word, bytes) else str(word)
+    try:
+        return word.decode() if isinstance(word, bytes) else str(word)
+    except UnicodeDecodeError:  # a string of fixed length does not say how it is encoded
+        return str(word, "latin-1")
 
 
 class Variable(NamedTuple):

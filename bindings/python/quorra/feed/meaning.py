@@ -27,6 +27,7 @@ _SUMS = {"+", "-", "negate", "abs", "floor", "hypot", "min", "max", "where"}
 _COMPARISONS = {"<", "<=", ">", ">=", "==", "!=", "atan2"}
 _ROUGH_FACTOR = 0.02  # as 0.3 is, for a foot
 _MOST_CASES = 256
+_DENSITY = (-2, 2, 1, 0)  # as powers
 
 
 class Term(NamedTuple):
@@ -163,6 +164,9 @@ def check(terms: Terms, field: str, units: str) -> None:
             for it in (terms if any(it.told and not it.units for it in terms) else [one])
         )
         is_other_size = _differ_in_size(one, Term(frozenset(known[:1]), known[1]))
+        if one.units:  # rain is often given by its mass, and a kg/m2 of water is a mm
+            by_mass = Term(frozenset([1000 * known[0]]), tuple(np.add(known[1], _DENSITY)))
+            is_other_size |= _differ_in_size(one, by_mass)
         if is_other_kind or is_other_size or one.is_unread:
             raise BadInput(
                 f"{', and '.join(one.told)}, and the maps would show it as {units}.\n  Give "

@@ -15,7 +15,8 @@ from quorra.feed.decoding import Variable
 # Each with its size, and its powers of length, time, pressure and temperature.
 _LENGTH, _TIME = (1, 0, 0, 0), (0, 1, 0, 0)
 _UNITS = {
-    "m|met(er|re)s?|m(nh?n|a?od|ah?d|asl|nap|cd|taw|ngf|navd|msl)": (1, _LENGTH),
+    "m|m[eè]t(er|re|ro)s?": (1, _LENGTH),
+    "m(ü?nh?n|a?odn?|ah?d|asl|nap|cd|taw|ngf|navd|a?msl|rl|lat|snm)": (1, _LENGTH),
     "km|kilomet(er|re)s?": (1e3, _LENGTH),
     "dm|decimet(er|re)s?": (1e-1, _LENGTH),
     "cm|centimet(er|re)s?": (1e-2, _LENGTH),
@@ -53,18 +54,20 @@ _KINDS = {_TIME, (0, 0, 1, 0), (0, 0, 0, 1)} | {
 }
 _SPELLINGS = {
     r"^in +| since .*": "",
-    r"\b(us|u\.s\.|international)[ _]+(survey[ _]+)?(?=f)": "",
+    r"\b((us|u\.s\.|international|survey)[ -]+)+(?=f)": "",
+    r"\b(ft|feet|foot)[ -]+us\b": r"\1",
     r"\b(cubic|cu) +([a-z]+)": r"\g<2>3",
     r"\b(square|sq) +([a-z]+)": r"\g<2>2",
-    r"\b(c?m)s-1": r"\1 s-1",
-    r"\blbf?/ft2": "psf",
+    r"\b([cm]?m(?=[sh]-1)|(n|k?g)(?=m-[23]))": r"\1 ",
+    r"\b([mk]?g) ?(n|p|c|o2)\b": r"\1",  # of that substance
+    r"\blb[fs]?(/ft2| ft-2)": "psf",
     "^kn$": "knots",
-    r"(?<=[a-z])[ .]([a-z]\.)+[a-z]\b.*| ?h2o$": "",  # as in "m a.s.l."
-    r"(?<=[a-z]) (above|below|from|relative|wrt) .*": "",
-    "^([cf])$": r"deg\1",
+    r"(?<=[a-z])[ .]([a-zü]\.)+[a-z]\b.*| ?h2o$": "",  # as in "m a.s.l."
+    r"(?<=[a-z]) (above|below|from|relative|wrt|in|as) .*|,? positive .*": "",
+    "^o?([cf])$": r"deg\1",
 }
 _NO_UNITS = re.compile(
-    r"\W*(1|none|n/?a|null|unknown|undefined|no ?units?|units?|\w+less|si|metric)?\W*"
+    r"\W*([01]|none|n/?a|null|unknown|undefined|no ?units?|units?|\w+less|si|metric)?\W*"
 )
 _US_SYSTEM = re.compile(r"customary|english|imperial|\b(us|ft|feet|foot)\b")
 _US_UNITS = (
@@ -81,14 +84,20 @@ _US_UNITS = (
     "psf",
     "psi",
 )
-_PLAIN_SIGNS = str.maketrans("¹²³⁻−", "123--", "^()[]{}")
+_METRIC_SYSTEM = re.compile(r"\b(si|metric|met(er|re)s?)\b|^k?m$")
+_METRIC_LENGTHS = "km", "m", "dm", "cm", "mm"
+_OF_PLACES = re.compile("(?i)grid|xy|coord|horizontal|crs|projection")  # in an attribute's name
+_PLAIN_SIGNS = str.maketrans("¹²³⁻−º", "123--°", "^()[]{}") | str.maketrans({"℃": "°c"})
 
 
 @functools.cache
 def measure(units: str, whole: bool = False) -> tuple[float, tuple[int, ...]] | None:
     """Their size and powers. Unless they must be `whole`, words may follow, as in "ft NAVD88"."""
-    text = units.lower().translate(_PLAIN_SIGNS).replace("_", " ").replace(" per ", "/")
-    text = re.sub(r"(°|deg(rees?)?)[ _]?([cfk])[a-z]*", r"deg\3", text.replace("**", ""))
+    text = re.sub(
+        r"(?<=/) ?\(([^()/]+)\)", lambda it: re.sub("[ *.·]+(?=[a-z])", "/", it[1]), units.lower()
+    )
+    text = text.translate(_PLAIN_SIGNS).replace("_", " ").replace(" per ", "/")
+    text = re.sub(r"(°|deg(ree?s?)?)[ .]*([cfk])[a-z]*", r"deg\3", text.replace("**", ""))
     for spelt, usual in _SPELLINGS.items():
         text = re.sub(spelt, usual, text)
     size, powers, has_ended = 1.0, np.zeros(4, int), False
@@ -98,7 +107,7 @@ def measure(units: str, whole: bool = False) -> tuple[float, tuple[int, ...]] | 
         known = next((it for spelt, it in _UNITS.items() if re.fullmatch(spelt, word)), None)
         if not known and (seconds := clock.seconds_in(word)):
             known = seconds, _TIME
-        if (known and has_ended) or ((mark or whole) and not known):
+        if (known and (has_ended or len(digits) > 2)) or ((mark or whole) and not known):
             return None
         has_ended = not known
         if known:
@@ -134,14 +143,27 @@ def are_unlike(units: str, others: str) -> bool:
 
 
 def _are_only_units(text: str) -> bool:
-    """Of one that may be anything. A short word, such as h, is likelier to be a name."""
+    """Of one that may be anything. A short word, such as h, is likelier to be a name.
+
+    An amount, such as 10 m, is likelier to be a resolution or a threshold.
+    """
     is_short = len(text) < 3 and text not in ("m", "cm", "mm", "km", "ft", "Ft", "FT", "Pa")
-    return not is_short and (measure(text, whole=True) or (0, ()))[1] in _KINDS
+    return (
+        not is_short
+        and not re.match(r"\W*\d", text)
+        and (measure(text, whole=True) or (0, ()))[1] in _KINDS
+    )
 
 
 def in_brackets(label: str) -> tuple[str, ...]:
     """The units at its end, as in "Depth [ft]", if it has any."""
     return tuple(filter(_are_only_units, re.findall(r"[\[(]([^\[(]+)[\])]\s*$", label)))
+
+
+def in_name(name: str) -> tuple[str, ...]:
+    """The units at the end of an array's name or title, as in depth_ft or "depth in feet"."""
+    plain = re.findall(r"(?i)(?:_| in )(ft|feet|fps|ft/s|cfs|cm|mm|met(?:er|re)s)$", name)
+    return in_brackets(name) or tuple(plain)
 
 
 def units_of(array: Variable, groups: Variable) -> tuple[str, tuple[str, ...]]:
@@ -156,15 +178,27 @@ def units_of(array: Variable, groups: Variable) -> tuple[str, tuple[str, ...]]:
         np.size(it) > 1 for name, it in array.attributes.items() if name.lower() == "units"
     )
     if are_stated(named) and not is_list:
-        return named, ()
+        return named if measure(named) else "".join(in_brackets(named)) or named, ()
     texts = (name for name, it in array.attributes.items() if np.ravel(it).dtype.kind in "SUO")
-    words = [word for name in texts for word in array.words(name)]
+    words = [word for name in texts if not _OF_PLACES.search(name) for word in array.words(name)]
     hints = [*dict.fromkeys(filter(_are_only_units, words))]
     if len(hints) == 1 and not is_time(hints[0]):  # which may be its interval
         return hints[0], ()
     hints += [one for word in words for one in in_brackets(word)]
+    hints += in_name(array.text("long_name"))
     systems = (groups.text(name).lower() for name in groups.attributes if _is_for_all(name))
-    return "", (*hints, *_US_UNITS * any(map(_US_SYSTEM.search, systems)))
+    kinds = {known[1] for known in map(measure, hints) if known}  # its own labels come first
+    allowed = (one for system in systems for one in _units_in(system))
+    return "", (*hints, *(one for one in allowed if (measure(one) or (0, ()))[1] not in kinds))
+
+
+def _units_in(system: str) -> tuple[str, ...]:
+    """Those that a label of a whole group allows. Metres there may be only its coordinates'."""
+    if _US_SYSTEM.search(system):
+        return _US_UNITS
+    if _METRIC_SYSTEM.search(system):
+        return _METRIC_LENGTHS
+    return (system,) * (_are_only_units(system) and not is_time(system))
 
 
 def _is_for_all(attribute: str) -> bool:

@@ -90,6 +90,7 @@ class Source:
         self._last_mesh: tuple[Any, Any] = None, None  # its centres and corners
         self._newest: list[Any] = []
         self._seen = 0
+        self._starts: set[float] = set()  # from which its files' times have counted
         self._frames = continued.Frames()
 
     def steps_in(self, output: Output) -> Iterator[Any]:
@@ -97,6 +98,7 @@ class Source:
         is_continued = continued.lasts(output.path)
         for arrays in formula.side_by_side([*map(output.steps, self._wanted)], not self._norm):
             self.steps_read += 1
+            arrays = tuple(map(self._from_runs_start, arrays))
             first = min(arrays, key=lambda one: (one.when.time is None, one.when.is_beside))
             if is_continued and self._frames.is_repeat(first.when, arrays):
                 continue
@@ -155,6 +157,14 @@ class Source:
         others = "other runs" if self._wanted[0].in_degrees is None else "the study's mesh"
         return f"placed by {step.placed_by}{ways}; compared with {others}"
 
+    def _from_runs_start(self, step: Step) -> Step:
+        """Only a run's first files show that times count from the start which they all state."""
+        self._starts.add(step.when.start)
+        time, start = step.when.time, step.when.stated_start
+        if time is None or not start or start not in self._starts:
+            return step
+        return step._replace(when=step.when._replace(time=time + start, start=start))
+
     def _check(self, output: Output, when: When, arrays: tuple[Step, ...]) -> None:
         """Every array of every step that is sent passes through here, whatever the options."""
         self._times.add(when, [one.when for one in arrays])
@@ -204,9 +214,7 @@ class Source:
                 f"the row '{step.row}' of {what} holds times, and '{self.field}' does not.\n  @0:1 "
                 f'sends the first row. To map the times, give the field units = "{step.units}".'
             )
-        return meaning.terms_of(
-            what, step._replace(hints=quantities.in_brackets(name) or step.hints)
-        )
+        return meaning.terms_of(what, step._replace(hints=quantities.in_name(name) or step.hints))
 
     def _check_cells(self, output: Output, step: Step) -> None:
         if self._wanted[0].any_mesh or step.centres is self._checked:

@@ -16,6 +16,7 @@ from quorra.feed.output import When
 _NOT_THE_TIME = re.compile("step|dt|delta|cpu|wall|reference|b(ou)?nds|max|min(?!ute)")
 _NO_UNITS = re.compile("1|-|none|non-?dim.*|dimensionless|(time ?)?steps?|iterations?|count|index")
 _A_RECENT_DATE = 1e9  # in seconds since 1970
+_DATE_AS_NUMBER = re.compile(r"(19|20)\d\d(0[1-9]|1[0-2])(0[1-9]|[12]\d|3[01])")
 
 
 def times_of(around: Surroundings, axis: Dimension) -> list[When]:
@@ -60,8 +61,10 @@ def _from_start(times: list[When], around: Surroundings) -> list[When]:
     stated = (np.ravel(it) for name, it in around.attributes.items() if names.is_start(name))
     start = next((float(it[0]) for it in stated if it.size == 1 and it.dtype.kind in "iuf"), 0)
     is_dated = clock.split_units(times[0].units)[1] or not 0 < start < _A_RECENT_DATE
-    if is_dated or times[0].time is None or times[0].time >= 0.999 * start:
+    if is_dated or times[0].time is None or _DATE_AS_NUMBER.fullmatch(f"{start:.0f}"):
         return times
+    if times[0].time >= 0.999 * start:
+        return [one._replace(stated_start=start) for one in times]
     return [one._replace(time=(one.time or 0) + start, start=start) for one in times]
 
 
