@@ -10,4 +10,7 @@ run.
 **Fix.** Either mark is refused where the other numbers suggest thousands: they have the other mark, or are whole while nothing shows this one to be
 decimal. `NaN` is a gap.
 
+A model-run test of that fix found that `-NaN`, `+nan` and `-nan(ind)` still passed, so every spelling is a gap. It also found no way on for a study that had begun
+with a true decimal such as `1,125`. The refusal now says to save the table with commas between its values, with which the study resumes.
+
 **Test.** `SavedTable.WhatASolverWouldMisreadIsNamed`.

@@ -17,19 +17,25 @@ namespace {
 
 // What programs write for a value that they lack. A spreadsheet's errors begin with #.
 const std::set<std::string_view> kGaps = {"",     "NA",   "N/A",  "n/a", "na", "<NA>",
-                                          "NULL", "null", "None", "-",   "?",  ".",
-                                          "NaN",  "nan",  "NAN",  "-nan"};
+                                          "NULL", "null", "None", "-",   "?",  "."};
 constexpr size_t kLongestNumber = 64;
 
 bool matches(const std::string& text, const std::regex& pattern) {
   return text.size() <= kLongestNumber && std::regex_match(text, pattern);
 }
 
-bool is_number(std::string_view text) {
-  return !kGaps.contains(text) && parse_number(text.substr(text.starts_with('+'))).has_value();
+bool is_nan(std::string_view text) {
+  static const std::regex kNan(R"([-+]?(nan(\(\w*\))?|1\.#([qs]nan|ind)\d*))", std::regex::icase);
+  return text.find_first_of("nN") != text.npos && matches(std::string(text), kNan);
 }
 
-bool is_gap(const std::string& text) { return kGaps.contains(text) || text.starts_with('#'); }
+bool is_number(std::string_view text) {
+  return !is_nan(text) && parse_number(text.substr(text.starts_with('+'))).has_value();
+}
+
+bool is_gap(const std::string& text) {
+  return kGaps.contains(text) || is_nan(text) || text.starts_with('#');
+}
 
 bool has_decimal_comma(const std::string& text) {
   static const std::regex kNumber(R"([-+]?\d+,\d+([eE][-+]?\d+)?)");
@@ -212,11 +218,12 @@ class Sheet {
   void refuse_thousands(size_t column, char mark) {
     for (const CsvRow& row : values()) {
       if (!may_have_thousands(row.fields[column], mark)) continue;
-      refuse(
-          row,
-          fmt::format("has {}, whose \"{}\" may mark thousands, to judge by the other numbers",
-                      row.fields[column], mark),
-          "Save the numbers without marks between thousands, and with one kind of decimal mark.");
+      refuse(row,
+             fmt::format("has {}, whose \"{}\" may mark thousands, to judge by the other numbers",
+                         row.fields[column], mark),
+             "Save the numbers without marks between thousands, and with one kind of decimal mark. "
+             "If this one is decimal, save the table with commas between its values, and decimal "
+             "points.");
     }
   }
 
