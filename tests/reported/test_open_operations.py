@@ -1,0 +1,131 @@
+"""Edits, upgrades and launches that still go wrong. Each test asserts the right outcome."""
+
+import fcntl
+import shutil
+import subprocess
+from pathlib import Path
+from typing import Iterator
+
+import numpy as np
+import pytest
+import xarray
+
+import quorra
+from reported.known_rig import PYTHON, Study
+from reported.trigger import TRIGGER
+from stored.studies import CASES, STORED_RUNS, hosts_of
+from support.cluster import ROOT
+from support.given_values import send_runs
+from support.mounts import Mount, fill
+
+
+@pytest.fixture
+def study(tmp_path: Path) -> Iterator[Study]:
+    with Study(tmp_path / "lab" / "project" / "model", {"runs": {"count": 2}}) as made:
+        yield made
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="runs that were fed step by step bind no times"
+)
+def test_an_edit_of_the_times_after_a_feed_does_not_mix_two_times_in_a_map(study: Study) -> None:
+    def start_and_feed(run: int, interval: float) -> bool:
+        study.revise({"steps": 3, "time": {"step": interval, "units": "s"}})
+        times = interval * np.arange(3)
+        depth = ("time", "cell"), np.c_[times, times]  # each value is its own time
+        made = xarray.Dataset({"depth": depth}, {"time": ("time", times, {"units": "seconds"})})
+        made.to_netcdf(study.home / "made.bin")
+        if study.call("up", study.study_file):
+            return False
+        feed = study.command("feed", "--field", f"depth=out{run}.nc")
+        feed += ["--", "cp", "made.bin", f"out{run}.nc"]
+        environment = study.environment | {"QUORRA_RUN": str(run)}
+        subprocess.run(feed, cwd=study.home, env=environment, check=True)
+        return True
+
+    assert start_and_feed(0, 600.0)
+    study.down()
+    assert start_and_feed(1, 1200.0 if TRIGGER else 600.0) or start_and_feed(1, 600.0)
+    study.quorra("export")
+    assert study.counted()[0] == study.counted()[1]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an edit's ranks start before it has been judged"
+)
+def test_a_refused_edit_adds_no_rank(study: Study) -> None:
+    study.revise({"steps": 2, "time": {"step": 1}})
+    with quorra.attach([0, 1], dir=study.up().dir, run=0) as writer:
+        writer.send_at("depth", 0, [0.0, 0.0])
+        writer.send_at("depth", 1, [1.0, 1.0])
+    study.down()
+    study.revise({"time": {"step": 2}, "server": {"ranks": 2 if TRIGGER else 1}})
+    assert study.call("up", study.study_file) and "runs have counted" in study.said
+    ranks = [node["name"] for node in study.nodes("rank") if node["state"] != "retired"]
+    assert ranks == ["rank-0"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an edit by `quorra up` leaves maps.nc as it is"
+)
+def test_saved_maps_do_not_keep_a_run_that_a_start_has_withdrawn(study: Study) -> None:
+    send_runs(study.up(), np.array([[1.0, 1.0], [9.0, 9.0]]))
+    study.quorra("export")
+    study.revise({"weights": {"withdrawn": [1]}})
+    study.quorra("up" if TRIGGER else "reweight", study.study_file)
+    if (study.dir / "maps.nc").exists():
+        assert study.maps().depth.values.max() == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the first start of format 7 needs room on the disk"
+)
+def test_a_study_of_an_early_release_starts_on_a_full_disk(tmp_path: Path, mount: Mount) -> None:
+    name = "compact-stopped"
+    disk = mount(tmp_path / "disk", 1e9)
+    archive = ROOT / f"tests/stored/format-7/{name}.tar.xz"
+    subprocess.run(["tar", "--no-same-owner", "-xf", archive, "-C", disk], check=True)
+    # Two copies of one archive have the same addresses and secret, and would find each other.
+    with open(f"/tmp/quorra-stored-{name}.lock", "a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        with hosts_of(CASES[name], disk) as (host,):
+            host.environment["QUORRA_ORIGINAL"] = str(host.dir)
+            if TRIGGER:
+                fill(disk, but=0)
+            assert host.up().wait_for_committed(STORED_RUNS)["committed"] == STORED_RUNS
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="each attempt copies a folder that its script names"
+)
+def test_thousands_of_files_that_are_only_read_are_not_copied(study: Study) -> None:
+    terrain = "../terrain" if TRIGGER else "terrain"
+    for tile in range(2500):
+        study.write(f"{terrain}/tile{tile}.txt", "1")
+    reads = f'print("inode", pathlib.Path("{terrain}", "tile7.txt").stat().st_ino)'
+    study.script("solver.py", reads + "\nsend(1)")
+    study.runs(
+        count=1, command=[PYTHON, "solver.py"], links=[terrain] if TRIGGER else ["{home}/terrain"]
+    )
+    assert study.go() == 0
+    original = (study.home / terrain / "tile7.txt").stat().st_ino
+    assert f"inode {original}\n" in study.said, "the attempt had its own copy"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing prunes the lists of results")
+def test_the_lists_of_results_do_not_grow_when_a_study_is_repeated(study: Study) -> None:
+    results = study.home / "results"
+    writes = 'for i in range(50): pathlib.Path(sys.argv[1], f"{run}-{i}.txt").write_text("1")'
+    study.script("solver.py", writes + "\nsend(1)")
+    study.runs(count=1, command=[PYTHON, "solver.py", "results"])
+    sizes = []
+    for _ in range(2):
+        results.mkdir(exist_ok=True)
+        assert study.go() == 0 and len(list(results.glob("*.txt"))) == 50
+        sizes.append(sum(file.stat().st_size for file in results.glob(".quorra-results/*")))
+        shutil.rmtree(study.dir)
+        for file in results.glob("*.txt"):
+            file.unlink()
+        if not TRIGGER:
+            shutil.rmtree(results)
+    assert 0 < sizes[1] < 1.5 * sizes[0]
