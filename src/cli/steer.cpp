@@ -29,6 +29,10 @@ using nlohmann::json;
 
 constexpr auto kTimeout = std::chrono::seconds(10);
 
+struct Unanswered : UserError {
+  using UserError::UserError;
+};
+
 // `otherwise` says how to get the same effect on a study that has stopped.
 int steer(const std::string& path, std::string_view otherwise,
           const std::function<void(api::ApiClient&)>& request) {
@@ -37,7 +41,7 @@ int steer(const std::string& path, std::string_view otherwise,
     request(api);
   } catch (const api::ApiError& error) {
     if (error.status != 0) throw;
-    throw UserError(fmt::format("{}.\n  If the study has stopped, {}.", error.what(), otherwise));
+    throw Unanswered(fmt::format("{}.\n  If the study has stopped, {}.", error.what(), otherwise));
   }
   return 0;
 }
@@ -191,32 +195,41 @@ void rewrite_results(const study::StudyDirectory& directory) {
 }
 
 // No launcher uses the weights, so this is the one edit that needs no restart.
+int reweight(const std::string& file, const std::string& path) {
+  study::Study edited = study::read_study_to_start(file, path);
+  const study::StudyDirectory directory = open_original(path);
+  const auto servers = start_if_stopped(directory);
+  return steer(path, "try again", [&](api::ApiClient& api) {
+    put_edit_first(api, directory);
+    cluster::Roster roster(directory);
+    const study::Cache present = present_study(api, roster);
+    const study::Study before = study::study_of(present.definition, directory);
+    study::GivenFile given = given_file(directory, file, edited);
+    apply_edit(roster, given, present, edited);
+    if (!study::changes_only_weights(before, edited) ||
+        edited.runs.count > std::max(before.runs.count, present.mark.runs)) {
+      throw UserError(fmt::format(
+          "{} or its design.table changes more than the weights, so nothing was changed.\n  Undo "
+          "the other edits, or give it to `quorra run` or `quorra up`.",
+          file));
+    }
+    replace_texts(api, roster, present, edited, given);
+    const std::string statement = weights_statement(edited.weights, directory.layout().fields);
+    fmt::print("{}\n", statement.empty() ? "Every run now counts alike." : statement);
+    if (is_there(api::maps_file(directory)) || has_report(directory)) rewrite_results(directory);
+  });
+}
+
 Command::Action define_reweight(CLI::App& app) {
   const auto file = std::make_shared<std::string>();
   app.add_option("file", *file, "The study's file, with its new [weights]")->required();
   return [file, path = add_directory_option(app)] {
-    study::Study edited = study::read_study_to_start(*file, *path);
-    const study::StudyDirectory directory = open_original(*path);
-    const auto servers = start_if_stopped(directory);
-    return steer(*path, "try again", [&](api::ApiClient& api) {
-      put_edit_first(api, directory);
-      cluster::Roster roster(directory);
-      const study::Cache present = present_study(api, roster);
-      const study::Study before = study::study_of(present.definition, directory);
-      study::GivenFile given = given_file(directory, *file, edited);
-      apply_edit(roster, given, present, edited);
-      if (!study::changes_only_weights(before, edited) ||
-          edited.runs.count > std::max(before.runs.count, present.mark.runs)) {
-        throw UserError(fmt::format(
-            "{} or its design.table changes more than the weights, so nothing was changed.\n  Undo "
-            "the other edits, or give it to `quorra run` or `quorra up`.",
-            *file));
-      }
-      replace_texts(api, roster, present, edited, given);
-      const std::string statement = weights_statement(edited.weights, directory.layout().fields);
-      fmt::print("{}\n", statement.empty() ? "Every run now counts alike." : statement);
-      if (is_there(api::maps_file(directory)) || has_report(directory)) rewrite_results(directory);
-    });
+    try {
+      return reweight(*file, *path);
+    } catch (const Unanswered&) {  // the servers may have been those of a `quorra run` at its end
+      if (cluster::catch_stop_signals()) throw;
+      return reweight(*file, *path);
+    }
   };
 }
 

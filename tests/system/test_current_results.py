@@ -250,3 +250,25 @@ def test_parts_and_copies_are_remembered_apart_and_expire_unless_loaded(cluster:
             part.values
     for part in loaded:
         np.testing.assert_array_equal(part, VALUES[1::2].max(axis=0))
+
+
+def test_reweight_outlasts_servers_that_stop_before_its_edit(cluster: Cluster) -> None:
+    cluster.up().run()
+    faults, keys = FailingCalls(cluster.home), FIRST | {"withdrawn": [3]}
+    write(cluster, keys)
+    command = cluster.command("reweight", cluster.study_file)
+    with faults.during("open,read", HOLD, "quorra_reweight", ".given", most=1):
+        editor = subprocess.Popen(command, env=cluster.environment | faults.environment)
+        wait_until(faults.struck, "it to compare the file with the last one given")
+        cluster.down()
+    assert editor.wait(TIMEOUT_S) == 0
+    check_files(cluster, keys)
+    assert not any(node["running"] for node in cluster.nodes())
+
+
+def test_an_export_takes_the_place_of_no_folder(cluster: Cluster) -> None:
+    cluster.up().run()
+    for name in "a.xmf", "a.tif", "a.nc":
+        (cluster.home / name).mkdir()
+        assert cluster.quorra("export", cluster.home / name, check=False).returncode == 2
+        assert all(path.is_dir() for path in cluster.home.glob("a.*"))

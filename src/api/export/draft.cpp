@@ -115,6 +115,7 @@ void SetAside::move(const Moved& file) {
 }
 
 void SetAside::own(const fs::path& file) {
+  if (fs::is_directory(reach_name(file))) throw std::runtime_error("it is a folder.");
   move({file, fmt::format("{}.{:08x}.old", file.string(), std::random_device()()), false});
 }
 
