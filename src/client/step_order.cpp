@@ -11,6 +11,20 @@ namespace {
 
 constexpr char kIfShorter[] = "If runs may end early, give the field after_end, and call ends_at";
 
+bool is_an_input(const study::Layout& layout, uint32_t index) {
+  const auto derives = [&](const study::Field& field) {
+    const auto& how = field.derived;
+    return how && (how->source == index ||
+                   (how->kind == study::Derivation::Kind::kAtPeak && how->peak_of == index));
+  };
+  const auto names_it = [&](const study::Source& source) {
+    const auto& formula = source.rule.formula;
+    return formula && std::ranges::count(formula->names, layout.sources[index].name) > 0;
+  };
+  return std::ranges::any_of(layout.fields, derives) ||
+         std::ranges::any_of(layout.sources, names_it);
+}
+
 }  // namespace
 
 std::string When::describe() const {
@@ -120,7 +134,7 @@ void StepOrder::check_is_at_its_end(const TimesOfSources& times) const {
     if (is_short(index, times)) {
       (sent.last && sent.end ? named : others).push_back(index);
     } else if (has_peaks && sent.first.time && !sent.end) {
-      others.push_back(index);
+      if (is_an_input(layout_, index)) others.push_back(index);
     } else if (has_peaks && sent.first.time &&
                sent.end > times[index].value().at(layout_.sources[index].steps - 1)) {
       named.push_back(index);

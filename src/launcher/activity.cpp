@@ -5,6 +5,7 @@
 
 #include <sstream>
 
+#include "launcher/collector.h"
 #include "platform/os/files.h"
 
 namespace quorra::launcher {
@@ -12,13 +13,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Such a link has the permissions with which its file was opened.
+// Such a link has the permissions with which its file was opened. Of an adopted job's log, only the
+// name is known.
 bool has_output_open(const fs::path& process, const fs::path& log) {
   std::error_code gone, unknown;
   for (fs::directory_iterator link(process / "fd", gone), end; link != end; link.increment(gone)) {
     const fs::perms mode = fs::symlink_status(*link, unknown).permissions();
     if ((mode & fs::perms::owner_write) != fs::perms::none && fs::is_regular_file(*link, unknown) &&
-        !fs::equivalent(*link, log, unknown))
+        !(log.empty() ? fs::read_symlink(*link, unknown).filename() == kLogName
+                      : fs::equivalent(*link, log, unknown)))
       return true;
   }
   return false;

@@ -30,11 +30,13 @@ std::string name_of(JobId id) { return fmt::format("{}-{}", id.run, id.attempt);
 std::optional<BadEnding> bad_ending_of(const JobStatus& status) {
   const int how = status.wait_status.value_or(0);
   const int signal = WEXITSTATUS(how) - 128;  // as a shell tells of one
-  const bool is_cut = !WIFEXITED(how) || (signal > 0 && signal < NSIG) || status.blameless ||
-                      status.out_of_time || status.cancelled;
-  if (how == 0 && !is_cut) return std::nullopt;
   // The report has a paragraph for each wording.
   const std::string words = status.how.substr(0, status.how.find(" (Slurm job"));
+  // One that was suspended is excused, even if it then ran to its end.
+  const bool was_struck = status.blameless && words != describe_exit(0);
+  const bool is_cut = !WIFEXITED(how) || (signal > 0 && signal < NSIG) || was_struck ||
+                      status.out_of_time || status.cancelled;
+  if (how == 0 && !is_cut) return std::nullopt;
   return BadEnding{fmt::format("then the solver {}.", words), is_cut};
 }
 
