@@ -6,7 +6,8 @@ add_library(quorra_shared SHARED c_api.cpp)
 add_library(Quorra::quorra ALIAS quorra_shared)
 target_link_libraries(quorra_shared PRIVATE quorra_client quorra_client_standalone)
 target_include_directories(quorra_shared INTERFACE $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>)
-target_link_options(quorra_shared PRIVATE LINKER:--no-undefined,--as-needed
+# It is never unloaded, since a run's thread may still be in its code.
+target_link_options(quorra_shared PRIVATE LINKER:--no-undefined,--as-needed,-z,nodelete
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 set_target_properties(quorra_shared PROPERTIES OUTPUT_NAME quorra EXPORT_NAME quorra
                       VERSION ${PROJECT_VERSION} SOVERSION 0 QUORRA_STATIC_OPENSSL ON)

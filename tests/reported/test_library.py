@@ -192,6 +192,7 @@ for number in range({tries}):
     came.clear()
     try:
         with quorra.attach([comm.rank], comm, run=number) as run:
+            run.ends_at("depth", 1e5)
             sends = 0
             while not comm.allreduce(bool(came), MPI.LOR):
                 if TRIGGER or sends < 2:  # or else the signal comes between two calls

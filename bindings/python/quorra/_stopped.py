@@ -64,12 +64,12 @@ def basis_on_disk(directory: Path) -> Basis | None:
     """That of the study as it is now; None if the directory has been moved or removed."""
     # An edit that reaches this host changes one of these, by whichever way it comes.
     names = ("secret", "spare/secret", "definition", "roster", "maps.nc")
-    marks = [directory / name for name in names] + sorted(directory.glob("witness/*"))
     versions = []
-    for mark in marks:
-        with contextlib.suppress(FileNotFoundError, PermissionError):  # a colleague sees only some
-            status = mark.stat()
-            versions += [status.st_ino, status.st_ctime_ns]
+    with contextlib.suppress(FileNotFoundError), held(directory) as folder:
+        for mark in [folder / name for name in names] + sorted(folder.glob("witness/*")):
+            with contextlib.suppress(FileNotFoundError, PermissionError):  # a colleague sees few
+                status = mark.stat()
+                versions += [status.st_ino, status.st_ctime_ns]
     return json.loads(_ask_once(directory, ("basis",), *versions)) if versions else None
 
 
