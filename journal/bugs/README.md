@@ -122,6 +122,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A path that all the runs shared passed for one run's own](shared-path-passes-for-a-runs-own.md)
 - [A pause counts if the solver names its own folder](a-pause-counts-if-the-solver-names-its-folder.md)
 - [A pause on tight disks stops the study](pause-on-tight-disks-stops-study.md)
+- [A peak holds an unrelated field to the run's end](a-peak-holds-an-unrelated-field-to-the-end.md)
 - [A pin beyond the 256th was not renewed in full](pin-beyond-256-is-not-renewed.md)
 - [A pinned epoch was lost when its former holder came back on another port](former-holder-on-a-new-port.md)
 - [A placeholder reaches the solver unfilled](placeholder-passes-if-another-is-filled.md)
@@ -158,6 +159,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A restored copy of hard links overwrote its original's kept values](copy-of-hard-links-writes-into-its-original.md)
 - [A restored copy took the data of an original that had been renamed](restored-copy-takes-renamed-originals-data.md)
 - [A restored copy took the data of an original that it could not find](copy-takes-data-of-original-it-cannot-find.md)
+- [A resumed job passes for killed](a-resumed-job-passes-for-killed.md)
 - [A retry with a longer first step is refused](a-retry-with-a-longer-first-step-is-refused.md)
 - [A reversed slice of a stopped study lacked values](reversed-slice-of-a-stopped-study-lacks-values.md)
 - [A roster that could not be read for a moment stopped a host for good](unreadable-roster-is-taken-for-none.md)
@@ -207,9 +209,11 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A start that was refused had already opened the study to a group](refused-start-opens-study-to-group.md)
 - [A start waited for ever for a disk that hung](start-waits-for-ever-for-hung-disk.md)
 - [A start with an untouched file undid another host's edit](untouched-file-undoes-an-edit.md)
+- [A stated start moved only a run's first files](a-stated-start-moves-only-the-first-files.md)
 - [A step gets the sample of another time](a-step-gets-the-sample-of-another-time.md)
 - [A stop forgot the jobs that it could not cancel](stop-forgets-jobs-that-it-could-not-cancel.md)
 - [A stop on a host whose clock was ahead overrode the next start](stop-by-a-fast-clock-overrides-the-next-start.md)
+- [A stop takes completed jobs for killed](a-stop-takes-completed-jobs-for-killed.md)
 - [A stopped study's dataset mixed two epochs](stopped-studys-dataset-mixes-two-epochs.md)
 - [A stranger at the path that a study had left could keep it from starting](stranger-takes-path-that-study-has-left.md)
 - [A stranger could take a live node's port on the host's other address](hosts-other-address-is-left-free.md)
@@ -256,7 +260,9 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Allocations together started one run too many](allocations-start-one-run-too-many.md)
 - [An HDF5 virtual dataset counted with zeros](virtual-dataset-is-read-as-zeros.md)
 - [An OpenFOAM field that was made from a stale one passed as fresh](openfoam-field-made-from-a-stale-one-passes.md)
+- [An XDMF export moved a folder of its name away](xdmf-export-moves-a-folder.md)
 - [An XDMF export with a colon in its name could not be read](xdmf-with-a-colon-cannot-be-read.md)
+- [An adopted job's daemon passes for its solver](an-adopted-jobs-daemon-passes-for-its-solver.md)
 - [An allocation that outlived a killed `quorra run` launched the old study](further-allocation-launches-the-old-study.md)
 - [An archive that could not be read was repaired into itself](unreadable-archive-is-repaired-into-itself.md)
 - [An attempt that a signal handler abandoned during `finish` stayed open](abandon-during-finish-tells-nobody.md)
@@ -421,6 +427,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The feed respelt a name that ended in `Inf`](feed-respells-a-name-that-ends-in-inf.md)
 - [The feed sent the first of a VTK file's times as its last](feed-sends-first-of-a-vtk-files-times.md)
 - [The feed took `0p5` to come before `0p25`](feed-reads-0p25-as-two-counts.md)
+- [The feed took other labels for units, and missed some units](feed-misreads-the-labels-of-units.md)
 - [The feed waited for ever after its solver had exited](feed-waits-for-ever-after-its-solver.md)
 - [The feed's check of the times was silently off](feeds-check-of-times-is-silently-off.md)
 - [The final maps miss an edit](final-maps-miss-an-edit.md)
@@ -523,6 +530,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [`quorra feed --delete` hid that another machine was still writing](feed-deletes-what-another-machine-is-writing.md)
 - [`quorra restore` deleted the invitation that it was given](restore-deletes-its-invitation.md)
 - [`quorra restore` did not help after the data's disk was rolled back](restore-does-not-help-after-rollback.md)
+- [`quorra reweight` failed just as `quorra run` ended](reweight-as-a-run-ends.md)
 - [`quorra run` exited with 0 though runs were missing](run-exits-with-0-after-late-extension.md)
 - [`quorra run` starts a host again that `quorra down --host` has stopped](run-starts-a-stopped-host-again.md)
 - [`quorra server` hung after `quorra run` was killed](server-hangs-after-quorra-run-was-killed.md)
