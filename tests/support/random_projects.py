@@ -51,7 +51,7 @@ def make(seed: int, mode: str, top: Path) -> tuple[dict[str, Any], list[str]]:
     """Returns the keys of [runs], and the files that have a placeholder."""
     pick = random.Random(seed)
     home = top / HOME
-    pool = ["case", "case/0", "forcing", "common", ".cache", "../shared", "../../data", "bulk"]
+    pool = ["case", "case/0", "forcing", "common", ".cache", "../shelf", "../../data", "bulk"]
     folders = [".", "case", *pick.sample(pool[1:], 4)]
     files = []
     for folder in folders:
