@@ -15,7 +15,7 @@ if it can read the field's.
 | **Follow each term, and let a number be either a plain factor or a conversion** | Chosen, and the only one built. |
 
 A result is a set of terms. Each term that measures what the field does must be in its units, for some reading of its numbers. A term with a number in it may be of any other kind, as 9.81
-is an acceleration. So `v^2 / 19.62` in feet still passes for metres, and `(a + b) * 0.1524` is refused until it is written with `0.5 * 0.3048`.
+is an acceleration. Its constant is then [taken to be in the field's units, or the arrays'](bugs/a-constant-with-units-hides-feet.md). `(a + b) * 0.1524` is refused until it is written with `0.5 * 0.3048`.
 
 **A wrong guess.** Refusing all unreadable units would have refused real HEC-RAS files, which say `ft or m` and `fps or mps`. A survey of the labels in MDAL's public test files showed that.
 Such a label now says nothing, and the file's system of units decides.

@@ -118,6 +118,17 @@ def test_a_right_file_gives_the_same_values_through_every_option(make_cluster: M
         ("m * mps / max(m, 0.001)", "m/s", "m"),
         ("where(ft > 1, mps, -1)", "m/s", "ft"),
         ("1000 * 9.81 * m", "Pa", "ft"),
+        ("fps^2 / 64.4", "ft", "m"),
+        ("fps^2 / (2 * 9.81)", None, "m"),
+        ("m + fps^2 / 19.62", None, "m"),
+        ("mps^2 / 19.62", "m", "cm"),
+        ("(0.3048 * fps)^2 / 19.62", "m", "mm"),
+        ("fps^2 / 64.4 * 0.3048", "m", "mm"),
+        ("v_fps^2 / 64.4", "ft", "m"),
+        ("1.7 * m^1.5", "m2/s", "ft2/s"),
+        ("62.4 * ft", "psf", "Pa"),
+        ("9.81 * m", "kPa", "psi"),
+        ("25 * ft * fps", "cfs", "m3/s"),
         ("(kelvin - 273.15) * 1.8 + 32", "degF", None),
         ("m - ft", None, ""),
         ("m > ft", None, ""),
@@ -128,6 +139,7 @@ def test_units_follow_the_values(expression: str, right: Any, wrong: Any, tmp_pa
         for name in "m", "ft", "mps", "fps", "kelvin":
             file[name] = np.ones((3, 6))
             file[name].attrs["units"] = name
+        file["v_fps"] = np.ones((3, 6))
     for units, code in (one for one in [(right, 0), (wrong, 2)] if one[0] is not None):
         study = f'{STUDY}fields.depth.units = "{units}"'
         done = preview(tmp_path, f"--field=depth=out.h5:={expression}", study=study)
@@ -188,3 +200,28 @@ def test_times_without_units_are_held_to_other_runs(make_cluster: MakeCluster) -
         done = feed(cluster, run, "--field=depth=out.h5")
         assert ("their interval" in done.stderr) == (run > 1), done.stderr
     assert counted_runs(cluster) == [0, 1]
+
+
+@pytest.mark.parametrize("steps", [2, 3])
+def test_late_times_in_no_usual_unit_are_held_to_other_runs(
+    steps: int, make_cluster: MakeCluster
+) -> None:
+    study = {"cells": 6, "steps": steps, "time": {"step": 600}, "runs": {"count": 3}}
+    cluster = make_cluster(study | {"fields": {"depth": {}}}).up()
+    for run, times in enumerate([[0, 41, 80.5], [0, 40.2, 83], [0, 81, 160.5]]):
+        with h5py.File(folder_of(cluster, run) / "out.h5", "w") as file:
+            file["depth"], file["time"] = np.ones((steps, 6)), times[:steps]
+        done = feed(cluster, run, "--field=depth=out.h5")
+        assert ("their interval" in done.stderr) == (run > 1), done.stderr
+    assert counted_runs(cluster) == [0, 1]
+
+
+@pytest.mark.parametrize("unit", [1, 60, 15])
+def test_a_short_run_without_units_must_begin_with_the_study(unit: int, tmp_path: Path) -> None:
+    study = f"{STUDY}time.start = 600\nfields.depth.after_end = 0"
+    (tmp_path / "log").write_text("END")
+    for start, code in (600, 0), (0, 2), (1200, 2):
+        with h5py.File(tmp_path / "out.h5", "w") as file:
+            file["depth"], file["time"] = np.ones((2, 6)), (start + SECONDS[:2]) / unit
+        done = preview(tmp_path, "--field=depth=out.h5", "--ended=log:END", study=study)
+        assert done.returncode == code and ("begins at" in done.stderr) == bool(code), done.stderr

@@ -88,3 +88,22 @@ def test_each_steps_file_counts_from_the_same_start(
     if steps:
         rows = [line.split() for line in done.stdout.splitlines() if line.startswith("  out")]
         assert [float(row[-5]) for row in rows] == [*SECONDS + start], done.stdout
+
+
+@pytest.mark.parametrize(
+    "expression, units, code",
+    [
+        ("v^2 / 19.62", "m", 2),
+        ("v^2 / (2 * 9.81)", "m", 2),
+        ("v^2 / 64.4", "ft", 0),
+        ("(v * 0.3048)^2 / 19.62", "m", 0),
+        ("v", "mg/l", 0),
+    ],
+)
+def test_a_constant_does_not_hide_a_files_system(
+    expression: str, units: str, code: int, tmp_path: Path
+) -> None:
+    write(tmp_path / "out.h5", SECONDS, "/", {"Units System": "US Customary"}, "v")
+    field = "--field=head=out.h5:=" + expression.replace("v", "'out/v'")
+    done = preview(tmp_path, field, study=f'{STUDY}fields.head.units = "{units}"')
+    assert done.returncode == code and (" is in ft" in done.stderr) == bool(code), done.stderr

@@ -16,6 +16,7 @@ _MOST_LATENESS = 0.5
 _MOST_ROUND_OFF = 0.02  # of an interval, in a time that is sent as it is
 _BARE_UNITS = 1, 60, 3600, 86400, 1e-3  # in seconds
 _READABLE = 'Give them as numbers, with an attribute such as units = "s".'
+_DIVERGED = "Did the solver diverge?"
 _RISING = "Did the solver stall, or are these the pieces of one step?"
 
 
@@ -76,7 +77,7 @@ def is_a_moment(when: When) -> bool:
 def _late_steps(elapsed: Any, due: Any, round_off: float = 0) -> Any:
     """Or early ones. Both count from the first step."""
     intervals = np.diff(due)
-    allowed = _MOST_LATENESS * np.maximum(intervals, intervals[0]) + round_off
+    allowed = _MOST_LATENESS * np.maximum(intervals, intervals[:1]) + round_off
     return np.flatnonzero(np.abs(elapsed - due)[1:] > allowed) + 1
 
 
@@ -103,7 +104,7 @@ class Times:
         when = self._like_first(when)
         for other in map(self._like_first, of_arrays):
             self._doubt = self._doubt or other.doubt
-            if when.time is not None and other.time is not None:
+            if when.time is not None and other.time is not None and other.time != when.time:
                 lag = abs(other.time - when.time) - max(other.round_off, when.round_off)
                 self._lag = max(self._lag, lag)
         if when.time is not None:
@@ -126,6 +127,8 @@ class Times:
                 f"the times of '{self._field}' in {self._files} cannot be had in {self._units}.\n  "
                 f"{_READABLE} If they are in the study's units as they are, add --any-times."
             )
+        if not np.isfinite(ours.time):
+            raise BadInput(f"a step of {self._files} has the time {ours.time}.\n  {_DIVERGED}")
         time = ours.time - when.start if any_times else self._unrounded(ours.time, ours.round_off)
         if self._last_sent is not None:
             self._check_rise([self._last_sent, time], may_repeat=False)
@@ -161,6 +164,8 @@ class Times:
         """Says what it found."""
         if self._doubt and self._steps > 1:
             raise self._unchecked(self._doubt)
+        if any(np.isinf(one.time or 0) for one in self._found.values()):
+            raise self._unchecked("one is infinite", _DIVERGED)
         self._check_lag()
         if not self._found:
             return "not checked: the files have none"
@@ -170,7 +175,7 @@ class Times:
         found = f"{times[0]:g} to {times[-1]:g} {first.units}".strip()
         found += f", by '{first.name}'" * bool(first.name)
         if not only_last:
-            self._check_start()
+            self._check_start(times)
         if len(np.unique(times)) < 2:
             if len(times) > 1 and not only_last and is_a_moment(first):
                 raise self._unchecked(f"its steps are all at the time {times[0]:g}", _RISING)
@@ -220,11 +225,13 @@ class Times:
                 "Let the solver write them together."
             )
 
-    def _check_start(self) -> None:
+    def _check_start(self, times: Any) -> None:
         """In a short run, no count shows a step that is missing, or one too many, at the start."""
-        if self._studys is None or self._steps >= len(self._studys):
+        if self._studys is None or self._steps >= len(self._studys) or 0 not in self._found:
             return
-        start, due = self._converted(self._found.get(0, When())).time, self._studys[0]
+        start, due = self._converted(self._found[0]).time, self._studys[0]
+        if start is None and (np.diff(times) > 0).all() and (len(times) > 1 or times[0]):
+            start = min(times[0] * self._bare_scales(times), key=lambda one: abs(one - due))
         if start is not None and abs(start - due) > _MOST_LATENESS * self._interval():
             raise BadInput(
                 f"{self._files} begins at {start:g} {self._units}, and the maps of '{self._field}' "
@@ -259,11 +266,9 @@ class Times:
         elif ours and words[0]:
             raise self._unchecked(f'"{units}" are no known units of time')
         elif not words[0] or words[0] != words[1]:
-            scale, verdict = (
-                due[-1] / elapsed[-1],
-                "only in proportion to the study's, lacking units",
-            )
-            self.bare_interval = self._meant_interval(elapsed, due, ours or 1)
+            scale = due[-1] / elapsed[-1]
+            verdict = "only in proportion to the study's, lacking units"
+            self.bare_interval = f"{self._interval() / self._bare_scales(times)[0]:.3g}"
         if (wrong := _late_steps(elapsed * scale, due, round_off * scale)).size:
             at = wrong[0]
             raise BadInput(
@@ -274,11 +279,18 @@ class Times:
             )
         return verdict
 
-    def _meant_interval(self, elapsed: Any, due: Any, ours: float) -> str:
-        """In the same words for every run with these steps, however late it writes each."""
-        for scale in 1, *(size / ours for size in _BARE_UNITS):
-            if not _late_steps(elapsed * scale, due).size:
-                return f"{self._interval() / scale:.3g}"
-        if len(due) > 2 and np.allclose(elapsed / elapsed[-1], due / due[-1], 0, 1e-6):
-            return f"{self._interval() * elapsed[-1] / due[-1]:.3g}"
-        return "unknown" * (self._steps == len(self._studys))
+    def _bare_scales(self, times: Any) -> Any:
+        """The factors that may turn rising times without units into the study's, likeliest first.
+
+        That is the same for every run with these steps, however late it writes each.
+        """
+        elapsed, due = times - times[0], np.array(self._studys, float)[[*self._found]]
+        due -= due[0]
+        ours = clock.seconds_in(clock.split_units(self._units)[0]) or 1
+        scales, exact = [1, *(size / ours for size in _BARE_UNITS)], []
+        if len(times) > 1:
+            exact = [due[-1] / elapsed[-1]]
+            is_punctual = len(self._studys) > 2 and np.allclose(elapsed * exact, due, 1e-6)
+            for digits in () if is_punctual else (1, 2):  # a late solver meant a round interval
+                scales.append(self._interval() / float(f"{self._interval() / exact[0]:.{digits}g}"))
+        return np.array([it for it in scales if not _late_steps(elapsed * it, due).size] or exact)

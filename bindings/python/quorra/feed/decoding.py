@@ -164,7 +164,7 @@ class Variable(NamedTuple):
                 compared = unpacked if limit.dtype.kind == "f" != values.dtype.kind else values
                 with np.errstate(over="ignore"):
                     rounded = compared.dtype.type(limit) if compared.dtype.kind == "f" else limit
-                missing |= beyond(compared, rounded)
+                missing |= beyond(compared, rounded) & np.isfinite(compared)  # or it has diverged
         return np.ma.array(unpacked, mask=missing) if missing.any() else np.asarray(unpacked)
 
     def fills(self) -> dict[str, Any]:

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import itertools
 import os
 import re
 import secrets
@@ -13,6 +14,8 @@ from typing import Collection
 from quorra.feed.output import Part
 from quorra.feed.patterns import matches
 from quorra.feed.sharing import stamp_of
+
+_AT_ONCE_NS = 2e9
 
 
 def files_near(pattern: str) -> set[Path]:
@@ -38,6 +41,14 @@ def companions(step: Path, parts: Collection[Part], nearby: Collection[Part]) ->
         )
 
     return {one.file for one in parts if one.is_piece or is_output(one)}
+
+
+def before_first_pause(written: dict[Path, int]) -> list[Path]:
+    """Those of a series, by their times, that may be its initial state: the solver may have begun
+    in that pause. If there is none, whatever wrote the later files wrote the first too.
+    """
+    gaps = (abs(later - one) for one, later in itertools.pairwise(written.values()))
+    return [*written][: next((at for at, gap in enumerate(gaps, 1) if gap > _AT_ONCE_NS), 0)]
 
 
 class Stubs:

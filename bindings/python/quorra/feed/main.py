@@ -179,8 +179,7 @@ def _spare_unsent(sources: dict[Series, list[Source]]) -> None:
     unsent = {file for series in sources for file in series.files_but(sent)}
     for series, its_own in sources.items():
         series.spare(unsent)
-        if len(sources) > 1 and all(one.steps_read == 1 for one in its_own):
-            series.spare_unless_new()
+        series.spare_inputs(len(sources) > 1 and all(one.steps_read == 1 for one in its_own))
 
 
 def _run_to_its_end(job: dict[str, Any], child: Child, sender: Sender) -> None:

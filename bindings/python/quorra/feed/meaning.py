@@ -1,7 +1,8 @@
 """Follows the units that files state through all arithmetic, to each field that shows the values.
 
 A result is a set of terms: whatever was added or chosen to make it. Each term that measures what
-the field does must be in the field's units. See journal/feed-checks.md.
+the field does, or that a constant may have made do so, must be in the field's units. See
+journal/feed-checks.md.
 """
 
 from __future__ import annotations
@@ -41,6 +42,8 @@ class Term(NamedTuple):
     classes: str = ""  # the array whose class numbers it is
     is_unread: bool = False  # its file states units that are not known
     number: float | None = None
+    systems: frozenset[tuple[float, ...]] = frozenset()  # of its arrays' units
+    is_hint: bool = False  # one of several readings that a file's labels allow
 
 
 Terms = frozenset[Term]
@@ -52,16 +55,16 @@ def terms_of(what: str, step: Step) -> Terms:
     told = (f"{what} is in {step.units}",) * bool(step.units)
     own = Term(told=told, units=step.units, classes=what * step.is_classes)
     if known := quantities.measure(step.units):
-        return frozenset([own._replace(sizes=frozenset(known[:1]), powers=known[1], is_open=False)])
+        own = own._replace(sizes=frozenset(known[:1]), systems=quantities.systems_of(*known))
+        return frozenset([own._replace(powers=known[1], is_open=False)])
     own = own._replace(is_unread=quantities.are_stated(step.units))
     hinted: dict[Any, Term] = {}
     for hint in () if step.units else step.hints:
         if known := quantities.measure(hint):
-            first = Term(
-                frozenset(), known[1], told=(f"{what} is in {hint}, by its file's labels",)
-            )
-            term = hinted.get(known[1], first)
-            hinted[known[1]] = term._replace(sizes=term.sizes | {known[0]})
+            told = (f"{what} is in {hint}, by its file's labels",)
+            term = hinted.get(known[1], Term(frozenset(), known[1], told=told, is_hint=True))
+            systems = term.systems | quantities.systems_of(*known)
+            hinted[known[1]] = term._replace(sizes=term.sizes | {known[0]}, systems=systems)
     return frozenset([own, *hinted.values()])
 
 
@@ -91,7 +94,7 @@ def _power(term: Term, exponent: float | None) -> Term:
     sizes = frozenset(float(np.power(size, exponent)) for size in term.sizes)
     powers = tuple(round(power * exponent, 6) for power in term.powers)
     number = None if term.number is None else float(np.power(term.number, exponent))
-    return Term(sizes, powers, term.is_open, term.told, is_unread=term.is_unread, number=number)
+    return term._replace(sizes=sizes, powers=powers, units="", classes="", number=number)
 
 
 def _product(one: Term, other: Term) -> Term:
@@ -108,6 +111,8 @@ def _product(one: Term, other: Term) -> Term:
         # Only the user knows what a factor, or another quantity, makes of such units.
         is_unread=(one.is_unread or other.is_unread) and not (numbers or (one.told and other.told)),
         number=math.prod(numbers) if len(numbers) == 2 else None,
+        systems=one.systems | other.systems,
+        is_hint=one.is_hint or other.is_hint,
     )
 
 
@@ -146,10 +151,29 @@ def through(formula: dict[str, Any], inputs: list[Terms]) -> Terms:
     return stack[0]
 
 
+def _beyond_constants(terms: Terms, size: float, powers: tuple[int, ...]) -> set[Term]:
+    """Those that no constant brings to that unit, if it is in the field's system or the arrays'.
+
+    So v^2 / 19.62 is in metres if v is in m/s, and is not if v is in ft/s.
+    """
+    ours = quantities.systems_of(size, powers)
+
+    def misfits(one: Term) -> bool:
+        lacking = np.subtract(powers, one.powers)
+        factors = {quantities.size_in(system, lacking) for system in ours | one.systems}
+        sizes = frozenset(own * factor for own in one.sizes for factor in factors)
+        return _differ_in_size(Term(sizes, powers), Term(frozenset([size]), powers))
+
+    judged = {it for it in terms if ours and it.is_open and any(it.powers[:-1]) and not powers[-1]}
+    wrong, hints = set(filter(misfits, judged)), {one for one in judged if one.is_hint}
+    return wrong if hints <= wrong else wrong - hints
+
+
 def check(terms: Terms, field: str, units: str) -> None:
     """Raises BadInput unless the field may show them as being in `units`."""
     known = quantities.measure(units)
-    for one in sorted(terms, key=lambda it: it.told):
+    misfits = _beyond_constants(terms, *known) if known and known[1] in quantities.KINDS else set()
+    for one in sorted(terms, key=lambda it: (np.abs(it.powers).sum(), it.told)):
         if one.classes and "class" not in units.lower() and (known or any(one.powers)):
             raise BadInput(
                 f"{one.classes} holds the numbers of classes, by its flags, and they would be "
@@ -167,7 +191,7 @@ def check(terms: Terms, field: str, units: str) -> None:
         if one.units:  # rain is often given by its mass, and a kg/m2 of water is a mm
             by_mass = Term(frozenset([1000 * known[0]]), tuple(np.add(known[1], _DENSITY)))
             is_other_size |= _differ_in_size(one, by_mass)
-        if is_other_kind or is_other_size or one.is_unread:
+        if is_other_kind or is_other_size or one.is_unread or one in misfits:
             raise BadInput(
                 f"{', and '.join(one.told)}, and the maps would show it as {units}.\n  Give "
                 + (f"'{field}' units = \"{one.units}\"" if one.units else f"'{field}' those units")

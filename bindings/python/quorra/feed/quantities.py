@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import functools
+import itertools
 import math
 import re
 from typing import Any
@@ -49,9 +50,16 @@ _UNITS = {
     "degf|fahrenheit": (3, (0, 0, 0, 1)),
 }
 # Other powers are likelier to be of words that were misread.
-_KINDS = {_TIME, (0, 0, 1, 0), (0, 0, 0, 1)} | {
-    (n, t, 0, 0) for n in (1, 2, 3) for t in (0, -1, -2)
-}
+KINDS = {_TIME, (0, 0, 1, 0), (0, 0, 0, 1)} | {(n, t, 0, 0) for n in (1, 2, 3) for t in (0, -1, -2)}
+# Each is a choice of the units of length, time and pressure that go together.
+_SYSTEMS = [
+    system
+    for lengths, pressures in [
+        ((1, 1e3, 1e-1, 1e-2, 1e-3), (1, 100, 1e3, 1e5)),
+        ((0.3048, 0.0254), (47.880259, 6894.7573)),
+    ]
+    for system in itertools.product(lengths, (1, 60, 3600, 86400, 31556926), pressures)
+]
 _SPELLINGS = {
     r"^in +| since .*": "",
     r"\b((us|u\.s\.|international|survey)[ -]+)+(?=f)": "",
@@ -116,6 +124,17 @@ def measure(units: str, whole: bool = False) -> tuple[float, tuple[int, ...]] | 
     return (size, tuple(powers.tolist())) if powers.any() else None
 
 
+def size_in(system: tuple[float, ...], powers: Any) -> float:
+    """Of that system's unit with those powers."""
+    return math.prod(map(pow, system, map(float, powers)))
+
+
+@functools.cache
+def systems_of(size: float, powers: tuple[int, ...]) -> frozenset[tuple[float, ...]]:
+    """Those that have such a unit."""
+    return frozenset(it for it in _SYSTEMS if math.isclose(size_in(it, powers), size, rel_tol=1e-3))
+
+
 def are_stated(units: str) -> bool:
     """Unlike "-", or "ft or m"."""
     return not (" or " in units or _NO_UNITS.fullmatch(units.lower()))
@@ -130,7 +149,7 @@ def is_time(units: str) -> bool:
 
 
 def are_other_kinds(powers: tuple[float, ...], others: tuple[float, ...]) -> bool:
-    return powers != others and {powers, others} <= _KINDS
+    return powers != others and {powers, others} <= KINDS
 
 
 def are_unlike(units: str, others: str) -> bool:
@@ -151,7 +170,7 @@ def _are_only_units(text: str) -> bool:
     return (
         not is_short
         and not re.match(r"\W*\d", text)
-        and (measure(text, whole=True) or (0, ()))[1] in _KINDS
+        and (measure(text, whole=True) or (0, ()))[1] in KINDS
     )
 
 

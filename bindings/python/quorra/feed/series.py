@@ -186,9 +186,11 @@ class Series:
     def spare(self, real_paths: Collection[Path]) -> None:
         self._spent = {file for file in self._spent if file.resolve() not in real_paths}
 
-    def spare_unless_new(self) -> None:
-        """For files that hold just one step, as a bed's does, beside other output."""
-        self._may_be_inputs |= {one for one in self._spent if not self._ownership.is_new(one)}
+    def spare_inputs(self, is_constant: bool) -> None:
+        """Keeps an initial state, or all of a constant such as a bed, unless the run wrote it."""
+        first = (self._sent_from[path] for path in deletion.before_first_pause(self._done))
+        doubtful = self._spent if is_constant else self._spent & set().union(*first)
+        self._may_be_inputs |= {one for one in doubtful if not self._ownership.is_new(one)}
         self._spent -= self._may_be_inputs
 
     def empty_spent(self, others: Collection[Series]) -> None:

@@ -26,8 +26,6 @@ _POINTS, _CELLS = 0, 1  # VTK's numbers
 _POLYHEDRON = 42
 _DUPLICATE = 1  # this and the next are bits of vtkGhostType
 _HIDDEN = {_POINTS: 2, _CELLS: 32}
-# The legacy reader cannot parse NaN, so it gets a stand-in, which both precisions hold exactly.
-_NAN, _FOR_NAN = re.compile(rb"(?i)(?<!\S)[-+]?nan(\(\w*\))?(?!\S)"), -(2.0**127)
 _SEVERAL_TIMES = re.compile(rb"""TimeValues\s*=\s*["']\s*[^\s"']+\s+[^\s"']""")
 
 
@@ -213,8 +211,6 @@ class Vtk(Output):
                 "write a file for each step."
             )
         plain = vtk_xml.with_plain_numbers(text) if re.search(b"ascii|ASCII", text) else text
-        if file.suffix.lower() == ".vtk" and b"nan" in plain.lower():
-            plain = _NAN.sub(repr(_FOR_NAN).encode(), plain)
         self._arrays[file] = list(vtk_xml.arrays_in(plain, rest))
         for array in self._arrays[file]:
             if fault := array.fatal_fault():
@@ -267,9 +263,10 @@ class Vtk(Output):
             if _array(self._data, place, wanted.name) is None:
                 continue
             values, rows = self._by_id(place, wanted)
-            if self.path.suffix.lower() == ".vtk" and (is_nan := values == _FOR_NAN).any():
-                values = values.copy()
-                values[is_nan] = np.nan
+            for word, number in vtk_xml.STAND_INS.items():
+                if self.path.suffix.lower() == ".vtk" and (is_it := values == number).any():
+                    values = values.copy()
+                    values[is_it] = float(word)
             shape = values.shape
             if len(values) == wanted.cells and values.ndim == 1 + wanted.vector:
                 step = Step(values, lambda: self._centres(place)[rows], When(self._time()))

@@ -20,9 +20,12 @@ GHOSTS = "vtkGhostType"
 # Fortran writes 1e-100 as 1.0-100, and may write D for E.
 _FORTRAN_EXPONENT = re.compile(rb"(\.\d+)(?:[dD]|(?=[-+][1-3]\d\d[-\s<]))(?=[-+]?\d+[-\s<])")
 # Only as a word of its own, or joined to the number before by its sign: a name may end in Inf.
-_INFINITY = re.compile(
-    rb"(?:\+(?<=[\s>]\+)Inf|Inf(?:(?<=[\s>]Inf)|(?<=[\s>\dfyN]-Inf)))(?:inity)?(?=[-\s<])"
-)
+_INFINITY = re.compile(rb"(?i)(?:(?<=[\s>])\+?|(?<=[\s>\dfyn]-))inf(?:inity)?(?=[-\s<])")
+# VTK crashes if such a word ends an array.
+_LAST_WORD = re.compile(rb"(?i)<(?<=[-\s>](?:inf|nan)<)")
+# The legacy reader cannot parse these, so each gets a stand-in, which both precisions hold exactly.
+STAND_INS = {b"nan": -(2.0**127), b"inf": 2.0**126, b"-inf": -(2.0**126)}
+_NOT_FINITE = re.compile(rb"(?i)(?<!\S)(?:[-+]?(nan)(?:\(\w*\))?|(-?inf))(?!\S)")
 # Where arrays are named: in an attribute, or in a legacy file on the line that gives their type.
 _NAMES_IN_XML = re.compile(rb"""\b(?:Name|Source)\s*=\s*(?:"[^"]*"|'[^']*')""")
 _NAMES_IN_LEGACY = re.compile(
@@ -79,11 +82,14 @@ def text_of(path: Path) -> tuple[bytes, bytes]:
 
 
 def with_plain_numbers(text: bytes) -> bytes:
-    plain = text
+    plain, lower = text, text.lower()
     if re.search(rb"-(?<=\d-)|\+(?<=\d\+)|D(?<=\dD)|d(?<=\dd)", text):  # which is far quicker
         plain = _FORTRAN_EXPONENT.sub(rb"\1E", plain)
-    if b"Inf" in text:
+    if b"inf" in lower:
         plain = _INFINITY.sub(b"inf", plain)
+    if text.startswith(b"#") and (b"inf" in lower or b"nan" in lower):
+        plain = _NOT_FINITE.sub(lambda it: b"%r" % STAND_INS[(it[1] or it[2]).lower()], plain)
+    plain = _LAST_WORD.sub(b" <", plain)
     if plain == text:
         return text
     names = _NAMES_IN_LEGACY if text.startswith(b"#") else _NAMES_IN_XML
