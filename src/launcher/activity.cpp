@@ -1,6 +1,7 @@
 #include "launcher/activity.h"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <sstream>
@@ -15,16 +16,17 @@ namespace fs = std::filesystem;
 
 // Such a link has the permissions with which its file was opened. Of an adopted job's log, only the
 // name is known.
-bool has_output_open(const fs::path& process, const fs::path& log) {
+void add_outputs(const fs::path& process, const fs::path& log, std::vector<uint64_t>& inodes) {
   std::error_code gone, unknown;
   for (fs::directory_iterator link(process / "fd", gone), end; link != end; link.increment(gone)) {
     const fs::perms mode = fs::symlink_status(*link, unknown).permissions();
-    if ((mode & fs::perms::owner_write) != fs::perms::none && fs::is_regular_file(*link, unknown) &&
+    struct stat file {};
+    if ((mode & fs::perms::owner_write) != fs::perms::none &&
+        ::stat(link->path().c_str(), &file) == 0 && S_ISREG(file.st_mode) &&
         !(log.empty() ? fs::read_symlink(*link, unknown).filename() == kLogName
                       : fs::equivalent(*link, log, unknown)))
-      return true;
+      inodes.push_back(file.st_ino);
   }
-  return false;
 }
 
 }  // namespace
@@ -44,7 +46,7 @@ Activity activity_of_processes(const std::vector<pid_t>& pids, const fs::path& l
     std::istringstream counts(try_read_file(process / "io").value_or(""));
     for (uint64_t count = 0; counts >> word >> count;)
       activity.bytes_written += word == "wchar:" ? count : 0;
-    activity.has_output_open |= has_output_open(process, log);
+    add_outputs(process, log, activity.open_outputs);
   }
   return activity;
 }

@@ -12,7 +12,7 @@ struct Activity {
   double core_s = 0;
   uint64_t bytes_written = 0;
   bool awaits_disk = false;
-  bool has_output_open = false;  // a file, other than their log
+  std::vector<uint64_t> open_outputs;  // the inodes of files, other than their log
 };
 
 Activity activity_of_processes(const std::vector<pid_t>& pids, const std::filesystem::path& log);

@@ -2,11 +2,10 @@
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
-#include <sys/wait.h>
 
-#include <csignal>
 #include <set>
 
+#include "launcher/job_tools.h"
 #include "platform/env/loop.h"
 #include "platform/os/files.h"
 #include "study/directory/entries.h"
@@ -29,13 +28,11 @@ std::string name_of(JobId id) { return fmt::format("{}-{}", id.run, id.attempt);
 
 std::optional<BadEnding> bad_ending_of(const JobStatus& status) {
   const int how = status.wait_status.value_or(0);
-  const int signal = WEXITSTATUS(how) - 128;  // as a shell tells of one
   // The report has a paragraph for each wording.
   const std::string words = status.how.substr(0, status.how.find(" (Slurm job"));
   // One that was suspended is excused, even if it then ran to its end.
   const bool was_struck = status.blameless && words != describe_exit(0);
-  const bool is_cut = !WIFEXITED(how) || (signal > 0 && signal < NSIG) || was_struck ||
-                      status.out_of_time || status.cancelled;
+  const bool is_cut = is_by_a_signal(how) || was_struck || status.out_of_time || status.cancelled;
   if (how == 0 && !is_cut) return std::nullopt;
   return BadEnding{fmt::format("then the solver {}.", words), is_cut};
 }
@@ -56,9 +53,15 @@ std::optional<BadEnding> Lingering::verdict(Scheduler& scheduler, JobId id, cons
     worked_ = now;
     when_it_worked_ = latest;
   }
-  if (left_ && latest && !latest->has_output_open && now - worked_ >= kTimeForDaemons &&
-      (is_overdue || !is_set))
+  if (left_ && latest && latest->open_outputs.empty() && now - worked_ >= kTimeForDaemons)
     return BadEnding{"its command left idle processes behind, which were killed."};
+  if (left_ && (is_overdue || !is_set) &&
+      seconds(now - *left_ - (is_set ? 0s : kTimeToExit)) * kMonitorShare >=
+          (latest ? latest->core_s : 0)) {
+    return BadEnding{
+        "its command left processes behind, which were killed. Let it end them or wait for them.",
+        true, latest ? std::optional(latest->open_outputs) : std::nullopt};
+  }
   if (is_overdue) {
     return BadEnding{
         fmt::format("the solver was killed {:g} s later, because it had not exited. To "
@@ -66,14 +69,7 @@ std::optional<BadEnding> Lingering::verdict(Scheduler& scheduler, JobId id, cons
                     seconds(limit)),
         true};
   }
-  if (is_set) return std::nullopt;
-  if (left_ &&
-      seconds(now - *left_ - kTimeToExit) * kMonitorShare >= (latest ? latest->core_s : 0)) {
-    return BadEnding{
-        "its command left processes behind, which were killed. Let it end them or wait for them.",
-        true};
-  }
-  if (now - worked_ < kTimeToExit) return std::nullopt;
+  if (is_set || now - worked_ < kTimeToExit) return std::nullopt;
   return BadEnding{
       "the solver was killed after it had been idle for a minute. To give it longer, set "
       "runs.exit_timeout.",

@@ -12,6 +12,8 @@ constexpr LauncherClock::duration kTimeToExit = std::chrono::minutes(1);
 struct BadEnding {
   std::string how;      // follows "Run 7 counted, but"
   bool is_cut = false;  // its files may be half written, so they are not to be collected
+  // If the command itself had ended, the files that the job's other processes have open.
+  std::optional<std::vector<uint64_t>> monitors_files;
 };
 
 // Of a job that the launcher did not kill. Nothing if it ended well.

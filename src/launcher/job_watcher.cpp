@@ -10,6 +10,7 @@
 #include <csignal>
 #include <optional>
 
+#include "launcher/job_tools.h"
 #include "launcher/tripwires.h"
 #include "study/directory/job_signals.h"
 
@@ -79,6 +80,7 @@ int run_watched(char** command) {
   const char* const token = std::getenv("QUORRA_CLAIM");
   const uint32_t claim = std::stoul(token ? token : "0");
   prepare_for_dead_ends(kWorkDir, claim);
+  const std::filesystem::path mark = begin_command();
   std::optional<Tripwires> tripwires;
   try {
     tripwires.emplace(kWorkDir, claim);
@@ -92,16 +94,19 @@ int run_watched(char** command) {
   std::ignore = ::write(numbers[1], &child, sizeof child);
   std::array<pollfd, 2> news = {{{checked(::signalfd(-1, &all, SFD_CLOEXEC)), POLLIN},
                                  {tripwires ? tripwires->listings() : -1, POLLIN}}};
+  bool was_told_to_end = false;
   while (!has_ended(child)) {
     ::poll(news.data(), news.size(), -1);
     if (tripwires) tripwires->record_listings();
     const timespec at_once = {};
-    if (const int number = ::sigtimedwait(&all, nullptr, &at_once); number > 0 && number != SIGCHLD)
-      std::ignore = ::write(numbers[1], &number, sizeof number);
+    const int number = ::sigtimedwait(&all, nullptr, &at_once);
+    if (number > 0 && number != SIGCHLD) std::ignore = ::write(numbers[1], &number, sizeof number);
+    was_told_to_end |= number == SIGTERM;
   }
   ::kill(relay, SIGKILL);
   int status = 0;
   for (const pid_t each : {relay, child}) checked(::waitpid(each, &status, 0));
+  if (!was_told_to_end && !is_by_a_signal(status)) ::unlink(mark.c_str());
   return status;
 }
 

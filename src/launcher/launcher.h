@@ -106,7 +106,7 @@ class Launcher {
   void excuse_the_departed();
   void take_over_lapsed_claims();
   void end_jobs_without_attempts(const Jobs& jobs);
-  void kill(JobId id, const BadEnding& ending);
+  void kill(JobId id, BadEnding ending);
   void end_counted_jobs();
   void note_how_it_ended(JobId id, const JobStatus& status);
   void release(JobId id);

@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "launcher/scheduler.h"
 #include "platform/os/descriptor.h"
 #include "study/directory/shared_inputs.h"
 
@@ -14,15 +13,12 @@ constexpr char kContainerVariable[] = "QUORRA_JOB_CONTAINER";
 // Where one attempt's tripwires are to be, on each of its machines. Nobody can foresee the name.
 std::filesystem::path new_place_for_tripwires();
 
-// `find` does not follow a link that it starts at, so it would pass over a dead end unseen. This
-// gives a watched job a `find` that does so first.
-void add_find(const std::filesystem::path& top, JobSpec& spec, bool is_guarded);
-
 // For the watcher, before the command starts. Throws std::runtime_error if that must not.
 void prepare_for_dead_ends(const std::filesystem::path& work_dir, uint32_t claim);
 
 // Notices which dead ends a job tries on this machine, whatever file system they are on. The
 // attempt's other watchers here share the tripwires, and the last of them removes them.
+// It also notices a write to a stand-in, which the job may undo before anyone else looks.
 class Tripwires {
  public:
   // Throws std::runtime_error.
@@ -36,6 +32,7 @@ class Tripwires {
   void record_listings() const;
 
  private:
+  int watch(const std::filesystem::path& path, uint32_t events);
   void lay(const std::filesystem::path& place);
 
   std::filesystem::path work_dir_;
@@ -43,6 +40,7 @@ class Tripwires {
   Descriptor held_;
   Descriptor listings_;
   std::map<int, const study::DeadEnd*> folders_;
+  std::map<int, std::filesystem::path> stand_ins_;
 };
 
 }  // namespace quorra::launcher

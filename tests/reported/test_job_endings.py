@@ -79,9 +79,7 @@ def is_open(reason: str) -> pytest.MarkDecorator:
     return pytest.mark.xfail(TRIGGER, strict=True, reason=reason)
 
 
-@pytest.mark.parametrize(
-    "prefix", ["", pytest.param("setsid", marks=is_open("it passes for the adopted job's command"))]
-)
+@pytest.mark.parametrize("prefix", ["", "setsid"])
 def test_a_restarted_launcher_tells_an_idle_daemon_from_its_solver(
     make_cluster: MakeCluster, prefix: str
 ) -> None:
@@ -96,13 +94,12 @@ def test_a_restarted_launcher_tells_an_idle_daemon_from_its_solver(
     assert collected(cluster) == ["whole"] * 2
 
 
-@is_open("an idle daemon holds its job's place for the whole of exit_timeout")
 def test_a_long_exit_timeout_is_not_spent_on_an_idle_daemon(make_cluster: MakeCluster) -> None:
     lines = "os.system('sleep 600 &'); " * TRIGGER + "send(run); meet()"
     running = (cluster := study_of(make_cluster, lines, exit_timeout="1h")).start_run()
     wait_for_both(cluster)
     try:
-        assert running.wait(25) == 0
+        assert running.wait(TIMEOUT_S) == 0
     finally:
         running.send_signal(signal.SIGINT)
         running.wait(TIMEOUT_S)

@@ -1,12 +1,13 @@
 """A job may work on after its run has counted. If it is killed, its files are not collected."""
 
+import os
 import signal
 import sys
 
 import pytest
 
 from support.cluster import TIMEOUT_S, Cluster, MakeCluster, wait_until
-from system.test_work_dirs import give_scheduler, study_of
+from system.test_work_dirs import WAITS, give_scheduler, stop_launcher, study_of, wait_for_all
 
 HALF = """send(run)
 pathlib.Path(f"case/{run}.csv").write_text("half")
@@ -70,3 +71,35 @@ def test_a_stop_of_the_study_collects_no_half_written_file(make_cluster: MakeClu
     running.wait(TIMEOUT_S)
     assert "stopped before the solver had exited" in report_of(cluster)
     assert not collected(cluster)
+
+
+@pytest.mark.parametrize("victim", ["os.getpid()", "0"], ids=["the solver", "the whole job"])
+def test_nor_is_a_job_collected_that_died_while_no_launcher_saw_it(
+    make_cluster: MakeCluster, victim: str
+) -> None:
+    lines = WAITS + HALF + f"meet()\nif run: os.kill({victim}, 9)"
+    running = (cluster := study_of(make_cluster, lines)).start_run()
+    wait_for_all(cluster, "ready")
+    launcher = stop_launcher(cluster)
+    (cluster.home / "go").touch()
+    wait_for_all(cluster, "met")
+    os.kill(launcher, signal.SIGKILL)
+    assert running.wait(TIMEOUT_S) == 0
+    assert [file.name for file in cluster.home.glob("case/*.csv")] == ["0.csv"]
+    assert (cluster.dir / "runs/1/1/case/1.csv").read_text() == "half"
+    assert "Run 1 counted, but" in (cluster.home / "run.log").read_text()
+
+
+MONITOR = """
+pathlib.Path(f"case/{run}.csv").write_text("whole")
+os.system(f"exec 3>case/memory-{run}.csv; printf half >&3; sleep 600 &")
+send(run)
+os._exit(0)
+"""
+
+
+def test_a_monitor_keeps_only_its_own_file_back(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, MONITOR, exit_timeout="12s")
+    assert "may not have finished it" in report_of(cluster)
+    assert collected(cluster) == ["whole"] * 2
+    assert (cluster.dir / "runs/1/1/case/memory-1.csv").read_text() == "half"

@@ -100,3 +100,26 @@ def test_an_unnamed_input_stops_a_large_study_soon(make_cluster: MakeCluster) ->
     (cluster.home / "rain").write_text("1")
     assert 'links = ["rain"]' in cluster.run(check=False).stderr
     assert len(attempts_started(cluster)) < 30
+
+
+ASKS_GIT = """
+os.system("git init -q own; touch own/new")
+assert os.popen("git -C own status --porcelain").read() == "?? new\\n"
+questions = ["describe --always --dirty | grep dirty", "-C $PWD/case status -s -uno", "diff HEAD"]
+assert [bool(os.popen("git " + each).read()) for each in questions] == [{}] * 3
+send(run)
+"""
+
+
+@pytest.mark.parametrize("is_dirty", [False, True])
+def test_a_checkout_is_as_clean_for_its_runs_as_it_is_by_hand(
+    make_cluster: MakeCluster, is_dirty: bool
+) -> None:
+    cluster = study_of(make_cluster, ASKS_GIT.format(is_dirty))
+    (cluster.home / "notes.txt").write_text("no input")
+    commit = "git init && git add . && git -c user.name=a -c user.email=a@example.org commit -m a"
+    subprocess.run(commit, shell=True, cwd=cluster.home, check=True, capture_output=True)
+    if is_dirty:
+        (cluster.home / "notes.txt").write_text("still no input")
+    cluster.run()
+    assert_each_run_sent_its_number(cluster)

@@ -20,6 +20,7 @@ struct Job : Scheduler {
                                             exit_timeout, start + killed_at * 1s);
       if (!ending) continue;
       is_cut = ending->is_cut;
+      monitors_files = ending->monitors_files;
       return;
     }
   }
@@ -34,11 +35,12 @@ struct Job : Scheduler {
   Doings doings;
   int killed_at = 0;
   bool is_cut = false;
+  std::optional<std::vector<uint64_t>> monitors_files;
 };
 
 Activity polls(uint64_t time) { return {.core_s = time * 0.002}; }
 Activity computes(uint64_t time) { return {.core_s = time * 0.5}; }
-Activity writes(uint64_t time) { return {.bytes_written = time / 30, .has_output_open = true}; }
+Activity writes(uint64_t time) { return {.bytes_written = time / 30, .open_outputs = {7}}; }
 Activity syncs(uint64_t /*time*/) { return {.awaits_disk = true}; }
 std::optional<Activity> is_unseen(uint64_t /*time*/) { return std::nullopt; }
 
@@ -57,8 +59,10 @@ TEST(CountedJobs, OneThatFallsIdleHasAMinuteMore) {
   EXPECT_TRUE(job.is_cut);
 }
 
-TEST(CountedJobs, ATimeoutThatIsSetHoldsWhateverTheJobDoes) {
-  for (const Job::Doings& doings : std::vector<Job::Doings>{polls, computes, is_unseen}) {
+TEST(CountedJobs, ATimeoutThatIsSetHoldsForAllButAnIdleDaemon) {
+  EXPECT_EQ(Job(polls, false, 2h).killed_at, 7200);
+  EXPECT_NEAR(Job(polls, true, 2h).killed_at, 12, 2);
+  for (const Job::Doings& doings : std::vector<Job::Doings>{writes, computes, is_unseen}) {
     for (const bool has_leftovers : {false, true})
       EXPECT_EQ(Job(doings, has_leftovers, 2h).killed_at, 7200);
   }
@@ -69,6 +73,8 @@ TEST(CountedJobs, WhatACommandLeavesBehindLastsWhileItComputes) {
   const Job monitor(writes, true), daemon(polls, true);
   EXPECT_NEAR(monitor.killed_at, 62, 2);
   EXPECT_TRUE(monitor.is_cut);
+  EXPECT_EQ(monitor.monitors_files, writes(0).open_outputs);
+  EXPECT_FALSE(Job(computes, true).monitors_files);
   EXPECT_NEAR(daemon.killed_at, 12, 2);
   EXPECT_FALSE(daemon.is_cut);
 }

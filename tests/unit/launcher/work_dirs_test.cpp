@@ -13,6 +13,15 @@ namespace {
 using ::testing::ElementsAre;
 using ::testing::EndsWith;
 
+// Without the watcher, which is given the full path of a program on the PATH.
+std::vector<std::string> command_of(const JobSpec& spec) {
+  if (spec.command.front() != own_program()) return spec.command;
+  std::vector words(spec.command.begin() + 2, spec.command.end());
+  const std::string name = std::filesystem::path(words.front()).filename();
+  if (words.front() == find_program(name)) words.front() = name;
+  return words;
+}
+
 class WorkDirsTest : public testing::Test {
  protected:
   const ScratchDirectory scratch_;
@@ -40,8 +49,8 @@ TEST_F(WorkDirsTest, PathsInTheCommandAreRelativeToTheStudyFile) {
         .lexically_normal()
         .string();
   };
-  EXPECT_THAT(spec.command, ElementsAre("sh", own("home/solver"), "--in=" + own("home/in.txt"),
-                                        own("home") + "/../tool", ".", "out.txt", "mesh"));
+  EXPECT_THAT(command_of(spec), ElementsAre("sh", own("home/solver"), "--in=" + own("home/in.txt"),
+                                            own("home") + "/../tool", ".", "out.txt", "mesh"));
   for (const char* name : {"home/solver", "home/in.txt", "tool"})
     EXPECT_TRUE(is_regular_file(std::filesystem::symlink_status(own(name)))) << name;
   EXPECT_TRUE(exists(spec.work_dir / "mesh/a"));
@@ -51,7 +60,7 @@ TEST_F(WorkDirsTest, ANumberStaysANumberThoughAFileHasItsName) {
   for (const char* file : {"1", "2e3", "4/U", "2024/rain"}) replace_file(study_.home / file, "1");
   study_.runs.command = {"mpirun", "-np", "4", "x", "{q}", "--seed={run}", "--year", "2024"};
   const JobSpec spec = work_dirs().prepare({1, 1});
-  EXPECT_THAT(spec.command,
+  EXPECT_THAT(command_of(spec),
               ElementsAre("mpirun", "-np", "4", "x", "2e3", "--seed=1", "--year", "2024"));
   EXPECT_FALSE(exists(spec.work_dir / "4/U"));
   for (const char* file : {"1", "2024/rain"}) EXPECT_TRUE(exists(spec.work_dir / file)) << file;
@@ -68,7 +77,7 @@ TEST_F(WorkDirsTest, AFileThatIsFedIsEachRunsOwnAlthoughOneOfItsNameIsBesideTheS
   study_.runs.command = {"quorra", "feed",   "--field", "depth=./in.txt:H", "--",
                          "sh",     "in.txt", "--field", "bed=mesh"};
   const JobSpec spec = work_dirs().prepare({1, 1});
-  EXPECT_EQ(spec.command[6], "in.txt");
+  EXPECT_EQ(command_of(spec)[6], "in.txt");
   EXPECT_FALSE(exists(spec.work_dir / "in.txt"));
   EXPECT_TRUE(exists(spec.work_dir / "mesh/a"));
 }
@@ -78,7 +87,7 @@ TEST_F(WorkDirsTest, ATemplateFromAnotherFolderIsNamedAsItIsListed) {
   for (const std::string& name : {std::string("../case"), (folder_ / "case").string()}) {
     study_.runs.templates = {name};
     study_.runs.command = {"sh", name + "/", "--in=" + name + "/deck", "{home}/../case"};
-    EXPECT_THAT(work_dirs().prepare({0, 1}).command,
+    EXPECT_THAT(command_of(work_dirs().prepare({0, 1})),
                 ElementsAre("sh", "case/", "--in=case/deck", at_home("../case")));
   }
   study_.runs.command = {"sh", "-c", "./solver " + study_.runs.templates[0]};
@@ -92,14 +101,14 @@ TEST_F(WorkDirsTest, AShellLineThatBeginsWithATemplateIsNotTakenForOnePath) {
   study_.runs.command = {"sh", "-c", name + "/prepare && " + name + "/solve"};
   EXPECT_THROW(work_dirs().prepare({0, 1}), StartRefused);
   study_.runs.command = {"sh", name + "/my deck"};
-  EXPECT_THAT(work_dirs().prepare({0, 1}).command, ElementsAre("sh", "case/my deck"));
+  EXPECT_THAT(command_of(work_dirs().prepare({0, 1})), ElementsAre("sh", "case/my deck"));
 }
 
 TEST_F(WorkDirsTest, AScriptThatIsATemplateFromAnotherFolderIsNotSoughtOnThePath) {
   replace_file(folder_ / "run.sh", "{q}");
   study_.runs.templates = {"../run.sh"};
   study_.runs.command = {"env", "../run.sh"};
-  EXPECT_THAT(work_dirs().prepare({0, 1}).command, ElementsAre("env", "./run.sh"));
+  EXPECT_THAT(command_of(work_dirs().prepare({0, 1})), ElementsAre("env", "./run.sh"));
 }
 
 TEST_F(WorkDirsTest, ParametersArriveByArgumentEnvironmentAndTemplate) {
@@ -107,7 +116,7 @@ TEST_F(WorkDirsTest, ParametersArriveByArgumentEnvironmentAndTemplate) {
   study_.runs.environment = {{"INFLOW", "{q}"}};
   study_.runs.templates = {"in.txt", "mesh/", "solver"};
   const JobSpec spec = work_dirs().prepare({1, 4});
-  EXPECT_THAT(spec.command, ElementsAre("./solver", "in.txt", "2e3/1/4"));
+  EXPECT_THAT(command_of(spec), ElementsAre("./solver", "in.txt", "2e3/1/4"));
   EXPECT_EQ(spec.environment.at("INFLOW"), "2e3");
   EXPECT_EQ(
       study::attempt_of_claim(credentials_, 1, std::stoul(spec.environment.at("QUORRA_CLAIM"))), 4);

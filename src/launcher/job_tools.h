@@ -1,0 +1,26 @@
+// A folder at the top of each attempt's tree. It comes first on the job's PATH, and shows any
+// launcher whether the job's command ran to its end. See journal/job-watcher.md.
+#pragma once
+
+#include "launcher/scheduler.h"
+
+namespace quorra::launcher {
+
+// Gives the job a `find` that passes over no dead end unseen. With `has_git`, also a `git` that
+// takes none for a changed file. Throws FileError or filesystem_error.
+void add_tools(const std::filesystem::path& top, JobSpec& spec, bool is_guarded, bool has_git);
+
+// For a watcher, before its command starts. Puts the tools on the PATH. Returns a mark, which is to
+// be removed only if the command ends by itself.
+std::filesystem::path begin_command();
+
+enum class CommandState : uint8_t { kUnwatched, kRunningOrKilled, kEnded };
+// Throws FileError.
+CommandState state_of_command(const std::filesystem::path& top);
+// By the file system's clock. Throws filesystem_error.
+std::filesystem::file_time_type end_of_command(const std::filesystem::path& top);
+
+// Also as a shell tells of one.
+bool is_by_a_signal(int wait_status);
+
+}  // namespace quorra::launcher
