@@ -247,7 +247,7 @@ void drain_ranks(const study::StudyDirectory& directory, cluster::Roster& roster
 // `nodes` may include some that are still wanted.
 void await_handover(const study::StudyDirectory& directory, cluster::Roster& roster,
                     const std::vector<cluster::NodeSpec>& nodes,
-                    const std::set<std::string>& hosts_up, bool was_serving) {
+                    const std::set<std::string>& hosts_up, bool was_serving, bool only_ranks) {
   if (const auto alive = await_departure(directory, roster, nodes, hosts_up, kTimeout);
       !alive.empty()) {
     throw UserError(fmt::format(
@@ -257,6 +257,14 @@ void await_handover(const study::StudyDirectory& directory, cluster::Roster& ros
   }
   if (roster.mode().kind == cluster::ServerMode::Kind::kDown) return;
   const auto wanted = await_service(directory, roster, was_serving ? kTimeout : kShortTimeout);
+  // Success lets the user delete a host's data. That of a rank which has since been replaced is no
+  // longer in the ledger, and may yet be the only copy.
+  if (wanted && wanted->starts_with(kMissingShards) && !only_ranks) {
+    throw UserError(fmt::format(
+        "the nodes have retired, but the study is waiting for {}\n  Delete nothing. If a replaced "
+        "rank's old host has its data, give `quorra server --replace RANK` there.",
+        *wanted));
+  }
   if (wanted && was_serving) {
     throw UserError(fmt::format(
         "the nodes have retired, but the study does not serve without them yet.\n  It is waiting "
@@ -264,20 +272,6 @@ void await_handover(const study::StudyDirectory& directory, cluster::Roster& ros
         *wanted));
   }
   if (wanted) fmt::print(stderr, "warning: the study is still waiting for {}\n", *wanted);
-}
-
-// Success lets the user delete the nodes' data. That of a rank which has since been replaced is no
-// longer in the ledger, and may yet be the only copy.
-void check_no_shard_is_missing(const study::StudyDirectory& directory) try {
-  const std::string wanted =
-      api::ApiClient(api::api_access(directory), 0ms).get("/v1/status").at("waiting_for");
-  if (!wanted.starts_with("a current copy of shards")) return;
-  throw UserError(fmt::format(
-      "the nodes have retired, but the study is waiting for {}\n  Delete nothing. If a replaced "
-      "rank's old host has its data, give `quorra server --replace RANK` there.",
-      wanted));
-} catch (const api::ApiError& error) {
-  if (!error.temporary()) throw;
 }
 
 // It is the user's own command, so Quorra cannot move it.
@@ -379,8 +373,7 @@ int drain(const std::string& path, const std::vector<std::string>& names, Decide
   const cluster::Replies told = cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
   make_up_for_other_drains(directory, roster, server, told.answering);
   cluster::stop_nodes(roster, leaving);
-  await_handover(directory, roster, watched, hosts_up, was_serving);
-  if (!are_all_ranks(named)) check_no_shard_is_missing(directory);
+  await_handover(directory, roster, watched, hosts_up, was_serving, are_all_ranks(named));
 
   for (const cluster::NodeSpec& spec : leaving) {
     if (spec.role != cluster::Role::kSupervisor) fmt::print("Retired {}\n", spec.name);

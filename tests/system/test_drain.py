@@ -61,6 +61,21 @@ def test_the_leaders_host_can_be_switched_off_once_it_is_drained(make_cluster, c
             send_signal(pid, signal.SIGKILL)
 
 
+def test_a_drain_waits_for_a_rank_that_is_late_to_call_the_leader(make_cluster):
+    cluster = make_cluster(synthetic_study(4, changes={"server": {"ranks": 3, "replicas": 1}})).up()
+    cluster.wait_until_healthy()
+    standby = next(node for node in cluster.nodes("coordinator") if node["state"] == "standby")
+
+    with cluster.paused("rank-2"):
+        cluster.wait_for(lambda status: "a current copy" in status["waiting_for"], "a shard to go")
+        drain = subprocess.Popen(cluster.command("drain", standby["name"]), env=cluster.environment)
+        wait_until(lambda: standby["pid"] not in cluster.processes(), "the standby to stop")
+        with pytest.raises(subprocess.TimeoutExpired):
+            drain.wait(1)
+
+    assert drain.wait(120) == 0
+
+
 def test_a_drained_coordinator_stays_away_after_a_restart(make_cluster):
     cluster = make_cluster().up()
     cluster.quorra("drain", "coordinator-1")

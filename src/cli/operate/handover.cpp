@@ -63,7 +63,8 @@ std::optional<std::string> why_not_serving(const study::StudyDirectory& director
   access.urls = [urls] { return urls; };
   try {
     const nlohmann::json status = api::ApiClient(access, 0ms).get("/v1/status");
-    if (status.at("serving") != true) return status.at("waiting_for").get<std::string>();
+    const std::string wanted = status.at("waiting_for");
+    if (status.at("serving") != true || wanted.starts_with(kMissingShards)) return wanted;
     const std::string leader = status.at("leader").is_string() ? status.at("leader") : "";
     if (std::ranges::count(wanted_nodes, leader, &cluster::NodeSpec::name)) return std::nullopt;
     return "one of the remaining coordinators to lead";
