@@ -93,3 +93,8 @@ settling that made the state larger. A simulated study that reads the status aft
 
 A rank now also says whether its states may yet shrink. The remedy is named only if they cannot, its report knows the newest epoch, and nothing
 is proposed. Proposals stop just as early as before, so a rank still passes its budget by at most the epoch under way.
+
+## A margin that depended on the order of the runs
+
+The page's test of sensitivity expected a margin below 2%, and once read 2.0%. Eight threads sent its 64 runs, and the estimate depends on the
+order in which they count: four shuffles gave 1.884% to 1.906%, and the page rounds a margin up. The runs now count in order, which gave 1.890% in both trials.

@@ -1,6 +1,5 @@
 """A study in which the inflow drives the first cells, and the roughness the last. Cell 0 is dry."""
 
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Iterable
 
 import numpy as np
@@ -38,12 +37,9 @@ def send(attempt: "quorra.Run", inflow: float, roughness: float) -> None:
 
 
 def play(cluster: Cluster, runs: Iterable[int]) -> None:
+    """One run at a time, since estimates and their margins depend on the order."""
     listed = Viewer(cluster).json("/v1/runs")["runs"]
-
-    def solve(run: int) -> None:
+    for run in runs:
         parameters = listed[run]["parameters"]
         with quorra.attach(np.arange(CELLS), dir=cluster.dir, run=run) as attempt:
             send(attempt, parameters["inflow"], parameters["roughness"])
-
-    with ThreadPoolExecutor(8) as pool:
-        list(pool.map(solve, runs))
