@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "api/client/model.h"
 #include "launcher/command_inputs.h"
 #include "platform/base/utf8.h"
 #include "platform/os/files.h"
@@ -29,6 +30,11 @@ void add_part(Parts& parts, std::string name, uint64_t digest, const std::string
   parts[name] += digest;
 }
 
+// The way up to a file depends on where the study is.
+std::string part_for(const std::string& name) {
+  return protocol::kInputPart + (name.starts_with("../") ? "../" + fs::path(name).filename().native() : name);
+}
+
 // The machine's own programs differ from node to node.
 bool is_users_program(const fs::path& real) {
   return !is_within(real, "/usr") && !real.filename().native().starts_with("quorra") &&
@@ -43,35 +49,44 @@ ModelFiles::ModelFiles(const study::Study& study, const fs::path& study_dir, boo
       templates_(study, study_dir),
       pasted_(study.home, study_dir, is_a_launchers) {}
 
-void ModelFiles::add(const std::string& name, const fs::path& file, study::FileState state,
-                     Inputs& found) const {
-  if (inputs_ && inputs_->contains(name) && inputs_->at(name).state == state) {
-    found[name] = inputs_->at(name);
-  } else if (state.size > kLongestText) {
-    found[name] = {state, digest_of(file, state)};
-  } else {
-    const std::string bytes = start_of(file, state.size);
-    const bool is_none = is_study_file(file, bytes) || is_our_output(bytes);
-    found[name] = {state, is_none ? 0 : digest_of_text(bytes)};
+const ModelFiles::Input& ModelFiles::read(const fs::path& file, study::FileState state) {
+  if (const auto known = read_.find(file); known != read_.end() && known->second.state == state)
+    return known->second;
+  if (state.size > kLongestText) return read_[file] = {state, digest_of(file, state)};
+  const std::string bytes = start_of(file, state.size);
+  const bool is_none = is_study_file(file, bytes) || is_our_output(bytes);
+  return read_[file] = {state, is_none ? 0 : digest_of_text(bytes)};
+}
+
+std::map<std::string, std::string> ModelFiles::names_in(const TreePlan& plan) const {
+  const std::set<fs::path> shared = meant_to_be_shared(study_), tables = tables_of(study_);
+  std::map<std::string, std::string> names;
+  for (const auto& [path, node] : plan.nodes()) {
+    if (node.fate != TreePlan::Fate::kFile || !(node.is_used || plan.may_be_input(path))) continue;
+    const fs::path name = fs::path(plan.spot_of(path)).lexically_relative(plan.home());
+    // Our results may come to replace another study's.
+    if (!tables.contains(path) && !gathers_results(name, shared, study_) &&
+        !templates_.results().is_of_another_study(path, path))
+      names[path] = name;
   }
+  return names;
 }
 
 // Those that run from where they are.
-void ModelFiles::add_programs(Inputs& found) const {
+void ModelFiles::add_programs(Inputs& found) {
   const std::string line = fmt::to_string(fmt::join(study_.runs.command, " "));
   for (const std::string& unfilled : words_in(line)) {
     const std::string word = study::fill(unfilled, {{"home", study_.home}});
     const fs::path path = on_search_path(word) ? find_program(word) : fs::path(word);
     const auto state = path.is_absolute() ? study::FileState::of(path) : std::nullopt;
     if (state && !found.contains(path.filename()) && is_users_program(fs::canonical(reach(path))))
-      add(path.filename(), path, *state, found);
+      found[path.filename()] = read(path, *state);
   }
 }
 
 // By the plan of an attempt in each scenario, less what only some of its runs are given.
 ModelFiles::Inputs ModelFiles::look() {
   const fs::path home = fs::canonical(reach(study_.home));
-  const std::set<fs::path> shared = meant_to_be_shared(study_), tables = tables_of(study_);
   const study::ParameterTable& settings = study_.design.settings;
   Inputs found;
   for (size_t row = 0; row < std::max<size_t>(1, settings.rows.size()); ++row) {
@@ -80,13 +95,8 @@ ModelFiles::Inputs ModelFiles::look() {
       values[settings.names[column]] = settings.rows.at(row).at(column);
     TreePlan plan(home, study_dir_, templates_.results(), memory_);
     plan_inputs(study_, templates_, values, ".", pasted_, plan);
-    for (const auto& [path, node] : plan.nodes()) {
-      if (node.fate != TreePlan::Fate::kFile || !node.is_used) continue;
-      const fs::path name = fs::path(plan.spot_of(path)).lexically_relative(home);
-      // Our results may come to replace another study's.
-      if (!tables.contains(path) && !gathers_results(name, shared, study_) &&
-          !templates_.results().is_of_another_study(path, path))
-        add(name, path, node.state, found);
+    for (const auto& [path, name] : names_in(plan)) {
+      if (const auto& node = plan.nodes().at(path); node.is_used) found[name] = read(path, node.state);
     }
   }
   add_programs(found);
@@ -99,9 +109,32 @@ void ModelFiles::confirm() {
   if (std::exchange(inputs_, found) != found) check_(true);
 }
 
+Changes ModelFiles::changes_in(const TreePlan& plan) {
+  if (!check_) return {};
+  const protocol::Model now = model();
+  const std::map<std::string, std::string> names = names_in(plan);
+  Changes changes;
+  std::map<std::string, uint64_t> digests;
+  for (const auto& [path, name] : names) {
+    const TreePlan::Node& node = plan.nodes().at(path);
+    if (inputs_->contains(name)) {
+      if (api::has_part(now, part_for(name)) && !api::has_part(recorded_, part_for(name)))
+        changes[path] = Change::kAdded;
+    } else if (!node.is_used || node.need == TreePlan::Need::kTried) {  // or else it is this run's own
+      if (const auto state = study::FileState::of(path)) digests[name] = read(path, *state).digest;
+    }
+  }
+  const std::set<std::string> changed = first_versions_.changed_among(digests);
+  for (const auto& [path, name] : names) {
+    if (changed.contains(name)) changes[path] = Change::kEdited;
+  }
+  return changes;
+}
+
 void ModelFiles::forget() {
   templates_.forget();
   inputs_.reset();
+  read_.clear();
 }
 
 protocol::Model ModelFiles::without_inputs() const {
@@ -130,13 +163,9 @@ protocol::Model ModelFiles::without_inputs() const {
 
 protocol::Model ModelFiles::model() {
   if (!inputs_) inputs_ = look();
-  const std::string prefix = protocol::kInputPart;
   Parts parts = {{protocol::kOtherInputs, 0}};
   for (const auto& [name, input] : *inputs_) {
-    // The way up to it depends on where the study is.
-    const std::string own =
-        name.starts_with("../") ? "../" + fs::path(name).filename().native() : name;
-    if (input.digest != 0) add_part(parts, prefix + own, input.digest, protocol::kOtherInputs);
+    if (input.digest != 0) add_part(parts, part_for(name), input.digest, protocol::kOtherInputs);
   }
   protocol::Model model = without_inputs();
   for (const auto& [name, digest] : parts) model.push_back({name, digest});

@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "launcher/first_versions.h"
 #include "launcher/pasted_paths.h"
 #include "launcher/tree_plan.h"
 #include "protocol/ledger/model.h"
@@ -32,6 +33,11 @@ class ModelFiles {
   void approve_with(std::function<std::string(bool has_changed)> check) {
     check_ = std::move(check);
   }
+  // What the ledger has. It lacks any input that has been added since runs began.
+  void hold_to(protocol::Model recorded) { recorded_ = std::move(recorded); }
+  // The plan's files that earlier attempts had in another version, or not at all. Such a change is
+  // one of the model only if a run uses the file.
+  Changes changes_in(const TreePlan& plan);
   // So that all are read again.
   void forget();
 
@@ -43,9 +49,10 @@ class ModelFiles {
   };
   using Inputs = std::map<std::string, Input>;
   Inputs look();
-  void add(const std::string& name, const std::filesystem::path& file, study::FileState state,
-           Inputs& found) const;
-  void add_programs(Inputs& found) const;
+  // Its name in the model, for each of the plan's files that is neither a table nor a result.
+  std::map<std::string, std::string> names_in(const TreePlan& plan) const;
+  const Input& read(const std::filesystem::path& file, study::FileState state);
+  void add_programs(Inputs& found);
 
   study::Study study_;
   std::filesystem::path study_dir_;
@@ -53,6 +60,9 @@ class ModelFiles {
   PastedPaths pasted_;
   TreeMemory memory_;
   std::optional<Inputs> inputs_;
+  Inputs read_;  // by their paths
+  FirstVersions first_versions_{study_dir_};
+  protocol::Model recorded_;
   std::function<std::string(bool)> check_;
 };
 

@@ -125,10 +125,7 @@ def test_a_container_in_which_nothing_can_be_noticed_is_refused(make_cluster: Ma
     assert not counted_runs(cluster.up())
 
 
-NOT_OURS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="lstat leaves no trace")
-
-
-@pytest.mark.parametrize("find", ["find", pytest.param("/usr/bin/find", marks=NOT_OURS)])
+@pytest.mark.parametrize("find", ["find", "/usr/bin/find"])
 def test_find_that_starts_at_a_dead_end_misses_no_input(
     make_cluster: MakeCluster, find: str
 ) -> None:

@@ -1,11 +1,12 @@
 """Batch jobs, logs and a look at a running attempt neither stop a study nor change its results."""
 
+import py_compile
 import subprocess
 
 import pytest
 
 from support.cluster import Cluster, MakeCluster
-from support.launched import attempts_started, said
+from support.launched import attempts_started, manifest_of, said
 from system.test_work_dirs import WAITS, assert_each_run_sent_its_number, study_of, wait_for_all
 
 BY_THE_SUBMIT_FOLDER = """
@@ -123,3 +124,58 @@ def test_a_checkout_is_as_clean_for_its_runs_as_it_is_by_hand(
         (cluster.home / "notes.txt").write_text("still no input")
     cluster.run()
     assert_each_run_sent_its_number(cluster)
+
+
+def test_runs_may_append_to_a_table_among_their_inputs_by_its_absolute_path(
+    make_cluster: MakeCluster,
+) -> None:
+    lines = 'print(run, file=open(home / "case/peaks.csv", "a"), flush=True)\nsend(run)'
+    cluster = study_of(make_cluster, lines, count=1)
+    cluster.run()
+    cluster.revise({"runs": {"count": 2}})
+    cluster.run()
+
+
+@pytest.mark.parametrize(
+    "file, use",
+    [
+        ("rough.py", '__import__("ROUGH".lower())'),
+        ("lib/rough.sh", 'os.system(". lib/ROUGH.SH".lower())'),
+        ("../rough", 'open("../ROUGH".lower()).read()'),
+    ],
+)
+def test_an_edit_of_a_file_that_no_script_spells_mixes_no_models(
+    make_cluster: MakeCluster, file: str, use: str
+) -> None:
+    cluster = study_of(make_cluster, use + "\nsend(run)", count=1)
+    (used := (cluster.home / file).resolve()).parent.mkdir(exist_ok=True)
+    used.write_text("K=1\n")
+    cluster.run()
+    used.write_text("K=22\n")
+    if used.suffix == ".py":
+        py_compile.compile(str(used))
+    cluster.revise({"runs": {"count": 2}})
+    assert f"{used.name} was changed" in " ".join(cluster.run(check=False).stderr.split())
+    assert manifest_of(cluster) == [0]
+    cluster.quorra("run", cluster.study_file, "--same-model")
+    assert_each_run_sent_its_number(cluster)
+
+
+def test_an_edit_of_a_file_that_no_run_opens_costs_nothing(make_cluster: MakeCluster) -> None:
+    lines = '[file.stat() for file in pathlib.Path("case").iterdir()]\nsend(run)'
+    cluster = study_of(make_cluster, lines)
+    for count in 1, 2:
+        (cluster.home / "case/plot.py").write_text(f"print({10**count})")
+        cluster.revise({"runs": {"count": count}})
+        cluster.run()
+    assert attempts_started(cluster) == [(0, 1), (1, 1)]
+
+
+@pytest.mark.parametrize("use", ['os.path.exists("case/levee")', 'len(os.listdir("case"))'])
+def test_a_new_input_is_refused_once_a_run_uses_it(make_cluster: MakeCluster, use: str) -> None:
+    cluster = study_of(make_cluster, f"send({use})", count=1)
+    cluster.run()
+    (cluster.home / "case/levee").write_text("1")
+    cluster.revise({"runs": {"count": 2}})
+    assert "levee was added" in " ".join(cluster.run(check=False).stderr.split())
+    assert manifest_of(cluster) == [0]

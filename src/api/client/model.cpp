@@ -12,13 +12,13 @@ constexpr size_t kMostChangesNamed = 8;
 
 std::string in_hex(uint64_t digest) { return fmt::format("{:016x}", digest); }
 
-bool has(const protocol::Model& model, const std::string& name) {
+}  // namespace
+
+bool has_part(const protocol::Model& model, const std::string& name) {
   return std::ranges::binary_search(model, name, {}, &protocol::ModelPart::name);
 }
 
-}  // namespace
-
-bool covers_inputs(const protocol::Model& model) { return has(model, protocol::kOtherInputs); }
+bool covers_inputs(const protocol::Model& model) { return has_part(model, protocol::kOtherInputs); }
 
 std::string digest_of(const protocol::Model& model) { return in_hex(checksum(encode(model))); }
 
@@ -69,14 +69,15 @@ std::string objection_to(protocol::Model model, const nlohmann::json& answer) {
   const auto is_input = [](const auto& part) {
     return part.name.starts_with(protocol::kInputPart);
   };
+  std::erase_if(model, [&](const auto& part) { return is_input(part) && !has_part(recorded, part.name); });
   if (!covers_inputs(recorded)) {
     // Such a record may also lack templates that look like logs or study files, and have results.
     std::erase_if(model, [&](const protocol::ModelPart& part) {
       const std::string suffix = std::filesystem::path(part.name).extension();
-      return !has(recorded, part.name) && (is_input(part) || suffix == ".out" || suffix == ".toml");
+      return !has_part(recorded, part.name) && (suffix == ".out" || suffix == ".toml");
     });
     if (answer.at("parts").dump().find(".quorra-results") != std::string::npos)
-      std::erase_if(recorded, [&](const auto& part) { return !has(model, part.name); });
+      std::erase_if(recorded, [&](const auto& part) { return !has_part(model, part.name); });
   }
   if (!covers_inputs(model)) std::erase_if(recorded, is_input);
   if (recorded == model) return "";

@@ -12,6 +12,7 @@ std::string digest_of(const protocol::Model& model);
 // An object with each part's digest under its name.
 nlohmann::json parts_json(const protocol::Model& model);
 protocol::Model model_in(const nlohmann::json& parts);
+bool has_part(const protocol::Model& model, const std::string& name);
 bool covers_inputs(const protocol::Model& model);
 // Such as "runs.command was changed, case/U was added".
 std::string changes_between(const protocol::Model& before, const protocol::Model& after);
@@ -21,7 +22,7 @@ bool only_adds_inputs(const protocol::Model& model, const nlohmann::json& answer
 // Offers the model to the ledger, and returns what that then has: an answer of /v1/model.
 nlohmann::json offer_model(ApiClient& api, const protocol::UseModel& use);
 // Why runs may not be launched from `model` after that answer, with the remedy; or nothing. Inputs
-// are compared only if both cover them.
+// are compared only if both cover them. A new one is refused only once a run has tried it.
 std::string objection_to(protocol::Model model, const nlohmann::json& answer);
 
 }  // namespace quorra::api

@@ -60,6 +60,7 @@ void ModelCheck::settle(const study::StudyDirectory& directory) const {
   launcher::note_model(directory.path(), answer);
   const std::string objection = api::objection_to(*model_, answer);
   if (!objection.empty()) throw UserError(objection + ".");
+  if (is_same_ || answer.at("runs") == 0) launcher::FirstVersions(directory.path()).forget();
   if (launches_ && answer.at("parts") != recorded.at("parts"))
     launcher::note_unnamed(directory.path(), {});
 }
