@@ -15,7 +15,7 @@ None was measured: they differ in what they get wrong.
 | A longer fixed time | Every hang costs all of it. |
 | Watch its work directory | A solver may compute for minutes, or write elsewhere. |
 | Kill only an idle job | A hung MPI rank spins, and a monitor that a script left running writes for ever. |
-| **Kill an idle job after a minute, and any after an hour** | Chosen. An `exit_timeout` that is set remains a fixed limit. |
+| **Kill an idle job after a minute, and any after an hour** | Chosen. An `exit_timeout` that is set remains a fixed limit, for all but idle daemons. |
 
 Idle means that its processes wrote nothing, waited for no disk, and used under a hundredth of a core. Only the local scheduler can see that. Elsewhere, not knowing is not taken for idleness.
 
@@ -27,9 +27,9 @@ Any other kill leaves the files in the work directory. It is recorded in `launch
 ## What it costs
 
 - A solver that spins after `finish`, or hangs on other nodes, holds its job for an hour, where it was a minute.
-- A script that leaves a monitor writing has its results left in the work directory, until it ends the monitor itself.
+- A script that leaves a monitor writing holds its job for a minute, and the monitor's files stay in the work directory.
 
 ## What remains
 
-- A job whose end no launcher saw is collected, even if it died with its machine. An adopted local job has no exit code.
+- The watcher's mark tells of [a command that died unseen](bugs/a-job-that-dies-unseen-is-collected.md), but not of what a command had left in the background.
 - Slurm and `mpirun` kill a job's background processes themselves, and do not say so.

@@ -10,7 +10,7 @@ Two wrong answers had one cause: the library learns of a job's doings too late, 
 ## The design
 
 The launcher starts the command under `quorra --watch-job` if there are dead ends, unless the scheduler is local and the file system records their use.
-The launcher's own mount says nothing of a compute node's.
+A local job also has one if it searches, shares an input, or has a folder for results. The launcher's own mount says nothing of a compute node's.
 
 **Tripwires.** Each dead end leads through a second link, in a private folder of `/dev/shm`, which the watcher lays before the command starts. `finish`, and the watcher when the command ends, copy the fact of a use to the first link
 by setting its time of access outright, which `noatime` allows. From there on nothing is new. The listing of a folder is heard by inotify. The watchers of a node share the tripwires under `flock`, and the last
@@ -40,7 +40,7 @@ Nothing was wrong with open or closed input, a missing program, a crash, a stopp
 No NFS or Lustre was tried, only `noatime` mounts. In none of these cases is anything shared.
 
 - [A use that leaves no trace](work-directories.md#uses-that-leave-no-trace).
-- A step that is killed outright, as by `MPI_Abort`, records nothing. Its run fails with "Not a directory" until the script names the place.
+- A step that is killed outright, as by `MPI_Abort`, records nothing. On another machine than the launcher's, that costs its run an attempt, and only the likely places are then given.
 - On a node without a watcher, a stranger who has read the folder's name on another node could make it. That would feed only a run which uses a place that nothing names.
 
 ## Where the mirror lies

@@ -43,5 +43,5 @@ A record that lacks them gains them at the next launch, and the statement says a
 
 ## Limits
 
-There is no digest of shared data, of programs under `/usr` or in an environment, of a module whose name is put together, or of a place that is copied only because a run tried it. Nor is there one of `rain/{run}.csv`, since an extension adds such files.
+Other files that attempts are given are [judged by their use](bugs/an-edit-that-no-script-names-mixes-two-models.md). There is no digest of shared data, or of programs under `/usr` or in an environment. Nor is there one of `rain/{run}.csv`, since an extension adds such files.
 A study that 0.4.0 stored has its command in its definition, so a change of that is refused. Its templates are taken as they are at the first start, and the record says how many runs came before.

@@ -164,10 +164,12 @@ Its path also led through the watcher's entry in `/proc`, which no other node ha
 
 What still goes unseen:
 
-- a walk that starts at a dead end without following it, if it is not the `find` on the job's `PATH`, such as `/usr/bin/find`;
+- a walk that starts at a dead end without following it, if it is not the `find` on the job's `PATH`, such as `/usr/bin/find` beyond the places next to its script;
 - on a node without tripwires, another run's member of a series, or a place to which only unread code finds the way; and any use by a process that sends nothing, if the launcher does not know that the job has such a node.
+
+A look from outside has the opposite fault. `ls -lL` in a running attempt's directory makes the same calls as the run's own `os.path.exists`, and neither times of access nor inotify say who made them. To ignore it would let runs count without an input, so that attempt is repeated, uncharged.
 
 ## What stays shared
 
-`{home}/`, installed programs, absolute paths in scripts and variables, and new files below a pasted path that is not copied. The launcher sees none of those. A run that writes a large file, and puts back both its contents and
+`{home}/`, installed programs, absolute paths in scripts and variables, and new files below a pasted path that is not copied. The launcher sees none of those. A run that writes a large file through `mmap`, and puts back both its contents and
 its time between two of the launcher's looks, is not noticed.

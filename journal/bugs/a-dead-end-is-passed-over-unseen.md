@@ -6,8 +6,8 @@
 
 **Cause.** The folder was a dead end, and `find` examines a link without following it, which leaves no trace. Nor does any use on a job's further nodes, if the file system keeps no times of access.
 
-**Mend.** The job's `find` follows its arguments first. What further nodes could reach unseen is copied, or the job is refused.
+**Mend.** The job's `find` follows its arguments first. What further nodes could reach unseen is copied, or the job is refused. A script that calls `find` by its full path gets copies of the places beside it and one level up, to 2,000 entries.
 
-**Still open** for [other such walks](../work-directories.md#uses-that-leave-no-trace), such as `/usr/bin/find`. Name the place in the script.
+**Still open** for [other such walks](../work-directories.md#uses-that-leave-no-trace), such as `/usr/bin/find` further away. Name the place in the script.
 
-**Test.** In `tests/system/test_dead_ends.py`: `test_find_that_starts_at_a_dead_end_misses_no_input`, of which one case is expected to fail, and the two tests after it.
+**Test.** In `tests/system/test_dead_ends.py`: `test_find_that_starts_at_a_dead_end_misses_no_input`, and the two tests after it.

@@ -6,6 +6,8 @@
 
 **Cause.** Only the end of the launcher's own child showed that a command had ended. Nor was an adopted job's log known, so it passed for an open output.
 
-**Mend.** An adopted job's command has ended once none of its processes' sessions has a leader, and its log is known by name. A daemon that leads a session of its own still passes for the command.
+**Mend.** An adopted job's command has ended once none of its processes' sessions has a leader, and its log is known by name. For a daemon that leads a session of its own, the watcher's mark shows it.
 
-**Test.** `test_a_restarted_launcher_tells_an_idle_daemon_from_its_solver`, in `tests/reported/test_job_endings.py`.
+An idle daemon also held its job for the whole of a set `exit_timeout`, and now has 10 s. A script that leaves `sleep 300; cp ...` behind must therefore wait for it. A monitor kept all its job's results back. Now only the files stay that were open at the kill, or were written after the command had ended.
+
+**Test.** `test_a_restarted_launcher_tells_an_idle_daemon_from_its_solver`, and the next, in `tests/reported/test_job_endings.py`; `test_a_monitor_keeps_only_its_own_file_back`.

@@ -1,5 +1,5 @@
-// What each file held when an attempt was first given it, for those that are not known to be part of
-// the model. All of a study's launchers share the record. Calls throw FileError.
+// What each file held when an attempt was first given it, for those that are not known to be part
+// of the model. All of a study's launchers share the record. Calls throw FileError.
 #pragma once
 
 #include <memory>

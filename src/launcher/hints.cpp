@@ -54,7 +54,10 @@ Hints Hints::of(std::string_view text, bool is_code) {
   add_after("import (", ")", "_", hints.modules);
   for (const char* quote : {"\"", "'"}) add_after(quote, "/\"' \n,)", "_.+-", hints.quoted);
   hints.finds_itself =
-      has_any({"$0", "${0", "BASH_SOURCE", "__file__", "argv[0]", "path[0]", "__dir", "__DIR__", "__FILE__", "__spec__", "__path__", "__loader__", "inspect.", "co_filename", "import.meta", "mfilename", "FindBin", "commandArgs", "PROGRAM_FILE", "BASH_ARGV", "= sys.argv\n"});
+      has_any({"$0",           "${0",         "BASH_SOURCE", "__file__",  "argv[0]",  "path[0]",
+               "__dir",        "__DIR__",     "__FILE__",    "__spec__",  "__path__", "__loader__",
+               "inspect.",     "co_filename", "import.meta", "mfilename", "FindBin",  "commandArgs",
+               "PROGRAM_FILE", "BASH_ARGV",   "= sys.argv\n"});
   hints.goes_up = has_any({"../", "/..", "\"..\"", "'..'", "cd ..", "pardir", "parent.parent",
                            "parents[", "dirname(os.path.dirname"});
   hints.searches = has_any({"\"find\"", "'find'", "find {", "find .", "find $", "find \"$",
@@ -62,7 +65,8 @@ Hints Hints::of(std::string_view text, bool is_code) {
   // Only the `find` on a job's PATH looks at a link that it starts from.
   hints.looks_unseen = has_any({"/bin/find", "command -p find"});
   if (hints.looks_unseen) hints.places = hints.words;
-  static const std::regex kFed(R"(--field(?:[\s"',=\\]{1,99}\w+=[^\s:@]{0,999}(\.\w+)(?=[\s"':@]|$))?)");
+  static const std::regex kFed(
+      R"(--field(?:[\s"',=\\]{1,99}\w+=[^\s:@]{0,999}(\.\w+)(?=[\s"':@]|$))?)");
   for (std::cregex_iterator fed(text.begin(), text.end(), kFed), end; fed != end; ++fed)
     hints.fed.insert(fed->str(1));
   return hints;
@@ -96,7 +100,8 @@ bool is_obscure(const std::filesystem::path& file, std::string_view start, uint6
   static const std::regex kKnown(R"(^#!.*\b(python|(ba|da)?sh\b)|\.(py|sh|bash)$)");
   const std::string line(start.substr(0, std::min<size_t>(start.find('\n'), 256)));
   return !start.starts_with("\177ELF") &&
-         (start.size() < size || !std::regex_search(line + ' ' + file.extension().native(), kKnown));
+         (start.size() < size ||
+          !std::regex_search(line + ' ' + file.extension().native(), kKnown));
 }
 
 bool Hints::ask_for_the_project() const {

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <map>
 #include <mutex>
+#include <regex>
 
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
@@ -92,7 +93,10 @@ bool is_litter(const fs::path& name) {
 }
 
 bool is_log_of_a_job(const fs::path& name) {
-  return is_named_as(name, {"slurm-[0-9]*.out", "nohup.out", "*.[oe][0-9][0-9][0-9][0-9][0-9]*"});
+  static const std::regex kOfPbs(R"(.*\.[oe]\d{5,}([-.]\d+)?)");
+  return is_named_as(name, {"slurm-[0-9]*.out", "nohup.out"}) ||
+         (is_named_as(name, {"*.[oe][0-9]*"}) &&
+          std::regex_match(name.filename().native(), kOfPbs));
 }
 
 bool is_our_output(std::string_view text) {

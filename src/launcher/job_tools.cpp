@@ -21,33 +21,18 @@ constexpr char kTools[] = ".quorra-tools";
 constexpr char kMarks[] = ".running";
 // Debian's sh would drop the functions that a script exports for -exec. With -p, bash passes them
 // on, and reads no BASH_ENV.
-constexpr char kTool[] = R"sh(#!/bin/bash -p
+constexpr char kFind[] = R"sh(#!/bin/bash -p
 set +p
-{1}
-exec -a {0} "$(PATH=$PATH:/usr/bin:/bin; PATH=${{PATH##*/.quorra-tools:}}; type -P {0})" "$@"
+for start do [ -e "$start" ] && : "$start"/.quorra-walked/*; done
+exec -a find "$(PATH=$PATH:/usr/bin:/bin; PATH=${PATH##*/.quorra-tools:}; command -v find)" "$@"
 )sh";
-constexpr char kBeforeFind[] =
-    R"sh(for start do [ -e "$start" ] && : "$start"/.quorra-walked/*; done)sh";
-// A question about the checkout's state is put to the user's own.
-constexpr char kBeforeGit[] = R"sh(top=$(cd -P "${0%/*}/.." && pwd) here=$(pwd -P) last=
-for word do [[ $word = -* || $last = -[Cc] ]] || break; last=$word; done
-if [[ $word =~ ^(describe|status|diff|diff-index|diff-files)$ && $* != *--no-index* &&
-      $(git -C "$([ "$1" = -C ] && echo "$2")" rev-parse --absolute-git-dir) != "$top"/* ]] 2>&-
-then
-  while [[ $here = "$top"/* && ! -d ${here#"$top"} ]]; do here=${here%/*}; done
-  cd "${here#"$top"}/" && set -- --no-optional-locks "${@#"$top"}"
-fi)sh";
 
 }  // namespace
 
-void add_tools(const fs::path& top, JobSpec& spec, bool is_guarded, bool has_git) {
+void add_tools(const fs::path& top, JobSpec& spec, bool is_guarded) {
   const fs::path full = top / kTools, tools = full.lexically_relative(spec.work_dir);
-  const auto add = [&](const char* name, const char* first) {
-    replace_hint(full / name, fmt::format(kTool, name, first));
-    fs::permissions(reach(full / name), fs::perms::owner_all);
-  };
-  add("find", kBeforeFind);
-  if (has_git) add("git", kBeforeGit);
+  replace_hint(full / "find", kFind);
+  fs::permissions(reach(full / "find"), fs::perms::owner_all);
   // Only a full path holds on other nodes, but in a guarded study a stranger might lead it
   // elsewhere.
   const bool splits_a_path = full.native().find(':') != std::string::npos;

@@ -6,9 +6,8 @@
 
 namespace quorra::launcher {
 
-// Gives the job a `find` that passes over no dead end unseen. With `has_git`, also a `git` that
-// takes none for a changed file. Throws FileError or filesystem_error.
-void add_tools(const std::filesystem::path& top, JobSpec& spec, bool is_guarded, bool has_git);
+// Gives the job a `find` that passes over no dead end unseen. Throws FileError or filesystem_error.
+void add_tools(const std::filesystem::path& top, JobSpec& spec, bool is_guarded);
 
 // For a watcher, before its command starts. Puts the tools on the PATH. Returns a mark, which is to
 // be removed only if the command ends by itself.

@@ -32,7 +32,8 @@ void add_part(Parts& parts, std::string name, uint64_t digest, const std::string
 
 // The way up to a file depends on where the study is.
 std::string part_for(const std::string& name) {
-  return protocol::kInputPart + (name.starts_with("../") ? "../" + fs::path(name).filename().native() : name);
+  return protocol::kInputPart +
+         (name.starts_with("../") ? "../" + fs::path(name).filename().native() : name);
 }
 
 // The machine's own programs differ from node to node.
@@ -72,6 +73,31 @@ std::map<std::string, std::string> ModelFiles::names_in(const TreePlan& plan) co
   return names;
 }
 
+// The code beside a script, or in folders there, that it mentions; and what that mentions in turn.
+void ModelFiles::add_modules(const fs::path& script, Inputs& found) {
+  if (start_of(script, 4) == "\177ELF") return;
+  Hints hints = Hints::of(start_of(script, kLongestText), true);
+  std::set<fs::path> folders = {script.parent_path()};
+  for (size_t known = 0; std::exchange(known, found.size()) != found.size();) {
+    for (const fs::path& folder : folders) {
+      std::error_code error;
+      for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
+        const fs::path& path = entry.path();
+        const std::string name = path.lexically_relative(script.parent_path());
+        if (hints.mention(path) && entry.is_regular_file(error) && !found.contains(name) &&
+            is_code(path, 0)) {
+          found[name] = read(path, study::FileState::of(path).value_or(study::FileState()));
+          hints.add(Hints::of(start_of(path, kLongestText), true));
+        } else if ((hints.mention(path) || hints.modules.contains(path.filename())) &&
+                   !entry.is_symlink(error) && entry.is_directory(error) && !is_environment(path) &&
+                   !is_same_file(path, study_dir_)) {
+          folders.insert(path);
+        }
+      }
+    }
+  }
+}
+
 // Those that run from where they are.
 void ModelFiles::add_programs(Inputs& found) {
   const std::string line = fmt::to_string(fmt::join(study_.runs.command, " "));
@@ -79,8 +105,10 @@ void ModelFiles::add_programs(Inputs& found) {
     const std::string word = study::fill(unfilled, {{"home", study_.home}});
     const fs::path path = on_search_path(word) ? find_program(word) : fs::path(word);
     const auto state = path.is_absolute() ? study::FileState::of(path) : std::nullopt;
-    if (state && !found.contains(path.filename()) && is_users_program(fs::canonical(reach(path))))
-      found[path.filename()] = read(path, *state);
+    if (!state || !is_users_program(fs::canonical(reach(path))) ||
+        !found.emplace(path.filename(), read(path, *state)).second)
+      continue;
+    add_modules(fs::canonical(reach(path)), found);
   }
 }
 
@@ -96,7 +124,8 @@ ModelFiles::Inputs ModelFiles::look() {
     TreePlan plan(home, study_dir_, templates_.results(), memory_);
     plan_inputs(study_, templates_, values, ".", pasted_, plan);
     for (const auto& [path, name] : names_in(plan)) {
-      if (const auto& node = plan.nodes().at(path); node.is_used) found[name] = read(path, node.state);
+      if (const auto& node = plan.nodes().at(path); node.is_used)
+        found[name] = read(path, node.state);
     }
   }
   add_programs(found);
@@ -120,7 +149,8 @@ Changes ModelFiles::changes_in(const TreePlan& plan) {
     if (inputs_->contains(name)) {
       if (api::has_part(now, part_for(name)) && !api::has_part(recorded_, part_for(name)))
         changes[path] = Change::kAdded;
-    } else if (!node.is_used || node.need == TreePlan::Need::kTried) {  // or else it is this run's own
+    } else if (!node.is_used ||
+               node.need == TreePlan::Need::kTried) {  // or else it is this run's own
       if (const auto state = study::FileState::of(path)) digests[name] = read(path, *state).digest;
     }
   }

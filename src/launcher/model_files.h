@@ -52,6 +52,7 @@ class ModelFiles {
   // Its name in the model, for each of the plan's files that is neither a table nor a result.
   std::map<std::string, std::string> names_in(const TreePlan& plan) const;
   const Input& read(const std::filesystem::path& file, study::FileState state);
+  void add_modules(const std::filesystem::path& script, Inputs& found);
   void add_programs(Inputs& found);
 
   study::Study study_;

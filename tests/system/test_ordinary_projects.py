@@ -2,10 +2,12 @@
 
 import py_compile
 import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 
-from support.cluster import Cluster, MakeCluster
+from support.cluster import Cluster, MakeCluster, wait_until
 from support.launched import attempts_started, manifest_of, said
 from system.test_work_dirs import WAITS, assert_each_run_sent_its_number, study_of, wait_for_all
 
@@ -104,9 +106,7 @@ def test_an_unnamed_input_stops_a_large_study_soon(make_cluster: MakeCluster) ->
 
 
 ASKS_GIT = """
-os.system("git init -q own; touch own/new")
-assert os.popen("git -C own status --porcelain").read() == "?? new\\n"
-questions = ["describe --always --dirty | grep dirty", "-C $PWD/case status -s -uno", "diff HEAD"]
+questions = ["describe --always --dirty | grep dirty", "-C $PWD/case status -s", "diff --quiet || echo"]
 assert [bool(os.popen("git " + each).read()) for each in questions] == [{}] * 3
 send(run)
 """
@@ -162,10 +162,11 @@ def test_an_edit_of_a_file_that_no_script_spells_mixes_no_models(
 
 
 def test_an_edit_of_a_file_that_no_run_opens_costs_nothing(make_cluster: MakeCluster) -> None:
-    lines = '[file.stat() for file in pathlib.Path("case").iterdir()]\nsend(run)'
+    lines = '[file.stat() for file in pathlib.Path("VIEWS".lower()).iterdir()]\nsend(run)'
     cluster = study_of(make_cluster, lines)
     for count in 1, 2:
-        (cluster.home / "case/plot.py").write_text(f"print({10**count})")
+        (cluster.home / "views").mkdir(exist_ok=True)
+        (cluster.home / "views/plot.py").write_text(f"print({10**count})")
         cluster.revise({"runs": {"count": count}})
         cluster.run()
     assert attempts_started(cluster) == [(0, 1), (1, 1)]
@@ -179,3 +180,96 @@ def test_a_new_input_is_refused_once_a_run_uses_it(make_cluster: MakeCluster, us
     cluster.revise({"runs": {"count": 2}})
     assert "levee was added" in " ".join(cluster.run(check=False).stderr.split())
     assert manifest_of(cluster) == [0]
+
+
+CHECKS_OUT = """
+assert os.system("git checkout -q {branch}") == 0
+send(run + int(open("case/levee").read()) - {height})
+"""
+
+
+@pytest.mark.parametrize("branch, height", [("base", 0), ("raised", 20)])
+def test_a_run_checks_a_branch_out_for_itself(
+    make_cluster: MakeCluster, branch: str, height: int
+) -> None:
+    lines = CHECKS_OUT.format(branch=branch, height=height)
+    cluster = study_of(make_cluster, lines, concurrency=1)
+
+    def git(*words: str) -> str:
+        command = ["git", "-c", "user.name=a", "-c", "user.email=a@example.org", *words]
+        return subprocess.check_output(command, cwd=cluster.home, text=True).strip()
+
+    (cluster.home / "case/levee").write_text("0")
+    git("init", "-q", "-b", "base")
+    git("add", "case")
+    git("commit", "-qm", "As built")
+    git("checkout", "-qb", "raised")
+    (cluster.home / "case/levee").write_text("20")
+    git("commit", "-qam", "Raise the levee")
+    git("checkout", "-q", "base")
+    cluster.run()
+    assert_each_run_sent_its_number(cluster)
+    assert git("status", "-sb", "-uno") == "## base"
+
+
+ROOT = 'ROOT=$(cd "$(dirname "$0")/.." && pwd)\n'
+
+
+@pytest.mark.parametrize(
+    "file, wrapper, environment",
+    [
+        ("../model/k.sh", ". ../model/k.sh", {}),
+        ("../model/k.sh", ROOT + '. "$ROOT/model/k.sh"', {}),
+        ("flood model.sh", '. "./flood model.sh"', {}),
+        ("../Model Data/k.sh", '. "../Model Data/k.sh"', {}),
+        ("k.sh", ". ./$MODEL", {"MODEL": "k.sh"}),
+    ],
+    ids=["plain", "root", "space", "folder with a space", "variable"],
+)
+def test_an_edit_of_what_a_wrapper_calls_is_refused(
+    make_cluster: MakeCluster, file: str, wrapper: str, environment: dict[str, str]
+) -> None:
+    command = ["sh", "wrapper.sh", sys.executable, "solver.py", "{home}"]
+    lines = 'send(os.environ["K"])'
+    cluster = study_of(make_cluster, lines, count=1, command=command, environment=environment)
+    (cluster.home / "wrapper.sh").write_text(f'set -e\n{wrapper}\nexec "$@"\n')
+    (code := (cluster.home / file).resolve()).parent.mkdir(exist_ok=True)
+    code.write_text("export K=1\n")
+    cluster.run()
+    code.write_text("export K=22\n")
+    cluster.revise({"runs": {"count": 2}})
+    assert f"{code.name} was changed" in cluster.run(check=False).stderr
+
+
+def test_so_is_one_of_a_module_beside_a_script_with_a_full_path(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, "import physics\nsend(physics.K)", count=1)
+    (folder := cluster.home.parent / "model").mkdir(exist_ok=True)
+    script = (cluster.home / "solver.py").rename(folder / "solver.py")
+    (folder / "physics.py").write_text("K = 1\n")
+    cluster.revise({"runs": {"command": [sys.executable, str(script), "{home}"]}})
+    cluster.run()
+    (folder / "physics.py").write_text("K = 22\n")
+    cluster.revise({"runs": {"count": 2}})
+    assert "physics.py was changed" in cluster.run(check=False).stderr
+
+
+@pytest.mark.parametrize("tile", ["dem.w45200n20600.asc", "dem.e45200n20600.asc"])
+def test_a_tile_is_no_jobs_log(make_cluster: MakeCluster, tile: str) -> None:
+    lines = 'send(run + len(list(pathlib.Path().glob("dem.*.asc"))) - 1)'
+    cluster = study_of(make_cluster, lines, links=["."])
+    (cluster.home / tile).write_text("1\n")
+    cluster.run()
+    assert_each_run_sent_its_number(cluster)
+
+
+def test_a_trial_by_hand_takes_no_file_from_the_runs(make_cluster: MakeCluster) -> None:
+    lines = f'out = open("balance.txt", "w")\n{WAITS}\nout.write("kept")\nout.close()\nsend(run)'
+    running = (cluster := study_of(make_cluster, lines)).start_run()
+    wait_for_all(cluster, "ready")
+    for change, flags in (Path.touch, 2), (Path.unlink, 0):
+        change(cluster.home / "balance.txt")  # a trial's output is empty until it is flushed
+        change(cluster.home / "stop")
+        wait_until(lambda: len(list(cluster.dir.glob("runs/*/1/stop"))) == flags, "the flag")
+    (cluster.home / "go").touch()
+    assert running.wait(120) == 0
+    assert [file.read_text() for file in cluster.dir.glob("runs/*/1/balance.txt")] == ["kept"] * 2

@@ -69,7 +69,8 @@ std::string objection_to(protocol::Model model, const nlohmann::json& answer) {
   const auto is_input = [](const auto& part) {
     return part.name.starts_with(protocol::kInputPart);
   };
-  std::erase_if(model, [&](const auto& part) { return is_input(part) && !has_part(recorded, part.name); });
+  std::erase_if(model,
+                [&](const auto& part) { return is_input(part) && !has_part(recorded, part.name); });
   if (!covers_inputs(recorded)) {
     // Such a record may also lack templates that look like logs or study files, and have results.
     std::erase_if(model, [&](const protocol::ModelPart& part) {
