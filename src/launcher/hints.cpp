@@ -48,6 +48,7 @@ Hints Hints::of(std::string_view text, bool is_code) {
   }
   add_words(text, "_.+-", hints.words);
   add_after("../", "/ \t\r\n\"'`;:,&|<>()", "_.+-", hints.places);
+  for (std::string up = "../"; text.find(up) != text.npos; up += "../") ++hints.levels;
   if (!is_code) return hints;
   for (const char* start : {"import ", "from ", "import_module(", "-m "})
     add_after(start, "\n#;", "_", hints.modules);
@@ -77,6 +78,7 @@ void Hints::add(const Hints& other) {
   modules.insert(other.modules.begin(), other.modules.end());
   quoted.insert(other.quoted.begin(), other.quoted.end());
   places.insert(other.places.begin(), other.places.end());
+  levels = std::max(levels, other.levels);
   finds_itself |= other.finds_itself;
   goes_up |= other.goes_up;
   searches |= other.searches;

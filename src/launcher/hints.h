@@ -17,6 +17,7 @@ struct Hints {
   std::set<std::string> modules;  // that it may import
   std::set<std::string> quoted;   // the names that its strings begin with
   std::set<std::string> places;   // worth a copy before any run has tried them
+  size_t levels = 0;              // the most that any of their paths goes up
   bool finds_itself = false;      // so it may use its own folder
   bool goes_up = false;           // and the one above
   bool searches = false;          // with a program that passes over links

@@ -106,7 +106,7 @@ def test_an_unnamed_input_stops_a_large_study_soon(make_cluster: MakeCluster) ->
 
 
 ASKS_GIT = """
-questions = ["describe --always --dirty | grep dirty", "-C $PWD/case status -s", "diff --quiet || echo"]
+questions = ["describe --always --dirty | grep dirty", "-C case status -s", "diff --quiet || echo"]
 assert [bool(os.popen("git " + each).read()) for each in questions] == [{}] * 3
 send(run)
 """
@@ -266,9 +266,8 @@ def test_a_trial_by_hand_takes_no_file_from_the_runs(make_cluster: MakeCluster) 
     lines = f'out = open("balance.txt", "w")\n{WAITS}\nout.write("kept")\nout.close()\nsend(run)'
     running = (cluster := study_of(make_cluster, lines)).start_run()
     wait_for_all(cluster, "ready")
-    for change, flags in (Path.touch, 2), (Path.unlink, 0):
-        change(cluster.home / "balance.txt")  # a trial's output is empty until it is flushed
-        change(cluster.home / "stop")
+    for change, flags in ("touch", 2), ("rm", 0):  # a trial's output is empty until it is flushed
+        subprocess.run([change, "balance.txt", "stop"], cwd=cluster.home, check=True)
         wait_until(lambda: len(list(cluster.dir.glob("runs/*/1/stop"))) == flags, "the flag")
     (cluster.home / "go").touch()
     assert running.wait(120) == 0
