@@ -17,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kToolsVariable[] = "QUORRA_JOB_TOOLS";  // from the work directory
+constexpr char kMarksVariable[] = "QUORRA_JOB_MARKS";  // likewise, and never a full path
 constexpr char kTools[] = ".quorra-tools";
 constexpr char kMarks[] = ".running";
 // Debian's sh would drop the functions that a script exports for -exec. With -p, bash passes them
@@ -33,6 +34,7 @@ void add_tools(const fs::path& top, JobSpec& spec, bool is_guarded) {
   const fs::path full = top / kTools, tools = full.lexically_relative(spec.work_dir);
   replace_hint(full / "find", kFind);
   fs::permissions(reach(full / "find"), fs::perms::owner_all);
+  spec.environment[kMarksVariable] = tools / kMarks;
   // Only a full path holds on other nodes, but in a guarded study a stranger might lead it
   // elsewhere.
   const bool splits_a_path = full.native().find(':') != std::string::npos;
@@ -41,12 +43,13 @@ void add_tools(const fs::path& top, JobSpec& spec, bool is_guarded) {
 
 fs::path begin_command() {
   const char *const way = std::getenv(kToolsVariable), *const path = std::getenv("PATH");
-  if (!way) return {};
+  const char* const marks = std::getenv(kMarksVariable);
+  if (!way || !marks) return {};
   const fs::path tools = fs::path(fmt::format("/proc/{}/cwd", ::getpid())) / way;
   const std::string rest = path && *path ? path : "/usr/local/bin:/usr/bin:/bin";
   ::setenv("PATH", (tools.native() + ':' + rest).c_str(), 1);
-  fs::path mark = tools / kMarks / std::to_string(std::random_device()());
-  ::mkdir(mark.parent_path().c_str(), 0755);
+  fs::path mark = fs::path(marks) / std::to_string(std::random_device()());
+  ::mkdir(marks, 0755);
   std::ofstream(mark).close();
   return mark;
 }

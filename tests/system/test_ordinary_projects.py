@@ -3,7 +3,6 @@
 import py_compile
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
 
