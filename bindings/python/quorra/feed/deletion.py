@@ -14,6 +14,7 @@ from typing import Collection
 from quorra.feed.output import Part
 from quorra.feed.patterns import matches
 from quorra.feed.sharing import stamp_of
+from quorra.feed.tree import files_below
 
 _AT_ONCE_NS = 2e9
 
@@ -23,7 +24,7 @@ def files_near(pattern: str) -> set[Path]:
     folders = {
         Path(one).resolve() for one in (".", *matches(os.path.join(os.path.dirname(pattern), "")))
     }
-    return {Path(at, name) for one in folders for at, _, names in os.walk(one) for name in names}
+    return {file for one in folders for file in files_below(one)}
 
 
 def companions(step: Path, parts: Collection[Part], nearby: Collection[Part]) -> set[Path]:

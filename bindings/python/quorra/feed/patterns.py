@@ -6,6 +6,8 @@ import glob
 import os
 import re
 
+from quorra.feed.tree import is_watched
+
 WILDCARD = re.compile(r"\*|\?|\[.+?\]")
 
 
@@ -17,8 +19,19 @@ def split(pattern: str) -> tuple[str, str]:
 
 
 def matches(pattern: str) -> list[str]:
+    """A wildcard among its folders passes over what the launcher has not given to the run."""
     folder, rest = split(pattern)
-    return glob.glob(glob.escape(folder) + rest)
+    first, *others = rest.split("/")
+    found = glob.glob(glob.escape(folder) + first)
+    for name in others:
+        is_shut = is_watched if WILDCARD.search(name) else _is_dead_end
+        below = (glob.glob(f"{glob.escape(one)}/{name}") for one in found if not is_shut(one))
+        found = [one for some in below for one in some if not _is_dead_end(one)]
+    return found
+
+
+def _is_dead_end(path: str) -> bool:
+    return os.path.islink(path) and is_watched(path)
 
 
 def fixed_part(pattern: str) -> str:
