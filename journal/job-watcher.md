@@ -24,7 +24,7 @@ removes them, with any that a killed watcher left. If the first rank finds neith
 | A shell as the parent | It passes on no signal while it waits, and its background commands ignore SIGINT. |
 | **A process of ours as the parent** | Chosen. `quorra` must now run on the compute nodes. |
 
-**Signals.** The watcher blocks them all. It once left a mark for `finish` when one meant stop, but [short runs no longer depend on signals](runs-of-any-length.md#no-signal-is-watched).
+**Signals.** The watcher blocks them all. It leaves a mark for the feed when one means stop. [Linked solvers' short runs no longer depend on signals](runs-of-any-length.md#no-signal-is-watched).
 A signal for the watcher alone, as from `--signal=B:USR1`, must be passed on. One for the whole job must not be, since a second makes `mpirun` kill its ranks. A second process tells them apart: it passes on
 what it does not get itself within 0.2 s.
 

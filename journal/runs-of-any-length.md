@@ -72,10 +72,10 @@ only one of them. A continue code after such a run still stops the study.
 
 The wrappers were at first kept beside `ends_at`, in case a solver answered a signal by lowering its end. They could not keep that promise: they missed `sigtimedwait`, a handler that is in place only
 while the solver computes, and one signal in 150 under Python with MPI. They also refused sound runs, such as one that takes USR1 as an order to write a checkpoint, and goes on to its end.
-So the wrappers, the marks in the work directory and the watcher's part are gone, and the library imports no `sigaction`.
+So the wrappers are gone, and the library imports no `sigaction`.
 
-That has one cost. A script may trap the job's signal, stop its solver gracefully, and then start the feed. If that solver writes the text of `--ended` all the same, the run counts, where the watcher's mark refused it.
-The same solver always counted if a stop file or its own clock had stopped it. The text should name the run's end, such as its last time.
+The watcher's mark went with them, but [the feed needs it](bugs/a-trapped-signal-lets-a-cut-run-be-fed.md), and it is back for the feed alone.
+A solver that a stop file or its own clock has stopped still counts, if it writes the text of `--ended`. The text should name the run's end, such as its last time.
 
 [A seeded test](../tests/system/test_cut_runs.py) stops solvers in four languages. Working out its cases showed three more ways for a cut run to count:
 

@@ -8,6 +8,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <fstream>
 #include <optional>
 
 #include "launcher/job_tools.h"
@@ -66,6 +67,17 @@ bool has_ended(pid_t child) {
   return info.si_pid != 0;
 }
 
+// A signal to stop is marked before it is taken, so bindings/python/quorra/feed/ending.py always
+// finds one or the other. Slurm, LSF and Grid Engine warn of a time limit by the last two.
+sigset_t note_waiting_signals() {
+  sigset_t waiting;
+  ::sigpending(&waiting);
+  for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGQUIT, SIGXCPU, SIGUSR1, SIGUSR2}) {
+    if (sigismember(&waiting, number)) std::ofstream(".quorra-told-to-stop").close();
+  }
+  return waiting;
+}
+
 // Returns its wait status.
 int run_watched(char** command) {
   sigset_t all, blocked;
@@ -98,8 +110,9 @@ int run_watched(char** command) {
   while (!has_ended(child)) {
     ::poll(news.data(), news.size(), -1);
     if (tripwires) tripwires->record_listings();
+    const sigset_t waiting = note_waiting_signals();
     const timespec at_once = {};
-    const int number = ::sigtimedwait(&all, nullptr, &at_once);
+    const int number = ::sigtimedwait(&waiting, nullptr, &at_once);
     if (number > 0 && number != SIGCHLD) std::ignore = ::write(numbers[1], &number, sizeof number);
     was_told_to_end |= number == SIGTERM;
   }

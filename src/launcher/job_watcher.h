@@ -1,5 +1,6 @@
 // The process that stands around a job's command, on the job's own machine. It sees what the
-// solver's library comes too late for: the use of dead ends. See journal/job-watcher.md.
+// solver's library comes too late for: the use of dead ends, and a signal to stop. See
+// journal/job-watcher.md.
 #pragma once
 
 #include <array>

@@ -9,11 +9,10 @@ import pytest
 
 import quorra
 from reported.trigger import TRIGGER
-from support.cluster import QUORRA, TIMEOUT_S, Cluster, MakeCluster, wait_until
+from support.cluster import TIMEOUT_S, Cluster, MakeCluster, wait_until
 from support.given_values import counted_runs
 from support.slurm import Slurm
 from system.test_counted_jobs import collected
-from system.test_feed_any_length import DEPTH, STUDY, write
 from system.test_work_dirs import study_of
 
 WHOLE = """meet()
@@ -103,16 +102,6 @@ def test_a_long_exit_timeout_is_not_spent_on_an_idle_daemon(make_cluster: MakeCl
     finally:
         running.send_signal(signal.SIGINT)
         running.wait(TIMEOUT_S)
-
-
-@is_open("the feed knows of no signal that came before it started")
-def test_a_script_that_traps_the_jobs_signal_feeds_no_cut_run(make_cluster: MakeCluster) -> None:
-    script = "trap : TERM; " * TRIGGER + "cp {home}/run0/made.nc out.nc; kill -TERM 0; "
-    script += f'echo END >log; {QUORRA} feed "{DEPTH}" --ended log:END'
-    runs = {"count": 1, "max_attempts": 1, "command": ["sh", "-c", script]}
-    write(cluster := make_cluster(STUDY | {"runs": runs}), 0, [0, 60])
-    cluster.run(check=False)
-    assert not counted_runs(cluster.up())
 
 
 @pytest.mark.parametrize("steps", [1, 3])

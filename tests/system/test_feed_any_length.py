@@ -5,6 +5,7 @@ from typing import Any
 import h5py
 import netCDF4
 import numpy as np
+import pytest
 
 import quorra
 from support.cluster import QUORRA, Cluster, MakeCluster
@@ -109,3 +110,25 @@ def test_a_trials_log_does_not_vouch_for_a_run(make_cluster: MakeCluster) -> Non
     cluster.run(check=False)
     assert counted_runs(cluster.up()) == [0]
     assert "log is from before this attempt" in attempts_at(cluster, 1)[0]["reason"]
+
+
+@pytest.mark.parametrize(
+    "order, steps, counts",
+    [
+        ("kill -TERM 0", 2, False),
+        ("kill -USR1 0; sleep 1", 2, False),
+        ("kill -STOP $QUORRA_WATCHER; kill -USR1 0", 2, False),  # a watcher that is slow
+        ("kill -USR1 0", 5, True),
+        ("kill -WINCH 0", 2, True),
+    ],
+)
+def test_a_script_that_traps_the_jobs_signal_feeds_no_cut_run(
+    make_cluster: MakeCluster, order: str, steps: int, counts: bool
+) -> None:
+    script = f"trap : TERM USR1; cp {{home}}/run0/made.nc out.nc; {order}; echo END >log; "
+    script += f'{QUORRA} feed "{DEPTH}" --ended log:END; kill -CONT 0'
+    runs = {"count": 1, "max_attempts": 1, "command": ["sh", "-c", script]}
+    write(cluster := make_cluster(STUDY | {"runs": runs}), 0, [*range(0, 60 * steps, 60)])
+    cluster.run(check=False)
+    assert bool(counted_runs(cluster.up())) == counts
+    assert counts or "signal to stop" in (cluster.dir / "runs/0/1/solver.log").read_text()
