@@ -354,6 +354,46 @@ def test_mesh_file_takes_the_vtk_files_that_the_feed_reads(study):
     assert not refused
 
 
+@pytest.mark.parametrize("kind, area", [("2", 0), ("4", 0), ("6", 2.5)])
+def test_a_strip_has_an_area_and_a_bent_line_has_none(study, kind, area):
+    from osgeo import ogr
+
+    points = "0 0 0  0 1 0  1 0 0  1 1 0  4 0 0  4 1 0"
+    piece = _piece(points, "Cells", "0 1 2 3 4  3 4 5", "5 8", f"{kind} 5")
+    study.made("a.vtu").write_text(
+        f'<VTKFile type="UnstructuredGrid"><UnstructuredGrid>{piece}</UnstructuredGrid></VTKFile>'
+    )
+    text = f'cells = 2\nsteps = 1\n{IN_METRES}[mesh]\nfile = "made/a.vtu"\n'
+    text += '[fields.size]\nexpression = "cell_area * (depth > 0)"\n'
+    counted = study.feed(text, [study.made("a.vtu")], "depth=a.vtu:h")
+    assert_right(study, counted, "size_max", [area, 1.5])
+    assert study.call("export", "a.xdmf") == 0, study.said
+    assert study.call("export", "a.gpkg", "--map", "depth_p50", "--above", "0.5") == 0, study.said
+    package = ogr.Open(str(study.home / "a.gpkg"))
+    assert [one["area"] for one in package.GetLayer("depth_p50")] == [area + 1.5]
+
+
+@pytest.mark.parametrize("sides", [5, 6])
+def test_a_prism_is_exported_with_its_faces(study, sides):
+    ring = np.exp(2j * np.pi * np.arange(sides) / sides)
+    points = " ".join(f"{at.real} {at.imag} {z}" for z in (0, 1) for at in ring)
+    corners = " ".join(map(str, range(2 * sides)))
+    piece = _piece(points, "Cells", corners, str(2 * sides), str(10 + sides))
+    study.made("a.vtu").write_text(
+        f'<VTKFile type="UnstructuredGrid"><UnstructuredGrid>{piece}</UnstructuredGrid></VTKFile>'
+    )
+    text = f'cells = 1\nsteps = 1\n{IN_METRES}[mesh]\nfile = "made/a.vtu"\n'
+    assert study.feed(text, [study.made("a.vtu")], "depth=a.vtu:h"), study.said
+    assert study.call("export", "a.xdmf") == 0, study.said
+    with h5py.File(study.home / "a.h5") as file:
+        _, faces, *stream = file["mesh/topology"]
+    edges: list[tuple[int, int]] = []
+    for _ in range(faces):
+        face, stream = stream[1 : stream[0] + 1], stream[stream[0] + 1 :]
+        edges += zip(face, np.roll(face, 1))
+    assert len(set(edges)) == 6 * sides and set(edges) == {(b, a) for a, b in edges}
+
+
 def test_a_blanked_cell_of_a_vtk_grid_is_missing(study):
     points = " ".join(f"{x} {y} 0" for y in (0, 10) for x in (0, 10, 20, 30))
     study.made("out.vts").write_text(

@@ -21,6 +21,19 @@ constexpr double kClearance = 1e-5;
 // Of a side's length: how far a node may be from it and yet hang on it.
 constexpr double kHangingTolerance = 1e-6;
 
+// How far rounding may have moved a point from a side, if they are all in single precision.
+double round_off(std::span<const Point> points) {
+  Point most{};
+  for (const Point& point : points) {
+    for (size_t axis = 0; axis < 2; ++axis) {
+      const float size = std::abs(static_cast<float>(point[axis]));
+      if (size != std::abs(point[axis])) return 0;
+      most[axis] = std::max<double>(most[axis], size - std::nextafter(size, 0.F));
+    }
+  }
+  return std::hypot(most[0], most[1]);
+}
+
 // Without the points along a straight run of a grid's sides.
 Ring with_only_corners(const Ring& ring) {
   Ring corners;
@@ -211,13 +224,17 @@ bool Outliner::add_hanging_nodes() {
   std::vector<Node> nodes;
   for (const uint32_t point : points_on_edge()) nodes.emplace_back(view_.points[point], point);
   const geometry::index::rtree<Node, geometry::index::linear<16>> tree(nodes);
+  const double rounding = round_off(view_.points);
   std::vector<uint32_t> corners, offsets = {0};
   for (uint32_t side = 0; side < twins_.size(); ++side) {
     corners.push_back(from(side));
     if (twins_[side] == kNone) {
       const Point &a = view_.points[from(side)], &b = view_.points[to(side)];
       const geometry::model::segment<Point> line(a, b);
-      const double slack = kHangingTolerance * geometry::distance(a, b);
+      const double length = geometry::distance(a, b);
+      const bool is_oblique = a[0] != b[0] && a[1] != b[1];  // or its nodes are rounded alike
+      const double slack =
+          std::clamp(is_oblique ? rounding : 0, kHangingTolerance * length, length / 8);
       const auto [low, high] = view_.bounds(std::array{from(side), to(side)});
       const geometry::model::box<Point> near({low[0] - slack, low[1] - slack},
                                              {high[0] + slack, high[1] + slack});

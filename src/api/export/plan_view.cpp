@@ -60,6 +60,7 @@ PlanView view_of_mesh(const study::Mesh& mesh, bool at_nodes, double scale) {
   std::vector<Point> outline;
   for (uint32_t cell = 0; cell < mesh.types.size(); ++cell) {
     if (study::is_solid(mesh.types[cell])) return {};
+    if (study::is_thin(mesh.types[cell])) continue;
     ring.assign(mesh.cell(cell).begin(), mesh.cell(cell).end());
     // Some files pad a triangle to four corners by naming one twice.
     ring.erase(std::ranges::unique(ring).begin(), ring.end());

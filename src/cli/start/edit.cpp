@@ -113,7 +113,7 @@ void Edit::take_mesh(size_t index, std::optional<study::MeshFingerprint>& mesh) 
       place.mesh = directory_.recorded_mesh(*place.mesh, mesh);
       return;
     }
-    directory_.store_mesh(*study::mesh_as_vtu(*place.mesh, place.cells), own);
+    directory_.store_mesh(*study::read_mesh_file(*place.mesh, place.cells).vtu, own);
   }
   mesh = own;
 } catch (const UserError& error) {

@@ -19,6 +19,7 @@ using Point = std::array<double, 2>;
 }
 
 double area_of(const Mesh& mesh, size_t cell, const MeshSpec& spec) {
+  if (is_thin(mesh.types[cell])) return 0;
   const auto corner = [&](uint32_t point) {
     const double* const at = &mesh.points[size_t{3} * point];
     const double east = at[0] - mesh.points[size_t{3} * mesh.cell(cell)[0]];

@@ -18,6 +18,9 @@ using Indices = std::span<const uint32_t>;
 // Axis-aligned cells, which number their corners in another order than quads and hexahedra.
 constexpr uint32_t kPixel = 8;
 constexpr uint32_t kVoxel = 11;
+// Cells that are kept as one of a more general type.
+constexpr uint32_t kPolyVertex = 2, kPolyLine = 4, kTriangleStrip = 6;
+constexpr uint32_t kPentagonalPrism = 15, kHexagonalPrism = 16;
 
 std::vector<uint32_t> read_indices(const VtuFile& file, const char* name) {
   const char* cells = file.piece().child("Polys") ? "Polys" : "Cells";
@@ -69,24 +72,47 @@ void check_faces(Indices stream, const Mesh& mesh) {
 
 void check_shape(uint32_t type, Indices cell, const Mesh& mesh) {
   static const std::map<uint32_t, size_t> kCorners = {
-      {kVertex, 1},      {kLine, 2},  {kTriangle, 3},   {kPixel, 4}, {kQuad, 4},
-      {kTetrahedron, 4}, {kVoxel, 8}, {kHexahedron, 8}, {kWedge, 6}, {kPyramid, 5}};
+      {kVertex, 1},           {kLine, 2},           {kTriangle, 3},   {kPixel, 4}, {kQuad, 4},
+      {kTetrahedron, 4},      {kVoxel, 8},          {kHexahedron, 8}, {kWedge, 6}, {kPyramid, 5},
+      {kPentagonalPrism, 10}, {kHexagonalPrism, 12}};
   if (type == kPolyhedron) return check_faces(cell, mesh);
   const auto corners = kCorners.find(type);
-  if (type != kPolygon && (corners == kCorners.end() || corners->second != cell.size())) {
+  const bool takes_any_number =
+      type == kPolyVertex || type == kPolyLine || type == kTriangleStrip || type == kPolygon;
+  if (!takes_any_number && (corners == kCorners.end() || corners->second != cell.size())) {
     throw CorruptData(fmt::format("cell {} has VTK type {} and {} points, so it is no linear cell",
                                   mesh.types.size(), type, cell.size()));
   }
   check_points(cell, mesh);
 }
 
+// Laid out as in Mesh::cell.
+std::vector<uint32_t> faces_of_prism(Indices cell) {
+  const uint32_t sides = cell.size() / 2;
+  std::vector<uint32_t> faces = {sides + 2, sides};
+  faces.insert(faces.end(), cell.rbegin() + sides, cell.rend());
+  faces.push_back(sides);
+  faces.insert(faces.end(), cell.begin() + sides, cell.end());
+  for (uint32_t last = sides - 1, at = 0; at < sides; last = at++)
+    faces.insert(faces.end(), {4, cell[last], cell[at], cell[at + sides], cell[last + sides]});
+  return faces;
+}
+
 void add_cell(uint32_t type, Indices cell, Mesh& mesh) {
   check_shape(type, cell, mesh);
+  if (type == kPentagonalPrism || type == kHexagonalPrism)
+    return add_cell(kPolyhedron, faces_of_prism(cell), mesh);
   const auto first = mesh.connectivity.insert(mesh.connectivity.end(), cell.begin(), cell.end());
   if (type == kPixel || type == kVoxel) {
     for (size_t face = 0; face < cell.size(); face += 4)
       std::swap(first[face + 2], first[face + 3]);
     ++type;
+  } else if (type == kTriangleStrip) {  // whose points are on its two edges by turns
+    for (size_t at = 0; at < cell.size(); ++at)
+      first[at % 2 ? at / 2 : cell.size() - 1 - at / 2] = cell[at];
+    type = kPolygon;
+  } else if (type == kPolyVertex || type == kPolyLine) {
+    --type;
   }
   mesh.types.push_back(static_cast<CellType>(type));
   mesh.offsets.push_back(mesh.connectivity.size());
@@ -140,6 +166,9 @@ Mesh parse_mesh(const VtuFile& file) {
   if (mesh.points.size() % 3 != 0 || !std::ranges::all_of(mesh.points, finite)) {
     throw CorruptData("its points are not triples of finite numbers");
   }
+  if (file.piece().attribute("NumberOfLines").as_uint() > 0 ||
+      file.piece().attribute("NumberOfStrips").as_uint() > 0)
+    throw CorruptData("it has lines or strips");
   const std::vector<uint32_t> ends = read_indices(file, "offsets");
   const std::vector<uint32_t> types =
       file.piece().child("Polys") ? polygon_types(ends) : read_indices(file, "types");

@@ -9,7 +9,7 @@
 
 namespace quorra::study {
 
-// VTK's numbers.
+// VTK's numbers. Here a vertex and a line may have any number of points.
 enum CellType : uint8_t {
   kVertex = 1,
   kLine = 3,
@@ -23,6 +23,7 @@ enum CellType : uint8_t {
   kPolyhedron = 42,
 };
 
+constexpr bool is_thin(CellType type) { return type < kTriangle; }
 constexpr bool is_solid(CellType type) { return type >= kTetrahedron; }
 
 // An unstructured mesh, whose n-th cell has id n.

@@ -10,7 +10,6 @@
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 #include "platform/os/process.h"
-#include "study/mesh/mesh.h"
 
 namespace quorra::study {
 namespace {
@@ -42,28 +41,13 @@ std::string choose_python() {
       "QUORRA_PYTHON to one that is.");
 }
 
-bool needs_no_python(std::string_view head) {
+bool may_need_no_python(std::string_view head) {
   const auto has = [&](std::string_view word) { return head.find(word) != head.npos; };
   return (has("<UnstructuredGrid") || has("<PolyData")) && !has("BigEndian") && !has("vtkLZ");
 }
 
-}  // namespace
-
-std::vector<std::string> feed_command(const std::string& module) {
-  return {choose_python(), "-c", fmt::format(kProgram, module),
-          own_program().parent_path().parent_path()};
-}
-
-std::shared_ptr<const std::string> mesh_as_vtu(const MeshSpec& spec, uint64_t cells) {
-  const Descriptor file(open_file(spec.file.c_str(), O_RDONLY | O_NONBLOCK));
-  std::string head(kHeadBytes, ' ');
-  struct stat facts = {};
-  if (!file || ::fstat(file.get(), &facts) != 0 ||
-      ::pread(file.get(), head.data(), head.size(), 0) < 0)
-    refuse_mesh(spec.file, error_text());
-  if (spec.ids.empty() && needs_no_python(head))
-    return std::make_shared<std::string>(read_file(spec.file).value_or(""));
-
+std::shared_ptr<const std::string> as_feed_reads(const MeshSpec& spec, uint64_t cells,
+                                                 const struct stat& facts) {
   // A start asks several times, and Python takes a second or more.
   using Key = std::tuple<std::vector<std::string>, ino_t, time_t, long>;
   static std::mutex mutex;
@@ -82,6 +66,37 @@ std::shared_ptr<const std::string> mesh_as_vtu(const MeshSpec& spec, uint64_t ce
     refuse_mesh(spec.file, result.output.substr(0, start));
   last = {key, std::make_shared<std::string>(std::move(result.output.erase(0, start)))};
   return last.second;
+}
+
+}  // namespace
+
+std::vector<std::string> feed_command(const std::string& module) {
+  return {choose_python(), "-c", fmt::format(kProgram, module),
+          own_program().parent_path().parent_path()};
+}
+
+MeshFile read_mesh_file(const MeshSpec& spec, uint64_t cells) {
+  const Descriptor file(open_file(spec.file.c_str(), O_RDONLY | O_NONBLOCK));
+  std::string head(kHeadBytes, ' ');
+  struct stat facts = {};
+  if (!file || ::fstat(file.get(), &facts) != 0 ||
+      ::pread(file.get(), head.data(), head.size(), 0) < 0)
+    refuse_mesh(spec.file, error_text());
+  const auto parsed = [&](const std::shared_ptr<const std::string>& vtu) {
+    return MeshFile{vtu, mesh_in(*vtu, spec.file, cells, spec.at_nodes)};
+  };
+  if (!spec.ids.empty() || !may_need_no_python(head))
+    return parsed(as_feed_reads(spec, cells, facts));
+  try {
+    return parsed(std::make_shared<std::string>(read_file(spec.file).value_or("")));
+  } catch (const UserError& ours) {  // as for several pieces, ghost cells or Fortran's numbers
+    try {
+      return parsed(as_feed_reads(spec, cells, facts));
+    } catch (const UserError& feeds) {
+      if (std::string_view(ours.what()) == feeds.what()) throw;
+      throw UserError(fmt::format("{}\n  With VTK's reader: {}", ours.what(), feeds.what()));
+    }
+  }
 }
 
 }  // namespace quorra::study

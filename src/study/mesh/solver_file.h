@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "study/mesh/mesh.h"
 #include "study/study.h"
 
 namespace quorra::study {
@@ -11,8 +12,12 @@ namespace quorra::study {
 // The command that calls main() of that module of the feed, with any words that are added to it.
 std::vector<std::string> feed_command(const std::string& module);
 
-// The mesh's file as VtuFile reads it: itself, or else the mesh in it that has so many cells, or
-// nodes. Any thread may call it.
-std::shared_ptr<const std::string> mesh_as_vtu(const MeshSpec& spec, uint64_t cells);
+struct MeshFile {
+  std::shared_ptr<const std::string> vtu;  // the file itself, or what the feed has made of it
+  Mesh mesh;
+};
+
+// The mesh in the file that has so many cells, or nodes. Any thread may call it.
+MeshFile read_mesh_file(const MeshSpec& spec, uint64_t cells);
 
 }  // namespace quorra::study

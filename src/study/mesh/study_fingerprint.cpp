@@ -29,19 +29,16 @@ MeshFingerprint fingerprint_of_mesh(const Mesh& mesh, uint64_t cells, bool at_no
   return fingerprinter.finish(low[2] == high[2] ? 2 : 3);
 }
 
-Mesh read_mesh(const MeshSpec& spec, uint64_t cells) {
-  return mesh_in(*mesh_as_vtu(spec, cells), spec.file, cells, spec.at_nodes);
-}
-
 }  // namespace
 
 MeshFingerprint fingerprint_of(const MeshSpec& spec, uint64_t cells) {
-  return spec.is_grid() ? fingerprint_of_grid(spec, cells)
-                        : fingerprint_of_mesh(read_mesh(spec, cells), cells, spec.at_nodes);
+  return spec.is_grid()
+             ? fingerprint_of_grid(spec, cells)
+             : fingerprint_of_mesh(read_mesh_file(spec, cells).mesh, cells, spec.at_nodes);
 }
 
 Mesh read_checked_mesh(const MeshSpec& spec, uint64_t cells) {
-  Mesh mesh = read_mesh(spec, cells);
+  Mesh mesh = read_mesh_file(spec, cells).mesh;
   if (spec.fingerprint.empty() ||
       spec.fingerprint == text_of(encode(fingerprint_of_mesh(mesh, cells, spec.at_nodes)))) {
     return mesh;
