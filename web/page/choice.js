@@ -77,13 +77,12 @@ export function firstChoice(study, surfaces) {
     high: number("high", null),
     // Where the camera begins: see map/camera.js.
     view: { zoom: number("zoom", 1), across: number("across", 0), up: number("up", 0) },
-    reference: null, // the epoch to compare with
-    held: null, // the epoch to stay on
+    reference: number("reference", null, below(Infinity)), // the epoch to compare with
+    held: number("held", null, below(Infinity)), // the epoch to stay on
   };
 }
 
-// Epochs are left out, because they expire.
-export function recordInAddress({ reference, held, view, ...choice }) {
+export function recordInAddress({ view, ...choice }) {
   const entries = Object.entries({ ...choice, ...(view.zoom > 1 && view) });
   const hash = `#${new URLSearchParams(entries.filter(([, value]) => value !== null))}`;
   if (hash !== location.hash) history.replaceState(null, "", hash);

@@ -13,10 +13,14 @@ const NUMBERS = "threshold step depth turn tilt exaggeration low high cutoff cel
 // These inputs take text, since a browser's own for numbers drops the comma of "1,5".
 function connectNumbers(page) {
   const any = { fits: Number.isFinite, wanted: "a number, such as 1.5 or 1500" };
+  const beyond = (word, side, end) =>
+    end === null
+      ? any
+      : { fits: (x) => any.fits(x) && side * (x - end) > 0, wanted: `a number ${word} ${end}` };
   const rules = () => ({
     threshold: { ...any, empty: 0 },
-    low: any,
-    high: any,
+    low: beyond("below", -1, page.choice.high),
+    high: beyond("above", 1, page.choice.low),
     cutoff: { fits: (x) => x >= 0, wanted: "a number from 0 up, such as 0.01 or 1500" },
     exaggeration: { fits: (x) => x >= 1e-6 && x <= 1e6, wanted: "1e-6 to 1e6", empty: 1 },
     cell: {

@@ -12,7 +12,7 @@ import { withWeights } from "./data/weights.js";
 import { byId } from "./dom.js";
 import { MapView } from "./map/map_view.js";
 import { counted } from "./numbers.js";
-import { showCell } from "./panels/cell.js";
+import { forgetOtherCell, showCell } from "./panels/cell.js";
 import { showConnection } from "./panels/connection.js";
 import { ConvergencePanel } from "./panels/convergence.js";
 import { offerKeptValues } from "./panels/kept_values.js";
@@ -156,10 +156,10 @@ class Page {
 
   async #load(signal) {
     const newest = this.monitor.served;
-    if (QUANTITIES[this.choice.quantity].compares && !this.choice.reference) {
+    if (QUANTITIES[this.choice.quantity].compares && !this.history.runsAt(this.choice.reference)) {
       await this.history.update();
-      const reference = this.history.before(this.choice.held ?? newest.epoch, 0.5);
-      this.choice = { ...this.choice, reference };
+      const usual = this.history.before(this.choice.held ?? newest.epoch, 0.5);
+      this.choice = { ...this.choice, reference: this.choice.reference || usual };
     }
     const { choice } = this;
     const plane = this.surface.plane(choice, this.field);
@@ -171,8 +171,9 @@ class Page {
       ]);
       this.#show(frame);
     } catch (error) {
-      if (!isExpiry(error)) throw error;
-      this.#leaveExpiredEpoch(choice, error);
+      if (isExpiry(error)) return this.#leaveExpiredEpoch(choice, error);
+      if (this.frame) forgetOtherCell(this.frame.choice, this.choice);
+      throw error;
     }
   }
 
@@ -219,4 +220,11 @@ async function poll(periodMs, task) {
   }
 }
 
+// A browser asks for the icon again whenever the address changes, and the icon's has the token.
+async function keepIcon() {
+  const link = document.querySelector("link[rel=icon]");
+  link.href = URL.createObjectURL(await (await fetch(link.href)).blob());
+}
+
+keepIcon();
 new Page().start();

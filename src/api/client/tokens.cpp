@@ -22,8 +22,8 @@ std::string derive(std::string_view secret, const std::string& purpose) {
 
 std::string viewer_token(std::string_view secret) { return derive(secret, "quorra viewer"); }
 
-std::string authority_signature(std::string_view credential, std::string_view authority) {
-  return derive(credential, fmt::format("quorra authority {}", authority));
+std::string signature(std::string_view credential, std::string_view kind, std::string_view text) {
+  return derive(credential, fmt::format("quorra {} {}", kind, text));
 }
 
 std::string page_link(std::string_view url, std::string_view secret) {

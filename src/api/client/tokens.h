@@ -9,8 +9,8 @@ namespace quorra::api {
 
 // The token of a viewer, who may only read.
 std::string viewer_token(std::string_view secret);
-// Shows a client that holds `credential` that `authority`, in PEM, is its study's.
-std::string authority_signature(std::string_view credential, std::string_view authority);
+// Shows whoever holds `credential` that another holder vouches for `text`, as one of that `kind`.
+std::string signature(std::string_view credential, std::string_view kind, std::string_view text);
 
 // The address of the live page, fit to print.
 std::string page_link(std::string_view url, std::string_view secret);

@@ -19,6 +19,7 @@ namespace quorra::api {
 namespace {
 
 constexpr std::string_view kViewPrefix = "/view/";
+constexpr char kProofHeader[] = "Quorra-Proof";
 
 struct Route {
   std::string method;
@@ -160,21 +161,30 @@ http::ServerConfig server_config(const study::StudyDirectory& directory, const s
           .host = host,
           .credentials = directory.credentials(),
           .headers = {{"Access-Control-Allow-Origin", "*"},
+                      {"Access-Control-Expose-Headers", kProofHeader},
                       {"Cache-Control", "no-store"},
                       {"Referrer-Policy", "no-referrer"},
                       {"X-Content-Type-Options", "nosniff"}},
           .most_connections = study::most_http_connections(descriptor_limit())};
 }
 
+// Names this process, unlike any that had its port before, or will have.
+std::string new_instance(const std::string& url) {
+  std::array<std::byte, 16> random = {};
+  fill_random(random);
+  return fmt::format("{} {:02x}", url, fmt::join(random, ""));
+}
+
 // A client that has only a token learns from this which authority to trust, before it sends that.
-http::Error unauthorized(const ApiAccess& access) {
+http::Error unauthorized(const ApiAccess& access, const std::string& instance) {
   http::Error error(401,
                     "this needs the study's secret, as a bearer token; or, in a browser, the link "
                     "that `quorra status` prints.");
   error.details = {{"authority", access.authority},
-                   {"signed_by_secret", authority_signature(access.secret, access.authority)},
+                   {"instance", instance},
+                   {"signed_by_secret", signature(access.secret, "authority", access.authority)},
                    {"signed_by_viewer_token",
-                    authority_signature(viewer_token(access.secret), access.authority)}};
+                    signature(viewer_token(access.secret), "authority", access.authority)}};
   return error;
 }
 
@@ -188,7 +198,8 @@ class QueryService::Router {
         study_info_(study, directory.layout(), directory),
         server_(server_config(directory, bind_address, host)),
         viewer_token_(viewer_token(credentials_.secret)),
-        unauthorized_(unauthorized(api_access(directory))) {}
+        instance_(new_instance(url())),
+        unauthorized_(unauthorized(api_access(directory), instance_)) {}
 
   // Each calls the other from its own thread.
   ~Router() { server_.stop(); }
@@ -206,6 +217,17 @@ class QueryService::Router {
   }
 
  private:
+  // It stands for the viewer's token, but only in this request, and at this process.
+  void accept_signature(http::Request& request) const {
+    const auto [given, nonce] = http::cut(request.bearer, '.');
+    const std::string what =
+        fmt::format("{} {} {}?{}", instance_, nonce, request.path, request.query);
+    if (!same_token(given, signature(viewer_token_, "request", what))) return;
+    request.answer_headers =
+        fmt::format("{}: {}\r\n", kProofHeader, signature(viewer_token_, "answer", given));
+    request.bearer = viewer_token_;
+  }
+
   void admit(http::Request& request) const {
     if (request.path.starts_with(kViewPrefix)) {
       const std::string rest = request.path.substr(kViewPrefix.size());
@@ -213,6 +235,7 @@ class QueryService::Router {
       if (token == rest) throw http::Error(404, "the link lacks its last slash. Add one.");
       request.bearer = token;
       request.path = "/" + std::string(path);
+      accept_signature(request);
     }
     if (same_token(request.bearer, credentials_.secret)) {
       if (request.encrypted) return;
@@ -265,6 +288,7 @@ class QueryService::Router {
   const StudyInfo study_info_;
   http::Server server_;
   const std::string viewer_token_;
+  const std::string instance_;
   const http::Error unauthorized_;
   std::optional<RouteContext> context_;
 };

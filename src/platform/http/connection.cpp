@@ -109,7 +109,7 @@ void Connection::send_response() {
       "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nContent-Length: {}\r\nConnection: {}\r\n{}{}\r\n{}",
       response_.status, phrase(response_.status), response_.content_type,
       text.size() + payload.size(), parser_->keep_alive() ? "keep-alive" : "close",
-      advice(response_.status), owner_.common_headers(), text));
+      advice(response_.status), owner_.common_headers() + parser_->request().answer_headers, text));
   write(*socket_, bytes_of(*text_), text_, [this, payload] {
     write(*socket_, payload, response_.payload, [this] { finish_response(); });
   });
@@ -170,12 +170,15 @@ void Connection::ask_upstream() {
 void Connection::relay() {
   upstream_->read(kRelayBytes, [this](ByteView bytes) {
     if (bytes.empty()) return phase_ == Phase::kWaiting ? give_up_on_upstream() : finish_response();
+    const auto piece = std::make_shared<std::string>(text_of(bytes));
     if (phase_ == Phase::kWaiting) {
-      if (text_of(bytes).starts_with("HTTP/1.1 421")) return give_up_on_upstream();
+      const size_t line_end = piece->find('\n');
+      if (piece->starts_with("HTTP/1.1 421") || line_end == piece->npos)
+        return give_up_on_upstream();
+      piece->insert(line_end + 1, parser_->request().answer_headers);
       enter(Phase::kWriting, kWriteTimeout);
     }
-    const auto piece = std::make_shared<Buffer>(Buffer::copy_of(bytes));
-    write(*socket_, piece->view(), piece, [this] { relay(); });
+    write(*socket_, bytes_of(*piece), piece, [this] { relay(); });
   });
 }
 

@@ -22,13 +22,14 @@ struct Request {
   std::string path;   // decoded
   std::string query;  // as it was sent, without the "?"
   std::map<std::string, std::string> parameters;
-  std::string bearer;       // from the Authorization header
-  std::string dialled;      // from kUrlHeader, or empty
-  bool encrypted = false;   // it came over TLS
-  bool relayed = false;     // another server has passed it on
-  bool may_relay = true;    // false with "Max-Forwards: 0"
-  bool from_guest = false;  // set on admission, if it may be turned away when many are waiting
-  std::string body;         // empty for a GET, whatever was sent
+  std::string bearer;          // from the Authorization header
+  std::string dialled;         // from kUrlHeader, or empty
+  bool encrypted = false;      // it came over TLS
+  bool relayed = false;        // another server has passed it on
+  bool may_relay = true;       // false with "Max-Forwards: 0"
+  bool from_guest = false;     // set on admission, if it may be turned away when many are waiting
+  std::string answer_headers;  // set on admission: whole lines, for whatever answers it
+  std::string body;            // empty for a GET, whatever was sent
 };
 
 // Where to pass a request on to. That is always over TLS, to a server with the same authority.

@@ -1,4 +1,5 @@
 // The HTTP API (docs/reference/http-api.md), asked of whichever coordinator answers.
+import { signedFetch } from "./signed_fetch.js";
 
 const TIMEOUT_MS = 120_000;
 const ARRAY_TYPES = {
@@ -55,8 +56,8 @@ export class Api {
   async bytes(route, parameters = {}, signal = AbortSignal.timeout(TIMEOUT_MS)) {
     const query = new URLSearchParams(parameters);
     if (this.#bookmark) query.set("bookmark", this.#bookmark);
-    const url = `${this.linkAt(this.#origins[0])}v1/${route}?${query}`;
-    const response = await fetch(url, { signal: AbortSignal.any([signal, this.#inUse.signal]) });
+    const either = AbortSignal.any([signal, this.#inUse.signal]);
+    const response = await signedFetch(this.origin, `/v1/${route}?${query}`, either);
     if (!response.ok) throw new Refusal(response.status, (await response.json()).error);
     return response.arrayBuffer();
   }

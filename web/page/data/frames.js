@@ -93,7 +93,7 @@ export class Frames {
       name: quantity.legend ?? field.name,
       palette: quantity.palette(field),
       units: quantity.units ?? units,
-      infinity: field.never ? undefined : quantity.infinity,
+      infinity: quantity.infinity?.(field),
     };
     const title = quantity.title(choice, units, earlier[0], field);
     const pictures = patches.map((patch, i) => paint(patch, readings[i], scale, choice.lines));

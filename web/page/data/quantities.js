@@ -5,7 +5,7 @@
 //   isBound   whether that is an upper bound, and so must not be rounded down
 //   caveat    optionally, what the caption must say, given the layers on screen and their answer
 //   apart     optionally, whether a cell is left out when the colour bar's range is chosen
-//   infinity  what an infinite value means, unless it is "never"
+//   infinity  what an infinite value means in a field, unless it is "never"
 //   minusInfinity  optionally, what that value means
 //   unitless  how many of its first layers are not in the field's units
 //   option    optionally, what the field must have in the study file
@@ -116,7 +116,7 @@ export const QUANTITIES = {
     ),
     label: "Return level, at worst",
     isBound: true,
-    infinity: "no limit",
+    infinity: (field) => (field.never ? "never" : "no limit"),
     minusInfinity: "no limit",
   },
   rate: {
@@ -229,7 +229,7 @@ export const QUANTITIES = {
     }),
     value: (i, [estimate, lower, upper]) =>
       Math.max(upper[i] - estimate[i], estimate[i] - lower[i]),
-    infinity: "no limit",
+    infinity: () => "no limit",
     caveat: (_, answer) => (answer.confidence_warning ? "approximate" : ""),
     title: ({ field, statistic }) =>
       `${field}, how far the true ${statisticName(statistic)} may be, with 95% confidence`,

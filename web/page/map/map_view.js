@@ -128,9 +128,10 @@ export class MapView {
     const { scale, choice, field } = this.#frame;
     const quantity = QUANTITIES[choice.quantity];
     const bound = quantity.option === "rates" && field.low_is_worse ? lowerBound : upperBound;
+    const isNever = field.never && reading.layers.every((one) => one[reading.pixel] === Infinity);
     const value = scale.names
       ? (scale.names[reading.value] ?? "none")
-      : (reading.value === Infinity && scale.infinity) ||
+      : (reading.value === Infinity && !isNever && scale.infinity) ||
         (reading.value === -Infinity && quantity.minusInfinity) ||
         withUnits((quantity.isBound ? bound : figure)(reading.value, 5), scale.units);
     const more = !reading.zero && quantity.remark?.(reading.pixel, reading.layers);

@@ -43,6 +43,14 @@ export function showCell(
   );
 }
 
+// For when a frame does not come, and the controls have moved on from the one that is shown.
+export function forgetOtherCell(shown, chosen) {
+  if (["field", "scenario", "weights", "cell"].every((key) => shown[key] === chosen[key])) return;
+  fill(byId("cell-place"));
+  fill(byId("cell-body"), note("Its figures have not come."));
+  byId("cell-save").hidden = true;
+}
+
 // Percentiles on either side of the median pair up from the outside in. It alone is a bold line.
 function bands(percentiles, time, step, label) {
   const ends = [0, time.count - 1];

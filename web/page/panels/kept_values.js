@@ -1,7 +1,7 @@
 // For a gauge, or a field that keeps its values: saves those of the chosen cell, beside each run's parameters.
 import { unframe } from "../data/api.js";
 import { runsChosen } from "../data/weights.js";
-import { byId, download } from "../dom.js";
+import { byId, download, fill } from "../dom.js";
 
 // A spreadsheet would take some texts for formulas.
 function quoted(value) {
@@ -13,7 +13,7 @@ export function offerKeptValues({ field, choice, epoch, runs }, study, api) {
   const button = byId("cell-save");
   const isKept = field.keep_values || field.gauges.includes(choice.cell);
   button.hidden = !isKept || choice.cell === null || runs === 0;
-  button.onclick = async () => {
+  const save = async () => {
     const [answer, listed, weighed] = await Promise.all([
       api.bytes(`values/${field.name}`, { epoch, cells: choice.cell }),
       api.json("runs", { state: "committed" }),
@@ -36,4 +36,6 @@ export function offerKeptValues({ field, choice, epoch, runs }, study, api) {
     );
     download(`${study.name}-epoch${epoch}-${field.name}-${choice.cell}.csv`, new Blob(lines));
   };
+  button.onclick = () =>
+    save().catch(({ message }) => fill(byId("mistyped"), `The runs were not saved: ${message}`));
 }

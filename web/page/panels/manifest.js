@@ -6,7 +6,14 @@ let shown = "";
 
 export function showManifest({ epoch, manifest, unpaired, baseline, choice }, study, total) {
   const canvas = byId("manifest-chart");
-  const wanted = String([epoch, choice.scenario, baseline, total, canvas.clientWidth]);
+  const wanted = String([
+    epoch,
+    choice.scenario,
+    baseline,
+    [...unpaired],
+    total,
+    canvas.clientWidth,
+  ]);
   if (wanted === shown) return;
   shown = wanted;
   const { withdrawn, statement } = study.weighting;

@@ -7,6 +7,7 @@ const RATE_OVER_MS = 5000;
 
 export class ServersPanel {
   #api;
+  #coordinators = new Map(); // by name, with those that the status has ceased to list
   #samples = []; // of the last few seconds: {time, folded}, with a figure for each rank's name
 
   constructor(api) {
@@ -28,10 +29,12 @@ export class ServersPanel {
     const causes = new Set(late_shards.map(({ rank }) => rank));
     const isWell = ({ name, state }) => state === "up" && !causes.has(name);
     const troubledFirst = ranks.toSorted((a, b) => isWell(a) - isWell(b));
-    const coordinators = nodes.filter(({ role }) => role === "coordinator");
+    for (const node of this.#coordinators.values()) node.state = serving ? "absent" : "unknown";
+    for (const node of nodes.filter(({ role }) => role === "coordinator"))
+      this.#coordinators.set(node.name, { ...node });
     const rows = [
       ...troubledFirst.map((rank) => this.#rankRow(rank)),
-      ...coordinators.map((node) => this.#coordinatorRow(node)),
+      ...Array.from(this.#coordinators.values(), (node) => this.#coordinatorRow(node)),
     ];
     const headings = ["Node", "State", "Shards + copies", "Values/s", "Staging", "Disk"];
     fill(byId("server-list"), table(headings, rows));
@@ -65,7 +68,9 @@ export class ServersPanel {
   }
 
   #coordinatorRow({ name, host, state, url }) {
-    const link = html("a", { href: this.#api.linkAt(url), title: host }, name);
+    const link = html("a", { title: host }, name);
+    // The link has the token, and anyone may have taken the port of one that has gone.
+    if (["leader", "standby"].includes(state)) link.href = this.#api.linkAt(url);
     return [link, stateBadge(state), "", "", "", ""];
   }
 }

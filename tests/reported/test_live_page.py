@@ -1,7 +1,14 @@
-"""What the live page still gets wrong. Each test asserts the right outcome."""
+"""The live page says what it cannot show, and is not deceived by a stranger."""
 
 import contextlib
+import json
+import os
+import signal
 import socket
+import threading
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from typing import Any, Optional
 from urllib.parse import urlsplit
 
@@ -11,8 +18,8 @@ import pytest
 from reported.trigger import TRIGGER
 from support.browser import Browser
 from support.cluster import TIMEOUT_S, Cluster, MakeCluster, private_network, wait_until, within
-from support.given_values import ONE_RANK, send_runs
-from support.viewer import page_link
+from support.given_values import ONE_RANK, csv, send_runs
+from support.viewer import Viewer, page_link
 
 STUDY = {
     "cells": 4,
@@ -40,9 +47,6 @@ def disconnect(page: Browser, cluster: Cluster) -> None:
     page.wait_for_text("connection", "Disconnected")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="without TLS, the page sends its token to anyone"
-)
 def test_whoever_takes_a_dead_coordinators_port_is_not_sent_the_token(
     make_cluster: MakeCluster, page: Browser
 ) -> None:
@@ -74,9 +78,57 @@ def test_whoever_takes_a_dead_coordinators_port_is_not_sent_the_token(
     assert link.path.split("/")[2] not in request
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="once the servers stop, the last cell's figures stay"
-)
+def test_a_stranger_can_neither_pass_a_pages_requests_on_nor_forge_their_answers(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    cluster = make_cluster(STUDY).up("--host", private_network() + "1", "--base-port", 10500)
+    cluster.wait_until_healthy()
+    leader, path = cluster.leader(), urlsplit(page_link(cluster)).path
+    status = Viewer(cluster).status()
+    (standby,) = (node for node in status["nodes"] if node["state"] == "standby")
+    status["runs"]["total"] = 987
+    heard: list[tuple[str, int]] = []
+
+    class Stranger(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            with contextlib.closing(HTTPConnection(urlsplit(leader["url"]).netloc)) as real:
+                real.request("GET", self.path)
+                answer = real.getresponse()
+                heard.append((f"{self.path} {self.headers}", answer.status))
+                forged = json.dumps(json.load(answer) | status).encode()
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(forged)
+
+    def listen() -> Optional[ThreadingHTTPServer]:
+        with contextlib.suppress(OSError):
+            return ThreadingHTTPServer((str(address.hostname), address.port or 0), Stranger)
+        return None
+
+    address = urlsplit(standby["url"])
+    page.open(standby["url"] + path)
+    page.script(
+        """const fetchNow = window.fetch;  // as through a tunnel, which reaches only one
+        window.fetch = (url, options) =>
+          url.startsWith(location.origin) ? fetchNow(url, options) : Promise.reject(Error());"""
+    )
+    pid = cluster.node(standby["name"])["pid"]
+    supervisor = int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[1])
+    os.kill(supervisor, signal.SIGSTOP)
+    try:
+        os.kill(pid, signal.SIGKILL)
+        with wait_until(listen, "the port to be free") as stranger:
+            threading.Thread(target=stranger.serve_forever, daemon=True).start()
+            page.script("history.replaceState(null, '', '#step=0')")  # which asks for the icon
+            wait_until(lambda: sum("/status" in it for it, _ in heard) > 6, "several requests")
+            tally, warning = page.text("tally"), page.text("connection")
+            stranger.shutdown()
+    finally:
+        os.kill(supervisor, signal.SIGCONT)
+    assert not [text for text, code in heard if path.split("/")[2] in text or code != 401]
+    assert "987" not in tally and warning == "Disconnected"
+
+
 def test_one_cells_figures_are_not_shown_under_anothers_id(cluster: Cluster, page: Browser) -> None:
     page.open(page_link(cluster) + "#cell=1")
     figures = wait_until(lambda: page.rows("cell-body"), "the cell's figures")
@@ -94,9 +146,6 @@ def test_one_cells_figures_are_not_shown_under_anothers_id(cluster: Cluster, pag
     ), "cell 2 has the figures of cell 1"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason='a link drops Hold and "Since" without a word'
-)
 @pytest.mark.parametrize("control", ["hold", "since"])
 def test_a_link_shows_the_epochs_that_its_sender_saw(
     cluster: Cluster, page: Browser, control: str
@@ -115,9 +164,6 @@ def test_a_link_shows_the_epochs_that_its_sender_saw(
     assert page.caption == seen
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a frozen standby vanishes from the list of servers"
-)
 def test_a_frozen_standby_stays_among_the_servers(cluster: Cluster, page: Browser) -> None:
     cluster.wait_until_healthy()
     leader = cluster.leader()
@@ -138,9 +184,6 @@ def test_a_frozen_standby_stays_among_the_servers(cluster: Cluster, page: Browse
     assert state != "not listed"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason='"Save runs" fails in silence while disconnected'
-)
 def test_saving_runs_gives_a_file_or_says_why_not(cluster: Cluster, page: Browser) -> None:
     page.open(page_link(cluster) + "#cell=1")
     if TRIGGER:
@@ -153,12 +196,51 @@ def test_saving_runs_gives_a_file_or_says_why_not(cluster: Cluster, page: Browse
     assert uncaught is None
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="colours from 2 to 1 are replaced without a word"
-)
 def test_colours_that_end_below_their_start_are_refused(cluster: Cluster, page: Browser) -> None:
     page.open(page_link(cluster))
     page.enter("low", 2)
     page.enter("high", 1 if TRIGGER else 3)
     typed, used = (property_of(page, "high", name) for name in ("value", "placeholder"))
     assert used == typed or page.text("mistyped")
+
+
+PAIRED = {
+    "cells": 4,
+    "steps": 1,
+    "mesh": {"shape": [2, 2]},
+    "scenarios": {"old": {"levee": 0}, "new": {"levee": 1}},
+    "weights": {"table": "weights.csv", "columns": ["today", "future"]},
+    "fields": {"depth": {"keep_values": True, "compare_with": "old"}},
+    "runs": {"count": 8},
+    **ONE_RANK,
+}
+
+
+@pytest.mark.parametrize("first", ["future", "today"])
+def test_the_manifest_of_a_change_is_that_of_the_chosen_weights(
+    make_cluster: MakeCluster, page: Browser, first: str
+) -> None:
+    cluster = make_cluster(PAIRED | {"name": first})
+    (cluster.home / "weights.csv").write_text(csv({"today": [0, 1, 2, 3], "future": [4, 5, 0, 0]}))
+    send_runs(cluster.up(), np.ones((8, 4)))
+    page.open(page_link(cluster) + f"#scenario=new&quantity=paired&weights={first}")
+    page.select("weights", "future")
+    page.wait_for_caption("weighted by future")
+    name = f"{first}-new-epoch{cluster.status()['epoch']}-manifest.json"
+    assert sorted(json.loads(page.saved("#manifest-save", name))["manifest"]) == [1, 3]
+    assert page.text("manifest-size").startswith("2 runs")
+
+
+@pytest.mark.parametrize("field", ["depth", "arrival"])
+def test_a_cell_that_every_run_floods_is_not_labelled_never(
+    make_cluster: MakeCluster, page: Browser, field: str
+) -> None:
+    fields = {"depth": {}, "arrival": {"derive": "arrival_time", "from": "depth", "above": 0.1}}
+    study = {"cells": 4, "mesh": {"shape": [2, 2]}, "time": {"step": 10}, "fields": fields}
+    cluster = make_cluster(study | ONE_RANK).up()
+    depths = np.ones((5, 4, 4))
+    depths[:, 0] = 0
+    send_runs(cluster, depths)
+    page.open(page_link(cluster) + f"#field={field}&quantity=samplingError&statistic=p5")
+    reading = page.point_at(0.3, 0.3)
+    assert reading and reading.text.startswith("no limit")
