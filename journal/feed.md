@@ -69,6 +69,8 @@ Each of these faults leaves the very bytes that some sound solver writes, so to 
 | The files count time from another moment than the study | Replays a storm under that storm's own dates. |
 | The files' times have no units, and their intervals are too long by one factor in every run | Counts in another unit. |
 | Runs write at different intervals, in a study with no times | Is steady or adaptive. Such maps are by step, and claim no time. |
+| Files with no times have misleading names, and were copied in the order of those | Wrote them in that order. |
+| A solver copies its output from a path that runs share | Copies it from a scratch folder of its own. |
 | Particles are renumbered as they move | Mixes its particles. `--ids` settles it. |
 
 ## What it deletes, and how long it waits

@@ -7,7 +7,7 @@
 **Cause.** The token was in every path, and any answer was believed.
 
 **Fix.** The page [signs each request](../../docs/reference/http-api.md#signed-requests) for one coordinator's process, and believes only an answer that proves the signature was accepted.
-It keeps its icon too, whose address has the token, and links only to living coordinators.
+It keeps its icon too, whose address has the token, and links only to living coordinators. No test shows the need for the first: headless Chromium did not ask again.
 
 | Option | Why not, or why |
 |---|---|

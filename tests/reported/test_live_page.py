@@ -119,7 +119,7 @@ def test_a_stranger_can_neither_pass_a_pages_requests_on_nor_forge_their_answers
         os.kill(pid, signal.SIGKILL)
         with wait_until(listen, "the port to be free") as stranger:
             threading.Thread(target=stranger.serve_forever, daemon=True).start()
-            page.script("history.replaceState(null, '', '#step=0')")  # which asks for the icon
+            page.script("history.replaceState(null, '', '#step=0')")  # which may ask for the icon
             wait_until(lambda: sum("/status" in it for it, _ in heard) > 6, "several requests")
             tally, warning = page.text("tally"), page.text("connection")
             stranger.shutdown()

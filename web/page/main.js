@@ -220,7 +220,7 @@ async function poll(periodMs, task) {
   }
 }
 
-// A browser asks for the icon again whenever the address changes, and the icon's has the token.
+// A browser may ask for the icon again whenever the address changes, and the icon's has the token.
 async function keepIcon() {
   const link = document.querySelector("link[rel=icon]");
   link.href = URL.createObjectURL(await (await fetch(link.href)).blob());

@@ -1,21 +1,16 @@
 #include "api/client/tokens.h"
 
 #include <fmt/format.h>
-#include <openssl/crypto.h>
-#include <openssl/hmac.h>
 
-#include "platform/base/errors.h"
+#include "platform/os/credentials.h"
 
 namespace quorra::api {
 namespace {
 
 std::string derive(std::string_view secret, const std::string& purpose) {
   constexpr size_t kTokenBytes = 16;
-  unsigned char digest[EVP_MAX_MD_SIZE];
-  QUORRA_CHECK(HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
-                    reinterpret_cast<const unsigned char*>(purpose.data()), purpose.size(), digest,
-                    nullptr));
-  return fmt::format("{:02x}", fmt::join(digest, digest + kTokenBytes, ""));
+  const Digest digest = keyed_digest(bytes_of(secret), bytes_of(purpose));
+  return fmt::format("{:02x}", fmt::join(std::span(digest).first(kTokenBytes), ""));
 }
 
 }  // namespace
@@ -31,8 +26,7 @@ std::string page_link(std::string_view url, std::string_view secret) {
 }
 
 bool same_token(std::string_view given, std::string_view expected) {
-  return given.size() == expected.size() &&
-         CRYPTO_memcmp(given.data(), expected.data(), given.size()) == 0;
+  return same_secret(bytes_of(given), bytes_of(expected));
 }
 
 }  // namespace quorra::api
