@@ -140,8 +140,13 @@ void ModelFiles::confirm() {
 
 Changes ModelFiles::changes_in(const TreePlan& plan) {
   if (!check_) return {};
-  const protocol::Model now = model();
   const std::map<std::string, std::string> names = names_in(plan);
+  const auto is_new = [&](const auto& one) {
+    return plan.nodes().at(one.first).need != TreePlan::Need::kForThisRun &&
+           given_.insert(one.first).second;
+  };
+  if (std::ranges::count_if(names, is_new) > 0) confirm();
+  const protocol::Model now = model();
   Changes changes;
   std::map<std::string, uint64_t> digests;
   for (const auto& [path, name] : names) {

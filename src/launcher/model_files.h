@@ -62,6 +62,7 @@ class ModelFiles {
   TreeMemory memory_;
   std::optional<Inputs> inputs_;
   Inputs read_;  // by their paths
+  std::set<std::string> given_;
   FirstVersions first_versions_{study_dir_};
   protocol::Model recorded_;
   std::function<std::string(bool)> check_;
