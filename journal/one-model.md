@@ -38,7 +38,7 @@ would also have stopped a launcher that restarted. What the study file names as 
 
 At first these had no digest, because mending a solver and resuming is ordinary. But that [mixed two models in silence](bugs/edited-script-mixes-two-models.md). `ModelFiles` now plans an attempt's tree for each scenario, and digests the files that are used. The launcher does so again after it has copied each attempt's files, so no edit slips in between.
 
-To digest all that an attempt is given would stop a study whenever its user edits `plot.py`. So code that is only nearby, documents and logs count only if a file that counts mentions or imports them. A file of over 1 GiB is known by 1,024 blocks of 1 MiB. `quorra up` launches nothing, and does not compare these.
+To digest all that an attempt is given would stop a study whenever its user edits `plot.py`. So code that is only nearby, documents and logs count only if a file that counts mentions or imports them. A file of over 16 GiB is known by its size and time. `quorra up` launches nothing, and does not compare these.
 A record that lacks them gains them at the next launch, and the statement says after how many runs.
 
 ## Limits

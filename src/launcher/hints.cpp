@@ -52,6 +52,8 @@ Hints Hints::of(std::string_view text, bool is_code) {
   if (!is_code) return hints;
   for (const char* start : {"import ", "from ", "import_module(", "-m "})
     add_after(start, "\n#;", "_", hints.modules);
+  for (const char* start : {" > ", " >", "&> ", "2> ", "2>", "tee "})
+    add_after(start, "/> \t\n;&|)", "_.+-", hints.overwritten);
   add_after("import (", ")", "_", hints.modules);
   for (const char* quote : {"\"", "'"}) add_after(quote, "/\"' \n,)", "_.+-", hints.quoted);
   hints.finds_itself =
@@ -78,6 +80,7 @@ void Hints::add(const Hints& other) {
   modules.insert(other.modules.begin(), other.modules.end());
   quoted.insert(other.quoted.begin(), other.quoted.end());
   places.insert(other.places.begin(), other.places.end());
+  overwritten.insert(other.overwritten.begin(), other.overwritten.end());
   levels = std::max(levels, other.levels);
   finds_itself |= other.finds_itself;
   goes_up |= other.goes_up;

@@ -1,5 +1,5 @@
 // All that is guessed from the text of a command, a script or an input. A hint may add a copy, add
-// to the model, spare a file or keep an attempt from counting. It never leaves anything out.
+// to the model, spare a file or keep an attempt from counting. It leaves out only an old log.
 #pragma once
 
 #include <filesystem>
@@ -13,17 +13,18 @@ constexpr const char* kSubmitFolders[] = {"SLURM_SUBMIT_DIR", "PBS_O_WORKDIR", "
                                           "LS_SUBCWD", "OAR_WORKDIR"};
 
 struct Hints {
-  std::set<std::string> words;    // that may be files' names
-  std::set<std::string> modules;  // that it may import
-  std::set<std::string> quoted;   // the names that its strings begin with
-  std::set<std::string> places;   // worth a copy before any run has tried them
-  size_t levels = 0;              // the most that any of their paths goes up
-  bool finds_itself = false;      // so it may use its own folder
-  bool goes_up = false;           // and the one above
-  bool searches = false;          // with a program that passes over links
-  bool looks_unseen = false;      // even over one that it starts at
-  bool is_obscure = false;        // so it may find itself in a way that is not known here
-  std::set<std::string> fed;      // the suffixes after --field, or "" for one that is not spelt
+  std::set<std::string> words;        // that may be files' names
+  std::set<std::string> modules;      // that it may import
+  std::set<std::string> quoted;       // the names that its strings begin with
+  std::set<std::string> places;       // worth a copy before any run has tried them
+  std::set<std::string> overwritten;  // by a shell
+  size_t levels = 0;                  // the most that any of their paths goes up
+  bool finds_itself = false;          // so it may use its own folder
+  bool goes_up = false;               // and the one above
+  bool searches = false;              // with a program that passes over links
+  bool looks_unseen = false;          // even over one that it starts at
+  bool is_obscure = false;            // so it may find itself in a way that is not known here
+  std::set<std::string> fed;          // the suffixes after --field, or "" for one that is not spelt
 
   static Hints of(std::string_view text, bool is_code);
   void add(const Hints& other);

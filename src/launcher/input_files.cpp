@@ -20,7 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr uint64_t kBlock = 1 << 20;
-constexpr uint64_t kMostBlocks = 1024;
+constexpr uint64_t kMostBlocks = kMostDigested / kBlock;
 
 bool is_named_as(const fs::path& path, std::initializer_list<const char*> patterns) {
   return std::ranges::any_of(patterns, [name = path.filename()](const char* pattern) {

@@ -19,7 +19,8 @@ bool is_no_path(int error);
 // Up to `most` bytes. None if it has gone, or this user may not read it.
 std::string start_of(const std::filesystem::path& file, size_t most);
 
-// Of all its bytes; or beyond 1 GiB, of as many that are spread evenly. Zero if start_of() would
+constexpr uint64_t kMostDigested = 16ULL << 30;
+// Of all its bytes; or beyond that, of as many that are spread evenly. Zero if start_of() would
 // give none. It is read once for each state.
 uint64_t digest_of(const std::filesystem::path& file, study::FileState state);
 

@@ -53,6 +53,7 @@ ModelFiles::ModelFiles(const study::Study& study, const fs::path& study_dir, boo
 const ModelFiles::Input& ModelFiles::read(const fs::path& file, study::FileState state) {
   if (const auto known = read_.find(file); known != read_.end() && known->second.state == state)
     return known->second;
+  if (state.size > kMostDigested) return read_[file] = {state, checksum(encode(state))};
   if (state.size > kLongestText) return read_[file] = {state, digest_of(file, state)};
   const std::string bytes = start_of(file, state.size);
   const bool is_none = is_study_file(file, bytes) || is_our_output(bytes);
@@ -124,8 +125,12 @@ ModelFiles::Inputs ModelFiles::look() {
     TreePlan plan(home, study_dir_, templates_.results(), memory_);
     plan_inputs(study_, templates_, values, ".", pasted_, plan);
     for (const auto& [path, name] : names_in(plan)) {
-      if (const auto& node = plan.nodes().at(path); node.is_used)
-        found[name] = read(path, node.state);
+      const TreePlan::Node& node = plan.nodes().at(path);
+      if (!node.is_used) continue;
+      const bool was_unsure = !found.contains(name) || found[name].is_unsure;
+      found[name] = read(path, node.state);
+      found[name].is_unsure =
+          was_unsure && node.need < TreePlan::Need::kNamed && !plan.hints().mention(path);
     }
   }
   add_programs(found);
@@ -152,8 +157,9 @@ Changes ModelFiles::changes_in(const TreePlan& plan) {
   for (const auto& [path, name] : names) {
     const TreePlan::Node& node = plan.nodes().at(path);
     if (inputs_->contains(name)) {
-      if (api::has_part(now, part_for(name)) && !api::has_part(recorded_, part_for(name)))
-        changes[path] = Change::kAdded;
+      const auto part = std::ranges::find(now, part_for(name), &protocol::ModelPart::name);
+      if (part != now.end() && !std::ranges::binary_search(recorded_, *part))
+        changes[path] = api::has_part(recorded_, part->name) ? Change::kEdited : Change::kAdded;
     } else if (!node.is_used ||
                node.need == TreePlan::Need::kTried) {  // or else it is this run's own
       if (const auto state = study::FileState::of(path)) digests[name] = read(path, *state).digest;
@@ -194,6 +200,16 @@ protocol::Model ModelFiles::without_inputs() const {
   protocol::Model model;
   for (const auto& [name, digest] : parts) model.push_back({name, digest});
   return model;
+}
+
+std::set<std::string> ModelFiles::unsure_parts() {
+  if (!inputs_) inputs_ = look();
+  std::set<std::string> parts;
+  for (const auto& [name, input] : *inputs_) parts.insert(part_for(name));
+  for (const auto& [name, input] : *inputs_) {
+    if (!input.is_unsure && input.digest != 0) parts.erase(part_for(name));
+  }
+  return parts;
 }
 
 protocol::Model ModelFiles::model() {

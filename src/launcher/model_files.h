@@ -24,6 +24,8 @@ class ModelFiles {
   protocol::Model without_inputs() const;
   // With those of the scripts, programs and other inputs, as of the last look.
   protocol::Model model();
+  // Those of its parts that only lie in a folder that runs use, so that their use must decide.
+  std::set<std::string> unsure_parts();
 
   // Call it before an attempt's files are copied. It may throw, and returns a name for the model
   // which stays the same through any change that the user has declared harmless.
@@ -45,6 +47,7 @@ class ModelFiles {
   struct Input {
     study::FileState state;
     uint64_t digest = 0;  // or zero, if its text shows that it is no input
+    bool is_unsure = false;
     bool operator==(const Input&) const = default;
   };
   using Inputs = std::map<std::string, Input>;

@@ -20,7 +20,8 @@ void hold_to_one_model(ModelFiles& files, const study::StudyDirectory& directory
 // refused before it has changed anything. It may be missing or old, so it never allows a start.
 void note_model(const std::filesystem::path& study_dir, const nlohmann::json& answer);
 // Throws UserError if that note objects to this study's model.
-void check_noted_model(const std::filesystem::path& study_dir, const protocol::Model& model);
+void check_noted_model(const std::filesystem::path& study_dir, const protocol::Model& model,
+                       const std::set<std::string>& unsure);
 
 // The user is being asked to list these in runs.links. No run that has counted used them.
 void note_unnamed(const std::filesystem::path& study_dir, const std::set<std::string>& names);

@@ -1,7 +1,7 @@
 #include "launcher/own_repositories.h"
 
 #include <fcntl.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
@@ -27,6 +27,8 @@ for file in "$dir/HEAD" "$dir/index" "$dir"/sharedindex.*; do [ ! -e "$file" ] |
 for name in annex hooks lfs; do [ ! -e "$common/$name" ] || ln -s "$common/$name" .; done
 printf '\n%s' solver.log '.quorra-*' '.uncopied-inputs-*' '.attempt-*' .attaches-late \
   quorra-nodes quorra-rank.sh >>info/exclude
+cat unlisted >>info/exclude
+[ ! -f "$2/.gitignore" ] || cat "$2/.gitignore" >>info/exclude
 GIT_INDEX_FILE=$1/index git -C "$2" -c core.splitIndex=false diff --name-only -z >>compared
 export GIT_DIR=. GIT_WORK_TREE=.
 git config --unset core.worktree || :
@@ -43,13 +45,19 @@ void give_own_repositories(const TreePlan& plan, const TreeSite& site) {
     const fs::path checkout = fs::path(git).parent_path();
     const fs::path own = site.top / fmt::format(".quorra-git-{}", ++count);
     std::string copies;
+    std::set<std::string> unlisted;  // since that would pass for a use of their dead ends
     for (const auto& [path, file] : plan.nodes()) {
+      if (const fs::path parent = fs::path(path).parent_path();
+          file.fate == TreePlan::Fate::kDeadEnd && is_within(parent, checkout) &&
+          !is_within(plan.home(), parent))
+        unlisted.insert('/' + parent.lexically_relative(checkout).native());
       if (file.fate == TreePlan::Fate::kFile && is_within(path, checkout) &&
           !site.changes.contains(path) && path != site.table &&
           !fs::is_symlink(reach_name(site.top.native() + plan.spot_of(path))))
         copies += fs::path(path).lexically_relative(checkout).native() + '\0';
     }
     replace_hint(own / "compared", copies);
+    replace_hint(own / "unlisted", fmt::format("\n{}\n", fmt::join(unlisted, "\n")));
     fs::permissions(reach(own), fs::perms::owner_all);
     const Descriptor held(open_file(own.c_str(), O_RDONLY | O_DIRECTORY));
     const std::string way = fmt::format("/proc/{}/fd/{}", ::getpid(), held.get());

@@ -117,6 +117,8 @@ def test_a_checkout_is_as_clean_for_its_runs_as_it_is_by_hand(
 ) -> None:
     cluster = study_of(make_cluster, ASKS_GIT.format(is_dirty))
     (cluster.home / "notes.txt").write_text("no input")
+    (cluster.home / "survey").mkdir()
+    (cluster.home / "survey/levels.csv").write_text("nor is this")
     commit = "git init && git add . && git -c user.name=a -c user.email=a@example.org commit -m a"
     subprocess.run(commit, shell=True, cwd=cluster.home, check=True, capture_output=True)
     if is_dirty:

@@ -64,7 +64,8 @@ nlohmann::json offer_model(ApiClient& api, const protocol::UseModel& use) {
                                                              : answer;
 }
 
-std::string objection_to(protocol::Model model, const nlohmann::json& answer) {
+std::string objection_to(protocol::Model model, const nlohmann::json& answer,
+                         const std::set<std::string>& unsure) {
   protocol::Model recorded = model_in(answer.at("parts"));
   const auto is_input = [](const auto& part) {
     return part.name.starts_with(protocol::kInputPart);
@@ -81,6 +82,8 @@ std::string objection_to(protocol::Model model, const nlohmann::json& answer) {
       std::erase_if(recorded, [&](const auto& part) { return !has_part(model, part.name); });
   }
   if (!covers_inputs(model)) std::erase_if(recorded, is_input);
+  for (protocol::Model* one : {&recorded, &model})
+    std::erase_if(*one, [&](const auto& part) { return unsure.contains(part.name); });
   if (recorded == model) return "";
   return fmt::format(
       "{}, after runs {}, so the maps would mix two models.\n  Undo the change, or use another "

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "api/client/api_client.h"
 #include "protocol/ledger/model.h"
@@ -22,7 +23,9 @@ bool only_adds_inputs(const protocol::Model& model, const nlohmann::json& answer
 // Offers the model to the ledger, and returns what that then has: an answer of /v1/model.
 nlohmann::json offer_model(ApiClient& api, const protocol::UseModel& use);
 // Why runs may not be launched from `model` after that answer, with the remedy; or nothing. Inputs
-// are compared only if both cover them. A new one is refused only once a run has tried it.
-std::string objection_to(protocol::Model model, const nlohmann::json& answer);
+// are compared only if both cover them. A new one, or one of the `unsure` parts, is refused only
+// once a run has tried it.
+std::string objection_to(protocol::Model model, const nlohmann::json& answer,
+                         const std::set<std::string>& unsure = {});
 
 }  // namespace quorra::api

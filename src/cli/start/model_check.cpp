@@ -38,7 +38,8 @@ ModelCheck::ModelCheck(const study::Study& study, const fs::path& directory, boo
   const bool has_begun = study::StudyDirectory::holds_study(directory);
   model_ = model_of(study, directory, launches || is_same);
   if (!model_ || !has_begun) return;
-  if (!is_same_) launcher::check_noted_model(directory, *model_);
+  if (launches) unsure_ = launcher::ModelFiles(study, directory).unsure_parts();
+  if (!is_same_) launcher::check_noted_model(directory, *model_, unsure_);
   last_ = last_model_of(study, directory);
   is_a_change_ = last_ && last_ != model_of(study, directory, false);
 }
@@ -58,7 +59,7 @@ void ModelCheck::settle(const study::StudyDirectory& directory) const {
       launcher::only_names_what_was_asked(directory.path(), *model_, recorded.at("parts"));
   const nlohmann::json answer = api::offer_model(api, {*model_, is_same});
   launcher::note_model(directory.path(), answer);
-  const std::string objection = api::objection_to(*model_, answer);
+  const std::string objection = api::objection_to(*model_, answer, unsure_);
   if (!objection.empty()) throw UserError(objection + ".");
   if (is_same_ || answer.at("runs") == 0) launcher::FirstVersions(directory.path()).forget();
   if (launches_ && answer.at("parts") != recorded.at("parts"))

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <optional>
+#include <set>
 
 #include "protocol/ledger/model.h"
 #include "study/directory/directory.h"
@@ -27,6 +28,7 @@ class ModelCheck {
  private:
   std::optional<protocol::Model> model_;
   std::optional<protocol::Model> last_;  // by the file with which it was last started
+  std::set<std::string> unsure_;
   bool is_same_;
   bool launches_;
   bool is_a_change_ = false;
