@@ -56,6 +56,11 @@ Such a solver could read a column of weights, whose edit then passed for reweigh
 | **`-NaN`** | Chosen. `strtod`, NumPy and pandas read it, and a result that uses it is refused as NaN. C++'s `>>` cannot read it. |
 | Make the column a part of the model | By argument: correcting a rate would need `--same-model`, and cost every checkpoint. |
 
+Two cases stay wrong.
+
+- **A solver that Quorra did not start.** One that reads the rate 0.5 from the original, and one that computes 0.5 from its inflow, make the same calls and leave the same files. No rule can refuse the edit for the first and allow it for the second, to whom the guide promises it.
+- **A launched solver that reads its row with `>>`.** The stream fails at `-NaN`, so unless the solver checks it, the later columns and rows are never read. By argument, no text mends both: whatever `>>` accepts is a finite number, which a solver that does use the rate would take for true. `weights.table` avoids it.
+
 ## Which side is the hazard
 
 A level was at first always the highest value that is reached once in T years. For an arrival time that is "never" wherever any frequent event stays dry, so a GIS showed a

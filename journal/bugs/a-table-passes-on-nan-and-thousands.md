@@ -13,4 +13,6 @@ decimal. `NaN` is a gap.
 A model-run test of that fix found that `-NaN`, `+nan` and `-nan(ind)` still passed, so every spelling is a gap. It also found no way on for a study that had begun
 with a true decimal such as `1,125`. The refusal now says to save the table with commas between its values, with which the study resumes.
 
-**Test.** `SavedTable.WhatASolverWouldMisreadIsNamed`.
+A column of nothing but numbers like `1.950` still passed for decimals. Between semicolons, such a point is now decimal only if another number shows that it is.
+
+**Test.** `SavedTable.WhatASolverWouldMisreadIsNamed`, and `test_a_column_that_may_be_all_thousands_is_refused`.

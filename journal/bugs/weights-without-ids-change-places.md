@@ -6,8 +6,11 @@
 
 **Cause.** Weights that had changed places were refused only if there were six or more, and a column was in order.
 
-**Fix.** Without ids, weights may not change places, even if they are scaled, nor come to rise or fall throughout. To require ids in every table would have refused the plain column of rates that the guide allows. So a table without ids that is in the wrong order from the first, or is shuffled and revised at once, is still taken by position.
+**Fix.** At first, weights without ids might not change places, nor come to rise or fall throughout. That missed a table that was shuffled and revised at once, and one that is always kept sorted by rate.
+Now a row is known only by what an edit has left in it: the columns that are as they were, but for a scale or a single row. New weights may differ only between rows that those tell apart.
 
-**Cost.** To exchange two rates on purpose takes a column `run`.
+The first table is still taken by position. Every order of a plain column is a valid study, so only a demand for ids could catch a wrong one, and the guide allows that column.
 
-**Test.** `WeightKeys.SortingTheFormerWeightsIsNoReweighting`.
+**Cost.** To revise several rates of a plain column takes a column `run`.
+
+**Test.** `WeightKeys.SortingTheFormerWeightsIsNoReweighting`, `WeightKeys.RevisedWeightsNeedSomethingThatTellsTheirRowsApart`, and `test_rates_that_are_shuffled_and_revised_at_once_need_ids`.

@@ -3,13 +3,10 @@
 import subprocess
 from pathlib import Path
 
-import pytest
-
 from support.cluster import QUORRA
 from system.test_feed_every_way import STUDY
 
 
-@pytest.mark.xfail(strict=True, reason="thousands are doubted only beside other numbers")
 def test_a_column_that_may_be_all_thousands_is_refused(tmp_path: Path) -> None:
     (tmp_path / "t.csv").write_text("q;gate\n1.950;12\n1.200;15\n2.350;8\n")
     (tmp_path / "study.toml").write_text(f'{STUDY}fields.depth = {{}}\ndesign.table = "t.csv"')

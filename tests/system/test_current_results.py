@@ -52,7 +52,7 @@ READS = {
 
 
 def write(cluster: Cluster, keys: dict[str, Any]) -> None:
-    (cluster.home / "rates.csv").write_text(csv({"rate": keys["rates"]}))
+    (cluster.home / "rates.csv").write_text(csv({"draw": range(4), "rate": keys["rates"]}))
     depth = {"keep_values": True, "compare_with": keys["baseline"], "units": keys["units"]}
     peak = {"derive": "peak", "from": "depth", "weighted": False}
     cluster.revise(

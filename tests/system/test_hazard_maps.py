@@ -1,5 +1,6 @@
 """A weighted study's maps are those that NumPy makes of its values and rates, for every reader."""
 
+import subprocess
 import sys
 
 import numpy as np
@@ -205,6 +206,36 @@ def test_a_launched_solver_that_opens_the_table_finds_no_rates_in_it(
     events.write_text(csv({"inflow": [1, 2], "rate": [0.7, 0.2]}))
     cluster.quorra("reweight", cluster.study_file)
     assert sorted(saved(cluster).run_weight.values) == [0.2, 0.7]
+
+
+PRINTS_ITS_INFLOW = """
+#include <fstream>
+#include <iostream>
+int main() {
+  std::string names; double rate = 0, inflow = 0; char comma;
+  std::ifstream("events.csv") >> names >> rate >> comma >> inflow;
+  std::cout << inflow;
+}
+"""
+SENDS_WHAT_IT_READS = """
+import quorra
+with quorra.attach([0]) as run:
+    run.send("depth", 0, [float(input())])
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a C++ stream cannot read NaN")
+def test_a_stream_reads_past_a_column_of_weights(make_cluster: MakeCluster) -> None:
+    table = {"design": {"table": "events.csv"}, "weights": {"columns": ["rate"]}}
+    kept = {"fields": {"depth": {"keep_values": True}}, "cells": 1, "steps": 1}
+    command = ["sh", "-c", f"./reader events.csv | {sys.executable} solver.py {{inflow}}"]
+    cluster = make_cluster({**table, **kept, **ONE_RANK, "runs": {"count": 1, "command": command}})
+    compiler = ["c++", "-x", "c++", "-", "-o", str(cluster.home / "reader")]
+    subprocess.run(compiler, input=PRINTS_ITS_INFLOW, text=True, check=True)
+    (cluster.home / "solver.py").write_text(SENDS_WHAT_IT_READS)
+    (cluster.home / "events.csv").write_text("rate,inflow\n0.5,7\n")
+    cluster.run()
+    assert saved(cluster).depth_max.item() == 7
 
 
 SENDS_THE_SECOND_COLUMN = """

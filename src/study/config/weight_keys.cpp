@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <cstring>
+#include <map>
 #include <numeric>
 
 #include "platform/os/files.h"
@@ -138,20 +139,6 @@ Column shares_in(const Column& weights) {
   return shares;
 }
 
-// Whether weights have only changed places, or have come to rise or fall throughout. A few rows
-// often do that by chance.
-bool may_be_sorted(const Column& now, const Column& before) {
-  constexpr size_t kFewestRows = 6;
-  const auto keys = sort_keys(now), old_keys = sort_keys(before);
-  const auto are_newly = [&](auto order) {
-    return std::ranges::is_sorted(keys, order) && !std::ranges::is_sorted(old_keys, order);
-  };
-  const Column shares = shares_in(now), old_shares = shares_in(before);
-  return (!std::ranges::equal(shares, old_shares, are_alike) && is_reordered(shares, old_shares)) ||
-         (keys.size() >= kFewestRows && keys.front() != keys.back() &&
-          (are_newly(std::less()) || are_newly(std::greater())));
-}
-
 // Whether the rows say whose they are: by their runs' numbers, or by what design.table has for
 // them.
 bool names_its_runs(const WeightTable& given, const Study& study) {
@@ -185,7 +172,9 @@ void check_against(const WeightTable& given, const Study& study, const Parameter
       const bool is_weight = std::ranges::count(study.weights.sets, table.names[column]) > 0;
       if (table.names[column] != known.names[other] && (is_weight || !are_ids)) continue;
       const Column found = values_in(table, column, expected.size());
-      if (!(is_weight ? may_be_sorted : is_reordered)(found, expected)) continue;
+      if (is_weight ? !is_reordered(shares_in(found), shares_in(expected))
+                    : !is_reordered(found, expected))
+        continue;
       const size_t row = std::ranges::mismatch(found, expected, are_alike).in1 - found.begin();
       if (row == found.size()) continue;
       given.refuse(
@@ -213,6 +202,42 @@ WeightTable table_of(const Study& study) {
   if (study.weights.in_design_table) return {"design.table", study.table_text, repeats};
   return {"weights.table", study.table_text.substr(study.table_text.find(kBetweenTables) + 1),
           repeats};
+}
+
+// Without ids, a row is known only by what an edit has left in it. Refuses new weights that differ
+// between rows which that does not tell apart, since a sort could be hidden among them.
+void check_rows_are_known(const WeightTable& given, const Study& study, const ParameterTable& old) {
+  const ParameterTable& table = given.table;
+  const size_t rows = std::min(table.rows.size(), old.rows.size());
+  Column marks(rows);
+  std::vector<size_t> revised;
+  for (size_t column = 0; column < table.names.size(); ++column) {
+    const std::string& name = table.names[column];
+    const bool is_weight = std::ranges::count(study.weights.sets, name) > 0;
+    const std::optional<size_t> former = column_of(old, name);
+    const Column now = values_in(table, column, rows);
+    const Column was = former ? values_in(old, *former, rows) : Column(rows);
+    size_t kept = std::transform_reduce(now.begin(), now.end(), was.begin(), size_t{0}, std::plus(),
+                                        are_alike);
+    if (is_weight && std::ranges::equal(shares_in(now), shares_in(was), are_alike)) kept = rows;
+    if (is_weight && kept < rows) revised.push_back(column);
+    // One row alone cannot have moved. An index may have been made afresh.
+    if (kept + 1 < rows || name == kIndexColumn) continue;
+    for (size_t row = 0; row < rows; ++row) marks[row] += was[row] + ',';
+  }
+  std::map<std::string_view, size_t> firsts;
+  for (size_t row = 0; row < rows; ++row) {
+    const size_t first = firsts.emplace(marks[row], row).first->second;
+    for (const size_t column : revised) {
+      if (are_alike(table.rows[row][column], table.rows[first][column])) continue;
+      given.refuse(
+          row, column,
+          fmt::format(". Those weights have changed, and nothing shows whether the rows have been "
+                      "sorted too, so they could go to the wrong runs.\n  Put the rows in the "
+                      "order of the runs, and add a column called {}, which counts from 0.",
+                      given.repeats > 1 ? "draw" : "run"));
+    }
+  }
 }
 
 // A column that design.table has too, or that numbers the runs, shows whose each row is. Real
@@ -390,8 +415,11 @@ void read_weights(TomlTable& top, const std::optional<std::string>& tables, Stud
 
 void check_weights_unsorted(const Study& before, const Study& after) {
   if (before.weights.sets.empty() || after.weights.sets.empty()) return;
-  if (const WeightTable given = table_of(after); !names_its_runs(given, after))
-    check_against(given, after, table_of(before).table, 1, "the study has had");
+  const WeightTable given = table_of(after);
+  if (names_its_runs(given, after)) return;
+  const ParameterTable old = table_of(before).table;
+  check_against(given, after, old, 1, "the study has had");
+  check_rows_are_known(given, after, old);
 }
 
 std::vector<std::string> columns_of_weights_alone(const Study& study) {

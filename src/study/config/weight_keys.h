@@ -9,7 +9,7 @@ namespace quorra::study {
 // that weights.table names is not read if the study's `tables` are given.
 void read_weights(TomlTable& top, const std::optional<std::string>& tables, Study& study);
 
-// Throws UserError if the edit has sorted a table of weights whose rows do not name their runs.
+// Throws UserError if the edit may have sorted a table of weights that does not name its runs.
 void check_weights_unsorted(const Study& before, const Study& after);
 
 // The columns of design.table that are weights, and for which the study's file has no placeholder.

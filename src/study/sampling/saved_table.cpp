@@ -250,7 +250,7 @@ class Sheet {
         return value.size() > 1 && is_number(value) && value.find('.') == value.npos;
       });
       if (shows_point || (has_whole && !shows_comma)) refuse_thousands(column, ',');
-      if (has_comma || (has_whole && !shows_point)) refuse_thousands(column, '.');
+      if (has_comma || !shows_point) refuse_thousands(column, '.');
     }
     for (CsvRow& row : values()) {
       for (const size_t column : columns) {

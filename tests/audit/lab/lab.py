@@ -420,7 +420,8 @@ class Lab:
         """Their sums are exact in any order. No two versions may withdraw the same runs."""
         draws = self.study["runs"]["count"] // len(self.study.get("scenarios", [0]))
         rates = [random.choice([0, 1, 2, 7, 40, 300]) / 4096 for _ in range(draws)]
-        (self.file.parent / "rates.csv").write_text("\n".join(map(str, ["rate", *rates, ""])))
+        rows = "".join(f"{draw},{rate}\n" for draw, rate in enumerate(rates))
+        (self.file.parent / "rates.csv").write_text("draw,rate\n" + rows)
         fields: dict[str, Any] = {
             name: {"sensitivity": None, "tolerance": None}
             if "keep_values" in spec

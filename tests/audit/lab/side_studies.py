@@ -232,7 +232,8 @@ def low_levels_are_reweighted(lab: Lab) -> None:
     side = _Side(lab, "by_time", changes)
     for number in range(8):
         rates, withdrawn = np.random.choice([1, 7, 40], 24) / 1024, random.sample(range(24), 2)
-        np.savetxt(side.home / "rates.csv", rates, header="rate", comments="")
+        rows = "".join(f"{run},{rate}\n" for run, rate in enumerate(rates))
+        (side.home / "rates.csv").write_text("run,rate\n" + rows)
         weights = {"table": "rates.csv", "columns": ["rate"], "withdrawn": withdrawn}
         side.revise({"weights": weights})
         command = QUORRA, "reweight" if number else "run", side.file, "--dir", side.dir

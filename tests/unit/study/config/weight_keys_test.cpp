@@ -182,5 +182,20 @@ TEST_F(WeightKeys, SortingTheFormerWeightsIsNoReweighting) {
   EXPECT_THAT(refusal(), HasSubstr("have been sorted"));
 }
 
+TEST_F(WeightKeys, RevisedWeightsNeedSomethingThatTellsTheirRowsApart) {
+  const auto may_become = [&](const char* first, const char* then) {
+    rates = first;
+    const Study before = read();
+    rates = then;
+    return refusal(before).empty();
+  };
+  EXPECT_FALSE(may_become("rate\n.5\n.3\n.1\n", "rate\n.6\n.2\n.1\n")) << "it may be kept sorted";
+  EXPECT_FALSE(may_become("rate\n.3\n.3\n.1\n", "rate\n.9\n.3\n.1\n"));
+  EXPECT_FALSE(may_become(",rate\n0,.5\n1,.3\n2,.1\n", ",rate\n0,.6\n1,.2\n2,.1\n"));
+  EXPECT_TRUE(may_become("rate\n.5\n.3\n.1\n", "run,rate\n0,.6\n1,.2\n2,.1\n"));
+  EXPECT_TRUE(may_become("storm,rate\nx,.5\ny,.3\nz,.1\n", "storm,rate\nx,.3\ny,.5\nz,.2\n"));
+  EXPECT_TRUE(may_become("band,rate\nx,.3\nx,.3\nz,.1\n", "band,rate\nx,.4\nx,.4\nz,.2\n"));
+}
+
 }  // namespace
 }  // namespace quorra::study
