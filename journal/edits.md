@@ -14,7 +14,7 @@ A file is known by its name, and by its folder's path, inode number and birth ti
 
 | A file that has no record | It is compared with |
 |---|---|
-| The study has one directory | The study as it is, so the whole file applies. |
+| The study has only ever had one directory | The study as it is, so the whole file applies. |
 | It has several | The study's first file. A value that the study had when this host joined is no edit either. |
 | It has several, and was edited before there were records | Only the latter. Keys that the file lacks stay, and others that differ are refused once. |
 
@@ -43,6 +43,6 @@ The revision now binds only an edit that has waited, and only once the ledger ha
 
 ## Limits
 
-- Ranks that an edit adds start at once, since the ledger may need their memory to accept it. They stay if it refuses. Drains wait.
+- Ranks that an edit adds start at once, since the ledger may need their memory to accept it. If it refuses, a command that has waited drains them again. Drains wait.
 - The first mesh file that a host gives is taken as it is, unless counted runs contradict it.
 - Machines that were cloned from one image, with the project's folder in it, pass for sharing that folder.

@@ -8,4 +8,7 @@
 
 **Fix.** Ranks are drained once the ledger has accepted the file. A copy that the user has edited is theirs.
 
-**Test.** The tests of refused drains in `tests/reported/test_known.py`, and `test_a_refused_edit_leaves_the_users_table_alone`.
+Ranks that a refused edit had added stayed, too. They must start first, since the ledger may need their memory to serve, or to accept more runs. So the command now drains them again, and waits for that.
+After `up --no-wait` there is no command left to do so, and they stay.
+
+**Test.** `test_a_refused_edit_adds_no_rank`, the tests of refused drains in `tests/reported/test_known.py`, and `test_a_refused_edit_leaves_the_users_table_alone`.

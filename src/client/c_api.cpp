@@ -77,12 +77,12 @@ quorra_status give_times(const quorra_run* run, const char* field, bool in_secon
     *count = 0;
     const auto* source = source_of(run, field);
     if (!source) return;
-    auto time = quorra::study::read_definition(run->study_path())
-                    .times.of_sources.at(source - run->layout().sources.data());
+    const size_t index = source - run->layout().sources.data();
+    auto time = quorra::study::read_definition(run->study_path()).times.of_sources.at(index);
     if (!time) return;
     if (!times) throw quorra::UserError("an argument is NULL.");
     const quorra::client::DefaultArithmetic arithmetic;
-    run->rely_on_times(source->name, quorra::study::seconds_of(*time, source->steps));
+    run->rely_on_times(index, quorra::study::seconds_of(*time, source->steps));
     if (!in_seconds) time->units.clear();
     std::ranges::copy(quorra::study::seconds_of(*time, source->steps), times);
     *count = source->steps;

@@ -2,10 +2,13 @@
 
 #include <algorithm>
 #include <cmath>
+#include <sstream>
 
 #include "study/time_units.h"
 
 namespace quorra::study {
+
+constexpr std::string_view kTimesRead = "times read ";
 
 std::vector<double> seconds_of(const TimeSpec& time, uint32_t steps) {
   const double unit = TimeUnits(time.units).seconds.value_or(1);
@@ -32,6 +35,22 @@ MeshFingerprint fingerprint_of_times(std::span<const double> times) {
   MeshFingerprint fingerprint = fingerprinter.finish(1);
   fingerprint.axes[0].tolerance = std::max(shortest / 1000, 1e-13 * std::abs(times.back()));
   return fingerprint;
+}
+
+std::string name_of_times_read(size_t source, size_t steps) {
+  return std::string(kTimesRead) + std::to_string(source) + ' ' + std::to_string(steps);
+}
+
+bool names_times_read(const std::string& name) { return name.starts_with(kTimesRead); }
+
+bool are_other_times(const SourceTimes& times, const std::string& name,
+                     const MeshFingerprint& read) {
+  uint32_t source = 0, steps = 0;
+  if (names_times_read(name)) std::istringstream(name.substr(kTimesRead.size())) >> source >> steps;
+  if (steps == 0 || source >= times.of_sources.size() || !times.of_sources[source]) return false;
+  const TimeSpec& time = *times.of_sources[source];
+  return (!time.times.empty() && time.times.size() < steps) ||
+         mesh_mismatch(read, fingerprint_of_times(seconds_of(time, steps)));
 }
 
 }  // namespace quorra::study

@@ -24,4 +24,12 @@ constexpr double kRoundOff = 1e-3;
 // lists match if they differ by far less than a step.
 MeshFingerprint fingerprint_of_times(std::span<const double> times);
 
+// The name under which a run says what times the study had for a source, when it went by them.
+std::string name_of_times_read(size_t source, size_t steps);
+bool names_times_read(const std::string& name);
+// Whether the study's `times` are not those that a run has `read`. To have none contradicts
+// nothing.
+bool are_other_times(const SourceTimes& times, const std::string& name,
+                     const MeshFingerprint& read);
+
 }  // namespace quorra::study

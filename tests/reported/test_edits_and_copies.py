@@ -5,26 +5,10 @@ import shutil
 import subprocess
 import time
 
-import numpy as np
 import pytest
 
-import quorra
 from support.cluster import MakeCluster
 from support.studies import check_live, play, synthetic_study
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="ranks start before the ledger answers"
-)
-def test_a_refused_edit_adds_no_rank(make_cluster: MakeCluster) -> None:
-    study = make_cluster({"steps": 2, "time": {"step": 1}}).up()
-    with quorra.attach(np.arange(1000), dir=study.dir, run=0) as run:
-        for step, seconds in enumerate(run.times):
-            run.send("depth", step, np.full(1000, seconds))
-    study.revise({"time": {"step": 60}, "server": {"ranks": 3}})
-    if "changes the times" not in study.quorra("up", study.study_file, check=False).stderr:
-        pytest.fail("the edit was not refused")
-    assert len(study.nodes("rank")) == 2
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its files are those of a crash")

@@ -8,9 +8,7 @@ from typing import Iterator
 
 import numpy as np
 import pytest
-import xarray
 
-import quorra
 from reported.known_rig import PYTHON, Study
 from reported.trigger import TRIGGER
 from stored.studies import CASES, STORED_RUNS, hosts_of
@@ -23,46 +21,6 @@ from support.mounts import Mount, fill
 def study(tmp_path: Path) -> Iterator[Study]:
     with Study(tmp_path / "lab" / "project" / "model", {"runs": {"count": 2}}) as made:
         yield made
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="runs that were fed step by step bind no times"
-)
-def test_an_edit_of_the_times_after_a_feed_does_not_mix_two_times_in_a_map(study: Study) -> None:
-    def start_and_feed(run: int, interval: float) -> bool:
-        study.revise({"steps": 3, "time": {"step": interval, "units": "s"}})
-        times = interval * np.arange(3)
-        depth = ("time", "cell"), np.c_[times, times]  # each value is its own time
-        made = xarray.Dataset({"depth": depth}, {"time": ("time", times, {"units": "seconds"})})
-        made.to_netcdf(study.home / "made.bin")
-        if study.call("up", study.study_file):
-            return False
-        feed = study.command("feed", "--field", f"depth=out{run}.nc")
-        feed += ["--", "cp", "made.bin", f"out{run}.nc"]
-        environment = study.environment | {"QUORRA_RUN": str(run)}
-        subprocess.run(feed, cwd=study.home, env=environment, check=True)
-        return True
-
-    assert start_and_feed(0, 600.0)
-    study.down()
-    assert start_and_feed(1, 1200.0 if TRIGGER else 600.0) or start_and_feed(1, 600.0)
-    study.quorra("export")
-    assert study.counted()[0] == study.counted()[1]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an edit's ranks start before it has been judged"
-)
-def test_a_refused_edit_adds_no_rank(study: Study) -> None:
-    study.revise({"steps": 2, "time": {"step": 1}})
-    with quorra.attach([0, 1], dir=study.up().dir, run=0) as writer:
-        writer.send_at("depth", 0, [0.0, 0.0])
-        writer.send_at("depth", 1, [1.0, 1.0])
-    study.down()
-    study.revise({"time": {"step": 2}, "server": {"ranks": 2 if TRIGGER else 1}})
-    assert study.call("up", study.study_file) and "runs have counted" in study.said
-    ranks = [node["name"] for node in study.nodes("rank") if node["state"] != "retired"]
-    assert ranks == ["rank-0"]
 
 
 @pytest.mark.xfail(

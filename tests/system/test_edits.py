@@ -70,6 +70,7 @@ def test_random_edits_starts_and_stops_leave_what_their_users_meant(
     hosts = start_apart(make_cluster, 3)
     leader, *others = hosts
     meant, given = dict(FIRST), {address: FIRST for address in hosts}
+    lost: dict[str, list[tuple[str, Any]]] = {address: [] for address in hosts}  # since each gave
     for step in range(12):
         event, address = choose(["stop", "boot", "steer", "restart", "", ""]), choose(others)
         if event in ("stop", "boot"):
@@ -90,17 +91,20 @@ def test_random_edits_starts_and_stops_leave_what_their_users_meant(
         words = [verb, str(host.study_file), *(["--host", address] if verb == "up" else [])]
         print(step, event, address, verb, last, file, meant)
         in_study = meant | {"concurrency": meant.get("of_file", FIRST["concurrency"])}
-        if file != last and in_study[key] not in (last[key], file[key]):
+        is_contested = in_study[key] != last[key] or (key, file[key]) in lost[address]
+        if file != last and in_study[key] != file[key] and is_contested:
             refused = host.quorra(*words, check=False)
             assert refused.returncode == 2 and key in refused.stderr
             if choose([True, False]):  # its user thinks better of it
                 write(host, file := last)
         host.quorra(*words)
         if file != last and file[key] != in_study[key]:
+            for values in lost.values():
+                values.append((key, in_study[key]))
             meant[key] = file[key]
             if key == "concurrency":
                 meant["of_file"] = file[key]
-        given[address] = file
+        given[address], lost[address] = file, []
         wait_until(lambda: served(hosts[leader])["replicas"] == meant["replicas"], "the copies")
         assert served(hosts[leader]) == {name: meant[name] for name in FIRST}
 
@@ -243,7 +247,6 @@ def test_no_study_grows_beyond_what_its_clients_can_read(make_cluster: MakeClust
     assert cluster.status()["settings"]["run_count"] == 25
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run declares its times at its end")
 def test_the_times_do_not_change_under_the_first_run(make_cluster: MakeCluster) -> None:
     cluster = make_cluster({"steps": 2, "time": {"step": 1}}).up()
     with contextlib.suppress(quorra.QuorraError):
@@ -256,7 +259,6 @@ def test_the_times_do_not_change_under_the_first_run(make_cluster: MakeCluster) 
     assert not maps["run"].size or maps["time"].values.tolist() == [0, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="rows without ids go by position")
 def test_rates_that_are_shuffled_and_revised_at_once_need_ids(make_cluster: MakeCluster) -> None:
     weights = {"table": "rates.csv", "columns": ["rate"]}
     kept = {"depth": {"keep_values": True}}
@@ -265,3 +267,14 @@ def test_rates_that_are_shuffled_and_revised_at_once_need_ids(make_cluster: Make
     cluster.up()
     (cluster.home / "rates.csv").write_text("rate\n0.9\n0.2\n0.1\n")
     assert cluster.quorra("reweight", cluster.study_file, check=False).returncode == 2
+
+
+def test_a_refused_edit_adds_no_rank(make_cluster: MakeCluster) -> None:
+    study = make_cluster({"steps": 2, "time": {"step": 1}}).up()
+    with quorra.attach(np.arange(1000), dir=study.dir, run=0) as run:
+        for step, seconds in enumerate(run.times):
+            run.send("depth", step, np.full(1000, seconds))
+    study.revise({"time": {"step": 60}, "server": {"ranks": 3}})
+    if "changes the times" not in study.quorra("up", study.study_file, check=False).stderr:
+        pytest.fail("the edit was not refused")
+    assert len(study.nodes("rank")) == 2

@@ -24,7 +24,7 @@ constexpr auto kPoll = 100ms;
 // Blocks for up to a few seconds, if any host has a directory of its own.
 void call_other_hosts(cluster::Roster& roster) {
   roster.refresh();
-  if (has_other_directories(roster))
+  if (!cluster::hosts_apart(roster).empty())
     cluster::gossip_once(roster.directory(), roster, cluster::Tell::kRevision);
 }
 
@@ -110,10 +110,15 @@ std::optional<study::Cache> catch_up(api::ApiClient& api, cluster::Roster& roste
 void settle(api::ApiClient& api, cluster::Roster& roster, const study::Proposal& proposal,
             bool has_waited) {
   const study::StudyDirectory& directory = roster.directory();
+  const uint64_t changes = roster.map().changes();
+  // This also has the first definition judged like any other.
+  const std::optional<study::Cache> before = catch_up(api, roster);
   const auto conclude = [&](bool is_accepted) {
     const std::optional<study::Cache> cache = catch_up(api, roster);
     if_there_is_room(roster, [&] {
-      if (cache && is_accepted) record_given(roster, proposal.given, cache->mark.revision);
+      if (!cache || !is_accepted) return;
+      record_given(roster, proposal.given, cache->mark.revision);
+      if (before && before->mark != cache->mark) record_lost_values(roster, *before, *cache);
     });
     if_there_is_room(roster, [&] {
       if (study::read_proposal(directory.path()).value_or(proposal) != proposal) return;
@@ -125,8 +130,6 @@ void settle(api::ApiClient& api, cluster::Roster& roster, const study::Proposal&
       directory.withdraw(proposal);
     });
   };
-  const uint64_t changes = roster.map().changes();
-  catch_up(api, roster);  // so that the first definition is judged like any other
   try {
     api::propose(api, {proposal.definition, proposal.edits, proposal.concurrency,
                        has_waited ? proposal.revision : 0});

@@ -23,10 +23,30 @@ struct Record {
   QUORRA_FIELDS(revision, given)
 };
 
-// A restored study begins with none, since its ledger may have gone back.
+// The same after a restore, since a backup's records fit its ledger.
 std::string item_for(const study::StudyDirectory& directory, const std::string& subject) {
-  return fmt::format("{:016x}{}", checksum(bytes_of(directory.timeline() + subject)),
+  const std::vector<std::string> earlier = directory.earlier_timelines();
+  const std::string first = earlier.empty() ? directory.timeline() : earlier.front();
+  return fmt::format("{:016x}{}", checksum(bytes_of(first + subject)),
                      cluster::Roster::kGivenSuffix);
+}
+
+// Its record has the revision by which the key last lost that value.
+std::string item_of_value(const study::StudyDirectory& directory, const study::KeyDigest& key) {
+  return item_for(directory, fmt::format("value {} {}", key.digest, key.name));
+}
+
+// The values that `keys` have and `others` have not. A key that is not set has the digest 0.
+std::vector<study::KeyDigest> values_only_in(const std::vector<study::KeyDigest>& keys,
+                                             const std::vector<study::KeyDigest>& others) {
+  std::map<std::string, std::pair<uint64_t, uint64_t>> both;
+  for (const auto& [name, digest] : keys) both[name].first = digest;
+  for (const auto& [name, digest] : others) both[name].second = digest;
+  std::vector<study::KeyDigest> values;
+  for (const auto& [name, digests] : both) {
+    if (digests.first != digests.second) values.push_back({name, digests.first});
+  }
+  return values;
 }
 
 // The same on all hosts that share the folder, but not on those that have their own at that path.
@@ -38,15 +58,16 @@ std::string identity_of(const fs::path& folder) {
                      fs::canonical(folder, error).string());
 }
 
-std::optional<study::GivenFile> last_given(const cluster::Roster& roster,
-                                           const std::vector<std::string>& items,
-                                           const study::Mark& mark) {
-  std::map<std::pair<uint32_t, uint64_t>, study::GivenFile> by_age;
+// Less those of revisions that a restore has taken back.
+std::optional<Record> last_record(const cluster::Roster& roster,
+                                  const std::vector<std::string>& items, const study::Mark& mark) {
+  std::map<std::pair<uint32_t, uint64_t>, Record> by_age;
   for (const std::string& key : items) {
     const auto item = roster.map().items().find(key);
     if (item == roster.map().items().end()) continue;
-    const auto [revision, given] = decode<Record>(bytes_of(item->second.text));
-    if (revision <= std::max(mark.revision, 1u)) by_age[{revision, item->second.version}] = given;
+    const auto record = decode<Record>(bytes_of(item->second.text));
+    if (record.revision <= std::max(mark.revision, 1u))
+      by_age[{record.revision, item->second.version}] = record;
   }
   return by_age.empty() ? std::nullopt : std::optional(by_age.rbegin()->second);
 }
@@ -55,21 +76,22 @@ std::string item_of_joining(const study::StudyDirectory& directory) {
   return item_for(directory, "joined " + identity_of(directory.path()));
 }
 
-// Of a file that has no record. With one directory it is meant as it stands. With several, it may
-// be a copy of the first file, or of the one that the study had when this host joined.
-std::vector<study::KeyDigest> presumed_keys(const cluster::Roster& roster,
-                                            const study::GivenFile& given,
-                                            const study::Cache& present) {
-  if (!has_other_directories(roster) || present.mark.revision <= 1 || present.mark.entry == 0)
-    return study::key_digests(present.definition);
+// Of a file that has none. If the study has only ever had one directory, it is meant as it stands.
+// Otherwise it may be a copy of the first file, or of the one that it had when this host joined.
+Record presumed_record(const cluster::Roster& roster, const study::GivenFile& given,
+                       const study::Cache& present) {
   const auto keys_in = [&](const std::string& item) {
-    return last_given(roster, {item}, present.mark).value_or(study::GivenFile()).keys;
+    return last_record(roster, {item}, present.mark).value_or(Record()).given.keys;
   };
+  const bool has_had_others = !cluster::hosts_apart(roster).empty() ||
+                              !keys_in(item_for(roster.directory(), "joined")).empty();
+  if (!has_had_others || present.mark.revision <= 1)
+    return {present.mark.revision, {study::key_digests(present.definition)}};
   std::vector<study::KeyDigest> keys = keys_in(item_for(roster.directory(), "first"));
   for (const study::KeyDigest& key : keys_in(item_of_joining(roster.directory()))) {
     if (std::ranges::count(given.keys, key) > 0) keys.push_back(key);  // the later one counts
   }
-  return keys;
+  return {0, {keys}};
 }
 
 void refuse_once(const study::StudyDirectory& directory, const study::GivenFile& given,
@@ -87,9 +109,18 @@ void refuse_once(const study::StudyDirectory& directory, const study::GivenFile&
       fmt::join(conflicts, "\n  "), directory.path().string()));
 }
 
-void apply_changes(const study::StudyDirectory& directory,
-                   const std::vector<study::KeyDigest>& before, const study::GivenFile& given,
-                   const study::Definition& present, study::Study& study) {
+void apply_changes(const cluster::Roster& roster, const Record& last, const study::GivenFile& given,
+                   const study::Cache& cache, study::Study& study) {
+  const study::StudyDirectory& directory = roster.directory();
+  const study::Definition& present = cache.definition;
+  // A value that the study has lost meanwhile may only have been copied from it. So what the file
+  // had before is unknown, and both count as having changed that key.
+  constexpr uint64_t kUnknown = 1;
+  std::vector<study::KeyDigest> before = last.given.keys;
+  for (const study::KeyDigest& key : values_only_in(given.keys, last.given.keys)) {
+    const auto lost = last_record(roster, {item_of_value(directory, key)}, cache.mark);
+    if (lost && lost->revision > last.revision) before.push_back({key.name, kUnknown});
+  }
   const study::Merged merged = study::merge(before, {study.text, study.table_text}, present);
   if (!merged.conflicts.empty()) refuse_once(directory, given, present, merged.conflicts);
   if (merged.kept.empty()) return;
@@ -103,13 +134,6 @@ void apply_changes(const study::StudyDirectory& directory,
 }
 
 }  // namespace
-
-bool has_other_directories(const cluster::Roster& roster) {
-  return !std::ranges::all_of(cluster::active(roster, cluster::Role::kSupervisor),
-                              [&](const cluster::NodeSpec& spec) {
-                                return cluster::uses_this_directory(roster, spec.host_config.host);
-                              });
-}
 
 study::GivenFile given_file(const study::StudyDirectory& directory, const fs::path& file,
                             const study::Study& study, bool is_first) {
@@ -125,36 +149,36 @@ study::GivenFile given_file(const study::StudyDirectory& directory, const fs::pa
 void apply_edit(const cluster::Roster& roster, study::GivenFile& given, study::Cache present,
                 study::Study& study, bool is_unedited) {
   const std::vector<std::string> file_and_host = {given.items.at(0), given.items.at(1)};
-  std::optional<study::GivenFile> last = last_given(roster, file_and_host, present.mark);
+  std::optional<Record> last = last_record(roster, file_and_host, present.mark);
   // An edit that is still waiting comes before this one.
   if (auto waiting = study::read_proposal(roster.directory().path());
       waiting &&
       !study::is_stale(*waiting, study::digest_of(present.definition), present.mark.revision)) {
     present.definition = std::move(waiting->definition);
     if (std::ranges::find_first_of(file_and_host, waiting->given.items) != file_and_host.end())
-      last = waiting->given;
+      last = {present.mark.revision, waiting->given};
   }
   if (last) {
     std::ranges::copy_if(
-        last->keys, std::inserter(given.keys, given.keys.begin()),
+        last->given.keys, std::inserter(given.keys, given.keys.begin()),
         [](const study::KeyDigest& key) { return key.name.starts_with(kMeshFile); });
   }
   if (study::digest_of(present.definition) == study::digest_of(study)) return;
-  if (is_unedited) last = given;
-  apply_changes(roster.directory(), last ? last->keys : presumed_keys(roster, given, present),
-                given, present.definition, study);
+  if (is_unedited) last = {present.mark.revision, given};
+  apply_changes(roster, last ? *last : presumed_record(roster, given, present), given, present,
+                study);
 }
 
 std::optional<study::GivenFile> apply_edit_of_tables(const cluster::Roster& roster,
                                                      const study::Cache& present,
                                                      study::Study& study) {
   const auto last =
-      last_given(roster, {item_for(roster.directory(), identity_of(study.home))}, present.mark);
+      last_record(roster, {item_for(roster.directory(), identity_of(study.home))}, present.mark);
   if (!last) return std::nullopt;
-  study::GivenFile given = *last;
+  study::GivenFile given = last->given;
   std::copy_n(study::key_digests({study.text, study.table_text}).rbegin(), study::kKeysOfTables,
               given.keys.rbegin());
-  apply_changes(roster.directory(), last->keys, given, present.definition, study);
+  apply_changes(roster, *last, given, present, study);
   return given;
 }
 
@@ -168,8 +192,16 @@ bool has_another_mesh(study::GivenFile& given, size_t place, const study::MeshFi
 
 void record_joining(cluster::Roster& roster, const study::Definition& definition) {
   const std::string item = item_of_joining(roster.directory());
-  if (!roster.map().items().contains(item) && has_other_directories(roster))
-    record_given(roster, {study::key_digests(definition), {item}}, 0);
+  if (roster.map().items().contains(item) || cluster::hosts_apart(roster).empty()) return;
+  const std::string of_anyone = item_for(roster.directory(), "joined");
+  record_given(roster, {study::key_digests(definition), {item, of_anyone}}, 0);
+}
+
+void record_lost_values(cluster::Roster& roster, const study::Cache& before,
+                        const study::Cache& now) {
+  for (const study::KeyDigest& key :
+       values_only_in(study::key_digests(before.definition), study::key_digests(now.definition)))
+    record_given(roster, {.items = {item_of_value(roster.directory(), key)}}, now.mark.revision);
 }
 
 void record_given(cluster::Roster& roster, const study::GivenFile& given, uint32_t revision) {

@@ -6,9 +6,6 @@
 
 namespace quorra::cli {
 
-// Whether any host has a directory of its own.
-bool has_other_directories(const cluster::Roster& roster);
-
 // `study` has been read from `file`.
 study::GivenFile given_file(const study::StudyDirectory& directory,
                             const std::filesystem::path& file, const study::Study& study,
@@ -34,5 +31,8 @@ void record_joining(cluster::Roster& roster, const study::Definition& definition
 
 // Once the ledger has accepted it, and is at this revision.
 void record_given(cluster::Roster& roster, const study::GivenFile& given, uint32_t revision);
+// Likewise, so that a copy of the study as it was `before` does not bring them back unasked.
+void record_lost_values(cluster::Roster& roster, const study::Cache& before,
+                        const study::Cache& now);
 
 }  // namespace quorra::cli

@@ -143,6 +143,7 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   Assignment assignment = assign_nodes(study_, host_options, command, start);
   if (reading_ ? is_first_start(start.roster) : edit_->sets_start_keys())
     assignment.roster.set(cluster::StartKeys::of(study_));
+  ranks_before_ = cluster::active(start.roster, cluster::Role::kRank);
   const bool stays_up = command == Request::Command::kUp;
   cluster::stop_processes(start.roster, {cluster::kLauncherName});
   if (reading_ ? !decision.was_up : !stays_up) take_run_lock(start.roster);
@@ -249,9 +250,35 @@ bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {
   if (new_host_) new_host_->dismiss();
   if (reading_) return true;
   settle_model();
-  const bool is_edited = edit_->settle(*roster_, run_lock_ != nullptr);
+  const bool is_edited = settle_edit(timeout);
   displaced_mode_.reset();  // not before, or a file that is refused would stop the study
   return !is_edited || supervisors_->wait_until_ready(timeout);  // for the copies that it asks for
+}
+
+// The ledger may need an edit's new ranks to serve, or to accept it. So they start first, and leave
+// again if it refuses.
+bool StartedStudy::settle_edit(std::chrono::seconds timeout) try {
+  return edit_->settle(*roster_, run_lock_ != nullptr);
+} catch (const std::runtime_error&) {
+  uint32_t ranks = study_.server.ranks;
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  for (cluster::NodeSpec rank : cluster::active(*roster_, cluster::Role::kRank)) {
+    if (ranks <= cluster::start_keys(*roster_).server.ranks ||
+        !cluster::uses_this_directory(*roster_, rank.host_config.host) ||
+        std::ranges::count(ranks_before_, rank.name, &cluster::NodeSpec::name) > 0)
+      continue;
+    rank.state = cluster::NodeSpec::State::kLeaving;
+    roster_->set(rank);
+    --ranks;
+  }
+  while (ranks < study_.server.ranks && !cluster::catch_stop_signals() &&
+         std::ranges::count(roster_->specs(), cluster::NodeSpec::State::kLeaving,
+                            &cluster::NodeSpec::state) > 0 &&
+         std::chrono::steady_clock::now() < deadline) {
+    std::this_thread::sleep_for(100ms);
+    supervisors_->keep();
+  }
+  throw;
 }
 
 void StartedStudy::leave_up() {

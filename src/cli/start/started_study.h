@@ -45,6 +45,7 @@ class StartedStudy {
   void take_run_lock(const cluster::Roster& roster);
   void borrow_from_absent_hosts();
   void settle_model();
+  bool settle_edit(std::chrono::seconds timeout);
   void stop_own_servers();
 
   std::filesystem::path study_file_;
@@ -59,6 +60,7 @@ class StartedStudy {
   std::optional<Supervisors> supervisors_;
   std::chrono::system_clock::time_point began_;
   std::set<std::string> hosts_at_first_;
+  std::vector<cluster::NodeSpec> ranks_before_;
   std::optional<cluster::ServerMode> own_mode_;  // with which this command started the servers
   // That of another host's `quorra run`, which may only be cut off from here.
   std::optional<cluster::ServerMode> displaced_mode_;

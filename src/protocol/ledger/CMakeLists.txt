@@ -1,1 +1,1 @@
-quorra_module(quorra_study quorra_platform_env)
+quorra_module(quorra_study_directory quorra_platform_env)

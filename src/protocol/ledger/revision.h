@@ -1,4 +1,4 @@
-// The study's definition as the ledger has it: bytes that only the commands and the API decode.
+// The study's definition as the ledger has it: bytes, of which it decodes only the times.
 #pragma once
 
 #include <string>

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "study/directory/definition.h"
 #include "study/step_times.h"
 
 namespace quorra::protocol {
@@ -25,6 +26,13 @@ void list(ShardLists& lists, const RankName& rank, ShardId shard) {
 void unlist(ShardLists& lists, const RankName& rank, ShardId shard) {
   std::erase(lists.at(rank), shard);
   if (lists.at(rank).empty()) lists.erase(rank);
+}
+
+// None if the bytes are no definition, as before the first.
+study::SourceTimes times_in(const std::vector<Piece>& pieces) try {
+  return study::definition_in(joined(pieces)).times;
+} catch (const CorruptData&) {
+  return {};
 }
 
 }  // namespace
@@ -248,6 +256,14 @@ void LedgerState::apply(const Define& define) {
   std::vector<Piece> pieces(revision_.pieces.begin(), revision_.pieces.begin() + define.kept);
   pieces.insert(pieces.end(), draft.begin(), draft.begin() + define.drafted);
   if (digest_of(pieces) != define.digest) return;
+  // Its sender cannot have known of a run that has been sealed since.
+  for (const auto& [name, shared] : meshes_) {
+    if (define.edits > 0 && study::names_times_read(name) &&
+        shared.live.size() + shared.committed > 0 &&
+        study::are_other_times(times_in(pieces), name, shared.mesh) &&
+        !study::are_other_times(times_in(revision_.pieces), name, shared.mesh))
+      return;
+  }
   revision_ = {define.edits + 1, index_, define.digest, define.terms, std::move(pieces)};
   if (const Replicas& asked = define.terms.replicas; asked.count > 0 && asked != replicas_asked_)
     std::tie(replicas_asked_, replicas_changed_at_) = std::pair(asked, index_);
@@ -344,7 +360,18 @@ std::map<std::string, study::MeshFingerprint> LedgerState::fingerprints_of_count
 // An attempt that is fenced leaves no trace, so its mesh binds nobody afterwards.
 void LedgerState::hold_to_one_mesh(const Attempt& attempt, const PlaceMesh& given) {
   auto& [live, committed, lowest_committed, mesh] = meshes_[given.place];
-  if (live.empty() && committed == 0) mesh = given.mesh;
+  if (live.empty() && committed == 0) {
+    if (study::names_times_read(given.place) &&
+        study::are_other_times(times_in(revision_.pieces), given.place, given.mesh)) {
+      return apply(
+          Fence{.run = attempt.run,
+                .attempt = attempt.number,
+                .reason = "it went by times that the study does not have now. Run it again",
+                .counts = false,
+                .doubtful = true});
+    }
+    mesh = given.mesh;
+  }
   const std::optional<double> distance = study::mesh_mismatch(given.mesh, mesh);
   if (!distance) return void(live.insert(attempt.run));
   const RunId other = live.empty() ? lowest_committed : std::min(lowest_committed, *live.begin());

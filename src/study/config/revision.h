@@ -29,7 +29,7 @@ void check_fixed_keys(const Study& revised, const StudyDirectory& directory);
 void check_fits(const Study& revised, const Layout& layout, const std::filesystem::path& directory);
 
 // What a start with this file asks of the ledger. It may replace whatever this directory has seen
-// published or has proposed, and nothing else.
+// published or has proposed, and nothing else but, after a restore, an earlier revision.
 Proposal proposal_for(Definition file, uint32_t concurrency, const std::optional<Cache>& cache,
                       const std::optional<Proposal>& pending);
 

@@ -99,6 +99,7 @@ class Times:
         self._lag = 0.0  # the most by which the arrays of one step differ in their times
         self._last_sent: float | None = None
         self.bare_interval = ""
+        self.checked_against: Any = None  # the study's times, once the files' are held to them
 
     def add(self, when: When, of_arrays: Iterable[When] = ()) -> None:
         when = self._like_first(when)
@@ -255,6 +256,7 @@ class Times:
                 )
 
     def _check_intervals(self, first: When, times: Any, round_off: float) -> str:
+        self.checked_against = self._studys
         steps, units = list(self._found), first.units
         studys = np.array(self._studys, float)[steps]
         words = [clock.split_units(one)[0] for one in (units, self._units)]

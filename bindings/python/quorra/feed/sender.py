@@ -162,5 +162,13 @@ class Sender:
         for source in (one for one in sources if one.bare_interval()):
             what = f"the steps of '{source.field}', or their interval,"
             self.run._declare_order(what, source.bare_interval())
+        for source in (one for one in sources if one.times_gone_by() is not None):
+            now = self.run.times_of(source.field)  # which binds the study to them
+            if now.size and not np.allclose(
+                now, source.times_gone_by(), 1e-13, 1e-9 * float(np.ptp(now))
+            ):
+                raise BadInput(
+                    f"the times of '{source.field}' were edited during this run.\n  Run it again."
+                )
         self.run._declare_ended()
         print(f"quorra feed: run {self.run.id} counts from epoch {self.run.finish()}.", flush=True)

@@ -128,6 +128,10 @@ class Source:
             if len(self.taken) < self.steps and not self._times.are_compared():
                 check_none_is_missing([*dict.fromkeys(self.taken)])
 
+    def times_gone_by(self) -> Any:
+        """The study's, if check_times() has found them in the files; or None."""
+        return None if self._times.bare_interval else self._times.checked_against
+
     def bare_interval(self) -> str:
         """Between its steps, if their times have no units, and so only other runs can check it."""
         return self._times.bare_interval

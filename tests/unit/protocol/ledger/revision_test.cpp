@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "protocol/ledger/ledger.h"
+#include "study/directory/definition.h"
+#include "study/step_times.h"
 
 namespace quorra::protocol {
 namespace {
@@ -97,6 +99,26 @@ TEST_F(Revisions, AnEditAtTheEndRepeatsOnlyTheLastPiece) {
   EXPECT_LT(encode(operations).size(), 100);
   append(operations);
   EXPECT_EQ(bytes(), large + "more");
+}
+
+TEST_F(Revisions, WhicheverComesFirstOfASealAndAnEditOfItsTimesStands) {
+  const auto with_step = [](double step) {
+    Bytes bytes = encode(study::Definition{.times = {{study::TimeSpec{.step = step}}}});
+    Encoder(bytes).put(uint64_t{0});
+    return std::string(text_of(bytes));
+  };
+  const auto seal = [&](RunId run, double step) {
+    const PlaceMesh read{study::name_of_times_read(0, 2),
+                         study::fingerprint_of_times(std::vector{0.0, step})};
+    append({Admit{.run = run, .token = run + 1}, ComparePlaces{run + 1, {read}}});
+    return state().state_of(run);
+  };
+  append(edit(with_step(1)));
+  append(edit(with_step(60)));
+  EXPECT_EQ(seal(0, 1), RunState::kWaiting) << "and its one attempt is not spent";
+  EXPECT_EQ(seal(1, 60), RunState::kRunning);
+  append(edit(with_step(1)));
+  EXPECT_EQ(bytes(), with_step(60));
 }
 
 }  // namespace

@@ -69,9 +69,15 @@ TEST(Proposal, DoesNotReplaceATextThatHasComeBack) {
   EXPECT_TRUE(is_stale(second, digest_of(kA), 4));
 }
 
-TEST(Proposal, ReplacesAnythingOnceTheCacheIsLostOrTheStudyIsRestored) {
+TEST(Proposal, ReplacesWhatItHasNotSeenOnceTheCacheIsLostOrTheStudyIsRestored) {
   EXPECT_TRUE(replaces(proposal_for(kB, 1, {}, {}), kUnseen));
   EXPECT_TRUE(replaces(proposal_for(kB, 1, Cache{kA, {3, 0}}, {}), kUnseen));
+}
+
+TEST(Proposal, AfterARestoreReplacesAnEarlierRevisionButNoLaterOne) {
+  const Proposal proposal = proposal_for(kB, 1, Cache{kA, {3, 0}}, {});
+  EXPECT_FALSE(is_stale(proposal, digest_of(kUnseen), 2));
+  EXPECT_TRUE(is_stale(proposal, digest_of(kUnseen), 4));
 }
 
 }  // namespace
