@@ -186,6 +186,16 @@ wordList inputs_of(const word& name, const Time& time) {
   return inputs;
 }
 
+// Whether a function object has had its last turn.
+bool has_any_stopped(const Time& time) {
+  const dictionary functions = time.controlDict().subOrEmptyDict("functions");
+  for (const entry& function : functions) {
+    if (function.isDict() && function.dict().lookupOrDefault("timeEnd", VGREAT) < time.value())
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 class QuorraStream : public fvMeshFunctionObject {
@@ -201,6 +211,7 @@ class QuorraStream : public fvMeshFunctionObject {
     note_turn();
     if (!is_solving() || first_turn_) return true;
     first_turn_ = this_turn_;
+    saw_first_step_ = time_index_ == time_.startTimeIndex() + 1;
     // A steady run attaches only when it has something to send.
     or_stop([this] { steady_ ? void(read_sources(settings_)) : attach_and_plan(); });
     return true;
@@ -220,6 +231,7 @@ class QuorraStream : public fvMeshFunctionObject {
   }
 
   bool end() override {
+    note_turn();
     if (steady_ && is_solving() && sources_.empty()) {
       or_stop([this] {
         attach();
@@ -241,8 +253,9 @@ class QuorraStream : public fvMeshFunctionObject {
   bool is_solving() const { return !postProcess && time_.timeIndex() != time_.startTimeIndex(); }
 
   void note_turn() {
-    if (std::exchange(time_index_, time_.timeIndex()) != time_.timeIndex())
-      previous_turn_ = std::exchange(this_turn_, mesh_.getEvent());
+    if (time_index_ == time_.timeIndex()) return;
+    missed_a_turn_ = std::exchange(time_index_, time_.timeIndex()) + 1 < time_.timeIndex();
+    previous_turn_ = std::exchange(this_turn_, mesh_.getEvent());
   }
 
   // OpenFOAM would turn an error into a warning, and compute to the end for nothing.
@@ -273,13 +286,30 @@ class QuorraStream : public fvMeshFunctionObject {
     Info << "Quorra: run " << run_->id() << ", attempt " << run_->attempt() << endl;
 
     sources_ = read_sources(settings_);
+    check_names();
     std::map<std::string, label> patches;  // by place
     for (Source& source : sources_) {
       const std::string place = run_->place(source.study_field);
-      if (place.empty() || place == "mesh") continue;  // sending an unknown field will fail
+      if (place == "mesh") continue;
       if (patches.count(place) == 0) patches[place] = attach_patch(place, compare);
       source.patch = patches[place];
     }
+  }
+
+  // With after_end, the study would fill in a field that controlDict leaves out.
+  void check_names() const {
+    std::vector<std::string> unnamed = run_->fields();
+    for (const Source& source : sources_) {
+      const auto found = std::find(unnamed.begin(), unnamed.end(), source.study_field);
+      if (found == unnamed.end()) {
+        throw Mistake("the study has no field called " + source.study_field +
+                      " for a run to send. Correct `fields` in controlDict");
+      }
+      unnamed.erase(found);
+    }
+    if (unnamed.empty()) return;
+    throw Mistake("controlDict has no entry for " + unnamed.front() +
+                  ", which the study needs. Add one to `fields`");
   }
 
   label attach_patch(const word& place, bool compare) {
@@ -353,10 +383,6 @@ class QuorraStream : public fvMeshFunctionObject {
     if (intervals > 0) known.push_back(even_times(intervals));
     for (Source& source : sources_) {
       const int64_t steps = run_->steps(source.study_field);
-      if (steps == 0) {
-        throw Mistake("the study has no field called " + source.study_field +
-                      " for a run to send. Correct `fields` in controlDict");
-      }
       if (source.times.empty()) {
         const bool is_own = steps == own.size() && intervals == 0;
         source.times = is_own ? own : spread(source.study_field, steps, known);
@@ -480,15 +506,21 @@ class QuorraStream : public fvMeshFunctionObject {
 
   // A function object's result belongs to the registry, and is as old as that object's last turn.
   // One that has not changed since the start is a constant, unless it was never computed at all.
+  // The start lasts until Quorra's first turn for one that was read from a file; and for any, if
+  // that turn was in the first time step, and its maker cannot merely have stopped.
   template <class Type>
   void check_up_to_date(const VolField<Type>& field) const {
     const bool old = field.eventNo() < solvers_first_change(mesh_, previous_turn_);
     if (!on_any_rank(field.ownedByRegistry() && old)) return;
-    const bool changed = on_any_rank(first_turn_ && field.eventNo() > *first_turn_);
+    const bool was_read =
+        field.readOpt() == IOobject::MUST_READ && field.writeOpt() == IOobject::NO_WRITE;
+    const bool lasts = was_read || (saw_first_step_ && !has_any_stopped(time_));
+    const bool changed =
+        on_any_rank(field.eventNo() > (lasts ? first_turn_.value_or(this_turn_) : construction_));
     if (!changed && on_any_rank(has_nonzero(field.primitiveField()))) return;
     throw Mistake(field.name() + " has not been computed for time " + time_.timeName() +
                   ", so its maps would show an earlier one. In controlDict, put the function "
-                  "object that makes it before Quorra's, and let it execute at every time step");
+                  "object that makes it before Quorra's, and let both execute at every time step");
   }
 
   // What is made at every time step may still be made from something older.
@@ -496,14 +528,17 @@ class QuorraStream : public fvMeshFunctionObject {
     for (const word& name : inputs_of(result.name(), time_)) {
       const regIOobject* input = mesh_.findObject<regIOobject>(name);
       if (!input || !result.ownedByRegistry()) continue;
-      if (on_any_rank(input->eventNo() > result.eventNo())) {
+      // Such a result is of this time step, though the likes of limitFields may follow it.
+      const bool is_fresh =
+          !input->ownedByRegistry() && !missed_a_turn_ && result.eventNo() > previous_turn_;
+      if (on_any_rank(!is_fresh && input->eventNo() > result.eventNo())) {
         throw Mistake(result.name() + " was made before " + name + " had been computed for time " +
                       time_.timeName() +
                       ", so its maps would show an earlier one. In controlDict, list each function "
                       "object after the one whose result it uses");
       }
       check_up_to_date_if<scalar, vector, symmTensor, tensor>(name);
-      check_inputs_of(*input);  // which is older, so this ends
+      check_inputs_of(*input);  // which is older, or the solver's, so this ends
     }
   }
 
@@ -540,9 +575,13 @@ class QuorraStream : public fvMeshFunctionObject {
   std::vector<Source> sources_;
   double interval_ = 0;
   label time_index_ = time_.timeIndex();  // of this turn
-  std::optional<label> first_turn_;  // this and the next two are events: see solvers_first_change
+  bool missed_a_turn_ = false;            // in the time step before this one
+  bool saw_first_step_ = false;
+  // This and the next three are events: see solvers_first_change.
+  const label construction_ = mesh_.getEvent();
+  std::optional<label> first_turn_;
   label previous_turn_ = 0;
-  label this_turn_ = mesh_.getEvent();
+  label this_turn_ = construction_;
   std::chrono::duration<double> spent_{};
 };
 

@@ -68,18 +68,20 @@ def test_steady_runs_count_whenever_they_converge_and_only_then(tmp_path: Path):
         assert len(ends) == 2
 
 
-def test_a_field_is_out_of_date_if_what_it_is_made_from_is(tmp_path: Path):
-    def sending(field: str, *makers: str) -> str:
-        library = 'libs ("libfieldFunctionObjects.so");'
-        made = " ".join(f"m{at} {{ {library} type {one}; }}" for at, one in enumerate(makers))
-        edits = controls("alpha.water;", f"{field};"), controls("^    quorra$", f"{made} quorra")
-        return " && ".join([*edits, "interFoam"])
+def sending(field: str, *makers: str) -> str:
+    library = 'libs ("libfieldFunctionObjects.so");'
+    made = " ".join(f"m{at} {{ {library} type {one}; }}" for at, one in enumerate(makers))
+    edits = controls("alpha.water;", f"{field};"), controls("^    quorra$", f"{made} quorra")
+    return " && ".join([*edits, "interFoam"])
 
+
+def test_a_field_is_out_of_date_if_what_it_is_made_from_is(tmp_path: Path):
     size = "mag; field vorticity"
     seldom = "vorticity; executeControl timeStep; executeInterval 7; writeControl none"
     expected = {
         sending("mag(vorticity)", "vorticity", size): "",
         sending("mag(U)", "mag; field U"): "",
+        sending("mag(U)", "mag; field U", "limitFields; fields (U); limit max; max 1e9"): "",
         sending("mag(vorticity)", seldom, size): "vorticity has not been computed",
         sending("spin", size + "; result spin", "vorticity"): "spin was made before vorticity",
     }
@@ -196,3 +198,28 @@ def test_field_that_cannot_be_sent_stops_the_solver_and_is_reported(tmp_path: Pa
         found = endings(cluster)
     for reason, complaint in zip(found, expected.values()):
         assert complaint in reason if complaint else not reason
+
+
+def test_controls_that_lack_one_of_the_studys_fields_stop_the_solver(tmp_path: Path) -> None:
+    with short_study(tmp_path, [controls("^ *speed .*", "") + " && interFoam"]) as cluster:
+        cluster.study["fields"]["speed"] |= {"after_end": 0, "steps": 1}
+        cluster.revise({})
+        assert "controlDict has no entry for speed" in endings(cluster)[0]
+
+
+def test_only_a_constant_passes_for_one(tmp_path: Path) -> None:
+    seldom = controls("quorra;", "quorra; executeControl adjustableRunTime; executeInterval 0.1;")
+    seldom += " && " + controls("writeInterval *0.05;", "writeInterval 0.1;") + " && "
+    bed = "sed s/alpha.water/bed/ 0/alpha.water >0/bed && "
+    bed += sending("bed", "readFields; fields (bed)")
+    runs = [
+        seldom + sending("vorticity mag", "vorticity; executeInterval 13; writeControl none"),
+        sending("vorticity mag", "vorticity; timeEnd 0.0013"),
+        bed,
+        seldom + bed,
+    ]
+    with short_study(tmp_path, runs) as cluster:
+        cluster.study["time"] = {"start": 0.1, "step": 0.1}
+        cluster.revise({"steps": 1})
+        found = endings(cluster)
+    assert ["has not been computed" in one or one for one in found] == [True, True, "", ""]
