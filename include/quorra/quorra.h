@@ -168,7 +168,7 @@ QUORRA_API quorra_status quorra_resume(quorra_run* run, int64_t checkpoint, cons
 /* Collective. Says where a run that may be shorter than the study ends: `last` is the field's last
  * step or, if that is sent by time, the time that only its last send reaches. Call it before that
  * send, and again if the end moves. Never move it to where a job merely has to stop. One field
- * speaks for all whose times or steps can be compared with its own. */
+ * speaks for all whose times or steps can be compared with its own, and that go no further. */
 QUORRA_API quorra_status quorra_ends_at(quorra_run* run, const char* field, double last);
 
 /* Collective. Says that the run has ended well, and waits for the acknowledgment. Call it after the

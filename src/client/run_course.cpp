@@ -32,6 +32,14 @@ fs::path note_in(const fs::path& folder, const std::string& name) {
   return folder / study::kSavesFolder / name;
 }
 
+// For each of so many sources, the first times that the run's attempts have sent.
+auto first_times_in(const fs::path& folder, size_t sources) {
+  using Times = std::vector<std::vector<double>>;
+  Times noted = read_note<Times>(note_in(folder, study::kBeganNote)).value_or(Times());
+  noted.resize(sources);
+  return noted;
+}
+
 }  // namespace
 
 void RunWriter::begin_trace() {
@@ -53,8 +61,9 @@ void RunWriter::begin_trace() {
 void RunWriter::keep_to_trace(Send send, study::CellValues values) {
   if (!send.when.time && !layout().sources[send.source].may_end_early()) return;
   if (!std::has_single_bit(++traced_sends_)) return;
+  const Shuffle& shuffle = shuffle_for(layout().sources[send.source]);
   const std::vector<uint64_t> parts =
-      group_.gather(std::visit([](auto span) { return checksum(std::as_bytes(span)); }, values));
+      group_.gather(std::visit([&](auto span) { return shuffle.digest_of_own(span); }, values));
   group_.agree(failure_of([&] {
     if (!first()) return;
     const uint64_t digest = checksum(encode(parts), checksum(encode(send.when)));
@@ -76,10 +85,7 @@ void RunWriter::keep_to_trace(Send send, study::CellValues values) {
 void RunWriter::check_begins_as_before(Send send) {
   const uint64_t index = step_order_->sends_of(send.source);
   if (index >= kTimesNoted || restart_dir().empty()) return;
-  const fs::path note = note_in(restart_dir(), study::kBeganNote);
-  using Times = std::vector<std::vector<double>>;
-  Times noted = read_note<Times>(note).value_or(Times());
-  noted.resize(layout().sources.size());
+  auto noted = first_times_in(restart_dir(), layout().sources.size());
   std::vector<double>& earlier = noted[send.source];
   const double time = send.when.time.value();
   bool is_late = false, jumps = false;
@@ -90,16 +96,28 @@ void RunWriter::check_begins_as_before(Send send) {
     const double usual = earlier.size() > 1 ? earlier[1] - earlier[0] : time - began;
     jumps = time > earlier.back() && time - earlier[0] >= kLongestStretch * usual;
   }
-  if (!is_late && !jumps) {
-    if (index < earlier.size()) return;
-    earlier.push_back(time);
-    return write_note(note, noted);
+  if (is_late || jumps) refuse_as_unresumed(jumps ? "went straight to" : "began with", send);
+  if (index < earlier.size()) return;
+  earlier.push_back(time);
+  write_note(note_in(restart_dir(), study::kBeganNote), noted);
+}
+
+// With one send, there is no interval by which to excuse a later time.
+void RunWriter::check_lone_times() {
+  if (!first() || has_resumed_ || restart_dir().empty()) return;
+  const auto noted = first_times_in(restart_dir(), layout().sources.size());
+  for (uint32_t source = 0; source < noted.size(); ++source) {
+    if (step_order_->sends_of(source) != 1 || noted[source].size() != 1) continue;
+    const When only = step_order_->last_sent(source).value();
+    if (only.time > noted[source][0]) refuse_as_unresumed("began with", {source, only});
   }
+}
+
+void RunWriter::refuse_as_unresumed(std::string_view did, Send send) {
   throw UserError(
       fmt::format("it {} {}, later than an earlier attempt did. A solver that goes on from its own "
                   "checkpoint must save with it, and resume{}",
-                  jumps ? "went straight to" : "began with", step_order_->describe(send),
-                  ask_for_fresh_start(restart_dir())));
+                  did, step_order_->describe(send), ask_for_fresh_start(restart_dir())));
 }
 
 // A solver that is killed between its own checkpoint and the save has a later one than resume's.
@@ -123,6 +141,7 @@ void RunWriter::check_goes_on_as_before(Send send) {
 // A solver reaches finish in the same way whatever made it leave its loop, so that proves nothing.
 // See journal/runs-of-any-length.md.
 void RunWriter::agree_that_it_ended() {
+  group_.agree(failure_of([this] { check_lone_times(); }));
   if (is_declared_ended_) return;
   const TimesOfSources& times = workings_->times();
   const Result doubt = failure_of([&] { step_order_->check_is_at_its_end(times); });

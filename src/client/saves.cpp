@@ -51,9 +51,10 @@ std::string of_rank(const std::string& stem, uint32_t rank) {
   return fmt::format("{}.{}", stem, rank);
 }
 
-void check_same(const SaveOwner& saved, const SaveOwner& own) {
+void check_same(const SaveOwner& saved, const SaveOwner& own, bool is_inherited) {
   const auto refuse = [](const std::string& whose) { throw UserError("it holds a save " + whose); };
-  if (saved.timeline != own.timeline) refuse("of another study, or from before a restore");
+  if (saved.timeline != own.timeline && !is_inherited)
+    refuse("of another study, or from before a restore");
   if (saved.run != own.run) refuse(fmt::format("of run {}", saved.run));
   if (saved.model != own.model || saved.layout != own.layout)
     refuse("of another model: the command, the templates, the parameters or the fields differ");
@@ -80,24 +81,23 @@ std::vector<study::SaveName> Saves::names() const {
 
 Saves::Head Saves::head_of(study::SaveName name) const {
   Head head = decode<Head>(read_sealed(*disk_, name.text()).first);
-  check_same(head.owner, next_.owner);
+  // A restore lets numbers of runs and attempts be used again. The model shows that it is this run.
+  const bool is_inherited = !head.owner.model.empty() && head.attempt < next_.attempt &&
+                            std::ranges::count(earlier_timelines_, head.owner.timeline) > 0;
+  check_same(head.owner, next_.owner, is_inherited);
   if (head.name() != name) throw CorruptData(name.text() + " has been renamed");
   return head;
 }
 
-// Runs that shared a folder would take each other's own checkpoints, which nothing could show.
-void Saves::check_folder_is_own() const {
-  for (const study::SaveName name : names()) {
-    try {
-      head_of(name);
-    } catch (const CorruptData&) {
-      // It is nobody's, and is about to be deleted.
-    }
-  }
+std::optional<Saves::Head> Saves::sound_head_of(study::SaveName name) const try {
+  return head_of(name);
+} catch (const CorruptData&) {
+  return std::nullopt;  // it is nobody's, and is about to be deleted
 }
 
 void Saves::write(int64_t checkpoint, std::vector<KeptSlab> slabs, ByteView state) {
-  if (rank_ == 0) check_folder_is_own();
+  // Runs that shared a folder would take each other's own checkpoints, which nothing could show.
+  if (rank_ == 0) std::ranges::for_each(names(), [this](auto name) { sound_head_of(name); });
   if (!slabs.empty()) {
     if (!file_) file_ = disk_->create(of_rank(stem_of_values(next_.attempt), rank_));
     move_to_file(slabs, file_);
@@ -159,7 +159,6 @@ Bytes Saves::read(const Head& head) {
   const std::string name = of_rank(stem_of_states(head), rank_);
   auto [record, state] = read_sealed(*disk_, name);
   auto part = decode<Part<Values>>(record);
-  check_same(part.head.owner, next_.owner);
   if (encode(part.head) != encode(head) || part.rank != rank_)
     throw CorruptData(name + " is part of another save");
   values_ = std::move(part.values);
@@ -175,9 +174,12 @@ Bytes Saves::read(const Head& head) {
 }
 
 void Saves::drop_later() {
-  for (const study::SaveName name : names()) {
-    if (name.checkpoint > next_.checkpoint && name.attempt < next_.attempt)
-      disk_->remove(name.text());
+  const std::vector<study::SaveName> all = names();
+  for (auto name = all.rbegin(); name != all.rend(); ++name) {
+    if (name->attempt >= next_.attempt) continue;
+    if (name->checkpoint > next_.checkpoint) disk_->remove(name->text());
+    if (kept_.size() == kKept || name->checkpoint >= kept_.front().checkpoint) continue;
+    if (const std::optional<Head> head = sound_head_of(*name)) kept_.push_front(*head);
   }
   disk_->sync_names();
 }

@@ -54,8 +54,12 @@ class Saves {
     study::SaveName name() const { return {attempt, checkpoint}; }
   };
 
-  Saves(std::shared_ptr<Disk> disk, SaveOwner owner, uint32_t attempt, Token token, uint32_t rank)
-      : disk_(std::move(disk)), next_{std::move(owner), attempt, 0, token}, rank_(rank) {}
+  Saves(std::shared_ptr<Disk> disk, SaveOwner owner, uint32_t attempt, Token token, uint32_t rank,
+        std::vector<std::string> earlier_timelines = {})
+      : disk_(std::move(disk)),
+        next_{std::move(owner), attempt, 0, token},
+        rank_(rank),
+        earlier_timelines_(std::move(earlier_timelines)) {}
 
   // `slabs` are those that have come since the last write() or read().
   void write(int64_t checkpoint, std::vector<KeptSlab> slabs, ByteView state);
@@ -67,6 +71,7 @@ class Saves {
   // Returns this rank's state. Its slabs are then in slabs(), and are checked as they are copied.
   Bytes read(const Head& head);
   // For the first rank, once all have read. Later saves are of a course that the run has left.
+  // Earlier ones count among the kKept.
   void drop_later();
 
   const std::vector<KeptSlab>& slabs() const { return values_.slabs; }
@@ -82,11 +87,12 @@ class Saves {
 
   std::vector<study::SaveName> names() const;  // ascending
   Head head_of(study::SaveName name) const;
-  void check_folder_is_own() const;
+  std::optional<Head> sound_head_of(study::SaveName name) const;
 
   const std::shared_ptr<Disk> disk_;
   Head next_;
   const uint32_t rank_;
+  const std::vector<std::string> earlier_timelines_;  // from which the study was restored
   Values values_;
   std::shared_ptr<File> file_;  // this attempt's values
   std::deque<Head> kept_;

@@ -52,6 +52,15 @@ class Shuffle {
     return all_finite(values, value_count_) ? std::nullopt : find_bad<double>(values);
   }
 
+  // Ghost cells are left out, since a solver need not set them.
+  template <class From>
+  uint64_t digest_of_own(std::span<From> values) const {
+    std::vector<std::remove_const_t<From>> own(values.size());
+    for (const auto& [index, sender, piece] : stretches_)
+      std::copy_n(&values[index], piece.count, &own[index]);
+    return checksum(std::as_bytes(std::span(own)));
+  }
+
   // How many values this rank has, and how many its block has.
   size_t value_count() const { return value_count_; }
   size_t block_cells() const { return place_.cells_in(blocks_.of(group_.rank())); }

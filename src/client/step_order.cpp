@@ -184,8 +184,8 @@ void StepOrder::check_kept_its_word(uint32_t source, const TimesOfSources& times
 void StepOrder::check_ends_with(uint32_t source, uint32_t named,
                                 const TimesOfSources& times) const {
   const Sent &own = sent_[source], &its = sent_[named];
-  // A step of a coarse field says nothing of where the run ends before its next one.
-  if (!its.first.time && how_far_beyond(source, {named, its.last.value()}, times) > 1) {
+  // A send of a coarse field says nothing of where the run ends before its next one.
+  if (how_far_beyond(source, {named, its.last.value()}, times) > 1) {
     throw UserError(
         fmt::format("it said that it ends at {}, but went on to {}, so it may have been cut "
                     "short. Give ends_at the field that goes furthest",
@@ -231,7 +231,7 @@ void StepOrder::refuse_early_finish(uint32_t index) const {
                   count, source.steps, source.name, count ? ". " : "", count ? kIfShorter : ""));
 }
 
-// How far the source's last send is beyond another's step, in that step's round_off(). Nothing if
+// How far the source's last send is beyond another's step or time, in round_off() there. Nothing if
 // neither their times nor their steps can be compared.
 std::optional<double> StepOrder::how_far_beyond(uint32_t source, Send step,
                                                 const TimesOfSources& times) const {
@@ -240,24 +240,30 @@ std::optional<double> StepOrder::how_far_beyond(uint32_t source, Send step,
   const uint32_t steps = layout_.sources[step.source].steps;
   if (from && to) {
     const double time = last.time.value_or(from->at(last.step));
+    const uint32_t near =
+        step.when.time ? std::min(steps_reached(step.source, times), steps - 1) : step.when.step;
     if (const auto same = study::convert_time(time, from->units, to->units))
-      return (*same - to->at(step.when.step)) / study::round_off(*to, steps, step.when.step);
+      return (*same - step.when.time.value_or(to->at(near))) / study::round_off(*to, steps, near);
   }
   if (last.time || layout_.sources[source].steps != steps) return std::nullopt;
   return (last.step - step.when.step) / study::kRoundOff;
 }
 
-// A run has one end. If another field went on, this one's values were lost, or never made.
+// A run has one end. If another field went on, this one's values were lost, or never made. For
+// one that was never sent, another must show that the run ended first.
 void StepOrder::check_none_went_on(Send missing, const TimesOfSources& times) const {
+  bool has_ended_before = sends_of(missing.source) > 0;
   for (uint32_t other = 0; other < sent_.size(); ++other) {
     const std::optional<When>& last = last_sent(other);
     if (!last || (layout_.sources[other].steps == 1 && !last->time)) continue;
-    if (other == missing.source || how_far_beyond(other, missing, times).value_or(-INFINITY) < -1)
-      continue;
+    const std::optional<double> beyond = how_far_beyond(other, missing, times);
+    has_ended_before |= beyond.has_value();
+    if (other == missing.source || !beyond || *beyond < -1) continue;
     throw UserError(fmt::format(
         "it called finish after {}, but without {}. Send every field up to the run's end",
         describe_last(other), describe(missing)));
   }
+  if (!has_ended_before) refuse_early_finish(missing.source);
 }
 
 uint32_t StepOrder::steps_reached(uint32_t source, const TimesOfSources& times) const {

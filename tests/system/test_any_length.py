@@ -295,3 +295,39 @@ def test_a_coarse_field_cannot_vouch_for_an_end_between_its_steps(
     with pytest.raises(quorra.BadInput, match='went on to step 5 of "depth"'):
         play(2, ("bed", 1), 6)
     assert counted_runs(cluster) == [0, 1]
+
+
+@pytest.mark.parametrize("bed_by", ["step", "time"])
+def test_a_run_that_is_cut_beyond_the_end_that_it_gave_never_counts(
+    make_cluster: MakeCluster, bed_by: str
+) -> None:
+    """The storm lasts until 1,100 s. The bed is sent every 600 s, so its last time is 600 s."""
+    fields: dict[str, Any] = {"depth": {"after_end": 0}}
+    fields["bed"] = {"after_end": "last", "steps": 4, "time": {"step": 600}}
+    study = {"cells": 4, "steps": 19, "time": {"step": 100}, "fields": fields}
+    cluster = make_cluster(study).up()
+    attempt = quorra.attach(np.arange(4), dir=cluster.dir, run=0)
+    with pytest.raises(quorra.BadInput, match="goes furthest"), attempt as run:
+        run.ends_at("bed", 600 if bed_by == "time" else 1)
+        for time in range(0, 1101, 50):
+            run.send_at("depth", time, np.full(4, 1.0 + time))
+            if time % 600 == 0 and bed_by == "time":
+                run.send_at("bed", time, np.ones(4))
+            elif time % 600 == 0:
+                run.send("bed", time // 600, np.ones(4))
+            if time == 800:
+                break  # as at a signal
+
+
+@pytest.mark.parametrize("steps", [(4, 2), (4, 1), (1, 1)], ids=str)
+def test_an_unsent_field_is_filled_in_only_if_the_run_ended_before_it(
+    make_cluster: MakeCluster, steps: tuple[int, int]
+) -> None:
+    fields = {name: {"after_end": 0, "steps": count} for name, count in zip(("depth", "u"), steps)}
+    cluster = make_cluster({"cells": 2, "steps": steps[0], "fields": fields}).up()
+    run = quorra.attach([0, 1], dir=cluster.dir, run=0)
+    for step in range(steps[0]):
+        run.send("depth", step, [1, 1])
+    run._declare_ended()
+    with pytest.raises(quorra.BadInput, match='after 0 of the . steps of "u"'):
+        run.finish()

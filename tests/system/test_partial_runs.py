@@ -315,3 +315,26 @@ def test_what_is_sent_first_does_not_hide_a_checkpoint_that_is_elsewhere(
     with pytest.raises(quorra.BadInput, match="an earlier attempt"), attach() as run:
         run.send("bed", 0, np.ones(CELLS))
         send_at(run, *times)
+
+
+def test_a_job_of_one_send_must_resume_too(make_cluster: MakeCluster, folder: Path) -> None:
+    attach = by_hand(make_cluster, depth={"keep": False})
+    send_at(run := attach(), 2)
+    run.abandon("to be continued, from a checkpoint that it keeps elsewhere")
+    with pytest.raises(quorra.BadInput, match="an earlier attempt"), attach() as run:
+        run.send_at("depth", 11, np.ones(CELLS))
+
+
+@pytest.mark.parametrize("depth", [{"after_end": 0}, {}], ids=["of_any_length", "whole"])
+def test_two_stops_at_the_same_step_are_not_bad_data(
+    make_cluster: MakeCluster, depth: dict[str, int]
+) -> None:
+    script = """
+with quorra.attach(np.arange(20)) as run:
+    for step in range(run.steps if run.attempt > 2 else 3):
+        run.send("depth", step, storm[1])
+"""
+    runs = {"count": 1, "max_attempts": 3, "command": [sys.executable, "solver.py"]}
+    cluster = make_cluster(STUDY | {"fields": {"depth": depth}, "runs": STUDY["runs"] | runs})
+    (cluster.home / "solver.py").write_text(PRELUDE + script)
+    assert "1 of 1 runs counted" in cluster.run().stdout
