@@ -5,6 +5,7 @@ import os
 import stat
 import struct
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 from typing import Any, Iterator
@@ -228,3 +229,25 @@ def test_a_groups_folder_may_be_the_data_dir_of_an_owner_who_trusts_the_group(ma
     cluster.environment["QUORRA_GROUP"] = str(COLLEAGUE)
     cluster.run(*options, "--remote-shell", "env -u QUORRA_GROUP sh -c")
     assert len(check_file(cluster)) == 2
+
+
+@pytest.mark.among_strangers
+def test_a_member_reads_a_stopped_study_that_was_opened_as_it_ran(tmp_path: Path) -> None:
+    cluster = Cluster(tmp_path / "home", synthetic_study(2))
+    os.chown(cluster.home, OWNER, OWNER)
+    settings = {"QUORRA_GROUP": str(OWNER), "QUORRA_DIR": str(cluster.dir), "QUORRA_RUN": "0"}
+    member: Any = {"extra_groups": [OWNER], "env": cluster.environment | settings}
+
+    def as_owner(*words: Any) -> None:
+        assert call(OWNER, *cluster.command(*words), umask=0o077).returncode == 0
+
+    try:
+        as_owner("up", cluster.study_file)
+        as_owner("up", cluster.study_file, "--group", OWNER)
+        assert call(COLLEAGUE, *solver(), **member).returncode == 0
+        as_owner("export")
+    finally:
+        as_owner("down")
+    script = f"import quorra; print(quorra.open('{cluster.dir}').run.values)"
+    opened = call(COLLEAGUE, sys.executable, "-c", script, **member)
+    assert opened.stdout == "[0]\n", opened.stderr[-300:]

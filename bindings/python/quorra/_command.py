@@ -3,6 +3,7 @@
 import os
 import shutil
 import signal
+import stat
 import sys
 from pathlib import Path
 
@@ -10,11 +11,23 @@ _PACKAGE = Path(__file__).resolve().parent
 _FROM_PIP = _PACKAGE / "bundle" / "bin" / "quorra"
 
 
+def _has_trusted_bin(prefix: Path) -> bool:
+    """What lies above a lone copy of the package may be like /tmp."""
+    try:
+        folder, owner = prefix.stat(), (prefix / "bin").lstat().st_uid
+    except OSError:
+        return False
+    trusted = 0, os.geteuid(), folder.st_uid, _PACKAGE.stat().st_uid
+    return not folder.st_mode & stat.S_ISVTX or owner in trusted
+
+
 def find_program() -> str | None:
     """The one that was installed with this package, or else any on the PATH."""
-    # No other folder above the package is searched: it could be one like /tmp.
     prefix = _PACKAGE.parents[1:2] if _PACKAGE.parent.name == "python" else _PACKAGE.parents[3:4]
-    beside_us = [_FROM_PIP.parent, *(folder / "bin" for folder in prefix)]
+    beside_us = [
+        _FROM_PIP.parent,
+        *(folder / "bin" for folder in prefix if _has_trusted_bin(folder)),
+    ]
     return shutil.which("quorra", path=os.pathsep.join([*map(str, beside_us), *os.get_exec_path()]))
 
 

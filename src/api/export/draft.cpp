@@ -68,6 +68,7 @@ Draft::Draft(const fs::path& file, int mode)
       final_(file),
       file_(open_file(name_.c_str(), O_RDWR | O_CREAT | O_EXCL, mode)) {
   if (!file_) throw std::runtime_error(error_text());
+  share_if_opened(file_.get(), file, mode);
   struct flock lock = {.l_type = F_WRLCK};
   ::fcntl(file_.get(), F_OFD_SETLK, &lock);  // only for remove_abandoned()
   flusher_ = std::jthread(keep_flushing, file_.get());

@@ -132,6 +132,7 @@ void replace(const fs::path& path, const auto& contents, int mode, bool sync) {
   const fs::path draft = draft_of(path);
   Descriptor file(open_file(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL, mode));
   if (!file) fail("write", path, errno);
+  share_if_opened(file.get(), path, mode);
   // NFS may report a failed write only at the close.
   const bool done = write_all(file.get(), contents(file.get())) &&
                     (!sync || ::fsync(file.get()) == 0) && ::close(file.release()) == 0 &&
@@ -229,6 +230,13 @@ static bool is_within_an_opened_folder(fs::path folder, gid_t group) {
     }
   }
   return false;
+}
+
+void share_if_opened(int file, const fs::path& path, int mode) {
+  struct stat status;
+  if (::fstat(file, &status) == 0 && (mode & ~status.st_mode & S_IRGRP) &&
+      is_within_an_opened_folder(fs::absolute(folder_of(path)), status.st_gid))
+    ::fchmod(file, (status.st_mode & 0777) | S_IRGRP);
 }
 
 namespace {

@@ -45,6 +45,9 @@ constexpr bool passes_on_its_group(unsigned mode) { return (mode & kOpenToGroup)
 constexpr char kNoteOfOpening[] = "group";
 constexpr std::string_view kOpeningWords = "This study is open to the group ";
 
+// Lets the group read a new `file` in such a folder, if its `mode` does. This process may have got
+// its umask before the folder was opened.
+void share_if_opened(int file, const std::filesystem::path& path, int mode);
 // Creates the folder and those above it, if need be. They are private, unless they lie in one that
 // has been opened to a group. False if that fails; errno says why.
 bool make_folder(const std::filesystem::path& folder);

@@ -7,6 +7,7 @@
 #include <sys/auxv.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -188,6 +189,17 @@ const std::filesystem::path& own_program() {
                                                 ? std::filesystem::path(program_invocation_name)
                                                 : std::filesystem::read_symlink("/proc/self/exe");
   return path;
+}
+
+std::filesystem::path installed(const std::filesystem::path& path) {
+  const std::filesystem::path prefix = own_program().parent_path().parent_path();
+  struct stat folder, bin, entry;
+  if (::stat(prefix.c_str(), &folder) || ::stat(own_program().parent_path().c_str(), &bin) ||
+      ::lstat((prefix / *path.begin()).c_str(), &entry) || ::access((prefix / path).c_str(), F_OK))
+    return {};
+  const uid_t trusted[] = {0, ::geteuid(), folder.st_uid, bin.st_uid};
+  return !(folder.st_mode & S_ISVTX) || std::ranges::count(trusted, entry.st_uid) ? prefix / path
+                                                                                  : "";
 }
 
 std::filesystem::path find_program(const std::string& program) {

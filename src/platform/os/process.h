@@ -18,6 +18,9 @@ Environment own_environment();
 // The file to run for another process of this program. It is read once, since an upgrade replaces
 // the file. In a bundle it is the script that started us.
 const std::filesystem::path& own_program();
+// `path` within the installation, whose prefix has the program in `bin`. Empty if it is not there,
+// or may be a stranger's: what lies above a lone copy of the program may be like /tmp.
+std::filesystem::path installed(const std::filesystem::path& path);
 
 bool is_executable(const std::filesystem::path& file);
 // Looks `program` up as a shell would. Empty if there is none.

@@ -37,8 +37,7 @@ std::string spelling_of(std::string name) {
 PJ_CONTEXT* new_context() {
   PJ_CONTEXT* const context = proj_context_create();
   proj_log_level(context, PJ_LOG_NONE);
-  const std::filesystem::path ours = own_program().parent_path() / "../share/quorra/proj.db";
-  if (std::error_code ignored; std::filesystem::exists(ours, ignored))
+  if (const std::filesystem::path ours = installed("share/quorra/proj.db"); !ours.empty())
     proj_context_set_database_path(context, ours.c_str(), nullptr, nullptr);
   return context;
 }

@@ -17,10 +17,9 @@ namespace {
 // The package is that of a build, or of an installation, or else the Python's own. A solver
 // inherits the environment, so PYTHONPATH is left alone. The work directory is not searched.
 constexpr char kProgram[] = R"(import sys
-sys.path[:] = [sys.argv[1] + "/python", sys.argv[1] + "/lib/python3/dist-packages",
-               *filter(None, sys.path)]
+sys.path[:] = filter(None, sys.argv[1:3] + sys.path)
 from quorra.feed.{} import main
-sys.exit(main(*sys.argv[2:])))";
+sys.exit(main(*sys.argv[3:])))";
 
 constexpr char kProbe[] = R"(import sys
 sys.path[:] = filter(None, sys.path)
@@ -72,7 +71,7 @@ std::shared_ptr<const std::string> as_feed_reads(const MeshSpec& spec, uint64_t 
 
 std::vector<std::string> feed_command(const std::string& module) {
   return {choose_python(), "-c", fmt::format(kProgram, module),
-          own_program().parent_path().parent_path()};
+          installed("python"), installed("lib/python3/dist-packages")};
 }
 
 MeshFile read_mesh_file(const MeshSpec& spec, uint64_t cells) {
