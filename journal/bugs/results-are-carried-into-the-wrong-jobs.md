@@ -1,6 +1,6 @@
 # Earlier jobs' results are carried into the wrong jobs
 
-**How it showed.** A run that began afresh found a file that a kill had cut, and counted with it. Continued runs lost their earlier results if those lay outside the project, or if the solver had an option `--field`.
+**How it showed.** A run that began afresh found a file that a kill had cut, and counted with it. Continued runs lost their earlier results if those lay outside the project, or if the solver had an option `--field`. One called `solver.log` was taken for Quorra's own, which is only at the top.
 
 **Found by.** A model-run test of continued runs.
 

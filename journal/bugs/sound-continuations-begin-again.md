@@ -6,7 +6,6 @@
 |---|---|---|---|
 | An attempt was refused for not repeating an earlier one. | The digest of a send covered ghost cells, which it had never set. | They are left out. That costs a copy of sends 1, 2, 4 and so on. | `test_a_ghosts_value_does_not_decide_whether_a_run_is_refused` |
 | Of the last three saves, one was gone. | A job kept only its own, and the one that it had resumed. | It keeps those before that too. | `test_the_last_three_saves_are_kept_across_attempts` |
-| After a restore, long runs began at step 0. | A save was good only in its own timeline. | One of an earlier timeline will do, if it names a model, that is the same, and its attempt is earlier. Without a model, the run's number may have been given to another run. | `test_a_restored_study_continues_its_long_runs_from_the_backup` |
 
 **Still open.** In both cases, an unsound solver makes the very same calls. To let the sound one go on would let that one count.
 
@@ -14,3 +13,7 @@
   Telling `resume` which was loaded avoids it. See `test_a_kill_costs_only_the_steps_since_the_checkpoint`.
 - A solver that does not repeat to the bit is stopped while it writes its first checkpoint. The next attempt finds a file in the folder, does not resume, and sends other values.
   So does one that has loaded that file, and begun its clock anew. The fresh start costs an attempt. See `test_a_stop_in_the_first_checkpoint_costs_no_attempt`.
+
+After a restore, long runs begin at step 0, since a save and its folder's name have the timeline. We let the library accept an earlier timeline's save, which was not enough, and took it out again.
+The folder would have to keep its name too. But a linked `runs` is not set back by a restore, so a fed run could go on from what was computed under the very edit that the restore undid.
+A fix must know which folders are the backup's own. See `test_a_restored_study_continues_its_long_runs_from_the_backup`.

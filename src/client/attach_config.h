@@ -20,10 +20,9 @@ struct AttachConfig {
   uint32_t claim_token = 0;  // of attempt.claim
   bool over_memory = false;  // the run must be spilled, or else be unbuffered
   std::string timeline;
-  std::vector<std::string> earlier_timelines;
   std::string model;  // see study::kModelVariable
   QUORRA_FIELDS(dir, layout, attempt, patience_s, memory_bytes, notify, claim_token, over_memory,
-                timeline, earlier_timelines, model)
+                timeline, model)
 };
 
 // Accepts null, and the options of any version of the header.

@@ -161,7 +161,7 @@ void RunWriter::agree_on_saves(const char* folder, int64_t checkpoint, bool is_r
                  SaveOwner{config_.timeline, config_.attempt.run, config_.model,
                            checksum(encode(layout()), checksum(encode(study::Rules::of(layout())))),
                            static_cast<uint32_t>(group_.size())},
-                 attempt_, config_.attempt.token, group_.rank(), config_.earlier_timelines);
+                 attempt_, config_.attempt.token, group_.rank());
 }
 
 void RunWriter::agree_on_files(const Task& work, bool is_resuming) {

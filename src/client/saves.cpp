@@ -51,10 +51,9 @@ std::string of_rank(const std::string& stem, uint32_t rank) {
   return fmt::format("{}.{}", stem, rank);
 }
 
-void check_same(const SaveOwner& saved, const SaveOwner& own, bool is_inherited) {
+void check_same(const SaveOwner& saved, const SaveOwner& own) {
   const auto refuse = [](const std::string& whose) { throw UserError("it holds a save " + whose); };
-  if (saved.timeline != own.timeline && !is_inherited)
-    refuse("of another study, or from before a restore");
+  if (saved.timeline != own.timeline) refuse("of another study, or from before a restore");
   if (saved.run != own.run) refuse(fmt::format("of run {}", saved.run));
   if (saved.model != own.model || saved.layout != own.layout)
     refuse("of another model: the command, the templates, the parameters or the fields differ");
@@ -81,10 +80,7 @@ std::vector<study::SaveName> Saves::names() const {
 
 Saves::Head Saves::head_of(study::SaveName name) const {
   Head head = decode<Head>(read_sealed(*disk_, name.text()).first);
-  // A restore lets numbers of runs and attempts be used again. The model shows that it is this run.
-  const bool is_inherited = !head.owner.model.empty() && head.attempt < next_.attempt &&
-                            std::ranges::count(earlier_timelines_, head.owner.timeline) > 0;
-  check_same(head.owner, next_.owner, is_inherited);
+  check_same(head.owner, next_.owner);
   if (head.name() != name) throw CorruptData(name.text() + " has been renamed");
   return head;
 }
@@ -159,6 +155,7 @@ Bytes Saves::read(const Head& head) {
   const std::string name = of_rank(stem_of_states(head), rank_);
   auto [record, state] = read_sealed(*disk_, name);
   auto part = decode<Part<Values>>(record);
+  check_same(part.head.owner, next_.owner);
   if (encode(part.head) != encode(head) || part.rank != rank_)
     throw CorruptData(name + " is part of another save");
   values_ = std::move(part.values);

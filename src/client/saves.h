@@ -54,12 +54,8 @@ class Saves {
     study::SaveName name() const { return {attempt, checkpoint}; }
   };
 
-  Saves(std::shared_ptr<Disk> disk, SaveOwner owner, uint32_t attempt, Token token, uint32_t rank,
-        std::vector<std::string> earlier_timelines = {})
-      : disk_(std::move(disk)),
-        next_{std::move(owner), attempt, 0, token},
-        rank_(rank),
-        earlier_timelines_(std::move(earlier_timelines)) {}
+  Saves(std::shared_ptr<Disk> disk, SaveOwner owner, uint32_t attempt, Token token, uint32_t rank)
+      : disk_(std::move(disk)), next_{std::move(owner), attempt, 0, token}, rank_(rank) {}
 
   // `slabs` are those that have come since the last write() or read().
   void write(int64_t checkpoint, std::vector<KeptSlab> slabs, ByteView state);
@@ -92,7 +88,6 @@ class Saves {
   const std::shared_ptr<Disk> disk_;
   Head next_;
   const uint32_t rank_;
-  const std::vector<std::string> earlier_timelines_;  // from which the study was restored
   Values values_;
   std::shared_ptr<File> file_;  // this attempt's values
   std::deque<Head> kept_;

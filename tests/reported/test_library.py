@@ -303,6 +303,7 @@ def test_a_ghosts_value_does_not_decide_whether_a_run_is_refused(make):
 (folder / "log.txt").write_text("started")
 ghost = os.getpid() if TRIGGER else 0  # as if it had never been set
 with quorra.attach([0, 1, -1]) as run:
+    run.ends_at("depth", {len(STORM) - 1})
     for step, depth in enumerate({STORM}):
         run.send("depth", step, [depth, depth, ghost])
         if (attempt, step) == (1, 2):  # before its first checkpoint

@@ -124,3 +124,13 @@ def test_earlier_jobs_results_are_kept_outside_the_project_too(
     (cluster.home / "solver.py").write_text(IS_GIVEN_A_FOLDER)
     cluster.run()
     assert (cluster.home / folder / "hydrograph.txt").read_text().split() == list("0123")
+
+
+def test_a_result_may_have_the_name_of_quorras_log(make_cluster: MakeCluster) -> None:
+    command = [sys.executable, "solver.py", "--variable", "depth"]
+    runs = {"count": 1, "continue_codes": [75], "command": command}
+    cluster = make_cluster({"cells": 4, "runs": runs} | ONE_RANK)
+    (cluster.home / "results").mkdir()
+    (cluster.home / "solver.py").write_text(HAS_AN_OPTION.replace("hydrograph.txt", "solver.log"))
+    cluster.run()
+    assert (cluster.home / "results/solver.log").read_text().split() == list("0123")

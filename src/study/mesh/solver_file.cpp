@@ -70,8 +70,8 @@ std::shared_ptr<const std::string> as_feed_reads(const MeshSpec& spec, uint64_t 
 }  // namespace
 
 std::vector<std::string> feed_command(const std::string& module) {
-  return {choose_python(), "-c", fmt::format(kProgram, module),
-          installed("python"), installed("lib/python3/dist-packages")};
+  return {choose_python(), "-c", fmt::format(kProgram, module), installed("python"),
+          installed("lib/python3/dist-packages")};
 }
 
 MeshFile read_mesh_file(const MeshSpec& spec, uint64_t cells) {
