@@ -82,8 +82,7 @@ def test_a_groups_lock_does_not_stop_a_study_that_is_not_open_to_it(make_cluster
     study = with_its_file_inside(make_cluster(synthetic_study(2)))
     os.chown(study.dir, 0, LAB)
     study.dir.chmod(mode)
-    if study.quorra("up", study.study_file, check=False).returncode:
-        return  # a refusal will do
+    study.up()
     study.down()
     program = (
         "import fcntl, glob, sys, time\n"

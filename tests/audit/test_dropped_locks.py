@@ -83,8 +83,7 @@ def sharing_with_local_locks(site):
 def test_a_reader_does_not_destroy_a_study_whose_locks_are_local(site):
     site.revise(runs={"count": 4000})
     first, second = sharing_with_local_locks(site)
-    if not first.accepts("up", site.file):
-        return  # it may refuse such a file system
+    first.must("up", site.file)
     feeder = first.start(sys.executable, "-c", FEED, site.dir, stdout=subprocess.PIPE, text=True)
     counted = [int(feeder.stdout.readline()) for _ in range(30)]
     second.quorra("runs", timeout=15)

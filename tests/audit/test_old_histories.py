@@ -130,8 +130,7 @@ def test_a_study_is_not_founded_twice(tmp_path: Path) -> None:
             host.quorra("server", *address(host), "--ranks", 1, "--no-wait")
         wait_until(lambda: reached.exists() or first.status()["serving"], "the founding")
         first.kill_everything()
-        if not within(30, lambda: old[0].status()["serving"]):
-            return  # nothing has been acknowledged
+        wait_until(lambda: old[0].status()["serving"], "the others to serve")
         play(old[0], range(3))
         assert served_manifest(old[0]) == [0, 1, 2]
 

@@ -23,8 +23,8 @@ def test_a_study_that_grows_from_one_rank_has_two_copies(site):
     n01.must("up", site.file)
     assert n01.counts(0, 1)
     site.revise(server={"ranks": 3})
-    if not n01.accepts("up", site.file) or not n01.is_replicated(20):
-        return  # it may ask for `quorra down` first
+    n01.must("up", site.file)
+    assert n01.is_replicated(120)
     assert n01.counts(2) and n01.is_replicated()
 
     n01.must("down")
@@ -95,10 +95,8 @@ def test_a_study_resumed_on_three_hosts_outlives_the_first(site):
     n01.must("up", site.file, *site.over(n01), *site.data)
     assert n01.counts(0, 1)
     n01.must("down")
-    if not n01.accepts("up", site.file, *site.over(*machines), *site.data):
-        return
-    if not n01.is_replicated(20):
-        return  # it may say that it is not safe yet
+    n01.must("up", site.file, *site.over(*machines), *site.data)
+    assert n01.is_replicated(120)
     hosts = [rank["host"] for rank in n01.nodes("rank")]
     n01.off()
     assert n02.counts(2), f"it was fully replicated, with its ranks on {hosts}"

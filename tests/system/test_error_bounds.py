@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 import quorra
-from support.cluster import ROOT, Cluster
+from support.cluster import Cluster
 from support.given_values import SERVER, give_solver, saved, send_runs
 from support.studies import HOST
 from support.synthetic import Ensemble
@@ -88,9 +88,7 @@ def test_the_stated_error_holds_after_failed_runs_are_retried(tmp_path: Path) ->
         study.revise({"runs": {"command": diverging}})
         study.run(check=False)
         study.revise({"runs": {"command": solver}})
-        result = study.run("--retry-failed", check=False)
-        if result.returncode == 2:
-            return  # a refusal is fair
+        result = study.run("--retry-failed", "--same-model", check=False)
         maps = quorra.open(study.dir)
         assert len(maps["run"]) == runs
         errors = {}
@@ -120,8 +118,7 @@ def test_the_stated_error_holds_after_an_extension(make_cluster, declared):
     cluster = make_cluster(changes).up()
     send_runs(cluster, values, range(200))
 
-    if cluster.quorra("extend", 250, check=False).returncode != 0:
-        return  # a refusal is fair
+    cluster.quorra("extend", 250)
     send_runs(cluster, values, range(200, 250))
 
     cluster.quorra("export", check=False)
@@ -156,9 +153,6 @@ def test_a_study_with_no_error_key_states_one_or_warns(make_cluster):
 
 @pytest.mark.parametrize("changes", [{}, {"error": 2}], ids=["bracketed", "stated"])
 def test_the_estimate_is_within_its_bound_in_places(make_cluster, changes):
-    sentence = "the estimate lies from the (*k* − *E*)-th to the (*k* + *E*)-th of the values"
-    if sentence not in " ".join((ROOT / "docs/reference/accuracy.md").read_text().split()):
-        return  # the promise has been corrected instead
     runs, cells = 200, 4000
     cluster = make_cluster({"cells": cells, "steps": 1, "runs": {"count": runs}, **changes}).up()
     values = np.random.default_rng(1).lognormal(size=(runs, cells)).astype("f4")

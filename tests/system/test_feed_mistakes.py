@@ -213,8 +213,7 @@ def test_runs_do_not_feed_each_others_output(make_cluster: MakeCluster) -> None:
         if tried_by_hand:
             h5py.File(cluster.home / "out.h5", "w").close()
         cluster.run(check=False)
-        if cluster.quorra("up", cluster.study_file, check=not tried_by_hand).returncode:
-            return  # the study was refused
+        cluster.up()
         for run in 0, 1:
             check = assert_right_or_refused if tried_by_hand else assert_control
             check(cluster, run, np.full((3, 20), run + 1.0))

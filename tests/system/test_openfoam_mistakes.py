@@ -82,8 +82,7 @@ def test_an_openfoam_field_is_sent_at_the_times_that_its_maps_show(tmp_path: Pat
         cluster.revise({})
         keep_own_output(tmp_path / "case")
         edit_controls(tmp_path / "case", r"endTime +1;", "endTime 0.2;")
-        if cluster.run(check=False).returncode:
-            return  # refused
+        cluster.run()
         maps = quorra.open(cluster.dir)
         np.testing.assert_allclose(maps["speed_times"], [0.05, 0.1])
         water = [own_output(cluster, 0, "water", step) for step in range(4)]

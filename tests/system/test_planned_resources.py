@@ -281,8 +281,6 @@ def test_a_rank_does_not_inherit_more_than_its_host_can_hold(make_cluster, tmp_p
     hosts = ["--hosts", "127.0.0.2,127.0.0.3", "--remote-shell", "sh -c"]
     command = [*disguise, str(meminfo), *cluster.command("up", cluster.study_file, *hosts)]
     up = subprocess.run(command, capture_output=True, text=True)
-    if up.returncode != 0 and "memory" in up.stderr and planned == "least":
-        return  # a clear refusal is a fair remedy
     assert up.returncode == 0, up.stderr
     print(up.stdout, up.stderr)
 
@@ -545,8 +543,6 @@ def test_a_study_with_few_descriptors_still_finishes(make_cluster, limit):
     cluster = make_cluster({**size, "runs": runs, "server": server})
     command = ["prlimit", f"--nofile={limit}:{limit}", *cluster.command("up", cluster.study_file)]
     up = subprocess.run(command, capture_output=True, text=True)
-    if up.returncode != 0 and "ulimit" in up.stderr and limit == 256:
-        return  # a clear refusal is a fair remedy
     assert up.returncode == 0, up.stderr
 
     finished = many_runs(cluster, ensemble, 60, seconds=90)

@@ -53,8 +53,7 @@ def test_a_study_whose_times_have_a_date_can_be_read_after_it_stops(
     fields = {"depth": {}, "when": {"derive": derive, "from": "depth", "above": 4.5}}
     clock = {"step": 1, "units": "hours since 2020-01-01"}
     cluster = make_cluster({"time": clock, "fields": fields})
-    if cluster.quorra("up", cluster.study_file, check=False).returncode == 2:
-        return  # such units are refused
+    cluster.up()
     play_ids(cluster, range(10))
     live = quorra.open(cluster.dir).when[:, 0].values.tolist()
     cluster.down()
@@ -110,12 +109,9 @@ def test_qgis_gets_the_right_times(make_cluster: MakeCluster) -> None:
     cluster = make_cluster({"cells": 2, "mesh": {"file": "mesh.vtu"}, "time": clock})
     points = np.array([(0, 0, 0), (1, 0, 0), (1, 1, 0), (0, 1, 0)], float)
     meshio.Mesh(points, [("triangle", [[0, 1, 2], [0, 2, 3]])]).write(cluster.home / "mesh.vtu")
-    if cluster.quorra("up", cluster.study_file, check=False).returncode == 2:
-        return  # such units are refused
+    cluster.up()
     play_ids(cluster, [0])
-    exported = cluster.quorra("export", cluster.home / "gis.nc", "--gis", check=False)
-    if '"sec"' in exported.stderr or "units" in exported.stderr:
-        return  # refused, or warned of
+    cluster.quorra("export", cluster.home / "gis.nc", "--gis")
     reader = [sys.executable, qgis_mesh.__file__, str(cluster.home / "gis.nc")]
     seen = json.loads(subprocess.check_output(reader, timeout=100).splitlines()[-1])
     assert seen["groups"]["depth_p50"]["hours"] == [1, 2, 3, 4]

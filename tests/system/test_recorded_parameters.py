@@ -14,8 +14,14 @@ import quorra
 from audit.rig.site import ECHO
 from support import studies
 from support.cluster import ROOT, Cluster, MakeCluster, send_signal, wait_until
-from support.given_values import SERVER, csv, echo_study, play_ids, saved, send_runs, write_table
+from support.given_values import SERVER, csv, echo_study, play_ids, send_runs, write_table
 from support.viewer import Viewer
+
+
+def refusal_of_up(cluster: Cluster) -> str:
+    refused = cluster.quorra("up", cluster.study_file, check=False)
+    assert refused.returncode == 2, refused.stderr
+    return refused.stderr
 
 
 def assert_parameters_are_what_the_solvers_got(cluster: Cluster) -> None:
@@ -69,12 +75,7 @@ def test_counted_runs_keep_their_parameters_after_extend(make_cluster, how):
 
     (cluster.home / "cases.csv").write_text(csv({"inflow": [*used[:4], *range(900, 908)]}))
     cluster.revise({"runs": {"count": 12}})
-    if cluster.quorra("up", cluster.study_file, check=False).returncode != 0:
-        return  # refused, as it should be
-
-    cluster.quorra("export")
-    maps = saved(cluster)
-    np.testing.assert_array_equal(maps["parameter_inflow"], used[maps["run"].values])
+    assert "changes the parameters of run 4" in refusal_of_up(cluster)
 
 
 ECHO_SOLVER = [sys.executable, "-c", ECHO, "{inflow}"]
@@ -100,8 +101,7 @@ def test_an_edit_of_a_table_in_the_studys_directory_is_noticed(
 ) -> None:
     cluster = echo_study(make_cluster, [1, 2], table="design.csv")
     cluster.dir = cluster.home
-    if cluster.run(check=False).returncode == 2:
-        return  # refused from the start
+    cluster.run()
     assert_parameters_are_what_the_solvers_got(cluster)
 
     write_table(cluster, [10, 20, 30])
@@ -125,32 +125,13 @@ def test_a_table_in_the_studys_directory_is_checked_too(make_cluster, name):
     cluster = make_cluster({**changes, "runs": {"count": 20}, "server": SERVER})
     cluster.dir = cluster.home  # as with `quorra up study.toml --dir .`
     (cluster.home / name).write_text(csv({"inflow": inflow[:20]}))
-    if cluster.quorra("up", cluster.study_file, check=False).returncode != 0:
-        return  # a refusal of this layout is fair
+    cluster.up()
     send_runs(cluster, np.outer(inflow, np.ones(16)), range(20))
     cluster.down()
 
     (cluster.home / name).write_text(csv({"inflow": inflow}))
     cluster.revise({"runs": {"count": 21}})
-    if cluster.quorra("up", cluster.study_file, check=False).returncode != 0:
-        return  # refused, as it should be
-
-    script = (
-        "import quorra\nwith quorra.attach(range(16), run=20) as r: r.send('depth', 0, [1.] * 16)"
-    )
-    environment = cluster.environment | {"QUORRA_DIR": str(cluster.dir)}
-    solver = subprocess.Popen([sys.executable, "-c", script], env=environment)
-
-    def crashes() -> list:
-        lines = (line for log in cluster.dir.glob("logs/rank-*") for line in log.open())
-        return [line for line in lines if "internal error" in line]
-
-    try:
-        wait_until(lambda: solver.poll() is not None or crashes(), "the run to count")
-        assert crashes() == []
-    finally:
-        solver.kill()
-        solver.wait()
+    assert "holds a different study" in refusal_of_up(cluster)
 
 
 @pytest.mark.parametrize("edited", ["design.csv", "study.toml"])
@@ -163,22 +144,22 @@ def test_in_the_projects_own_folder_an_edit_changes_no_counted_run(site, edited)
     else:
         site.revise(parameters={"inflow": {"distribution": "uniform", "min": 1, "max": 2}})
     (n01,) = site.add("n01")
-    if not n01.accepts("up", site.file):
-        return  # it may refuse to share the folder
+    n01.must("up", site.file)
     n01.must("run", site.file)
     before = n01.inflows()
 
     if edited == "design.csv":
         n01.must("down")
         site.table(50, 60, name="design.csv")
-        if not n01.accepts("up", site.file):
-            return
+        refused = n01.quorra("up", site.file)
+        assert refused.returncode == 2 and "changes the parameters of run 0" in refused.stderr
+        site.table(1, 2, name="design.csv")
+        n01.must("up", site.file)
     else:
         site.revise(parameters={"inflow": {"min": 100, "max": 200}})
         pids = [pid for name, pid in n01.processes().items() if name.startswith("coordinator")]
         n01.shell(f"kill -9 {' '.join(pids)}")
-        if not n01.is_replicated():
-            return  # a node may refuse the edited file
+        assert n01.is_replicated(120)
     assert n01.inflows() == before
 
 
@@ -242,8 +223,10 @@ def test_no_accepted_table_keeps_the_maps_from_opening(
 ) -> None:
     cluster = make_cluster({"design": {"table": "cases.csv"}, "runs": {"count": 2}})
     (cluster.home / "cases.csv").write_bytes(table)
-    if cluster.quorra("up", cluster.study_file, check=False).returncode == 2:
-        return  # such a table is refused
+    if not table.isascii():
+        assert "UTF-8" in refusal_of_up(cluster)
+        (cluster.home / "cases.csv").write_bytes(table.decode("cp1252").encode())
+    cluster.up()
     play_ids(cluster, range(2))
     assert quorra.open(cluster.dir).depth_max[0, 0].item() == 1
     cluster.down()
@@ -268,8 +251,10 @@ def test_a_table_may_hold_inf_or_nan(make_cluster, word):
     }
     cluster = make_cluster({**changes, "runs": {"count": 2}})
     (cluster.home / "cases.csv").write_text(csv({"breach_time": ["600", word]}))
-    if cluster.quorra("up", cluster.study_file, check=False).returncode != 0:
-        return  # a refusal is fair
+    if word == "nan":
+        assert "breach_time" in refusal_of_up(cluster)
+        (cluster.home / "cases.csv").write_text(csv({"breach_time": ["600", "inf"]}))
+    cluster.up()
     send_runs(cluster, np.ones((2, 16)))
 
     with quorra.open(cluster.dir) as maps:

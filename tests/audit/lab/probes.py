@@ -9,14 +9,13 @@ import socket
 import stat
 import subprocess
 import sys
-from pathlib import Path
 from signal import SIGCONT, SIGKILL, SIGSTOP
 from time import sleep
 from urllib.parse import urlsplit
 
 from audit.lab import faults, machines, people
 from audit.lab.lab import Broken, merged, now, send
-from support.cluster import to_toml
+from support.cluster import proc_entries, to_toml
 
 
 def require(condition, what):
@@ -217,7 +216,7 @@ def strangers(lab):
     pids = [{node["name"]: node["pid"] for node in each["nodes"]} for each in (status, after)]
     require(pids[0] == pids[1], f"D67: noise restarted a node: {pids}")
     logs = [log for host in lab.everyone for log in host.dir.glob("logs/*")]
-    for path in [*Path("/proc").glob("[0-9]*/cmdline"), *logs, lab.home / "run.log"]:
+    for path in [*proc_entries("cmdline"), *logs, lab.home / "run.log"]:
         with contextlib.suppress(OSError):
             require(secret.encode() not in path.read_bytes(), f"D64: the secret is in {path}")
     for path in (path for host in lab.everyone for path in host.dir.glob("[!r]*/*")):
