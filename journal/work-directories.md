@@ -24,11 +24,11 @@ The first design, below, guessed from a script's text what to copy, and split th
 | An absolute path in the command | A folder of the user's with up to 2,000 entries, or a script in the study file's folder, is copied. Other files that were there are watched, and a write refuses the attempts in flight. | An empty or missing one is where the runs put their output. That is judged once for each study. |
 | `du`, or a backup | The tree's top has a folder and a link that only an outsider uses. If it may have hidden a use, the attempt is repeated, with tripwires, and nothing is learnt. | The prototype turned its check off, and a run counted without its input. |
 | Does a killed launcher lose results? | The next does the collection again, from `launcher/mirrors/RUN-ATTEMPT`. | Each step can be repeated, and none follows a link. |
-| `touch STOP` beside a script | Empty files in the study file's folder are passed on to running attempts. | It works by hand. |
+| `touch STOP` beside a script | An empty file that appears in the study file's folder is passed on to running attempts, unless the runs make one of that name. | It works by hand. One that was there at the start may be a trial's marker. |
 
 The cost is one edit for a study whose script reads its neighbours, or lists its folder with `ls -l`. Full paths are also longer than by hand, which a tool may mind: `sed -i --follow-symlinks` 4.9 failed on one of 209 bytes, and its script went on. The launcher also grew, since the model and pasted paths are new work.
 
-Two things failed in the prototype. Relative paths for file arguments broke scripts that change folder. Absolute links that were made relative broke under `cp -r`.
+In the prototype, absolute links that were made relative broke under `cp -r`. File arguments were at first given as full paths, which [gave wrong answers](bugs/an-argument-is-rewritten.md).
 
 The sections from "What it costs" to "What a script names is its own" are about the first design. It copied named folders into the work directory, and scripts with their neighbours into a second place, the mirror.
 
@@ -136,7 +136,7 @@ A tester who had not written it ran 15 scripts once each, with `max_attempts = 1
 | Lists `../data`, under `noatime` | It counted with no inputs. NFS should do the same, but was not tried. | The launcher tries a dead end itself. If that does not show, they lead through [tripwires](job-watcher.md). At first the nearest 8 MiB were copied instead, and the rest were shared. |
 | `tar cf x .`, `os.walk(".")` | It tried every dead end, twice over, so each run got all of three levels above. | The mirror lies [outside the work directory](bugs/a-search-finds-the-scripts-neighbours.md). Marking such a walk by one more dead end was tried first, but `rglob` still found a trial's output. |
 | `find $(dirname $0) -name '*.dat'` | It counted with none of 2,100 files, since `find` does not look at a link. | If the code seems to use `find` or `grep -r`, to list a folder is to try its dead ends. That is a guess. It cannot hold always, because Python lists its script's folder. |
-| Writes to `../out` after `finish` | The files were lost. | `finish` turns the dead ends into true links. The values have all been sent by then. |
+| Writes to `../out` after `finish` | The files were lost. | `finish` turns the dead ends into empty folders, which are collected. True links [harmed the originals](bugs/a-write-after-finish-reaches-the-original.md). |
 | `git rev-parse`, below a repository's top | Each run got a copy of `.git`. | It is shared at every level. |
 
 ## Uses that leave no trace

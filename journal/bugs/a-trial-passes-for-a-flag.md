@@ -6,6 +6,6 @@
 
 **Cause.** A flag that was no longer empty had gone, and any empty file of its name was removed. The pattern of a PBS log allowed any text after the digits.
 
-**Mend.** Only a file with the flag's own time is removed, and only if the flag has gone. A log's name ends with its number. A trial's empty file still appears in running attempts, since it cannot be told from `touch STOP`.
+**Mend.** Only a file with the flag's own time is removed, and only if the flag has gone. A log's name ends with its number. A trial's empty marker has [a page of its own](a-trials-marker-is-given-to-runs.md).
 
 **Test.** `test_a_trial_by_hand_takes_no_file_from_the_runs` and `test_a_tile_is_no_jobs_log`.

@@ -49,8 +49,8 @@ TEST_F(WorkDirsTest, PathsInTheCommandAreRelativeToTheStudyFile) {
         .lexically_normal()
         .string();
   };
-  EXPECT_THAT(command_of(spec), ElementsAre("sh", own("home/solver"), "--in=" + own("home/in.txt"),
-                                            own("home") + "/../tool", ".", "out.txt", "mesh"));
+  EXPECT_THAT(command_of(spec),
+              ElementsAre("sh", "./solver", "--in=in.txt", "../tool", ".", "out.txt", "mesh"));
   for (const char* name : {"home/solver", "home/in.txt", "tool"})
     EXPECT_TRUE(is_regular_file(std::filesystem::symlink_status(own(name)))) << name;
   EXPECT_TRUE(exists(spec.work_dir / "mesh/a"));
