@@ -94,7 +94,7 @@ void take_spare_rows(api::ApiClient& api, cluster::Roster& roster, uint32_t coun
     return study.design.given.rows | std::views::take(count) | std::views::drop(present->mark.runs);
   };
   if (std::ranges::equal(added(before), added(now))) return;
-  if (const auto given = apply_edit_of_tables(roster, *present, now))
+  if (const auto given = apply_edit_of_tables(roster, *present, now, count))
     replace_texts(api, roster, *present, now, *given);
 }
 

@@ -151,3 +151,80 @@ def test_a_refused_edit_adds_no_rank(study: Study) -> None:
     assert study.call("up", study.study_file) and "runs have counted" in study.said
     ranks = [node["name"] for node in study.nodes("rank") if node["state"] != "retired"]
     assert ranks == ["rank-0"]
+
+
+def back_on_an_old_disk(site: Site) -> Any:
+    a, b, _ = site.three(disk="600M")
+    (b.home / "project").mkdir()
+    b.file = b.home / "project/study.toml"
+    site.edit(b, {})
+    b.quorra("up", b.file)
+    b.snapshot()
+    site.edit(b, {"weights": {"withdrawn": [1]}, "server": {"replicas": 3}})
+    b.quorra("up", b.file)
+    if not TRIGGER:
+        b.snapshot()
+    site.power_off(b)
+    b.roll_back()
+    site.power_on(b)
+    b.boot()
+    assert until(lambda: "withdrawn" in (b.dir / "study.toml").read_text(), 30)
+    b.quorra("up", b.file, check=False)  # it is refused, once
+    return [withdrawn_in(a), site.status(a)["replicas"]]
+
+
+def test_a_file_on_an_old_disk_is_no_edit(tmp_path: Path) -> None:
+    assert apart(back_on_an_old_disk, tmp_path) == [[1], 3]
+
+
+def extended_after_a_restore(site: Site) -> Any:
+    table = site.home / "events.csv"
+    table.write_text("inflow\n1\n2\n3\n")
+    a, *others = hosts = site.three({"design": {"table": table.name}, "runs": {"count": 2}})
+    if TRIGGER:
+        a.quorra("down")
+        for host in hosts:
+            sh("mv", host.dir, f"{host.dir}.old")
+            sh("cp", "-a", f"{host.dir}.old", host.dir)
+            shutil.rmtree(f"{host.dir}.old")
+        a.quorra("restore", *a.options)
+        for host in others:
+            host.quorra("restore", *host.options, "--invitation", a.dir / "invitation")
+        site.wait(a, lambda s: s["fully_replicated"])
+    table.write_text("inflow\n1\n2\n300\n")
+    a.quorra("extend", 3)
+    with quorra.attach(np.arange(1000), dir=a.dir, run=2) as run:
+        for step in range(4):
+            run.send("depth", step, np.zeros(1000))
+        return run.parameters["inflow"]
+
+
+def test_a_restored_study_is_extended_with_the_corrected_rows(tmp_path: Path) -> None:
+    assert apart(extended_after_a_restore, tmp_path) == 300
+
+
+def extended_on_a_host_that_joined(site: Site) -> Any:
+    """Each machine has its own project at one path, as with a home on a local disk."""
+    table = site.home / "project/events.csv"
+    table.parent.mkdir()
+    table.write_text("inflow\n1\n2\n3\n")
+    changes = {"design": {"table": table.name}, "runs": {"count": 2}, "server": {"ranks": 2}}
+    a, b = site.host(changes), site.host()
+    a.file = a.file.rename(table.parent / "study.toml")
+    own = shutil.copytree(table.parent, b.home / "project")
+    sh(*b.prefix, "mount", "--bind", own, table.parent)
+    a.quorra("up", a.file, *a.options)
+    site.invite(a)
+    site.join(b)
+    site.wait(b, lambda s: True)
+    host, folder = (b, own) if TRIGGER else (a, table.parent)
+    (folder / table.name).write_text("inflow\n1\n2\n300\n")
+    host.quorra("extend", 3)
+    with quorra.attach(np.arange(1000), dir=host.dir, run=2) as run:
+        for step in range(4):
+            run.send("depth", step, np.zeros(1000))
+        return run.parameters["inflow"]
+
+
+def test_a_host_that_has_given_no_file_extends_with_its_corrected_rows(tmp_path: Path) -> None:
+    assert apart(extended_on_a_host_that_joined, tmp_path) == 300

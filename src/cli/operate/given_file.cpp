@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <toml++/toml.h>
 
 #include "cluster/roster/assignment.h"
 #include "platform/os/held_folder.h"
@@ -16,6 +17,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::string_view kMeshFile = "the mesh's file of place ";
+constexpr std::string_view kChangeTime = "the time of change of ";
 
 struct Record {
   uint32_t revision = 0;
@@ -58,6 +60,20 @@ std::string identity_of(const fs::path& folder) {
                      fs::canonical(folder, error).string());
 }
 
+// The latest of a study's file and its tables. No edit turns it back, but an old disk does.
+uint64_t change_time(const fs::path& file, const study::Study& study) {
+  const fs::path weights = toml::parse(study.text)["weights"]["table"].value_or("");
+  uint64_t latest = 0;
+  for (const fs::path& each :
+       {file, study.design.file, weights.empty() ? file : study.home / weights}) {
+    struct stat about {};
+    if (each.empty() || ::stat(reach(each).c_str(), &about) != 0) continue;
+    latest =
+        std::max<uint64_t>(latest, about.st_ctim.tv_sec * 1'000'000'000 + about.st_ctim.tv_nsec);
+  }
+  return latest;
+}
+
 // Less those of revisions that a restore has taken back.
 std::optional<Record> last_record(const cluster::Roster& roster,
                                   const std::vector<std::string>& items, const study::Mark& mark) {
@@ -98,8 +114,10 @@ void refuse_once(const study::StudyDirectory& directory, const study::GivenFile&
                  const study::Definition& present, const std::vector<std::string>& conflicts) {
   cluster::Roster roster(directory);
   const std::string item = item_for(directory, "refused " + given.items.at(0));
+  std::vector<study::KeyDigest> keys = given.keys;
+  std::erase_if(keys, [](const auto& key) { return key.name.starts_with(kChangeTime); });
   const std::string both =
-      fmt::format("{} {:016x}", study::digest_of(present), checksum(encode(given.keys)));
+      fmt::format("{} {:016x}", study::digest_of(present), checksum(encode(keys)));
   if (roster.map().items().contains(item) && roster.map().items().at(item).text == both) return;
   roster.map().post(item, both);
   throw UserError(fmt::format(
@@ -143,6 +161,8 @@ study::GivenFile given_file(const study::StudyDirectory& directory, const fs::pa
                                      host_name() + ' ' + identity_of(directory.path()), folder})
     given.items.push_back(item_for(directory, subject));
   if (is_first) given.items.push_back(item_for(directory, "first"));
+  given.keys.insert(given.keys.begin(),
+                    {std::string(kChangeTime) + given.items[0], change_time(file, study)});
   return given;
 }
 
@@ -159,6 +179,10 @@ void apply_edit(const cluster::Roster& roster, study::GivenFile& given, study::C
       last = {present.mark.revision, waiting->given};
   }
   if (last) {
+    const study::KeyDigest& time = given.keys.front();
+    const auto then = std::ranges::find(last->given.keys, time.name, &study::KeyDigest::name);
+    // A file that has gone back with its disk knows of no edit, not even its own.
+    if (then != last->given.keys.end() && then->digest > time.digest) last->revision = 0;
     std::ranges::copy_if(
         last->given.keys, std::inserter(given.keys, given.keys.begin()),
         [](const study::KeyDigest& key) { return key.name.starts_with(kMeshFile); });
@@ -171,14 +195,21 @@ void apply_edit(const cluster::Roster& roster, study::GivenFile& given, study::C
 
 std::optional<study::GivenFile> apply_edit_of_tables(const cluster::Roster& roster,
                                                      const study::Cache& present,
-                                                     study::Study& study) {
-  const auto last =
-      last_record(roster, {item_for(roster.directory(), identity_of(study.home))}, present.mark);
-  if (!last) return std::nullopt;
-  study::GivenFile given = last->given;
-  std::copy_n(study::key_digests({study.text, study.table_text}).rbegin(), study::kKeysOfTables,
-              given.keys.rbegin());
-  apply_changes(roster, *last, given, present, study);
+                                                     study::Study& study, uint32_t runs) {
+  const std::string first = item_for(roster.directory(), "first");
+  study::GivenFile given{study::key_digests({study.text, study.table_text}),
+                         {item_for(roster.directory(), identity_of(study.home))}};
+  std::optional<Record> last = last_record(roster, given.items, present.mark);
+  if (last) {
+    const study::GivenFile now = std::exchange(given, last->given);
+    std::copy_n(now.keys.rbegin(), study::kKeysOfTables, given.keys.rbegin());
+    std::erase(given.items, first);
+  } else if (last_record(roster, {first}, present.mark)) {
+    last = presumed_record(roster, given, present);
+  } else if (study.design.given.rows.size() < runs) {
+    return std::nullopt;
+  }
+  apply_changes(roster, last.value_or(Record()), given, present, study);
   return given;
 }
 

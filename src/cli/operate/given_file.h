@@ -17,10 +17,11 @@ void apply_edit(const cluster::Roster& roster, study::GivenFile& given, study::C
                 study::Study& study, bool is_unedited = false);
 
 // Likewise, if the present study's file has been read with its tables as they now are on disk.
-// Nothing if no file has been given from their folder.
+// In a study that is older than the records, those may be stale. They are then refused once, or
+// give nothing if they have no rows for so many `runs`.
 std::optional<study::GivenFile> apply_edit_of_tables(const cluster::Roster& roster,
                                                      const study::Cache& present,
-                                                     study::Study& study);
+                                                     study::Study& study, uint32_t runs);
 
 // After apply_edit(): whether that place's mesh file has changed since it was last given. It is
 // then to be recorded as it is now.
