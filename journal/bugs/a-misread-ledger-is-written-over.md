@@ -6,6 +6,10 @@
 
 **Cause.** A start rewrites the ledger file with all that it found sound.
 
-**Fix.** If the file does not look whole, the rank first writes a small one and reads it back. If that fails too, it touches nothing, and starts again later. A file whose first frame is bad is set aside, like one that cannot be read.
+**Fix.** If the file does not look whole, the rank first writes a small one and reads it back. If that fails too, it touches nothing, and starts again later.
 
-**Test.** `ShardStoreTest.AStartThatMisreadsTheLedgerLeavesItAsItIs`.
+That missed a fault of the one file, such as a wrong byte in it, or a listed name that cannot be opened. So any file that is not read to its end is now set aside, until a leader has given the rank entries. If more of it can be read before then, the rank starts again with that.
+
+**Cost.** A torn file keeps its room for that long. If the disk is so full that the rank cannot vote, one that was read in part is given up, since a full disk is what tears files.
+
+**Test.** `ShardStoreTest.AStartThatMisreadsTheLedgerLeavesItAsItIs`, and `ALedgerThatAloneIsMisreadComesBackWhole`.

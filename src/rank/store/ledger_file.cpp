@@ -104,19 +104,21 @@ void skip_owner(ByteView& rest, uint64_t study_id, const RankName& rank) {
 }
 
 // Empty if it is missing. Nothing if it cannot be read, or not even its first frame is sound.
-std::optional<Bytes> contents_of(Disk& disk, const std::string& name) {
-  std::shared_ptr<File> file;
-  try {
-    file = disk.open(name);
-    Bytes contents(file->size());
-    file->read(0, contents);
-    if (ByteView rest = contents; !rest.empty()) next_frame(rest);
-    return contents;
-  } catch (const DiskFault&) {
-    return std::nullopt;
-  } catch (const CorruptData&) {
-    return file ? std::nullopt : std::optional(Bytes());
-  }
+std::optional<Bytes> contents_of(Disk& disk, const std::string& name) try {
+  const std::shared_ptr<File> file = disk.open(name);
+  Bytes contents(file->size());
+  file->read(0, contents);
+  ByteView rest = contents;
+  next_frame(rest);
+  return contents;
+} catch (const DiskFault&) {
+  return std::nullopt;
+} catch (const CorruptData&) {
+  return std::ranges::count(disk.list(), name) > 0 ? std::nullopt : std::optional(Bytes());
+}
+
+bool is_filler_from(size_t offset, ByteView contents) {
+  return std::ranges::equal(contents.subspan(offset), filler(offset, contents.size()));
 }
 
 ByteView after_sound_frames(ByteView contents) {
@@ -126,6 +128,10 @@ ByteView after_sound_frames(ByteView contents) {
     // That one is damaged, or is not all there.
   }
   return contents;
+}
+
+size_t sound_bytes(ByteView contents) {
+  return contents.size() - after_sound_frames(contents).size();
 }
 
 // Returns how many bytes were used. If the file is missing, torn or damaged, that is no harm: no
@@ -178,8 +184,8 @@ LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
   const size_t used = replay(found, study_id, rank, ledger, recovered_promises_);
   append_frame(owner_frame_, piece_of(Owner{study_id + kFormat9, rank}));
   to_rewrite_ = owner_frame_;
-  const bool whole = used > 0 && text_of(found).starts_with(protocol::joined(owner_frame_)) &&
-                     std::ranges::equal(found.subspan(used), filler(used, found.size()));
+  const bool is_cut = !is_filler_from(used, found);
+  const bool whole = !is_cut && text_of(found).starts_with(protocol::joined(owner_frame_));
   const auto names = disk.list();
   set_aside_ = std::ranges::count(names, kAsideName) > 0;
   try {
@@ -187,43 +193,49 @@ LedgerFile::LedgerFile(Disk& disk, uint64_t study_id, const RankName& rank,
   } catch (const DiskError&) {
     // A process that was killed has left it, and the next may remove it.
   }
-  bool taken_back = false;
-  if (set_aside_ && ledger.head().index == 0) {
-    const std::optional<Bytes> aside = contents_of(disk, kAsideName);
-    taken_back = aside.has_value();
-    const std::vector<Term> later =
-        std::exchange(recovered_promises_, read(aside.value_or(Bytes()), study_id, rank, ledger));
-    for (const Term term : later) {
-      if (term > recovered_promise()) recovered_promises_.push_back(term);
-    }
-  }
+  const Bytes aside = set_aside_ ? contents_of(disk, kAsideName).value_or(Bytes()) : Bytes();
+  protocol::Ledger earlier = ledger.empty_like();
+  std::vector<Term> earlier_promises, promises;
+  const size_t used_aside = replay(aside, study_id, rank, earlier, earlier_promises);
+  sound_aside_ = sound_bytes(aside);
+  std::ranges::set_union(earlier_promises, recovered_promises_, std::back_inserter(promises));
+  const bool has_more = std::pair(earlier.head().term, earlier.head().index) >
+                        std::pair(ledger.head().term, ledger.head().index);
+  if (has_more) ledger = std::move(earlier);
+  const bool taken_back = std::exchange(recovered_promises_, promises) != promises || has_more;
   if (!contents || (!found.empty() && !whole)) check_that_reads_work(!contents);
-  if (!contents && !std::exchange(set_aside_, true)) {
-    spdlog::warn("its copy of the ledger cannot be read, and will be fetched again");
-    disk.rename(kName, kAsideName);
-    disk.sync_names();
-  }
+  if (!contents) set_aside(found);
   if (ledger.head().index == 0) {
     for (const Term term : recovered_promises_)
       append_update(to_rewrite_, Update{.promised = term});
   }
   append_update(to_rewrite_, Update{recovered_promise(), ledger.excerpt_after({})});
-  const bool may_go_on = whole && !set_aside_ && !disk.may_get_late_writes();
+  const bool may_go_on = whole && !taken_back && !disk.may_get_late_writes();
   std::shared_ptr<File> fresh;
   try {
     std::shared_ptr<File> draft = may_go_on ? draft_with_room(found.size() - used)
                                             : write_somehow(kDraftName, views_of(to_rewrite_));
+    if (is_cut) set_aside(found);
     disk_.rename(kDraftName, kName);  // until now, the old file is unharmed
     fresh = std::move(draft);
   } catch (const DiskError&) {
     const std::shared_ptr<File> old =
-        set_aside_ || contents->empty() ? nullptr : confirm_old_file(*contents);
+        taken_back || found.empty() ? nullptr : confirm_old_file(*contents);
     if (!old) throw;
     if (may_go_on) adopt(old, used);
   }
   if (fresh) adopt(fresh, size_of(to_rewrite_));
   keep_room();
-  if (taken_back || ledger.head().index > 0) remove_aside();
+  if (used_aside > 0 && is_filler_from(used_aside, aside)) remove_aside();
+}
+
+// If one is there already, the present file has no entry that it lacks.
+void LedgerFile::set_aside(ByteView found) {
+  if (std::exchange(set_aside_, true)) return;
+  spdlog::warn("its copy of the ledger cannot be read in full, and is kept until it is replaced");
+  sound_aside_ = sound_bytes(found);
+  disk_.rename(kName, kAsideName);
+  disk_.sync_names();
 }
 
 // A disk that misreads everything has no damage that could be repaired. It must not count as a
@@ -316,6 +328,7 @@ void LedgerFile::remove_aside() {
   if (!std::exchange(set_aside_, false)) return;
   disk_.remove(kAsideName);
   disk_.sync_names();
+  keep_room();
 }
 
 void LedgerFile::check_owner(Disk& disk, uint64_t study_id, const RankName& rank) try {
@@ -333,7 +346,7 @@ std::vector<Term> LedgerFile::read(ByteView contents, uint64_t study_id, const R
   return promises;
 }
 
-void LedgerFile::write(const Update& update) {
+void LedgerFile::write(const Update& update) try {
   Pieces frames;
   append_update(frames, update);
   const std::string bytes = protocol::joined(frames);
@@ -341,6 +354,10 @@ void LedgerFile::write(const Update& update) {
   file_ ? append(bytes_of(bytes)) : rewrite(bytes_of(bytes));
   growth_ += bytes.size();
   if (!update.excerpt.entries.empty() || update.excerpt.snapshot) remove_aside();
+} catch (const DiskFull&) {
+  // A full disk tears the file's end, and the rank could never vote while it kept both files.
+  if (sound_aside_ > 0) remove_aside();
+  throw;
 }
 
 bool LedgerFile::replace_all(const Update& whole) {
@@ -398,7 +415,7 @@ bool LedgerFile::is_as_left(const File& file) const try {
 }
 
 void LedgerFile::check_present() const {
-  if (set_aside_ && contents_of(disk_, kAsideName))
+  if (set_aside_ && sound_bytes(contents_of(disk_, kAsideName).value_or(Bytes())) > sound_aside_)
     throw DiskError("its copy of the ledger can be read again, and will be used on a restart");
   try {
     const std::shared_ptr<File> named = disk_.open(kName);

@@ -28,10 +28,10 @@ class LedgerFile {
   // Gives that name to a file whose contents do not matter, and returns it; or null.
   using TakeSpare = std::function<std::shared_ptr<File>(const std::string& name)>;
 
-  // Merges all that is sound into `ledger`, and rewrites the file in one piece. What follows a torn
-  // or damaged frame is lost, as on an old disk. A file that cannot be read is set aside, and is
-  // used after all if it can be before the rank has been given any entries. Throws UserError if the
-  // disk is someone else's.
+  // Merges all that is sound into `ledger`, and rewrites the file in one piece. A file that cannot
+  // be read to its end may only have been misread. So it is set aside, and is used after all if
+  // more of it can be read before the rank has been given any entries. Throws UserError if the disk
+  // is someone else's.
   // If it cannot be rewritten, the old file stands. That is appended to if it is sound throughout,
   // and otherwise the rewriting is left to write().
   //
@@ -80,6 +80,7 @@ class LedgerFile {
   std::shared_ptr<File> confirm_old_file(const Bytes& contents);
   void append(ByteView frame);
   void leave_file();  // so that the next write makes it anew
+  void set_aside(ByteView found);
   void remove_aside();
 
   Disk& disk_;
@@ -93,6 +94,7 @@ class LedgerFile {
   uint64_t size_ = 0;                        // what lies between the two is filler
   uint64_t growth_ = 0;
   bool set_aside_ = false;
+  size_t sound_aside_ = 0;  // so many bytes of that file could be read
   std::vector<Term> recovered_promises_;
 };
 

@@ -231,6 +231,25 @@ TEST_F(ShardStoreTest, AnUnreadableLedgerIsSetAsideAndTakenBackIfItIsStillWanted
   EXPECT_THAT(disk.list(), testing::ElementsAre(LedgerFile::kName));
 }
 
+TEST_F(ShardStoreTest, ALedgerThatAloneIsMisreadComesBackWhole) {
+  protocol::Ledger first(1);
+  LedgerFile(disk, kStudy, "rank-0", first).write({1, ledger.excerpt_after({})});
+  disk.misread_prefix = LedgerFile::kName;
+  for (Term term = 2; const Misreading way : simulated::SimulatedDisk::kMisreadings) {
+    SCOPED_TRACE(static_cast<int>(way));
+    disk.misreading = way;
+    protocol::Ledger misread(1), again(1), last(1);
+    LedgerFile(disk, kStudy, "rank-0", misread).write({.promised = ++term});
+    LedgerFile running(disk, kStudy, "rank-0", again);
+    running.write({.promised = ++term});
+    disk.misreading = {};
+    EXPECT_THROW(running.check_present(), DiskError) << "it should start again";
+    EXPECT_EQ(LedgerFile(disk, kStudy, "rank-0", last).recovered_promise(), term);
+    ASSERT_EQ(last.head(), ledger.head());
+    EXPECT_THAT(disk.list(), testing::ElementsAre(LedgerFile::kName));
+  }
+}
+
 TEST_F(ShardStoreTest, ALedgerThatWasCutShortBetweenTwoFramesIsNotBelieved) {
   LedgerFile file(disk, kStudy, "rank-0", ledger);
   const uint64_t before = file.bytes();
