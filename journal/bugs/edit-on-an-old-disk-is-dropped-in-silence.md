@@ -6,6 +6,8 @@
 
 **Cause.** Such a host's history was dropped unless it had counted a run.
 
-**Fix.** An edit weighs as much as a run does. The study then names the two histories, and waits for a choice. A cancellation or a pause is still dropped, since the ledger's state does not say when one was made.
+**Fix.** An edit weighs as much as a run does. The study then names the two histories, and waits for a choice. So does a cancellation, a retry, a pause or any other change of a setting.
 
-**Test:** `test_a_withdrawal_that_a_host_confirmed_on_its_old_disk_is_not_dropped_in_silence`, in `tests/reported/test_passed_faults.py`.
+**Cost.** A snapshot of the ledger does not say when the last of those was made, so it counts as one. A host that starts twice on its old disk, with a long ledger, may ask for a choice that it need not.
+
+**Test:** `test_a_withdrawal_that_a_host_confirmed_on_its_old_disk_is_not_dropped_in_silence`, in `tests/reported/test_passed_faults.py`, and `LedgerTest.AUsersOrderKeepsItsHistoryFromBeingDroppedAsARunDoes`.

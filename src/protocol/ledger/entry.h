@@ -64,12 +64,6 @@ struct Settings {
   bool paused = false;  // no new claims
   uint32_t edited = 0;  // as an operation: when the file that says so was first started
   QUORRA_FIELDS(run_count, concurrency, max_attempts, paused, edited)
-
-  // Whether this file changes what that one said, and is not from a host that has missed it.
-  bool is_edit_of(const Settings& given) const {
-    return edited >= given.edited &&
-           (concurrency != given.concurrency || max_attempts != given.max_attempts);
-  }
 };
 
 // A launcher opens the next attempt at a waiting run, before it starts the solver.

@@ -55,7 +55,7 @@ class Ledger {
 
   History history() const;
   // Whether, if the two disagree, the other is that of a host which went back to when it was alone,
-  // and has counted no run since. It can then be dropped.
+  // and has confirmed no run, edit or order since. It can then be dropped.
   bool supersedes(const History& other) const;
 
   static Head next_head(const Head& previous, const Entry& entry);
@@ -86,6 +86,7 @@ class Ledger {
 
   uint64_t log_bytes_;
   Head head_;
+  uint64_t steered_at_ = 0;  // no later entry has a user's order, such as a pause
   std::deque<Kept> kept_;
   // These two are of the published entries.
   SharedList<uint64_t> hashes_;

@@ -50,6 +50,20 @@ TEST_F(LedgerTest, AFencedAttemptTakesItsWholeProposalWithIt) {
   EXPECT_EQ(state().find(100)->state, State::kLive);
 }
 
+TEST_F(LedgerTest, AUsersOrderKeepsItsHistoryFromBeingDroppedAsARunDoes) {
+  for (const Operation& order :
+       std::vector<Operation>{Cancel{1}, Amend{.paused = true}, ResetFailures{1}}) {
+    append({order});
+    const Head ordered = ledger.head();
+    append({ResetFailures{2, 1}});  // a launcher's
+    EXPECT_EQ(ledger.history().last_commit, ordered);
+  }
+  ledger.publish_through(ledger.head().index);
+  Ledger restarted = ledger.empty_like();
+  ASSERT_TRUE(restarted.merge(ledger.condensed()));
+  EXPECT_GE(restarted.history().last_commit.index, ledger.history().last_commit.index);
+}
+
 TEST_F(LedgerTest, AnOutcomeNeverChanges) {
   append({Admit{1, 100}, Commit{1, 7, {100}}, Fence{1, 1, "late"}, Admit{11, 101},
           Settings{.run_count = 20}, Admit{11, 101}});
