@@ -159,7 +159,10 @@ void Gatherer::take_answer(const Address& address, Sent sent, const wire::Answer
   if (answer.status == Status::kBadQuestion) return end(sent.job, http::Error(400, answer.reason));
   if (answer.status != Status::kOk) {
     if (sent.overdue) return;  // the round has already gone on
-    return retry(sent.job, sent.part, answer.status == Status::kGone,
+    // The damage may be a misreading, which is given time to pass.
+    const bool stays_damaged = answer.status == Status::kUnreadable && tries.first_failure &&
+                               loop_.now() - *tries.first_failure > study::kGatherTimeout - 1s;
+    return retry(sent.job, sent.part, answer.status == Status::kGone || stays_damaged,
                  fmt::format("{}: {}", address, answer.reason));
   }
   try {

@@ -246,6 +246,18 @@ TEST_F(Gathering, EpochIsGoneOnlyOnceEveryHolderSaysSo) {
   EXPECT_THAT(outcomes_after(1s), ElementsAre("01", "410"));
 }
 
+TEST_F(Gathering, EpochIsGoneIfEveryCopyOfItStaysDamaged) {
+  a.status = b.status = Status::kUnreadable;
+  ask();
+  world.run_for(study::kGatherTimeout / 2);
+  b.status = Status::kOk;
+  world.run_for(2s);
+  b.status = Status::kUnreadable;
+  ++newest;
+  ask();
+  EXPECT_THAT(outcomes_after(study::kGatherTimeout + 1s), ElementsAre("01", "410"));
+}
+
 TEST_F(Gathering, EpochFromBeforeAMoveIsReadFromThoseThatHeldItThen) {
   move_every_shard_to_c();
   gatherer.learn(placement);
