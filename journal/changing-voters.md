@@ -48,6 +48,11 @@ that was turned down above. One replica tolerates no lost disk, so the limit is 
 Seed 850004769 of d2a03d0 meets the same limit with two replicas. It damages all five disks, and empties both holders that an
 unpublished `Place` names. The checker excuses no stop for an unpublished entry, so that seed fails. We did not widen the excuse.
 
+Since new voters take over only once their nomination is published, that no longer holds. We destroyed all the new holders between 0 and 200 ms after the `Place` reached etcd, with one
+replica and with two, under the same leader, a new one, and after a power cut, and then started them empty. Up to 10 ms, the old holders always served again.
+`Voters.OldHoldersServeIfEveryNewOneIsLostJustAsItsMoveReachesEtcd` keeps that so. Later, the move was complete: the study reported the shards as lost, or waited for the new voters.
+It must wait, even if an old holder has not yet deleted its files, because those voters could by then have acknowledged runs alone.
+
 ## The other seed was the test's fault
 
 In 730014722 the simulation's last fault, which must be borne within 10 s, killed one rank of three. Another was

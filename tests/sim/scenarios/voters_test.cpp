@@ -42,6 +42,36 @@ TEST(Voters, TakeoverDoesNotWaitForAVoterThatOnlyEtcdHasHeardOf) {
   study.complete_runs(2, 4);
 }
 
+// More is lost than `replicas` allows for, but the new holders have yet to vote on anything.
+TEST(Voters, OldHoldersServeIfEveryNewOneIsLostJustAsItsMoveReachesEtcd) {
+  for (const uint32_t replicas : {1, 2}) {
+    for (const bool changes_leader : {false, true}) {
+      SimulatedStudy study({.ranks = replicas, .replicas = replicas, .shards = 1});
+      study.complete_runs(0, 2);
+      std::vector<RankMachine*> heirs;
+      std::vector<protocol::Operation> drains;
+      for (uint32_t old = 0; old < replicas; ++old) {
+        heirs.push_back(&study.add_rank());
+        drains.push_back(protocol::Drain{study.ranks[old].name()});
+      }
+      study.viewer.submit(drains, [](const auto&, auto&) {});
+      study.await("the move", [&] {
+        const Autopsy now(study, Autopsy::Scope::kPresent);
+        return std::ranges::all_of(heirs, [&](RankMachine* heir) {
+          return now.ledger().appended().holds(heir->name(), 0);
+        });
+      });
+      for (RankMachine* heir : heirs) study.checker.harm(*heir), heir->destroy();
+      if (changes_leader) study.leader()->start();
+      study.world.run_for(5s);
+
+      for (RankMachine* heir : heirs) heir->start();
+      study.complete_runs(2, 4);
+      EXPECT_EQ(study.query().manifest.size(), 4);
+    }
+  }
+}
+
 TEST(Voters, SpareIsNotDismissedInFavourOfAHolderThatHasFallenSilent) {
   SimulatedStudy study({.ranks = 3, .shards = 1});
   study.complete_runs(0, 2);
