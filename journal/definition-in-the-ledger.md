@@ -66,7 +66,7 @@ one; old invitations and backups; restores from different stops; and 0.4.0 given
 ## Limits
 
 - A definition has at most 512 MiB. Every rank keeps every revision's new pieces, so an edit near the top of a large table costs that table again.
-- If the only hosts with a stored study's last edit are all off at its first start, the edit is not recorded, and must be given again.
+- If the only hosts with a stored study's last edit are all off at its first start, the edit is [recorded when one returns](bugs/an-upgrade-loses-the-edit-of-a-host-that-is-off.md).
 - A stored study's first start needs some room on the directory's disk. 0.4.0 could start with none.
 
 ## A host that stops just after an edit

@@ -12,8 +12,7 @@ a second term, of voters that span hosts, and only that binds such a ledger.
 **What cannot be mended.** A model-run audit put two of five hosts back to when they were the only ones, with their marks, and kept the others off. If all that the two can read goes back too, then every byte and every message
 is as it would be had the study lost power at that time. That study must resume, and no program can act differently on the same input. So some trace must survive, and be in reach.
 
-**What could be, and is not.** In that audit only the studies' disks went back. Each host's [note in the user's home](../../src/study/directory/whereabouts.h) still named the three later hosts, but it is read only
-for an empty directory. A start could wait for the hosts that the note names and the roster lacks. That has not been tried.
+In that audit one did, since only the studies' disks went back: [the home now has a copy of the mark](an-old-directory-takes-its-mark-along.md).
 
 **Cost.** Only a leader marks its term. A host with its own directory that has not led since has only the length.
 

@@ -6,8 +6,10 @@
 
 **Cause.** The variable lifted every check, though its user cannot know whether the copy is whole.
 
-**Fix.** It is believed only if the directory records a stop, if its last heartbeat was ten minutes before the copying, or if it has one now, as through a second mount. Otherwise every command asks for `quorra restore --force`, even `quorra down`, which would record a stop.
+**Fix.** It is believed only if the directory records a stop, or if it has a heartbeat now, as through a second mount. Otherwise every command asks for `quorra restore --force`, even `quorra down`, which would record a stop.
 
-**Cost.** A study that is moved just after a crash needs that restore too. Our first rule, a recorded stop or nothing, refused every stored study that had been killed. The rule that spares those cannot see a copy of a running study that is copied again later, as through an archive: its files are exactly those of a crash.
+**What failed.** To spare studies that had crashed, we also believed a copy whose last heartbeat was ten minutes older than itself. An archive of a running study passed that test once it was unpacked. Its files are exactly those of a crash, so the guess is gone.
 
-**Test.** `test_a_study_that_was_moved_while_it_ran_must_be_restored`.
+**Cost.** A study that has crashed needs `quorra down` before it is moved, or that restore afterwards.
+
+**Test.** `test_a_study_that_was_moved_while_it_ran_must_be_restored`, `test_an_archive_of_a_running_study_does_not_pass_for_it`.

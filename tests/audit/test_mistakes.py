@@ -753,6 +753,7 @@ def test_a_host_from_before_the_study_grew_gives_way_or_stops_the_study(
     for name in ("nodes", "witness"):
         shutil.rmtree(first.dir / name)
         shutil.copytree(tmp_path / "snapshot" / name, first.dir / name)
+    (first.dir / "witness/name").unlink()  # as if the home had gone back too
     first.quorra("server")
     if old_host == "counts a run":
         play(first, [3])

@@ -243,6 +243,7 @@ def test_a_host_that_goes_back_to_when_it_was_alone_does_not_stop_the_study(site
     if "drained" in command:
         n02.must("drain", "n01", timeout=80)
     n01.shell(f"rm -r {site.dir}; cp -a snapshot {site.dir}; rm {site.dir}/locks/*")
+    n01.shell(f"rm {site.dir}/witness/name")  # as if the home had gone back too
     words = ("export",) if command == "export" else ("up", site.file, "--timeout", 10)
     n01.quorra(*words, QUORRA_ORIGINAL=str(site.dir))
     assert n02.counts(2, timeout=20), n02.status()["waiting_for"]

@@ -89,6 +89,7 @@ def boot_from_snapshot_alone(site: Site, n01: Machine, n02: Machine) -> None:
     n02.plug("down")
     n01.on()
     n01.shell(f"rm -r {site.dir}; cp -a snapshot {site.dir}; rm {site.dir}/locks/*")
+    n01.shell(f"rm {site.dir}/witness/name")  # as if the home had gone back too
     # A real snapshot keeps its inodes, so its file `origin` is true.
     n01.shell(f"cd {site.dir}; echo $(stat -c %i origin) 0 $(stat -c %i .) 0 {site.dir} > origin")
     n01.must("boot", "--host", "n01")

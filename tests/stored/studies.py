@@ -70,3 +70,10 @@ def hosts_of(case: Case, home: Path) -> Iterator[list[Cluster]]:
             rows = "".join(f"{100 + run},gate {run % 3}\n" for run in range(RUNS))
             (host.home / "cases.csv").write_text("inflow,gate\n" + rows)
         yield hosts
+
+
+def put_in_place(host: Cluster) -> None:
+    """As if it had been stored right here, since a study that was not stopped may not be moved."""
+    (host.dir / "spare/origin").unlink(missing_ok=True)
+    origin = host.dir / "origin"
+    origin.write_text(f'{origin.stat().st_ino} 0 {host.dir.stat().st_ino} 0 "{host.dir}"\n')

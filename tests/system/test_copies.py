@@ -406,6 +406,7 @@ def roll_back_unnoticed(cluster: Cluster, backup: Path, survivors: list[int]) ->
         wait_until(lambda: not others & set(cluster.processes()), "the nodes to die")
         for name in ("nodes", "witness"):
             put_back(backup / name, cluster.dir / name)
+        (cluster.dir / "witness/name").unlink()  # as if the home had gone back too
         cluster.quorra("server", "--no-wait")
         cluster.wait_for_committed(0)
     finally:

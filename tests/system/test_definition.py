@@ -10,6 +10,7 @@ import pytest
 import xarray
 
 from stored import lost_table, missed_edit
+from stored.studies import put_in_place
 from support.cluster import ROOT, Cluster, MakeCluster, wait_until
 from support.viewer import Viewer
 
@@ -101,7 +102,7 @@ def hosts(tmp_path: Path) -> Iterator[list[Cluster]]:
         fcntl.flock(lock, fcntl.LOCK_EX)
         with missed_edit.unedited_hosts(tmp_path) as hosts:
             for host in hosts:
-                host.environment["QUORRA_ORIGINAL"] = str(host.dir)
+                put_in_place(host)
             yield hosts
             print(*(host.log_tails() for host in hosts))
 
@@ -125,6 +126,34 @@ def test_a_stored_study_whose_hosts_differ_keeps_its_last_edit(
     assert inflow_of(hosts[2], 3) == 40
     assert Viewer(hosts[2]).json("/v1/study")["fields"][0]["units"] == "ft"
     assert hosts[2].status()["settings"]["concurrency"] == 7
+
+
+def test_a_stored_studys_last_edit_counts_though_its_only_host_is_off_at_the_upgrade(
+    hosts: list[Cluster],
+) -> None:
+    def units() -> str:
+        return "ft" if b'"ft"' in (hosts[2].dir / "definition").read_bytes() else "m"
+
+    # The first start needs all three ranks, so only the edit is away.
+    items = [host.dir / name for host in hosts for name in ("roster/study", "spare/roster/study")]
+    edited = items[0].read_bytes()
+    for item in items:
+        item.write_bytes(items[-1].read_bytes())
+    hosts[2].up("--no-wait")
+    for host, address in zip(hosts, missed_edit.HOSTS):
+        host.quorra("boot", "--host", address)
+    hosts[2].wait_until_healthy()
+    wait_until(lambda: not (hosts[2].dir / "definition.proposed").exists(), "a verdict")
+    hosts[0].quorra("down", "--host", missed_edit.HOSTS[0])
+    assert units() == "m"
+
+    for item in items[:2]:
+        item.write_bytes(edited)
+    hosts[0].quorra("boot", "--host", missed_edit.HOSTS[0])
+    hosts[0].wait_until_healthy()
+    wait_until(lambda: units() == "ft", "the edit")
+    hosts[2].quorra("extend", 4)
+    assert inflow_of(hosts[2], 3) == 40
 
 
 def test_a_stored_study_is_not_migrated_under_its_old_servers(hosts: list[Cluster]) -> None:

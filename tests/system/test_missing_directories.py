@@ -1,7 +1,9 @@
-"""An empty, moved or copied directory never stands for the study. Hosts are loopback addresses."""
+"""An empty, old, moved or copied directory never stands for the study. Hosts are on loopback."""
 
+import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -117,3 +119,44 @@ def test_a_study_that_was_moved_while_it_ran_must_be_restored(make_cluster: Make
         assert refusal.returncode == 2 and "restore --force" in refusal.stderr, command
     moved.quorra("restore", "--force")
     assert check_live(moved.up()) == [0]
+
+
+def test_an_archive_of_a_running_study_does_not_pass_for_it(make_cluster: MakeCluster) -> None:
+    study, unpacked = make_cluster(synthetic_study(20)).up(), make_cluster(synthetic_study(20))
+    play(study, [0])
+    subprocess.run(["cp", "-a", study.dir, unpacked.dir])  # files may vanish
+    play(study, [1])
+    study.down()
+    shutil.rmtree(study.dir)
+    an_hour_ago = time.time() - 3600
+    for file in unpacked.dir.rglob("*"):
+        os.utime(file, (an_hour_ago, an_hour_ago), follow_symlinks=False)
+    unpacked.environment["QUORRA_ORIGINAL"] = str(unpacked.dir)
+    started = unpacked.quorra("up", unpacked.study_file, check=False)
+    if started.returncode != 0 and "restore" not in started.stderr:
+        pytest.fail(started.stderr)
+    assert started.returncode != 0 or check_live(unpacked) == [0, 1]
+
+
+@pytest.mark.parametrize("elsewhere", [False, True])
+def test_a_copy_from_an_earlier_stop_shows_nothing_until_it_is_restored(
+    make_cluster: MakeCluster, elsewhere: bool
+) -> None:
+    study, old = make_cluster(STUDY).up(), make_cluster(STUDY)
+    play(study, [0])
+    study.down()
+    subprocess.run(["cp", "-a", study.dir, old.dir], check=True)
+    play(study.up(), [1])
+    study.down()
+    shutil.rmtree(study.dir)
+    if not elsewhere:
+        old.dir = old.dir.rename(study.dir)
+    old.environment["QUORRA_ORIGINAL"] = str(old.dir)
+    old.up("--no-wait")
+    wait_until(
+        lambda: (now := old.status())["serving"] or "old copies" in now["waiting_for"], "an outcome"
+    )
+    assert not old.status()["serving"]
+    old.down()
+    old.quorra("restore")
+    assert check_live(old.up()) == [0]

@@ -12,7 +12,17 @@ import pytest
 import xarray
 
 import quorra
-from stored.studies import CASES, CELLS, HOSTS, RUNS, STEPS, STORED_RUNS, hosts_of, values
+from stored.studies import (
+    CASES,
+    CELLS,
+    HOSTS,
+    RUNS,
+    STEPS,
+    STORED_RUNS,
+    hosts_of,
+    put_in_place,
+    values,
+)
 from support.cluster import ROOT, Cluster
 from support.given_values import send_runs
 from support.reference import estimator_of, exact_quantiles, reference_maps
@@ -24,7 +34,7 @@ SLOTTED_FORMATS = "format-7", "format-8"
 
 @pytest.fixture(params=ARCHIVES, ids=lambda path: f"{path.parent.name}/{path.name[:-7]}")
 def hosts(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[list[Cluster]]:
-    """The study, moved here as the guide says, and not yet started."""
+    """The study, killed here or moved here as the guide says, and not yet started."""
     name = request.param.name.removesuffix(".tar.xz")
     subprocess.run(["tar", "--no-same-owner", "-xf", request.param, "-C", tmp_path], check=True)
     # Two copies of one archive have the same addresses and secret, and would find each other.
@@ -32,7 +42,10 @@ def hosts(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[list[Clust
         fcntl.flock(lock, fcntl.LOCK_EX)
         with hosts_of(CASES[name], tmp_path) as hosts:
             for host in hosts:
-                host.environment["QUORRA_ORIGINAL"] = str(host.dir)
+                if CASES[name].killed:
+                    put_in_place(host)
+                else:
+                    host.environment["QUORRA_ORIGINAL"] = str(host.dir)
                 (host.home / "archive").symlink_to(request.param)
             yield hosts
             print(*(host.log_tails() for host in hosts))

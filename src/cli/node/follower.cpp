@@ -6,6 +6,7 @@
 
 #include "cli/operate/definition.h"
 #include "cluster/roster/assignment.h"
+#include "study/directory/high_water_mark.h"
 
 namespace quorra::cli {
 namespace {
@@ -20,6 +21,11 @@ Follower::Follower(const study::StudyDirectory& directory, std::string host)
     : roster_(directory),
       host_(std::move(host)),
       thread_([this](const std::stop_token& stop) { work(stop); }) {}
+
+Follower::~Follower() {
+  thread_ = {};
+  study::FileHighWaterMark::copy_to_home(roster_.directory(), defined_at_);
+}
 
 void Follower::work(const std::stop_token& stop) {
   std::mutex mutex;
@@ -40,6 +46,8 @@ void Follower::work(const std::stop_token& stop) {
 }
 
 Duration Follower::follow(const std::stop_token& stop) {
+  if (acts_for_the_directory())
+    study::FileHighWaterMark::copy_to_home(roster_.directory(), defined_at_);
   roster_.map().refresh(cluster::Roster::kRevisionKey);
   if (followed_ == roster_.revision() && !study::has_proposal(roster_.directory().path()))
     return kCalmPeriod;
@@ -49,7 +57,11 @@ Duration Follower::follow(const std::stop_token& stop) {
   api::ApiClient api(api::api_access(roster_.directory()), 0ms, stops);
   settle_pending(api, roster_, stops);
   if (const std::string revision = roster_.revision(); followed_ != revision) {
-    catch_up(api, roster_);
+    if (const auto cache = catch_up(api, roster_)) {
+      defined_at_ = cache->mark.entry;
+      if (const std::optional<study::Definition> edit = roster_.take_late_edit(*cache))
+        roster_.directory().store(study::Proposal{*edit, {study::digest_of(cache->definition)}});
+    }
     followed_ = revision;
   }
   return kPeriod;

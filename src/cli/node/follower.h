@@ -8,10 +8,12 @@ namespace quorra::cli {
 
 // A supervisor's thread, which keeps the directory's cache of the definition up to date, and takes
 // the ledger an edit that was started without waiting. It calls the leader once at first, and then
-// only when there is a proposal or the roster says that there is another revision.
+// only when there is a proposal or the roster says that there is another revision. It also
+// copies the high-water mark to the home, every second and at its end.
 class Follower {
  public:
   Follower(const study::StudyDirectory& directory, std::string host);
+  ~Follower();
 
   // Does not wait for it.
   void stop() { thread_.request_stop(); }
@@ -24,6 +26,7 @@ class Follower {
   cluster::Roster roster_;
   const std::string host_;
   std::optional<std::string> followed_;  // the roster's revision, when the cache was last compared
+  uint64_t defined_at_ = 0;              // the entry that published it
   std::jthread thread_;
 };
 

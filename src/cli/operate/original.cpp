@@ -26,7 +26,6 @@ study::Origin origin_of(const study::StudyDirectory& directory) {
   if (origin != study::Origin::kVouchedFor) return origin;
   const cluster::Roster roster(directory, cluster::Roster::Changes::kInMemory);
   const bool is_whole = roster.mode().kind == cluster::ServerMode::Kind::kDown ||
-                        study::was_at_rest_when_copied(directory.path()) ||
                         study::has_a_heartbeat(directory.path());
   return is_whole ? study::Origin::kMoved : origin;
 }

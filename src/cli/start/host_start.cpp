@@ -128,6 +128,7 @@ void commit_to_start(const HostStart& start) {
   mend(directory);
   directory.migrate();
   directory.renew_spares();
+  study::FileHighWaterMark::give_a_name(directory);
   cluster::Roster stored(directory);
   stored.heed_mark(start.roster.map().list(), start.others_mark);
   stored.store(start.roster);

@@ -90,6 +90,8 @@ void from_json(const nlohmann::json& json, NodeSpec& spec) {
 namespace {
 
 constexpr char kStudyKeyOfFormat7[] = "study";
+// The version and the digest of that, as the ledger was given it.
+constexpr char kRecordedKey[] = "study-recorded";
 constexpr char kJoiningSuffix[] = ".joining";
 constexpr char kStartsSuffix[] = ".starts";
 constexpr char kDirectorySuffix[] = ".directory";
@@ -372,9 +374,23 @@ void Roster::set(const StartKeys& keys) { map_.post(kStartKeysKey, to_text(keys)
 
 std::string Roster::revision() const { return read<std::string>(kRevisionKey).value_or(""); }
 
-void Roster::set_revision(const std::string& digest) {
-  map_.post(kRevisionKey, to_text(digest));
-  if (map_.items().contains(kStudyKeyOfFormat7)) map_.merge({{kStudyKeyOfFormat7, UINT64_MAX, ""}});
+void Roster::set_revision(const std::string& digest) { map_.post(kRevisionKey, to_text(digest)); }
+
+std::optional<study::Definition> Roster::take_late_edit(const study::Cache& present) {
+  std::optional<study::Definition> own = definition_of_format_7();
+  if (!own) return std::nullopt;
+  const uint64_t version = map_.items().at(kStudyKeyOfFormat7).version;
+  const std::string digest = study::digest_of(present.definition);
+  const auto recorded = read<std::pair<uint64_t, std::string>>(kRecordedKey);
+  if (study::digest_of(*own) == digest) {
+    if (!recorded) map_.post(kRecordedKey, to_text(std::pair(version, digest)));
+    return std::nullopt;
+  }
+  const bool is_outdated = recorded ? recorded->second != digest : present.mark.revision > 1;
+  if (!is_outdated && (!recorded || version <= recorded->first)) return std::nullopt;
+  map_.merge({{kStudyKeyOfFormat7, UINT64_MAX, ""}});
+  if (own->meshes.empty()) own->meshes = present.definition.meshes;
+  return is_outdated ? std::nullopt : own;
 }
 
 std::optional<study::Definition> Roster::definition_of_format_7() const try {

@@ -164,8 +164,11 @@ class Roster {
   // the others when to look.
   std::string revision() const;
   void set_revision(const std::string& digest);
-  // Format 7 kept the definition here. It is dropped with the first set_revision().
+  // Format 7 kept the definition here.
   std::optional<study::Definition> definition_of_format_7() const;
+  // That, once, if it is later than the one which the ledger has had since the upgrade, because its
+  // host was off then. It is dropped when the ledger has been given any other.
+  std::optional<study::Definition> take_late_edit(const study::Cache& present);
   // How many nodes of each role a host will have, while a command is adding them; or else empty.
   std::map<Role, uint32_t> joining(const std::string& host) const;
   void set_joining(const std::string& host, const std::map<Role, uint32_t>& counts);

@@ -10,11 +10,13 @@
 #include "platform/base/errors.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
+#include "study/directory/whereabouts.h"
 
 namespace quorra::study {
 namespace {
 
 const std::string kCreated = "created";
+const std::string kName = "name";
 const std::string kFounders = "founders-";
 // Each file has a twin, or a bad sector could not be passed over without hiding a rollback.
 const std::string kTwin = ".twin";
@@ -59,22 +61,32 @@ std::array<std::filesystem::path, 2> twins(const std::filesystem::path& file) {
 // Less any that is damaged, and whose twin is sound.
 std::map<std::string, std::string> read_marks(const std::filesystem::path& folder) {
   const auto has_a_twin = [&](const std::string& name) {
-    return line_in(try_read_file(folder / FileHighWaterMark::twin_of(name)).value_or(""))
-        .has_value();
+    return name == kName ||
+           line_in(try_read_file(folder / FileHighWaterMark::twin_of(name)).value_or(""))
+               .has_value();
   };
   std::map<std::string, std::string> files = read_folder(folder, has_a_twin);
+  files.erase(kName);
   std::erase_if(files,
                 [&](const auto& file) { return !line_in(file.second) && has_a_twin(file.first); });
   return files;
 }
 
-std::optional<Level> highest_mark(const std::filesystem::path& folder) {
+std::optional<Level> highest_mark(const std::filesystem::path& folder,
+                                  const std::optional<std::string>& at_home) {
   std::optional<Level> highest;
+  if (at_home) highest = Level::in(at_home);
   for (const auto& [name, text] : read_marks(folder)) {
     if (name.starts_with(kFounders) && line_in(text)) continue;
     (highest ? *highest : highest.emplace()).include(Level::in(text));
   }
   return highest;
+}
+
+// Empty if there can be none.
+std::filesystem::path note_of(const StudyDirectory& directory) {
+  const auto name = try_read_file(directory.path() / Entry::kWitness / kName);
+  return name ? note_at_home("mark", directory.timeline() + *name) : "";
 }
 
 }  // namespace
@@ -103,13 +115,36 @@ void FileHighWaterMark::lower(const StudyDirectory& directory) {
   }
 }
 
+void FileHighWaterMark::give_a_name(const StudyDirectory& directory) try {
+  const std::filesystem::path file = directory.path() / Entry::kWitness / kName;
+  if (!is_there(file)) replace_file(file, timeline_of(StudyDirectory::new_secret()));
+} catch (const FileError&) {
+  // The next start tries again.
+}
+
+void FileHighWaterMark::copy_to_home(const StudyDirectory& directory, uint64_t published) try {
+  const std::filesystem::path note = note_of(directory);
+  const std::optional<std::string> noted = try_read_file(note);
+  Level mark = highest_mark(directory.path() / Entry::kWitness, noted).value_or(Level());
+  mark.include({published});
+  if (!note.empty() && mark.index > 1 && mark.text() != noted && !directory.is_replaced())
+    replace_file(note, mark.text(), 0600);
+} catch (const FileError&) {
+  // Likewise the next call.
+}
+
+FileHighWaterMark& FileHighWaterMark::heed_home() {
+  at_home_ = try_read_file(note_of(directory_));
+  return *this;
+}
+
 std::optional<uint64_t> FileHighWaterMark::read() {
-  const std::optional<Level> highest = highest_mark(file_.parent_path());
+  const std::optional<Level> highest = highest_mark(file_.parent_path(), at_home_);
   return highest ? std::optional(highest->index) : std::nullopt;
 }
 
 HighWaterMark::Terms FileHighWaterMark::terms() {
-  return highest_mark(file_.parent_path()).value_or(Level()).terms;
+  return highest_mark(file_.parent_path(), at_home_).value_or(Level()).terms;
 }
 
 void FileHighWaterMark::raise_to(uint64_t index, Terms terms) {

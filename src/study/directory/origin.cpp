@@ -29,7 +29,6 @@ namespace fs = std::filesystem;
 constexpr int kTries = 5;
 constexpr auto kPauseBetweenTries = std::chrono::milliseconds(100);
 constexpr int kLooksForAHeartbeat = 30;
-constexpr time_t kSecondsOfRest = 600;  // far more than clocks differ by
 
 // A birth time or a file system's id is 0 if this host is not told it.
 struct Place {
@@ -136,14 +135,6 @@ Origin judge(const Record& record, const fs::path& study_path) {
   return same ? Origin::kMoved : Origin::kMaybeCopy;
 }
 
-// Not the commands', which have a heartbeat in a copy too.
-std::vector<fs::path> supervisors_locks(const fs::path& study_path) {
-  std::vector<fs::path> locks = list_folder(study_path / Entry::kLocks);
-  std::erase_if(locks,
-                [](auto& lock) { return !lock.filename().string().starts_with("supervisor-"); });
-  return locks;
-}
-
 Origin judge_by_both_files(const fs::path& study_path) {
   const Origin by_spare = judge(read_record(study_path, true), study_path);
   if (by_spare == Origin::kInPlace || by_spare == Origin::kMoved) return by_spare;
@@ -247,7 +238,8 @@ Origin examine_origin(const fs::path& study_path) {
 
 bool has_a_heartbeat(const fs::path& study_path) {
   std::map<fs::path, std::string> notes;
-  for (const fs::path& lock : supervisors_locks(study_path)) {
+  for (const fs::path& lock : list_folder(study_path / Entry::kLocks)) {
+    if (!lock.filename().string().starts_with("supervisor-")) continue;  // commands run in a copy
     std::error_code gone;
     if (fs::hard_link_count(reach(lock), gone) == 1) notes[lock] = FileLock::examine(lock).note;
   }
@@ -258,18 +250,6 @@ bool has_a_heartbeat(const fs::path& study_path) {
     if (std::ranges::any_of(notes, beats)) return true;
   }
   return false;
-}
-
-bool was_at_rest_when_copied(const fs::path& study_path) {
-  const auto began = static_cast<time_t>(Folder::at(study_path).birth_ns / 1'000'000'000);
-  const auto was_still = [&](const fs::path& lock) {
-    struct stat about;  // a copy keeps the time of the last heartbeat, and changes the other
-    return ::stat(reach(lock).c_str(), &about) == 0 &&
-           (about.st_mtime < began - kSecondsOfRest ||
-            about.st_mtime > about.st_ctime + kSecondsOfRest);
-  };
-  const std::vector<fs::path> locks = supervisors_locks(study_path);
-  return !locks.empty() && std::ranges::all_of(locks, was_still);
 }
 
 std::optional<fs::path> original_of(const fs::path& study_path) {

@@ -31,8 +31,6 @@ Origin examine_origin(const std::filesystem::path& study_path);
 // Whether servers are at work in this very directory, which shows it to be no copy. It watches
 // their locks for a heartbeat, for up to three seconds.
 bool has_a_heartbeat(const std::filesystem::path& study_path);
-// Whether a copy's locks show that the last heartbeat was nowhere near the time of the copying.
-bool was_at_rest_when_copied(const std::filesystem::path& study_path);
 
 // Makes this directory an original. Done again, it also exposes any earlier copy that is later
 // written over these very files.

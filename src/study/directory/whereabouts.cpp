@@ -20,14 +20,9 @@ fs::path real(const fs::path& path) {
   return (fs::weakly_canonical(fs::absolute(path), ignored) / "").parent_path();
 }
 
-// Empty if the user has no home. Machines may share one, and each have its own disk at that path.
+// Machines may share a home, and each have its own disk at that path.
 fs::path note_for(const fs::path& study_path) {
-  const char* const state = std::getenv("XDG_STATE_HOME");
-  const char* const home = std::getenv("HOME");
-  const fs::path folder = state && *state ? state : fs::path(home ? home : "") / ".local/state";
-  if (!folder.is_absolute()) return {};
-  return folder / "quorra" /
-         fmt::format("{}-{:016x}", host_name(), checksum(bytes_of(real(study_path).native())));
+  return note_at_home(host_name(), real(study_path).native());
 }
 
 bool is_a_mount_point(const fs::path& folder) {
@@ -37,6 +32,14 @@ bool is_a_mount_point(const fs::path& folder) {
 }
 
 }  // namespace
+
+fs::path note_at_home(std::string_view name, std::string_view subject) {
+  const char* const state = std::getenv("XDG_STATE_HOME");
+  const char* const home = std::getenv("HOME");
+  const fs::path folder = state && *state ? state : fs::path(home ? home : "") / ".local/state";
+  if (!folder.is_absolute()) return {};
+  return folder / "quorra" / fmt::format("{}-{:016x}", name, checksum(bytes_of(subject)));
+}
 
 void note_whereabouts(const fs::path& study_path, const std::set<std::string>& other_hosts) try {
   const fs::path note = note_for(study_path);

@@ -8,6 +8,9 @@
 
 namespace quorra::study {
 
+// Where a note about `subject` is kept. Empty if the user has no home.
+std::filesystem::path note_at_home(std::string_view name, std::string_view subject);
+
 // `other_hosts` may be serving the study from directories of their own. It only warns if the note
 // cannot be written.
 void note_whereabouts(const std::filesystem::path& study_path,
