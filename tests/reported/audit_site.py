@@ -183,6 +183,8 @@ def apart(scenario, folder, seconds=115):
     paths = {
         "PYTHONPATH": f"{ROOT}/tests:{BUILD}/python",
         "PATH": f"{BUILD}/bin:{os.environ['PATH']}",
+        # Open MPI names its folders by host and process, and every site has the same ones.
+        "OMPI_MCA_orte_tmpdir_base": str(folder),
     }
     try:
         result = subprocess.run(
