@@ -32,6 +32,17 @@ In the prototype, absolute links that were made relative broke under `cp -r`. Fi
 
 The sections from "What it costs" to "What a script names is its own" are about the first design. It copied named folders into the work directory, and scripts with their neighbours into a second place, the mirror.
 
+A further 520 projects gave no wrong map and harmed no file, but 21 were refused without having used an unnamed file. Four of those were tried again, and were right once [a namesake far above](bugs/a-namesake-far-above-joins-the-model.md) was left alone. After that mend, 440 more gave no wrong map and harmed no file. The aim of 1,000 in each mode has not been reached.
+
+| Mode | Right | Refused for an unnamed file |
+|---|---|---|
+| named | 80 | 0 |
+| dot | 80 | 0 |
+| none | 20 | 60 |
+| beside | 11 | 69 |
+| unpack | 28 | 52 |
+| leftovers | 0 | 40 |
+
 ## Large files
 
 An attempt copies 64 MiB of what is named, and 8 MiB of neighbours, besides all files of up to 64 KiB. For the rest these were weighed, by argument unless there is a figure.
