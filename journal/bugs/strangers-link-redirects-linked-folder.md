@@ -18,13 +18,12 @@ another of the owner's folders that has the same last name: `quorra cancel --dir
 A path that has links is now opened one name at a time. A stranger's link is refused if all users can write its folder, and that folder is not
 the stranger's. Linux has that rule for sticky folders alone. It costs a few more system calls for each folder that is opened by way of a link.
 
-**Still open.** Two cases, in which the attack leaves on the disk just what ordinary use leaves. In both, the check still refuses any folder of
-the stranger's, and jobs are guarded.
+**An exchange, or a link in a group's folder.** These leave on the disk just what the owner's own `mv`, or a colleague's helpful link, leaves. So the evidence must be kept elsewhere.
+A start by a name that strangers can change now notes, in the user's home, which study had it. Commands and `quorra.open` refuse another that has been moved or linked there since.
+One that was begun or restored there passes, as does a study that has been renamed to a fresh name.
+It costs an owner who moves or links one study to another's name, below such a folder, one refusal, which says what to delete.
 
-- A link in a folder that is the stranger's, or a group's. On the usual cluster, `lab/alice` is a link that a colleague has made. To refuse
-  only links that lead to a folder of the owner's would refuse that one too.
-- An exchange of two studies' names. `origin` shows that each has been moved, but no file system says by whom, and a study that its owner
-  has renamed must need nothing more.
+**Still open.** There is no note for a spelling by which the study was never started, if no start could write in the home, or for the target of a linked `runs`.
+A folder of the stranger's is still refused there, and jobs are guarded. Commands other than a start check the name a moment before they open it.
 
-**Test.** `test_a_strangers_link_leads_no_launcher_into_another_folder` and the next three, in `tests/audit/test_exchanged_folders.py`.
-That of the exchange is expected to fail.
+**Test.** `test_a_strangers_link_leads_no_launcher_into_another_folder` and the next four, in `tests/audit/test_exchanged_folders.py`.

@@ -5,6 +5,7 @@
 
 #include "platform/base/errors.h"
 #include "platform/os/held_folder.h"
+#include "study/directory/names.h"
 #include "study/directory/trust.h"
 
 namespace quorra::cli {
@@ -50,6 +51,7 @@ std::shared_ptr<const std::string> add_directory_option(CLI::App& app) {
   app.add_option("--dir", *directory, "The study's directory")
       ->envname("QUORRA_DIR")
       ->required()
+      ->each(study::check_name)
       ->each(study::set_umask_for);
   return directory;
 }

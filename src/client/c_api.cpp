@@ -5,6 +5,7 @@
 #include "client/centres.h"
 #include "client/run_writer.h"
 #include "platform/os/files.h"
+#include "study/directory/names.h"
 #include "study/directory/spare.h"
 #include "study/directory/trust.h"
 #include "study/step_times.h"
@@ -166,6 +167,7 @@ quorra_status quorra_check_directory(const char* dir) {
   return answer_about_directory([&] {
     const auto held = dir ? quorra::study::hold_study_directory(dir) : std::nullopt;
     if (!held) throw quorra::UserError("there is no such directory.");
+    quorra::study::check_name(dir);
     // The caller reads `secret` for itself.
     if (quorra::is_there(quorra::study::spare_of(dir, quorra::study::Entry::kIdentity)) &&
         quorra::study::examine_origin(dir) != quorra::study::Origin::kMaybeCopy) {

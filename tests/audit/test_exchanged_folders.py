@@ -278,15 +278,41 @@ def test_a_study_whose_data_is_behind_a_strangers_link_resumes_as_the_refusal_sa
     assert sorted(check_file(study)) == [0, 1, 2]
 
 
-@pytest.mark.xfail(strict=True, reason="the owner's own `mv` leaves just the same")
-def test_a_command_notices_that_a_stranger_has_exchanged_two_studies(make_cluster):
+NO_NOTE = pytest.mark.xfail(strict=True, reason="the owner's own `mv` then leaves just the same")
+
+
+@pytest.mark.parametrize("has_a_home", [True, pytest.param(False, marks=NO_NOTE)])
+def test_a_command_notices_that_a_stranger_has_exchanged_two_studies(make_cluster, has_a_home):
     ours, other = make_cluster(), make_cluster()
+    if not has_a_home:
+        ours.environment["XDG_STATE_HOME"] = str(ours.study_file / "no folder")
     other.dir = below_a_common_folder(ours) / "other"
     for study in ours, other:
         study.up().down()
     swap = 'mv "$1" "$1.aside"; mv "$2" "$1"; mv "$1.aside" "$2"'
     stranger_runs("sh", "-ec", swap, "-", ours.dir, other.dir)
     assert ours.quorra("up", ours.study_file, check=False).returncode != 0
+
+
+@pytest.mark.parametrize("plant", ["mv old mine", "ln -s old mine"])
+def test_nor_can_a_colleague_bring_back_an_earlier_study_of_that_name(make_cluster, plant):
+    import quorra
+
+    study = make_cluster()
+    lab = below_a_common_folder(study)
+    os.chown(lab, 0, NOBODY)
+    lab.chmod(0o2775)
+    study.dir = lab / "mine/study"
+    study.up().down()
+    (lab / "mine").rename(lab / "old")
+    study.up().down()
+    stranger_runs("sh", "-ec", f"cd {lab}; mv mine aside; {plant}")
+    with pytest.raises(quorra.QuorraError, match="not the study that you last started"):
+        quorra.open(study.dir)
+    refusal = study.quorra("down", check=False).stderr
+    assert "not the study that you last started" in refusal
+    os.unlink(refusal.split()[-1])
+    study.up()
 
 
 def test_a_job_checks_a_work_directory_that_it_reaches_by_way_of_a_common_folder(

@@ -9,6 +9,7 @@
 #include "platform/os/files.h"
 #include "study/config/study_file.h"
 #include "study/directory/high_water_mark.h"
+#include "study/directory/names.h"
 #include "study/directory/trust.h"
 #include "study/directory/whereabouts.h"
 #include "study/mesh/measuring.h"
@@ -202,6 +203,8 @@ study::StudyDirectory open_or_create(const fs::path& path, const study::Study& s
   if (study::StudyDirectory::holds_study(path)) {
     const study::StudyDirectory directory(path);
     study::check_run_count(directory.layout(), study.runs.count);
+    study::check_name(path);  // again, now that it is held
+    study::note_name(path, directory);
     return directory;
   }
   check_vacant(path, study);
@@ -217,7 +220,9 @@ study::StudyDirectory open_or_create(const fs::path& path, const study::Study& s
   check_room_to_begin(path, study, layout, host_options);
   check_options(path, study, host_options);
   fmt::print(stderr, "{}", study::Trust(path).warning_about_folders_above(path));
-  return study::StudyDirectory::create(path, study);
+  auto directory = study::StudyDirectory::create(path, study);
+  study::note_name(path, directory);
+  return directory;
 }
 
 cluster::HostConfig asked_host_config(const study::Study& study, const HostOptions& host_options) {
