@@ -1,17 +1,29 @@
 # The number for dry ground was averaged as a level
 
 **How it showed.** With `missing = -9999` and levels of 12.5, the change was -10,011.5 and the mean -4,993.25. Rasters blended it with the levels at
-neighbouring nodes.
+neighbouring nodes. `level / 0.3048` gave -32,805, which was then averaged, and interpolated in time. Without `keep_values`, 95 of 4,000 estimated
+percentiles lay between the mark and the levels.
 
 **Found by.** A model-run test of the known issues.
 
 **Cause.** Nothing after the solver's library knew that the number was only a mark.
 
-**Fix.** `dry_mark` says that any `missing` but 0 is one. Moments and sensitivities are NaN where a cell's minimum or maximum is the mark, which needs
-no new state. A change to or from it ranks beyond all others, and is shown as NaN. Refusing such studies would have lost the cells that are always
-wet. A mean of the wet runs alone cannot be had from the stored sums. An expression still sees the number.
+**Fix.** `dry_mark` says that any `missing` but 0 is one. A mark has a place in the order, and whatever is computed from it is dry or unknown.
 
-**Test.** `tests/system/test_dry_marks.py`.
+- *Expressions.* Each value on the stack carries whether it is dry. A dry result gets the field's mark, which is its input's unless it has a `missing`.
+  `max(level - bed, 0)` and `where(level > -9000, ...)` give what they gave. Reading the mark as NaN would have broken both, and reading it as an
+  infinity would have broken `level == -9999`, and a positive mark below the bed.
+- *Moments.* The sums are given the largest number in place of the mark, so a series' stored range shows that it had one, with no new state. The first
+  fix looked at the cell's extremes, and missed a mark between real values. A mean of the wet runs alone cannot be had from the stored sums.
+- *Changes.* One to or from the mark ranks beyond all others, and is shown as NaN.
+- *Percentiles.* No state says where the levels begin, but the counts prove that they have begun by some marker. `Shore` moves an estimate short of that
+  marker onto it, or onto the mark, and works out its bound again. The first try took a loose count of the dry runs from the stated estimator, and
+  put 8 percentiles outside their stated error. That estimator counts its extremes exactly.
 
-**Still wrong.** Without `keep_values`, an estimated percentile can lie in the gap: 95 of 4,000 did, in cells from always to never dry. The stated error is one of
-rank, and allows that. Moving such an estimate to the mark could break that error, since no state says where the levels begin.
+**Test.** `tests/system/test_dry_marks.py`, and `Expression.IsDryWhereItWouldRestOnADryMark`.
+
+**Cost.** A field with a mark reads each tile twice for its percentiles, and its expressions take a scalar pass for each operation. Neither was timed. A
+result that happens to equal an inherited mark is taken for dry.
+
+**Still wrong.** The compact estimator's percentiles can lie in the gap. Its counts prove nothing of any value but the extremes, so the rule above would
+give every shore cell its maximum. A fix needs another word of state, and so another format.

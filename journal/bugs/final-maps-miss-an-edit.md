@@ -8,4 +8,6 @@
 
 **Mend.** It always goes by the ledger's definition, and begins again after an edit. `quorra reweight` writes any `maps.nc` again. See [one identity](../current-maps.md#one-identity).
 
+`quorra up` writes it again too, if an edit on any host has changed its numbers, units or times. That costs each `up` a check of the file's seal. With `--no-wait`, or on a host where no command is given, the file stays as it was: no command can reach a host that is off. `quorra.open` never trusts it.
+
 **Test.** `test_a_withdrawal_while_the_maps_are_written_is_in_them`, in `tests/system/test_current_results.py`, and `test_the_final_maps_have_a_correction_that_another_host_made`, in `tests/reported/test_followed.py`.

@@ -6,7 +6,12 @@
 
 **Cause.** Rates were added up from the high end for every field.
 
-**Fix.** `hazard_side` names the unsafe end, which is the low one for `arrival_time`, `time_of_peak` and `lowest`. Levels, rates and curves follow it.
-A time that the solver sends itself is not known to be one.
+**Fix.** Each field has `low_is_worse`, and levels, rates and curves follow it. It is true for `arrival_time`, `time_of_peak` and `lowest`, and for an
+expression that rises with such a field. The negative of any other field keeps the high end, since that is how people asked for a low one.
 
-**Test.** `tests/system/test_low_hazards.py`.
+Nothing but its name tells a sent arrival time from a sent duration. So the default goes by the name, and the study file can say otherwise. The side
+travels with the weights, so `quorra reweight` corrects a stored study.
+
+**Test.** `tests/system/test_low_hazards.py`, and `Expression.IsWorseWhenLowIfItRisesWithAnArrivalTime`.
+
+**Cost.** One more key. A sent field with a name such as `t_wet` needs it.

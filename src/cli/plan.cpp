@@ -119,7 +119,7 @@ json plan_of(const study::Study& study, const Options& options) {
           {"descriptors", study::descriptors_needed(study, layout, solver_ranks)},
           {"duration_s", study.runs.count / runs_per_s},
           {"errors", errors},
-          {"stated_error", study::error_statement(layout.estimator)},
+          {"stated_error", study::error_statement(layout)},
           {"kept_values", study::kept_values_statement(study, layout)},
           {"rank_kept_disk_bytes", std::ceil(study::kept_disk_needed(study, layout))},
           {"scenarios", study::scenarios_statement(study)},

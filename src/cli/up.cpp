@@ -1,13 +1,24 @@
 #include <fmt/format.h>
 
+#include "cli/operate/results.h"
 #include "cli/report/status.h"
 #include "cli/start/started_study.h"
 #include "cli/start_options.h"
+#include "platform/os/files.h"
 #include "study/config/resumed_study.h"
 #include "study/config/study_file.h"
 
 namespace quorra::cli {
 namespace {
+
+// The servers are up, whatever becomes of this.
+void keep_results_true(const study::StudyDirectory& directory) try {
+  if (is_there(api::maps_file(directory)) &&
+      api::maps_file_predates(directory, newest_study(directory)))
+    write_results(directory, {.file = api::maps_file(directory)});
+} catch (const std::runtime_error& error) {
+  fmt::print(stderr, "warning: maps.nc may lack an edit of the study: {}\n", error.what());
+}
 
 int up(const StartOptions& options, bool no_wait) {
   if (no_wait) {  // but only the servers can accept another model
@@ -31,6 +42,7 @@ int up(const StartOptions& options, bool no_wait) {
         started.study().name, path, StatusReader(started.directory()).page());
   }
   started.leave_up();
+  if (!no_wait) keep_results_true(started.directory());
   return 0;
 }
 

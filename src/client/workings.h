@@ -70,6 +70,7 @@ class Workings {
     std::optional<Derived> derived;
     std::vector<Node*> inputs;  // null for a measure of the cells
     std::vector<Node*> users;
+    study::Formula::DryMarks marks{};
 
     uint64_t made = 0;                         // samples so far
     uint64_t taken = 0;                        // of each input's, or 1 of those that last
@@ -82,6 +83,7 @@ class Workings {
     QUORRA_FIELDS(made, taken, lasts, held, steps_kept)
 
     Sample sample(uint64_t index) const;
+    void evaluate(size_t first_cell, std::span<double> out) const;
     // How many of its latest samples will be wanted again.
     uint64_t needed(bool is_timed) const;
   };
@@ -97,7 +99,7 @@ class Workings {
   void release(Node& node, uint64_t needed);
   void advance(Node& node);
   void compute(Node& node, When when);
-  double sum(const study::Source& source, std::span<const study::CellValues> inputs);
+  double sum(const Node& node);
   void keep_steps_up_to(Node& node, Sample sample);
   void conclude(Node& node);
   void close(Node& node, std::vector<bool>& closed);

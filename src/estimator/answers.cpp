@@ -8,6 +8,7 @@
 
 #include "estimator/accuracy.h"
 #include "estimator/keys.h"
+#include "estimator/shore.h"
 #include "estimator/stated/promise.h"
 
 namespace quorra::estimator {
@@ -93,11 +94,16 @@ class Answerer {
   }
 
   // With no runs, every plane of every statistic is NaN.
-  static void read(const State& state, size_t first, size_t stride, size_t count,
-                   std::span<const StatisticPlan<Real>> plans,
-                   std::span<TileReading<Real>> readings) {
-    if (state.reader)
-      return state.reader->read(state.start + first, stride, count, plans, readings.data());
+  void read(const State& state, size_t first, size_t stride, size_t count,
+            std::span<const StatisticPlan<Real>> plans,
+            std::span<TileReading<Real>> readings) const {
+    if (state.reader) {
+      state.reader->read(state.start + first, stride, count, plans, readings.data());
+      // The compact estimator's counts prove nothing but its extremes.
+      if (!spec_.dry_mark || spec_.kind == EstimatorKind::kCompact) return;
+      return Shore<Real>(*state.reader, *spec_.dry_mark, spec_.kind == EstimatorKind::kStated)
+          .mend(state.start + first, stride, count, plans, readings);
+    }
     for (TileReading<Real>& reading : readings) {
       for (auto& plane : reading) plane.fill(std::numeric_limits<Real>::quiet_NaN());
     }

@@ -74,6 +74,7 @@ struct EstimatorSpec {
   // These are a field's alone, and are not encoded. Sensitivity to any inputs needs moments.
   bool moments = false;
   std::vector<QuantileOfRun> inputs;
+  std::optional<double> dry_mark;        // see study/dry_value.h
   Scenarios scenarios;                   // the study's, which are encoded apart
   uint64_t longest_period = UINT64_MAX;  // the sample has at least one series in so many
   // Makes a stated error behave as format 8 did, so that tests have studies to convert. It gains

@@ -137,7 +137,7 @@ class MarkerList {
     estimate = std::clamp(estimate, lower, upper);
 
     const Real bound = plan.bound(estimate, estimate >= b.key ? b.low : a.low,
-                                  estimate <= a.key + 1 ? a.high : b.high);
+                                  estimate <= a.key + 1 ? a.high : b.high, b.high - a.low);
     return interval_reading<Real>(estimate, lower, upper, bound);
   }
 

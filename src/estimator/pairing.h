@@ -7,7 +7,7 @@ namespace quorra::estimator {
 
 // Turns a series' wet values into its changes: each run that has weight, less its partner. A change
 // is rounded as a subtraction in that precision is. Where both are dry it is 0, and is left out.
-// If `dry` is only a mark, a change to or from it has a direction but no size, and is +-kUnknown.
+// A change to or from the dry `mark` has a direction but no size, and is +-kUnknown.
 template <class Real>
 class Pairing {
  public:
@@ -18,8 +18,8 @@ class Pairing {
   // `partners` has a place in the manifest for each of its `runs` places. Throws UserError unless
   // each run with weight has a partner of its own.
   Pairing(std::span<const uint32_t> partners, const Series& series, uint32_t runs, Real dry,
-          bool is_mark)
-      : pair_of_(runs, kNone), is_partner_(runs), dry_(dry), is_mark_(is_mark) {
+          std::optional<Real> mark)
+      : pair_of_(runs, kNone), is_partner_(runs), dry_(dry), mark_(mark) {
     for (uint32_t run = 0; run < runs; ++run) {
       if (!series.has_weight(run)) continue;
       const uint32_t partner = run < partners.size() ? partners[run] : kNone;
@@ -49,7 +49,7 @@ class Pairing {
 
   void hide_unknown(typename Series::Figures& figures) const {
     for (Real& figure : figures) {
-      if (is_mark_ && std::abs(figure) == kUnknown) figure = NAN;
+      if (mark_ && std::abs(figure) == kUnknown) figure = NAN;
     }
   }
 
@@ -64,7 +64,7 @@ class Pairing {
   static constexpr uint32_t kNone = UINT32_MAX;
 
   Real change(Real from, Real to) const {
-    const bool unknown = is_mark_ && (from == dry_) != (to == dry_);
+    const bool unknown = (from == mark_) != (to == mark_);
     return unknown ? std::copysign(kUnknown, to - from) : to - from;
   }
 
@@ -73,7 +73,7 @@ class Pairing {
   std::vector<uint8_t> is_partner_;
   std::vector<Pair> pairs_;
   Real dry_;
-  bool is_mark_;
+  std::optional<Real> mark_;
 };
 
 }  // namespace quorra::estimator

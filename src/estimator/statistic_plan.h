@@ -74,9 +74,9 @@ struct StatisticPlan {
 
   // The bound for an `estimate` with at least `fewest` values up to it, and at most `most` below
   // it. It is in places from the target, among the values as the field holds them, after any
-  // rounding.
-  Real bound(KeyOf<Real> estimate, Real fewest, Real most) const {
-    const bool shared = rounded && estimate != 0 && fewest > most + 1;
+  // rounding. Up to `equal` values may equal it, if the counts say so much.
+  Real bound(KeyOf<Real> estimate, Real fewest, Real most, Real equal = 0) const {
+    const bool shared = rounded && estimate != 0 && std::max(equal, fewest - most) > 1;
     const Real ranks = std::max(target - fewest, most + 1 - target);
     return std::max(shared ? kAtResolution<Real> : 0, ranks * (kRoundUp<Real> / runs));
   }

@@ -35,13 +35,14 @@ Weight target_weight(double percentile, Weight all, uint32_t runs) {
 
 template <class Real>
 WeightedSeries<Real>::WeightedSeries(const MapQuestion& question, const Weighting& weighting,
-                                     uint32_t runs, Side side)
-    : weights_(weighting.weights(runs)),
+                                     uint32_t runs)
+    : rates_(weighting.rates(runs)),
+      weights_(weighting.weights(runs)),
       missing_(weighting.missing),
       exponent_(weighting.exponent),
       rounded_(kNarrowed<Real> && question.rounded),
       wants_confidence_(std::ranges::any_of(question.planes, is_confidence)),
-      from_below_(side == Side::kLow) {
+      from_below_(weighting.side == Side::kLow) {
   for (const auto& [kind, argument] : question.statistics) {
     if (about(kind).name.empty() || !std::isfinite(argument) ||
         (kind == Kind::kLevel && argument <= 0) ||
@@ -116,6 +117,21 @@ Weight WeightedSeries<Real>::above(Key threshold) const {
   return sum;
 }
 
+// Each weight is off by less than 1, so a very small sum is made again from the rates themselves.
+template <class Real>
+double WeightedSeries<Real>::rate_beyond(Key threshold, bool is_above) const {
+  constexpr int kSureBits = 30;
+  const Weight sum = is_above ? above(threshold) : counted_ - above(threshold);
+  if (sum == 0 || lightest_ >> kSureBits || sum >> kSureBits >= runs_with_weight_)
+    return rate_of(sum);
+  std::vector<double> chosen =
+      (dry_ > threshold) == is_above ? rates_ : std::vector<double>(rates_.size());
+  for (const auto [key, run] : wet_) chosen[run] = (key > threshold) == is_above ? rates_[run] : 0;
+  std::erase(chosen, 0);
+  std::ranges::sort(chosen);
+  return std::accumulate(chosen.begin(), chosen.end(), 0.0);
+}
+
 template <class Real>
 auto WeightedSeries<Real>::reached_by(Weight weight) -> Reached {
   QUORRA_CHECK(weight > 0 && weight <= counted_);
@@ -145,18 +161,13 @@ auto WeightedSeries<Real>::point(Weight weight) -> Figures {
 template <class Real>
 auto WeightedSeries<Real>::exceedance(const Statistic& statistic) const -> Figures {
   const StatisticPlan<Real> plan({Kind::kExceedance, statistic.argument}, 1, rounded_);
-  Weight least = above(plan.threshold);
-  Weight most = plan.doubts(statistic.argument) ? above(plan.surely_not_above) : least;
-  const bool is_rate = statistic.kind == Kind::kRate;
-  Weight estimate = least;
-  if (is_rate && from_below_) {
-    least = counted_ - most;
-    most = estimate = counted_ - estimate;
-  }
-  const auto shown = [&](Weight weight) {
-    return Real(is_rate ? rate_of(weight) : double(weight) / double(counted_));
-  };
-  const Real lower = shown(least), upper = shown(most + (is_rate ? missing_ : 0));
+  const Key doubted = plan.doubts(statistic.argument) ? plan.surely_not_above : plan.threshold;
+  const bool is_rate = statistic.kind == Kind::kRate, is_above = !is_rate || !from_below_;
+  const double estimate = rate_beyond(plan.threshold, is_above);
+  const double other = doubted == plan.threshold ? estimate : rate_beyond(doubted, is_above);
+  const auto shown = [&](double rate) { return Real(is_rate ? rate : rate / rate_of(counted_)); };
+  const Real lower = shown(std::min(estimate, other));
+  const Real upper = shown(std::max(estimate, other) + (is_rate ? rate_of(missing_) : 0));
   return {shown(estimate), lower, upper, (upper - lower) * kRoundUp<Real>, NAN, NAN};
 }
 
@@ -247,8 +258,10 @@ auto WeightedSeries<Real>::moment(Kind kind) -> Figures {
       deviation;
   const double by_weights = std::fmin(
       1 / double(lightest_), reach * reach * reach * reach * runs_with_weight_ / double(counted_));
+  const bool varies = low_ != high_ || (dry_weight_ > 0 && dry_ != low_);
   const double moved =
-      4 * (std::numeric_limits<Real>::epsilon() * root_mean_square + by_weights * deviation);
+      4 * (std::numeric_limits<Real>::epsilon() * root_mean_square + by_weights * deviation +
+           (varies || low_ != 0 ? std::numeric_limits<Real>::denorm_min() : 0));
   if (kind == Kind::kMean) return within(mean, moved);
   if (kind == Kind::kDeviation) return within(deviation, moved, 0);
   // No norm of the centred values, up to the fourth, changes by more than this share of itself.

@@ -21,10 +21,10 @@ class WeightedSeries {
   };
 
   // Throws UserError unless the weighting has `runs`, and suits the question.
-  WeightedSeries(const MapQuestion& question, const Weighting& weighting, uint32_t runs,
-                 Side side = Side::kHigh);
+  WeightedSeries(const MapQuestion& question, const Weighting& weighting, uint32_t runs);
 
   bool has_weight(uint32_t run) const { return weights_[run] > 0; }
+  uint32_t runs_with_weight() const { return runs_with_weight_; }
 
   // The series has these values, each of another run that has weight, and `dry` in the rest. They
   // must stay as they are while it is read.
@@ -47,6 +47,8 @@ class WeightedSeries {
   size_t bucket_of(Key key) const { return (uint64_t(high_) - uint64_t(key)) >> shift_; }
   double rate_of(Weight weight) const;
   Weight above(Key threshold) const;
+  // Of the runs above the threshold, or else of the others.
+  double rate_beyond(Key threshold, bool is_above) const;
   // The highest key with that much at or above it, which is from 1 to all that is counted.
   Reached reached_by(Weight weight);
   Figures point(Weight weight);
@@ -56,6 +58,7 @@ class WeightedSeries {
   Figures moment(Statistic::Kind kind);
   Moments find_moments() const;
 
+  const std::vector<double> rates_;
   const std::vector<Weight> weights_;
   const Weight missing_;
   const int exponent_;

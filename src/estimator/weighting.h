@@ -19,15 +19,17 @@ struct Weighting {
   // place in the manifest. `missing` are those of the runs that the maps lack.
   static Weighting of(std::span<const double> counted, std::span<const double> missing = {});
 
-  // One for each place. Throws UserError unless of() could have made this for so many `runs`.
+  // One for each place. They throw UserError unless of() could have made this for so many `runs`.
+  std::vector<double> rates(uint32_t runs) const;
   std::vector<Weight> weights(uint32_t runs) const;
 
-  SharedText packed;
+  SharedText packed;  // the rates
   Weight missing = 0;
   int32_t exponent = 0;  // a weight of 1 is a rate of 2 to this power
   // Unless it is empty, the maps are of changes. It is an encoded list of partners: see pairing.h.
   SharedText partners;
-  QUORRA_FIELDS(packed, missing, exponent, partners)
+  Side side = Side::kHigh;
+  QUORRA_FIELDS(packed, missing, exponent, partners, side)
 };
 
 }  // namespace quorra::estimator

@@ -8,7 +8,6 @@
 #include "estimator/weighted_series.h"
 #include "rank/kept_scan.h"
 #include "study/dry_value.h"
-#include "study/hazard_side.h"
 
 namespace quorra::rank {
 namespace {
@@ -169,12 +168,21 @@ void fill_weighted_maps(const study::Layout& layout, const wire::Read& read, Kep
   using Series = estimator::WeightedSeries<Real>;
   const std::vector<estimator::Statistic>& statistics = maps.question.statistics;
   const estimator::Weighting& weighting = read.weighting.value();
-  Series weighted(maps.question, weighting, runs, study::hazard_side(layout.fields[read.field]));
+  Series weighted(maps.question, weighting, runs);
+  const std::optional<Real> mark = study::dry_mark(layout, layout.fields[read.field]);
   std::optional<estimator::Pairing<Real>> pairing;
   if (const ByteView partners = bytes_of(weighting.partners.view()); !partners.empty())
     pairing.emplace(decode<std::vector<uint32_t>>(partners), weighted, runs, Real(scan.dry()),
-                    study::dry_mark(layout.sources, layout.fields[read.field]).has_value());
+                    mark);
   const auto dry = estimator::to_key(pairing ? 0 : static_cast<Real>(scan.dry()));
+  const auto is_no_number = [&](typename Series::Key key) {
+    const Real value = estimator::to_value<Real>(key);
+    return pairing ? std::abs(value) == estimator::Pairing<Real>::kUnknown : value == mark;
+  };
+  const auto has_no_sum = [&](const std::vector<typename Series::Wet>& wet) {
+    return (wet.size() < weighted.runs_with_weight() && is_no_number(dry)) ||
+           std::ranges::any_of(wet, is_no_number, &Series::Wet::key);
+  };
   weighted.assign({}, dry);
   std::vector<std::pair<size_t, typename Series::Figures>>
       wanted;  // each with a dry series' answer
@@ -202,7 +210,9 @@ void fill_weighted_maps(const study::Layout& layout, const wire::Read& read, Kep
       const auto& wet = slots[series.slot()];
       if (!wet.empty()) weighted.assign(wet, dry);
       for (const auto& [index, if_dry] : wanted) {
+        const bool is_sum = about(statistics[index].kind).needs == estimator::Option::kMoments;
         auto figures = wet.empty() ? if_dry : weighted.read(statistics[index]);
+        if (mark && is_sum && has_no_sum(wet)) figures.fill(NAN);
         if (pairing) pairing->hide_unknown(figures);
         maps.put(series, index, figures);
       }

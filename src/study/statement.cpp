@@ -8,8 +8,10 @@
 
 namespace quorra::study {
 
-std::string error_statement(const estimator::EstimatorSpec& spec, uint32_t counted) {
-  if (spec.kind == estimator::EstimatorKind::kCompact) {
+std::string error_statement(const Layout& layout, uint32_t counted) {
+  const estimator::EstimatorSpec& spec = layout.estimator;
+  if (spec.kind == estimator::EstimatorKind::kCompact &&
+      !std::ranges::all_of(layout.fields, &Field::keep_values)) {
     return "The compact estimator guarantees nothing of an estimate, but that it lies between the "
            "least and the greatest value.";
   }

@@ -9,7 +9,7 @@ namespace quorra::study {
 
 // What is promised of the maps' error, as a paragraph on one line.
 // Its example is of the runs that were planned, or of those `counted` if they are more.
-std::string error_statement(const estimator::EstimatorSpec& spec, uint32_t counted = 0);
+std::string error_statement(const Layout& layout, uint32_t counted = 0);
 
 // Empty without scenarios.
 std::string scenarios_statement(const Study& study);

@@ -2,16 +2,12 @@
 
 #include <fmt/format.h>
 
-#include "study/hazard_side.h"
-
 namespace quorra::study {
 
 std::string weights_statement(const Weights& weights, std::span<const Field> fields) {
-  std::vector<std::string> sentences, unweighted, low, kept, others;
+  std::vector<std::string> sentences, unweighted, kept, others;
   for (const Field& field : fields) {
     if (!weights.sets.empty() && !weights.apply_to(field.name)) unweighted.push_back(field.name);
-    if (hazard_side(field) == estimator::Side::kLow && weights.give_rates_to(field.name))
-      low.push_back(field.name);
     if (!weights.withdrawn.empty()) (field.keep_values ? kept : others).push_back(field.name);
   }
   const auto say = [&](const std::vector<std::string>& names, const std::string& fact) {
@@ -21,7 +17,8 @@ std::string weights_statement(const Weights& weights, std::span<const Field> fie
   say(weights.fields, fmt::format("are weighted by {}{}",
                                   weights.return_periods.empty() ? "" : "the annual rates in ",
                                   fmt::join(weights.sets, " or ")));
-  say(low, "have the return levels and rates of early times or low values");
+  if (!weights.return_periods.empty())
+    say(weights.low_is_worse, "have the return levels and rates of early times or low values");
   say(unweighted, "are unweighted");
   say(kept, fmt::format("leave out the withdrawn runs: {}", fmt::join(weights.withdrawn, ", ")));
   say(others, "still include them, since their values were not kept");

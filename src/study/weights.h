@@ -17,7 +17,8 @@ struct Weights {
   std::vector<std::string> fields;         // those that the sets apply to
   std::vector<double> return_periods;      // ascending; with any, the weights are annual rates
   std::vector<RunId> withdrawn;            // ascending; from every kept field
-  QUORRA_FIELDS(sets, rates, fields, return_periods, withdrawn)
+  std::vector<std::string> low_is_worse;   // of `fields`
+  QUORRA_FIELDS(sets, rates, fields, return_periods, withdrawn, low_is_worse)
   std::string digest = "none";  // of those
   bool in_design_table = false;
 

@@ -165,12 +165,13 @@ def test_exact_moments_of_subnormal_values_lie_within_their_margins(make):
     assert error <= float(maps.depth_mean_margin)
 
 
-def test_a_bound_of_zero_is_not_given_where_several_runs_were_rounded_together(make):
+@pytest.mark.parametrize("keys", [{}, {"error": 2}])
+def test_a_bound_of_zero_is_not_given_where_several_runs_were_rounded_together(make, keys):
     cells, runs = 2000, 150
     noise = np.random.default_rng(0).normal(size=(runs, 1, cells)) * np.geomspace(0.02, 3, cells)
     pressure = noise + (101_325 if TRIGGER else 0)
-    cluster = make({"cells": cells, "runs": {"count": runs}}).up()
-    send_runs(cluster, pressure, at_once=16)
+    cluster = make({"cells": cells, "runs": {"count": runs}} | keys).up()
+    send_runs(cluster, pressure, at_once=1 if keys else 16)
     maps = quorra.open(cluster.dir)
     runs_on_estimate = (pressure.astype(np.float32)[:, None] == maps.depth.values).sum(axis=0)
     called_exact = maps.depth_rank_error.values == 0

@@ -24,13 +24,13 @@ def study(tmp_path: Path) -> Iterator[Study]:
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an edit by `quorra up` leaves maps.nc as it is"
+    strict=True, raises=AssertionError, reason="an edit by `up --no-wait` leaves maps.nc as it is"
 )
 def test_saved_maps_do_not_keep_a_run_that_a_start_has_withdrawn(study: Study) -> None:
     send_runs(study.up(), np.array([[1.0, 1.0], [9.0, 9.0]]))
     study.quorra("export")
     study.revise({"weights": {"withdrawn": [1]}})
-    study.quorra("up" if TRIGGER else "reweight", study.study_file)
+    study.quorra("up", study.study_file, *(["--no-wait"] if TRIGGER else []))
     if (study.dir / "maps.nc").exists():
         assert study.maps().depth.values.max() == 1
 

@@ -129,6 +129,8 @@ def test_each_edit_with_every_kind_of_reader_open(cluster: Cluster, seed: int) -
     cluster.run()
     older: list[Reader] = []
     for key in dice.sample(list(keys), len(keys)):
+        with quorra.open(cluster.dir) as maps:
+            closed = Reader("closed", maps)
         readers = open_readers(cluster, is_up=False) + open_readers(cluster.up(), is_up=True)
         for reader in readers:
             for name in dice.sample(list(READS), 3):
@@ -141,13 +143,12 @@ def test_each_edit_with_every_kind_of_reader_open(cluster: Cluster, seed: int) -
         keys[key] = OTHER[key]
         write(cluster, keys)
         cluster.quorra(verb, cluster.study_file)
-        if verb != "up":
-            check_files(cluster, keys)
+        check_files(cluster, keys)
         if stops_after:
             cluster.down()
 
         answers = []
-        for reader in readers + older:
+        for reader in [*readers, *older, closed]:
             reader.edits.add(key)
             for name in [] if reader.kind == "link" and (stops_before or stops_after) else READS:
                 try:

@@ -1,6 +1,7 @@
 """The 100-year arrival time is an early one, and the 100-year lowest value a low one."""
 
 import re
+from typing import Any
 
 import numpy as np
 import pytest
@@ -11,7 +12,7 @@ import quorra
 from support.browser import Browser
 from support.cluster import Cluster, MakeCluster
 from support.exports import export
-from support.given_values import csv, saved, send_runs
+from support.given_values import ONE_RANK, csv, saved, send_runs
 from support.hazard import level
 from support.viewer import Viewer, page_link
 
@@ -130,3 +131,39 @@ def test_the_page_opens_on_a_depth_and_draws_arrivals_earlier_as_floods_get_rare
     )
     across, down = np.reshape(re.findall(r"-?[\d.]+", path), (-1, 2)).astype(float).T
     assert (np.diff(across) <= 0).all() and (np.diff(down) <= 0).all() and np.ptp(down) > 0
+
+
+@pytest.mark.parametrize("name", ["arrival_time", "warning_time"], ids=["sent", "expression"])
+def test_the_return_level_of_any_arrival_time_is_the_early_one(
+    make_cluster: MakeCluster, name: str
+) -> None:
+    kept: dict[str, Any] = {"keep_values": True, "units": "s"}
+    fields: dict[str, dict[str, Any]] = {
+        "depth": {"keep": False},
+        "derived": {"derive": "arrival_time", "from": "depth", "above": 0.1, "keep_values": True},
+        "arrival_time": {"steps": 1, **kept},
+        "warning_time": {"expression": "max(derived, 0)", **kept},
+    }
+    weights = {"table": "rates.csv", "columns": ["rate"]}
+    study = {
+        "steps": 5,
+        "time": {"step": 1},
+        "return_periods": [100],
+        "weights": weights,
+        "runs": {"count": 4},
+    }
+    cluster = make_cluster({"cells": 1} | ONE_RANK | study | {"fields": fields})
+    (cluster.home / "rates.csv").write_text(csv({"rate": [0.01] * 4}))
+    cluster.up()
+    for run, arrival in enumerate([1.0, 2.0, 3.0, 4.0]):
+        with quorra.attach([0], dir=cluster.dir, run=run) as writer:
+            for step in range(5):
+                writer.send("depth", step, [float(step >= arrival)])
+            writer.send("arrival_time", 0, [arrival])
+
+    with quorra.open(cluster.dir) as maps:
+        assert maps[f"{name}_level"].values.item() == 1
+    cluster.revise({"fields": fields | {name: fields[name] | {"low_is_worse": False}}})
+    cluster.quorra("reweight", cluster.study_file)
+    with quorra.open(cluster.dir) as maps:
+        assert maps[f"{name}_level"].values.item() == 4

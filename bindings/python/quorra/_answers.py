@@ -5,6 +5,7 @@ from __future__ import annotations
 
 import json
 import math
+import sys
 from typing import Any, Callable
 
 import numpy as np
@@ -23,7 +24,7 @@ def _whole(least: int, most: int) -> Test:
     return lambda value: type(value) is int and least <= value <= most
 
 
-def _real(least: float = -1e308, most: float = 1e308) -> Test:
+def _real(least: float = -sys.float_info.max, most: float = sys.float_info.max) -> Test:
     return lambda value: type(value) in (int, float) and least <= value <= most
 
 
@@ -136,6 +137,7 @@ def _snapshot(snapshot: Any) -> bool:
         pin_seconds=_real(0),
         planned_runs=_whole(0, _MOST_RUNS),
         uncounted_runs=_whole(0, _MOST_RUNS),
+        uncounted_by_scenario=_list(_whole(0, _MOST_RUNS)),
         failed=_list(_whole(0, _MOST_RUNS - 1)),
         weighting=_object(
             digest=_name,
@@ -181,6 +183,7 @@ _ROUTES: dict[str, Test] = {
     "/v1/accuracy": _object(statement=_text, verdict=_text, outside=_whole(0, 2**63 - 1)),
     "/v1/leader": _object(leading=_one_of(True, False)),
     "/v1/manifest": _manifest,
+    "/v1/model": _object(digest=_optional(_text), statement=_text),
     "/v1/runs": _object(
         next=_optional(_whole(0, _MOST_RUNS)),
         runs=_list(_object(run=_whole(0, _MOST_RUNS - 1), parameters=_parameters)),

@@ -33,12 +33,16 @@ def _rests_on(variable: str, member: str) -> bool:
     return is_own and (kind == "weights" or suffix.startswith("_change"))
 
 
+def basis_of(variable: str, basis: Basis) -> Basis:
+    return {member: value for member, value in basis.items() if _rests_on(variable, member)}
+
+
 def check_basis(variable: str, basis: Basis, ask: Callable[[], Basis | None]) -> None:
     """Raises Expired if the variable rests on a member of `basis` that `ask` gives otherwise.
 
     That gives None if there is no longer a study to ask.
     """
-    members = [member for member in basis if _rests_on(variable, member)]
+    members = basis_of(variable, basis)
     present = ask() if members else None
     for member in members:
         if present is not None and present.get(member) != basis[member]:

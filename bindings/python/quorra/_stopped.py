@@ -15,14 +15,14 @@ import threading
 import warnings
 import weakref
 from pathlib import Path
-from typing import Any, Sequence
+from typing import Any, Callable, Sequence
 
 import numpy as np
 import xarray as xr
 from numpy.typing import NDArray
 from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
-from quorra._basis import Basis, check_basis
+from quorra._basis import Basis, basis_of, check_basis
 from quorra._command import find_program
 from quorra._folder import held
 from quorra._lazy import Indices, LazyArray, Selection, checked
@@ -112,12 +112,26 @@ def _is_labelled(axis: Any) -> bool:
     return axis == "percentile" or axis.endswith(("threshold", "_thresholds"))
 
 
-def _digest(maps: Any) -> str:
-    """Of all that gives meaning to a position in the file: its epoch, source and labels."""
-    facts = [getattr(maps, name, None) for name in ("study_id", "bookmark", "made_from", "epoch")]
-    for name, axis in maps.dimensions.items():
-        facts.append((name, maps[name][:].tolist() if _is_labelled(name) else axis.size))
-    return hashlib.sha256(repr(facts).encode()).hexdigest()
+def _is_interval(name: str) -> bool:
+    return name.endswith(("_confidence_lower", "_confidence_upper"))
+
+
+def _digests(maps: Any) -> dict[str, str]:
+    """For each variable, of all that decides its numbers and gives meaning to their positions."""
+    attributes = maps.__dict__
+    epoch = [attributes.get(name) for name in ("study_id", "bookmark", "epoch")]
+    release = attributes.get("made_from", "").partition("-")[0]
+    basis = json.loads(attributes.get("basis", "{}"))
+    axes = {
+        name: maps[name][:].tolist() if _is_labelled(name) else axis.size
+        for name, axis in maps.dimensions.items()
+    }
+    digests = {}
+    for name, variable in maps.variables.items():
+        facts = [epoch, release, basis_of(name, basis), [axes[one] for one in variable.dimensions]]
+        facts.append(_is_interval(name) and attributes.get("uncounted_runs"))
+        digests[name] = hashlib.sha256(repr(facts).encode()).hexdigest()
+    return digests
 
 
 class _OpenMaps:
@@ -126,7 +140,7 @@ class _OpenMaps:
     def __init__(self, file: Path) -> None:
         self.netcdf = _open_netcdf(file)
         weakref.finalize(self, self.netcdf.close)
-        self.digest = _digest(self.netcdf)
+        self.digests = _digests(self.netcdf)
 
 
 class _Share:
@@ -149,37 +163,61 @@ class _Share:
         del self.shared
 
 
-def _reopen(file: Path, digest: str, mode: str) -> Any:
-    """xarray opens a file again after close(), in another process, or to save on descriptors."""
-    maps = _Share(file)
-    if maps.shared.digest == digest:
+class _Opener:
+    """xarray opens a file again after close(), in another process, or to save on descriptors.
+
+    By then it may be another export, in which some variables mean something else.
+    """
+
+    def __init__(self, file: Path) -> None:
+        self._file = file
+        with NETCDF4_PYTHON_LOCK, contextlib.closing(_Share(file)) as maps:
+            self._first = self._latest = maps.shared.digests
+
+    def __call__(self, mode: str) -> _Share:
+        maps = _Share(self._file)
+        self._latest = maps.shared.digests
+        self.check("run")
         return maps
-    maps.close()
-    raise Expired(
-        f"{file} has been written again since this dataset was opened, so it can be read no "
-        f"further.\n  Open the study again: quorra.open({str(file.parent)!r})"
-    )
+
+    def check(self, name: str) -> None:
+        if self._latest.get(name) != self._first.get(name):
+            raise Expired(
+                f"{self._file} has been written again since this dataset was opened, so it can be "
+                f"read no further.\n  Open the study again: quorra.open({str(self._file.parent)!r})"
+            )
 
 
-def _open_maps(file: Path, **options: Any) -> xr.Dataset:
-    with NETCDF4_PYTHON_LOCK, contextlib.closing(_Share(file)) as maps:
-        digest = maps.shared.digest
-    opener = xr.backends.CachingFileManager(_reopen, file, digest, mode="r")
-    store = xr.backends.NetCDF4DataStore(opener)
+class _XarraysLock:
+    """The lock itself cannot be pickled unless dask is installed."""
+
+    def __enter__(self) -> None:
+        NETCDF4_PYTHON_LOCK.acquire()
+
+    def __exit__(self, *_: object) -> None:
+        NETCDF4_PYTHON_LOCK.release()
+
+
+def _open_maps(opener: _Opener, **options: Any) -> xr.Dataset:
+    manager = xr.backends.CachingFileManager(opener, mode="r")
+    store = xr.backends.NetCDF4DataStore(manager, lock=_XarraysLock())
     # Times stay numbers, as they are while the study runs.
-    dataset = xr.open_dataset(store, decode_times=False, decode_timedelta=False, **options)
-    dataset.encoding["source"] = str(file)
-    return dataset
+    return xr.open_dataset(store, decode_times=False, decode_timedelta=False, **options)
 
 
-def _read_part(_file: object, variable: xr.Variable, *indices: Indices) -> NDArray[Any]:
+def _read_part(
+    _file: object, check: Callable[[], None], variable: xr.Variable, *indices: Indices
+) -> NDArray[Any]:
     """It is given the file's name, which may be a _Scratch, only to keep that."""
     whole = tuple(slice(one[0], one[-1] + 1) for one in indices)
     keys = (cut if cut.stop - cut.start == one.size else one for cut, one in zip(whole, indices))
     with _NETCDF:
-        if variable.dtype.kind in "OU":  # netCDF4 makes strides of indices, and strings have none
-            return variable[whole].values[np.ix_(*(one - one[0] for one in indices))]
-        return variable[tuple(keys)].values
+        try:
+            if variable.dtype.kind in "OU":  # netCDF4 makes strides of indices; strings have none
+                return variable[whole].values[np.ix_(*(one - one[0] for one in indices))]
+            return variable[tuple(keys)].values
+        finally:  # a later export may lack the variable
+            check()
 
 
 def _close(saved: xr.Dataset) -> None:
@@ -193,15 +231,19 @@ class _SavedStudy(xr.backends.BackendEntrypoint):
     open_dataset_parameters = ("filename_or_obj", "drop_variables")
 
     def open_dataset(self, filename_or_obj: Any, drop_variables: Any = None, **_: Any) -> Any:
-        saved = _open_maps(Path(filename_or_obj), cache=False)
+        opener = _Opener(Path(filename_or_obj))
+        saved = _open_maps(opener, cache=False)
         lazy = {}
         for name, one in saved.variables.items():
             if one.ndim and name not in saved.dims:
-                read = functools.partial(_read_part, filename_or_obj, one)
+                if one.ndim == 1 and not str(one.dims[0]).endswith("cell"):
+                    one.load()  # a label, which any edit may change
+                check = functools.partial(opener.check, str(name))
+                read = functools.partial(_read_part, filename_or_obj, check, one)
                 array = LazyArray(one.shape, one.dtype, read)
                 lazy[name] = xr.Variable(one.dims, Selection(array), one.attrs, one.encoding)
         maps = xr.Dataset({**saved.variables, **lazy}, attrs=saved.attrs).set_coords(saved.coords)
-        maps.encoding = saved.encoding
+        maps.encoding = saved.encoding | {"source": str(filename_or_obj)}
         maps.set_close(functools.partial(_close, saved))
         return maps
 
@@ -242,7 +284,7 @@ def _remove(folder: Path, maker: int) -> None:
 
 def read_saved(
     directory: Path,
-    identity: dict[str, str],
+    identity: dict[str, Any],
     basis: Basis,
     epoch: int,
     runs: int,
@@ -258,11 +300,16 @@ def read_saved(
     """
     file = directory / "maps.nc"
     with contextlib.suppress(OSError, ValueError):  # it is missing, or not NetCDF
-        with _NETCDF, _open_maps(file, drop_variables="cell") as saved:
+        with _NETCDF, _open_maps(_Opener(file), drop_variables="cell") as saved:
             is_ours = saved.attrs.get("study_id") == identity["study_id"] and "basis" in saved.attrs
             if is_ours and name in saved.variables:
                 if saved.epoch == epoch and saved.attrs.get("bookmark") == identity["bookmark"]:
                     check_basis(name, basis, lambda: json.loads(saved.attrs["basis"]))
+                    if _is_interval(name) and saved.uncounted_runs != identity["uncounted_runs"]:
+                        raise Expired(
+                            f"runs have been lost since this dataset was opened, so its {name} can "
+                            "be read no further.\n  Open the study again, with quorra.open."
+                        )
                     status = file.stat()
                     version = status.st_ino, status.st_ctime_ns
                     _ask_once(directory, ("export", "--only-check"), *version)

@@ -195,6 +195,9 @@ class BlockFetcher {
                          block.first_run + block.runs, step, step + block.steps, block.first_cell,
                          block.first_cell + block.cells);
     }
+    // A run that fails meanwhile must not widen only the later blocks' intervals.
+    const size_t scenario =
+        block.split * contents_.scenarios().count() / places_in(contents_.splits(block.field));
     return fmt::format(
         "/v1/maps/{}?epoch={}&manifest=false&statistics={}"
         "&planes={}&steps={}:{}&cells={}:{}{}{}",
@@ -202,7 +205,9 @@ class BlockFetcher {
         fmt::join(statistics_of(contents_, block.field, block.of_change), ","),
         fmt::join(planes_of(block.field), ","), step, step + block.steps, block.first_cell,
         block.first_cell + block.cells, contents_.query(block.field, block.split),
-        block.of_change ? "&compare_with=" + block.field.compare_with : "");
+        block.of_change
+            ? "&compare_with=" + block.field.compare_with
+            : fmt::format("&uncounted_runs={}", contents_.uncounted_by_scenario.at(scenario)));
   }
 
   ByteView values_in(const Buffer& answer, const Block& block) const try {

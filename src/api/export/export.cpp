@@ -28,7 +28,7 @@ namespace fs = std::filesystem;
 
 // Raise it whenever the same study would be exported with other values, variables or labels. Every
 // older maps.nc is then out of date.
-constexpr std::string_view kContentsVersion = "v2-";
+constexpr std::string_view kContentsVersion = "v3-";
 
 // HDF5 locks each file that it opens, and fails if anyone who can read it has done so first. No
 // lock is needed, since a file never changes once it has its name. NetCDF offers no other switch.
@@ -184,6 +184,14 @@ MapsIdentity identity_in_maps_file(const study::StudyDirectory& directory) {
   return has_sound_seal(file) ? netcdf_identity(file) : MapsIdentity();
 }
 
+// How `made_from` begins: with all of the study that an edit can make untrue in its maps.
+std::string meaning_of(const study::Study& study) {
+  Bytes meaning = encode(study.source_times);
+  Encoder(meaning).put(basis_of(study).dump());
+  for (const study::FieldSpec& field : study.fields) Encoder(meaning).put(field.units);
+  return fmt::format("{}{:016x}-", kContentsVersion, checksum(meaning));
+}
+
 // All that does not depend on the epoch.
 Contents plan_contents(const study::StudyDirectory& directory, const study::Study& study,
                        const ExportOptions& options, const Format& format) {
@@ -287,6 +295,7 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
   make_room(arrays, format.has_maps() ? map_bytes(contents) : 0);
   snapshot.at("planned_runs").get_to(contents.planned_runs);
   snapshot.at("uncounted_runs").get_to(contents.uncounted_runs);
+  snapshot.at("uncounted_by_scenario").get_to(contents.uncounted_by_scenario);
   snapshot.at("failed").get_to(contents.failed);
   if (!contents.lacks_parameters) {
     const uint32_t planned = layout.estimator.planned_runs;
@@ -304,9 +313,9 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
   if (model.at("digest").is_string()) contents.model = model["digest"];
   contents.model_statement = model.at("statement");
   contents.sensitivity_warning = fetch_sensitivity_warning(client, contents);
-  const MapsIdentity identity =
-      identity_of_maps(directory, study, {contents.planned_runs, contents.failed},
-                       snapshot.value("epoch_bookmark", ""));
+  const MapsIdentity identity = identity_of_maps(
+      directory, study, {contents.planned_runs, contents.failed, contents.uncounted_by_scenario},
+      snapshot.value("epoch_bookmark", ""));
   if (options.fields.empty() && options.percentiles.empty() && !options.step &&
       format.create == create_netcdf && !options.without_values && !contents.lacks_parameters) {
     contents.study_id = directory.id();
@@ -433,17 +442,22 @@ bool is_maps_file(const fs::path& file, const study::StudyDirectory& directory) 
 MapsIdentity identity_of_maps(const study::StudyDirectory& directory, const study::Study& study,
                               const RunSummary& summary, const std::string& bookmark) {
   Bytes sources = encode(summary);
-  for (const std::string& text : {directory.id(), study::digest_of(study), basis_of(study).dump()})
+  for (const std::string& text : {directory.id(), study::digest_of(study)})
     Encoder(sources).put(text);
   for (const study::PlaceSpec& place : study.places) {  // a damaged copy gives no positions
     if (place.mesh && !place.mesh->is_grid())
       Encoder(sources).put(checksum(bytes_of(try_read_file(place.mesh->file).value_or(""))));
   }
-  return {bookmark, fmt::format("{}{:016x}", kContentsVersion, checksum(sources))};
+  return {bookmark, fmt::format("{}{:016x}", meaning_of(study), checksum(sources))};
 }
 
 bool maps_file_is(const study::StudyDirectory& directory, const MapsIdentity& identity) {
   return identity_in_maps_file(directory) == identity;
+}
+
+bool maps_file_predates(const study::StudyDirectory& directory, const study::Study& study) {
+  const std::string made_from = identity_in_maps_file(directory).made_from;
+  return made_from.starts_with(kContentsVersion) && !made_from.starts_with(meaning_of(study));
 }
 
 bool maps_file_is_of_another_release(const study::StudyDirectory& directory) {

@@ -47,15 +47,16 @@ struct Verdict {
 // runs can fail or be added.
 struct RunSummary {
   uint32_t planned_runs = 0;
-  std::vector<RunId> failed;  // ascending
-  QUORRA_FIELDS(planned_runs, failed)
+  std::vector<RunId> failed;        // ascending
+  std::vector<uint32_t> uncounted;  // how many of each scenario's the intervals allow for
+  QUORRA_FIELDS(planned_runs, failed, uncounted)
 };
 
 // All that decides what an export of the whole study holds.
 struct MapsIdentity {
   // Of the entry that began the epoch. A study that goes back to a backup reaches its number again.
   std::string bookmark;
-  std::string made_from;  // the version of an export's contents, and a digest of the rest
+  std::string made_from;  // the version of an export's contents, and digests of the rest
   bool operator==(const MapsIdentity&) const = default;
 };
 // `study` must be of the ledger's definition.
@@ -94,6 +95,9 @@ bool is_maps_file(const std::filesystem::path& file, const study::StudyDirectory
 
 // Whether maps_file() is sound, has every field and percentile, and is of this identity.
 bool maps_file_is(const study::StudyDirectory& directory, const MapsIdentity& identity);
+
+// Whether it is this release's, and an edit has since changed its numbers, units or times.
+bool maps_file_predates(const study::StudyDirectory& directory, const study::Study& study);
 
 // Whether it was written by a release whose exports held something else.
 bool maps_file_is_of_another_release(const study::StudyDirectory& directory);

@@ -67,7 +67,7 @@ std::vector<FlatMap> flat_maps(const Contents& contents) {
         const Blending blending{variable.kind == estimator::Statistic::Kind::kMainInput,
                                 variable.of_change || about(variable.kind).unitless
                                     ? std::nullopt
-                                    : study::dry_mark(contents.study.sources, field)};
+                                    : study::dry_mark(contents.study, field)};
         maps.push_back({name, variable.long_name(field), field, variable, blending});
       }
     }

@@ -10,7 +10,7 @@
 #include <utility>
 
 #include "api/export/export.h"
-#include "study/hazard_side.h"
+#include "estimator/weighting.h"
 #include "study/mesh/mesh.h"
 #include "study/sampling/table.h"
 #include "study/study.h"
@@ -24,7 +24,7 @@ struct Variable {
   estimator::Plane plane;
   const char* meaning;                  // with {} for the field's name
   bool of_change = false;               // from the scenario that the field is compared with
-  std::optional<estimator::Side> side;  // if only the fields with that hazard_side() have it
+  std::optional<estimator::Side> side;  // if only fields whose hazard is there have it
 
   std::string long_name(const study::FieldSpec& field) const {
     return fmt::format(fmt::runtime(meaning), field.name, field.compare_with);
@@ -159,6 +159,7 @@ struct Contents {
   study::ParameterTable parameters;  // with a row for each run in the manifest, in its order
   uint32_t planned_runs = 0;
   uint32_t uncounted_runs = 0;  // that confidence intervals allow for
+  std::vector<uint32_t> uncounted_by_scenario;
   std::vector<RunId> failed;
   study::ParameterTable failed_parameters;         // likewise
   std::vector<std::optional<study::Mesh>> meshes;  // by place, for those that have a file;
@@ -243,7 +244,7 @@ struct Contents {
   size_t count(const study::FieldSpec& field, const Variable& variable) const {
     if (is_confidence(variable.plane) && !field.sampling_error) return 0;
     if (variable.of_change && field.compare_with.empty()) return 0;
-    if (variable.side && variable.side != hazard_side(field)) return 0;
+    if (variable.side && (variable.side == estimator::Side::kLow) != field.low_is_worse) return 0;
     return count(field, variable.kind) > 0 ? places_in(axes(field, variable)) : 0;
   }
   // How many of the field's steps in the study come before its first in the file.

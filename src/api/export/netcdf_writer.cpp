@@ -239,10 +239,9 @@ void NetcdfWriter::put_identity(const Contents& contents) {
   put_text(NC_GLOBAL, "basis", contents.basis);
   put_text(NC_GLOBAL, "estimator", estimator::name_of(study.estimator.kind));
   put_text(NC_GLOBAL, "comment",
-           !study.weights.sets.empty() ? "With weights, the percentile p is the lowest value that "
-                                         "has p% of the counted weight at or below it."
-           : study.estimator.kind == estimator::EstimatorKind::kCompact
-               ? "The compact estimator has no guarantee: its bounds are only the extremes."
+           !study.weights.sets.empty()
+               ? "With weights, the percentile p is the lowest value that "
+                 "has p% of the counted weight at or below it."
                : "The exact percentile p of n runs, their ceil(p n / 100)-th smallest value, is "
                  "guaranteed to lie between the lower and upper bounds.");
   check(nc_put_att_longlong(id_, NC_GLOBAL, "epoch", NC_INT64, 1, &epoch));

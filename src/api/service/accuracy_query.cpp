@@ -157,7 +157,7 @@ class AccuracyQuery final : public Query {
       for (const estimator::PercentileAccuracy& one : summary.percentiles) outside += one.outside;
     }
     const uint32_t runs = report_["runs"].get<uint32_t>() / layout_.scenarios.count();
-    std::string statement = study::error_statement(layout_.estimator, runs), verdict;
+    std::string statement = study::error_statement(layout_, runs), verdict;
     if (layout_.scenarios.count() > 1)
       statement += " That holds for each scenario's runs by themselves.";
     for (const study::Field& field : layout_.fields) {

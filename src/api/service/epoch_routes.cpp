@@ -68,6 +68,7 @@ void get_snapshot(RouteContext& context, const CallPtr& call) {
                     {"epoch_bookmark", context.bookmark(ledger, snapshot.epoch)},
                     {"pin_seconds", seconds(lifetime)},
                     {"planned_runs", ledger.settings().run_count},
+                    {"uncounted_by_scenario", snapshot.uncounted.by_scenario},
                     {"failed", context.tally.failed(ledger)}};
     context.offload(call, [&context, call, with_manifest, snapshot = std::move(snapshot),
                            members = std::move(members)] {

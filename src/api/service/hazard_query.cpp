@@ -1,7 +1,6 @@
 // The hazard curve of one cell at one step.
 #include "api/service/routes.h"
 #include "api/service/weights.h"
-#include "study/hazard_side.h"
 
 namespace quorra::api {
 namespace {
@@ -52,7 +51,8 @@ class HazardQuery final : public Query {
 
   Buffer finish() override {
     std::ranges::sort(points_, std::greater());
-    if (hazard_side(field_) == estimator::Side::kLow) std::ranges::reverse(points_);
+    if (std::ranges::count(snapshot_->weights->low_is_worse, field_.name))
+      std::ranges::reverse(points_);
     Json levels = Json::array(), rates = Json::array();
     long double reached = 0;
     for (size_t i = 0; i < points_.size(); ++i) {

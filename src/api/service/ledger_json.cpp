@@ -83,8 +83,7 @@ Uncounted RunTally::uncounted(const protocol::LedgerState& ledger, Epoch epoch,
   Uncounted uncounted;
   uint32_t all_since = 0;
   for (uint32_t scenario = 0; scenario < scenarios.count(); ++scenario) {
-    if (const uint32_t own = lost[scenario] + std::min(running, since[scenario]))
-      uncounted.by_scenario[scenario] = own;
+    uncounted.by_scenario.push_back(lost[scenario] + std::min(running, since[scenario]));
     uncounted.all += lost[scenario], all_since += since[scenario];
   }
   uncounted.all += std::min(running, all_since);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <span>
 
@@ -29,11 +28,7 @@ class Manifest : public std::span<const RunId> {
 // The runs that a manifest lacks, and for which its confidence intervals allow.
 struct Uncounted {
   uint32_t all = 0;
-  std::map<uint32_t, uint32_t> by_scenario;  // of those that have any
-
-  uint32_t of(uint32_t scenario) const {
-    return by_scenario.contains(scenario) ? by_scenario.at(scenario) : 0;
-  }
+  std::vector<uint32_t> by_scenario;
 };
 
 // Makes one study's manifests. They share their memory, so only new runs cost time.

@@ -4,7 +4,6 @@
 #include "api/service/routes.h"
 #include "api/service/sensitivity.h"
 #include "platform/http/framing.h"
-#include "study/dry_value.h"
 
 namespace quorra::api {
 namespace {
@@ -45,7 +44,6 @@ class MapQuery final : public Query {
         layout_(study_info.layout),
         field_(study_info.field_named(call.argument)),
         width_(estimator::value_bytes(layout_.fields[field_].precision)),
-        mark_(study::dry_mark(layout_.sources, layout_.fields[field_])),
         selection_(parse_selection(study_info, layout_.fields[field_], call)),
         scenario_(layout_.scenarios, call),
         choice_(layout_.fields[field_], call),
@@ -103,13 +101,6 @@ class MapQuery final : public Query {
       }
       header_["sensitivity_warnings"] = sensitivity.warnings;
     }
-    if (mark_ && (needs(estimator::Option::kMoments) || needs(estimator::Option::kSensitivity))) {
-      using enum estimator::Statistic::Kind;
-      layers_.questions.push_back(
-          {{.statistics = {{kMinimum}, {kMaximum}}, .planes = {estimator::Plane::kEstimate}},
-           {kExtreme, kExtreme}});
-      marked_.resize(steps * selection_.cells());
-    }
     const Bytes head =
         as_json_ ? Bytes() : http::frame_text(snapshot.text_of(header_, with_manifest_));
     body_ =
@@ -136,12 +127,6 @@ class MapQuery final : public Query {
     const std::byte* from = answer.data();
     for (size_t row = 0; row < patch.rows; ++row) {
       for (const size_t layer : layers) {
-        if (layer == kExtreme) {
-          note_marks((first_step + step_index) * selection_.cells() + patch.position +
-                         row * patch.row.count,
-                     patch.row.count, from);
-          continue;
-        }
         const size_t map = layer * selection_.steps.size() + first_step + step_index;
         std::byte* to =
             values_ + (map * selection_.cells() + patch.position) * width_ + row * bytes;
@@ -152,13 +137,7 @@ class MapQuery final : public Query {
   }
 
   Buffer finish() override {
-    for (const auto& [layer, value] : layers_.constants)
-      fill(layer, value, [](size_t) { return true; });
-    for (size_t layer = 0; !marked_.empty() && layer < selection_.layers(); ++layer) {
-      const auto option = about(selection_.statistics[layer / selection_.planes.size()].kind).needs;
-      if (option == estimator::Option::kMoments || option == estimator::Option::kSensitivity)
-        fill(layer, NAN, [&](size_t series) -> bool { return marked_[series]; });
-    }
+    for (const auto& [layer, value] : layers_.constants) fill(layer, value);
     if (!as_json_) return body_;
     const std::byte* next = values_;
     header_["values"] = nest(header_["shape"].get<std::vector<size_t>>(), next);
@@ -172,21 +151,6 @@ class MapQuery final : public Query {
     size_t first_step;
     std::span<const size_t> layers;
   };
-
-  // In place of a layer, for an extreme that is fetched only to see whether it is the dry mark.
-  static constexpr size_t kExtreme = SIZE_MAX;
-
-  double next_value(const std::byte*& next) const {
-    Decoder value({std::exchange(next, next + width_), width_});
-    return width_ == sizeof(float) ? value.next<float>() : value.next<double>();
-  }
-
-  void note_marks(size_t first_series, size_t count, const std::byte*& extremes) {
-    for (size_t series = first_series; series < first_series + count; ++series) {
-      const double extreme = next_value(extremes);
-      if (scenario_.compares() ? std::isnan(extreme) : extreme == mark_) marked_[series] = true;
-    }
-  }
 
   bool needs(estimator::Option option) const {
     return std::ranges::any_of(selection_.statistics,
@@ -202,12 +166,11 @@ class MapQuery final : public Query {
            selection_.planes[layer % planes] != estimator::Plane::kRankErrorBound;
   }
 
-  void fill(size_t layer, double value, const auto& is_chosen) {
+  void fill(size_t layer, double value) {
     const size_t count = selection_.steps.size() * selection_.cells();
     const Bytes bytes = width_ == sizeof(float) ? encode(static_cast<float>(value)) : encode(value);
-    for (size_t series = 0; series < count; ++series) {
-      if (is_chosen(series)) std::ranges::copy(bytes, values_ + (layer * count + series) * width_);
-    }
+    for (size_t series = 0; series < count; ++series)
+      std::ranges::copy(bytes, values_ + (layer * count + series) * width_);
   }
 
   std::vector<Patch> cut_into_patches() const {
@@ -255,7 +218,8 @@ class MapQuery final : public Query {
 
   Json nest(std::span<const size_t> shape, const std::byte*& next) const {
     if (shape.empty()) {
-      const double number = next_value(next);
+      Decoder value({std::exchange(next, next + width_), width_});
+      const double number = width_ == sizeof(float) ? value.next<float>() : value.next<double>();
       return layout_.fields[field_].never ? value_json(number) : Json(number);
     }
     Json list = Json::array();
@@ -267,7 +231,6 @@ class MapQuery final : public Query {
   const study::Layout& layout_;
   const uint32_t field_;
   const size_t width_;
-  const std::optional<double> mark_;
   const Selection selection_;
   const ScenarioChoice scenario_;
   const WeightChoice choice_;
@@ -278,7 +241,6 @@ class MapQuery final : public Query {
   Buffer body_;
   std::byte* values_ = nullptr;
   LayerPlan layers_;
-  std::vector<bool> marked_;  // [step][cell]: whether a run has the dry mark, so no sum has meaning
   std::optional<estimator::Weighting> weighting_;
   size_t series_in_part_ = 0;
   std::vector<Target> targets_;  // of each part

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "study/config/scenario_keys.h"
+#include "study/run_limit.h"
 
 namespace quorra::api {
 
@@ -23,11 +24,13 @@ ScenarioChoice::ScenarioChoice(const estimator::Scenarios& scenarios, const Call
   }
   index_ = chosen.value_or(0);
   baseline_ = named("compare_with");
+  uncounted_ = call.number("uncounted_runs", study::kMostRuns);
 }
 
 uint32_t ScenarioChoice::uncounted_in(const Snapshot& snapshot) const {
-  return snapshot.uncounted.of(index_) +
-         (baseline_ && baseline_ != index_ ? snapshot.uncounted.of(*baseline_) : 0);
+  const std::vector<uint32_t>& each = snapshot.uncounted.by_scenario;
+  return uncounted_.value_or(each.at(index_) +
+                             (baseline_ && baseline_ != index_ ? each.at(*baseline_) : 0));
 }
 
 void ScenarioChoice::require_pairs(const study::Design& design) const {
@@ -47,10 +50,10 @@ std::vector<uint32_t> ScenarioChoice::partners_in(std::span<const RunId> manifes
 }
 
 void ScenarioChoice::describe(const Snapshot& snapshot, bool with_manifest, Json& answer) const {
+  answer["uncounted_runs"] = uncounted_in(snapshot);
   if (scenarios_.names.empty()) return;
-  answer.update({{"scenario", scenarios_.names[index_]},
-                 {"scenario_runs", runs_in(snapshot).size()},
-                 {"uncounted_runs", uncounted_in(snapshot)}});
+  answer.update(
+      {{"scenario", scenarios_.names[index_]}, {"scenario_runs", runs_in(snapshot).size()}});
   if (baseline_) answer["compare_with"] = scenarios_.names[*baseline_];
   if (with_manifest) add_run_scenario(scenarios_, snapshot.manifest, answer);
 }

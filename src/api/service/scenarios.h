@@ -16,7 +16,8 @@ class ScenarioChoice {
   std::vector<RunId> runs_in(const Snapshot& snapshot) const {
     return scenarios_.runs_of(index_, snapshot.manifest);
   }
-  // A change lacks the baseline's too.
+  // A change lacks the baseline's too. The call may give the number, so that its answer fits
+  // earlier ones.
   uint32_t uncounted_in(const Snapshot& snapshot) const;
 
   // Whether the call has `compare_with`.
@@ -33,7 +34,7 @@ class ScenarioChoice {
  private:
   const estimator::Scenarios& scenarios_;
   uint32_t index_ = 0;
-  std::optional<uint32_t> baseline_;
+  std::optional<uint32_t> baseline_, uncounted_;
 };
 
 // Adds `run_scenario` to an answer that lists these runs, if the study has several scenarios.

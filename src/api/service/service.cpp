@@ -88,7 +88,7 @@ const std::vector<Route> kRoutes = {
     {"GET",
      "/v1/maps/",
      {"statistics", "planes", "steps", "cells", "box", "manifest", "format", "epoch", "scenario",
-      "compare_with", "weights", "weights_digest"},
+      "compare_with", "weights", "weights_digest", "uncounted_runs"},
      answer_query<map_query>},
     {"GET", "/v1/accuracy", {"stride", "epoch"}, answer_query<accuracy_query>},
     {"GET",

@@ -39,6 +39,7 @@ Json describe(const RunWeights& weights, std::span<const RunId> manifest,
 estimator::Weighting RunWeights::weighting() const {
   estimator::Weighting weighting = estimator::Weighting::of(counted, missing);
   if (partners) weighting.partners = SharedText(std::string(text_of(encode(*partners))));
+  weighting.side = side;
   return weighting;
 }
 
@@ -89,6 +90,7 @@ std::optional<RunWeights> WeightChoice::at(const Snapshot& snapshot, const Scena
   RunWeights chosen =
       weigh(weights, weighted ? std::optional(set_named(set_, weights)) : std::nullopt,
             snapshot.manifest, scenario);
+  if (std::ranges::count(weights.low_is_worse, field_.name)) chosen.side = estimator::Side::kLow;
   answer.update(describe(chosen, snapshot.manifest, scenario));
   return chosen;
 }

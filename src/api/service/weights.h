@@ -13,6 +13,7 @@ struct RunWeights {
   std::vector<double> missing;     // of the runs that are withdrawn, or have not been counted
 
   std::optional<std::vector<uint32_t>> partners;  // if the answer is about changes
+  estimator::Side side = estimator::Side::kHigh;
 
   estimator::Weighting weighting() const;
   double counted_rate() const;

@@ -71,10 +71,10 @@ class VectorReader {
   static HWY_INLINE Planes exact(Keys key) { return interval(key, key, key, 0); }
 
   static HWY_INLINE Reals bound(const StatisticPlan<Real>& plan, Keys estimate, Reals fewest,
-                                Reals most) {
+                                Reals most, Reals equal = 0) {
     const Reals ranks = max(Reals(plan.target) - fewest, most + 1 - plan.target);
     const Reals least = plan.rounded ? kAtResolution<Real> : 0;
-    return max(pick((estimate != 0) & (fewest > most + 1), least, Reals(0)),
+    return max(pick((estimate != 0) & (max(equal, fewest - most) > 1), least, Reals(0)),
                ranks * (kRoundUp<Real> / plan.runs));
   }
 
@@ -157,7 +157,7 @@ class VectorReader {
 
     return interval(estimate, below_lower + 1, upper,
                     bound(plan, estimate, pick(estimate < b.key, a.low, b.low),
-                          pick(estimate > a.key + 1, b.high, a.high)));
+                          pick(estimate > a.key + 1, b.high, a.high), b.high - a.low));
   }
 
   static HWY_INLINE Planes exceedance(const List& list, const StatisticPlan<Real>& plan) {

@@ -21,12 +21,18 @@ namespace {
 
 using Kind = Statistic::Kind;
 
+// The sums are given this for a dry mark, so that a series' range shows for ever that it had one.
+template <class Real>
+constexpr Real kDry = std::numeric_limits<Real>::max();
+
 // Reads one question's statistics, from cells that ascend.
 template <class Real>
 class Reader {
  public:
-  Reader(const StateLayout<Real>& layout, const SlabState& state, const MapQuestion& question)
+  Reader(const StateLayout<Real>& layout, const SlabState& state, const MapQuestion& question,
+         std::optional<Real> mark)
       : runs_(state.runs()),
+        mark_(mark),
         rounded_(sizeof(Real) == sizeof(float) && question.rounded),
         summer_(layout, state, !question.regression.inverse.empty()) {
     if (!question.regression.inverse.empty()) shares_.emplace(question.regression, layout.inputs);
@@ -37,7 +43,10 @@ class Reader {
     const size_t lane = cell % kTileCells;
     if (cell / kTileCells != tile_)
       sums_ = &summer_.sum(tile_ = cell / kTileCells), solved_ = false;
-    const double largest = std::max(-sums_->ranges.low[lane], sums_->ranges.high[lane]);
+    const Real low = sums_->ranges.low[lane], high = sums_->ranges.high[lane];
+    // Earlier releases summed the mark itself.
+    if (mark_ && (high == kDry<Real> || low == mark_ || high == mark_)) return series_.reset();
+    const double largest = std::max(-low, high);
     const double rounding = rounded_ && largest > 0 ? largest * 0x1p-23 + 0x1p-149 : 0;
     series_.emplace(*sums_, lane, runs_, rounding);
     has_shares_ = shares_ && series_->scaled_variance() > 0;
@@ -70,6 +79,7 @@ class Reader {
 
  private:
   const uint32_t runs_;
+  const std::optional<Real> mark_;
   const bool rounded_;
   Summer<Real> summer_;
   size_t tile_ = SIZE_MAX;
@@ -96,7 +106,8 @@ Real in_plane(const Figures& figures, Plane plane) {
 template <class Real>
 class MomentsSupplement final : public Supplement {
  public:
-  explicit MomentsSupplement(const EstimatorSpec& spec) : seed_(spec.seed), inputs_(spec.inputs) {
+  explicit MomentsSupplement(const EstimatorSpec& spec)
+      : seed_(spec.seed), inputs_(spec.inputs), mark_(spec.dry_mark) {
     QUORRA_CHECK(inputs_.size() <= kMostInputs);
   }
 
@@ -119,9 +130,11 @@ class MomentsSupplement final : public Supplement {
       const Quantile quantile = inputs_[i](run_id);
       std::memcpy(&coded[i * sizeof quantile], &quantile, sizeof quantile);
     }
-    const size_t size =
-        write_levels<Real>(layout, state.settled(), reinterpret_cast<const Real*>(values),
-                           slab.cells, dither_of(~seed_, run_id), coded.data());
+    const auto* given = reinterpret_cast<const Real*>(values);
+    std::vector<Real> marked(mark_ ? slab.cells : 0);
+    if (mark_) std::replace_copy(given, given + slab.cells, marked.begin(), *mark_, kDry<Real>);
+    const size_t size = write_levels<Real>(layout, state.settled(), mark_ ? marked.data() : given,
+                                           slab.cells, dither_of(~seed_, run_id), coded.data());
     return Buffer::copy_of(ByteView(coded).first(size));
   }
 
@@ -185,7 +198,7 @@ class MomentsSupplement final : public Supplement {
     if (count == 0) return;
     const size_t start = out.size();
     out.resize(start + question.statistics.size() * question.planes.size() * count * sizeof(Real));
-    Reader<Real> reader(layout_of(slab), state, question);
+    Reader<Real> reader(layout_of(slab), state, question, mark_);
     for (size_t i = 0; i < count; ++i) {
       reader.seek(first + i * question.stride);
       size_t offset = start + i * sizeof(Real);
@@ -223,6 +236,7 @@ class MomentsSupplement final : public Supplement {
 
   uint64_t seed_;
   std::vector<QuantileOfRun> inputs_;
+  std::optional<Real> mark_;
 };
 
 [[maybe_unused]] std::unique_ptr<const Supplement> make(const EstimatorSpec& spec,

@@ -44,7 +44,6 @@ class SeriesMoments {
   }
 
   // In the units of the sums.
-  double scaled_mean() const { return mean_; }
   double scaled_variance() const { return second_; }
   double plain_kurtosis() const { return fourth_ / (second_ * second_); }
 

@@ -57,14 +57,12 @@ void read_threshold_list(TomlTable& table, std::vector<double>& thresholds) {
 
 }  // namespace
 
-void read_thresholds(TomlTable& table, estimator::EstimatorKind kind,
-                     std::vector<double>& thresholds) {
-  read_threshold_list(table, thresholds);
-  if (thresholds.empty() || kind == EstimatorKind::kStated) return;
-  bool is_exact = false, has_maps = true;
-  table.get("keep_values", is_exact);
-  if (!table.has("derive")) table.get("keep", has_maps);
-  if (is_exact || !has_maps) return;
+void read_thresholds(TomlTable& table, estimator::EstimatorKind kind, Field& field) {
+  read_threshold_list(table, field.thresholds);
+  if (field.thresholds.empty() || kind == EstimatorKind::kStated || field.keep_values) return;
+  bool has_maps = true;
+  if (!field.derived) table.get("keep", has_maps);
+  if (!has_maps) return;
   table.refuse(
       "thresholds",
       "are counted exactly only in a study that states its error, or with keep_values.\n  Add "

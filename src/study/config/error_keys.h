@@ -12,7 +12,6 @@ void read_accuracy_keys(TomlTable& top, estimator::EstimatorSpec& spec);
 // need one.
 void plan_run_counts(TomlTable table, Study& study);
 // The key `thresholds` of a field, which begins with those of the study.
-void read_thresholds(TomlTable& table, estimator::EstimatorKind kind,
-                     std::vector<double>& thresholds);
+void read_thresholds(TomlTable& table, estimator::EstimatorKind kind, Field& field);
 
 }  // namespace quorra::study

@@ -16,7 +16,7 @@ class Meshes {
     if (!place.mesh)
       throw UserError("is a point, which needs a [mesh].\n  Add one, or give the cell's id.");
     if (place.mesh->is_grid()) return locate_in_grid(*place.mesh, point);
-    return locate_in_mesh(of(place), place.mesh->at_nodes, point);
+    return locate_in_mesh(of(place), *place.mesh, point);
   }
 
   bool has_that_of(const PlaceSpec& place) try {

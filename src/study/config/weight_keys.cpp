@@ -26,10 +26,6 @@ std::optional<size_t> column_of(const ParameterTable& table, const std::string& 
   return found == table.names.end() ? std::nullopt : std::optional(found - table.names.begin());
 }
 
-std::optional<double> number_in(std::string_view text) {
-  return parse_number(text.substr(text.starts_with('+')));
-}
-
 // The table that has the weights. Each of its rows is for `repeats` runs, one in each scenario.
 struct WeightTable {
   std::string file, text;
@@ -84,7 +80,7 @@ void check_row_count(const TomlTable& keys, const WeightTable& given, const Stud
 
 // Programs save the same number with more or fewer digits.
 bool are_alike(const std::string& one, const std::string& other) {
-  const std::optional<double> a = number_in(one), b = number_in(other);
+  const std::optional<double> a = parse_number(one), b = parse_number(other);
   if (!a || !b || (parse_whole(one) && parse_whole(other))) return one == other;
   return one == other || std::abs(*a - *b) <= 1e-5 * std::abs(*a);
 }
@@ -102,7 +98,7 @@ Column values_in(const ParameterTable& table, size_t column, size_t count, size_
 std::vector<std::pair<double, std::string_view>> sort_keys(const Column& column) {
   std::vector<std::pair<double, std::string_view>> keys;
   for (const std::string& text : column) {
-    const double number = number_in(text).value_or(NAN);
+    const double number = parse_number(text).value_or(NAN);
     std::isfinite(number) ? keys.emplace_back(number, "") : keys.emplace_back(0, text);
   }
   return keys;
@@ -132,10 +128,10 @@ bool is_reordered(const Column& one, const Column& other) {
 // As shares of their sum, since a table may be scaled as it is sorted.
 Column shares_in(const Column& weights) {
   double sum = 0;
-  for (const std::string& text : weights) sum += number_in(text).value_or(0);
+  for (const std::string& text : weights) sum += parse_number(text).value_or(0);
   Column shares;
   for (const std::string& text : weights)
-    shares.push_back(fmt::to_string(number_in(text).value_or(0) / sum));
+    shares.push_back(fmt::to_string(parse_number(text).value_or(0) / sum));
   return shares;
 }
 
@@ -275,7 +271,7 @@ std::vector<double> read_set(const TomlTable& keys, const WeightTable& given,
   }
   std::vector<double> rates;
   for (size_t row = 0; row < given.table.rows.size(); ++row) {
-    const double rate = number_in(given.table.rows[row][*column]).value_or(NAN);
+    const double rate = parse_number(given.table.rows[row][*column]).value_or(NAN);
     if (!(rate >= 0 && rate <= kHeaviest)) {
       given.refuse(row, *column,
                    ", which is no weight.\n  Write a plain number from 0 up, such as 0.002. A run "
@@ -350,7 +346,7 @@ void read_withdrawn(TomlTable& keys, Study& study) {
 void choose_fields(TomlTable fields, Study& study) {
   Weights& weights = study.weights;
   const std::vector<std::string> columns = columns_of_weights_alone(study);
-  for (Field& field : study.fields) {
+  for (FieldSpec& field : study.fields) {
     TomlTable keys = fields.subtable(field.name);
     bool weighted = !weights.sets.empty();
     keys.get("weighted", weighted);
@@ -370,6 +366,7 @@ void choose_fields(TomlTable fields, Study& study) {
                   "assumes equal weights.\n  Remove it, or give the field weighted = false.");
     }
     weights.fields.push_back(field.name);
+    if (field.low_is_worse) weights.low_is_worse.push_back(field.name);
   }
   for (const Field& field : study.fields) {
     const auto extends = [&](const std::string& stem) {
@@ -456,7 +453,9 @@ bool changes_only_weights(const Study& before, const Study& after) {
   const auto other_keys = [](const Study& study) {
     toml::table keys = toml::parse(study.text);
     keys.erase("weights"), keys.erase("return_periods"), keys["runs"].as_table()->erase("count");
-    for (auto&& [name, field] : *keys["fields"].as_table()) field.as_table()->erase("weighted");
+    for (auto&& [name, field] : *keys["fields"].as_table()) {
+      for (const char* key : {"weighted", "low_is_worse"}) field.as_table()->erase(key);
+    }
     return keys;
   };
   const auto [old_design, new_design] = designs_without_weights(before, after);

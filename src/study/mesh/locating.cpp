@@ -83,7 +83,10 @@ uint64_t locate_in_grid(const MeshSpec& grid, std::span<const double> point) {
   }
   uint64_t id = 0;
   for (size_t axis = point.size(); axis-- > 0;) {
-    const double along = (point[axis] - grid.origin[axis]) / grid.spacing[axis];
+    double at = point[axis];
+    if (axis == 0 && grid.in_degrees() && (at < bounds[0][0] || at > bounds[1][0]))
+      at -= 360 * std::floor((at - bounds[0][0]) / 360);
+    const double along = (at - grid.origin[axis]) / grid.spacing[axis];
     if (!(along >= 0 && along <= double(grid.shape[axis]) + kRoundOff))
       refuse_outside(point, bounds);
     const uint64_t size = grid.value_shape()[axis];
@@ -92,12 +95,15 @@ uint64_t locate_in_grid(const MeshSpec& grid, std::span<const double> point) {
   return id;
 }
 
-uint64_t locate_in_mesh(const Mesh& mesh, bool at_nodes, std::span<const double> point) {
+uint64_t locate_in_mesh(const Mesh& mesh, const MeshSpec& spec, std::span<const double> point) {
+  const bool at_nodes = spec.at_nodes, in_degrees = spec.in_degrees();
   const bool solid = std::ranges::any_of(mesh.types, is_solid);
   check_axes(point, solid ? 3 : 2);
   const auto offset = [&](size_t id, bool of_node) {
     const Vector at = mesh.position(id, of_node);
-    return Vector{at[0] - point[0], at[1] - point[1], solid ? at[2] - point[2] : 0};
+    const double east = at[0] - point[0];
+    return Vector{in_degrees ? std::remainder(east, 360) : east, at[1] - point[1],
+                  solid ? at[2] - point[2] : 0};
   };
   std::vector<uint64_t> candidates;
   std::vector<uint32_t> nodes;
@@ -106,6 +112,9 @@ uint64_t locate_in_mesh(const Mesh& mesh, bool at_nodes, std::span<const double>
     mesh.list_points(cell, nodes);
     corners.clear();
     for (const uint32_t node : nodes) corners.push_back(offset(node, true));
+    for (Vector& corner : corners) {  // a cell on the far side of the world must not reach round it
+      if (in_degrees) corner[0] -= 360 * std::round((corner[0] - corners[0][0]) / 360);
+    }
     if (!box_holds(corners) || is_solid(mesh.types[cell]) != solid) continue;
     if (!(solid ? hull_holds(corners) : polygon_holds(corners))) continue;
     if (at_nodes) {

@@ -36,11 +36,33 @@ double area_of(const Mesh& mesh, size_t cell, const MeshSpec& spec) {
   return std::abs(twice) / 2;
 }
 
+// For a cell whose points lie on both sides of the seam of the longitudes.
+double longitude_of_torn(const Mesh& mesh, size_t cell) {
+  std::vector<uint32_t> points;
+  mesh.list_points(cell, points);
+  const double first = mesh.position(points[0], true)[0];
+  double east = 0;
+  for (const uint32_t point : points)
+    east += std::remainder(mesh.position(point, true)[0] - first, 360);
+  const double centre = first + east / points.size();
+  // As the mesh's nearest point has it: -179.9, and not 180.1.
+  const auto offset = [&](uint32_t point) {
+    return std::remainder(centre - mesh.position(point, true)[0], 360);
+  };
+  const uint32_t nearest =
+      std::ranges::min(points, {}, [&](uint32_t point) { return std::abs(offset(point)); });
+  return mesh.position(nearest, true)[0] + offset(nearest);
+}
+
 CellMeasure measure_mesh(const PlaceSpec& place, const MeshSpec& spec, size_t axis) {
   const Mesh mesh = read_checked_mesh(spec, place.cells);
   std::vector<double> values(place.cells);
   if (axis < 3) {
-    for (size_t id = 0; id < place.cells; ++id) values[id] = mesh.position(id, spec.at_nodes)[axis];
+    for (size_t id = 0; id < place.cells; ++id) {
+      const bool is_torn =
+          axis == 0 && spec.in_degrees() && !spec.at_nodes && mesh.widths(id)[0] > 180;
+      values[id] = is_torn ? longitude_of_torn(mesh, id) : mesh.position(id, spec.at_nodes)[axis];
+    }
     if (axis == 2 && std::ranges::count(values, 0.0) == std::ssize(values))
       refuse(place, kCellMeasures[axis], "the points of its mesh have no z");
     return {std::move(values)};

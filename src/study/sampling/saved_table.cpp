@@ -29,9 +29,7 @@ bool is_nan(std::string_view text) {
   return text.find_first_of("nN") != text.npos && matches(std::string(text), kNan);
 }
 
-bool is_number(std::string_view text) {
-  return !is_nan(text) && parse_number(text.substr(text.starts_with('+'))).has_value();
-}
+bool is_number(std::string_view text) { return !is_nan(text) && parse_number(text).has_value(); }
 
 bool is_gap(const std::string& text) {
   return kGaps.contains(text) || is_nan(text) || text.starts_with('#');

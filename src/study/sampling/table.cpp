@@ -56,6 +56,7 @@ void drop_run_column(ParameterTable& table, std::string_view source) {
 bool is_real(std::string_view text) {
   const std::optional<double> number = parse_number(text);
   if (!number || text.ends_with(')')) return false;  // as in nan(1)
+  text.remove_prefix(text.starts_with('+'));
   const std::string_view digits = text.substr(text.starts_with('-'));
   if (digits.size() > 1 && digits[0] == '0' && std::isdigit(digits[1])) return false;
   return digits.find_first_not_of("0123456789") != digits.npos ||
@@ -125,6 +126,7 @@ bool is_identifier(std::string_view name) {
 }
 
 std::optional<double> parse_number(std::string_view text) {
+  if (text.starts_with('+') && !text.starts_with("+-")) text.remove_prefix(1);
   double value = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
   if (error != std::errc() || end != text.end()) return std::nullopt;

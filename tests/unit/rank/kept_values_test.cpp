@@ -163,7 +163,7 @@ double by_sorting(const estimator::Statistic& statistic, bool upper, double miss
   double all = 0, above = 0, mean = 0;
   for (const auto& [value, rate] : rates)
     all += rate, above += value > argument ? rate : 0, mean += value * rate;
-  if (kind == Kind::kMean) return mean / all;
+  if (kind == Kind::kMean) return rates.contains(kMissing) ? NAN : mean / all;
   if (kind == Kind::kExceedance) return above / all;
   if (kind == Kind::kRate) return above + upper * missing;
   double sum = 0;
@@ -216,8 +216,8 @@ TYPED_TEST(KeptValues, GiveTheWeightedMapsThatSortingDoes) {
         const auto right =
             Real(by_sorting(question.statistics[layer / 2], layer % 2, kMissingRate, by_value));
         const Real value = found[layer * kAsked + i];
-        ASSERT_TRUE(layer < 2 ? std::abs(value - right) < 0.01
-                              : value == right || (std::isnan(value) && std::isnan(right)))
+        ASSERT_TRUE((layer < 2 ? std::abs(value - right) < 0.01 : value == right) ||
+                    (std::isnan(value) && std::isnan(right)))
             << value << " for " << right << " in layer " << layer << " of " << runs << " runs";
       }
     }

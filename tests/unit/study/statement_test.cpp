@@ -14,7 +14,7 @@ TEST(Statement, CallsAStudyExactOnlyIfAFieldWithoutThresholdsIsToo) {
     estimator::state_error(bare, 5);
     estimator::EstimatorSpec study = bare;
     study.thresholds = {1, 2, 3, 4};
-    EXPECT_EQ(error_statement(study).find("is exact") != std::string::npos,
+    EXPECT_EQ(error_statement({.estimator = study}).find("is exact") != std::string::npos,
               estimator::keeps_every_value(bare))
         << runs;
   }
