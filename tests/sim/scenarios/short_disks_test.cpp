@@ -274,7 +274,7 @@ TEST(ShortDisks, MapsAreShownAfterARebootOnWhollyFullDisks) {
 }
 
 TEST(ShortDisks, MapsAreShownAfterASecondRebootOnWhollyFullSharedDisks) {
-  known_issue("a spare file serves once", [] {
+  known_issue("a spare file serves once", "no maps: room on the disks", [] {
     SimulatedStudy study({.ranks = 3, .disk_spare = 20'000});
     study.complete_runs(0, 3);
     fill_disks(study);
@@ -299,14 +299,15 @@ TEST(ShortDisks, SpareFileIsKeptUntilTheLedgerNeedsItWhereOverwritingTakesRoom) 
 }
 
 TEST(ShortDisks, StudyResumesToShowMapsWhereNotAByteCanBeWritten) {
-  known_issue("ranks that have rebooted must write before they are believed", [] {
-    SimulatedStudy study({.ranks = 3});
-    study.complete_runs(0, 3);
-    study.cut_all_power();
-    for (RankMachine& rank : study.ranks) rank.disk().quota = 0;
-    study.start_all();
-    study.query();
-  });
+  known_issue("ranks that have rebooted must write before they are believed",
+              "no maps: room on the disks", [] {
+                SimulatedStudy study({.ranks = 3});
+                study.complete_runs(0, 3);
+                study.cut_all_power();
+                for (RankMachine& rank : study.ranks) rank.disk().quota = 0;
+                study.start_all();
+                study.query();
+              });
 }
 
 TEST(ShortDisks, MapsAreShownThoughADiskThatEveryQuorumNeedsFillsJustBeforeACommit) {
