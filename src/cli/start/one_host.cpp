@@ -211,16 +211,11 @@ bool start_host(const std::string& path, const std::string& invitation, const Re
   Supervisors supervisors(directory, roster, {start->host_config}, {});
   supervisors.wait_until_listening();
   new_host->dismiss();
+  // Or the next `quorra down` on another host might overlook this one.
+  if (request.command == Request::Command::kServer)
+    cluster::gossip_once(directory, roster, cluster::Tell::kNodesAndStatuses);
   if (wait == Wait::kUntilListening) return true;
   if (!supervisors.wait_until_ready(std::nullopt)) return false;
-  // Servers are ready only once they are known elsewhere. A host without any must make itself
-  // known, or the next `quorra down` there would overlook it.
-  const auto is_server = [&](const cluster::NodeSpec& spec) {
-    return spec.host_config.host == start->host_config.host &&
-           spec.role != cluster::Role::kSupervisor;
-  };
-  if (std::ranges::none_of(roster.specs(), is_server))
-    cluster::gossip_once(directory, roster, cluster::Tell::kNodesAndStatuses);
   fmt::print("{} is serving {}.\n", start->host_config.host, directory.identity().name);
   return true;
 }
