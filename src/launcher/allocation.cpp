@@ -33,17 +33,40 @@ std::string array_element() {
   return element == "undefined" || element == "0" ? "" : element;
 }
 
-// The first group of `pattern` in what the tool prints; or empty.
-std::string ask(const std::vector<std::string>& command, const char* pattern) {
-  const ToolResult result = run_tool(command, own_environment(), kToolLimit);
+// One element of an array has the array's id, which Slurm's tools take to mean all the elements.
+std::string own_slurm_job() {
+  const std::string id = variable("SLURM_JOB_ID");
+  return id == variable("SLURM_ARRAY_JOB_ID") ? id + "_" + variable("SLURM_ARRAY_TASK_ID") : id;
+}
+
+ToolResult ask(const std::vector<std::string>& command, std::chrono::seconds limit = kToolLimit) {
+  return run_tool(command, for_slurm_queries(own_environment()), limit);
+}
+
+// The first group of `pattern` in what the tool printed; or empty.
+std::string find_in(const ToolResult& result, const char* pattern) {
   std::smatch match;
   const bool found = std::regex_search(result.output, match, std::regex(pattern));
   return result.succeeded && found ? match[1].str() : "";
 }
 
+// From lines such as "Nodes=n[1-2] CPU_IDs=0-7 Mem=0 GRES=gpu:a100:2(IDX:0-1),gpu:t4:1(IDX:2)".
+// Slurm 22.05 gives no step more on a node than the job has on each of the others.
+uint32_t fewest_gpus_in_slurm() {
+  static const std::regex kLine(R"( CPU_IDs=.* GRES=(\S*))");
+  static const std::regex kGpus(R"((?:^|,)gpu(?::[^:(,]+)?:(\d{1,4})\(IDX)");
+  const std::string job = ask({"scontrol", "--details", "show", "job", own_slurm_job()}).output;
+  std::vector<uint32_t> counts;
+  for (std::sregex_iterator line(job.begin(), job.end(), kLine), end; line != end; ++line) {
+    counts.push_back(0);
+    for (std::sregex_iterator kind((*line)[1].first, (*line)[1].second, kGpus); kind != end; ++kind)
+      counts.back() += std::stoul(kind->str(1));
+  }
+  return counts.empty() ? 0 : std::ranges::min(counts);
+}
+
 std::vector<NodeCores> nodes_of_slurm(const std::string& list) {
-  const ToolResult names =
-      run_tool({"scontrol", "show", "hostnames", list}, own_environment(), kToolLimit);
+  const ToolResult names = ask({"scontrol", "show", "hostnames", list});
   if (!names.succeeded) throw UserError("cannot list the allocation's nodes: " + names.output);
   std::vector<NodeCores> nodes = read_node_file(names.output);
   const std::vector<uint32_t> counts = read_slurm_counts(variable("SLURM_JOB_CPUS_PER_NODE"));
@@ -68,19 +91,22 @@ std::optional<Time> after_start(const std::string& node_file, const std::string&
   return std::chrono::system_clock::from_time_t(facts.st_mtime) + *length;
 }
 
-std::optional<Time> end_in_slurm(const std::string& /*nodes*/, const std::string& id) {
+std::optional<Time> end_in_slurm(const std::string& /*nodes*/, const std::string& /*id*/) {
   const auto asked = std::chrono::system_clock::now();
-  const auto left = read_duration(ask({"squeue", "-h", "-j", id, "-o", "left=%L"}, "left=(.*)"));
+  const ToolResult job = ask({"squeue", "-h", "-j", own_slurm_job(), "-o", "left=%L"});
+  const auto left = read_duration(find_in(job, "left=(.*)"));
   return left ? std::optional(asked + *left) : std::nullopt;
 }
 
 std::optional<Time> end_in_pbs(const std::string& file, const std::string& id) {
-  return after_start(file, ask({"qstat", "-f", id}, R"(Resource_List\.walltime = (\S+))"));
+  return after_start(file, find_in(ask({"qstat", "-f", id}), R"(Resource_List\.walltime = (\S+))"));
 }
 
+// In minutes, as "720.0/host"; or as "12:00:00", with LSB_HMS_TIME_FORMAT.
 std::optional<Time> end_in_lsf(const std::string& file, const std::string& id) {
-  return after_start(file,
-                     ask({"bjobs", "-noheader", "-o", "runtimelimit", id}, R"((\d+)\.)") + ":00");
+  const std::string limit =
+      find_in(ask({"bjobs", "-noheader", "-o", "runtimelimit", id}), R"((?:^|\n) *([\d:]+))");
+  return after_start(file, limit.find(':') == limit.npos ? limit + ":00" : limit);
 }
 
 std::optional<Time> end_in_oar(const std::string& file, const std::string& /*id*/) {
@@ -88,10 +114,14 @@ std::optional<Time> end_in_oar(const std::string& file, const std::string& /*id*
 }
 
 std::optional<Time> end_in_grid_engine(const std::string& file, const std::string& id) {
-  return after_start(file, ask({"qstat", "-j", id}, R"(h_rt=([\d:]+))"));
+  return after_start(file, find_in(ask({"qstat", "-j", id}), R"(h_rt=([\d:]+))"));
 }
 
 std::optional<Time> no_end(const std::string& /*file*/, const std::string& /*id*/) { return {}; }
+
+bool has_a_total_of_gpus() {
+  return std::regex_match(variable("SLURM_GPUS"), std::regex(R"(.*[1-9]\d*)"));
+}
 
 // Open MPI, MPICH and Intel MPI all take these options.
 constexpr char kMpirun[] = "mpirun -n {ranks} -machinefile {nodefile}";
@@ -115,10 +145,14 @@ const std::vector<BatchSystem>& batch_systems() {
        "SLURM_JOB_ID",
        nodes_of_slurm,
        end_in_slurm,
-       "srun --overlap --whole -N1 -n1 -w {host} sh -c",
+       // A step that asks for no GPU asks for all of the job's --gpus, which no one node has.
+       !has_a_total_of_gpus() ? "srun --overlap --whole -N1 -n1 -w {host} sh -c"
+                              : "env -u SLURM_GPUS -u SLURM_GPUS_PER_NODE -u SLURM_GPUS_PER_TASK "
+                                "-u SLURM_NTASKS_PER_GPU "
+                                "srun --gres=gpu:1 --overlap --whole -N1 -n1 -w {host} sh -c",
        "srun --overlap --whole --mem=0 --kill-on-bad-exit=1 --distribution=arbitrary "
        "--ntasks={ranks} --nodelist={nodefile}",
-       "(SLURM|SRUN)_(NNODES|JOB_NUM_NODES|NPROCS|NTASKS.*|(CPUS|TRES)_PER_TASK|MEM_PER_.*)",
+       "(SLURM|SRUN)_(NNODES|JOB_NUM_NODES|NPROCS|GPUS|NTASKS.*|(CPUS|TRES)_PER_TASK|MEM_PER_.*)",
        {{"SLURM_OVERLAP", "1"}, {"SLURM_EXPORT_ENV", "ALL"}}},
       {"PBS", "PBS_NODEFILE", "PBS_JOBID", nodes_in_file, end_in_pbs, kSsh, kMpirun, "", {}},
       {"LSF",
@@ -203,7 +237,23 @@ Allocation present_allocation() {
   allocation.name = std::regex_replace(allocation.name, std::regex(R"([^\w.-])"), "_");
   allocation.this_node = this_node_among(allocation.nodes);
   if (!allocation.end) allocation.end = system->end(value, id);
+  if (system->nodes == nodes_of_slurm) allocation.gpus_per_node = fewest_gpus_in_slurm();
   return allocation;
+}
+
+bool allocation_is_preempted() {
+  if (variable("SLURM_JOB_ID").empty()) return false;
+  const ToolResult job = ask({"squeue", "-h", "-j", own_slurm_job(), "--Format=PreemptTime"}, 8s);
+  return !find_in(job, R"((?:^|\n)(\d))").empty();
+}
+
+Environment for_slurm_queries(Environment environment) {
+  std::erase_if(environment, [](const auto& variable) {
+    static const std::regex kHabit(
+        "(SQUEUE|SCANCEL|SINFO)_.*|SLURM_(TIME_FORMAT|JSON|YAML|CLUSTERS)");
+    return std::regex_match(variable.first, kHabit);
+  });
+  return environment;
 }
 
 std::vector<NodeCores> read_node_file(const std::string& text) {

@@ -41,6 +41,7 @@ struct Allocation {
   std::vector<NodeCores> nodes;
   std::string this_node;  // empty if we are on none of them, as under salloc on a login node
   std::optional<BatchSystem::Time> end;
+  uint32_t gpus_per_node = 0;  // the fewest that it has on any node, if the batch system says
 };
 
 // Overrides what the batch system says of the allocation's end. Seconds since 1970.
@@ -48,6 +49,12 @@ constexpr char kEndVariable[] = "QUORRA_ALLOCATION_END";
 
 // Throws UserError if there is none.
 Allocation present_allocation();
+
+// Whether this process is in a Slurm job that has been given notice.
+bool allocation_is_preempted();
+
+// Without the user's habits for listing and cancelling, which could hide jobs or change a format.
+Environment for_slurm_queries(Environment environment);
 
 // Each line is a node's name, alone for one core, or followed by a number of cores.
 std::vector<NodeCores> read_node_file(const std::string& text);

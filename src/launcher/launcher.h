@@ -83,7 +83,7 @@ class Launcher {
   using Jobs = std::map<JobId, JobStatus>;
   enum class Excuse : uint8_t { kSure, kDoubtful };  // see protocol::Fence
 
-  static protocol::Fence excused(JobId id, std::string reason, Excuse excuse);
+  protocol::Fence excused(JobId id, std::string reason, Excuse excuse) const;
 
   bool is_first() const { return is_a_first_owner(config_.owner); }
   // It claimed the attempt, or has replaced the launcher that did.

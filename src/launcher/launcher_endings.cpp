@@ -80,7 +80,7 @@ std::optional<Ending> Launcher::ending_of_further() {
 
 // The fault is the solver's and not the runs', so they keep their attempts for when it is mended.
 Ending Launcher::give_up_on_the_solver() {
-  const std::vector<RunId>& runs = streak_.since_last_success();
+  std::vector<RunId> runs = streak_.since_last_success();
   const RunId example = runs.front();
   const std::string& reason = book_[example].last_reason;
   const std::string message = fmt::format(
@@ -91,6 +91,12 @@ Ending Launcher::give_up_on_the_solver() {
       std::ranges::count_if(runs, [this](RunId run) { return book_.failed(run); }), example,
       workspace_.describe_parameters(example), reason.substr(0, reason.find('\n')),
       workspace_.quote_log({example, book_[example].attempts}, kLogLinesInEnding));
+  if (book_.committed_runs() == 0) {  // then the streak may have begun under an earlier launcher
+    runs.clear();
+    for (RunId run = 0; run < book_.settings().run_count; ++run) {
+      if (book_[run].attempts > 0 && !book_[run].cancelled) runs.push_back(run);
+    }
+  }
   servers_.reset_failures(runs);
   return {Ending::Outcome::kBroken, message};
 }

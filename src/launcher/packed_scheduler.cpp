@@ -1,17 +1,20 @@
 #include "launcher/packed_scheduler.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
 #include <fstream>
 #include <iterator>
+#include <ranges>
 #include <regex>
 #include <sstream>
 
 #include "launcher/job_watcher.h"
-#include "launcher/slurm_scheduler.h"
 #include "platform/base/errors.h"
+#include "platform/os/descriptor.h"
+#include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
 #include "study/sampling/placeholders.h"
@@ -36,18 +39,33 @@ std::vector<std::string> launch_words(const PackedScheduler::Config& config) {
   return words;
 }
 
-Environment environment_for_launch(const BatchSystem* system) {
+Environment environment_for_launch(const PackedScheduler::Config& config) {
   Environment environment = own_environment();
+  const BatchSystem* const system = config.allocation.system;
   if (!system) return environment;
-  const std::regex inherited(system->inherited_settings);
+  std::string pattern = system->inherited_settings;
+  // A rank must be shown all of its node's GPUs, to take its slot's from among them.
+  if (config.gpus.slots() != SIZE_MAX)
+    pattern += "|SLURM_(GPUS_PER_.*|(GPU|TRES)_BIND|CPUS_PER_GPU|GRES)";
+  const std::regex inherited(pattern);
   std::erase_if(environment,
                 [&](const auto& variable) { return std::regex_match(variable.first, inherited); });
   environment.insert(system->settings.begin(), system->settings.end());
+  // A step that asks for no GPUs inherits the job's request, which was for all its nodes or tasks.
+  const auto asks = [](const std::string& word) {
+    static const std::regex kRequest("(--gpus|-G|--gres($|=)|--tres-per|SLURM_GPUS_PER_).*");
+    return std::regex_match(word, kRequest);
+  };
+  if (config.allocation.gpus_per_node > 0 && std::ranges::none_of(launch_words(config), asks) &&
+      std::ranges::none_of(environment | std::views::keys, asks))
+    environment.emplace("SLURM_GRES", fmt::format("gpu:{}", config.allocation.gpus_per_node));
   return environment;
 }
 
+// It is private, since a script has the attempt's claim and the user's variables.
 void write_input(const fs::path& file, const std::string& text) {
-  if (make_folder(file.parent_path())) {
+  const int flags = O_WRONLY | O_CREAT | O_TRUNC;
+  if (make_folder(file.parent_path()) && Descriptor(open_file(file.c_str(), flags, 0600))) {
     std::ofstream stream(reach(file));
     stream << text;
     stream.close();  // NFS may report a failed write only now
@@ -58,7 +76,7 @@ void write_input(const fs::path& file, const std::string& text) {
 }
 
 // Some mpiruns pass nothing on to other nodes: not the variables, the directory or the umask.
-std::string rank_script(const JobSpec& spec) {
+std::string lines_to_enter(const JobSpec& spec) {
   Environment environment = spec.environment;
   for (const char* name : {"PATH", "LD_LIBRARY_PATH", "PYTHONPATH", "QUORRA_GROUP"}) {
     if (const char* value = std::getenv(name)) environment.emplace(name, value);
@@ -68,12 +86,26 @@ std::string rank_script(const JobSpec& spec) {
   for (const auto& [name, value] : environment) {
     script += fmt::format("export {}\n", shell_line({name + "=" + value}));
   }
+  return script;
+}
+
+std::string line_for_umask() {
   static const mode_t kMask = [] {
     const mode_t mask = ::umask(0077);
     ::umask(mask);
     return mask;
   }();
-  return fmt::format("{}umask {:03o}\nexec {}\n", script, kMask, shell_line(spec.command));
+  return fmt::format("umask {:03o}\n", kMask);
+}
+
+// The end of $QUORRA_LAUNCH, which the shell will split at spaces. If the script's path has any, or
+// strangers can change where it leads, its text goes in its place, as one word.
+std::string launch_of_rank_script(const JobSpec& spec, std::string text) {
+  const std::string file = spec.work_dir / kRankScript;
+  if (spec.guarded_entry.empty() && file.find_first_of(" \t\n*?[") == file.npos)
+    return "/bin/sh " + file;
+  std::ranges::replace(text, '\n', ';');
+  return "/bin/sh -c :;" + std::regex_replace(text, std::regex(" "), "$${IFS}") + " env";
 }
 
 // The guarded line begins with a command that does nothing, so that it also works if the launch
@@ -89,10 +121,10 @@ std::vector<std::string> words_to_run_rank_script(const JobSpec& spec) {
 PackedScheduler::PackedScheduler(Config config)
     : config_(std::move(config)),
       launch_(launch_words(config_)),
-      pool_(config_.gpus.fit(config_.allocation.nodes, config_.spec), config_.spec.ranks,
+      pool_(config_.gpus.fit(config_.allocation, config_.spec), config_.spec.ranks,
             config_.spec.cores_per_rank),
-      processes_(config_.tag, environment_for_launch(config_.allocation.system)),
-      checks_(config_.tag, environment_for_launch(config_.allocation.system),
+      processes_(config_.tag, environment_for_launch(config_)),
+      checks_(config_.tag, environment_for_launch(config_),
               [this](const std::string& node) { return check_of(node); }) {}
 
 size_t PackedScheduler::room() const {
@@ -176,25 +208,25 @@ void PackedScheduler::start(JobId id, const JobSpec& spec) {
   if (slot_on(placement) != spec.slot)
     throw StartRefused("a node came back while it was being prepared for another", false);
   std::vector<std::string> words = launch_on(placement, spec.work_dir / kNodeFile);
-  const Environment gpus = config_.gpus.variables_of(spec.slot);
-  JobSpec ranks = spec;
-  ranks.environment.insert(gpus.begin(), gpus.end());
-  JobSpec step = ranks;
+  JobSpec step = spec;
+  step.environment.merge(config_.gpus.variables_of(spec.slot));
+  const bool is_here = placement.size() == 1 && placement.contains(config_.allocation.this_node);
+  std::string script = line_for_umask() + config_.gpus.lines_for_a_rank(spec.slot, is_here);
   // No launch command knows which of a node's cores the other runs have.
   if (!pool_.fills_its_nodes(placement) || config_.spec.cores_per_rank > 1) {
     step.environment.insert({{"SLURM_CPU_BIND", "none"}, {"I_MPI_PIN", "0"}});
   }
   if (config_.spec.script) {
-    // srun would show each rank all of its node's GPUs.
-    for (const auto& [name, unused] : gpus)
-      words.insert(words.end(), {"env", name + "=" + ranks.environment[name]});
+    script += "exec \"$@\"";
+    words.push_back(launch_of_rank_script(spec, script));
     step.environment[kNodesVariable] = std::to_string(placement.size());
     step.environment["QUORRA_LAUNCH"] = fmt::format("{}", fmt::join(words, " "));
   } else {
-    write_input(spec.work_dir / kRankScript, rank_script(ranks));
+    script += fmt::format("{}exec {}\n", lines_to_enter(spec), shell_line(spec.command));
     std::ranges::copy(words_to_run_rank_script(spec), std::back_inserter(words));
     step.command = std::move(words);
   }
+  write_input(spec.work_dir / kRankScript, script);
   processes_.start(id, step);
   pool_.take(placement);
   steps_[id] = {placement};

@@ -58,7 +58,6 @@ Peers::Peers(const std::filesystem::path& study_dir, const std::string& allocati
       name_(allocation.empty() ? kFirstName : allocation),
       silence_(silence),
       own_(parse(read_file(folder_ / name_).value_or("")).value_or(Post{})) {
-  run_length_s_ = own_.run_length_s;
   if (!allocation.empty()) {
     own_.owner = fmt::format("{} in {}", kFirstOwner, allocation);
   } else if (term || own_.owner.empty()) {
@@ -115,12 +114,15 @@ void Peers::hear(const std::string& name, const std::string& text, TimePoint now
   if (name_ == kFirstName && post->left != (!heard_.contains(name) || heard_.at(name).post.left)) {
     spdlog::info("the allocation {} has {}", name, post->left ? "left" : "joined");
   }
+  // Until its post changes, it may be one that died long ago.
+  if (name_ == kFirstName && !heard_.contains(name)) post->run_length_s = 0;
   heard_[name] = {std::move(*post), now};
 }
 
 PeerNews Peers::news_for_first(TimePoint now) {
   PeerNews news;
   std::vector<double> run_lengths;
+  bool is_being_measured = false;
   slots_by_owner_.clear();
   for (auto& [name, heard] : heard_) {
     Post& post = heard.post;
@@ -134,6 +136,7 @@ PeerNews Peers::news_for_first(TimePoint now) {
     if (post.left) {
       news.departed[post.owner] = post.jobs;
     } else {
+      is_being_measured |= post.run_length_s > 0;
       ++news.present;
       news.slots += post.slots;
       slots_by_owner_[post.owner] = std::max(post.slots, post.slots_by_owner[post.owner]);
@@ -141,8 +144,10 @@ PeerNews Peers::news_for_first(TimePoint now) {
   }
   news.most_slots = slots_by_owner_;
   std::ranges::sort(run_lengths);
-  if (!run_lengths.empty()) run_length_s_ = run_lengths[run_lengths.size() / 2];
-  news.run_length = span_of(run_length_s_);
+  const double median = run_lengths.empty() ? 0 : run_lengths[run_lengths.size() / 2];
+  news.run_length = span_of(median);
+  // A length that kept every new allocation from starting a run could never be corrected.
+  run_length_s_ = is_being_measured ? median : 0;
   return news;
 }
 

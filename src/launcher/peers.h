@@ -91,7 +91,7 @@ class Peers {
   std::map<std::string, Heard> heard_;  // by the file's name
   std::map<std::string, size_t> slots_by_owner_;
   size_t most_slots_ = 0;
-  double run_length_s_ = 0;  // of the others, or else of our predecessor
+  double run_length_s_ = 0;  // of the others, while they last
   TimePoint next_post_;
   TimePoint next_read_;
 };

@@ -78,9 +78,6 @@ struct ListedJob {
 // Leaves out the lines that cannot be read as one of our jobs, such as warnings.
 std::vector<ListedJob> read_squeue(const std::string& output);
 
-// Whether this process is in a Slurm job that has been given notice.
-bool allocation_is_preempted();
-
 // What one line of squeue's state and exit code means.
 JobStatus slurm_job_status(const std::string& slurm_id, const std::string& state, int wait_status);
 

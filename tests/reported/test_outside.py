@@ -174,6 +174,43 @@ def test_a_packed_run_gets_a_gpu_that_the_job_has_on_its_node(
     )
 
 
+# It holds a lock on its GPU for as long as it lives.
+TAKES_ITS_GPU = """
+import fcntl
+gpu, node = os.environ["CUDA_VISIBLE_DEVICES"], os.environ["SLURMD_NODENAME"]
+assert os.environ["ROCR_VISIBLE_DEVICES"].split(",")[int(os.environ["HIP_VISIBLE_DEVICES"])] == gpu
+lock = open(pathlib.Path(os.environ["QUORRA_DIR"]).parent.parent / f"gpu-{gpu}-of-{node}", "w")
+fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+hold()
+"""
+
+
+@pytest.mark.parametrize("script", [False, True])
+def test_packed_runs_share_no_gpu_if_the_job_has_more_on_one_node(
+    gpu_slurm: Slurm, tmp_path: Path, script: bool
+) -> None:
+    options = f"--nodelist={NODES[1]}", "--gres=gpu:2", "--output=/dev/null"
+    gpu_slurm.call("sbatch", *options, "--wrap=exec sleep infinity")
+    wait_until(lambda: gpu_slurm.jobs("running"), "the other job to start")
+    packed = {"script": script, "server_cores": 0}
+    runs = {"scheduler": "packed", "count": 7, "concurrency": 7, "gpus_per_run": 1}
+    with Cluster(tmp_path / "home", {"runs": runs | {"packed": packed}}) as cluster:
+        cluster.environment |= gpu_slurm.variables
+        script_solver(cluster, TAKES_ITS_GPU)
+        if script:
+            line = "$QUORRA_LAUNCH " + " ".join(cluster.study["runs"]["command"])
+            cluster.revise({"runs": {"command": ["sh", "-c", line]}})
+        command = cluster.command("run", cluster.study_file, "--allocation", "--server-nodes=2")
+        job = gpu_slurm.submit(cluster, command, "--nodes=2", "--ntasks-per-node=6", "--gpus=6")
+        wait_until_holding(cluster, 4)
+        release(cluster)
+        wait_until(lambda: job not in [one.id for one in gpu_slurm.jobs()], "the study to end")
+        assert manifest_of(cluster) == list(range(7))
+        assert attempts_started(cluster) == [(run, 1) for run in range(7)]
+    has = {f"gpu-{gpu}-of-{NODES[gpu // 2]}" for gpu in range(4)}
+    assert {lock.name for lock in tmp_path.glob("gpu-*")} == has
+
+
 # The real etcd, with a 64th of the quota that it would have had.
 SMALLER_ETCD = """#!/bin/sh
 quota=2147483648

@@ -229,9 +229,34 @@ def test_a_script_starts_its_own_ranks_on_its_share_of_a_node_file(
     running = cluster.start_run()
     wait_until_holding(cluster, 2)
     launches = sorted(file.read_text() for file in cluster.dir.glob("runs/*/1/launch"))
-    assert launches == ["true 2 a:2\n", "true 2 b:1,c:1\n"]
+    assert [line.split(" /bin/sh ")[0] for line in launches] == ["true 2 a:2", "true 2 b:1,c:1"]
     release(cluster)
     assert running.wait(TIMEOUT_S) == 0
+
+
+@pytest.mark.parametrize("folder", ["plain", "with a space"])
+def test_a_scripts_ranks_get_their_umask_and_gpus_whatever_their_login_has(
+    tmp_path: Path, folder: str
+) -> None:
+    (login := tmp_path / "login").write_text('umask 0; CUDA_VISIBLE_DEVICES=5,6 exec "$@"')
+    (tmp_path / "nodes").write_text("a 2\n")
+    packed = {"script": True, "launch": ["sh", str(login)]}
+    runs = PACKED | {"count": 2, "gpus_per_run": 1, "gpus_per_node": 2, "packed": packed}
+    with Cluster(tmp_path / folder, {"runs": runs}) as cluster:
+        note = 'pathlib.Path("gpu").write_text(os.environ["CUDA_VISIBLE_DEVICES"])\nhold()'
+        script_solver(cluster, note)
+        script = ["sh", "-c", '$QUORRA_LAUNCH "$@"', "sh"]
+        cluster.revise({"runs": {"command": script + cluster.study["runs"]["command"]}})
+        cluster.environment["QUORRA_NODEFILE"] = str(tmp_path / "nodes")
+        running = cluster.start_run()
+        wait_until_holding(cluster, 2)
+        notes = list(cluster.dir.glob("runs/*/1/gpu"))
+        assert [file.stat().st_mode & 0o022 for file in notes] == [0, 0]
+        assert sorted(file.read_text() for file in notes) == ["5", "6"]
+        for name in "quorra-nodes", "quorra-rank.sh":
+            assert notes[0].with_name(name).stat().st_mode & 0o777 == 0o600
+        release(cluster)
+        assert running.wait(TIMEOUT_S) == 0
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="its nodes are namespaces")

@@ -27,13 +27,13 @@ TEST(Gpus, ARunIsRefusedIfTheMachineHasNone) {
 
 TEST(Gpus, ANodeTakesOnlyWholeRunsThatItHasGpusFor) {
   Gpus gpus({.gpus_per_run = 2, .gpus_per_node = 4}, {});
-  EXPECT_EQ(gpus.fit({{"a", 64}, {"b", 11}}, {.ranks = 2, .cores_per_rank = 3}),
+  EXPECT_EQ(gpus.fit({.nodes = {{"a", 64}, {"b", 11}}}, {.ranks = 2, .cores_per_rank = 3}),
             (std::vector<NodeCores>{{"a", 12}, {"b", 6}}));
 }
 
 TEST(Gpus, ARunThatNeedsSeveralNodesHasAllOfTheirs) {
   Gpus gpus({.gpus_per_run = 8, .gpus_per_node = 4}, {});
-  EXPECT_EQ(gpus.fit({{"a", 64}, {"b", 64}}, {.ranks = 16}),
+  EXPECT_EQ(gpus.fit({.nodes = {{"a", 64}, {"b", 64}}}, {.ranks = 16}),
             (std::vector<NodeCores>{{"a", 8}, {"b", 8}}));
   EXPECT_EQ(gpus.variables_of(0).at(kCuda), "0,1,2,3");
 }

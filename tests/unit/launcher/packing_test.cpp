@@ -245,6 +245,52 @@ TEST(Packing, TheJobsOfAnAllocationThatHasFallenSilentHoldNoPlaces) {
   }
 }
 
+TEST(Peers, NoNewAllocationGoesByTheRunsOfOneThatHasEnded) {
+  const ScratchDirectory scratch;
+  Peers first(scratch.path, "", 30s), suspended(scratch.path, "A", 30s);
+  Peers::TimePoint now{1h};
+  const auto length_after = [&](const Post& post) {
+    suspended.post(post, now += 10s);
+    first.read(now);
+    first.post({}, now);
+    return Peers(scratch.path, "B", 30s).read(now).value().run_length;
+  };
+  length_after({});
+  EXPECT_EQ(length_after({.run_length_s = 100}), 100s);
+  EXPECT_EQ(Peers(scratch.path, "", 30s).read(now).value().run_length, 0s);
+  EXPECT_EQ(length_after({.left = true, .run_length_s = 100}), 0s);
+}
+
+TEST(Packing, AnAttemptThatGotFurtherIsExcusedHoweverOftenItsAllocationIsCancelled) {
+  ModelStudy study({1, 1, 1});
+  study.config.runs.continue_codes = {75};
+  for (int job = 0; job < 15; ++job) {
+    study.restart_launcher();
+    study.run_for(5s);
+    study.lose_all_jobs();
+  }
+  EXPECT_EQ(study.started.size(), 15);
+  EXPECT_EQ(study.failed_attempts(), 0);
+}
+
+TEST(Packing, AStopExcusesASolverThatHeardTheSameSignalFirst) {
+  ModelStudy study({1, 1, 1});
+  study.run_for(2s);
+  study.submit(protocol::Fence{0, 1, "the solver gave it up: SystemExit: 143"});
+  study.stop();
+  EXPECT_EQ(study.failed_attempts(), 0);
+}
+
+TEST(Packing, ABrokenSolversRunsGetTheirAttemptsBackWhicheverLauncherStartedThem) {
+  ModelStudy study({100, 2, 1});
+  study.fate = [](JobId) { return Fate{Fate::kCrashes}; };
+  while (study.failed_attempts() < 4) study.run_for(1s);
+  study.stop();
+  study.restart_launcher();
+  EXPECT_EQ(study.run_for().value().outcome, Ending::Outcome::kBroken);
+  EXPECT_EQ(study.failed_attempts(), 0);
+}
+
 TEST(Packing, ALauncherCountsTheRunsOfAnAllocationThatItHasNotHeardOf) {
   ModelStudy first({100, 3, 1});
   first.allocation = 2;

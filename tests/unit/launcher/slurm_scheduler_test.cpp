@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "launcher/allocation.h"
 #include "platform/os/files.h"
 #include "unit/scratch.h"
 
@@ -13,8 +14,19 @@ namespace {
 class SlurmJobs : public testing::Test {
  protected:
   SlurmJobs() { ::setenv("PATH", (tools_.path.string() + ":" + path_).c_str(), 1); }
-  ~SlurmJobs() override { ::setenv("PATH", path_.c_str(), 1); }
+  ~SlurmJobs() override {
+    ::setenv("PATH", path_.c_str(), 1);
+    for (const auto& [name, value] : variables_) ::unsetenv(name.c_str());
+  }
 
+  void set_variables(Environment variables) {
+    variables_ = std::move(variables);
+    for (const auto& [name, value] : variables_) ::setenv(name.c_str(), value.c_str(), 1);
+  }
+  static int64_t hours_left() {
+    const auto left = present_allocation().end.value() - std::chrono::system_clock::now();
+    return std::chrono::round<std::chrono::hours>(left).count();
+  }
   void add_tool(const std::string& name, const std::string& lines) const {
     std::ofstream(tools_.path / name) << "#!/bin/sh\n" << lines;
     std::filesystem::permissions(tools_.path / name, std::filesystem::perms::owner_all);
@@ -25,7 +37,47 @@ class SlurmJobs : public testing::Test {
 
   const ScratchDirectory tools_;
   const std::string path_ = std::getenv("PATH");
+  Environment variables_;
 };
+
+using LsfJobs = SlurmJobs;
+
+// The last element has the array's own id, for which squeue lists every element.
+TEST_F(SlurmJobs, AnArraysLastElementAsksOnlyAboutItself) {
+  set_variables({{"SLURM_JOB_NODELIST", "a"},
+                 {"SLURM_JOB_ID", "7"},
+                 {"SLURM_ARRAY_JOB_ID", "7"},
+                 {"SLURM_ARRAY_TASK_ID", "2"}});
+  add_tool("scontrol", "echo a");
+  add_tool("squeue",
+           "case $* in *7_2*%L*|*%L*7_2*) echo left=2:00:00;; *7_2*) echo N/A;;\n"
+           "*%L*) echo left=0:05; echo left=2:00:00;; *) echo 2027-01-01T00:00:00; esac");
+  EXPECT_EQ(hours_left(), 2);
+  EXPECT_FALSE(allocation_is_preempted());
+}
+
+TEST_F(SlurmJobs, TheUsersFiltersDoNotHideTheAllocationsEnd) {
+  set_variables({{"SLURM_JOB_NODELIST", "a"}, {"SLURM_JOB_ID", "7"}, {"SQUEUE_PARTITION", "b"}});
+  add_tool("scontrol", "echo a");
+  add_tool("squeue", "[ $SQUEUE_PARTITION ] || echo left=2:00:00");
+  EXPECT_EQ(hours_left(), 2);
+}
+
+TEST_F(SlurmJobs, AnAttemptIsOneJobAndIsNotWaitedFor) {
+  set_variables({{"SBATCH_ARRAY_INX", "1-5"}, {"SBATCH_WAIT", "1"}});
+  add_tool("sbatch", "[ $SBATCH_ARRAY_INX$SBATCH_WAIT ] || echo 11");
+  SlurmScheduler scheduler("timeline", {});
+  EXPECT_NO_THROW(start(scheduler, JobId(1, 1)));
+}
+
+TEST_F(LsfJobs, TheirLimitIsReadInEitherFormat) {
+  std::ofstream(tools_.path / "hosts") << "a\n";
+  set_variables({{"LSB_DJOB_HOSTFILE", tools_.path / "hosts"}, {"LSB_JOBID", "7"}});
+  for (const std::string limit : {"720.0", "720.0/n1.lab", "12:00:00", "12:00:00/n1.lab"}) {
+    add_tool("bjobs", "echo " + limit);
+    EXPECT_EQ(hours_left(), 12) << limit;
+  }
+}
 
 TEST_F(SlurmJobs, EachIsFollowedAndCancelledOnTheClusterThatTookIt) {
   add_tool("sbatch", "echo '11;west'");
