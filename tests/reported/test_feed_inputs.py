@@ -3,8 +3,22 @@
 import subprocess
 from pathlib import Path
 
+import h5py
+import numpy as np
+import pytest
+
 from support.cluster import QUORRA
 from system.test_feed_every_way import STUDY
+from system.test_feed_preview import preview
+
+
+@pytest.mark.xfail(strict=True, reason="a constant is taken to convert nothing")
+def test_a_weirs_coefficient_may_give_litres(tmp_path: Path) -> None:
+    with h5py.File(tmp_path / "out.h5", "w") as file:
+        file["h"] = np.ones((3, 6))
+        file["h"].attrs["units"] = "m"
+    study = f'{STUDY}fields.flow.units = "l/s"'
+    assert preview(tmp_path, "--field=flow=out.h5:=1380 * h^2.5", study=study).returncode == 0
 
 
 def test_a_column_that_may_be_all_thousands_is_refused(tmp_path: Path) -> None:

@@ -373,6 +373,22 @@ def test_a_strip_has_an_area_and_a_bent_line_has_none(study, kind, area):
     assert [one["area"] for one in package.GetLayer("depth_p50")] == [area + 1.5]
 
 
+@pytest.mark.parametrize(
+    "kind, point, cell",
+    [("2", [3, 1], 0), ("2", [3, 2], 1), ("4", [3, 2], 0), ("4", [2.5, 1.5], 1)],
+)
+def test_a_gauge_in_the_bend_of_a_line_is_not_on_it(study, kind, point, cell):
+    points = "1 1 0  3 1 0  3 3 0  0 0 0  30 0 0  0 30 0"
+    piece = _piece(points, "Cells", "0 1 2  3 4 5", "3 6", f"{kind} 5")
+    study.made("a.vtu").write_text(
+        f'<VTKFile type="UnstructuredGrid"><UnstructuredGrid>{piece}</UnstructuredGrid></VTKFile>'
+    )
+    text = f'cells = 2\nsteps = 1\n{IN_METRES}[mesh]\nfile = "made/a.vtu"\n'
+    text += f"[gauges]\nhere = {point}\n"
+    counted = study.feed(text, [study.made("a.vtu")], "depth=a.vtu:h")
+    assert_right(study, counted, "gauge_id", [cell])
+
+
 @pytest.mark.parametrize("sides", [5, 6])
 def test_a_prism_is_exported_with_its_faces(study, sides):
     ring = np.exp(2j * np.pi * np.arange(sides) / sides)

@@ -10,7 +10,7 @@ from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any, Optional
-from urllib.parse import urlsplit
+from urllib.parse import unquote, urlsplit
 
 import numpy as np
 import pytest
@@ -127,6 +127,35 @@ def test_a_stranger_can_neither_pass_a_pages_requests_on_nor_forge_their_answers
         os.kill(supervisor, signal.SIGCONT)
     assert not [text for text, code in heard if path.split("/")[2] in text or code != 401]
     assert "987" not in tally and warning == "Disconnected"
+
+
+def test_the_page_works_behind_a_proxy_that_respells_its_queries(
+    make_cluster: MakeCluster, page: Browser
+) -> None:
+    send_runs(cluster := make_cluster(STUDY | ONE_RANK).up(), np.ones((2, 4)))
+    link, prefix = urlsplit(page_link(cluster)), "/user/a%40b/proxy/8123"
+
+    class Proxy(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            with contextlib.closing(HTTPConnection(link.netloc)) as real:
+                real.request("GET", unquote(self.path.removeprefix(prefix)))
+                self.send_response((answer := real.getresponse()).status)
+                del answer.headers["Connection"]
+                for header in answer.getheaders():
+                    self.send_header(*header)
+                self.end_headers()
+                self.wfile.write(answer.read())
+
+    only_the_proxy = """const fetchNow = window.fetch;
+        window.fetch = (url, options) =>
+          url.startsWith(location.origin) ? fetchNow(url, options) : Promise.reject(Error());"""
+    page.driver.execute_cdp_cmd("Page.addScriptToEvaluateOnNewDocument", {"source": only_the_proxy})
+    with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        proxy.socket.listen(64)
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        page.open(f"http://127.0.0.1:{proxy.server_port}{prefix}{link.path}")
+        page.wait_for_caption("2 runs")
+        proxy.shutdown()
 
 
 def test_one_cells_figures_are_not_shown_under_anothers_id(cluster: Cluster, page: Browser) -> None:

@@ -129,6 +129,10 @@ def test_a_right_file_gives_the_same_values_through_every_option(make_cluster: M
         ("62.4 * ft", "psf", "Pa"),
         ("9.81 * m", "kPa", "psi"),
         ("25 * ft * fps", "cfs", "m3/s"),
+        ("rain * 86400", "mm/day", "mm/h"),
+        ("rain * 3600 / 25.4", "in/h", "in/day"),
+        ("snow / 25.4", "in", "ft"),
+        ("1.38 * m^2.5 * 1000", "l/s", "cfs"),
         ("(kelvin - 273.15) * 1.8 + 32", "degF", None),
         ("m - ft", None, ""),
         ("m > ft", None, ""),
@@ -136,9 +140,9 @@ def test_a_right_file_gives_the_same_values_through_every_option(make_cluster: M
 )
 def test_units_follow_the_values(expression: str, right: Any, wrong: Any, tmp_path: Path) -> None:
     with h5py.File(tmp_path / "out.h5", "w") as file:
-        for name in "m", "ft", "mps", "fps", "kelvin":
+        for name in "m", "ft", "mps", "fps", "kelvin", "rain", "snow":
             file[name] = np.ones((3, 6))
-            file[name].attrs["units"] = name
+            file[name].attrs["units"] = {"rain": "kg m-2 s-1", "snow": "kg m-2"}.get(name, name)
         file["v_fps"] = np.ones((3, 6))
     for units, code in (one for one in [(right, 0), (wrong, 2)] if one[0] is not None):
         study = f'{STUDY}fields.depth.units = "{units}"'

@@ -220,8 +220,8 @@ class QueryService::Router {
   // It stands for the viewer's token, but only in this request, and at this process.
   void accept_signature(http::Request& request) const {
     const auto [given, nonce] = http::cut(request.bearer, '.');
-    const std::string what =
-        fmt::format("{} {} {}?{}", instance_, nonce, request.path, request.query);
+    std::string what = fmt::format("{} {} {}", instance_, nonce, request.path);
+    for (const auto& [name, value] : request.parameters) what += fmt::format(" {}={}", name, value);
     if (!same_token(given, signature(viewer_token_, "request", what))) return;
     request.answer_headers =
         fmt::format("{}: {}\r\n", kProofHeader, signature(viewer_token_, "answer", given));

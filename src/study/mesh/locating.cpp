@@ -54,6 +54,15 @@ bool hull_holds(std::span<const Vector> corners) {
   return true;
 }
 
+// A line that bends, or a set of points, encloses nothing.
+bool cell_holds(CellType type, std::span<const Vector> corners) {
+  if (!is_thin(type)) return is_solid(type) ? hull_holds(corners) : polygon_holds(corners);
+  for (size_t at = 0, each = type == kLine ? 2 : 1; at + each <= corners.size(); ++at) {
+    if (polygon_holds(corners.subspan(at, each))) return true;
+  }
+  return false;
+}
+
 void check_axes(std::span<const double> point, size_t axes) {
   if (point.size() == axes) return;
   throw UserError(
@@ -116,7 +125,7 @@ uint64_t locate_in_mesh(const Mesh& mesh, const MeshSpec& spec, std::span<const 
       if (in_degrees) corner[0] -= 360 * std::round((corner[0] - corners[0][0]) / 360);
     }
     if (!box_holds(corners) || is_solid(mesh.types[cell]) != solid) continue;
-    if (!(solid ? hull_holds(corners) : polygon_holds(corners))) continue;
+    if (!cell_holds(mesh.types[cell], corners)) continue;
     if (at_nodes) {
       candidates.insert(candidates.end(), nodes.begin(), nodes.end());
     } else {

@@ -5,11 +5,17 @@ import { signature } from "./signature.js";
 const [, ROOT, TOKEN] = location.pathname.match(/^(.*)\/view\/(\w+)\//);
 const instances = new Map(); // by origin: "URL RANDOM", which names one coordinator's process
 
-// `target` is a path and its query.
+// `target` is a path and its query, which is signed decoded, since a proxy may spell it otherwise.
 export async function signedFetch(origin, target, signal) {
+  const { pathname, searchParams } = new URL(target.replaceAll("+", "%2B"), origin);
+  searchParams.sort();
+  const asked = [
+    decodeURIComponent(pathname),
+    ...Array.from(searchParams, (it) => it.join("=")),
+  ].join(" ");
   for (let tries = 0; tries < 2; ++tries) {
     const nonce = crypto.getRandomValues(new Uint32Array(4)).join("-");
-    const signed = signature(TOKEN, `quorra request ${instances.get(origin)} ${nonce} ${target}`);
+    const signed = signature(TOKEN, `quorra request ${instances.get(origin)} ${nonce} ${asked}`);
     const response = await fetch(`${origin}${ROOT}/view/${signed}.${nonce}${target}`, { signal });
     const proof = signature(TOKEN, `quorra answer ${signed}`);
     if (response.headers.get("Quorra-Proof") === proof) return response;

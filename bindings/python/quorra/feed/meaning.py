@@ -159,6 +159,10 @@ def _beyond_constants(terms: Terms, size: float, powers: tuple[int, ...]) -> set
     ours = quantities.systems_of(size, powers)
 
     def misfits(one: Term) -> bool:
+        if (one.powers[0], one.powers[2]) == (-1, 1):  # a kg/m2 may be a mm of water
+            depths = frozenset(it / 1000 for it in one.sizes)
+            if not misfits(Term(depths, tuple(np.subtract(one.powers, _DENSITY)))):
+                return False
         lacking = np.subtract(powers, one.powers)
         factors = {quantities.size_in(system, lacking) for system in ours | one.systems}
         sizes = frozenset(own * factor for own in one.sizes for factor in factors)
@@ -197,6 +201,8 @@ def check(terms: Terms, field: str, units: str) -> None:
                 + (f"'{field}' units = \"{one.units}\"" if one.units else f"'{field}' those units")
                 + f", or let the solver write {units}, or multiply by the factor that converts "
                 "them, as in =h * 0.3048."
+                + " If a constant converts too, write that apart, as 1.38 * 1000 for 1380."
+                * (one in misfits)
             )
 
 
