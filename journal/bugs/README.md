@@ -22,12 +22,16 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A batch job that was killed stopped the study](killed-batch-job-stops-study.md)
 - [A batch job that was suspended stopped the study](suspended-batch-job-stops-study.md)
 - [A bit that flipped on the network entered the maps](values-on-network-have-no-checksum.md)
+- [A bound of 0 was given where runs had been rounded together](rounded-ties-are-called-exact.md)
+- [A cell on the date line lay at Greenwich](longitudes-across-a-seam.md)
 - [A check that cannot work passes for a sound attempt](failed-check-passes-for-no-input.md)
 - [A checkpoint's range was not checked](checkpoints-range-is-not-checked.md)
+- [A coarse field that is sent by time vouches for a cut run](a-coarse-field-by-time-vouches-for-a-cut-run.md)
 - [A command on a host that could not hear the others stopped them all](failed-start-stops-other-hosts.md)
 - [A command stops servers that are another's](a-command-stops-servers-that-are-anothers.md)
 - [A command that was suspended in its turn kept all others waiting](suspended-command-keeps-the-setup-lock.md)
 - [A command was given the original of a template from another folder](command-gets-the-original-of-a-template.md)
+- [A constant with units let feet pass for metres](a-constant-with-units-hides-feet.md)
 - [A coordinator accepted the study's secret over plain HTTP](secret-is-accepted-over-plain-http.md)
 - [A coordinator answered from what it knew in an earlier term](coordinator-answers-from-an-earlier-term.md)
 - [A copy of a study that was opened to one group was open to another](copy-of-opened-study-is-open-to-another-group.md)
@@ -46,6 +50,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A deposed leader's entries could reach the high-water mark](a-deposed-leaders-entries-reach-the-mark.md)
 - [A derived time is labelled with other units](a-derived-time-is-labelled-with-other-units.md)
 - [A destroyed spare kept its vote, and displaced a live rank](destroyed-spare-keeps-its-vote.md)
+- [A directory that went back took its high-water mark along](an-old-directory-takes-its-mark-along.md)
 - [A drain could leave every copy on one host](drain-leaves-every-copy-on-one-host.md)
 - [A drain down to one rank deleted the only sound copy](drain-keeps-the-damaged-copy.md)
 - [A drain down to one rank left only a damaged ledger](drain-keeps-the-damaged-ledger.md)
@@ -59,8 +64,11 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A fault of the solver's disk costs an attempt](a-solvers-disk-fault-costs-an-attempt.md)
 - [A fed solver that hung before its first file was never ended](fed-solver-that-hangs-early-is-never-ended.md)
 - [A feed without a command sent another run's file](feed-afterwards-sends-another-runs-file.md)
+- [A field that was never sent is filled in](an-unsent-field-is-filled-in.md)
 - [A field with `compare_with` and `sensitivity` left its study without `maps.nc`](change-and-sensitivity-cannot-be-exported.md)
+- [A file in the command reaches the solver under another name](an-argument-is-rewritten.md)
 - [A file of one step did not say which](a-file-of-one-step-does-not-say-which.md)
+- [A file that had been brought up to date undid a later edit](a-copied-revision-undoes-a-later-edit.md)
 - [A file that was cut short counted](file-that-is-cut-short-is-fed.md)
 - [A finished study on local disks could not be opened](finished-study-on-local-disks-cannot-be-opened.md)
 - [A first send hides a missing `resume`](a-first-send-hides-a-missing-resume.md)
@@ -81,6 +89,8 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A host was drained while it had the only copies of a replaced rank](drain-succeeds-while-shards-are-missing.md)
 - [A host without ranks retired the ranks of a restored study](host-without-ranks-ruins-restore.md)
 - [A hung disk stopped every acknowledgment, and the status said that all was well](hung-disk-stops-runs-in-silence.md)
+- [A job of one send need not resume](a-job-of-one-send-need-not-resume.md)
+- [A job that dies unseen has its cut files collected](a-job-that-dies-unseen-is-collected.md)
 - [A job that was killed in its drain returned with fewer ranks](job-killed-in-its-drain-returns-with-fewer-ranks.md)
 - [A job that was pre-empted while no launcher ran was blamed](job-struck-while-no-launcher-ran-is-blamed.md)
 - [A job went on draining into hosts that had left](job-drains-into-hosts-that-have-left.md)
@@ -104,6 +114,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A line of about a minute at the leader's door could cost runs](a-minutes-line-costs-runs.md)
 - [A link that the solver made evaded the feed's reservation](link-evades-the-feeds-reservation.md)
 - [A linked folder of an opened study was open to another group](linked-folder-is-open-to-another-group.md)
+- [A lone copy of the program runs a stranger's module](a-lone-copy-runs-a-strangers-module.md)
 - [A lone text file that was cut in its last number counted](a-lone-text-file-is-cut-in-its-last-number.md)
 - [A longer table was refused on any host but the leader's](longer-table-is-refused-on-other-hosts.md)
 - [A look at `D.old` took the restored study's data](study-moved-aside-takes-restored-data.md)
@@ -111,6 +122,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A lost attempt's dead ends broke a backup](lost-attempts-dead-ends-break-a-backup.md)
 - [A mesh in radians was taken for degrees](radians-are-taken-for-degrees.md)
 - [A moved study delivers results to its old folder](moved-study-delivers-to-its-old-folder.md)
+- [A namesake far above joins the model](a-namesake-far-above-joins-the-model.md)
 - [A netCDF4 variable arrives changed](a-netcdf4-variable-arrives-changed.md)
 - [A new leader showed no map if most ranks could not write](new-leader-shows-no-map-if-ranks-cannot-write.md)
 - [A new study deleted the user's files](new-study-deletes-users-files.md)
@@ -127,6 +139,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A pinned epoch was lost when its former holder came back on another port](former-holder-on-a-new-port.md)
 - [A placeholder reaches the solver unfilled](placeholder-passes-if-another-is-filled.md)
 - [A planted bug needed a rare seed](planted-bug-needs-a-rare-seed.md)
+- [A plus sign made a column text](plus-sign-makes-text.md)
 - [A queued job changes a restored study's input](a-queued-job-changes-a-restored-studys-input.md)
 - [A queued job's claim was taken over as the leader changed](new-leader-lets-queued-jobs-claim-lapse.md)
 - [A queued job's claim was taken over, and dead claims could hold every place](queued-jobs-claim-is-taken-over.md)
@@ -142,6 +155,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A rank was borrowed with another folder, and given back without its runs](rank-is-borrowed-with-another-folder.md)
 - [A rank's own files used up its descriptors](ranks-files-use-up-its-descriptors.md)
 - [A raster that had only its bounds was mapped upside down](a-raster-with-only-bounds-is-upside-down.md)
+- [A rate far below the total was raised](tiny-rate-is-raised.md)
 - [A read error that passed stopped a study, ended a snapshot, or doubled the archives](a-read-error-outlasts-its-fault.md)
 - [A read outwaits its patience](read-outwaits-its-patience.md)
 - [A read that only a hung rank could answer waited for ever](read-waits-for-hung-rank-for-ever.md)
@@ -163,6 +177,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A retry with a longer first step is refused](a-retry-with-a-longer-first-step-is-refused.md)
 - [A reversed slice of a stopped study lacked values](reversed-slice-of-a-stopped-study-lacks-values.md)
 - [A roster that could not be read for a moment stopped a host for good](unreadable-roster-is-taken-for-none.md)
+- [A rotated quadtree in single precision got no outlines](rotated-quadtree-gets-no-outlines.md)
 - [A run cannot end before a field's first step](a-run-cannot-end-before-a-fields-first-step.md)
 - [A run could be excused without limit](run-is-excused-without-limit.md)
 - [A run could be kept only by a host that was leaving](run-is-kept-only-by-a-host-that-is-leaving.md)
@@ -176,8 +191,10 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A run's results are deleted or replaced](results-are-deleted-or-replaced.md)
 - [A save keeps the steps of an attempt that missed an input](a-save-keeps-the-steps-of-an-attempt-that-missed-an-input.md)
 - [A script rewrote an input that all the runs share](script-rewrites-a-shared-input.md)
+- [A script that trapped its job's signal fed a cut run](a-trapped-signal-lets-a-cut-run-be-fed.md)
 - [A script that went to its own folder left its work directory](script-goes-to-its-own-folder.md)
 - [A search of the work directory finds the script's neighbours](a-search-finds-the-scripts-neighbours.md)
+- [A search path leads to the originals](a-search-path-leads-to-the-originals.md)
 - [A second `quorra run` on another host made healthy runs fail](second-quorra-run-fails-healthy-runs.md)
 - [A shard stayed out of reach if all its holders were shed at once](shard-whose-holders-are-all-shed-stays-put.md)
 - [A shared primary group was taken for a private one](shared-primary-group-is-taken-for-private.md)
@@ -191,6 +208,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A slow export replaced the final maps](slow-export-replaces-final-maps.md)
 - [A small place with many steps took many times the plan](small-place-with-many-steps-outgrows-plan.md)
 - [A snapshot was lost when its shards moved twice and nobody read](snapshot-is-lost-when-shards-move-twice-unread.md)
+- [A snapshot whose copies were all damaged gave 503 without end](a-damaged-snapshot-never-expires.md)
 - [A socket was still watched after libcurl had closed it](closed-socket-was-still-watched.md)
 - [A solver of a dropped history made a later drain stop the study](solver-of-a-dropped-history-stops-a-drain.md)
 - [A solver that exited with its attempt open could die of SIGSEGV](exit-with-open-attempt-crashes-solver.md)
@@ -199,7 +217,9 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A solver that traps inexact results dies](a-solver-that-traps-inexact-results-dies.md)
 - [A sorted sweep took many times the planned memory](sorted-sweep-outgrows-the-plan.md)
 - [A sorted table of weights without ids gave runs each other's rates](weights-without-ids-change-places.md)
+- [A sound drain failed, because a rank was late to call the new leader](drain-takes-a-late-rank-for-a-lost-shard.md)
 - [A spent quota kills every rank](spent-quota-kills-every-rank.md)
+- [A stale OpenFOAM field passes for a constant](a-stale-openfoam-field-passes-for-a-constant.md)
 - [A stalled link waited for a minute on kernels before Linux 6.15](stalled-link-waits-a-minute-on-older-kernels.md)
 - [A start gave up on a rank that was reading its disk](start-gives-up-on-rank-that-reads-slowly.md)
 - [A start on a host that had missed an edit brought the old settings back](stale-start-brings-old-settings-back.md)
@@ -224,6 +244,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A stranger's link redirected a linked folder](strangers-link-redirects-linked-folder.md)
 - [A stranger's trickling handshakes could starve other callers of etcd](trickling-handshakes-starve-callers-of-etcd.md)
 - [A study could be created over one that had just begun](study-is-created-over-another.md)
+- [A study file on an old disk undid its own edit](a-file-on-an-old-disk-undoes-its-own-edit.md)
 - [A study of 0.4.0 was refused, or stopped, on the memory that it had](stored-study-outgrows-todays-plan.md)
 - [A study of one percentile spent its overflow budget on normal data](one-percentile-spends-overflow-budget.md)
 - [A study that grew from one rank kept one copy](study-grown-from-one-rank-keeps-one-copy.md)
@@ -249,12 +270,18 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A tolerance was judged on too few series](tolerance-is-judged-on-too-few-series.md)
 - [A tolerance was met in 95% of the series when 91% met it](tolerance-is-judged-for-each-percentile-apart.md)
 - [A trial of the disk left its file](trial-of-a-disk-leaves-its-file.md)
+- [A trial's empty marker is given to the runs](a-trials-marker-is-given-to-runs.md)
+- [A trial's output is copied into a folder that is fed](a-trials-output-is-copied-for-the-feed.md)
+- [A trial's output passes for a flag, and an input for a log](a-trial-passes-for-a-flag.md)
 - [A viewer could cut off an owner who had asked a standby](viewer-cuts-off-owner-through-standby.md)
 - [A viewer could cut the owner's connections](viewer-displaces-the-owners-connections.md)
 - [A viewer's abandoned requests piled up without limit](abandoned-requests-pile-up.md)
 - [A wall that was numbered differently entered the maps](places-numbering-is-not-checked.md)
+- [A write after `finish` reaches the original](a-write-after-finish-reaches-the-original.md)
+- [A write to a large input that is undone at once reaches another run](an-undone-write-reaches-another-run.md)
 - [After a drain of its host, `quorra run` had its solvers killed every 2 s](drain-of-the-runs-host-kills-its-solvers-for-ever.md)
 - [After a power cut, an epoch that was gone gave 503 without end](torn-log-keeps-a-gone-epoch-waiting.md)
+- [After a restore or a drain, an untouched file undid an edit](restore-or-drain-forgets-what-was-given.md)
 - [After a rollback the study waited for a retired rank, which nothing could start](retired-rank-is-needed-after-rollback.md)
 - [After its locks were dropped, a study never ended, and `quorra down` did not stop it](study-with-dropped-locks-never-ends.md)
 - [Allocations together started one run too many](allocations-start-one-run-too-many.md)
@@ -273,8 +300,10 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An early field made the feed's healthy run time out](an-early-field-starts-the-step-timeout.md)
 - [An edit of `[time]` mixed two times in one map](edited-times-mix-two-times-in-a-map.md)
 - [An edit of `server.etcd` stopped a running study, or elected two leaders](edit-of-etcd-elects-two-leaders.md)
+- [An edit of a file that no script names mixes two models](an-edit-that-no-script-names-mixes-two-models.md)
 - [An edit of the mesh turned the later rasters over](edit-of-the-mesh-turns-later-rasters-over.md)
 - [An edit of the times or the mesh moved runs that had counted](edit-moves-counted-runs.md)
+- [An edit of the times relabelled runs that were fed, or were in flight](edited-times-relabel-fed-and-first-runs.md)
 - [An edit that a host confirmed on its old disk was dropped in silence](edit-on-an-old-disk-is-dropped-in-silence.md)
 - [An edited script, input or table mixes two models](edited-script-mixes-two-models.md)
 - [An empty value shifted the rows of a table](empty-value-shifts-the-rows-of-a-table.md)
@@ -299,6 +328,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An input that was never used got 44% of the variance](default-design-gives-unused-input-share.md)
 - [An old table relabelled counted runs while the other hosts' supervisors were paused](stale-table-wins-while-supervisors-are-paused.md)
 - [An open dataset expired as soon as ranks joined](snapshot-expires-when-ranks-join.md)
+- [An open dataset kept `kept_disk` spent](a-pin-keeps-kept-disk-spent.md)
 - [An open dataset outlives an edit](open-dataset-outlives-an-edit.md)
 - [An open dataset read another threshold's map](open-dataset-reads-another-threshold.md)
 - [An unbuffered run was blamed if its job's time ran out in an outage](unbuffered-run-is-blamed-for-outage.md)
@@ -306,6 +336,8 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An unreadable handoff stayed for as long as no more runs came](unreadable-handoff-is-freed-late.md)
 - [An untouched command passed for another model](an-untouched-command-passes-for-another-model.md)
 - [An upgrade discards every save](an-upgrade-discards-every-save.md)
+- [An upgrade lost the last edit, if its hosts were off](an-upgrade-loses-the-edit-of-a-host-that-is-off.md)
+- [Another study is given a run's deck, and no run the user's new input](another-study-is-given-a-runs-deck.md)
 - [Another user reaches an attempt's files](strangers-reach-an-attempts-files.md)
 - [Bad sectors in both copies of a small file kept a host from booting](bad-sectors-in-both-copies-stop-boot.md)
 - [Brackets, a colon or Latin-1 in a folder's name failed every fed run](feed-misreads-a-folders-name.md)
@@ -321,7 +353,10 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Drawn parameters followed a table's pattern](drawn-parameters-follow-tables-pattern.md)
 - [Dropped locks started each rank twice](dropped-locks-start-each-rank-twice.md)
 - [Dummy centres made volumes a thousand times too large](dummy-centres-stretch-a-mesh.md)
+- [Earlier jobs' results are carried into the wrong jobs](results-are-carried-into-the-wrong-jobs.md)
 - [Earlier results become inputs](earlier-results-become-inputs.md)
+- [Exact moments of subnormal values had a margin of 0](subnormal-moments-have-no-margin.md)
+- [Executable data passes for a program](executable-data-passes-for-a-program.md)
 - [Feet were mapped as metres](feet-are-mapped-as-metres.md)
 - [Fields in other units need not stop together](fields-in-other-units-need-not-stop-together.md)
 - [Files for a GIS misstated bounds, indices, areas and places](gis-files-misstate-their-maps.md)
@@ -336,6 +371,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [If SIGCHLD was ignored, a fed solver that crashed counted](crash-goes-unseen-if-sigchld-is-ignored.md)
 - [Jobs are started that cannot reach the servers](jobs-cannot-reach-the-servers.md)
 - [Kept values of late shards could not be read while the disks were short](kept-values-of-late-shards-cannot-be-read.md)
+- [Kept values were overlooked, and a live dataset lacked its model](labels-that-ignore-kept-values.md)
 - [Late shards cannot be read on short disks](late-shards-cannot-be-read-on-short-disks.md)
 - [Live maps repeated the stated error, and hid that it was broken](live-maps-hide-broken-stated-error.md)
 - [Longitudes that wrap rotated a raster](longitudes-that-wrap-rotate-a-raster.md)
@@ -379,6 +415,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [OpenFOAM's steps were labelled with times that they did not have](openfoams-steps-get-times-that-they-lack.md)
 - [Opening a study does not warn of edited weights](unread-weights-in-silence.md)
 - [Pieces of an earlier attempt were fed as this one's](earlier-attempts-pieces-are-fed.md)
+- [Python could not read a gauge with the largest double](gauge-with-the-largest-double.md)
 - [Python takes a transposed or packed array](python-takes-a-transposed-or-packed-array.md)
 - [QGIS took most time units for hours](qgis-takes-other-time-units-for-hours.md)
 - [Radiation hides a stale OpenFOAM field](radiation-hides-a-stale-openfoam-field.md)
@@ -392,9 +429,11 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Ranks were moved to hosts that could not see their data](ranks-are-moved-away-from-their-data.md)
 - [Rates in `design.table` passed for inputs](weights-pass-for-inputs.md)
 - [Respelling numbers renamed an array of VTK's](respelt-numbers-rename-a-vtk-array.md)
+- [Results for the study's directory are deleted](results-for-the-studys-directory-are-deleted.md)
 - [Resuming on more hosts gave them no ranks](resuming-on-more-hosts-gives-them-no-ranks.md)
 - [Retried runs broke the stated error](retried-runs-break-stated-error.md)
 - [Retried runs that failed again blocked the rest](retried-runs-that-fail-again-block-rest.md)
+- [Running servers close a study that is opened to a group](running-servers-close-an-opened-study.md)
 - [Running servers reported a table's old rows](running-servers-report-old-rows-of-table.md)
 - [Runs fed each other's output](runs-feed-each-others-output.md)
 - [Runs share a place that nobody asked to share](runs-share-a-place-unasked.md)
@@ -410,8 +449,10 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Silent connections shut etcd's client port for good](silent-connections-shut-etcds-port.md)
 - [Slow extreme runs spent the overflow budget](slow-extreme-runs-spend-overflow-budget.md)
 - [Solvers that lost full packets, or two hosts, stalled every run](solvers-cut-from-several-hosts-or-by-mtu.md)
+- [Sound continuations begin again](sound-continuations-begin-again.md)
 - [Staging went to runs that delivered nothing, and was taken from one that did](staging-goes-to-runs-that-deliver-nothing.md)
 - [Stale handoffs take the room for a copy](stale-handoffs-take-room-for-copy.md)
+- [Tests passed if a command failed](tests-pass-if-a-command-fails.md)
 - [The 100-year arrival time was the latest arrival](return-level-of-an-arrival-is-the-latest.md)
 - [The 257th pin ended the first](pins-beyond-256-are-dropped.md)
 - [The Python library replaced compiled code's signal handlers](python-library-replaces-signal-handlers.md)
@@ -427,9 +468,11 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The feed respelt a name that ended in `Inf`](feed-respells-a-name-that-ends-in-inf.md)
 - [The feed sent the first of a VTK file's times as its last](feed-sends-first-of-a-vtk-files-times.md)
 - [The feed took `0p5` to come before `0p25`](feed-reads-0p25-as-two-counts.md)
+- [The feed took an infinity for a dry cell, or for a time](feed-mishandles-infinities.md)
 - [The feed took other labels for units, and missed some units](feed-misreads-the-labels-of-units.md)
 - [The feed waited for ever after its solver had exited](feed-waits-for-ever-after-its-solver.md)
 - [The feed's check of the times was silently off](feeds-check-of-times-is-silently-off.md)
+- [The feed's own look at a folder passed for the solver's](feeds-own-look-passes-for-the-solvers.md)
 - [The final maps miss an edit](final-maps-miss-an-edit.md)
 - [The guide's restore set back every study on the same disk](guides-restore-sets-back-other-studies.md)
 - [The high-water mark could trail the growth of a study](trailing-mark-hides-that-study-grew.md)
@@ -441,6 +484,9 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The number for dry ground was averaged as a level](dry-ground-is-averaged-as-a-level.md)
 - [The old process of a replaced rank voted as if it had missed nothing](replaced-rank-votes-as-caught-up.md)
 - [The page drew a chance as zero](page-draws-chance-as-zero.md)
+- [The page kept quiet about what it could not show](page-keeps-quiet-about-what-it-drops.md)
+- [The page kept the manifest of the former weights](page-keeps-the-manifest-of-other-weights.md)
+- [The page said "never" at a cell that every run flooded](page-calls-an-unlimited-error-never.md)
 - [The page's *Change* said "never" where the water now arrives](change-says-never-where-water-now-arrives.md)
 - [The page's manifest, captions and bounds were not its map's](page-tells-of-other-scenarios.md)
 - [The plan left out the links of an exchange of shards](plan-leaves-out-links-of-an-exchange.md)
@@ -454,6 +500,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The roster's spares were empty after a power cut](rosters-spare-is-empty-after-power-cut.md)
 - [The rows of a start that had failed could not be corrected](failed-start-fixes-its-rows.md)
 - [The rows of runs that `quorra extend` added could be edited](rows-added-by-extend-can-be-edited.md)
+- [The runs share the user's git repository](the-runs-share-the-users-repository.md)
 - [The slower of two starts stopped the study, or replaced it](slower-of-two-starts-stops-the-study.md)
 - [The spare file was not renewed after a disk's fault](spare-file-is-not-renewed-after-a-fault.md)
 - [The status advised a remedy for a full host that was not enough](status-advises-a-second-host-that-cannot-help.md)
@@ -477,6 +524,8 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Two of three hosts that died together could not be drained](two-dead-hosts-cannot-be-drained.md)
 - [Two read errors that passed made a rank drop a sound log](two-read-errors-drop-a-sound-log.md)
 - [Two restores of one backup shared their terms](two-restores-of-one-backup-share-their-terms.md)
+- [Two stops at one step fail a run](two-stops-at-one-step-fail-a-run.md)
+- [Under a default access list, others can write where results are set aside](replaced-results-are-open-to-others.md)
 - [VTK files with a blanked cell, or with NaN in legacy text, were refused](vtk-files-with-dry-cells-are-refused.md)
 - [VTK's pieces were not held to their parallel file](vtk-pieces-are-not-held-to-their-parallel-file.md)
 - [Waiting solvers kept the coordinators from recovering](waiting-solvers-swamp-coordinators.md)
@@ -485,6 +534,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [What were not an array's coordinates shuffled it](false-coordinates-shuffle-an-array.md)
 - [Where locks were local to each machine, a reader destroyed a running study](local-locks-let-reader-start-ranks-again.md)
 - [Whoever could write a folder above a study could run commands as its owner](study-is-exchanged-after-its-check.md)
+- [Whoever took a dead coordinator's port got an open page's token](a-stranger-on-a-port-gets-the-pages-token.md)
 - [With `--dir .`, edits reached the study unchecked](edits-in-studys-directory-go-unchecked.md)
 - [With `--hosts`, the disk is not checked](with-hosts-disk-is-not-checked.md)
 - [With `--ids`, a stale halo replaced its owner's value](stale-halo-replaces-its-owners-value.md)
@@ -510,6 +560,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [`finish` spun for ever after `MPI.Finalize()`](finish-spins-after-mpi-finalize.md)
 - [`finish` waited in silence for descriptors](finish-waits-in-silence-for-descriptors.md)
 - [`hypot` of small values is zero](hypot-of-small-values-is-zero.md)
+- [`mesh.file` refused VTK files that the feed reads](mesh-file-refuses-vtk-files-that-the-feed-reads.md)
 - [`mustConverge` took any early stop for convergence](mustconverge-takes-any-stop-for-convergence.md)
 - [`quorra cancel` of over 1,000 runs cancelled none](cancel-takes-only-a-thousand-runs.md)
 - [`quorra down` did not say that a host's boot line would start it again](down-succeeds-though-host-would-boot.md)
@@ -523,11 +574,13 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [`quorra drain` passed over a dead host's nodes if another had borrowed them](drain-passes-over-borrowed-nodes.md)
 - [`quorra drain` returned while the drained etcd still served](drain-returns-while-etcd-still-serves.md)
 - [`quorra extend` does not check the disks](extend-does-not-check-disks.md)
+- [`quorra extend` passed over corrected spare rows](extend-passes-over-corrected-rows.md)
 - [`quorra feed --delete` deleted a file that the solver had opened again](feed-deletes-a-file-that-is-open-again.md)
 - [`quorra feed --delete` deleted a file's unsent steps if another field took all of its own](feed-delete-deletes-a-file-that-one-field-took-whole.md)
 - [`quorra feed --delete` deleted steps that it had left out](feed-delete-deletes-steps-that-were-left-out.md)
 - [`quorra feed --delete` deleted the solver's inputs](feed-delete-deletes-solvers-inputs.md)
 - [`quorra feed --delete` hid that another machine was still writing](feed-deletes-what-another-machine-is-writing.md)
+- [`quorra feed --delete` removed an initial state](feed-by-hand-deletes-an-initial-state.md)
 - [`quorra restore` deleted the invitation that it was given](restore-deletes-its-invitation.md)
 - [`quorra restore` did not help after the data's disk was rolled back](restore-does-not-help-after-rollback.md)
 - [`quorra reweight` failed just as `quorra run` ended](reweight-as-a-run-ends.md)
