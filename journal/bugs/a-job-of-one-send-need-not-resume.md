@@ -8,6 +8,6 @@
 
 **Fix.** `finish` refuses a lone time that is later than an earlier attempt's lone time.
 
-**Cost.** The same befalls a solver that sends once, at a time that varies between attempts, and was killed before it had finished. Its calls are the very same.
+**Cost.** The same befalls a solver that sends once, at a time that varies between attempts, and was killed before it had finished. Its calls are the very same. The note outlasts a fresh start, so every later time is refused: see `tests/reported/test_lone_times.py`.
 
 **Test.** `test_a_job_of_one_send_must_resume_too`, in `tests/system/test_partial_runs.py`.

@@ -12,7 +12,8 @@ percentiles lay between the mark and the levels.
 
 - *Expressions.* Each value on the stack carries whether it is dry. A dry result gets the field's mark, which is its input's unless it has a `missing`.
   `max(level - bed, 0)` and `where(level > -9000, ...)` give what they gave. Reading the mark as NaN would have broken both, and reading it as an
-  infinity would have broken `level == -9999`, and a positive mark below the bed.
+  infinity would have broken `level == -9999`, and a positive mark below the bed. At first the difference of two marks had no place in the order,
+  so that depth was the mark, and not 0, where the bed was missing too. A model-run test of the fix found that.
 - *Moments.* The sums are given the largest number in place of the mark, so a series' stored range shows that it had one, with no new state. The first
   fix looked at the cell's extremes, and missed a mark between real values. A mean of the wet runs alone cannot be had from the stored sums.
 - *Changes.* One to or from the mark ranks beyond all others, and is shown as NaN.
@@ -23,7 +24,8 @@ percentiles lay between the mark and the levels.
 **Test.** `tests/system/test_dry_marks.py`, and `Expression.IsDryWhereItWouldRestOnADryMark`.
 
 **Cost.** A field with a mark reads each tile twice for its percentiles, and its expressions take a scalar pass for each operation. Neither was timed. A
-result that happens to equal an inherited mark is taken for dry.
+result that happens to equal an inherited mark is taken for dry. `abs(u) > 1` is false on dry ground, so `where(abs(u) > 9000, 0, u)` gives the mark
+where it gave 0. A stored study that goes on mixes the old results with the new.
 
 **Still wrong.** The compact estimator's percentiles can lie in the gap. Its counts prove nothing of any value but the extremes, so the rule above would
 give every shore cell its maximum. A fix needs another word of state, and so another format.

@@ -15,3 +15,7 @@ travels with the weights, so `quorra reweight` corrects a stored study.
 **Test.** `tests/system/test_low_hazards.py`, and `Expression.IsWorseWhenLowIfItRisesWithAnArrivalTime`.
 
 **Cost.** One more key. A sent field with a name such as `t_wet` needs it.
+
+**Still wrong with a low mark.** A model-run test of the fix gave a sent arrival time `missing = -9999`. Events in which no water came then counted as
+the earliest: the level was -9999, and their rates were added to every threshold's. A `missing` above every time gives the right maps. See
+`tests/reported/test_marked_arrivals.py`.
