@@ -14,5 +14,6 @@ A model-run test of that fix found that `-NaN`, `+nan` and `-nan(ind)` still pas
 with a true decimal such as `1,125`. The refusal now says to save the table with commas between its values, with which the study resumes.
 
 A column of nothing but numbers like `1.950` still passed for decimals. Between semicolons, such a point is now decimal only if another number shows that it is.
+A model-run test of that rule found that it kept a study of the former release from resuming with its untouched table. So it holds only for a new study's `design.table`.
 
-**Test.** `SavedTable.WhatASolverWouldMisreadIsNamed`, and `test_a_column_that_may_be_all_thousands_is_refused`.
+**Test.** `SavedTable.WhatASolverWouldMisreadIsNamed`, `test_a_column_that_may_be_all_thousands_is_refused`, and `test_a_study_that_has_taken_such_points_for_decimal_goes_on`.

@@ -14,5 +14,6 @@ Two other designs were not built. A note of the hosts would miss a rollback on t
 **What cannot be mended.** If the home goes back too, or jobs cannot write in it, and no other host answers, then a start reads exactly what it would after a power cut at that earlier time, and must resume. Spin shows the loss with `OLD_MARKS=2`.
 
 **Cost.** One small synced write a second in the home, from each host that runs a coordinator, while the mark rises. The note trails by about a second, because a home that hangs must not hold up acknowledgments. It is never deleted.
+Every start raises the mark, so a copy needs a restore even if its original has only been exported since. `test_a_copy_starts_though_its_original_was_exported_meanwhile` shows that, and is expected to fail.
 
 **Tests.** `test_two_old_disks_of_three_replicas_hide_no_run`, `test_a_copy_from_an_earlier_stop_shows_nothing_until_it_is_restored`, and the model's rule `NOTING_THE_MARK_AT_HOME`.

@@ -68,6 +68,7 @@ def test_a_host_that_goes_back_to_when_it_was_alone_hears_of_the_others_first(si
     for machine, pid in ranks.items():
         machine.shell(f"kill -STOP {pid}")
     n01.shell(f"rm -r {site.dir}; cp -a snapshot {site.dir}; rm {site.dir}/locks/*")
+    n01.shell(f"rm {site.dir}/witness/name")  # as if the home had gone back too
     # A real snapshot keeps its inodes, so its file `origin` is true.
     n01.shell(f"cd {site.dir}; echo $(stat -c %i origin) 0 $(stat -c %i .) 0 {site.dir} > origin")
     n01.must("boot", "--host", "n01")

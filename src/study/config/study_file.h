@@ -17,7 +17,8 @@ Study parse_study(const std::string& text, const std::string& file,
                   const std::filesystem::path& home, const std::optional<std::string>& table = {},
                   const Locator& locate = locate_by_meshes());
 Study read_study(const std::filesystem::path& file, const Locator& locate = locate_by_meshes());
-// Also refuses what a study that has begun may keep: percentiles that look like fractions.
+// Also refuses what a study that has begun may keep: percentiles that look like fractions,
+// and parameters that look like thousands.
 Study read_new_study(const std::filesystem::path& file);
 // The study as it was last started in this directory.
 Study read_study(const StudyDirectory& directory);

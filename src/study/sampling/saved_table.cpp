@@ -128,6 +128,7 @@ class Sheet {
     }
   }
 
+  void doubt_points() { doubts_points_ = true; }
   char separator() const { return separator_; }
   // With the index, and the empty columns.
   const std::vector<std::string>& names_as_saved() const { return names_as_saved_; }
@@ -216,9 +217,7 @@ class Sheet {
   void refuse_thousands(size_t column, char mark) {
     for (const CsvRow& row : values()) {
       if (!may_have_thousands(row.fields[column], mark)) continue;
-      refuse(row,
-             fmt::format("has {}, whose \"{}\" may mark thousands, to judge by the other numbers",
-                         row.fields[column], mark),
+      refuse(row, fmt::format("has {}, whose \"{}\" may mark thousands", row.fields[column], mark),
              "Save the numbers without marks between thousands, and with one kind of decimal mark. "
              "If this one is decimal, save the table with commas between its values, and decimal "
              "points.");
@@ -248,7 +247,8 @@ class Sheet {
         return value.size() > 1 && is_number(value) && value.find('.') == value.npos;
       });
       if (shows_point || (has_whole && !shows_comma)) refuse_thousands(column, ',');
-      if (has_comma || !shows_point) refuse_thousands(column, '.');
+      if (has_comma || ((has_whole || doubts_points_) && !shows_point))
+        refuse_thousands(column, '.');
     }
     for (CsvRow& row : values()) {
       for (const size_t column : columns) {
@@ -290,6 +290,7 @@ class Sheet {
 
   std::string_view source_;
   char separator_ = ',';
+  bool doubts_points_ = false;
   std::vector<std::string> names_as_saved_;
   std::vector<CsvRow> rows_;
 };
@@ -307,6 +308,13 @@ std::string plain_csv_of_numbers(std::string_view bytes, std::string_view source
   Sheet sheet(as_plain_text(bytes), source, /*keep_index=*/true);
   sheet.mend_numbers({});
   return sheet.text(/*keep_lines=*/true);
+}
+
+void check_points_are_decimal(std::string_view bytes, std::string_view source,
+                              const std::vector<std::string>& text_columns) {
+  Sheet sheet(as_plain_text(bytes), source);
+  sheet.doubt_points();
+  sheet.mend_numbers(text_columns);
 }
 
 std::string with_numbers_set_to(std::string_view value, const std::vector<std::string>& columns,

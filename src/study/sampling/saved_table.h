@@ -19,6 +19,10 @@ std::string plain_csv(std::string_view bytes, std::string_view source,
 constexpr char kIndexColumn[] = "unnamed_index";
 std::string plain_csv_of_numbers(std::string_view bytes, std::string_view source);
 
+// Throws UserError for 1.950 between semicolons, unless another number shows points to be decimal.
+void check_points_are_decimal(std::string_view bytes, std::string_view source,
+                              const std::vector<std::string>& text_columns);
+
 // Of a table that plain_csv() can read. Every other byte stays, since solvers read it as it is
 // saved.
 std::string with_numbers_set_to(std::string_view value, const std::vector<std::string>& columns,
