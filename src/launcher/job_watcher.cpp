@@ -104,12 +104,13 @@ int run_watched(char** command) {
   const pid_t relay = start_relay(numbers[0]);
   const pid_t child = start(command, blocked);
   std::ignore = ::write(numbers[1], &child, sizeof child);
-  std::array<pollfd, 2> news = {{{checked(::signalfd(-1, &all, SFD_CLOEXEC)), POLLIN},
-                                 {tripwires ? tripwires->listings() : -1, POLLIN}}};
+  std::array<pollfd, 3> news = {{{checked(::signalfd(-1, &all, SFD_CLOEXEC)), POLLIN},
+                                 {tripwires ? tripwires->listings() : -1, POLLIN},
+                                 {tripwires ? tripwires->questions() : -1, POLLIN}}};
   bool was_told_to_end = false;
   while (!has_ended(child)) {
     ::poll(news.data(), news.size(), -1);
-    if (tripwires) tripwires->record_listings();
+    if (tripwires) tripwires->attend();
     const sigset_t waiting = note_waiting_signals();
     const timespec at_once = {};
     const int number = ::sigtimedwait(&waiting, nullptr, &at_once);

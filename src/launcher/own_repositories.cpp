@@ -32,6 +32,7 @@ cat unlisted >>info/exclude
 GIT_INDEX_FILE=$1/index git -C "$2" -c core.splitIndex=false diff --name-only -z >>compared
 export GIT_DIR=. GIT_WORK_TREE=.
 git config --unset core.worktree || :
+git config core.bare false
 git ls-files -z | grep -zvFx -f <(tr '\0' '\n' <compared) |
   git update-index -z --assume-unchanged --stdin
 )sh";
@@ -68,7 +69,9 @@ void give_own_repositories(const TreePlan& plan, const TreeSite& site) {
     if (!is_there(own / "HEAD")) continue;
     const fs::path link = site.top.native() + plan.spot_of(git);
     fs::remove(reach_name(link));
-    fs::create_symlink(own.lexically_relative(link.parent_path()), reach_name(link));
+    // An absolute one holds if the run copies its folder.
+    fs::create_symlink(site.is_guarded ? own.lexically_relative(link.parent_path()) : own,
+                       reach_name(link));
   }
 }
 

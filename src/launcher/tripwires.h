@@ -27,11 +27,13 @@ class Tripwires {
   // Records what was tried, for the launcher.
   ~Tripwires();
 
-  // When this can be read, call the next. It may be negative.
+  // When either can be read, call attend(). They may be negative.
   int listings() const { return listings_.get(); }
-  void record_listings() const;
+  int questions() const { return questions_.get(); }
+  void attend();
 
  private:
+  void record_listings();
   int watch(const std::filesystem::path& path, uint32_t events);
   void lay(const std::filesystem::path& place);
 
@@ -39,6 +41,8 @@ class Tripwires {
   std::vector<study::DeadEnd> dead_ends_;
   Descriptor held_;
   Descriptor listings_;
+  Descriptor questions_;
+  bool has_news_ = false;
   std::map<int, const study::DeadEnd*> folders_;
   std::map<int, std::filesystem::path> stand_ins_;
 };

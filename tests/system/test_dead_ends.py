@@ -9,6 +9,7 @@ import pytest
 
 from support.cluster import QUORRA, TIMEOUT_S, Cluster, MakeCluster
 from support.given_values import counted_runs
+from support.launched import manifest_of
 from support.slurm import MPI_VARIABLES
 from support.solvers import MPI_ENVIRONMENT
 from system.test_work_dirs import RUNS, assert_each_run_sent_its_number, give_scheduler, study_of
@@ -258,3 +259,63 @@ def test_what_a_run_writes_beside_its_script_is_its_own_to_feed(
         (cluster.dir / "runs").symlink_to(scratch.resolve())
     cluster.run()
     assert_each_run_sent_its_number(cluster)
+
+
+# The watcher stands still until the run has counted, or has a question for it.
+UNHEARD = """
+import signal, threading
+def is_asked():
+    name = os.environ.get("QUORRA_WATCHER_SOCKET", "no such socket")
+    return pathlib.Path("/proc/net/unix").read_bytes().count(name.encode()) > 1
+def resume():
+    while not has_ended.wait(0.05) and not is_asked():
+        pass
+    os.kill(watcher, signal.SIGCONT)
+watcher, has_ended = int(os.environ["QUORRA_WATCHER"]), threading.Event()
+os.kill(watcher, signal.SIGSTOP)
+threading.Thread(target=resume).start()
+try:
+    send(run + error())
+finally:
+    has_ended.set()
+"""
+UNDOES_A_WRITE = """
+def error():
+    before = os.stat("terrain")
+    with open("terrain", "r+b", buffering=0) as file:
+        file.write(bytes(1))
+    os.utime("terrain", ns=(before.st_atime_ns, before.st_mtime_ns))
+    return before.st_nlink - 1
+"""
+LISTS_A_FOLDER = """
+def error():
+    return len(os.popen("find . -name '*.dat'").readlines()) - 1
+"""
+
+
+def test_a_run_waits_for_its_watcher_to_hear_of_a_write(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, UNDOES_A_WRITE + UNHEARD, links=["terrain"], concurrency=1)
+    (cluster.home / "terrain").write_bytes(bytes(70 << 20))
+    cluster.run()
+    assert_each_run_sent_its_number(cluster)
+
+
+def test_and_to_hear_of_a_search(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, LISTS_A_FOLDER + UNHEARD, count=1)
+    (cluster.home / ".rain").mkdir()
+    (cluster.home / ".rain/1.dat").write_text("1")
+    run_without_times_of_access(cluster, check=False)
+    assert not manifest_of(cluster)
+    assert 'links = [".rain"]' in (cluster.dir / "logs/launcher.log").read_text()
+
+
+def test_and_to_hear_that_it_opened_an_edited_file(make_cluster: MakeCluster) -> None:
+    lines = 'def error(): return int(open("../ROUGH".lower()).read())'
+    cluster = study_of(make_cluster, lines + UNHEARD, count=1)
+    (cluster.home / "../rough").write_text("0")
+    run_without_times_of_access(cluster)
+    (cluster.home / "../rough").write_text("22")
+    cluster.revise({"runs": {"count": 2}})
+    run_without_times_of_access(cluster, check=False)
+    assert manifest_of(cluster) == [0]
+    assert "rough was changed" in (cluster.dir / "logs/launcher.log").read_text()

@@ -213,6 +213,33 @@ def test_a_run_checks_a_branch_out_for_itself(
     assert git("status", "-sb", "-uno") == "## base"
 
 
+@pytest.mark.parametrize(
+    "make_case",
+    [
+        "git -C ../first worktree add -f $PWD/case base",
+        "git clone --bare ../first ../bare && git -C ../bare worktree add $PWD/case base",
+        "git init && git -c protocol.file.allow=always submodule add $PWD/../first case",
+    ],
+    ids=["worktree", "worktree of a bare repository", "submodule"],
+)
+@pytest.mark.parametrize("key", ["links", "templates"])
+def test_so_does_one_whose_repository_is_elsewhere(
+    make_cluster: MakeCluster, make_case: str, key: str
+) -> None:
+    lines = CHECKS_OUT.format(branch="raised", height=20).replace("git", "git -C case")
+    cluster = study_of(make_cluster, lines, concurrency=1, **{key: ["case"]})
+    script = f"""set -e; rmdir case; git init -b base ../first
+        (cd ../first; git config user.name a; git config user.email a@example.org
+        echo 0 >levee; git add levee; git commit -m built; git checkout -b raised
+        echo 20 >levee; git commit -am raised; git checkout base)
+        {make_case}"""
+    subprocess.run(script, shell=True, cwd=cluster.home, check=True)
+    cluster.run()
+    assert_each_run_sent_its_number(cluster)
+    state = "git branch --show-current; git status -s"
+    assert subprocess.check_output(state, shell=True, cwd=cluster.home / "case") == b"base\n"
+
+
 ROOT = 'ROOT=$(cd "$(dirname "$0")/.." && pwd)\n'
 
 
