@@ -37,6 +37,16 @@ git ls-files -z | grep -zvFx -f <(tr '\0' '\n' <compared) |
   git update-index -z --assume-unchanged --stdin
 )sh";
 
+// A template keeps its time if it had nothing to fill in.
+bool is_plain_copy(const std::string& path, const TreePlan& plan, const TreeSite& site) {
+  const TreePlan::Node& file = plan.nodes().at(path);
+  const fs::path copy = site.top.native() + plan.spot_of(path);
+  if (site.changes.contains(path) || path == site.table) return false;
+  if (file.fate == TreePlan::Fate::kTemplate)
+    return fs::last_write_time(reach(copy)) == file.filled_from->modified;
+  return file.fate == TreePlan::Fate::kFile && !fs::is_symlink(reach_name(copy));
+}
+
 }  // namespace
 
 void give_own_repositories(const TreePlan& plan, const TreeSite& site) {
@@ -52,9 +62,7 @@ void give_own_repositories(const TreePlan& plan, const TreeSite& site) {
           file.fate == TreePlan::Fate::kDeadEnd && is_within(parent, checkout) &&
           !is_within(plan.home(), parent))
         unlisted.insert('/' + parent.lexically_relative(checkout).native());
-      if (file.fate == TreePlan::Fate::kFile && is_within(path, checkout) &&
-          !site.changes.contains(path) && path != site.table &&
-          !fs::is_symlink(reach_name(site.top.native() + plan.spot_of(path))))
+      if (is_within(path, checkout) && is_plain_copy(path, plan, site))
         copies += fs::path(path).lexically_relative(checkout).native() + '\0';
     }
     replace_hint(own / "compared", copies);

@@ -23,6 +23,7 @@ from support.launched import (
 )
 from support.preload import preload
 from support.slurm import NODES, Slurm
+from system.test_dead_ends import run_without_times_of_access
 from reported.trigger import TRIGGER
 
 HERE = Path(__file__).parent
@@ -254,6 +255,13 @@ NO_MORE_INOTIFY = """
 int inotify_init1(int flags) { errno = EMFILE; return -1; }
 """
 
+SENDS_ONES = """
+import numpy, quorra
+with quorra.attach(numpy.arange(1000)) as run:
+    for step in range(4):
+        run.send("depth", step, numpy.ones(1000))
+"""
+
 SUMS_THE_RAIN = """
 import os, numpy, quorra
 files = os.popen(f"find {os.path.dirname(__file__)} -name '*.dat'").read().split()
@@ -282,6 +290,18 @@ def test_no_run_counts_without_its_input_when_inotify_is_spent(tmp_path: Path) -
             counted = len(maps["run"])
             assert counted == 4 or TRIGGER
             assert counted == 0 or maps["depth_min"][:].min() == 7
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
+@pytest.mark.xfail(TRIGGER, strict=True, reason="each job needs an inotify instance of its own")
+def test_a_sound_run_counts_when_inotify_is_spent(tmp_path: Path) -> None:
+    runs = {"count": 1, "max_attempts": 1, "command": [sys.executable, "solver.py"]}
+    with Cluster(tmp_path / "home", {"runs": runs}) as cluster:
+        (cluster.home / "solver.py").write_text(SENDS_ONES)
+        if TRIGGER:
+            cluster.environment |= preload(NO_MORE_INOTIFY, tmp_path / "spent.so")
+        run_without_times_of_access(cluster, check=False)
+        assert manifest_of(cluster) == [0]
 
 
 def test_pre_emption_costs_no_attempt_in_any_format_of_times(tmp_path: Path) -> None:
