@@ -16,7 +16,7 @@ A file is known by its name, and by its folder's path, inode number and birth ti
 |---|---|
 | The study has only ever had one directory | The study as it is, so the whole file applies. |
 | It has several | The study's first file. A value that the study had when this host joined is no edit either. |
-| It has several, and was edited before there were records | Only the latter. Keys that the file lacks stay, and others that differ are refused once. |
+| It has several, and was edited before there were records | Only the latter. Keys that the file lacks stay. Others that differ are [refused until its text changes](bugs/a-repeated-command-undoes-an-edit-after-an-upgrade.md). |
 
 ## Options
 
@@ -40,6 +40,7 @@ The revision now binds only an edit that has waited, and only once the ledger ha
 - When two edits are merged, the study's own copy of the file has one dotted key on each line, and no comments.
 - The roster has three items for each machine and file that gives edits, each with a checksum of every key.
 - An edit that waits is dropped if the ledger has had any other meanwhile. So is that of a host which has missed one and finds no leader. The same command then works, and undoes nothing.
+  A file that changes no key is never dropped so: it [follows the ledger](bugs/a-run-is-refused-for-an-edit-that-its-host-missed.md).
 
 ## Limits
 

@@ -11,7 +11,7 @@ Weights in the estimator's markers would serve every timestep, but could be neit
 | Where is the table kept? | After `design.table`'s text and a zero byte. Every digest, cache, proposal and invitation then has it, and no format changed. | A new member of the definition, which has four encodings. |
 | Which weights has an earlier epoch? | The present ones. A reader names their digest, and gets a 410 if they have changed. | Keeping old weights for pinned readers, who would go on seeing a withdrawn run. |
 | Is a withdrawn run's rate missing? | Yes: its event can still happen. So is that of a row beyond `runs.count`. | Dropping it, which lowers every level without a sign. |
-| May a column of `design.table` change? | If it has been only weights, and [no solver had it](#a-solver-that-opens-the-table). | Refusing, which would fix the weights of most studies. Templates and `run.parameters` lack such a column. |
+| May a column of `design.table` change? | If it has been only weights, [as far as Quorra can tell](#a-solver-that-opens-the-table). | Refusing, which would fix the weights of most studies. Templates and `run.parameters` lack such a column. |
 | What might wet a cell that no run has? | For the confidence interval, a run as heavy as the heaviest, though that can leave hilltops without an upper limit. | The lightest, which [held the truth in 52% of cells](bugs/weighted-intervals-are-too-narrow.md). |
 
 A series' weights are added up in ordered buckets, and only the bucket with the answer is sorted. Confidence limits sort the whole series.
@@ -47,19 +47,19 @@ Nothing was wrong after twelve edits during exports, two edits at a failover to 
 
 ## A solver that opens the table
 
-Such a solver could read a column of weights, whose edit then passed for reweighting. So an attempt's copy of the table has NaN in those columns.
+Such a solver can read a column of weights, whose edit then passes for reweighting. Each remedy broke solvers that only pass over the column, so an attempt gets the table as it was saved.
 
 | Option | Verdict |
 |---|---|
 | Allow the edit only with evidence that no attempt had the column | Built, and taken out. It refused to correct a rate for every solver that Quorra did not start or that looks up its own row, and on any host without a launcher's notes. |
 | Blank the column, or drop it | By argument: `awk` would read zeros, or the next column, and count. |
-| **`-NaN`** | Chosen. `strtod`, NumPy and pandas read it, and a result that uses it is refused as NaN. C++'s `>>` cannot read it. |
+| `-NaN` | Built, and taken out. `strtod`, NumPy and pandas read it, and a result that used it was refused. But [C++'s `>>` stopped there](bugs/a-stream-stops-at-a-column-of-weights.md), and a wrong value counted. |
+| A huge or negative number | By argument: `>>` reads it, but it fails a solver that checks its table, and one that uses the rate counts with a wrong value even if nobody edits it. |
 | Make the column a part of the model | By argument: correcting a rate would need `--same-model`, and cost every checkpoint. |
 
-Two cases stay wrong.
-
-- **A solver that Quorra did not start.** One that reads the rate 0.5 from the original, and one that computes 0.5 from its inflow, make the same calls and leave the same files. No rule can refuse the edit for the first and allow it for the second, to whom the guide promises it.
-- **A launched solver that reads its row with `>>`.** The stream fails at `-NaN`, so unless the solver checks it, the later columns and rows are never read. By argument, no text mends both: whatever `>>` accepts is a finite number, which a solver that does use the rate would take for true. `weights.table` avoids it.
+So one case stays wrong, and no rule can mend it alone. Take a solver that sends the rate 0.5 from its row, and one that reads the same row and computes 0.5 from its inflow. They make the same calls and leave
+the same files. The edit must be refused for the first, and the guide promises it to the second. Only other bytes in the column could tell them apart, and for any such bytes some sound reader fails.
+A solver that needs a rate is safe if `weights.table` names a copy of the table, since the column of `design.table` is then fixed.
 
 ## Which side is the hazard
 
@@ -82,6 +82,6 @@ different lengths and nine kept fields: in Python, 4,128 GeoTIFF bands, outlines
 
 ## What is left
 
-- A solver that Quorra did not start can open the original. So can one that has a path that the launcher never sees, as from an installed module or the user's own variables. The same holds for `weights.table`, and for any other file.
+- A solver can read a rate from either table, whose edit then passes for reweighting.
 - The gauges' CSV has weighted percentiles, but no levels.
 - Each set of weights is a pass over the values, and confidence planes take up to three more.

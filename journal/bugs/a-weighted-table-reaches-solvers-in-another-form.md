@@ -6,6 +6,6 @@
 
 **Cause.** That copy was made from the recorded text, which has commas and no index.
 
-**Fix.** It is made from the user's own bytes, in which only the rates are replaced.
+**Fix.** It has the user's own bytes, [rates included](a-stream-stops-at-a-column-of-weights.md).
 
-**Test.** `test_a_launched_solver_finds_its_inputs_where_they_were_saved`, and `SavedTable.KeepsEveryByteButTheNumbersThatAreSet`.
+**Test.** `test_a_launched_solver_finds_its_inputs_where_they_were_saved`.

@@ -9,7 +9,8 @@
 **Fix.** At first, weights without ids might not change places, nor come to rise or fall throughout. That missed a table that was shuffled and revised at once, and one that is always kept sorted by rate.
 Now a row is known only by what an edit has left in it: the columns that are as they were, but for a scale or a single row. New weights may differ only between rows that those tell apart.
 
-The first table is still taken by position. Every order of a plain column is a valid study, so only a demand for ids could catch a wrong one, and the guide allows that column.
+The first table is still taken by position. That is its meaning, and no bug: the guide has always asked for "one row for each run, in order". Every order of a plain column is a valid study,
+so only a demand for ids could catch a wrong one, and that would refuse studies which follow the guide.
 
 **Cost.** To revise several rates of a plain column takes a column `run`.
 

@@ -36,9 +36,8 @@ bool GivenTable::has_row(RunId run) const {
 
 std::string GivenTable::bytes_for(RunId run, bool original) {
   if (original || !has_row(run)) read();
-  if (has_row(run)) return study::table_for_attempts(study_, bytes_);
-  if (!original && is_plain_)
-    return study::table_for_attempts(study_, study::design_table_in(study_.table_text));
+  if (has_row(run)) return bytes_;
+  if (!original && is_plain_) return study::design_table_in(study_.table_text);
   throw UserError(fmt::format(
       "{} no longer has the row that the study recorded for this run, and its solver may look "
       "there.\n  Undo the change, and give the same command again",

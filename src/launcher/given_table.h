@@ -11,9 +11,8 @@ class GivenTable {
   // `study` must outlive it.
   explicit GivenTable(const study::Study& study) : study_(study) {}
 
-  // The user's own bytes, or the recorded text if they have lost the run's row; either less its
-  // weights. Throws UserError if that text is no substitute: the run is given the `original`, or
-  // reads another dialect.
+  // The user's own bytes, or the recorded text if they have lost the run's row. Throws UserError if
+  // that text is no substitute: the run is given the `original`, or reads another dialect.
   std::string bytes_for(RunId run, bool original);
 
  private:

@@ -14,6 +14,7 @@ from support.studies import Ensemble, check_file, play, synthetic_study
 
 TRUE = {0: 1, 1: 2, 2: 30, 3: 40}
 ONLY_SOLVERS = "--invitation", "invitation", "--ranks", 0, "--coordinators", 0, "--etcd", 0
+SET_A_KEY = r"""sed -i '/^\["runs"\]/a max_attempts = 9'"""
 FILE = """
 import sys, xarray
 maps = xarray.open_dataset(sys.argv[1])
@@ -67,12 +68,12 @@ def test_a_host_that_missed_an_edit_changes_no_counted_runs_parameters(site, on_
         command = n04.start("quorra", "runs", "--dir", site.dir)
     else:
         if on_n04 == "edited":
-            n04.shell(f"echo '# resumed' >> {own}")
+            n04.shell(f"{SET_A_KEY} {own}")
         command = n04.start("quorra", "run", own, "--dir", site.dir)
     wait_until(lambda: n04.processes() or command.poll() is not None, "n04 to start")
     for machine in n01, n02, n03, n04, n05:
         machine.must("boot", "--host", machine.name)
-    assert command.wait(90) == (0 if on_n04 == "reader" else 2)
+    assert command.wait(90) == (2 if on_n04 == "edited" else 0)
     written = n04.call(sys.executable, "-c", FILE, site.dir / "maps.nc").stdout.strip()
     assert written in ("", str(TRUE)), "maps.nc on n04"
     if not n01.processes():
@@ -101,7 +102,7 @@ def test_a_stale_edit_does_not_win_while_the_supervisors_are_paused(site):
     signal_supervisors([n01, n02, n03, n05], "STOP")
     n04.on()
     own = site.local / "study.toml"
-    n04.shell(f"echo '# resumed' >> {own}")
+    n04.shell(f"{SET_A_KEY} {own}")
     refused = n04.quorra("up", own, timeout=70)
     signal_supervisors([n01, n02, n03, n05], "CONT")
     assert refused.returncode == 2
@@ -352,7 +353,7 @@ def test_a_host_that_missed_more_ranks_does_not_make_them_again(site):
 def test_a_stale_edit_that_is_refused_drains_no_rank(site):
     n01, n02, n03 = site.three_apart()
     stale = site.home / "stale.toml"
-    stale.write_text(site.file.read_text() + "# resumed\n")
+    n03.shell(f"cp {site.file} {stale} && {SET_A_KEY} {stale}")
     n03.must("down", "--host", "n03")
     site.revise(server={"ranks": 5})
     n01.must("up", site.file)

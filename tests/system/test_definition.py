@@ -182,6 +182,21 @@ def test_a_stored_studys_unedited_file_does_not_undo_the_edit_that_its_host_miss
     assert inflow_of(hosts[2], 3) == 40
 
 
+def test_a_stored_studys_older_file_is_no_edit_on_a_host_that_had_a_later(
+    hosts: list[Cluster],
+) -> None:
+    host, copy = hosts[1], hosts[1].dir / "study.toml"
+
+    def is_later() -> bool:
+        copy.touch()
+        return copy.stat().st_ctime_ns > (host.home / "cases.csv").stat().st_ctime_ns
+
+    wait_until(is_later, "the order in which they were saved")
+    for _ in range(2):
+        refused = host.quorra("up", host.study_file, "--no-wait", check=False)
+        assert "may have missed an edit" in refused.stderr
+
+
 def test_a_stored_study_is_not_served_with_a_table_that_its_ledger_lacks(tmp_path: Path) -> None:
     archive = ROOT / "tests/stored/format-7/special/lost-table.tar.xz"
     subprocess.run(["tar", "--no-same-owner", "-xf", archive, "-C", tmp_path], check=True)

@@ -10,7 +10,8 @@ import numpy as np
 import pytest
 
 import quorra
-from support.cluster import Cluster, MakeCluster, private_network, wait_until
+from support.cluster import TIMEOUT_S, Cluster, MakeCluster, private_network, wait_until
+from support.given_values import saved
 from support.viewer import Viewer
 
 Keys = dict[str, Any]
@@ -278,3 +279,80 @@ def test_a_refused_edit_adds_no_rank(make_cluster: MakeCluster) -> None:
     if "changes the times" not in study.quorra("up", study.study_file, check=False).stderr:
         pytest.fail("the edit was not refused")
     assert len(study.nodes("rank")) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing drains them again")
+@pytest.mark.parametrize("refusal", ["of the model", "after --no-wait"])
+def test_no_other_refusal_leaves_an_added_rank(make_cluster: MakeCluster, refusal: str) -> None:
+    command = [sys.executable, "solver.py"]
+    study = make_cluster({"cells": 1, "steps": 2, "time": {"step": 1}})
+    study.revise({"runs": {"count": 1, "command": command}})
+    (study.home / "solver.py").write_text(
+        "import quorra\nwith quorra.attach([0]) as run:\n"
+        "    for step, time in enumerate(run.times): run.send('depth', step, [time])\n"
+    )
+    study.up().run()
+    study.revise({"server": {"ranks": 3}})
+    if refusal == "of the model":
+        study.revise({"runs": {"command": [*command, "another"]}})
+        (study.dir / "launcher/model").unlink()  # as on a host that has launched nothing
+        if "--same-model" not in study.quorra("up", study.study_file, check=False).stderr:
+            pytest.fail("the edit was not refused")
+    else:
+        study.revise({"time": {"step": 60}})
+        study.up("--no-wait")
+        wait_until(lambda: not (study.dir / "definition.proposed").exists(), "a verdict")
+        if quorra.open(study.dir)["time"].values.tolist() != [0, 1]:
+            pytest.fail("the edit was not refused")
+    assert len(study.nodes("rank")) == 2
+
+
+@pytest.mark.parametrize("key", ["withdrawn", "deleted"])
+def test_repeating_a_stale_file_undoes_no_edit_from_before_the_records(
+    make_cluster: MakeCluster, key: str
+) -> None:
+    (here, first), (there, second) = start_apart(make_cluster, 2).items()
+    if key == "deleted":
+        first.study_file.write_text(first.study_file.read_text().replace('"units"', "#"))
+    else:
+        write(first, FIRST | {key: [1]})
+    edited = first.study_file.read_text()
+    first.up("--host", here)
+    wait_until(lambda: (second.dir / "study.toml").read_text() == edited, "the second's copy")
+    first.quorra("down")
+    for record in [*first.dir.rglob("*.given"), *second.dir.rglob("*.given")]:
+        record.unlink()  # earlier releases kept none
+    first.up("--host", here)
+
+    for _ in range(3):
+        refused = second.quorra("up", second.study_file, "--host", there, check=False)
+        assert edited.encode() in Viewer(first, token=first.secret).request("/v1/definition")[1]
+    assert "add a comment" in refused.stderr
+    second.study_file.write_text(second.study_file.read_text() + "# This one is right.\n")
+    second.up("--host", there)
+    assert served(first) == FIRST
+
+
+@pytest.mark.parametrize("comment", ["", "# mine\n"], ids=["same text", "own comment"])
+def test_a_run_goes_by_an_edit_that_its_stopped_host_has_missed(
+    make_cluster: MakeCluster, comment: str
+) -> None:
+    network, command = private_network(), [sys.executable, "solver.py"]
+    here, there = ("--host", network + "1"), ("--host", network + "2")
+    study = {"cells": 1, "steps": 1, "percentiles": [50], "server": {"ranks": 1}}
+    first, second = make_cluster(study), make_cluster(study)
+    for host in first, second:
+        host.revise({"runs": {"count": 1, "command": [*command, "1"]}})
+        (host.home / "solver.py").write_text(SENDS_ITS_ARGUMENT)
+    second.study_file.write_text(second.study_file.read_text() + comment)
+    first.up(*here).quorra("invite", invitation := first.home / "invitation")
+    second.quorra("server", "--invitation", invitation, *there, *ONLY_SOLVERS)
+    second.quorra("down", *there)
+    first.revise({"runs": {"count": 2, "command": [*command, "2"]}})
+    first.up(*here).quorra("down", check=False)
+
+    running = second.start_run(*there)
+    wait_until(lambda: "Nothing was started" not in first.quorra("boot", *here).stdout, "a boot")
+    assert running.wait(TIMEOUT_S) == 0
+    maps = saved(second)
+    assert maps.run.size == 2 and maps.depth.values.item() == 2

@@ -9,7 +9,7 @@ from osgeo import gdal
 
 import quorra
 from quorra import _live
-from support.cluster import TIMEOUT_S, MakeCluster
+from support.cluster import TIMEOUT_S, Cluster, MakeCluster
 from support.exports import export
 from support.given_values import ONE_RANK, WAITING_ECHO, csv, saved, send_runs
 from support.hazard import DEPTH, RATES, RUNS, VALUES, check_maps, hazard_study, level, percentile
@@ -189,21 +189,33 @@ with quorra.attach([0]) as run:
 """
 
 
-def test_a_launched_solver_that_opens_the_table_finds_no_rates_in_it(
-    make_cluster: MakeCluster,
-) -> None:
+def with_rates_revised_after(solver: str, make_cluster: MakeCluster) -> Cluster:
     command = [sys.executable, "solver.py", "{inflow}"]
     table = {"design": {"table": "events.csv"}, "weights": {"columns": ["rate"]}}
     kept = {"fields": {"depth": {"keep_values": True}}, "cells": 1, "steps": 1}
     runs = {"count": 2, "max_attempts": 1, "command": command}
     cluster = make_cluster({**table, **kept, **ONE_RANK, "runs": runs})
-    (cluster.home / "solver.py").write_text(SENDS_ITS_RATE)
+    (cluster.home / "solver.py").write_text(solver)
     (events := cluster.home / "events.csv").write_text(csv({"inflow": [1, 2], "rate": [0.5, 0.1]}))
-    failed = cluster.run(check=False)
-    assert failed.returncode != 0 and "NaN" in failed.stderr
-    (cluster.home / "solver.py").write_text(SENDS_ITS_RATE.replace("[:, 1]", "[:, 0]"))
-    cluster.run("--retry-failed")
+    cluster.run()
     events.write_text(csv({"inflow": [1, 2], "rate": [0.7, 0.2]}))
+    return cluster
+
+
+def test_a_launched_solver_that_opens_the_table_finds_its_rate(make_cluster: MakeCluster) -> None:
+    assert saved(with_rates_revised_after(SENDS_ITS_RATE, make_cluster)).depth_max.item() == 0.5
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="nothing shows which columns a solver used"
+)
+def test_a_rate_that_a_launched_solver_has_used_may_not_change(make_cluster: MakeCluster) -> None:
+    cluster = with_rates_revised_after(SENDS_ITS_RATE, make_cluster)
+    assert cluster.quorra("reweight", cluster.study_file, check=False).returncode != 0
+
+
+def test_a_rate_that_a_launched_solver_passes_over_may_change(make_cluster: MakeCluster) -> None:
+    cluster = with_rates_revised_after(SENDS_ITS_RATE.replace("[:, 1]", "[:, 0]"), make_cluster)
     cluster.quorra("reweight", cluster.study_file)
     assert sorted(saved(cluster).run_weight.values) == [0.2, 0.7]
 
@@ -224,7 +236,6 @@ with quorra.attach([0]) as run:
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a C++ stream cannot read NaN")
 def test_a_stream_reads_past_a_column_of_weights(make_cluster: MakeCluster) -> None:
     table = {"design": {"table": "events.csv"}, "weights": {"columns": ["rate"]}}
     kept = {"fields": {"depth": {"keep_values": True}}, "cells": 1, "steps": 1}

@@ -18,6 +18,7 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kMeshFile = "the mesh's file of place ";
 constexpr std::string_view kChangeTime = "the time of change of ";
+constexpr uint64_t kUnknown = 1;  // as the digest of a value
 
 struct Record {
   uint32_t revision = 0;
@@ -60,18 +61,17 @@ std::string identity_of(const fs::path& folder) {
                      fs::canonical(folder, error).string());
 }
 
+uint64_t change_time(const fs::path& file) {
+  struct stat about {};
+  if (file.empty() || ::stat(reach(file).c_str(), &about) != 0) return 0;
+  return about.st_ctim.tv_sec * 1'000'000'000 + about.st_ctim.tv_nsec;
+}
+
 // The latest of a study's file and its tables. No edit turns it back, but an old disk does.
 uint64_t change_time(const fs::path& file, const study::Study& study) {
   const fs::path weights = toml::parse(study.text)["weights"]["table"].value_or("");
-  uint64_t latest = 0;
-  for (const fs::path& each :
-       {file, study.design.file, weights.empty() ? file : study.home / weights}) {
-    struct stat about {};
-    if (each.empty() || ::stat(reach(each).c_str(), &about) != 0) continue;
-    latest =
-        std::max<uint64_t>(latest, about.st_ctim.tv_sec * 1'000'000'000 + about.st_ctim.tv_nsec);
-  }
-  return latest;
+  return std::max({change_time(file), change_time(study.design.file),
+                   change_time(weights.empty() ? file : study.home / weights)});
 }
 
 // Less those of revisions that a restore has taken back.
@@ -92,55 +92,98 @@ std::string item_of_joining(const study::StudyDirectory& directory) {
   return item_for(directory, "joined " + identity_of(directory.path()));
 }
 
-// Of a file that has none. If the study has only ever had one directory, it is meant as it stands.
-// Otherwise it may be a copy of the first file, or of the one that it had when this host joined.
+// Whether it has been saved since this directory got the study's present text.
+bool is_newer_than_study(const study::StudyDirectory& directory, const study::GivenFile& given) {
+  const auto& [name, time] = given.keys.front();
+  return name.starts_with(kChangeTime) &&
+         time >= change_time(directory.path() / study::Entry::kStudyFile);
+}
+
+// Whether a file that has no record may have missed an edit that was made through another copy.
+bool may_be_stale(const cluster::Roster& roster, const study::GivenFile& given,
+                  const study::Mark& mark) {
+  if (cluster::hosts_apart(roster).empty() &&
+      !last_record(roster, {item_for(roster.directory(), "joined")}, mark))
+    return false;
+  // Format 7 did not count its revisions.
+  return mark.revision > 1 ||
+         (roster.definition_of_format_7() && !is_newer_than_study(roster.directory(), given));
+}
+
+bool is_older_than_records(const cluster::Roster& roster, const study::Mark& mark) {
+  return !last_record(roster, {item_for(roster.directory(), "first")}, mark);
+}
+
+// Of a file that has none. Unless it may be stale, it is meant as it stands. Otherwise it may be a
+// copy of the first file, or of the one that the study had when this host joined.
 Record presumed_record(const cluster::Roster& roster, const study::GivenFile& given,
                        const study::Cache& present) {
   const auto keys_in = [&](const std::string& item) {
     return last_record(roster, {item}, present.mark).value_or(Record()).given.keys;
   };
-  const bool has_had_others = !cluster::hosts_apart(roster).empty() ||
-                              !keys_in(item_for(roster.directory(), "joined")).empty();
-  if (!has_had_others || present.mark.revision <= 1)
+  if (!may_be_stale(roster, given, present.mark))
     return {present.mark.revision, {study::key_digests(present.definition)}};
   std::vector<study::KeyDigest> keys = keys_in(item_for(roster.directory(), "first"));
+  // A key that only this file has may be one that another copy has deleted since it was saved.
+  if (keys.empty() && !is_newer_than_study(roster.directory(), given)) {
+    for (const study::KeyDigest& key : given.keys) keys.push_back({key.name, kUnknown});
+  }
   for (const study::KeyDigest& key : keys_in(item_of_joining(roster.directory()))) {
     if (std::ranges::count(given.keys, key) > 0) keys.push_back(key);  // the later one counts
   }
   return {0, {keys}};
 }
 
-void refuse_once(const study::StudyDirectory& directory, const study::GivenFile& given,
-                 const study::Definition& present, const std::vector<std::string>& conflicts) {
+// Whoever has made an edit insists on it by repeating the command. A file that `may_be_untouched`
+// must have another text by then, since a batch job repeats its command too.
+void refuse_unless_insisted_on(const study::StudyDirectory& directory,
+                               const study::GivenFile& given, const std::string& text,
+                               const study::Definition& present,
+                               const std::vector<std::string>& conflicts, bool may_be_untouched) {
   cluster::Roster roster(directory);
   const std::string item = item_for(directory, "refused " + given.items.at(0));
   std::vector<study::KeyDigest> keys = given.keys;
   std::erase_if(keys, [](const auto& key) { return key.name.starts_with(kChangeTime); });
   const std::string both =
       fmt::format("{} {:016x}", study::digest_of(present), checksum(encode(keys)));
-  if (roster.map().items().contains(item) && roster.map().items().at(item).text == both) return;
-  roster.map().post(item, both);
+  const std::string refusal = fmt::format("{} {:016x}", both, checksum(bytes_of(text)));
+  if (const auto last = roster.map().items().find(item);
+      last != roster.map().items().end() && last->second.text.starts_with(both) &&
+      (!may_be_untouched || last->second.text != refusal))
+    return;
+  roster.map().post(item, refusal);
   throw UserError(fmt::format(
-      "this edit changes what another copy of the study's file has changed meanwhile.\n  {}\n  "
-      "Nothing was changed. "
-      "Compare yours with those in {}. To use yours all the same, give this command again.",
-      fmt::join(conflicts, "\n  "), directory.path().string()));
+      "{}\n  {}\n  Nothing was changed. Compare yours with those in {}. To use yours all the same, "
+      "{}.",
+      may_be_untouched
+          ? "this file may have missed an edit that another copy made before the upgrade."
+          : "this edit changes what another copy of the study's file has changed meanwhile.",
+      fmt::join(conflicts, "\n  "), directory.path().string(),
+      may_be_untouched
+          ? "add a comment to your study file, and give it to `quorra up` or `quorra run`"
+          : "give this command again"));
 }
 
-void apply_changes(const cluster::Roster& roster, const Record& last, const study::GivenFile& given,
-                   const study::Cache& cache, study::Study& study) {
+void apply_changes(const cluster::Roster& roster, const std::optional<Record>& record,
+                   const study::GivenFile& given, const study::Cache& cache, study::Study& study) {
+  const Record last = record ? *record : presumed_record(roster, given, cache);
   const study::StudyDirectory& directory = roster.directory();
   const study::Definition& present = cache.definition;
   // A value that the study has lost meanwhile may only have been copied from it. So what the file
   // had before is unknown, and both count as having changed that key.
-  constexpr uint64_t kUnknown = 1;
   std::vector<study::KeyDigest> before = last.given.keys;
   for (const study::KeyDigest& key : values_only_in(given.keys, last.given.keys)) {
     const auto lost = last_record(roster, {item_of_value(directory, key)}, cache.mark);
     if (lost && lost->revision > last.revision) before.push_back({key.name, kUnknown});
   }
   const study::Merged merged = study::merge(before, {study.text, study.table_text}, present);
-  if (!merged.conflicts.empty()) refuse_once(directory, given, present, merged.conflicts);
+  if (!merged.conflicts.empty()) {
+    const bool may_be_untouched = last.given.items.empty() &&
+                                  may_be_stale(roster, given, cache.mark) &&
+                                  is_older_than_records(roster, cache.mark);
+    refuse_unless_insisted_on(directory, given, study.text, present, merged.conflicts,
+                              may_be_untouched);
+  }
   if (merged.kept.empty()) return;
   fmt::print(stderr,
              "warning: another copy of the study's file has changed {}, and that stands.\n  Bring "
@@ -189,8 +232,7 @@ void apply_edit(const cluster::Roster& roster, study::GivenFile& given, study::C
   }
   if (study::digest_of(present.definition) == study::digest_of(study)) return;
   if (is_unedited) last = {present.mark.revision, given};
-  apply_changes(roster, last ? *last : presumed_record(roster, given, present), given, present,
-                study);
+  apply_changes(roster, last, given, present, study);
 }
 
 std::optional<study::GivenFile> apply_edit_of_tables(const cluster::Roster& roster,
@@ -204,7 +246,7 @@ std::optional<study::GivenFile> apply_edit_of_tables(const cluster::Roster& rost
     const study::GivenFile now = std::exchange(given, last->given);
     std::copy_n(now.keys.rbegin(), study::kKeysOfTables, given.keys.rbegin());
     std::erase(given.items, first);
-  } else if (last_record(roster, {first}, present.mark)) {
+  } else if (!is_older_than_records(roster, present.mark)) {
     last = presumed_record(roster, given, present);
   } else if (study.design.given.rows.size() < runs) {
     return std::nullopt;

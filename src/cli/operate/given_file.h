@@ -17,7 +17,7 @@ void apply_edit(const cluster::Roster& roster, study::GivenFile& given, study::C
                 study::Study& study, bool is_unedited = false);
 
 // Likewise, if the present study's file has been read with its tables as they now are on disk.
-// In a study that is older than the records, those may be stale. They are then refused once, or
+// In a study that is older than the records, those may be stale. They are then refused, or
 // give nothing if they have no rows for so many `runs`.
 std::optional<study::GivenFile> apply_edit_of_tables(const cluster::Roster& roster,
                                                      const study::Cache& present,

@@ -66,6 +66,8 @@ void check_origin(Command command, const Observation& seen) {
 void check_not_in_use(Command command, const Observation& seen) {
   std::string elsewhere;  // a host whose lock cannot be seen from here
   for (const auto& [name, host] : seen.hosts) {
+    // A start takes the servers over from a reader there, which may be waiting for this very host.
+    if (seen.mode.reading && seen.mode.host == name && command != Command::kRead) continue;
     const bool runs = (seen.mode.kind == Mode::kRun && seen.mode.host == name) ||
                       (command == Command::kRun && host.launches);
     if (runs && name != seen.host && host.running() && !host.uses_this_directory) elsewhere = name;

@@ -9,6 +9,7 @@
 #include "cli/start/opening.h"
 #include "cluster/roster/assignment.h"
 #include "platform/os/files.h"
+#include "study/config/merge.h"
 #include "study/config/revision.h"
 #include "study/config/study_file.h"
 #include "study/mesh/solver_file.h"
@@ -135,10 +136,28 @@ void Edit::store(const cluster::Roster& roster, bool launches) {
   if (is_first_start(roster) && cache && cache->mark.revision == 0)
     directory_.store(cache.emplace(study::Cache{file}));
   is_an_edit_ = pending || !cache || cache->definition != file;
+  changes_a_key_ =
+      pending || !cache || cache->definition.meshes != file.meshes ||
+      (is_an_edit_ && !std::ranges::is_permutation(study::key_digests(cache->definition),
+                                                   study::key_digests(file)));
   proposal_ = study::proposal_for(std::move(file), 0, cache, pending);
   proposal_->given = given_;
   if (launches) proposal_->concurrency = study_.runs.concurrency;
   is_an_edit_ ? directory_.store(*proposal_) : directory_.renew_mesh_fingerprints();
+}
+
+bool Edit::follow_missed_edits(cluster::Roster& roster, bool launches) {
+  if (changes_a_key_) return false;
+  api::ApiClient api(api::api_access(directory_));
+  heard_ = catch_up(api, roster);
+  if (!heard_ ||
+      !study::is_stale(*proposal_, study::digest_of(heard_->definition), heard_->mark.revision))
+    return false;
+  withdraw();
+  study::GivenFile given = given_;
+  apply_edit(roster, given, *heard_, study_, /*is_unedited=*/true);
+  store(roster, launches);
+  return true;
 }
 
 bool Edit::settle(cluster::Roster& roster, bool launches) try {

@@ -18,6 +18,9 @@ class Edit {
   bool sets_start_keys() const { return !keeps_keys_; }
   // Once the start is certain.
   void store(const cluster::Roster& roster, bool launches);
+  // Once the servers are ready, a file that is no edit takes on those that this host had missed.
+  // Returns whether there were any.
+  bool follow_missed_edits(cluster::Roster& roster, bool launches);
   // Has the ledger judge it, once the servers are ready. Returns whether it changed anything.
   bool settle(cluster::Roster& roster, bool launches);
   // In place of settle(): leaves that to the supervisor, or drops the edit.
@@ -36,6 +39,7 @@ class Edit {
   std::optional<study::Proposal> proposal_;  // until the ledger has judged it
   std::optional<study::Cache> heard_;        // from a leader, at the start
   bool is_an_edit_ = false;                  // so that the proposal has been stored
+  bool changes_a_key_ = false;               // or a mesh, and not just the comments
   bool keeps_keys_ = false;
 };
 

@@ -91,7 +91,8 @@ StartedStudy::StartedStudy(const fs::path& study_file, const fs::path& path,
                            const HostOptions& host_options, Request::Command command)
     : study_file_(study_file),
       study_(study::read_study_to_start(study_file, path)),
-      awaits_others_(host_options.ranks.has_value()) {
+      awaits_others_(host_options.ranks.has_value()),
+      is_same_model_(host_options.is_same_model) {
   if (command == Request::Command::kRun && study_.runs.command.empty()) {
     throw UserError(
         fmt::format("{} has no runs.command, so there is nothing to launch.\n  Add one, or use "
@@ -249,6 +250,9 @@ bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {
   has_served_ = true;
   if (new_host_) new_host_->dismiss();
   if (reading_) return true;
+  const bool launches = run_lock_ != nullptr;
+  if (edit_->follow_missed_edits(*roster_, launches))
+    model_.emplace(study_, directory_->path(), is_same_model_, launches);
   settle_model();
   const bool is_edited = settle_edit(timeout);
   displaced_mode_.reset();  // not before, or a file that is refused would stop the study

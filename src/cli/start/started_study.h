@@ -51,6 +51,7 @@ class StartedStudy {
   std::filesystem::path study_file_;
   study::Study study_;
   bool awaits_others_;
+  const bool is_same_model_ = false;
   std::optional<ModelCheck> model_;
   std::unique_ptr<cluster::NodeLock> run_lock_;
   std::optional<study::StudyDirectory> directory_;

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <ranges>
 
+#include "cluster/roster/assignment.h"
 #include "platform/os/os_network.h"
 #include "study/directory/high_water_mark.h"
 
@@ -25,6 +26,16 @@ uint64_t mark_of(const Roster& roster) try {
 }
 
 size_t bucket_of(const std::string& key) { return checksum(bytes_of(key)) % kBuckets; }
+
+// A stopped study may have been started again on one of them, which alone knows of that.
+void call_drained_hosts(RosterGossip& gossip, const Roster& roster) {
+  for (const NodeSpec& spec : roster.specs()) {
+    if (spec.role != Role::kSupervisor || spec.state != NodeSpec::State::kRetired) continue;
+    const Address address = roster.node_status(spec.name).address;
+    if (!address.empty() && !uses_this_directory(roster, spec.host_config.host))
+      gossip.call_address(address);
+  }
+}
 
 }  // namespace
 
@@ -154,6 +165,8 @@ Replies gossip_once(const study::StudyDirectory& directory, Roster& roster, Tell
   gossip.tell_only(endings[static_cast<size_t>(tell)]);
   if (tell == Tell::kNothing) gossip.ask_for_marks();
   gossip.call({}, SIZE_MAX);
+  if (tell == Tell::kNothing && roster.mode().kind == ServerMode::Kind::kDown)
+    call_drained_hosts(gossip, roster);
   const Ticker watch(loop, 5ms, [&] {
     if (!gossip.busy()) loop.stop();
   });

@@ -432,11 +432,6 @@ Design design_without_weights(const Study& study) {
   return design;
 }
 
-std::string table_for_attempts(const Study& study, const std::string& bytes) {
-  // awk reads it as 0 without the sign.
-  return with_numbers_set_to("-NaN", columns_of_weights_alone(study), bytes);
-}
-
 std::pair<Design, Design> designs_without_weights(const Study& before, const Study& after) {
   std::pair designs(before.design, after.design);
   for (const Study* study : {&before, &after}) {

@@ -13,13 +13,11 @@ void read_weights(TomlTable& top, const std::optional<std::string>& tables, Stud
 void check_weights_unsorted(const Study& before, const Study& after);
 
 // The columns of design.table that are weights, and for which the study's file has no placeholder.
-// They may change, so no solver is given them.
+// They may change, so they are none of a run's parameters.
 std::vector<std::string> columns_of_weights_alone(const Study& study);
 
 // All that a run's results can depend on.
 Design design_without_weights(const Study& study);
-// design.table for a solver that opens it. Those columns keep their places, but have NaN.
-std::string table_for_attempts(const Study& study, const std::string& bytes);
 
 // The designs of a study `before` and `after` an edit, less the columns that are only weights.
 std::pair<Design, Design> designs_without_weights(const Study& before, const Study& after);

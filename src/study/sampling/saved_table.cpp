@@ -93,14 +93,6 @@ std::string quoted(const std::string& field) {
   return text + '"';
 }
 
-size_t end_of_field(std::string_view text, size_t begin, char separator) {
-  if (begin == 0 && text.starts_with("\xEF\xBB\xBF")) begin = 3;
-  begin = text.find_first_not_of(separator == '\t' ? " " : " \t", begin);
-  while (begin < text.size() && text[begin] == '"')
-    begin = std::min(text.find('"', begin + 1), text.size()) + 1;
-  return std::min(text.find_first_of(std::string{separator, '\r', '\n'}, begin), text.size());
-}
-
 class Sheet {
  public:
   Sheet(std::string text, std::string_view source, bool keep_index = false) : source_(source) {
@@ -115,7 +107,6 @@ class Sheet {
     if (rows_.empty()) return;
     if (names()[0].starts_with("# ")) names()[0].erase(0, 2);  // as NumPy writes them
     if (keep_index && has_index()) names()[0] = kIndexColumn;
-    names_as_saved_ = names();
     drop_unnamed_columns();
     check_names(names(), fmt::format("line {} of {}", rows_[0].line, source));
     for (const CsvRow& row : values()) {
@@ -129,9 +120,6 @@ class Sheet {
   }
 
   void doubt_points() { doubts_points_ = true; }
-  char separator() const { return separator_; }
-  // With the index, and the empty columns.
-  const std::vector<std::string>& names_as_saved() const { return names_as_saved_; }
 
   // Returns the columns that hold numbers.
   std::vector<size_t> mend_numbers(const std::vector<std::string>& text_columns) {
@@ -291,7 +279,6 @@ class Sheet {
   std::string_view source_;
   char separator_ = ',';
   bool doubts_points_ = false;
-  std::vector<std::string> names_as_saved_;
   std::vector<CsvRow> rows_;
 };
 
@@ -315,29 +302,6 @@ void check_points_are_decimal(std::string_view bytes, std::string_view source,
   Sheet sheet(as_plain_text(bytes), source);
   sheet.doubt_points();
   sheet.mend_numbers(text_columns);
-}
-
-std::string with_numbers_set_to(std::string_view value, const std::vector<std::string>& columns,
-                                const std::string& bytes) {
-  if (columns.empty()) return bytes;
-  if (const char* const wide = wide_encoding_of(bytes)) {
-    const std::string narrow = recoded(bytes, wide, "UTF-8").value();
-    return recoded(with_numbers_set_to(value, columns, narrow), "UTF-8", wide).value();
-  }
-  const Sheet sheet(as_plain_text(bytes), "");
-  const std::vector<std::string>& names = sheet.names_as_saved();
-  std::string result;
-  for (size_t begin = 0, end = 0, column = 0; begin < bytes.size(); begin = end + 1) {
-    end = end_of_field(bytes, begin, sheet.separator());
-    std::string field = bytes.substr(begin, end - begin);
-    const size_t first = field.find_first_not_of(" \t\"");
-    if (column < names.size() && std::ranges::count(columns, names[column]) > 0 &&
-        first != field.npos && first == field.find_first_of("0123456789+-."))  // or it is the name
-      field.replace(first, field.find_last_not_of(" \t\"") + 1 - first, value);
-    result += field + bytes.substr(end, 1);
-    column = bytes[end] == sheet.separator() ? column + 1 : 0;
-  }
-  return result;
 }
 
 }  // namespace quorra::study

@@ -23,9 +23,4 @@ std::string plain_csv_of_numbers(std::string_view bytes, std::string_view source
 void check_points_are_decimal(std::string_view bytes, std::string_view source,
                               const std::vector<std::string>& text_columns);
 
-// Of a table that plain_csv() can read. Every other byte stays, since solvers read it as it is
-// saved.
-std::string with_numbers_set_to(std::string_view value, const std::vector<std::string>& columns,
-                                const std::string& bytes);
-
 }  // namespace quorra::study

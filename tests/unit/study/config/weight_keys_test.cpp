@@ -125,8 +125,6 @@ TEST_F(WeightKeys, WeightsAreNoInput) {
   EXPECT_THAT(study.fields[0].inputs, ElementsAre(testing::Field(&Input::name, "event"),
                                                   testing::Field(&Input::name, "inflow")));
   EXPECT_EQ(design_without_weights(study).given.describe(1), "event=c, inflow=2");
-  EXPECT_EQ(table_for_attempts(study, events),
-            "run,event,rate,inflow\n0,\"a, b\",-NaN,1\n1,c,-NaN,2\n2,d,-NaN,3\n");
 }
 
 TEST_F(WeightKeys, RatesThatBeganAsAnInputCanBeCorrected) {

@@ -2,8 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include <regex>
-
 #include "platform/base/errors.h"
 #include "platform/base/text.h"
 
@@ -12,25 +10,6 @@ namespace {
 
 using ::testing::HasSubstr;
 using ::testing::ThrowsMessage;
-
-TEST(SavedTable, KeepsEveryByteButTheNumbersThatAreSet) {
-  for (const std::string form :
-       {"a,rate\n1,@\n2,@", "rate,a\r\n@,1\r\n\r\n@,2\r\n", "a;rate\r1,5;@\r", ",a,rate\n0,1,@\n",
-        "sep=;\n;;\nrate;;a\n@;;1\n;;\n", "# rate,a\n@,1\n", "a\tb\trate\nx\t\t@\n",
-        "a|rate\n1|@\n", "\"a\", \"rate\"\n \"x\"\",\n3,4\", \"@\" \n",
-        "a,rate\n6\" pipe,@\nb,@\n"}) {
-    const auto with = [&](const char* value) {
-      return std::regex_replace(form, std::regex("@"), value);
-    };
-    const auto marked = [&](const char* value) { return "\xEF\xBB\xBF" + with(value); };
-    const auto wide = [&](const char* value) {
-      return *recoded(marked(value), "UTF-8", "UTF-16LE");
-    };
-    EXPECT_EQ(with_numbers_set_to("?", {"rate"}, with("1e-3")), with("?"));
-    EXPECT_EQ(with_numbers_set_to("?", {"rate"}, marked(".5")), marked("?"));
-    EXPECT_EQ(with_numbers_set_to("?", {"rate"}, wide("+2")), wide("?"));
-  }
-}
 
 TEST(SavedTable, EveryProgramsFileGivesTheSameTable) {
   const std::string clean = "q,n\n1.5,0.03\n2.5,0.04\n";
