@@ -307,12 +307,19 @@ def test_no_other_refusal_leaves_an_added_rank(make_cluster: MakeCluster, refusa
     assert len(study.nodes("rank")) == 2
 
 
-@pytest.mark.parametrize("key", ["withdrawn", "deleted"])
+LIKE_AN_EDIT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="adding that key looks the same"
+)
+
+
+@pytest.mark.parametrize(
+    "key", ["withdrawn", "deleted", pytest.param("deleted, and saved since", marks=LIKE_AN_EDIT)]
+)
 def test_repeating_a_stale_file_undoes_no_edit_from_before_the_records(
     make_cluster: MakeCluster, key: str
 ) -> None:
     (here, first), (there, second) = start_apart(make_cluster, 2).items()
-    if key == "deleted":
+    if key.startswith("deleted"):
         first.study_file.write_text(first.study_file.read_text().replace('"units"', "#"))
     else:
         write(first, FIRST | {key: [1]})
@@ -323,6 +330,8 @@ def test_repeating_a_stale_file_undoes_no_edit_from_before_the_records(
     for record in [*first.dir.rglob("*.given"), *second.dir.rglob("*.given")]:
         record.unlink()  # earlier releases kept none
     first.up("--host", here)
+    if key.endswith("saved since"):
+        second.study_file.touch()
 
     for _ in range(3):
         refused = second.quorra("up", second.study_file, "--host", there, check=False)
