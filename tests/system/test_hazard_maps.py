@@ -122,8 +122,8 @@ def test_the_design_tables_rates_may_change_under_a_launcher(make_cluster: MakeC
         }
     )
     cluster.revise({"runs": {"command": [sys.executable, "solver.py", "{inflow}"]}})
-    (cluster.home / "solver.py").write_text(WAITING_ECHO)
-    (cluster.home / "wait").touch()
+    (wait := cluster.home.with_name("wait")).touch()  # outside the project, since it is no input
+    (cluster.home / "solver.py").write_text(WAITING_ECHO.replace("__file__", repr(str(wait))))
     events = cluster.home / "events.csv"
     events.write_text(csv({"inflow": [1, 2, 3], "rate": [0.5, 0.1, 0.01]}))
     running = cluster.start_run()
@@ -135,7 +135,7 @@ def test_the_design_tables_rates_may_change_under_a_launcher(make_cluster: MakeC
     other = cluster.home / "other.toml"
     other.write_text(cluster.study_file.read_text().replace("solver.py", "another.py"))
     assert "more than the weights" in cluster.quorra("reweight", other, check=False).stderr
-    (cluster.home / "wait").unlink()
+    wait.unlink()
     assert running.wait(TIMEOUT_S) == 0
     assert "0 resubmitted" in (cluster.dir / "report.txt").read_text()
     assert (saved(cluster).depth_level == 3).all()
