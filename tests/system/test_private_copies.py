@@ -181,3 +181,19 @@ def test_a_trials_output_is_left_out_of_a_folder_that_is_fed(make_cluster: MakeC
     (cluster.home / "case/d.h5").write_text("a trial's")
     cluster.run()
     assert_each_run_sent_its_number(cluster)
+
+
+def test_an_empty_folder_outside_the_project_is_no_result(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, 'os.mkdir("../EMPTY".lower())\nsend(run)')
+    cluster.run()
+    assert [path.name for path in cluster.home.parent.iterdir()] == [cluster.home.name]
+
+
+@pytest.mark.ordinary
+def test_a_collected_folder_that_is_now_closed_stops_no_study(make_cluster: MakeCluster) -> None:
+    lines = 'os.system(f"mkdir ../OUT{run}; touch ../OUT{run}/peak".lower())\nsend(run)'
+    cluster = study_of(make_cluster, lines)
+    cluster.run()
+    (cluster.home.parent / "out0").chmod(0)
+    cluster.revise({"runs": {"count": 3}})
+    assert "3 of 3 runs counted" in cluster.run().stdout
