@@ -23,4 +23,4 @@ The tests are in `tests/unit/launcher/slurm_scheduler_test.cpp`, with imitated t
 ## Not checked
 
 PBS and Grid Engine were not compared with their manuals or source. Grid Engine has a test on real daemons, but PBS and LSF have none.
-`--array` or `--wait` in `runs.slurm.options` is still passed on. Of the variables that `srun` reads, only those for a step's size and GPUs are dropped.
+Of the variables that `srun` reads, only those for a step's size and GPUs are dropped.

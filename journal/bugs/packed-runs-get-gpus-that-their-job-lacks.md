@@ -14,4 +14,4 @@
 
 **Cost.** If a job has more GPUs on some nodes, the extra ones are idle. Each launcher calls `scontrol` once more.
 
-**Tests:** the three of packed runs' GPUs in `tests/reported/test_outside.py`, on Slurm 22.05.
+**Tests:** the three of packed runs' GPUs in `tests/reported/test_outside.py`, on Slurm 22.05 and 24.11.

@@ -105,7 +105,8 @@ std::string Gpus::lines_for_a_rank(uint32_t slot, bool on_this_node) const {
   const std::string own = share_of(names_, slot);
   return fmt::format(R"(gpus={0}
 test "$gpus" = {1}||gpus=$(echo "$gpus,"|cut -d, -f{2}-{3})
-: "${{gpus:?too-few-on-this-node}}"
+test -n "$gpus"||echo quorra: this rank was shown too few GPUs. Check runs.packed.options>&2
+test -n "$gpus"||exit 2
 export CUDA_VISIBLE_DEVICES="${{gpus%,}}" HIP_VISIBLE_DEVICES="${{gpus%,}}"
 test -z "$ROCR_VISIBLE_DEVICES"||export HIP_VISIBLE_DEVICES={4}
 )",

@@ -29,6 +29,25 @@ using State = JobStatus::State;
 constexpr char kNodeFile[] = "quorra-nodes";
 constexpr char kRankScript[] = "quorra-rank.sh";
 
+// Like srun and mpirun, it also finds a program in the present directory.
+constexpr char kRunTheArguments[] = R"(test ! -f "./$1"||command -v "$1">/dev/null||exec ./"$@"
+exec "$@")";
+
+// Slurm would give all the overlapping steps of a node the same ones.
+void drop_requests_for_gpus(std::vector<std::string>& words) {
+  static const std::regex kRequest(
+      R"((--gpus(-per-task|-per-node)?=|-G=?|--gres=gpu:)([\w.-]+:)?\d+|--gres=gpu)");
+  for (auto word = words.begin(); word != words.end();) {
+    if (std::regex_match(*word, kRequest)) {
+      word = words.erase(word);
+    } else if (word + 1 != words.end() && std::regex_match(*word + "=" + word[1], kRequest)) {
+      word = words.erase(word, word + 2);
+    } else {
+      ++word;
+    }
+  }
+}
+
 std::vector<std::string> launch_words(const PackedScheduler::Config& config) {
   std::vector<std::string> words = config.spec.launch;
   if (words.empty() && config.allocation.system) {
@@ -36,6 +55,9 @@ std::vector<std::string> launch_words(const PackedScheduler::Config& config) {
     words.assign(std::istream_iterator<std::string>(usual), {});
   }
   words.insert(words.end(), config.spec.options.begin(), config.spec.options.end());
+  const bool shares_gpus = config.gpus.slots() > 1 && config.gpus.slots() != SIZE_MAX;
+  if (shares_gpus && config.allocation.gpus_per_node > 0 && words.front().ends_with("srun"))
+    drop_requests_for_gpus(words);
   return words;
 }
 
@@ -105,7 +127,10 @@ std::string launch_of_rank_script(const JobSpec& spec, std::string text) {
   if (spec.guarded_entry.empty() && file.find_first_of(" \t\n*?[") == file.npos)
     return "/bin/sh " + file;
   std::ranges::replace(text, '\n', ';');
-  return "/bin/sh -c :;" + std::regex_replace(text, std::regex(" "), "$${IFS}") + " env";
+  // The quotes keep it whole if a shell reads it first, as under eval or ssh. That leaves an
+  // assignment to "eval_", and then the text. Otherwise our own eval removes them.
+  return fmt::format("env QUORRA_QUOTED=1 /bin/sh -c eval${{QUORRA_QUOTED:+$IFS}}'_=;{}' sh",
+                     std::regex_replace("unset QUORRA_QUOTED;" + text, std::regex(" "), "$${IFS}"));
 }
 
 // The guarded line begins with a command that does nothing, so that it also works if the launch
@@ -120,9 +145,9 @@ std::vector<std::string> words_to_run_rank_script(const JobSpec& spec) {
 
 PackedScheduler::PackedScheduler(Config config)
     : config_(std::move(config)),
-      launch_(launch_words(config_)),
       pool_(config_.gpus.fit(config_.allocation, config_.spec), config_.spec.ranks,
             config_.spec.cores_per_rank),
+      launch_(launch_words(config_)),
       processes_(config_.tag, environment_for_launch(config_)),
       checks_(config_.tag, environment_for_launch(config_),
               [this](const std::string& node) { return check_of(node); }) {}
@@ -217,7 +242,7 @@ void PackedScheduler::start(JobId id, const JobSpec& spec) {
     step.environment.insert({{"SLURM_CPU_BIND", "none"}, {"I_MPI_PIN", "0"}});
   }
   if (config_.spec.script) {
-    script += "exec \"$@\"";
+    script += kRunTheArguments;
     words.push_back(launch_of_rank_script(spec, script));
     step.environment[kNodesVariable] = std::to_string(placement.size());
     step.environment["QUORRA_LAUNCH"] = fmt::format("{}", fmt::join(words, " "));

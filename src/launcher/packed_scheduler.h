@@ -61,8 +61,8 @@ class PackedScheduler : public Scheduler {
   void vacate(Step& step);
 
   Config config_;
+  NodePool pool_;  // making it fits config_.gpus to the allocation, which the rest rely on
   std::vector<std::string> launch_;
-  NodePool pool_;
   LocalScheduler processes_;
   NodeChecks checks_;
   NodeRecord record_;

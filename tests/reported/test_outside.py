@@ -212,6 +212,24 @@ def test_packed_runs_share_no_gpu_if_the_job_has_more_on_one_node(
     assert {lock.name for lock in tmp_path.glob("gpu-*")} == has
 
 
+@pytest.mark.parametrize("options", ["--gpus-per-task=1", "--gres gpu:1"])
+def test_packed_runs_whose_options_ask_for_a_gpu_get_one_each(
+    gpu_slurm: Slurm, tmp_path: Path, options: str
+) -> None:
+    packed = {"options": options.split(), "server_cores": 0}
+    runs = {"scheduler": "packed", "count": 3, "concurrency": 3, "gpus_per_run": 1}
+    with Cluster(tmp_path / "home", {"runs": runs | {"packed": packed}}) as cluster:
+        cluster.environment |= gpu_slurm.variables
+        script_solver(cluster, TAKES_ITS_GPU)
+        command = cluster.command("run", cluster.study_file, "--allocation")
+        gpu_slurm.submit(cluster, command, "--nodes=1", "--ntasks=4", "--gres=gpu:3")
+        wait_until_holding(cluster, 3)
+        release(cluster)
+        wait_until(lambda: not gpu_slurm.jobs(), "the study to end")
+        assert manifest_of(cluster) == [0, 1, 2]
+        assert attempts_started(cluster) == [(run, 1) for run in range(3)]
+
+
 # The real etcd, with a 64th of the quota that it would have had.
 SMALLER_ETCD = """#!/bin/sh
 quota=2147483648

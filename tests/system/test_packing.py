@@ -259,6 +259,34 @@ def test_a_scripts_ranks_get_their_umask_and_gpus_whatever_their_login_has(
         assert running.wait(TIMEOUT_S) == 0
 
 
+@pytest.mark.parametrize("folder", ["plain", "with a space"])
+@pytest.mark.parametrize("passes_on", ['"$@"', 'sh -c "$*"'], ids=["like srun", "like ssh"])
+def test_a_scripts_ranks_are_launched_however_it_spells_the_command(
+    tmp_path: Path, folder: str, passes_on: str
+) -> None:
+    (login := tmp_path / "login").write_text(f"CUDA_VISIBLE_DEVICES=5,6 exec {passes_on}")
+    (tmp_path / "nodes").write_text("a 1\n")
+    ways = [
+        "$QUORRA_LAUNCH ./rank",
+        "$QUORRA_LAUNCH rank",
+        'eval "$QUORRA_LAUNCH ./rank"',
+        'bash -c "$QUORRA_LAUNCH ./rank"',
+        "bash -O nullglob -c '$QUORRA_LAUNCH ./rank'",
+    ]
+    rank = "printf '#!/bin/sh\\necho $CUDA_VISIBLE_DEVICES' > rank; chmod +x rank"
+    lines = [rank, *(f'echo "$({way})" >> seen' for way in ways), 'exec "$@"']
+    packed = {"script": True, "launch": ["sh", str(login)]}
+    runs = PACKED | {"count": 1, "gpus_per_run": 1, "gpus_per_node": 2, "packed": packed}
+    with Cluster(tmp_path / folder, {"runs": runs}) as cluster:
+        script_solver(cluster)
+        (cluster.home / "job.sh").write_text("\n".join(lines))
+        cluster.revise({"runs": {"command": ["sh", "job.sh", *cluster.study["runs"]["command"]]}})
+        cluster.environment["QUORRA_NODEFILE"] = str(tmp_path / "nodes")
+        cluster.run()
+        (seen,) = cluster.dir.glob("runs/*/1/seen")
+        assert dict(zip(ways, seen.read_text().splitlines())) == dict.fromkeys(ways, "5")
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="its nodes are namespaces")
 def test_mpirun_packs_a_grid_engine_job_and_a_lost_node_costs_no_attempt(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch

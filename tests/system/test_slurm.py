@@ -111,6 +111,16 @@ def test_a_refused_submission_is_tried_again_unless_it_is_a_mistake(
     assert manifest_of(cluster) == [0, 1]
 
 
+@pytest.mark.parametrize("option", ["--array=1-3", "--wait"])
+def test_an_attempt_is_neither_an_array_nor_waited_for(
+    slurm: Slurm, make_study: MakeStudy, option: str
+) -> None:
+    cluster = make_study(count=2, slurm={"options": ["--wait-all-nodes=1", option]})
+    release(cluster)
+    assert f"Remove {option} from" in cluster.run(check=False).stderr
+    assert slurm.jobs("all") == []
+
+
 def allocate_servers(slurm: Slurm, cluster: Cluster, nodes: list[str]) -> str:
     """Returns the job's id."""
     command = cluster.command("run", cluster.study_file, "--allocation")
