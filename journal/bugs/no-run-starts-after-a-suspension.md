@@ -11,3 +11,5 @@
 **Cost.** A lone job that really is too short starts its runs, and loses them. `runs.packed.duration` prevents that.
 
 **Tests:** `Peers.NoNewAllocationGoesByTheRunsOfOneThatHasEnded`, and `test_a_study_goes_on_after_one_of_its_jobs_was_suspended_for_a_while` in `tests/reported/test_restore.py`.
+
+The second is marked as failing by chance. In 3 of 14 copies run at once, the resumed job still had runs at work after 40 s.
