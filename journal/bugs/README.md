@@ -7,6 +7,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - ["Fully replicated" did not look at etcd](fully-replicated-does-not-look-at-etcd.md)
 - [A 95% confidence interval missed every time](default-design-breaks-confidence-intervals.md)
 - [A 95% interval of a return level held in 52% of cells](weighted-intervals-are-too-narrow.md)
+- [A C++ solver stopped reading at a column of weights](a-stream-stops-at-a-column-of-weights.md)
 - [A Fortran array's row was sent with its neighbours' values](fortran-row-is-sent-with-its-neighbours.md)
 - [A Fortran solver's cell ids were read with their neighbours](fortran-ids-are-read-with-their-neighbours.md)
 - [A GeoTIFF showed an earlier export when zoomed out](old-pyramids-show-earlier-export.md)
@@ -75,6 +76,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A float at the level is above it](a-float-at-the-level-is-above-it.md)
 - [A frozen etcd could write in its successor's files](frozen-etcd-writes-in-successors-files.md)
 - [A full disk is blamed on etcd](full-disk-is-blamed-on-etcd.md)
+- [A gauge in the bend of a poly-line landed on the line](a-gauge-in-a-bend-lands-on-the-line.md)
 - [A grid's pieces with halos were refused](grids-pieces-with-halos-are-refused.md)
 - [A host from before the study grew took the whole study back](host-from-before-study-grew-takes-it-back.md)
 - [A host signed in a stranger's folder](host-signs-in-a-strangers-folder.md)
@@ -140,6 +142,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A placeholder reaches the solver unfilled](placeholder-passes-if-another-is-filled.md)
 - [A planted bug needed a rare seed](planted-bug-needs-a-rare-seed.md)
 - [A plus sign made a column text](plus-sign-makes-text.md)
+- [A proxy spoilt the page's signatures](a-proxy-spoils-the-pages-signatures.md)
 - [A queued job changes a restored study's input](a-queued-job-changes-a-restored-studys-input.md)
 - [A queued job's claim was taken over as the leader changed](new-leader-lets-queued-jobs-claim-lapse.md)
 - [A queued job's claim was taken over, and dead claims could hold every place](queued-jobs-claim-is-taken-over.md)
@@ -182,6 +185,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A run could be excused without limit](run-is-excused-without-limit.md)
 - [A run could be kept only by a host that was leaving](run-is-kept-only-by-a-host-that-is-leaving.md)
 - [A run counted with the arrays of one that came and went](a-quick-run-supplies-anothers-arrays.md)
+- [A run counts before its watcher has recorded what it did](a-run-counts-before-its-watcher-wakes.md)
 - [A run that finishes, and then asks to be continued, counts](a-run-that-finishes-and-asks-to-be-continued-counts.md)
 - [A run that killed its node was retried for ever](run-that-kills-its-node-is-retried-for-ever.md)
 - [A run that sends by time shows 100% too soon](progress-by-time-is-full-too-soon.md)
@@ -277,13 +281,16 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A viewer could cut the owner's connections](viewer-displaces-the-owners-connections.md)
 - [A viewer's abandoned requests piled up without limit](abandoned-requests-pile-up.md)
 - [A wall that was numbered differently entered the maps](places-numbering-is-not-checked.md)
+- [A worktree among the inputs leads the runs to the user's repository](a-worktree-leads-to-the-users-repository.md)
 - [A write after `finish` reaches the original](a-write-after-finish-reaches-the-original.md)
 - [A write to a large input that is undone at once reaches another run](an-undone-write-reaches-another-run.md)
 - [After a drain of its host, `quorra run` had its solvers killed every 2 s](drain-of-the-runs-host-kills-its-solvers-for-ever.md)
 - [After a power cut, an epoch that was gone gave 503 without end](torn-log-keeps-a-gone-epoch-waiting.md)
 - [After a restore or a drain, an untouched file undid an edit](restore-or-drain-forgets-what-was-given.md)
 - [After a rollback the study waited for a retired rank, which nothing could start](retired-rank-is-needed-after-rollback.md)
+- [After an upgrade, a repeated command undid another host's edit](a-repeated-command-undoes-an-edit-after-an-upgrade.md)
 - [After its locks were dropped, a study never ended, and `quorra down` did not stop it](study-with-dropped-locks-never-ends.md)
+- [After one job was suspended, no later job started a run](no-run-starts-after-a-suspension.md)
 - [Allocations together started one run too many](allocations-start-one-run-too-many.md)
 - [An HDF5 virtual dataset counted with zeros](virtual-dataset-is-read-as-zeros.md)
 - [An OpenFOAM field that was made from a stale one passed as fresh](openfoam-field-made-from-a-stale-one-passes.md)
@@ -314,6 +321,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An export for ParaView overwrote the user's HDF5 file](export-overwrites-file-beside-it.md)
 - [An export of nodes without cells crashed](export-of-nodes-without-cells-crashes.md)
 - [An export of one field replaces the study's maps](one-field-replaces-the-maps.md)
+- [An export on another host passed for a `quorra run`](an-export-elsewhere-passes-for-a-run.md)
 - [An export to `a.xdmf` changed the maps of `a.xmf`](xmf-and-xdmf-share-their-arrays.md)
 - [An export waited for servers that had been stopped](export-waits-for-servers-that-have-stopped.md)
 - [An export was read with parts of the one before, or destroyed it](export-is-mixed-with-the-one-before.md)
@@ -344,6 +352,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [By default no error was stated](by-default-no-error-is-stated.md)
 - [By hand, `quorra feed --delete` removed the solver's terrain](feed-by-hand-deletes-the-terrain.md)
 - [C++ sent a strided view as if it were packed](cpp-sends-a-strided-view-as-packed.md)
+- [Cancellations and interruptions were charged to runs](cancellations-are-charged-to-runs.md)
 - [Cancelling ten runs stopped the study](cancelling-ten-runs-stops-study.md)
 - [Choosing runs of a stopped study raised IndexError for text](choosing-runs-with-text-raises.md)
 - [Confidence intervals left out late failures, and took in those of other scenarios](intervals-allow-for-the-wrong-failures.md)
@@ -414,11 +423,14 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [OpenFOAM's single step was sent in the middle of the run](openfoams-single-step-is-not-the-final-state.md)
 - [OpenFOAM's steps were labelled with times that they did not have](openfoams-steps-get-times-that-they-lack.md)
 - [Opening a study does not warn of edited weights](unread-weights-in-silence.md)
+- [Other people's folders in /tmp stopped some studies, and slowed all](strangers-folders-stop-and-slow-a-study.md)
+- [Packed runs were given GPUs that their job did not have](packed-runs-get-gpus-that-their-job-lacks.md)
 - [Pieces of an earlier attempt were fed as this one's](earlier-attempts-pieces-are-fed.md)
 - [Python could not read a gauge with the largest double](gauge-with-the-largest-double.md)
 - [Python takes a transposed or packed array](python-takes-a-transposed-or-packed-array.md)
 - [QGIS took most time units for hours](qgis-takes-other-time-units-for-hours.md)
 - [Radiation hides a stale OpenFOAM field](radiation-hides-a-stale-openfoam-field.md)
+- [Rain that was given by its mass could not be converted](rain-by-mass-cannot-be-converted.md)
 - [Raising `replicas` hid what a smaller quorum had published](raising-replicas-hides-what-was-published.md)
 - [Raising `replicas` waited for a host that was stopped](raising-replicas-waits-for-a-stopped-host.md)
 - [Raising `runs.count` to what `extend` had already run was refused for want of disk](counted-runs-of-an-extension-need-disk-again.md)
@@ -495,6 +507,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The plan took every solver's link for a busy one](plan-takes-idle-links-for-busy.md)
 - [The plan's disk left out overflow](plan-leaves-overflow-off-the-disk.md)
 - [The plan's least memory was too little](plans-least-memory-is-too-little.md)
+- [The ranks of a packed script had their login's umask](a-scripts-ranks-have-their-logins-umask.md)
 - [The repair of a file that was cut short did not survive a restart](repair-inside-a-cut-segment.md)
 - [The report names the wrong withdrawn runs](report-names-former-withdrawals.md)
 - [The roster's spares were empty after a power cut](rosters-spare-is-empty-after-power-cut.md)
@@ -584,8 +597,10 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [`quorra restore` deleted the invitation that it was given](restore-deletes-its-invitation.md)
 - [`quorra restore` did not help after the data's disk was rolled back](restore-does-not-help-after-rollback.md)
 - [`quorra reweight` failed just as `quorra run` ended](reweight-as-a-run-ends.md)
+- [`quorra run` could not resume on a host that had been drained](a-run-on-a-drained-host-waits-for-ever.md)
 - [`quorra run` exited with 0 though runs were missing](run-exits-with-0-after-late-extension.md)
 - [`quorra run` starts a host again that `quorra down --host` has stopped](run-starts-a-stopped-host-again.md)
+- [`quorra run` was refused for an edit that its host had missed](a-run-is-refused-for-an-edit-that-its-host-missed.md)
 - [`quorra server` hung after `quorra run` was killed](server-hangs-after-quorra-run-was-killed.md)
 - [`quorra up` on a host that had missed the stop let nobody boot](up-after-missed-stop-lets-nobody-boot.md)
 - [`quorra up` on an empty disk begins a second study](up-on-an-empty-disk-begins-a-second-study.md)
