@@ -114,6 +114,7 @@ two, and then whichever part you mean to change. Entries keep the words of their
 - [Pacing](pacing.md): spacing out starts, so that runs do not all finish together.
 - [Overlap](overlap.md): starting the next run before the last is acknowledged.
 - [Packing](packing.md): many runs in one batch job, and a launcher in each.
+- [A review of the batch systems](batch-systems-review.md): what Quorra assumes of each, and what has been compared with its manuals.
 - [A deferred shuffle](deferred-shuffle.md): why `send` still makes a run's ranks meet.
 - [Runs that go wrong](runs-that-go-wrong.md): when to give a run up, and when only to point at it.
 - [Stopping early](stopping-early.md): telling a broken solver from a hard study.
