@@ -14,7 +14,15 @@ import quorra
 from audit.rig.site import ECHO
 from support import studies
 from support.cluster import ROOT, Cluster, MakeCluster, send_signal, wait_until
-from support.given_values import SERVER, csv, echo_study, play_ids, send_runs, write_table
+from support.given_values import (
+    SERVER,
+    WAITING_ECHO,
+    csv,
+    echo_study,
+    play_ids,
+    send_runs,
+    write_table,
+)
 from support.viewer import Viewer
 
 
@@ -33,11 +41,12 @@ def test_parameters_of_runs_added_by_extend_never_change(
     make_cluster: MakeCluster,
 ) -> None:
     cluster = echo_study(make_cluster, [1, 2, 3, 4])
-    (cluster.home / "wait").touch()
+    (wait := cluster.home.with_name("wait")).touch()  # outside the project, since it is no input
+    (cluster.home / "solver.py").write_text(WAITING_ECHO.replace("__file__", repr(str(wait))))
     running = cluster.start_run()
     cluster.wait_for(lambda status: status["runs"]["running"] == 2, "both runs")
     cluster.quorra("extend", 4)
-    (cluster.home / "wait").unlink()
+    wait.unlink()
     assert running.wait(60) == 0
     assert_parameters_are_what_the_solvers_got(cluster)
 
