@@ -61,7 +61,8 @@ void fuzz(ByteView input) try {
   call.argument = "depth";
   if (make == api::values_query && call.text("box")) return;  // its route refuses that
 
-  const api::Snapshot snapshot{.epoch = 1, .manifest = api::Manifest({4, 0, 2})};
+  const api::Snapshot snapshot{
+      .epoch = 1, .manifest = api::Manifest({4, 0, 2}), .uncounted = {.by_scenario = {0}}};
   const std::unique_ptr<api::Query> query = make(small_study(), call);
   query->memory(snapshot);
   const std::vector<wire::Read> parts = query->plan(snapshot);
