@@ -539,6 +539,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Two restores of one backup shared their terms](two-restores-of-one-backup-share-their-terms.md)
 - [Two stops at one step fail a run](two-stops-at-one-step-fail-a-run.md)
 - [Under a default access list, others can write where results are set aside](replaced-results-are-open-to-others.md)
+- [Users' options and scripts defeated the way that ranks are started](options-and-scripts-defeat-a-ranks-wrapper.md)
 - [VTK files with a blanked cell, or with NaN in legacy text, were refused](vtk-files-with-dry-cells-are-refused.md)
 - [VTK's pieces were not held to their parallel file](vtk-pieces-are-not-held-to-their-parallel-file.md)
 - [Waiting solvers kept the coordinators from recovering](waiting-solvers-swamp-coordinators.md)
