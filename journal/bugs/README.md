@@ -70,6 +70,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A file in the command reaches the solver under another name](an-argument-is-rewritten.md)
 - [A file of one step did not say which](a-file-of-one-step-does-not-say-which.md)
 - [A file that had been brought up to date undid a later edit](a-copied-revision-undoes-a-later-edit.md)
+- [A file that no run used stopped the study by vanishing](a-vanishing-neighbour-stops-a-study.md)
 - [A file that was cut short counted](file-that-is-cut-short-is-fed.md)
 - [A finished study on local disks could not be opened](finished-study-on-local-disks-cannot-be-opened.md)
 - [A first send hides a missing `resume`](a-first-send-hides-a-missing-resume.md)

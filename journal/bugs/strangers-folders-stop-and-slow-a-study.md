@@ -8,7 +8,7 @@
 
 And each attempt made, replaced and removed a link for every entry of `/tmp`.
 
-**Fix.** An empty folder outside the project is no result. A listed folder that cannot be read is not withheld. More than 32 entries of a sticky folder above the project are one series, with one link, which `finish` leaves alone.
+**Fix.** An empty folder outside the project is no result. A listed folder that cannot be read is not withheld. More than 32 entries of a sticky folder, three or more levels above the project, are one series, with one link, which `finish` leaves alone. At first that held at any level. A model-run test showed that a result written next to the project, after `finish`, was then lost. So it still is in a folder of more than 256 entries.
 
 **Cost.** A run that uses one of those, and does not spell it, starts again once more, uncharged. After `finish` it cannot write there.
 

@@ -10,7 +10,7 @@ WRITES_AFTER_FINISH = 'send(run)\npathlib.Path(f"../GAUGES/peak-{run}".lower()).
 ONE_LINK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="finish opens no series")
 
 
-@pytest.mark.parametrize("others", [5, pytest.param(40, marks=ONE_LINK)])
+@pytest.mark.parametrize("others", [5, 40, pytest.param(300, marks=ONE_LINK)])
 def test_a_folder_in_a_common_place_takes_results_after_finish(
     make_cluster: MakeCluster, others: int
 ) -> None:

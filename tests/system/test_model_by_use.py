@@ -5,6 +5,7 @@ import sys
 import pytest
 
 from support.cluster import MakeCluster
+from support.preload import preload
 from system.test_work_dirs import assert_each_run_sent_its_number, study_of
 
 LINES = """
@@ -77,3 +78,30 @@ def test_a_run_may_write_over_a_trials_log(make_cluster: MakeCluster) -> None:
     cluster.run()
     assert_each_run_sent_its_number(cluster)
     assert (cluster.home / "trial.log").read_text() == "the trial's"
+
+
+GOES_AS_IT_IS_COPIED = r"""
+#include <fcntl.h>
+#include <stdarg.h>
+#include <string.h>
+#include <unistd.h>
+
+int open(const char* path, int flags, ...) {
+  va_list more;
+  va_start(more, flags);
+  if (strstr(path, "plot.py") && !(flags & O_NONBLOCK)) unlink(path);
+  return openat(AT_FDCWD, path, flags, va_arg(more, int));
+}
+"""
+
+
+def test_an_edited_file_that_no_run_uses_may_vanish(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, "send(run)", count=1)
+    (plot := cluster.home / "plot.py").write_text("# saved")
+    cluster.run()
+    plot.write_text("# saved again")
+    cluster.revise({"runs": {"count": 2}})
+    cluster.environment |= preload(GOES_AS_IT_IS_COPIED, cluster.home.with_name("goes.so"))
+    cluster.run()
+    assert not plot.exists()
+    assert_each_run_sent_its_number(cluster)
