@@ -344,6 +344,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An unconverged steady run counts](an-unconverged-steady-run-counts.md)
 - [An unreadable handoff stayed for as long as no more runs came](unreadable-handoff-is-freed-late.md)
 - [An untouched command passed for another model](an-untouched-command-passes-for-another-model.md)
+- [An untouched file brought back an edit that another host had undone](an-untouched-file-brings-back-a-missed-edit.md)
 - [An upgrade discards every save](an-upgrade-discards-every-save.md)
 - [An upgrade lost the last edit, if its hosts were off](an-upgrade-loses-the-edit-of-a-host-that-is-off.md)
 - [Another study is given a run's deck, and no run the user's new input](another-study-is-given-a-runs-deck.md)

@@ -110,6 +110,20 @@ def test_random_edits_starts_and_stops_leave_what_their_users_meant(
         assert served(hosts[leader]) == {name: meant[name] for name in FIRST}
 
 
+def test_an_untouched_file_brings_back_no_edit_whose_end_its_host_missed(
+    make_cluster: MakeCluster,
+) -> None:
+    (here, first), (there, second) = start_apart(make_cluster, 2).items()
+    write(second, FIRST | {"concurrency": 6})
+    second.up("--host", there)
+    first.up("--host", here)
+    with first.paused(f"supervisor-{here}"):
+        write(second, FIRST)
+        second.up("--host", there)
+        first.kill_everything()
+    assert served(first.up("--host", here)) == FIRST
+
+
 def test_a_file_that_hosts_share_may_be_given_on_any_of_them(make_cluster: MakeCluster) -> None:
     first, second = start_apart(make_cluster, 2).values()
     for host, withdrawn in (first, [1]), (second, [2]), (first, [1]), (second, []):

@@ -49,6 +49,7 @@ Edit::Edit(study::StudyDirectory& directory, const std::filesystem::path& file, 
            const HostStart& start)
     : directory_(directory),
       study_(study),
+      of_file_(study),
       given_(given_file(directory, file, study, is_first_start(start.roster))) {
   if (!is_first_start(start.roster)) apply_to_present(start);
   keeps_keys_ = will_be_stale(start.roster);
@@ -155,6 +156,7 @@ bool Edit::follow_missed_edits(cluster::Roster& roster, bool launches) {
     return false;
   withdraw();
   study::GivenFile given = given_;
+  study_ = of_file_;
   apply_edit(roster, given, *heard_, study_, /*is_unedited=*/true);
   store(roster, launches);
   return true;

@@ -35,6 +35,7 @@ class Edit {
 
   study::StudyDirectory& directory_;
   study::Study& study_;
+  study::Study of_file_;  // without other hosts' edits
   study::GivenFile given_;
   std::optional<study::Proposal> proposal_;  // until the ledger has judged it
   std::optional<study::Cache> heard_;        // from a leader, at the start
