@@ -74,6 +74,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A file that was cut short counted](file-that-is-cut-short-is-fed.md)
 - [A finished study on local disks could not be opened](finished-study-on-local-disks-cannot-be-opened.md)
 - [A first send hides a missing `resume`](a-first-send-hides-a-missing-resume.md)
+- [A flag is lost if it is made while the launcher restarts](a-flag-is-lost-as-the-launcher-restarts.md)
 - [A float at the level is above it](a-float-at-the-level-is-above-it.md)
 - [A frozen etcd could write in its successor's files](frozen-etcd-writes-in-successors-files.md)
 - [A full disk is blamed on etcd](full-disk-is-blamed-on-etcd.md)

@@ -197,3 +197,23 @@ def test_a_collected_folder_that_is_now_closed_stops_no_study(make_cluster: Make
     (cluster.home.parent / "out0").chmod(0)
     cluster.revise({"runs": {"count": 3}})
     assert "3 of 3 runs counted" in cluster.run().stdout
+
+
+AWAITS_A_FLAG = """
+(home / "started").write_text("yes")
+while not os.path.exists("STOP"):
+    time.sleep(0.05)
+send(run)
+"""
+
+
+@pytest.mark.xfail(strict=True, reason="to the next launcher, it looks like a trial's marker")
+def test_a_flag_that_is_made_while_no_launcher_runs_reaches_a_run(
+    make_cluster: MakeCluster,
+) -> None:
+    cluster = study_of(make_cluster, AWAITS_A_FLAG, count=1)
+    running = cluster.start_run()
+    wait_until((cluster.home / "started").exists, "the run to start")
+    with cluster.held_down("launcher"):
+        (cluster.home / "STOP").touch()
+    assert running.wait(15) == 0

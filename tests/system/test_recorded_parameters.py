@@ -350,7 +350,8 @@ with quorra.attach(np.arange(1000)) as run:
 @pytest.mark.parametrize("rows", ["edited", "appended"])
 def test_an_allocation_that_outlives_a_killed_run_launches_the_edited_study(make_cluster, rows):
     cluster = make_cluster({"fields": {"depth": {"keep_values": True}}})
-    (cluster.home / "solver.py").write_text(HELD_BACK)
+    go = cluster.home.with_name("go")  # outside the project, since it is no input
+    (cluster.home / "solver.py").write_text(HELD_BACK.replace("__file__", repr(str(go))))
 
     def table(*inflows):
         (cluster.home / "cases.csv").write_text("inflow\n" + "".join(f"{i}\n" for i in inflows))
@@ -368,7 +369,7 @@ def test_an_allocation_that_outlives_a_killed_run_launches_the_edited_study(make
         cluster.kill_everything()
         table(1, 2, 30, 40, 50, 60, 70, 80)  # spare rows, while the study is stopped
         cluster.revise({"runs": {"count": 8}})
-        (cluster.home / "go").touch()
+        go.touch()
         resumed = cluster.start_run()
         assert further.wait(60) == 0, "the allocation left the study"
         assert resumed.wait(60) == 0
