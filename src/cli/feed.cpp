@@ -61,6 +61,7 @@ nlohmann::json describe_source(size_t index, const study::Study& study,
       kept != study.fields.end() && estimator::value_bytes(kept->precision) == sizeof(float);
   field["may_end_early"] = source.may_end_early();
   field["takes_nan"] = source.missing.has_value();
+  if (source.missing.value_or(0) != 0) field["dry_mark"] = *source.missing;
   if (source.fill_value) field["fill_value"] = *source.fill_value;
   if (place.mesh) field["in_degrees"] = place.mesh->in_degrees();
   if (place.mesh && place.mesh->is_grid()) field["grid"] = place.mesh->value_shape();

@@ -146,13 +146,16 @@ const std::vector<BatchSystem>& batch_systems() {
        nodes_of_slurm,
        end_in_slurm,
        // A step that asks for no GPU asks for all of the job's --gpus, which no one node has.
-       !has_a_total_of_gpus() ? "srun --overlap --whole -N1 -n1 -w {host} sh -c"
-                              : "env -u SLURM_GPUS -u SLURM_GPUS_PER_NODE -u SLURM_GPUS_PER_TASK "
-                                "-u SLURM_NTASKS_PER_GPU "
-                                "srun --gres=gpu:1 --overlap --whole -N1 -n1 -w {host} sh -c",
+       !has_a_total_of_gpus()
+           ? "env -u SLURM_EXACT -u SLURM_EXCLUSIVE "
+             "srun --export=ALL --overlap --whole -N1 -n1 -w {host} sh -c"
+           : "env -u SLURM_GPUS -u SLURM_GPUS_PER_NODE -u SLURM_GPUS_PER_TASK "
+             "-u SLURM_NTASKS_PER_GPU -u SLURM_EXACT -u SLURM_EXCLUSIVE "
+             "srun --gres=gpu:1 --export=ALL --overlap --whole -N1 -n1 -w {host} sh -c",
        "srun --overlap --whole --mem=0 --kill-on-bad-exit=1 --distribution=arbitrary "
        "--ntasks={ranks} --nodelist={nodefile}",
-       "(SLURM|SRUN)_(NNODES|JOB_NUM_NODES|NPROCS|GPUS|NTASKS.*|(CPUS|TRES)_PER_TASK|MEM_PER_.*)",
+       "(SLURM|SRUN)_(NNODES|JOB_NUM_NODES|NPROCS|GPUS|NTASKS.*|(CPUS|TRES)_PER_TASK|MEM_PER_.*|"
+       "EXACT|EXCLUSIVE|EXPORT_ENV)",
        {{"SLURM_OVERLAP", "1"}, {"SLURM_EXPORT_ENV", "ALL"}}},
       {"PBS", "PBS_NODEFILE", "PBS_JOBID", nodes_in_file, end_in_pbs, kSsh, kMpirun, "", {}},
       {"LSF",

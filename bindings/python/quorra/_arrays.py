@@ -128,6 +128,9 @@ def _unmasked(given: Any) -> tuple[npt.NDArray[Any], Any]:
     if packing:  # its fill values are those of the packed numbers
         return array, missing
     fills = _attribute(given, "_FillValue"), _attribute(given, "missing_value"), NETCDF_FILL
+    if array.dtype.kind == "i" and "true" in str(_attribute(given, "_Unsigned")).lower():
+        missing = missing | holds(array, fills)
+        array = array.astype(f"u{array.itemsize}")
     return array, missing | holds(array, fills)
 
 

@@ -18,7 +18,8 @@ _FILL_NAMES = re.compile(
     "(code)?(fill|missing|invalid|undef|dry|null)val(ue)?s?|nodata(val|value)?s?|undef"
 )
 _PACKING = {"scalefactor": "scale_factor", "addoffset": "add_offset"}
-_OTHER_PACKING = "scale", "gain", "slope", "scaling", "scalingfactor", "multiplier"
+_OTHER_SCALES = "scale", "gain", "slope", "scaling", "scalingfactor", "multiplier"
+_OTHER_OFFSETS = "offset", "intercept", "bias"
 
 
 def _letters(name: str) -> str:
@@ -176,13 +177,17 @@ class Variable(NamedTuple):
         """How it spells CF's attributes. Raises ValueError if it is packed in another way."""
         spelt = {_letters(name): name for name in self.attributes}
         found = {usual: spelt[name] for name, usual in _PACKING.items() if name in spelt}
-        for name in (spelt[one] for one in _OTHER_PACKING if one in spelt):
-            factor = np.ravel(self.attributes[name])
-            if self.kind in "iu" and not found and factor.dtype.kind in "iuf" and any(factor != 1):
+        others = {spelt[one]: ("scale_factor", 1) for one in _OTHER_SCALES if one in spelt}
+        if others or found:  # alone, an offset may be that of an index
+            others |= {spelt[one]: ("add_offset", 0) for one in _OTHER_OFFSETS if one in spelt}
+        for name, (usual, neutral) in others.items():
+            number = np.ravel(self.attributes[name])
+            has_effect = number.dtype.kind in "iuf" and any(number != neutral)
+            if self.kind in "iu" and usual not in found and has_effect:
                 raise ValueError(
                     f"'{self.name}' holds whole numbers, and has the attribute {name} = "
-                    f"{factor[0]:g}, which may multiply or divide them.\n  Give it the attribute "
-                    "scale_factor, by which they are multiplied."
+                    f"{number[0]:g}, which may apply either way.\n  Give it the attribute "
+                    f"{usual}: a value is its number times scale_factor, plus add_offset."
                 )
         return found
 

@@ -19,8 +19,7 @@ def evaluate(formula: dict[str, Any], inputs: Any) -> Any:
     assert len(inputs) == len(formula["names"])
     if library.quorra_evaluate(code, len(code), inputs.ctypes, results.size, results.ctypes):
         raise QuorraError(library.quorra_error().decode(errors="replace"))
-    for row in inputs:  # or `depth > 0.1` would make dry land of a solver that has diverged
-        np.copyto(results, row, where=~np.isfinite(row))
+    results[np.isnan(inputs).any(axis=0)] = np.nan  # which `depth > 0.1` would hide
     return results
 
 

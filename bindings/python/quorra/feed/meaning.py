@@ -68,10 +68,13 @@ def terms_of(what: str, step: Step) -> Terms:
     return frozenset([own, *hinted.values()])
 
 
+def _are_apart(sizes: Iterable[float], others: Iterable[float]) -> bool:
+    pairs = itertools.product(sizes, others)
+    return not any(math.isclose(*two, rel_tol=_ROUGH_FACTOR) for two in pairs)
+
+
 def _differ_in_size(one: Term, other: Term) -> bool:
-    pairs = itertools.product(one.sizes, other.sizes)
-    is_one_kind = one.powers == other.powers and any(one.powers)
-    return is_one_kind and not any(math.isclose(*two, rel_tol=_ROUGH_FACTOR) for two in pairs)
+    return one.powers == other.powers and any(one.powers) and _are_apart(one.sizes, other.sizes)
 
 
 def sum_of(parts: Iterable[Terms]) -> Terms:
@@ -165,18 +168,37 @@ def _beyond_constants(terms: Terms, size: float, powers: tuple[int, ...]) -> set
                 return False
         lacking = np.subtract(powers, one.powers)
         factors = {quantities.size_in(system, lacking) for system in ours | one.systems}
-        sizes = frozenset(own * factor for own in one.sizes for factor in factors)
-        return _differ_in_size(Term(sizes, powers), Term(frozenset([size]), powers))
+        return _are_apart((own * factor for own in one.sizes for factor in factors), [size])
 
     judged = {it for it in terms if ours and it.is_open and any(it.powers[:-1]) and not powers[-1]}
     wrong, hints = set(filter(misfits, judged)), {one for one in judged if one.is_hint}
     return wrong if hints <= wrong else wrong - hints
 
 
+def _is_unlike(one: Term, terms: Terms, size: float, powers: tuple[int, ...]) -> bool:
+    """Whether that one of the terms is plainly not in such a unit."""
+    # A hazard such as max(h, h * v) has terms of several kinds.
+    is_other_kind = all(
+        not it.is_open and quantities.are_other_kinds(it.powers, powers)
+        for it in (terms if any(it.told and not it.units for it in terms) else [one])
+    )
+    is_other_size = _differ_in_size(one, Term(frozenset([size]), powers))
+    if one.units:  # rain is often given by its mass, and a kg/m2 of water is a mm
+        by_mass = Term(frozenset([1000 * size]), tuple(np.add(powers, _DENSITY)))
+        is_other_size |= _differ_in_size(one, by_mass)
+    return is_other_kind or is_other_size or one.is_unread
+
+
 def check(terms: Terms, field: str, units: str) -> None:
     """Raises BadInput unless the field may show them as being in `units`."""
     known = quantities.measure(units)
     misfits = _beyond_constants(terms, *known) if known and known[1] in quantities.KINDS else set()
+    if quantities.is_pure(units):
+        misfits = _beyond_constants(terms, 1, (0, 0, 0, 0))
+        misfits |= {it for it in terms if not any(it.powers) and _are_apart(it.sizes, [1])}
+    elif not known and quantities.are_stated(units) and "class" not in units.lower():
+        if not any(quantities.are_spelt_alike(it.units, units) for it in terms):
+            misfits = set(terms)
     for one in sorted(terms, key=lambda it: (np.abs(it.powers).sum(), it.told)):
         if one.classes and "class" not in units.lower() and (known or any(one.powers)):
             raise BadInput(
@@ -184,25 +206,14 @@ def check(terms: Terms, field: str, units: str) -> None:
                 f"mapped as {units or one.units}.\n  Send an array of the values "
                 'themselves. To map the numbers, give the field units = "class".'
             )
-        if not known:
-            continue
-        # A hazard such as max(h, h * v) has terms of several kinds.
-        is_other_kind = all(
-            not it.is_open and quantities.are_other_kinds(it.powers, known[1])
-            for it in (terms if any(it.told and not it.units for it in terms) else [one])
-        )
-        is_other_size = _differ_in_size(one, Term(frozenset(known[:1]), known[1]))
-        if one.units:  # rain is often given by its mass, and a kg/m2 of water is a mm
-            by_mass = Term(frozenset([1000 * known[0]]), tuple(np.add(known[1], _DENSITY)))
-            is_other_size |= _differ_in_size(one, by_mass)
-        if is_other_kind or is_other_size or one.is_unread or one in misfits:
+        if one in misfits or (known and _is_unlike(one, terms, *known)):
             raise BadInput(
                 f"{', and '.join(one.told)}, and the maps would show it as {units}.\n  Give "
                 + (f"'{field}' units = \"{one.units}\"" if one.units else f"'{field}' those units")
                 + f", or let the solver write {units}, or multiply by the factor that converts "
                 "them, as in =h * 0.3048."
                 + " If a constant converts too, write that apart, as 1.38 * 1000 for 1380."
-                * (one in misfits)
+                * (one in misfits and one.is_open and not one.units)
             )
 
 

@@ -70,7 +70,7 @@ _SPELLINGS = {
     r"\b([mk]?g) ?(n|p|c|o2)\b": r"\1",  # of that substance
     r"\blb[fs]?(/ft2| ft-2)": "psf",
     "^kn$": "knots",
-    r"(?<=[a-z])[ .]([a-zü]\.)+[a-z]\b.*| ?h2o$": "",  # as in "m a.s.l."
+    r"(?<=[a-z])[ .]([a-zü]\. ?)+[a-z]\b.*| ?h2o$": "",  # as in "m a.s.l."
     r"(?<=[a-z]) (above|below|from|relative|wrt|in|as) .*|,? positive .*": "",
     "^o?([cf])$": r"deg\1",
 }
@@ -95,6 +95,7 @@ _US_UNITS = (
 _METRIC_SYSTEM = re.compile(r"\b(si|metric|met(er|re)s?)\b|^k?m$")
 _METRIC_LENGTHS = "km", "m", "dm", "cm", "mm"
 _OF_PLACES = re.compile("(?i)grid|xy|coord|horizontal|crs|projection")  # in an attribute's name
+_SIGNS_AS_WORDS = str.maketrans({"%": "percent", "°": "deg", "µ": "u", "μ": "u"})
 _PLAIN_SIGNS = str.maketrans("¹²³⁻−º", "123--°", "^()[]{}") | str.maketrans({"℃": "°c"})
 
 
@@ -138,6 +139,18 @@ def systems_of(size: float, powers: tuple[int, ...]) -> frozenset[tuple[float, .
 def are_stated(units: str) -> bool:
     """Unlike "-", or "ft or m"."""
     return not (" or " in units or _NO_UNITS.fullmatch(units.lower()))
+
+
+def is_pure(units: str) -> bool:
+    """Whether they say that it is a ratio of like things."""
+    return bool(re.fullmatch(r"\W*[-1]\W*|\w+less", units.lower()))
+
+
+def are_spelt_alike(units: str, others: str) -> bool:
+    """Whether the words of one begin those of the other, as with "deg" and "degrees north"."""
+    texts = (it.lower().translate(_SIGNS_AS_WORDS).replace(" per ", "/") for it in (units, others))
+    short, long = sorted((re.sub(r"\de|[\W\d_]", "", text) for text in texts), key=len)
+    return short in ("", long) or (len(short) > 2 and long.startswith(short))
 
 
 def is_length(units: str) -> bool:

@@ -1,0 +1,132 @@
+"""No way of combining, packing or labelling arrays hides what they mean."""
+
+import sys
+from pathlib import Path
+from typing import Any, Iterator
+
+import h5py
+import numpy as np
+import pytest
+
+from reported.files_rig import Study, write_netcdf
+from system.test_feed_preview import preview
+
+SMALL = "cells = 2\nsteps = 1\n"
+
+
+@pytest.fixture
+def study(tmp_path: Path) -> Iterator[Study]:
+    yield (study := Study(tmp_path))
+    study.close()
+
+
+def complaint(folder: Path, field: str, source: str, **arrays: tuple[Any, dict[str, Any]]) -> str:
+    with h5py.File(folder / "out.h5", "w") as file:
+        for name, (values, attributes) in arrays.items():
+            file[name] = values
+            file[name].attrs.update(attributes)
+    text = f'name = "a"\nruns.count = 1\n{SMALL}[fields.q]\n{field}'
+    done = preview(folder, f"--field=q=out.h5:{source}", study=text)
+    assert done.returncode in (0, 2) and "Traceback" not in done.stderr, done.stderr
+    return str(done.stderr) if done.returncode else ""
+
+
+def solve(study: Study, fields: str, sends: str) -> None:
+    head = "import quorra, h5py, numpy as np\nwith quorra.attach([0, 1]) as run:\n    "
+    (study.home / "solver.py").write_text(head + sends)
+    assert study.run(f"{SMALL}[fields]\n{fields}\n", [sys.executable, "solver.py"]), study.said
+
+
+@pytest.mark.parametrize(
+    "has, wants",
+    [("Pa", "MPa"), ("m3/s", "MGD"), ("ft", "m a. s. l."), ("m/s", "kph"), ("radians", "degrees")],
+)
+def test_a_fields_unread_units_take_no_others(has: str, wants: str, tmp_path: Path) -> None:
+    field, h = f'units = "{wants}"', ([1.0, 2], {"units": has})
+    assert f"is in {has}" in complaint(tmp_path, field, "h", h=h)
+    assert not complaint(tmp_path, field, "=h * 0.3048", h=h)
+
+
+@pytest.mark.parametrize(
+    "has, wants",
+    [("MPa", "MPa"), ("m", "m ü. M."), ("m", "m a. s. l."), ("deg", "Degrees"), ("", "MPa")]
+    + [("%", "percent"), ("1e-3", "psu"), ("m", "-"), ("ug L-1", "µg/l"), ("degree", "°")],
+)
+def test_they_take_their_own_in_other_spellings(has: str, wants: str, tmp_path: Path) -> None:
+    assert not complaint(tmp_path, f'units = "{wants}"', "h", h=([1.0, 2], {"units": has}))
+
+
+@pytest.mark.parametrize("source, per", [("=a / b", ""), ("=a / sqrt(9.81 * b)", "/s")])
+@pytest.mark.parametrize("a, b", [("ft", "m"), ("m", "m"), ("ft", "ft")])
+def test_a_pure_number_comes_from_one_system(
+    source: str, per: str, a: str, b: str, tmp_path: Path
+) -> None:
+    arrays = {"a": ([1.0, 2], {"units": a + per}), "b": ([1.0, 2], {"units": b})}
+    assert bool(complaint(tmp_path, 'units = "1"', source, **arrays)) == (a != b)
+    assert not complaint(tmp_path, 'units = "1"', source + " * 0.3048", **arrays)
+
+
+@pytest.mark.parametrize("source", ["=u + v", "=v + u", "=hypot(u, v) > 1", "|u,v|"])
+@pytest.mark.parametrize("none", [np.nan, -1])
+def test_no_array_hides_anothers_infinity(source: str, none: float, tmp_path: Path) -> None:
+    u, v = ([1, np.inf], {"_FillValue": -1.0}), ([1.0, none], {"_FillValue": -1.0})
+    assert "must be finite" in complaint(tmp_path, "missing = 0", source, u=u, v=v)
+
+
+@pytest.mark.parametrize("scale, offset", [("scale", "add_offset"), ("scale_factor", "offset")])
+def test_numbers_are_not_half_unpacked(scale: str, offset: str, tmp_path: Path) -> None:
+    h = np.array([100, 200], "i2"), {scale: 0.01, offset: 10.0}
+    assert "holds whole numbers" in complaint(tmp_path, "", "h", h=h)
+
+
+@pytest.mark.parametrize("steps, chosen", [(1, "last"), (2, "times")])
+@pytest.mark.parametrize("said", ["DIVERGED", "CORRECT END"])
+def test_a_good_end_is_needed_where_no_count_of_steps_shows_it(
+    steps: int, chosen: str, said: str, study: Study
+) -> None:
+    arrays = {"time": ("time", [0.0, 10, 20], {"units": "s"})}
+    file = write_netcdf(study.made("out.nc"), arrays | {"h": ("time cell", np.ones((3, 2)), {})})
+    (listing := study.made("listing.txt")).write_text(said)
+    text = f"cells = 2\nsteps = {steps}\ntime.step = 10\n[fields.h]\n"
+    options = "--ended", "listing.txt:CORRECT END"
+    counted = study.feed(text, [file, listing], f"h=out.nc:h@{chosen}", options=options)
+    assert counted == (said == "CORRECT END") != ("may have crashed" in study.said), study.said
+
+
+def test_the_feed_computes_nothing_from_a_dry_mark(study: Study) -> None:
+    arrays: Any = {"u": ("time cell", [[3.0, -9999]], {}), "v": ("time cell", [[4.0, -9999]], {})}
+    file = write_netcdf(study.made("out.nc"), arrays)
+    assert study.feed(f"{SMALL}[fields.q]\nmissing = -9999\n", [file], "q=out.nc:|u,v|"), study.said
+    assert study.read("q_max").ravel().tolist() == [5, -9999]
+
+
+def test_dry_ground_falls_in_no_class_by_default(study: Study) -> None:
+    wanted = {
+        "where(h * (v + 0.5) < 0.75, 1, where(h * (v + 0.5) < 2, 2, 3))": [2, -9999],
+        "where(not hypot(h, v) < 1, 2, 1)": [2, -9999],
+        "where(h > 0.1 and h * v > 0.5, 2, 1)": [2, 1],
+        "where(h < 0.1 or h * v < 0.5, 1, 2)": [2, 1],
+        "h * v != 0": [1, 0],
+    }
+    made = "".join(f'z{at}.expression = "{text}"\n' for at, text in enumerate(wanted))
+    sends = "for name in 'hv': run.send(name, 0, [1, np.nan])"
+    solve(study, f"h.missing = -9999\nv.missing = -9999\n{made}", sends)
+    found = {text: study.read(f"z{at}_max").ravel().tolist() for at, text in enumerate(wanted)}
+    assert found == wanted
+
+
+def test_dry_ground_stays_safe_in_a_field_that_falls_with_the_level(study: Study) -> None:
+    fields = """level.missing = -9999
+        freeboard = { expression = "10 - level", low_is_worse = true }
+        excess.expression = "-freeboard"
+        overtopped.expression = "freeboard < 0 or excess > 0" """
+    solve(study, fields, "run.send('level', 0, [9, np.nan])")
+    for name, values in ("freeboard", [1, 9999]), ("excess", [-1, -9999]), ("overtopped", [0, 0]):
+        assert study.read(f"{name}_max").ravel().tolist() == values
+
+
+def test_undecoded_unsigned_bytes_are_sent_as_unsigned(study: Study) -> None:
+    sends = "f = h5py.File('x.h5', 'w'); f['a'] = np.array([-56, -1], 'i1'); "
+    sends += "f['a'].attrs.update(_Unsigned='true', _FillValue=-1); run.send('h', 0, f['a'])"
+    solve(study, "h.missing = 0", sends)
+    assert study.read("h_max").ravel().tolist() == [200, 0]
