@@ -36,7 +36,6 @@ def test_the_feed_uses_no_unnamed_file(
     assert_each_run_sent_its_number(cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="a wildcard passes over a folder that has an unnamed file")
 def test_a_wildcard_finds_output_below_an_unnamed_file(make_cluster: MakeCluster) -> None:
     feed = ["quorra", "feed", "--field", "depth=*/*/flood-*.h5:depth", "--"]
     command = [*feed, sys.executable, "solver.py", "{home}"]

@@ -6,7 +6,7 @@ import glob
 import os
 import re
 
-from quorra.feed.tree import is_watched
+from quorra.feed.tree import is_watched, original_of
 
 WILDCARD = re.compile(r"\*|\?|\[.+?\]")
 
@@ -23,11 +23,23 @@ def matches(pattern: str) -> list[str]:
     folder, rest = split(pattern)
     first, *others = rest.split("/")
     found = glob.glob(glob.escape(folder) + first)
-    for name in others:
-        is_shut = is_watched if WILDCARD.search(name) else _is_dead_end
-        below = (glob.glob(f"{glob.escape(one)}/{name}") for one in found if not is_shut(one))
+    for depth, name in enumerate(others, 1):
+        below = (_entries(one, name, is_last=depth == len(others)) for one in found)
         found = [one for some in below for one in some if not _is_dead_end(one)]
     return found
+
+
+def _entries(folder: str, name: str, is_last: bool) -> list[str]:
+    if _is_dead_end(folder):
+        return []
+    if not (WILDCARD.search(name) and is_watched(folder)):
+        return glob.glob(f"{glob.escape(folder)}/{name}")
+    if is_last:
+        return []
+    # The run has made nothing here, so the original has all the names, and may be listed.
+    originals = glob.glob(f"{glob.escape(str(original_of(folder)))}/{name}")
+    copies = (f"{folder}/{os.path.basename(one)}" for one in originals)
+    return list(filter(os.path.lexists, copies))
 
 
 def _is_dead_end(path: str) -> bool:

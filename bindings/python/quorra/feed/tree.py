@@ -22,6 +22,11 @@ def tree_around(work_dir: Path) -> Path:
     return next(tops, work_dir)
 
 
+def original_of(folder: str) -> Path:
+    """The user's folder of which this one, in the attempt's tree, is a copy."""
+    return Path("/", os.path.relpath(os.path.realpath(folder), tree_around(Path.cwd())))
+
+
 def is_watched(path: str | Path) -> bool:
     """Whether it is such a link or folder, by its time of access, and is still unchanged."""
     with contextlib.suppress(OSError):
