@@ -12,4 +12,4 @@
 
 **Tests:** `Peers.NoNewAllocationGoesByTheRunsOfOneThatHasEnded`, and `test_a_study_goes_on_after_one_of_its_jobs_was_suspended_for_a_while` in `tests/reported/test_restore.py`.
 
-The second is marked as failing by chance. In 3 of 14 copies run at once, the resumed job still had runs at work after 40 s.
+The second also met [a step that sleeps](a-step-sleeps-after-a-suspension.md), by chance.

@@ -49,6 +49,8 @@ class Launcher {
   // For the next step to act on.
   void hear(const study::FinishNotice& notice, TimePoint now);
   void hear(PeerNews news) { peers_ = std::move(news); }
+  // This process has been suspended since the last step began, perhaps with its jobs.
+  void resume(TimePoint now);
   // Whether others' jobs hold places after their attempts have ended, which only their posts show.
   bool needs_all_jobs() const { return !config_.runs.overlap; }
   Post post() const;
@@ -65,6 +67,7 @@ class Launcher {
   struct Watch {
     TimePoint known;
     bool adopted = false;
+    bool began_at_a_suspension = false;
     std::optional<TimePoint> running;
     std::optional<TimePoint> ended;
     bool explained = false;  // its status says who was to blame for its end
@@ -101,6 +104,7 @@ class Launcher {
                                            const Jobs& jobs) const;
   bool late_to_attach(const Watch& seen) const;
   std::optional<Excuse> excuse_for(JobId id, const JobStatus& status) const;
+  bool may_yet_be_excused(JobId id, const JobStatus& status) const;
   bool met_an_outage(const Watch& seen) const;
   void reset_blameless_failures(const Jobs& jobs);
   void excuse_the_departed();

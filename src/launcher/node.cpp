@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <csignal>
 #include <random>
 
 #include "api/client/access.h"
@@ -36,6 +37,8 @@ void raise_jobs_flag(const study::StudyDirectory& directory, const study::Study&
     replace_file(jobs_flag_file(directory), "");
   }
 }
+
+std::atomic<bool> was_resumed = false;
 
 class StudyChanged : public std::exception {};
 
@@ -101,6 +104,7 @@ class Shift {
         doorbell_(site.host, site.listen.empty() ? site.host : site.listen, peers_.own().notify),
         launcher_(make_config(study, site.allocation), *servers_, *scheduler_, work_dirs_) {
     hold_to_one_model(work_dirs_.model_files(), directory, stop);
+    std::signal(SIGCONT, [](int) { was_resumed = true; });
   }
 
   // Returns nothing, and ends every job, if it is stopped or `goes_on` says no. That is asked
@@ -115,6 +119,7 @@ class Shift {
       }
       if (!goes_on(peers_, launcher_.wait_reason())) break;
       post(false);  // before the first claim, so that no attempt's owner is unknown
+      if (was_resumed.exchange(false)) launcher_.resume(LauncherClock::now());
       ending = launcher_.step(LauncherClock::now());
       post(false);
       if (ending) break;

@@ -280,6 +280,35 @@ def test_a_study_goes_on_after_one_of_its_jobs_was_suspended_for_a_while(site):
     assert (site.dir / "report.txt").exists(), (site.home / "job.log").read_text()
 
 
+# The first to be called asks for its step just after the job's suspension has begun.
+SUSPENDING_SRUN = """#!/bin/sh
+mkdir {home}/suspended 2>/dev/null && scontrol suspend $SLURM_JOB_ID
+exec {srun} "$@"
+"""
+
+
+def test_a_run_that_starts_as_its_job_is_suspended_does_not_hang(site: Site) -> None:
+    (site.home / "solver.py").write_text(QUICK_RUN)
+    (site.home / "hurry").touch()
+    command = [sys.executable, "{home}/solver.py", "{home}"]
+    runs = {"count": 1, "concurrency": 1, "max_attempts": 1}
+    site.write(runs=runs | {"command": command, "scheduler": "packed"})
+    (srun := site.home / "bin/srun").parent.mkdir()
+    srun.write_text(SUSPENDING_SRUN.format(home=site.home, srun=shutil.which("srun")))
+    srun.chmod(0o755)
+    line = shlex.join(map(str, site.line("run", site.file, "--allocation")))
+    script = f"echo $$ > pid; PATH={srun.parent}:$PATH exec {line}"
+    with Slurm(["127.0.0.1"], cpus_per_node=8) as slurm:
+        site.variables |= slurm.variables
+        job = site.run(["sbatch", "--parsable", "--ntasks=8", f"--wrap={script}"]).stdout.strip()
+        assert eventually(lambda: slurm.jobs("suspended"), 40)
+        status = Path("/proc", (site.home / "pid").read_text().strip(), "status")
+        assert eventually(lambda: "(stopped)" in status.read_text(), 40)
+        slurm.call("scontrol", "resume", job)
+        assert eventually(lambda: not slurm.jobs(), 40)
+    assert "1 of 1 runs counted" in (site.dir / "report.txt").read_text()
+
+
 # It ends in good order when it is told to, as any solver with a handler of TERM does.
 HEEDS_TERM = """
 import os, pathlib, signal, sys, time, numpy as np, quorra

@@ -55,6 +55,11 @@ class ModelStudy : Servers, Scheduler, Workspace {
   void stop() { launcher_->stop(); }
   void lose_all_jobs() { jobs_.clear(); }
   void preempt(JobId id) { jobs_[id] = {JobStatus::State::kEnded, "was pre-empted", true}; }
+  void end_job(JobId id, int wait_status) {
+    jobs_[id] = {JobStatus::State::kEnded, "ended"};
+    jobs_[id].wait_status = wait_status;
+  }
+  void suspend_for(std::chrono::milliseconds span) { launcher_->resume(now_ += span); }
   void submit(protocol::Operation operation) {
     ledger.apply({.operations = {std::move(operation)}});
   }

@@ -281,6 +281,29 @@ TEST(Packing, AStopExcusesASolverThatHeardTheSameSignalFirst) {
   EXPECT_EQ(study.failed_attempts(), 0);
 }
 
+TEST(Packing, AStopExcusesASolverThatHasEndedBeforeTheSignalReachesItsLauncher) {
+  for (const auto& [wait_status, lead] :
+       {std::pair(1 << 8, 400ms), std::pair(143 << 8, 4000ms), std::pair(15, 4000ms)}) {
+    ModelStudy study({1, 1, 1});
+    study.run_for(2s);
+    study.submit(protocol::Fence{0, 1, "the solver gave it up"});
+    study.end_job({0, 1}, wait_status);
+    EXPECT_FALSE(study.run_for(lead));
+    study.stop();
+    EXPECT_EQ(study.failed_attempts(), 0);
+  }
+}
+
+TEST(Packing, ASuspensionUsesUpNoTimeToAttach) {
+  ModelStudy study({1, 1, 1});
+  study.config.runs.step_timeout = 60s;
+  study.fate = [](JobId) { return Fate{Fate::kHangsBeforeAttaching}; };
+  study.run_for(30s);
+  study.suspend_for(1h);
+  study.run_for(25s);
+  EXPECT_EQ(study.ledger.attempts_ended(), 0);
+}
+
 TEST(Packing, ABrokenSolversRunsGetTheirAttemptsBackWhicheverLauncherStartedThem) {
   ModelStudy study({100, 2, 1});
   study.fate = [](JobId) { return Fate{Fate::kCrashes}; };
