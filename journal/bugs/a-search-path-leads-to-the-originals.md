@@ -10,4 +10,4 @@
 
 **Test.** In `tests/system/test_private_copies.py`: `test_a_search_path_does_not_lead_to_the_originals`, and the one after it.
 
-**Cost and limits.** Other variables stay, since they may name a log that is shared on purpose. `pip install -e` is an installed program. Nothing is replaced where a stranger could exchange the study's directory, and so supply the code, or where its path has a colon.
+**Cost and limits.** Other variables stay, since they may name a log that is shared on purpose. `pip install -e` leads to the originals, [which are watched](an-edit-of-a-package-mixes-two-models.md). Nothing is replaced where a stranger could exchange the study's directory, and so supply the code, or where its path has a colon.

@@ -12,6 +12,6 @@ A file that `links` names is in the model whatever its suffix. Up to 16 GiB it i
 
 To put every given file in the model would stop a study at each edit of `plot.py`. To keep giving the first version would ignore an edit in silence. A dead end for an edited file would refuse solvers that examine each entry of their case. These were weighed by argument.
 
-A script that copies a whole folder uses all of it, and needs `--same-model` after such an edit. Still unnoticed, if no script names them: files that are added, removed, or named like logs or documents; and code that is used in place, as by `pip install -e`.
+A script that copies a whole folder uses all of it, and needs `--same-model` after such an edit. Still unnoticed, if no script names them: files that are added, removed, or named like logs or documents.
 
 **Test.** `test_an_edit_of_a_file_that_no_script_spells_mixes_no_models`, and its neighbours in `tests/system/test_ordinary_projects.py`; `tests/system/test_model_by_use.py`; `ASmallEditOfALargeInputChangesItsDigest`.

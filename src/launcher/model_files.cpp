@@ -1,8 +1,5 @@
 #include "launcher/model_files.h"
 
-#include <fmt/format.h>
-#include <sys/stat.h>
-
 #include <algorithm>
 
 #include "api/client/model.h"
@@ -10,7 +7,6 @@
 #include "platform/base/utf8.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
-#include "platform/os/process.h"
 
 namespace quorra::launcher {
 namespace {
@@ -34,12 +30,6 @@ void add_part(Parts& parts, std::string name, uint64_t digest, const std::string
 std::string part_for(const std::string& name) {
   return protocol::kInputPart +
          (name.starts_with("../") ? "../" + fs::path(name).filename().native() : name);
-}
-
-// The machine's own programs differ from node to node.
-bool is_users_program(const fs::path& real) {
-  return !is_within(real, "/usr") && !real.filename().native().starts_with("quorra") &&
-         !is_environment(real.parent_path().parent_path()) && is_code(real, S_IXUSR);
 }
 
 }  // namespace
@@ -74,56 +64,20 @@ std::map<std::string, std::string> ModelFiles::names_in(const TreePlan& plan) co
   return names;
 }
 
-// The code beside a script, or in folders there, that it mentions; and what that mentions in turn.
-void ModelFiles::add_modules(const fs::path& script, Inputs& found) {
-  if (start_of(script, 4) == "\177ELF") return;
-  Hints hints = Hints::of(start_of(script, kLongestText), true);
-  std::set<fs::path> folders = {script.parent_path()};
-  for (size_t known = 0; std::exchange(known, found.size()) != found.size();) {
-    for (const fs::path& folder : folders) {
-      std::error_code error;
-      for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
-        const fs::path& path = entry.path();
-        const std::string name = path.lexically_relative(script.parent_path());
-        if (hints.mention(path) && entry.is_regular_file(error) && !found.contains(name) &&
-            is_code(path, 0)) {
-          found[name] = read(path, study::FileState::of(path).value_or(study::FileState()));
-          hints.add(Hints::of(start_of(path, kLongestText), true));
-        } else if ((hints.mention(path) || hints.modules.contains(path.filename())) &&
-                   !entry.is_symlink(error) && entry.is_directory(error) && !is_environment(path) &&
-                   !is_same_file(path, study_dir_)) {
-          folders.insert(path);
-        }
-      }
-    }
-  }
-}
-
-// Those that run from where they are.
-void ModelFiles::add_programs(Inputs& found) {
-  const std::string line = fmt::to_string(fmt::join(study_.runs.command, " "));
-  for (const std::string& unfilled : words_in(line)) {
-    const std::string word = study::fill(unfilled, {{"home", study_.home}});
-    const fs::path path = on_search_path(word) ? find_program(word) : fs::path(word);
-    const auto state = path.is_absolute() ? study::FileState::of(path) : std::nullopt;
-    if (!state || !is_users_program(fs::canonical(reach(path))) ||
-        !found.emplace(path.filename(), read(path, *state)).second)
-      continue;
-    add_modules(fs::canonical(reach(path)), found);
-  }
-}
-
 // By the plan of an attempt in each scenario, less what only some of its runs are given.
 ModelFiles::Inputs ModelFiles::look() {
   const fs::path home = fs::canonical(reach(study_.home));
   const study::ParameterTable& settings = study_.design.settings;
   Inputs found;
+  CodeInPlace::Files packages;
+  std::set<fs::path> copied;
   for (size_t row = 0; row < std::max<size_t>(1, settings.rows.size()); ++row) {
     study::Placeholders values = {{"home", study_.home}};
     for (size_t column = 0; column < settings.names.size(); ++column)
       values[settings.names[column]] = settings.rows.at(row).at(column);
     TreePlan plan(home, study_dir_, templates_.results(), memory_);
     plan_inputs(study_, templates_, values, ".", pasted_, plan);
+    packages.merge(in_place_->packages(plan));
     for (const auto& [path, name] : names_in(plan)) {
       const TreePlan::Node& node = plan.nodes().at(path);
       if (!node.is_used) continue;
@@ -131,9 +85,19 @@ ModelFiles::Inputs ModelFiles::look() {
       found[name] = read(path, node.state);
       found[name].is_unsure =
           was_unsure && node.need < TreePlan::Need::kNamed && !plan.hints().mention(path);
+      if (!found[name].is_unsure) copied.insert(path);
     }
   }
-  add_programs(found);
+  for (const auto& [name, path] : in_place_->programs()) {
+    if (const auto state = study::FileState::of(path)) found.emplace(name, read(path, *state));
+  }
+  packages_.clear();
+  for (const auto& [name, path] : packages) {
+    const auto state = study::FileState::of(path);
+    if (!state) continue;
+    packages_.push_back({path, "", *state});
+    if (!copied.contains(fs::canonical(reach(path)))) found.emplace(name, read(path, *state));
+  }
   return found;
 }
 
@@ -176,6 +140,7 @@ void ModelFiles::forget() {
   templates_.forget();
   inputs_.reset();
   read_.clear();
+  in_place_.emplace(study_, study_dir_);
 }
 
 protocol::Model ModelFiles::without_inputs() const {

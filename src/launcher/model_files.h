@@ -3,6 +3,7 @@
 
 #include <functional>
 
+#include "launcher/code_in_place.h"
 #include "launcher/first_versions.h"
 #include "launcher/pasted_paths.h"
 #include "launcher/tree_plan.h"
@@ -26,6 +27,8 @@ class ModelFiles {
   protocol::Model model();
   // Those of its parts that only lie in a folder that runs use, so that their use must decide.
   std::set<std::string> unsure_parts();
+  // The modules that runs import from where they lie, as of the last look.
+  const std::vector<study::SharedInput>& packages() const { return packages_; }
 
   // Call it before an attempt's files are copied. It may throw, and returns a name for the model
   // which stays the same through any change that the user has declared harmless.
@@ -55,14 +58,14 @@ class ModelFiles {
   // Its name in the model, for each of the plan's files that is neither a table nor a result.
   std::map<std::string, std::string> names_in(const TreePlan& plan) const;
   const Input& read(const std::filesystem::path& file, study::FileState state);
-  void add_modules(const std::filesystem::path& script, Inputs& found);
-  void add_programs(Inputs& found);
 
   study::Study study_;
   std::filesystem::path study_dir_;
   Templates templates_;
   PastedPaths pasted_;
   TreeMemory memory_;
+  std::optional<CodeInPlace> in_place_{std::in_place, study_, study_dir_};
+  std::vector<study::SharedInput> packages_;
   std::optional<Inputs> inputs_;
   Inputs read_;  // by their paths
   std::set<std::string> given_;

@@ -207,7 +207,6 @@ send(run)
 """
 
 
-@pytest.mark.xfail(strict=True, reason="to the next launcher, it looks like a trial's marker")
 def test_a_flag_that_is_made_while_no_launcher_runs_reaches_a_run(
     make_cluster: MakeCluster,
 ) -> None:
