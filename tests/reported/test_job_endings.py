@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import time
 from typing import Any
 
@@ -74,10 +75,6 @@ def test_a_cancelled_job_is_not_collected_though_it_exits_with_0(
     assert "counted, but" in cluster.run().stdout and not collected(cluster)
 
 
-def is_open(reason: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(TRIGGER, strict=True, reason=reason)
-
-
 @pytest.mark.parametrize("prefix", ["", "setsid"])
 def test_a_restarted_launcher_tells_an_idle_daemon_from_its_solver(
     make_cluster: MakeCluster, prefix: str
@@ -99,6 +96,18 @@ def test_a_long_exit_timeout_is_not_spent_on_an_idle_daemon(make_cluster: MakeCl
     wait_for_both(cluster)
     try:
         assert running.wait(TIMEOUT_S) == 0
+    finally:
+        running.send_signal(signal.SIGINT)
+        running.wait(TIMEOUT_S)
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="it may be a slow copy")
+def test_a_monitor_does_not_hold_its_job(make_cluster: MakeCluster) -> None:
+    lines = "os.system('sleep 600 > memory.csv &'); send(run); meet()"
+    running = (cluster := study_of(make_cluster, lines, exit_timeout="1h")).start_run()
+    wait_for_both(cluster)
+    try:
+        running.wait(20)
     finally:
         running.send_signal(signal.SIGINT)
         running.wait(TIMEOUT_S)

@@ -322,6 +322,27 @@ def test_a_sound_run_counts_when_inotify_is_spent(tmp_path: Path) -> None:
         assert manifest_of(cluster) == [0]
 
 
+# Another node's tripwires are out of the launcher's sight, so this takes its own away.
+ABORTS_ELSEWHERE = """
+import os, shutil
+if not os.path.exists(rain := "../RAIN".lower()):
+    assert (tripwires := os.path.dirname(os.readlink(rain))).startswith("/dev/shm/quorra-")
+    shutil.rmtree(tripwires)
+    os.killpg(0, 9)
+"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a killed watcher records nothing")
+def test_a_step_that_aborts_on_another_node_for_want_of_an_input_is_excused(tmp_path: Path) -> None:
+    runs = {"count": 1, "max_attempts": 1, "command": [sys.executable, "solver.py"]}
+    with Cluster(tmp_path / "home", {"runs": runs}) as cluster:
+        (cluster.home / "solver.py").write_text(ABORTS_ELSEWHERE + SENDS_ONES)
+        (tmp_path / "rain").write_text("7")
+        run_without_times_of_access(cluster, check=False)
+        assert manifest_of(cluster) == [0]
+
+
 def test_pre_emption_costs_no_attempt_in_any_format_of_times(tmp_path: Path) -> None:
     options = {"poll_interval": 0.5, "options": ["--exclusive"]}
     runs = {"scheduler": "slurm", "count": 1, "max_attempts": 1, "slurm": options}

@@ -8,25 +8,72 @@ from system.test_ordinary_projects import study_that_is_looked_at
 from system.test_work_dirs import study_of
 
 
-@pytest.mark.xfail(strict=True, reason="a dead end does not show who tried it")
+def is_open(reason: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@is_open("a dead end does not show who tried it")
 def test_a_look_at_a_running_attempt_does_not_repeat_it(make_cluster: MakeCluster) -> None:
     assert attempts_started(study_that_is_looked_at(make_cluster)) == [(0, 1), (1, 1)]
 
 
-@pytest.mark.xfail(strict=True, reason="an installed package has no digest")
-def test_an_edit_of_a_package_that_is_used_in_place_is_refused(make_cluster: MakeCluster) -> None:
-    cluster = study_of(make_cluster, "import flood\nsend(flood.K)", count=1)
-    (installed := cluster.home.parent / "site").mkdir()
-    cluster.environment["PYTHONPATH"] += f":{installed}"
-    (installed / "flood.py").write_text("K = 1\n")
-    cluster.run()
-    (installed / "flood.py").write_text("K = 22\n")
-    cluster.revise({"runs": {"count": 2}})
-    assert "flood.py was changed" in cluster.run(check=False).stderr
-
-
-@pytest.mark.xfail(strict=True, reason="only a script's text tells a large result from scratch")
+@is_open("only a script's text tells a large result from scratch")
 def test_a_large_result_beside_a_script_is_never_deleted(make_cluster: MakeCluster) -> None:
     lines = 'pathlib.Path(next(iter(sys.argv))).with_name("peak").write_bytes(bytes(2 << 20))'
     (cluster := study_of(make_cluster, lines + "\nsend(run)", remove_work_dirs=True)).run()
     assert list(cluster.home.rglob("peak"))
+
+
+@is_open("mesh.file may be a trial's output")
+def test_a_solver_may_examine_the_mesh_file(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, "[os.path.isdir(one) for one in os.listdir()]\nsend(run)")
+    points = "POINTS 4 float\n0 0 0 1 0 0 0 1 0 1 1 0\n"
+    cells = "CELLS 4 8\n1 0\n1 1\n1 2\n1 3\nCELL_TYPES 4\n1 1 1 1\n"
+    header = "# vtk DataFile Version 3.0\nmesh\nASCII\nDATASET UNSTRUCTURED_GRID\n"
+    (cluster.home / "mesh.vtk").write_text(header + points + cells)
+    cluster.revise({"mesh": {"file": "mesh.vtk"}})
+    assert 'links = ["mesh.vtk"]' not in cluster.run(check=False).stderr
+
+
+@is_open("nothing records which files the counted runs have read")
+def test_an_unused_file_may_be_removed(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, "send(run)", count=1)
+    (unused := cluster.home / "case/unused.dat").write_text("1")
+    cluster.run()
+    unused.unlink()
+    cluster.revise({"runs": {"count": 2}})
+    assert "was removed" not in cluster.run(check=False).stderr
+
+
+@is_open("only the job knows where its Python imports from")
+def test_an_edit_of_a_package_that_a_script_finds_is_refused(make_cluster: MakeCluster) -> None:
+    lines = 'sys.path.append(os.environ["FLOOD"])\nimport flood\nsend(flood.K)'
+    cluster = study_of(make_cluster, lines, count=1)
+    (folder := cluster.home.parent / "elsewhere").mkdir()
+    cluster.environment["FLOOD"] = str(folder)
+    (folder / "flood.py").write_text("K = 1\n")
+    cluster.run()
+    (folder / "flood.py").write_text("K = 22\n")
+    cluster.revise({"runs": {"count": 2}})
+    assert "flood.py was changed" in cluster.run(check=False).stderr
+
+
+@is_open("nothing prunes the lists")
+def test_repeating_a_study_does_not_lengthen_its_lists(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, 'pathlib.Path("case/peak").write_text("1")\nsend(1)', count=1)
+    lines = []
+    for name in "first", "second":
+        cluster.dir = cluster.home.parent / name
+        cluster.run()
+        lines.append(sum(one.read_bytes().count(0) for one in cluster.home.rglob("*.list")))
+    assert lines[0] == lines[1]
+
+
+@is_open("only a copy keeps a run's writes from the others")
+def test_a_folder_that_is_only_read_is_not_copied_for_each_run(make_cluster: MakeCluster) -> None:
+    lines = "(home / f\"inode-{os.stat('case/0.dat').st_ino}\").touch()\nmeet()\nsend(run)"
+    cluster = study_of(make_cluster, lines)
+    for number in range(1000):
+        (cluster.home / f"case/{number}.dat").write_text("1")
+    cluster.run()
+    assert len(list(cluster.home.glob("inode-*"))) == 1
