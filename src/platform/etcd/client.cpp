@@ -67,6 +67,8 @@ void EtcdClient::try_once(CallRef call) {
   if (attempt->endpoint.empty()) return retry_later(call, attempt, "no member's address is known");
 
   attempt->limit.emplace(loop_, kTryLimit, [this, call, attempt] {
+    // A token names a place in etcd's log, for which a restored etcd would wait in silence.
+    token_.clear();
     fail_over(call, attempt, attempt->http->has_sent(), "no answer");
   });
   if (call->request.repeatable && loop_.now() + kHedgeAfter < call->last_start) {
