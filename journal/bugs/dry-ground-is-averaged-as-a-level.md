@@ -29,3 +29,13 @@ where it gave 0. A stored study that goes on mixes the old results with the new.
 
 **Still wrong.** The compact estimator's percentiles can lie in the gap. Its counts prove nothing of any value but the extremes, so the rule above would
 give every shore cell its maximum. A fix needs another word of state, and so another format.
+
+A second attempt tried rules that need no state on a real study's answers: 300 runs, 1,000 cells and three percentiles, of which 1,493 were wet. The
+estimator always told wet from dry. Its strays lay within 100 of the levels, with the mark at -9999, so no distance tells them from real ones.
+
+| Rule | In the gap | Mean rank error, in points |
+|---|---|---|
+| As it is | 107 | 2.5 |
+| The maximum, if the estimate is nearer to the mark | 107 | 2.5 |
+| The maximum, if the estimate is over 1% of the way to the mark | 107 | 2.5 |
+| The maximum, in every shore cell | 0 | 22.8 |

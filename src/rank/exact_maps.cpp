@@ -126,6 +126,46 @@ class SensitivityMaps {
   std::vector<Real> values_;  // [place in the manifest][slot]
 };
 
+// Return levels and rates, for which a dry mark is the mildest outcome, whatever its number.
+template <class Real>
+class MarkedHazard {
+ public:
+  using Series = estimator::WeightedSeries<Real>;
+
+  MarkedHazard(const Series& series, Real mark, estimator::Side side)
+      : series_(series),
+        mark_(mark),
+        mildest_(std::numeric_limits<Real>::max() * (side == estimator::Side::kLow ? 1 : -1)) {}
+
+  static bool is_wanted(const estimator::Statistic& statistic) {
+    return about(statistic.kind).needs == estimator::Option::kRates;
+  }
+
+  void assign(std::span<const typename Series::Wet> wet, Series::Key dry) {
+    const auto ranked = [this](Series::Key key) {
+      return key == estimator::to_key(mark_) ? estimator::to_key(mildest_) : key;
+    };
+    wet_.clear();
+    for (const auto [key, run] : wet) wet_.push_back({ranked(key), run});
+    series_.assign(wet_, ranked(dry));
+  }
+
+  Series::Figures read(const estimator::Statistic& statistic) {
+    auto figures = series_.read(statistic);
+    std::ranges::replace(figures, mildest_, mark_);
+    // An interval that the mark's number would turn round has no mild end.
+    Real& lower = figures[size_t(estimator::Plane::kConfidenceLower)];
+    Real& upper = figures[size_t(estimator::Plane::kConfidenceUpper)];
+    if (lower > upper) (mildest_ > 0 ? upper : lower) = mildest_ * INFINITY;
+    return figures;
+  }
+
+ private:
+  Series series_;
+  const Real mark_, mildest_;
+  std::vector<typename Series::Wet> wet_;
+};
+
 template <class Real>
 void fill_maps(const wire::Read& read, KeptScan& scan, uint32_t runs, const Maps& maps) {
   const MapQuestion& question = maps.question;
@@ -183,13 +223,24 @@ void fill_weighted_maps(const study::Layout& layout, const wire::Read& read, Kep
     return (wet.size() < weighted.runs_with_weight() && is_no_number(dry)) ||
            std::ranges::any_of(wet, is_no_number, &Series::Wet::key);
   };
-  weighted.assign({}, dry);
+  std::optional<MarkedHazard<Real>> hazard;
+  if (mark && !pairing && std::ranges::any_of(statistics, MarkedHazard<Real>::is_wanted))
+    hazard.emplace(weighted, *mark, weighting.side);
+  const auto assign = [&](std::span<const typename Series::Wet> wet) {
+    weighted.assign(wet, dry);
+    if (hazard) hazard->assign(wet, dry);
+  };
+  const auto figures_of = [&](const estimator::Statistic& statistic) {
+    return hazard && MarkedHazard<Real>::is_wanted(statistic) ? hazard->read(statistic)
+                                                              : weighted.read(statistic);
+  };
+  assign({});
   std::vector<std::pair<size_t, typename Series::Figures>>
       wanted;  // each with a dry series' answer
   std::optional<SensitivityMaps<Real>> sensitivity;
   for (size_t i = 0; i < statistics.size(); ++i) {
     if (!SensitivityMaps<Real>::is_wanted(statistics[i])) {
-      wanted.emplace_back(i, weighted.read(statistics[i]));
+      wanted.emplace_back(i, figures_of(statistics[i]));
     } else if (!sensitivity) {
       sensitivity.emplace(layout, layout.fields[read.field], maps);
     }
@@ -208,10 +259,10 @@ void fill_weighted_maps(const study::Layout& layout, const wire::Read& read, Kep
     }
     for (const KeptScan::Series& series : window) {
       const auto& wet = slots[series.slot()];
-      if (!wet.empty()) weighted.assign(wet, dry);
+      if (!wet.empty()) assign(wet);
       for (const auto& [index, if_dry] : wanted) {
         const bool is_sum = about(statistics[index].kind).needs == estimator::Option::kMoments;
-        auto figures = wet.empty() ? if_dry : weighted.read(statistics[index]);
+        auto figures = wet.empty() ? if_dry : figures_of(statistics[index]);
         if (mark && is_sum && has_no_sum(wet)) figures.fill(NAN);
         if (pairing) pairing->hide_unknown(figures);
         maps.put(series, index, figures);

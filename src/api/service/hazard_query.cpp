@@ -1,6 +1,7 @@
 // The hazard curve of one cell at one step.
 #include "api/service/routes.h"
 #include "api/service/weights.h"
+#include "study/dry_value.h"
 
 namespace quorra::api {
 namespace {
@@ -13,6 +14,7 @@ class HazardQuery final : public Query {
       : index_(study_info.field_named(call.argument)),
         field_(study_info.layout.fields[index_]),
         place_(study_info.layout.place_of(index_)),
+        mark_(study::dry_mark(study_info.layout, field_)),
         scenario_(study_info.layout.scenarios, call),
         choice_(field_, call),
         cell_(parse_whole(call.text("cell").value_or(""), "cell", place_.cells - 1)),
@@ -53,6 +55,7 @@ class HazardQuery final : public Query {
     std::ranges::sort(points_, std::greater());
     if (std::ranges::count(snapshot_->weights->low_is_worse, field_.name))
       std::ranges::reverse(points_);
+    std::ranges::stable_partition(points_, [this](auto point) { return point.first != mark_; });
     Json levels = Json::array(), rates = Json::array();
     long double reached = 0;
     for (size_t i = 0; i < points_.size(); ++i) {
@@ -73,6 +76,7 @@ class HazardQuery final : public Query {
   const uint32_t index_;
   const study::Field& field_;
   const study::Place& place_;
+  const std::optional<double> mark_;
   const ScenarioChoice scenario_;
   const WeightChoice choice_;
   const uint64_t cell_;

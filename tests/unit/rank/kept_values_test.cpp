@@ -165,7 +165,8 @@ double by_sorting(const estimator::Statistic& statistic, bool upper, double miss
     all += rate, above += value > argument ? rate : 0, mean += value * rate;
   if (kind == Kind::kMean) return rates.contains(kMissing) ? NAN : mean / all;
   if (kind == Kind::kExceedance) return above / all;
-  if (kind == Kind::kRate) return above + upper * missing;
+  const double dry_above = kMissing > argument && rates.contains(kMissing) ? rates.at(kMissing) : 0;
+  if (kind == Kind::kRate) return above - dry_above + upper * missing;
   double sum = 0;
   if (kind == Kind::kPercentile) {
     for (const auto& [value, rate] : rates) {

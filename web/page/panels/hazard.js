@@ -19,7 +19,9 @@ export function hazardParts({ curve, levels }, field) {
 
 // A level holds from the return period at which it is reached, to that of the next above it.
 function chartOf({ levels, rates, missing_rate: missing }, field) {
-  const points = levels.map((level, i) => [rates[i], level]).filter(([, y]) => y !== "never");
+  const points = levels
+    .map((level, i) => [rates[i], level])
+    .filter(([, y]) => y !== "never" && y !== field.dry_mark);
   if (points.length === 0) return "";
   const shortest = 1 / (points.at(-1)[0] + missing);
   const longest = Math.max(2 * field.periods.at(-1), 10 * shortest);
