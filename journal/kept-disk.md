@@ -13,12 +13,12 @@ These were compared by reading the code, and only the last was built.
 | Treat the rank's disk as exhausted | Such a rank is only late. Its runs are handed off and still acknowledged, and it would refuse the copies that a failover needs. |
 | **The rank reports it, and the leader proposes nothing** | Chosen. Maps stay readable, finished runs wait, and copies go on. |
 
-So the budget is not a hard limit. The epochs that are under way go beyond it, and so do a failed rank's shards. There is no default, since one from too low a `wet_share` would stop a study that has room.
+So the budget is not a hard limit. The epochs that are under way go beyond it, and so do a failed rank's shards. A default from too low a `wet_share` would stop a study that has room, so [it goes by what is free](bugs/kept-values-fill-a-shared-disk.md).
 
 ## What is counted
 
 Archives alone would miss whatever is still in the log, which may be all of a small study. Whole records would include the estimator's codes. A study could then stop with room to spare, and
-no checkpoint would come to lower the count. So a rank reads each new record's table, and adds its kept sections to its archives' sizes. Without a budget it reads nothing.
+no checkpoint would come to lower the count. So a rank reads each new record's table, and adds its kept sections to its archives' sizes.
 
 The plan adds an eighth to the wet values for their positions, which is the 4.5 bytes that a float32 is meant to stay within. It also allows for each run's windows and blocks, and for one rank being out.
 It assumes that the water is spread evenly over the ranks. A valley that lies in one rank's cells needs more there.

@@ -78,9 +78,12 @@ std::string Leader::waiting_for() const {
   if (const auto ranks = epochs_.beyond_kept_disk();
       !ranks.empty() && !attempts_.sealed().empty()) {
     return fmt::format(
-        "room for kept values on {}, before more runs are acknowledged. They have used up "
-        "server.kept_disk. Add ranks, or raise it and start the servers again",
-        describe_ranks(ledger, ranks));
+        "room for kept values on {}, before more runs are acknowledged. They have {} and start the "
+        "servers again",
+        describe_ranks(ledger, ranks),
+        sessions_.at(ranks.front()).report.kept_disk > 0
+            ? "used up server.kept_disk. Add ranks, or raise it"
+            : "outgrown the plan, and taken most of the disk. Make room, or set server.kept_disk");
   }
   const auto is_full = [this](const RankView& rank) {
     return rank.up() && (rank.report.disk_exhausted ||

@@ -2,8 +2,22 @@
 
 namespace quorra::rank {
 
+bool KeptDisk::spent() const {
+  constexpr double kKeptForEachFreeByte = 4;
+  const RankConfig& config = context_.config;
+  if (config.kept_disk > 0) return bytes_ >= config.kept_disk;
+  return double(bytes_) > config.planned_kept_of_run * context_.appended().settings().run_count &&
+         double(bytes_ * config.ranks_on_host.size()) >
+             kKeptForEachFreeByte * context_.space.free();
+}
+
+uint64_t KeptDisk::bytes_of(ShardId shard) const {
+  const auto tally = tallies_.find(shard);
+  return tally == tallies_.end() ? 0 : tally->second.in_archives + tally->second.bytes;
+}
+
 void KeptDisk::reconcile() {
-  if (context_.config.kept_disk == 0 || reading_) return;
+  if (context_.volume.keeping_shards == 0 || reading_) return;
   const protocol::LedgerState& ledger = context_.appended();
   std::erase_if(tallies_, [this](const auto& tally) { return !shards_.contains(tally.first); });
   std::vector<SegmentPtr> unread;
@@ -14,7 +28,8 @@ void KeptDisk::reconcile() {
     if (const Epoch archived = shard.store()->archived(ledger); archived != tally.archived) {
       tally = {archived, archived};
     }
-    known += shard.store()->archive_bytes() + tally.bytes;
+    tally.in_archives = shard.store()->archive_bytes();
+    known += bytes_of(id);
     std::ranges::move(shard.store()->records(ledger, tally.through, ledger.epoch()),
                       std::back_inserter(unread));
   }

@@ -53,7 +53,8 @@ std::string kept_values_statement(const Study& study, const Layout& layout) {
       fmt::join(fields, ", "), readable_bytes(run), study.runs.count,
       readable_bytes(run * study.runs.count), readable_bytes(kept_disk_needed(study, layout)),
       budget > 0 ? fmt::format("has used its server.kept_disk of {}", readable_bytes(budget))
-                 : "has filled its disk, unless you set server.kept_disk");
+                 : "has more than that, and a fifth of the disk's room is left, unless you set "
+                   "server.kept_disk");
 }
 
 std::string kept_disk_warning(const Study& study) {
@@ -64,7 +65,8 @@ std::string kept_disk_warning(const Study& study) {
     const double all = wet_bytes(study, layout, {0, layout.shards()}) * study.runs.count;
     if (all <= kBytesWorthAWarning) return "";
     return fmt::format(
-        "warning: keep_values may store {} in each replica, and only a full disk will stop it.\n  "
+        "warning: keep_values may store {} in each replica, and only a full disk will stop it "
+        "short of that.\n  "
         "Set server.kept_disk, as `quorra plan` suggests, or keep a smaller field, such as a "
         "peak.\n",
         readable_bytes(all));

@@ -1,14 +1,12 @@
 // Outlines as a GeoPackage, which is an SQLite database: a table for each map, with a row for each
 // polygon of each step and level.
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sqlite3.h>
 
-#include "api/export/draft.h"
+#include "api/export/draft_vfs.h"
 #include "api/export/outlines.h"
 #include "api/export/whole_maps.h"
 #include "platform/base/errors.h"
-#include "platform/os/descriptor_limit.h"
 #include "study/mesh/measuring.h"
 
 namespace quorra::api {
@@ -18,6 +16,7 @@ constexpr int32_t kNoSystem = -1, kOwnSystem = 100'000;
 
 // The application's id spells GPKG. The standard requires the first three tables, and their rows.
 constexpr char kTables[] = R"(
+PRAGMA journal_mode = OFF;
 PRAGMA application_id = 0x47504B47;
 PRAGMA user_version = 10200;
 BEGIN;
@@ -41,12 +40,11 @@ CREATE TABLE study (fid INTEGER PRIMARY KEY AUTOINCREMENT NOT NULL, name TEXT, v
 INSERT INTO gpkg_contents (table_name, data_type, identifier) VALUES ('study', 'attributes', 'study');
 )";
 
-// It is in memory, since SQLite would open the draft by its name.
 class Database {
  public:
-  Database() {
+  explicit Database(const std::filesystem::path& draft) {
     sqlite3* opened = nullptr;
-    const int status = sqlite3_open(":memory:", &opened);
+    const int status = sqlite3_open_v2(draft.c_str(), &opened, SQLITE_OPEN_READWRITE, draft_vfs());
     database_.reset(opened);
     check(status);
   }
@@ -69,18 +67,9 @@ class Database {
     check(sqlite3_reset(last_.get()));
   }
 
-  void save(const std::filesystem::path& path) {
-    sqlite3_int64 size = 0;
-    const std::unique_ptr<unsigned char, decltype(&sqlite3_free)> bytes(
-        sqlite3_serialize(database_.get(), "main", &size, 0), sqlite3_free);
-    if (!bytes) throw std::runtime_error("the outlines do not fit in memory. Choose fewer maps.");
-    const Descriptor file(open_file(path.c_str(), O_WRONLY));
-    if (!file) throw std::runtime_error(error_text());
-    write_at(file, 0, std::as_bytes(std::span(bytes.get(), size)));
-  }
-
  private:
   void check(int status) const {
+    if (status == SQLITE_IOERR) throw std::runtime_error(error_text());
     if (status != SQLITE_OK) throw std::runtime_error(sqlite3_errmsg(database_.get()));
   }
   // NaN becomes NULL, and a whole number stays one in a column of those.
@@ -115,8 +104,8 @@ Bytes geometry_of(const Polygon& polygon, int32_t system) {
 
 class GeopackageFile final : public WholeMaps {
  public:
-  GeopackageFile(std::filesystem::path path, const Contents& contents)
-      : WholeMaps(contents), path_(std::move(path)), outliner_(PlanView::of(contents)) {
+  GeopackageFile(const std::filesystem::path& path, const Contents& contents)
+      : WholeMaps(contents), outliner_(PlanView::of(contents)), database_(path) {
     database_.run_all(kTables);
     add_system(*study::reference_system({.units = "degrees", .crs = "EPSG:4326"}, "PROJ"));
     if (const auto system = system_of(place_in(contents))) system_ = add_system(*system);
@@ -127,7 +116,6 @@ class GeopackageFile final : public WholeMaps {
     for (const auto& [name, text] : facts_with_runs(contents()))
       database_.run("INSERT INTO study VALUES (NULL, ?, ?)", name, text);
     database_.run_all("COMMIT");
-    database_.save(path_);
   }
 
  private:
@@ -202,7 +190,6 @@ class GeopackageFile final : public WholeMaps {
                map.name, unknown);
   }
 
-  const std::filesystem::path path_;
   const Outliner outliner_;
   Database database_;
   int32_t system_ = kNoSystem;

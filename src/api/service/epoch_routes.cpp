@@ -5,7 +5,7 @@
 namespace quorra::api {
 namespace {
 
-// An answer with more ids and parameters than this is a long list.
+// An answer with more ids than this is a long list.
 constexpr size_t kFewValues = 20'000;
 
 // An object with a list for each parameter. As one tree, it would take many times the room.
@@ -49,9 +49,9 @@ void show_manifest(RouteContext& context, const CallPtr& call,
 
 void get_manifest(RouteContext& context, const CallPtr& call) {
   context.read(call, [&context, call](const protocol::LedgerState& ledger) {
-    constexpr size_t kUsualParameters = 20;
     const size_t runs = part_asked(*call, ledger.manifest(epoch_asked(*call, ledger))).size();
-    if (runs * (call->flag("parameters", false) ? kUsualParameters : 1) <= kFewValues)
+    const size_t each = call->flag("parameters", false) ? context.study_info.parameter_bytes : 0;
+    if (runs <= kFewValues && runs * each <= kShortListBytes)
       return show_manifest(context, call, ledger);
     context.long_lists.await_turn(call, std::bind_front(show_manifest, std::ref(context)));
   });

@@ -9,6 +9,9 @@ namespace quorra::api {
 
 class RouteContext;
 
+// A list is long if its runs' parameters take more than this.
+constexpr size_t kShortListBytes = 800'000;
+
 // Rations the answers that list many runs or attempts, each of which costs tens of megabytes in a
 // large study. They are written one at a time, once for all who are waiting with the same question,
 // and within a budget of memory. Use it on the coordinator's loop.

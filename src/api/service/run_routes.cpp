@@ -109,8 +109,9 @@ struct ChosenRuns {
 };
 
 // With `only_if_short`, it gives up once the list proves long.
-ChosenRuns choose_runs(const Call& call, const protocol::LedgerState& ledger, RunTally& tally,
+ChosenRuns choose_runs(const Call& call, const protocol::LedgerState& ledger, RouteContext& context,
                        bool only_if_short) {
+  RunTally& tally = context.tally;
   const RunFilter filter(call.text("state"));
   const uint64_t limit = call.number("limit", UINT32_MAX).value_or(UINT32_MAX);
   const RunId first = call.number("first", UINT32_MAX).value_or(0);
@@ -119,7 +120,8 @@ ChosenRuns choose_runs(const Call& call, const protocol::LedgerState& ledger, Ru
   for (size_t searched = 0; chosen.runs.size() < limit; ++chosen.next, ++searched) {
     chosen.next = filter.next_candidate(chosen.next, ledger, tally);
     if (chosen.next >= ledger.settings().run_count) break;
-    chosen.is_short = chosen.runs.size() < kShortList && searched < kShortSearch;
+    chosen.is_short = chosen.runs.size() < kShortList && searched < kShortSearch &&
+                      chosen.runs.size() * context.study_info.parameter_bytes < kShortListBytes;
     if (only_if_short && !chosen.is_short) break;
     if (filter.passes(chosen.next, ledger)) chosen.runs.push_back(chosen.next);
   }
@@ -144,13 +146,12 @@ void show_runs(RouteContext& context, const CallPtr& call, const protocol::Ledge
 }
 
 void list_runs(RouteContext& context, const CallPtr& call, const protocol::LedgerState& ledger) {
-  const ChosenRuns some = choose_runs(*call, ledger, context.tally, /*only_if_short=*/true);
+  const ChosenRuns some = choose_runs(*call, ledger, context, /*only_if_short=*/true);
   if (some.is_short) return show_runs(context, call, ledger, some);
-  context.long_lists.await_turn(
-      call, [&context](const CallPtr& turn, const protocol::LedgerState& later) {
-        show_runs(context, turn, later,
-                  choose_runs(*turn, later, context.tally, /*only_if_short=*/false));
-      });
+  context.long_lists.await_turn(call, [&context](const CallPtr& turn,
+                                                 const protocol::LedgerState& later) {
+    show_runs(context, turn, later, choose_runs(*turn, later, context, /*only_if_short=*/false));
+  });
 }
 
 void show_attempts(RouteContext& context, const CallPtr& call, const protocol::LedgerState& ledger,

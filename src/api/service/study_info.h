@@ -56,6 +56,8 @@ class StudyInfo {
 
   const study::Study study;
   const study::Layout layout;
+  // About the most that one run's parameters take in an answer.
+  const size_t parameter_bytes = study::widest_row(study.design);
 
  private:
   struct Regressing {

@@ -234,8 +234,9 @@ std::vector<std::string> MemberProcess::command(const JoinTicket& ticket, bool a
           alone ? "--election-timeout=500" : "--election-timeout=1000",
           // It is etcd's log that makes a write durable, so its database can follow at leisure.
           "--backend-batch-interval=10s", "--auto-compaction-retention=30s",
-          "--snapshot-count=5000", "--max-snapshots=2", "--max-wals=2", "--logger=zap",
-          "--log-level=error"};
+          // The most that etcd advises. It has several copies of a table for a while after an edit.
+          "--quota-backend-bytes=8589934592", "--snapshot-count=5000", "--max-snapshots=2",
+          "--max-wals=2", "--logger=zap", "--log-level=error"};
 }
 
 }  // namespace quorra::cluster

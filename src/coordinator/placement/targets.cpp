@@ -44,6 +44,11 @@ TargetChooser::TargetChooser(const protocol::LedgerState& ledger, const Candidat
     ranks_[id].busy = candidate.busy;
     ranks_[id].memory = candidate.most_primaries - std::ssize(ledger.primary_shards(name));
     room_[id] = candidate.room;
+    if (candidate.kept_disk > 0) ranks_[id].kept_room = double(candidate.kept_disk);
+    for (const auto& [shard, bytes] : candidate.kept_bytes) {
+      if (shard < shards_.size())
+        shards_[shard].kept_bytes = std::max(shards_[shard].kept_bytes, double(bytes));
+    }
     for (const auto& [shard, epoch] : candidate.copies) {
       if (shard < shards_.size()) shards_[shard].copies[id] = epoch;
     }
@@ -74,6 +79,7 @@ Holders TargetChooser::names_of(const Ids& ids) const {
 
 void TargetChooser::count(ShardId shard, const Ids& holders, int weight) {
   for (const Id rank : holders) {
+    ranks_[rank].kept_room -= weight * shards_[shard].kept_bytes;
     if (rank == holders.front()) {
       ranks_[rank].primaries += weight;
       shares_[shards_[shard].home][rank] += weight;
@@ -188,8 +194,9 @@ std::map<ShardId, Holders> TargetChooser::repair(const std::set<RankName>& keep,
     if (holders != shards_[shard].holders) moves_[shard] = names_of(holders);
   }
   for (ShardId shard = 0; shard < shards_.size() && !full.empty(); ++shard) {
-    if (!moves_.contains(shard)) relieve(shard, full);
+    if (!moves_.contains(shard)) relieve(shard, full, shards_[shard].holders);
   }
+  spread_kept_values();
   for (ShardId shard = 0; shard < shards_.size(); ++shard) {
     if (shards_[shard].back_on_one_host) restore_second_host(shard);
   }
@@ -268,13 +275,37 @@ void TargetChooser::fit_primaries(const std::set<RankName>& awake) {
   }
 }
 
-void TargetChooser::relieve(ShardId shard, const std::set<RankName>& full) {
+bool TargetChooser::can_keep(ShardId shard, Id rank) const {
+  const double bytes = shards_[shard].kept_bytes;
+  return bytes == 0 || bytes < ranks_[rank].kept_room || among(rank, shards_[shard].holders);
+}
+
+// The wettest shards go first, so that few need move.
+void TargetChooser::spread_kept_values() {
+  for (const Id spent : candidates_) {
+    std::multimap<double, ShardId, std::greater<>> held;
+    for (ShardId shard = 0; shard < shards_.size() && ranks_[spent].kept_room <= 0; ++shard) {
+      if (!moves_.contains(shard) && among(spent, shards_[shard].holders))
+        held.emplace(shards_[shard].kept_bytes, shard);
+    }
+    for (const auto& [bytes, shard] : held) {
+      if (bytes == 0 || ranks_[spent].kept_room > 0) break;
+      Ids barred = shards_[shard].holders;
+      for (const Id id : candidates_) {
+        if (!can_keep(shard, id)) barred.push_back(id);
+      }
+      relieve(shard, {ranks_[spent].name}, barred);
+    }
+  }
+}
+
+void TargetChooser::relieve(ShardId shard, const std::set<RankName>& full, const Ids& barred) {
   const Ids& present = shards_[shard].holders;
   Ids holders = present;
   for (size_t i = 0; i < holders.size(); ++i) {
     if (!full.contains(ranks_[holders[i]].name)) continue;
     const Ids others = without(holders, holders[i]);
-    const std::optional<Id> heir = pick_backup(shard, others, false, present);
+    const std::optional<Id> heir = pick_backup(shard, others, false, barred);
     if (!heir) continue;
     // A second host is worth waiting for room, but a third is not.
     const bool spans_hosts = std::ranges::any_of(
@@ -381,7 +412,9 @@ bool TargetChooser::move_a_primary() {
     const Ids& present = shards_[shard].holders;
     const Id home = shards_[shard].home;
     const int donor_load = ranks_[present.front()].primaries;
-    if (donor_load < ranks_[receiver].primaries + 2 || moves_.contains(shard)) continue;
+    if (donor_load < ranks_[receiver].primaries + 2 || moves_.contains(shard) ||
+        !can_keep(shard, receiver))
+      continue;
     const std::tuple first{home == receiver, donor_load,
                            share(home, receiver) - share(home, present.front())};
     if (best && first < std::get<0>(highest)) continue;
@@ -401,12 +434,15 @@ bool TargetChooser::gather(ShardId shard, Id receiver, std::span<const ShardId> 
   const auto gain = [this](ShardId moved, Id from, Id to) {
     return share(shards_[moved].home, to) - share(shards_[moved].home, from) + 1;
   };
-  if (receiver == donor || gain(shard, donor, receiver) <= 0 || !may_lead_more(receiver))
+  if (receiver == donor || gain(shard, donor, receiver) <= 0 || !may_lead_more(receiver) ||
+      !can_keep(shard, receiver))
     return false;
   if (ranks_[receiver].primaries >= ranks_[donor].primaries) {
     std::optional<ShardId> given;
     for (const ShardId other : receivers_shards) {
-      if (moves_.contains(other) || shards_[other].home == shards_[shard].home) continue;
+      if (moves_.contains(other) || shards_[other].home == shards_[shard].home ||
+          !can_keep(other, donor))
+        continue;
       if (!given || gain(other, receiver, donor) > gain(*given, receiver, donor)) given = other;
     }
     if (!given || !may_lead_more(donor)) return false;
@@ -448,7 +484,8 @@ void TargetChooser::move_backups() {
       Ids holders = without(present, present[i]);
       const Id receiver = *pick_backup(shard, holders);
       holders.push_back(receiver);
-      if (cost(holders, receiver, 1) < cost(present, present[i], 0) && has_room(receiver)) {
+      if (cost(holders, receiver, 1) < cost(present, present[i], 0) && has_room(receiver) &&
+          can_keep(shard, receiver)) {
         move(shard, holders, receiver);
       }
     }

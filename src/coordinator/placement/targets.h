@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <functional>
 #include <map>
 #include <optional>
@@ -24,10 +25,12 @@ class TargetChooser {
   // A rank that may be given shards, and may keep those that it has.
   struct Candidate {
     std::string host;
-    std::map<ShardId, Epoch> copies;       // what it already has, and up to which epoch
-    bool busy = false;                     // so that it is given a shard only if it must be
-    uint32_t room = UINT32_MAX;            // on its disk, for copies of so many further shards
-    uint32_t most_primaries = UINT32_MAX;  // for which it has memory
+    std::map<ShardId, Epoch> copies;         // what it already has, and up to which epoch
+    bool busy = false;                       // so that it is given a shard only if it must be
+    uint32_t room = UINT32_MAX;              // on its disk, for copies of so many further shards
+    uint32_t most_primaries = UINT32_MAX;    // for which it has memory
+    uint64_t kept_disk = 0;                  // its budget, if any
+    std::map<ShardId, uint64_t> kept_bytes;  // of `copies`
   };
   using Candidates = std::map<RankName, Candidate>;
 
@@ -41,8 +44,9 @@ class TargetChooser {
   // and the rest are replaced if possible. Backups beyond `replicas` are dropped. A shard is short
   // of a copy until its holders in `failed` are replaced, so that copying is spread over as many
   // ranks as possible. Then, as far as others have room, the remaining shards leave the ranks that
-  // are `full`, and any that is back on one host gets a second. Last, primaries go to ranks that
-  // have memory for them. If none has, one that is `awake` stays primary, although it is leaving.
+  // are `full` or have spent kept_disk, and any that is back on one host gets a second. Last,
+  // primaries go to ranks that have memory for them. If none has, one that is `awake` stays
+  // primary, although it is leaving.
   std::map<ShardId, Holders> repair(const std::set<RankName>& keep,
                                     const std::set<RankName>& failed,
                                     const std::set<RankName>& full = {},
@@ -71,6 +75,7 @@ class TargetChooser {
     int inherited = 0;
     // For further primaries. Those that are to leave count, since they stay loaded until they have.
     int64_t memory = 0;
+    double kept_room = INFINITY;         // what its shards leave of Candidate::kept_disk
     int rebuilding = 0;                  // its work for the shards that are short of a copy
     std::vector<uint16_t> paired;        // how many of its primaries each rank backs up
     std::vector<uint16_t> paired_hosts;  // and each host
@@ -80,6 +85,7 @@ class TargetChooser {
     Id home = 0;                 // which stands for its block
     std::map<Id, Epoch> copies;  // that candidates already have
     bool back_on_one_host = false;
+    double kept_bytes = 0;
   };
 
   Id id_of(const RankName& name) const;
@@ -96,7 +102,9 @@ class TargetChooser {
   Ids replace_missing(ShardId shard, Ids holders, bool urgent);
   bool fits(ShardId shard, Id rank) const;
   void take_room(ShardId shard, Id rank);
-  void relieve(ShardId shard, const std::set<RankName>& full);
+  bool can_keep(ShardId shard, Id rank) const;
+  void relieve(ShardId shard, const std::set<RankName>& full, const Ids& barred);
+  void spread_kept_values();
   void restore_second_host(ShardId shard);
   Ids target_of(ShardId shard) const;
   void retarget(ShardId shard, const Ids& holders);

@@ -156,4 +156,17 @@ std::vector<uint32_t> launch_order(uint64_t seed, uint32_t count,
   return shuffled(substream(seed, "launch order"), count, [&](uint32_t run) { return draws[run]; });
 }
 
+size_t widest_row(const Design& design) {
+  constexpr size_t kPunctuation = 3, kDrawn = 40;
+  const auto width = [](const std::vector<std::string>& texts) {
+    size_t bytes = 0;
+    for (const std::string& text : texts) bytes += text.size() + kPunctuation;
+    return bytes;
+  };
+  size_t widest = 0;
+  for (const auto& row : design.given.rows) widest = std::max(widest, width(row));
+  return widest + width(design.given.names) +
+         kDrawn * (design.parameters.size() + design.settings.names.size());
+}
+
 }  // namespace quorra::study

@@ -44,6 +44,9 @@ struct Design {
   bool has_built_in(std::string_view name) const { return std::ranges::count(built_ins, name) > 0; }
 };
 
+// About the most bytes that one run's parameters take as text, with their names.
+size_t widest_row(const Design& design);
+
 // The parameter that has a run's scenario.
 constexpr char kScenarioParameter[] = "scenario";
 

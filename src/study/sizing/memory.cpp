@@ -69,6 +69,20 @@ double awake_share(const Study& study, const Layout& layout, const Field& field)
   return std::min(spec->wet_share + estimator::kTileCells / group, 1.0);
 }
 
+// A rank parses them as it starts. The text is also in the ledger, and in its snapshots.
+double memory_of_tables(const Study& study) {
+  constexpr double kCopiesOfText = 8;
+  constexpr double kBytesOfValue = 2 * sizeof(std::string);  // in a list that grew by doubling
+  constexpr double kBytesOfRow = 128, kParsedCopies = 2;
+  const std::string& text = study.table_text;
+  const double parsed = (kBytesOfRow + kBytesOfValue) * double(std::ranges::count(text, '\n')) +
+                        kBytesOfValue * double(std::ranges::count(text, ','));
+  // Unless a column assigns them, each further scenario has every row again.
+  const uint32_t again =
+      study.design.scenario_column.empty() ? study.design.scenarios.count() - 1 : 0;
+  return (kCopiesOfText + again) * double(text.size()) + (kParsedCopies + again) * parsed;
+}
+
 }  // namespace
 
 MemoryPlan::MemoryPlan(const Study& study, const Layout& layout, uint32_t runs)
@@ -94,6 +108,7 @@ MemoryPlan::MemoryPlan(const Study& study, const Layout& layout, uint32_t runs)
         std::max(exact_map_, kCopiesOfWindow * std::min<double>(series, kWindowSeries) * each +
                                  std::min<double>(series * each, kScanBatchBytes));
   }
+  tables_ = memory_of_tables(study);
   const double peers = 2.0 * study.server.ranks;
   solvers_links_ = double(most_links(study, layout, solver_ranks_in(study.runs.command)));
   peers_links_ = peers * (kLinkBytes + kReadingBytes) + peers / 2 * kPeerWriteBytes;
@@ -235,7 +250,7 @@ double MemoryPlan::most(const Load& load, double staging, unsigned threads) cons
       std::max({resting, sent - transfers, fetched - staging, kLedgerWithinProgram}) -
       kLedgerWithinProgram;
   return ledger + buffers + std::min<double>(kLeastBufferSlack, buffers / 8) + load.bookkeeping +
-         transfers + kProgramBytes + links(staging / load.slot) + threads * of_thread +
+         transfers + kProgramBytes + tables_ + links(staging / load.slot) + threads * of_thread +
          exact_maps(threads);
 }
 

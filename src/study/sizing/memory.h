@@ -101,6 +101,7 @@ class MemoryPlan {
   double exact_map_ = 0;          // what a thread needs to make one from kept values
   double solvers_links_ = 0;      // how many
   double peers_links_ = 0;
+  double tables_ = 0;  // the design's and the weights'
 };
 
 }  // namespace quorra::study

@@ -131,12 +131,11 @@ RankDisk disk_of_rank(const Study& study, const Needs& needs, uint32_t ranks, do
            shard_files_of_rank(study, without_overflow(needs), std::max(ranks - 1, 1u), log_ratio);
   };
   RankDisk disk{least_log_ratio(study), study.server.handoff_disk};
-  if (disk.handoffs == 0) {
-    const double wanted = std::max(kLeastHandoffBytes, kHandoffRuns * needs.run / ranks);
-    // If the disk is short, handoffs and longer logs each get half of what can be spared.
-    const double spare = std::max(left_by(disk.log_ratio), (1 - kUsableDisk) * room) / 2;
-    disk.handoffs = uint64_t(std::min({wanted, kFreeDiskForHandoffs * room, spare}));
-  }
+  const double wanted = std::max(kLeastHandoffBytes, kHandoffRuns * needs.run / ranks);
+  // If the disk is short, handoffs and longer logs each get half of what can be spared.
+  const double spare = std::max(left_by(disk.log_ratio), (1 - kUsableDisk) * room) / 2;
+  disk.usual_handoffs = uint64_t(std::min({wanted, kFreeDiskForHandoffs * room, spare}));
+  if (disk.handoffs == 0) disk.handoffs = disk.usual_handoffs;
   constexpr double kStep = 1.0 / 16;
   while (study.server.checkpoint_log_ratio == 0 && disk.log_ratio < kUsualLogRatio &&
          left_by(disk.log_ratio + kStep) >= double(disk.handoffs)) {

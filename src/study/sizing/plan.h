@@ -55,7 +55,8 @@ double shard_files_of_rank(const Study& study, const Needs& needs, uint32_t rank
 struct RankDisk {
   double log_ratio = 0;
   uint64_t handoffs = 0;
-  uint64_t reserve = 0;  // for checkpoints and the ledger, should the disk run short
+  uint64_t reserve = 0;         // for checkpoints and the ledger, should the disk run short
+  uint64_t usual_handoffs = 0;  // had the study file not said
 };
 RankDisk disk_of_rank(const Study& study, const Needs& needs, uint32_t ranks, double room);
 // What the study file says, or else the least that disk_of_rank() will choose.

@@ -240,5 +240,26 @@ TEST_F(TargetsTest, AHolderThatCannotBeReplacedKeepsItsPlace) {
   EXPECT_THAT(ledger.holders(0), testing::ElementsAre("rank-1", "rank-0"));
 }
 
+TEST(Targets, WetShardsLeaveRanksThatHaveSpentKeptDiskAndDoNotComeBack) {
+  Ranks study(8);
+  study.found(4, 4);
+  const auto report = [&] {
+    for (auto& [name, rank] : study.ranks) {
+      rank.kept_disk = 100, rank.kept_bytes.clear();
+      for (const ShardId wet : {0, 1}) {
+        if (study.ledger.holds(name, wet)) rank.kept_bytes[wet] = 60;
+      }
+    }
+  };
+  report();
+  for (const auto& [shard, holders] : study.chooser().repair({}, {}))
+    study.ledger.apply({1, {protocol::Place{shard, holders}}});
+  report();
+  study.balance();
+  report();
+  for (const auto& [name, rank] : study.ranks) EXPECT_EQ(rank.kept_bytes.size(), 1) << name;
+  EXPECT_TRUE(study.on_separate_hosts());
+}
+
 }  // namespace
 }  // namespace quorra::coordinator
