@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <condition_variable>
 #include <mutex>
-#include <thread>
 
 #include "api/client/access.h"
 #include "api/client/decoding.h"
@@ -12,8 +12,6 @@
 
 namespace quorra::api {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 // Their product is about the memory that an export needs.
 constexpr size_t kBlockBytes = 24 << 20;
@@ -165,9 +163,7 @@ class BlockFetcher {
              size_t end) try {
     calm_hdf5();
     BlockSource source(directory, study_info, hurry_);
-    Clock::time_point renewal = Clock::now();
     for (const Block& block : std::span(blocks_).subspan(first, end - first)) {
-      if (Clock::now() >= renewal) renewal = Clock::now() + renew_pin(source.leader) / 4;
       const Buffer answer = source.get(target_of(block));
       const std::lock_guard lock(mutex_);
       if (failure_) return;
@@ -177,14 +173,6 @@ class BlockFetcher {
   } catch (...) {
     const std::lock_guard lock(mutex_);
     if (!failure_) failure_ = std::current_exception();
-  }
-
-  // Returns how long it lasts.
-  Clock::duration renew_pin(ApiClient& client) const {
-    const double lifetime =
-        client.get(fmt::format("/v1/snapshot?manifest=digest&epoch={}", contents_.epoch))
-            .at("pin_seconds");
-    return std::chrono::milliseconds(std::lround(1000 * lifetime));
   }
 
   std::string target_of(const Block& block) const {
@@ -263,6 +251,24 @@ class BlockFetcher {
 };
 
 }  // namespace
+
+std::jthread keep_pinned(const study::StudyDirectory& directory, const nlohmann::json& snapshot) {
+  // Often enough that a new leader, which knows no pins, soon hears of it.
+  const std::chrono::duration<double> period(
+      std::min(snapshot.at("pin_seconds").get<double>() / 4, 5.0));
+  const std::string target = "/v1/snapshot?manifest=digest&epoch=" + snapshot.at("epoch").dump();
+  return std::jthread([=, access = api_access(directory)](const std::stop_token& stop) {
+    const auto stops = [&] { return stop.stop_requested(); };
+    ApiClient leader(access, kExportTimeout, stops);
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    while (!std::condition_variable_any().wait_for(lock, stop, period, stops)) try {
+        leader.get(target);
+      } catch (const std::runtime_error&) {
+        // The next read fails, if it matters.
+      }
+  });
+}
 
 void fetch_maps(const study::StudyDirectory& directory, const Contents& contents, MapFile& file,
                 const std::function<void(double)>& progress, const Hurry& hurry) {

@@ -1,6 +1,8 @@
 // Reads every cell of one epoch for an export, in bounded memory.
 #pragma once
 
+#include <thread>
+
 #include "api/export/map_file.h"
 
 namespace quorra::api {
@@ -9,6 +11,9 @@ constexpr std::chrono::minutes kExportTimeout{2};  // for one answer: longer tha
 
 // Says whether to stop waiting for an answer that is late.
 using Hurry = std::function<bool()>;
+
+// Renews the pin of this answer of /v1/snapshot, for as long as the result lives.
+std::jthread keep_pinned(const study::StudyDirectory& directory, const nlohmann::json& snapshot);
 
 // Writes all the maps and kept values of the contents to the file. `progress` is as in
 // ExportOptions. Both functions throw std::runtime_error.

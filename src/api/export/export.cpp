@@ -279,6 +279,7 @@ std::optional<Exported> write_files(const study::StudyDirectory& directory, ApiC
   const study::Layout& layout = directory.layout();
   const fs::file_time_type replaces = version_of(options.file);
   const nlohmann::json snapshot = client.get("/v1/snapshot");
+  const std::jthread pin = keep_pinned(directory, snapshot);
   if (has_been_edited(client, published)) return std::nullopt;
   contents.lacks_parameters =
       !published && snapshot.value("definition", "") != study::digest_of(study);
