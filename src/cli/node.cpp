@@ -1,6 +1,7 @@
 #include "cli/node/node.h"
 
 #include "cli/command.h"
+#include "cluster/supervisor/supervisor.h"
 
 namespace quorra::cli {
 namespace {
@@ -11,7 +12,9 @@ const Command kNode("node", "", [](CLI::App& app) -> Command::Action {
   app.add_option("--name", *name, "The node's name in the roster")->required();
   const auto path = add_directory_option(app);
   return [=] {
-    run_node(*path, *name);
+    name->starts_with(cluster::kKeeperPrefix)
+        ? cluster::be_keeper(study::StudyDirectory(*path), *name)
+        : run_node(*path, *name);
     return 0;
   };
 });

@@ -82,7 +82,9 @@ std::optional<std::string> node_name_of(int pid, const std::filesystem::path& di
       !is_same_file(process + "/root" + directory.string(), directory)) {
     return std::nullopt;
   }
-  return &words[option + kOption.size()];
+  const std::string name = &words[option + kOption.size()];
+  return name.starts_with(kKeeperPrefix) ? supervisor_name(name.substr(kKeeperPrefix.size()))
+                                         : name;
 } catch (const FileError& error) {
   if (may_pass(error.code())) throw;
   return std::nullopt;

@@ -18,6 +18,10 @@ namespace quorra::cluster {
 // How long a rank has to write its last checkpoints, once it has been told to stop.
 constexpr std::chrono::seconds kGraceOfRanks{20};
 
+// A host's nodes restart its supervisor. On a host that has none, a keeper does, whose name is this
+// and the host's. Whoever stops the supervisor stops that too.
+constexpr std::string_view kKeeperPrefix = "keeper-";
+
 // From now on SIGINT, SIGTERM and SIGHUP only set the flag. A second SIGINT ends the process.
 const std::atomic<bool>& catch_stop_signals();
 // A descriptor that becomes readable, for good, when that flag is set.

@@ -5,9 +5,11 @@
 
 #include <algorithm>
 #include <csignal>
+#include <thread>
 
 #include "cluster/roster/assignment.h"
 #include "cluster/roster/host_config.h"
+#include "cluster/roster/node_lock.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
 #include "study/directory/whereabouts.h"
@@ -34,6 +36,10 @@ void log_failure(const Task& task) {
   } catch (const UserError& error) {
     spdlog::error(error.what());
   }
+}
+
+NodeSpec keeper_of(const std::string& host) {
+  return {std::string(kKeeperPrefix) + host, Role::kSupervisor};
 }
 
 }  // namespace
@@ -137,6 +143,7 @@ void Supervisor::follow_roster() {
       to_stop_.push_back(spec.name);
     }
   }
+  if (to_run_.empty()) to_run_.push_back(keeper_of(host_));
   restarter_.disown_all_but(to_run_);
   changes_followed_ = roster_.map().changes();
   gossip_.call(host_, kHostsToldOfNews);
@@ -286,6 +293,7 @@ std::future<void> Supervisor::stop_host(Task on_stopped) {
     const std::string& host = spec.host_config.host;
     return spec.role == Role::kSupervisor || (host != host_ && uses_this_directory(roster_, host));
   });
+  specs.push_back(keeper_of(host_));
   return std::async(std::launch::async, [roster = roster_, specs, on_stopped] {
     try {
       stop_nodes(roster, specs);
@@ -295,6 +303,18 @@ std::future<void> Supervisor::stop_host(Task on_stopped) {
     }
     on_stopped();
   });
+}
+
+void be_keeper(const study::StudyDirectory& directory, const std::string& name) {
+  Roster roster(directory);
+  const auto lock = NodeLock::try_take(directory, roster.lock_file(name));
+  if (!lock) return;
+  const std::string host = name.substr(kKeeperPrefix.size());
+  Restarter restarter(directory, roster);
+  while (local_pid(roster, supervisor_name(host)) == ::getppid()) std::this_thread::sleep_for(1s);
+  std::this_thread::sleep_for(2s);  // so that whoever is killing everything gets here first
+  roster.refresh();
+  if (roster.wants(host)) restarter.keep(roster.spec(supervisor_name(host)).value());
 }
 
 void list_coordinators(const Roster& roster, const std::vector<NodeSpec>& wanted_nodes) {

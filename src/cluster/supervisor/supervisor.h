@@ -66,6 +66,9 @@ class Supervisor {
   Ticker log_ticker_;
 };
 
+// Waits for its parent, a supervisor, to end, and starts another if the host is still wanted.
+void be_keeper(const study::StudyDirectory& directory, const std::string& name);
+
 // Notes in the directory where the coordinators among these listen, for solvers and commands.
 void list_coordinators(const Roster& roster, const std::vector<NodeSpec>& wanted_nodes);
 
