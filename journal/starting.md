@@ -44,5 +44,4 @@ The price is that a reader on a host that has missed a whole start and stop cann
 
 ## What is left
 
-- `quorra export` of a study whose data has all gone takes its full minute to give up.
 - An old invitation given for a directory that has already joined is not tried. The host waits for the others, as after a reboot.

@@ -194,6 +194,9 @@ QUORRA_API void quorra_detach(quorra_run* run);
  * If the file `secret` is lost or damaged, it is written again from its spare. */
 QUORRA_API quorra_status quorra_check_directory(const char* dir);
 
+/* The same check, but it never writes. For one that is repeated while the study may be deleted. */
+QUORRA_API quorra_status quorra_recheck_directory(const char* dir);
+
 /* Sets `*is_copy` to 1 if the study's directory looks like a copy or a snapshot, and otherwise to
  * 0. A copy lists its original's servers, which must not be taken for its own. QUORRA_BAD_INPUT if
  * that cannot be told. */

@@ -163,11 +163,20 @@ void quorra_detach(quorra_run* run) {
   Free()(run);
 }
 
+static auto hold_checked(const char* dir) {
+  auto held = dir ? quorra::study::hold_study_directory(dir) : std::nullopt;
+  if (!held) throw quorra::UserError("there is no such directory.");
+  quorra::study::check_name(dir);
+  return held;
+}
+
+quorra_status quorra_recheck_directory(const char* dir) {
+  return answer_about_directory([&] { hold_checked(dir); });
+}
+
 quorra_status quorra_check_directory(const char* dir) {
   return answer_about_directory([&] {
-    const auto held = dir ? quorra::study::hold_study_directory(dir) : std::nullopt;
-    if (!held) throw quorra::UserError("there is no such directory.");
-    quorra::study::check_name(dir);
+    const auto held = hold_checked(dir);
     // The caller reads `secret` for itself.
     if (quorra::is_there(quorra::study::spare_of(dir, quorra::study::Entry::kIdentity)) &&
         quorra::study::examine_origin(dir) != quorra::study::Origin::kMaybeCopy) {

@@ -19,7 +19,7 @@ def held(directory: Path) -> Iterator[Path]:
     descriptor = os.open(directory, os.O_PATH | os.O_DIRECTORY)
     try:
         through = Path(f"/proc/self/fd/{descriptor}")
-        if library().quorra_check_directory(bytes(through) + b"/."):
+        if library().quorra_recheck_directory(bytes(through) + b"/."):
             raise PermissionError(library().quorra_error().decode(errors="replace"))
         yield through
     finally:

@@ -84,6 +84,7 @@ _SIGNATURES: dict[str, tuple[type | None, list]] = {
     "abandon": (None, [c_void_p, c_char_p]),
     "detach": (None, [c_void_p]),
     "check_directory": (c_int, [c_char_p]),
+    "recheck_directory": (c_int, [c_char_p]),
     "check_centres": (c_int, [c_char_p, c_char_p, c_void_p, c_size_t, c_size_t]),
     "directory_is_copy": (c_int, [c_char_p, POINTER(c_int)]),
     "error": (c_char_p, []),

@@ -41,6 +41,11 @@ class Recovery {
   Clock::time_point last_read_;
 };
 
+bool tells_of_empty_ranks(const std::string& waiting_for) {
+  return waiting_for.find("directories are empty") != std::string::npos ||
+         waiting_for.find("missing or empty") != std::string::npos;
+}
+
 }  // namespace
 
 std::vector<std::string> remote_command(const std::string& remote_shell, const std::string& host) {
@@ -135,7 +140,7 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout,
     }
     const json status = reader.read();
     const auto now = Clock::now();
-    bool all_up = true, recovering = false;
+    bool all_up = true, all_ranks_run = true, recovering = false;
     std::string failures, readers;
     for (const json& node : status["nodes"]) {
       if (node["state"] == "recovering") {
@@ -147,6 +152,8 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout,
                                  hung ? ", which does not answer" : "");
         }
       }
+      all_ranks_run &= node["role"] != cluster::name_of(cluster::Role::kRank) ||
+                       (node.value("running", false) && node["state"] != "recovering");
       if (!is_mine(node)) continue;
       all_up &= is_working(node) && !is_yet_to_drain(node);
       if (is_working(node) || node["problem"] == "") continue;
@@ -180,8 +187,10 @@ bool Supervisors::wait_until_ready(std::optional<std::chrono::seconds> timeout,
     if (now - began > kQuietStart && reasons_said.insert(reason).second) {
       fmt::print(stderr, "Waiting for {}\n", reason);
     }
+    const bool has_failed = !failures.empty() || (roster_.mode().reading && all_ranks_run &&
+                                                  tells_of_empty_ranks(wanted));
     if (timeout && !serving &&
-        now - last_progress > (failures.empty() ? *timeout : kTimeoutWithFailure)) {
+        now - last_progress > (has_failed ? kTimeoutWithFailure : *timeout)) {
       throw UserError(fmt::format("the study cannot serve. It needs {}\n  The logs are in {}.",
                                   reason, (directory_.path() / study::Entry::kLogs).string()));
     }
