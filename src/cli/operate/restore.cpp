@@ -197,14 +197,28 @@ void forget_processes(const study::StudyDirectory& backup, const cluster::Roster
   fs::remove_all(reach_name(backup.path() / study::Entry::kCoordinators));
 }
 
-// A backup's directory tells how far its ranks' data should go. If the study's own directory is
-// restored in place, then the data has been set back without it, or it without the data. Gathered
-// folders may be from hosts whose last counts never reached this directory.
+// How the stop that a rank's folder is from compares with the directory's. Equal if none can tell.
+std::strong_ordering stop_of_data(const cluster::Roster& roster, const cluster::NodeSpec& rank) {
+  const uint64_t known = roster.starts(rank.name);
+  std::optional<study::Stamp> stamp;
+  if (rank.role == cluster::Role::kRank && known != cluster::Roster::kAnyStarts &&
+      may_read_data(roster.directory(), rank.host_config.data_dir))
+    stamp = study::stamp_in(roster.data_dir(rank));
+  return stamp ? study::compare_stops(stamp->starts, stamp->stopped, known)
+               : std::strong_ordering::equal;
+}
+
+// A backup's directory tells how far its ranks' data should go. But --force takes data that has
+// gone further, or that has been set back without the study's own directory. Gathered folders may
+// be from hosts whose last counts never reached this directory.
 void accept_data(const study::StudyDirectory& backup, cluster::Roster& roster,
                  const std::vector<cluster::NodeSpec>& specs, const RestoreOptions& options) {
   const bool in_place = study::examine_origin(backup.path()) != study::Origin::kMaybeCopy;
   if (in_place) study::FileHighWaterMark::lower(backup);
-  const bool is_forced = in_place && options.force;
+  const auto is_later = [&](const cluster::NodeSpec& spec) {
+    return !spec.host_config.data_dir.empty() && stop_of_data(roster, spec) > 0;
+  };
+  const bool is_forced = options.force && (in_place || std::ranges::any_of(specs, is_later));
   // Ranks that were added after the backup get the same names when they are added again.
   roster.set_starts(cluster::Roster::kOtherRanks, is_forced ? cluster::Roster::kAnyStarts : 0);
   if (!options.gathered && !is_forced) return;
@@ -256,14 +270,10 @@ void check_hosts_are_of_one_stop(const study::StudyDirectory& backup,
 // gathered, it may just not have been put back yet, and its rank refuses it when it starts.
 void check_data_is_of_one_stop(const cluster::Roster& roster, const cluster::NodeSpec& rank,
                                const RestoreOptions& options) {
-  const uint64_t known = roster.starts(rank.name);
-  if (options.force || known == cluster::Roster::kAnyStarts ||
-      study::examine_origin(roster.directory().path()) != study::Origin::kMaybeCopy ||
-      !may_read_data(roster.directory(), rank.host_config.data_dir))
+  if (options.force ||
+      study::examine_origin(roster.directory().path()) != study::Origin::kMaybeCopy)
     return;
-  const std::optional<study::Stamp> stamp = study::stamp_in(roster.data_dir(rank));
-  if (!stamp) return;
-  const std::strong_ordering stop = study::compare_stops(stamp->starts, stamp->stopped, known);
+  const std::strong_ordering stop = stop_of_data(roster, rank);
   if (stop == 0 || (stop > 0 && !options.gathered)) return;
   throw UserError(fmt::format(
       "{} is from {} stop than {}, so the study might wait for ever for the later runs.\n  Nothing "
