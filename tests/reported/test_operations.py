@@ -83,8 +83,9 @@ def test_a_host_that_was_drained_before_it_had_joined_is_never_relied_on(
     first.quorra("export", timeout=20)
 
 
+@pytest.mark.parametrize("leader", ["answers", "is paused"])
 def test_a_host_that_has_the_only_copies_of_replaced_ranks_is_not_drained(
-    make_cluster: MakeCluster,
+    make_cluster: MakeCluster, leader: str
 ) -> None:
     net = private_network()
     study = {"server": {"ranks": 1, "replicas": 1, "threads": 1}}
@@ -98,7 +99,11 @@ def test_a_host_that_has_the_only_copies_of_replaced_ranks_is_not_drained(
 
     first.quorra("server", "--replace", rank, "--no-wait")
     wait_until(lambda: "a current copy" in first.status()["waiting_for"], "shards to be missed")
+    servers = [*first.processes("rank"), *first.processes("coordinator")]
+    paused = servers + second.processes("coordinator") if leader == "is paused" else []
+    signal_all(paused, signal.SIGSTOP)
     drained = first.quorra("drain", net + "2", check=False)
+    signal_all(paused, signal.SIGCONT)
     assert drained.returncode == 2 and "Delete nothing" in drained.stderr
 
     second.quorra("server", "--host", net + "2", "--replace", rank)
