@@ -185,6 +185,7 @@ Command::Action define_cancel(CLI::App& app) {
 // The servers may be those of a `quorra run` that is just ending, and writing later maps.
 void rewrite_results(const study::StudyDirectory& directory) {
   const api::ExportOptions whole = {.file = api::maps_file(directory)};
+  set_untrue_results_aside(directory);
   try {
     write_results(directory, whole);
   } catch (const std::runtime_error&) {
@@ -199,6 +200,7 @@ int reweight(const std::string& file, const std::string& path) {
   study::Study edited = study::read_study_to_start(file, path);
   const study::StudyDirectory directory = open_original(path);
   const auto servers = start_if_stopped(directory);
+  const auto in_charge = take_charge_of_results(directory);
   return steer(path, "try again", [&](api::ApiClient& api) {
     put_edit_first(api, directory);
     cluster::Roster roster(directory);
@@ -216,7 +218,7 @@ int reweight(const std::string& file, const std::string& path) {
     replace_texts(api, roster, present, edited, given);
     const std::string statement = weights_statement(edited.weights, directory.layout().fields);
     fmt::print("{}\n", statement.empty() ? "Every run now counts alike." : statement);
-    if (is_there(api::maps_file(directory)) || has_report(directory)) rewrite_results(directory);
+    if (has_had_maps(directory) || has_report(directory)) rewrite_results(directory);
   });
 }
 

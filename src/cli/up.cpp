@@ -4,7 +4,6 @@
 #include "cli/report/status.h"
 #include "cli/start/started_study.h"
 #include "cli/start_options.h"
-#include "platform/os/files.h"
 #include "study/config/resumed_study.h"
 #include "study/config/study_file.h"
 
@@ -13,11 +12,10 @@ namespace {
 
 // The servers are up, whatever becomes of this.
 void keep_results_true(const study::StudyDirectory& directory) try {
-  if (is_there(api::maps_file(directory)) &&
-      api::maps_file_predates(directory, newest_study(directory)))
+  if (set_untrue_results_aside(directory))
     write_results(directory, {.file = api::maps_file(directory)});
 } catch (const std::runtime_error& error) {
-  fmt::print(stderr, "warning: maps.nc may lack an edit of the study: {}\n", error.what());
+  fmt::print(stderr, "warning: maps.nc was not written again after an edit: {}\n", error.what());
 }
 
 int up(const StartOptions& options, bool no_wait) {
@@ -29,6 +27,11 @@ int up(const StartOptions& options, bool no_wait) {
                        Request::Command::kUp);
   fmt::print(stderr, "{}", study::warnings_about(started.study()));
   const std::string path = started.directory().path();
+  const auto in_charge = take_charge_of_results(started.directory());
+  // Servers that are ready need no waiting for, and accept the edit as soon as this returns.
+  no_wait = no_wait && !(in_charge &&
+                         StatusReader(started.directory()).ask_coordinators()["serving"] == true &&
+                         api::maps_file_predates(started.directory(), started.study()));
   if (no_wait) {
     started.supervisors().wait_until_listening();
     fmt::print("{} is starting in {}.\n", started.study().name, path);
@@ -54,6 +57,19 @@ Command::Action define(CLI::App& app) {
 }
 
 const Command kUp("up", "Start the servers alone, for runs that are started elsewhere", define);
+
+// For a supervisor that has learnt of an edit. `quorra run` and readers write their own results.
+const Command kRenew("renew-results", "", [](CLI::App& app) -> Command::Action {
+  return [path = add_directory_option(app)] {
+    const study::StudyDirectory directory(*path);
+    if (cluster::Roster(directory).is_running(cluster::Roster::kRunLock)) {
+      set_untrue_results_aside(directory);
+    } else {
+      keep_results_true(directory);
+    }
+    return 0;
+  };
+});
 
 }  // namespace
 }  // namespace quorra::cli

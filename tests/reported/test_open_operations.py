@@ -1,5 +1,6 @@
 """Edits, upgrades and launches that still go wrong. Each test asserts the right outcome."""
 
+import contextlib
 import fcntl
 import shutil
 import subprocess
@@ -8,11 +9,14 @@ from typing import Iterator
 
 import numpy as np
 import pytest
+import xarray
 
 from reported.known_rig import PYTHON, Study
 from reported.trigger import TRIGGER
 from stored.studies import CASES, STORED_RUNS, hosts_of
-from support.cluster import ROOT
+from support.cluster import ROOT, MakeCluster, wait_until
+from system.test_edits import ONLY_SOLVERS
+from support.cluster import private_network
 from support.given_values import send_runs
 from support.mounts import Mount, fill
 
@@ -23,9 +27,6 @@ def study(tmp_path: Path) -> Iterator[Study]:
         yield made
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an edit by `up --no-wait` leaves maps.nc as it is"
-)
 def test_saved_maps_do_not_keep_a_run_that_a_start_has_withdrawn(study: Study) -> None:
     send_runs(study.up(), np.array([[1.0, 1.0], [9.0, 9.0]]))
     study.quorra("export")
@@ -33,6 +34,42 @@ def test_saved_maps_do_not_keep_a_run_that_a_start_has_withdrawn(study: Study) -
     study.quorra("up", study.study_file, *(["--no-wait"] if TRIGGER else []))
     if (study.dir / "maps.nc").exists():
         assert study.maps().depth.values.max() == 1
+
+
+@pytest.mark.parametrize("edit", ["of a stopped study", "on another host"])
+def test_saved_maps_follow_an_edit_that_no_command_waits_for(
+    make_cluster: MakeCluster, edit: str
+) -> None:
+    network = private_network()
+    here, there = ("--host", network + "1"), ("--host", network + "2")
+    keys = {
+        "cells": 2,
+        "steps": 1,
+        "fields": {"depth": {"keep_values": True}},
+        "runs": {"count": 2},
+    }
+    first, second = make_cluster(keys).up(*here), make_cluster(keys)
+    send_runs(first, np.array([[1.0, 1.0], [9.0, 9.0]]))
+    first.quorra("export")
+    old = (maps := first.dir / "maps.nc").read_bytes()
+    if edit == "on another host":
+        first.quorra("invite", invitation := first.home / "invitation")
+        second.quorra("server", "--invitation", invitation, *there, *ONLY_SOLVERS)
+        second.revise({"weights": {"withdrawn": [1]}})
+        second.up(*there)
+    else:
+        first.down()
+        first.revise({"weights": {"withdrawn": [1]}})
+        first.up(*here, "--no-wait")
+
+    def is_renewed() -> bool:
+        with contextlib.suppress(FileNotFoundError):
+            return maps.read_bytes() != old and not list(first.dir.glob("*.outdated"))
+        return False
+
+    wait_until(is_renewed, "new maps")
+    with xarray.open_dataset(maps) as saved:
+        assert saved.depth.values.max() == 1
 
 
 @pytest.mark.xfail(

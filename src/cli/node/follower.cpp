@@ -1,10 +1,12 @@
 #include "cli/node/follower.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <condition_variable>
 
 #include "cli/operate/definition.h"
+#include "cli/operate/results.h"
 #include "cluster/roster/assignment.h"
 #include "study/directory/high_water_mark.h"
 
@@ -48,6 +50,7 @@ void Follower::work(const std::stop_token& stop) {
 Duration Follower::follow(const std::stop_token& stop) {
   if (acts_for_the_directory())
     study::FileHighWaterMark::copy_to_home(roster_.directory(), defined_at_);
+  renew_results();
   roster_.map().refresh(cluster::Roster::kRevisionKey);
   if (followed_ == roster_.revision() && !study::has_proposal(roster_.directory().path()))
     return kCalmPeriod;
@@ -59,12 +62,25 @@ Duration Follower::follow(const std::stop_token& stop) {
   if (const std::string revision = roster_.revision(); followed_ != revision) {
     if (const auto cache = catch_up(api, roster_)) {
       defined_at_ = cache->mark.entry;
+      results_are_due_ = cache->mark.revision > 1;
       if (const std::optional<study::Definition> edit = roster_.take_late_edit(*cache))
         roster_.directory().store(study::Proposal{*edit, {study::digest_of(cache->definition)}});
     }
     followed_ = revision;
   }
   return kPeriod;
+}
+
+// In a process of its own, since that takes time and memory.
+void Follower::renew_results() {
+  if ((renewal_ && renewal_->running()) || !results_are_due_ || roster_.is_running(kResultsLock))
+    return;
+  results_are_due_ = false;
+  if (!has_had_maps(roster_.directory())) return;
+  renewal_.emplace(
+      ProcessSpec{{own_program(), "renew-results", "--dir", roster_.directory().path()},
+                  own_environment(),
+                  STDERR_FILENO});
 }
 
 // Of the many hosts that may share it, the few that run coordinators are enough.

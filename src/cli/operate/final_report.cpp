@@ -49,7 +49,8 @@ bool report_says(const study::StudyDirectory& directory, std::string_view words)
 }  // namespace
 
 bool has_report(const study::StudyDirectory& directory) {
-  return report_says(directory, " runs counted, ");
+  return report_says(directory, " runs counted, ") ||
+         is_there(outdated(directory, study::Entry::kReport));
 }
 
 bool has_stale_report(const study::StudyDirectory& directory, const api::MapsIdentity& maps) {

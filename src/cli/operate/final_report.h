@@ -6,7 +6,12 @@
 
 namespace quorra::cli {
 
-// Whether the directory has one that Quorra wrote.
+// Where maps.nc or the report is kept, from an edit that makes it untrue until it is written again.
+inline std::filesystem::path outdated(const study::StudyDirectory& directory, study::Entry entry) {
+  return (directory.path() / entry) += ".outdated";
+}
+
+// Whether the directory has one that Quorra wrote, even if that is outdated.
 bool has_report(const study::StudyDirectory& directory);
 
 // Whether it has one that describes other maps than those of this identity.

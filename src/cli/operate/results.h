@@ -2,6 +2,7 @@
 #pragma once
 
 #include "api/export/export.h"
+#include "cluster/roster/node_lock.h"
 
 namespace quorra::cli {
 
@@ -20,5 +21,16 @@ struct Results {
 // report with it, if there is one, or if this is `at_end` of the runs.
 Results write_results(const study::StudyDirectory& directory, api::ExportOptions options,
                       bool at_end = false);
+
+// Whether it has a maps.nc, or had one until an edit made that untrue.
+bool has_had_maps(const study::StudyDirectory& directory);
+
+// Renames maps.nc and its report, if an edit has made them untrue. Returns whether they are still
+// to be written again.
+bool set_untrue_results_aside(const study::StudyDirectory& directory);
+
+// While a command holds this lock, the supervisors leave the results of an edit to it.
+constexpr char kResultsLock[] = "results";
+std::unique_ptr<cluster::NodeLock> take_charge_of_results(const study::StudyDirectory& directory);
 
 }  // namespace quorra::cli
