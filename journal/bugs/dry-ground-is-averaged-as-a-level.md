@@ -27,6 +27,10 @@ percentiles lay between the mark and the levels.
 result that happens to equal an inherited mark is taken for dry. `abs(u) > 1` is false on dry ground, so `where(abs(u) > 9000, 0, u)` gives the mark
 where it gave 0. A stored study that goes on mixes the old results with the new.
 
+**Across an upgrade.** No change can put such a study right. The solver's library works an expression out, and sends only its result, which the ranks fold into sums and markers.
+A stored -32,805 cannot be told from a real one, nor taken out again. Going on by the old rule would make every run wrong in place of some. Refusing to go on would also strand
+the studies, such as those of `max(level - bed, 0)`, for which both rules agree, and whether they do depends on values that are gone. The changelog says to repeat the study.
+
 **Still wrong.** The compact estimator's percentiles can lie in the gap. Its counts prove nothing of any value but the extremes, so the rule above would
 give every shore cell its maximum. A fix needs another word of state, and so another format.
 

@@ -6,7 +6,9 @@
 
 **Cause.** A leader founds the ledger only when `home_ranks` ranks have answered. That number is part of the layout, which is fixed when the directory is made.
 
-**Still open.** The same number guards against founding a second ledger: a leader that has no high-water mark takes a study for new only if that many ranks are empty.
-So an edit must not simply lower it. The guide says to add a rank on any host instead. Nothing has been counted yet, so a new `--dir` does as well.
+**Fix.** The same number guards against founding a second ledger, so it stays. A start that lowers `server.ranks` before the founding adds the missing ranks itself, as the guide had told its user to.
+They drain once the ledger has accepted the file, like those of any edit that asks for fewer.
 
-**Test.** `test_a_study_that_waits_for_its_first_ranks_begins_when_fewer_are_asked_for`, in `tests/audit/test_known_issues.py`, is expected to fail.
+**Cost.** For a moment that host has the extra ranks, and needs the memory for them.
+
+**Test.** `test_a_study_that_waits_for_its_first_ranks_begins_when_fewer_are_asked_for`.

@@ -13,6 +13,8 @@ order.
 
 **Test.** `test_up_on_a_host_that_missed_the_stop_lets_the_others_boot`, and the next.
 
-**Still open.** The boot lines say the same, and exit with 0, if a stopped study is started with another `--base-port`. `quorra boot` calls only the addresses in its own roster,
-and nothing listens on a stopped host to be told the new ones. With a new invitation it finds them.
-`test_the_others_boot_after_the_first_host_has_been_given_other_ports`, in `tests/audit/test_known_issues.py`, is expected to fail.
+**With other ports.** The boot lines said the same if a stopped study was started with another `--base-port`, since `quorra boot` called only the addresses in its own roster.
+But the running host calls the others, one a second. So before it believes a stop, `quorra boot` now listens at its last address, for a second for each host and three more.
+Refusing the new ports would have stranded whoever has lost the old ones, and listening on both would have kept a port that its user wanted free.
+It costs a boot line of a stopped study that long, and 20 s at most, if hosts have their own directories. With over 20 such hosts, an early boot can still miss its call, and must be repeated.
+The test is `test_the_others_boot_after_the_first_host_has_been_given_other_ports`.

@@ -17,11 +17,14 @@ int view(const study::StudyDirectory& directory) {
   fmt::print("Its servers run, and launch nothing, until you press Ctrl-C.\n");
   std::fflush(stdout);
   for (const auto& stop_requested = cluster::catch_stop_signals(); !stop_requested;) {
-    servers->supervisors().keep();
-    if (reader_should_give_way(servers->roster())) {
+    servers->roster().refresh();
+    const cluster::ServerMode mode = servers->roster().mode();
+    const bool is_taken_over = !mode.reading && mode.kind != cluster::ServerMode::Kind::kDown;
+    if (is_taken_over || reader_should_give_way(servers->roster())) {
       fmt::print("The study is being resumed. Give this command again for its new page.\n");
       break;
     }
+    servers->supervisors().keep();
     std::this_thread::sleep_for(std::chrono::milliseconds(200));
   }
   return 0;

@@ -22,8 +22,10 @@ def test_a_folder_in_a_common_place_takes_results_after_finish(
     assert (common / "gauges/peak-0").exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`up` knows only its own refusals")
-def test_the_comment_that_extend_asks_for_is_enough(make_cluster: MakeCluster) -> None:
+@pytest.mark.parametrize("is_new", [True, False])
+def test_the_comment_that_extend_asks_for_is_enough(
+    make_cluster: MakeCluster, is_new: bool
+) -> None:
     network, study = private_network(), {"design": {"table": "t.csv"}, "runs": {"count": 2}}
     here, there = ("--host", network + "1"), ("--host", network + "2")
     first, second = make_cluster(study), make_cluster()
@@ -36,8 +38,11 @@ def test_the_comment_that_extend_asks_for_is_enough(make_cluster: MakeCluster) -
         record.unlink()  # earlier releases kept none
     first.quorra("server", *here)
 
+    commented = first.study_file.read_text() + "# This one is right.\n"
+    if not is_new:
+        first.study_file.write_text(commented)
     table.write_text("q\n1\n2\n3\n")
     if "add a comment" not in first.quorra("extend", 3, check=False).stderr:
         pytest.fail("no comment was asked for")
-    first.study_file.write_text(first.study_file.read_text() + "# This one is right.\n")
-    assert first.quorra("up", first.study_file, check=False).returncode == 0
+    first.study_file.write_text(commented)
+    assert first.quorra("up", first.study_file, check=False).returncode == (0 if is_new else 2)

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import subprocess
 import sys
 from typing import Any
 
@@ -295,7 +296,6 @@ def test_a_refused_edit_adds_no_rank(make_cluster: MakeCluster) -> None:
     assert len(study.nodes("rank")) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing drains them again")
 @pytest.mark.parametrize("refusal", ["of the model", "after --no-wait"])
 def test_no_other_refusal_leaves_an_added_rank(make_cluster: MakeCluster, refusal: str) -> None:
     command = [sys.executable, "solver.py"]
@@ -314,21 +314,16 @@ def test_no_other_refusal_leaves_an_added_rank(make_cluster: MakeCluster, refusa
             pytest.fail("the edit was not refused")
     else:
         study.revise({"time": {"step": 60}})
+        (study.dir / "maps.nc").unlink()  # or the command itself would hear the refusal
         study.up("--no-wait")
         wait_until(lambda: not (study.dir / "definition.proposed").exists(), "a verdict")
         if quorra.open(study.dir)["time"].values.tolist() != [0, 1]:
             pytest.fail("the edit was not refused")
+        wait_until(lambda: len(study.nodes("rank")) == 2, "the added rank to drain")
     assert len(study.nodes("rank")) == 2
 
 
-LIKE_AN_EDIT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="adding that key looks the same"
-)
-
-
-@pytest.mark.parametrize(
-    "key", ["withdrawn", "deleted", pytest.param("deleted, and saved since", marks=LIKE_AN_EDIT)]
-)
+@pytest.mark.parametrize("key", ["withdrawn", "deleted", "deleted, and saved since"])
 def test_repeating_a_stale_file_undoes_no_edit_from_before_the_records(
     make_cluster: MakeCluster, key: str
 ) -> None:
@@ -379,3 +374,25 @@ def test_a_run_goes_by_an_edit_that_its_stopped_host_has_missed(
     assert running.wait(TIMEOUT_S) == 0
     maps = saved(second)
     assert maps.run.size == 2 and maps.depth.values.item() == 2
+
+
+def test_a_view_gives_way_to_a_run_on_another_host(make_cluster: MakeCluster) -> None:
+    network = private_network()
+    here, there = ("--host", network + "1"), ("--host", network + "2")
+    runs = {"count": 1, "command": [sys.executable, "solver.py", "1"]}
+    first, second = (make_cluster({"cells": 1, "steps": 1, "runs": runs}) for _ in range(2))
+    go = second.home / "go"
+    waits = f"import os, time\nwhile not os.path.exists({str(go)!r}): time.sleep(0.1)\n"
+    for host in first, second:
+        (host.home / "solver.py").write_text(waits + SENDS_ITS_ARGUMENT)
+    first.up(*here).quorra("invite", invitation := first.home / "invitation")
+    second.quorra("server", "--invitation", invitation, *there, *ONLY_SOLVERS)
+    first.down()
+
+    with subprocess.Popen(first.command("view"), stdout=subprocess.PIPE, text=True) as view:
+        try:
+            assert view.stdout and any("Ctrl-C" in line for line in view.stdout)
+            second.start_run(*there)
+            assert view.wait(TIMEOUT_S) == 0 and "being resumed" in view.stdout.read()
+        finally:
+            view.kill()

@@ -62,6 +62,14 @@ void drain_to_match(cluster::Roster& roster, uint32_t ranks) {
   if (differs()) cluster::keep_only_ranks(roster, ranks);
 }
 
+// The ledger may need an edit's new ranks to serve, or to accept it, so they have started already.
+void drain_added_ranks(cluster::Roster& roster, const study::Proposal& refused) {
+  for (cluster::NodeSpec rank : cluster::active(roster, cluster::Role::kRank)) {
+    rank.state = cluster::NodeSpec::State::kLeaving;
+    if (std::ranges::count(refused.added_ranks, rank.name) > 0) roster.set(rank);
+  }
+}
+
 }  // namespace
 
 void take_measures(const study::StudyDirectory& directory, study::PlaceSpec place, uint32_t index,
@@ -107,9 +115,24 @@ std::optional<study::Cache> catch_up(api::ApiClient& api, cluster::Roster& roste
   return cache;
 }
 
+void withdraw(cluster::Roster& roster, const study::Proposal& proposal,
+              const std::optional<study::Cache>& present, bool is_accepted) {
+  const study::StudyDirectory& directory = roster.directory();
+  if_there_is_room(roster, [&] {
+    if (study::read_proposal(directory.path()).value_or(proposal) != proposal) return;
+    if (present) {
+      const cluster::StartKeys keys = start_keys_in(*present, directory);
+      if (is_accepted) drain_to_match(roster, keys.server.ranks);
+      if (!is_accepted && present->definition != proposal.definition)
+        drain_added_ranks(roster, proposal);
+      roster.set(keys);
+    }
+    directory.withdraw(proposal);
+  });
+}
+
 void settle(api::ApiClient& api, cluster::Roster& roster, const study::Proposal& proposal,
             bool has_waited) {
-  const study::StudyDirectory& directory = roster.directory();
   const uint64_t changes = roster.map().changes();
   // This also has the first definition judged like any other.
   const std::optional<study::Cache> before = catch_up(api, roster);
@@ -120,15 +143,7 @@ void settle(api::ApiClient& api, cluster::Roster& roster, const study::Proposal&
       record_given(roster, proposal.given, cache->mark.revision);
       if (before && before->mark != cache->mark) record_lost_values(roster, *before, *cache);
     });
-    if_there_is_room(roster, [&] {
-      if (study::read_proposal(directory.path()).value_or(proposal) != proposal) return;
-      if (cache) {
-        const cluster::StartKeys keys = start_keys_in(*cache, directory);
-        if (is_accepted) drain_to_match(roster, keys.server.ranks);
-        roster.set(keys);
-      }
-      directory.withdraw(proposal);
-    });
+    withdraw(roster, proposal, cache, is_accepted);
   };
   try {
     api::propose(api, {proposal.definition, proposal.edits, proposal.concurrency,

@@ -18,6 +18,10 @@ void store_with_measures(const study::StudyDirectory& directory, const study::Ca
 // for lack of the runs' rows.
 std::optional<study::Cache> catch_up(api::ApiClient& api, cluster::Roster& roster);
 
+// Ends a proposal: the start keys and the ranks become those of the ledger's `present` definition.
+void withdraw(cluster::Roster& roster, const study::Proposal& proposal,
+              const std::optional<study::Cache>& present, bool is_accepted);
+
 // Has the ledger judge the proposal. Unless the error that it throws is temporary, the proposal is
 // then withdrawn, and the cache and the start keys are the ledger's. One whose command has gone may
 // be older than it seems, so it does not replace a text that has been changed and changed back.

@@ -6,6 +6,7 @@
 #include <toml++/toml.h>
 
 #include "cluster/roster/assignment.h"
+#include "platform/os/files.h"
 #include "platform/os/held_folder.h"
 #include "study/config/merge.h"
 #include "study/config/revision.h"
@@ -92,22 +93,13 @@ std::string item_of_joining(const study::StudyDirectory& directory) {
   return item_for(directory, "joined " + identity_of(directory.path()));
 }
 
-// Whether it has been saved since this directory got the study's present text.
-bool is_newer_than_study(const study::StudyDirectory& directory, const study::GivenFile& given) {
-  const auto& [name, time] = given.keys.front();
-  return name.starts_with(kChangeTime) &&
-         time >= change_time(directory.path() / study::Entry::kStudyFile);
-}
-
 // Whether a file that has no record may have missed an edit that was made through another copy.
-bool may_be_stale(const cluster::Roster& roster, const study::GivenFile& given,
-                  const study::Mark& mark) {
+bool may_be_stale(const cluster::Roster& roster, const study::Mark& mark) {
   if (cluster::hosts_apart(roster).empty() &&
       !last_record(roster, {item_for(roster.directory(), "joined")}, mark))
     return false;
   // Format 7 did not count its revisions.
-  return mark.revision > 1 ||
-         (roster.definition_of_format_7() && !is_newer_than_study(roster.directory(), given));
+  return mark.revision > 1 || roster.definition_of_format_7();
 }
 
 bool is_older_than_records(const cluster::Roster& roster, const study::Mark& mark) {
@@ -121,11 +113,11 @@ Record presumed_record(const cluster::Roster& roster, const study::GivenFile& gi
   const auto keys_in = [&](const std::string& item) {
     return last_record(roster, {item}, present.mark).value_or(Record()).given.keys;
   };
-  if (!may_be_stale(roster, given, present.mark))
+  if (!may_be_stale(roster, present.mark))
     return {present.mark.revision, {study::key_digests(present.definition)}};
   std::vector<study::KeyDigest> keys = keys_in(item_for(roster.directory(), "first"));
-  // A key that only this file has may be one that another copy has deleted since it was saved.
-  if (keys.empty() && !is_newer_than_study(roster.directory(), given)) {
+  // A key that only this file has may be one that another copy has deleted.
+  if (keys.empty()) {
     for (const study::KeyDigest& key : given.keys) keys.push_back({key.name, kUnknown});
   }
   for (const study::KeyDigest& key : keys_in(item_of_joining(roster.directory()))) {
@@ -137,20 +129,27 @@ Record presumed_record(const cluster::Roster& roster, const study::GivenFile& gi
 // Whoever has made an edit insists on it by repeating the command. A file that `may_be_untouched`
 // must have another text by then, since a batch job repeats its command too.
 void refuse_unless_insisted_on(const study::StudyDirectory& directory,
-                               const study::GivenFile& given, const std::string& text,
+                               const study::GivenFile& given, const study::Study& study,
                                const study::Definition& present,
                                const std::vector<std::string>& conflicts, bool may_be_untouched) {
   cluster::Roster roster(directory);
-  const std::string item = item_for(directory, "refused " + given.items.at(0));
+  // By the folder, since `quorra extend` does not know the file's name.
+  const std::string item = item_for(directory, "refused " + identity_of(study.home));
   std::vector<study::KeyDigest> keys = given.keys;
   std::erase_if(keys, [](const auto& key) { return key.name.starts_with(kChangeTime); });
   const std::string both =
       fmt::format("{} {:016x}", study::digest_of(present), checksum(encode(keys)));
-  const std::string refusal = fmt::format("{} {:016x}", both, checksum(bytes_of(text)));
+  const auto mark_of = [](const std::string& text) {
+    return fmt::format(" {:016x}", checksum(bytes_of(text)));
+  };
   if (const auto last = roster.map().items().find(item);
       last != roster.map().items().end() && last->second.text.starts_with(both) &&
-      (!may_be_untouched || last->second.text != refusal))
+      (!may_be_untouched || last->second.text.find(mark_of(study.text)) == std::string::npos))
     return;
+  std::string refusal = both + mark_of(study.text);
+  for (const fs::path& file : list_folder(study.home)) {
+    if (file.extension() == ".toml") refusal += mark_of(try_read_file(file).value_or(""));
+  }
   roster.map().post(item, refusal);
   throw UserError(fmt::format(
       "{}\n  {}\n  Nothing was changed. Compare yours with those in {}. To use yours all the same, "
@@ -178,11 +177,9 @@ void apply_changes(const cluster::Roster& roster, const std::optional<Record>& r
   }
   const study::Merged merged = study::merge(before, {study.text, study.table_text}, present);
   if (!merged.conflicts.empty()) {
-    const bool may_be_untouched = last.given.items.empty() &&
-                                  may_be_stale(roster, given, cache.mark) &&
+    const bool may_be_untouched = last.given.items.empty() && may_be_stale(roster, cache.mark) &&
                                   is_older_than_records(roster, cache.mark);
-    refuse_unless_insisted_on(directory, given, study.text, present, merged.conflicts,
-                              may_be_untouched);
+    refuse_unless_insisted_on(directory, given, study, present, merged.conflicts, may_be_untouched);
   }
   if (merged.kept.empty()) return;
   fmt::print(stderr,

@@ -57,8 +57,10 @@ Edit::Edit(study::StudyDirectory& directory, const std::filesystem::path& file, 
   const cluster::StartKeys keys = cluster::start_keys(start.roster);
   if (keeps_keys_) study.server = keys.server;
   if (is_first_start(start.roster)) return;
-  if (study.server.ranks != keys.server.ranks &&
-      study.server.ranks < cluster::active(start.roster, cluster::Role::kRank).size()) {
+  const size_t ranks = std::max<size_t>(cluster::active(start.roster, cluster::Role::kRank).size(),
+                                        ranks_to_begin(start));
+  lowers_ranks_ = study.server.ranks != keys.server.ranks && study.server.ranks < ranks;
+  if (lowers_ranks_) {
     cluster::Roster fewer = start.roster;
     cluster::keep_only_ranks(fewer, study.server.ranks);
     check_room(directory, fewer, study, start.host_config, 0);
@@ -122,7 +124,7 @@ void Edit::take_mesh(size_t index, std::optional<study::MeshFingerprint>& mesh) 
   spdlog::warn("{}\n  Until then, the study keeps the mesh as it last was.", error.what());
 }
 
-void Edit::store(const cluster::Roster& roster, bool launches) {
+void Edit::store(cluster::Roster& roster, const cluster::Roster& assigned, bool launches) {
   if (heard_ && heard_ != study::read_cache(directory_.path())) directory_.store(*heard_);
   directory_.revise(study_);
   std::optional<study::Cache> cache = cluster::cached_definition(roster);
@@ -136,6 +138,8 @@ void Edit::store(const cluster::Roster& roster, bool launches) {
   }
   if (is_first_start(roster) && cache && cache->mark.revision == 0)
     directory_.store(cache.emplace(study::Cache{file}));
+  // At once, or a host that has yet to hear of it would take the study for an earlier release's.
+  if (is_first_start(roster)) record_given(roster, {given_.keys, {given_.items.back()}}, 0);
   is_an_edit_ = pending || !cache || cache->definition != file;
   changes_a_key_ =
       pending || !cache || cache->definition.meshes != file.meshes ||
@@ -143,6 +147,11 @@ void Edit::store(const cluster::Roster& roster, bool launches) {
                                                    study::key_digests(file)));
   proposal_ = study::proposal_for(std::move(file), 0, cache, pending);
   proposal_->given = given_;
+  if (pending) proposal_->added_ranks = pending->added_ranks;
+  for (const cluster::NodeSpec& rank : cluster::active(assigned, cluster::Role::kRank)) {
+    if (!roster.spec(rank.name) && !is_first_start(roster))
+      proposal_->added_ranks.push_back(rank.name);
+  }
   if (launches) proposal_->concurrency = study_.runs.concurrency;
   is_an_edit_ ? directory_.store(*proposal_) : directory_.renew_mesh_fingerprints();
 }
@@ -154,11 +163,11 @@ bool Edit::follow_missed_edits(cluster::Roster& roster, bool launches) {
   if (!heard_ ||
       !study::is_stale(*proposal_, study::digest_of(heard_->definition), heard_->mark.revision))
     return false;
-  withdraw();
+  directory_.withdraw(*proposal_);
   study::GivenFile given = given_;
   study_ = of_file_;
   apply_edit(roster, given, *heard_, study_, /*is_unedited=*/true);
-  store(roster, launches);
+  store(roster, roster, launches);
   return true;
 }
 
@@ -185,6 +194,9 @@ void Edit::leave_waiting() try {
   if (!lacks_room(error.code())) throw;
 }
 
-void Edit::withdraw() { directory_.withdraw(*proposal_); }
+void Edit::withdraw(cluster::Roster& roster) {
+  cli::withdraw(roster, *proposal_,
+                keeps_keys_ ? std::nullopt : study::read_cache(directory_.path()), false);
+}
 
 }  // namespace quorra::cli

@@ -16,8 +16,11 @@ class Edit {
 
   // Whether the servers are to start with the keys of `study`.
   bool sets_start_keys() const { return !keeps_keys_; }
-  // Once the start is certain.
-  void store(const cluster::Roster& roster, bool launches);
+  // Whether it asks for fewer ranks, which `study` shows only once the ledger has accepted that.
+  bool lowers_ranks() const { return lowers_ranks_; }
+  bool has_heard_a_leader() const { return heard_.has_value(); }
+  // Once the start is certain. `assigned` is what the roster is about to become.
+  void store(cluster::Roster& roster, const cluster::Roster& assigned, bool launches);
   // Once the servers are ready, a file that is no edit takes on those that this host had missed.
   // Returns whether there were any.
   bool follow_missed_edits(cluster::Roster& roster, bool launches);
@@ -25,7 +28,7 @@ class Edit {
   bool settle(cluster::Roster& roster, bool launches);
   // In place of settle(): leaves that to the supervisor, or drops the edit.
   void leave_waiting();
-  void withdraw();
+  void withdraw(cluster::Roster& roster);
 
  private:
   void take_mesh(size_t index, std::optional<study::MeshFingerprint>& mesh);
@@ -41,6 +44,7 @@ class Edit {
   std::optional<study::Cache> heard_;        // from a leader, at the start
   bool is_an_edit_ = false;                  // so that the proposal has been stored
   bool changes_a_key_ = false;               // or a mesh, and not just the comments
+  bool lowers_ranks_ = false;
   bool keeps_keys_ = false;
 };
 

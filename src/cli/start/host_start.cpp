@@ -12,6 +12,7 @@
 #include "cluster/roster/node_lock.h"
 #include "cluster/supervisor/processes.h"
 #include "platform/os/files.h"
+#include "platform/os/os_network.h"
 #include "study/directory/high_water_mark.h"
 #include "study/directory/trust.h"
 #include "study/directory/whereabouts.h"
@@ -83,6 +84,25 @@ std::vector<cluster::NodeSpec> nodes_of(const cluster::Roster& roster, const std
   return specs;
 }
 
+// A host that has resumed the study at another address cannot be called. But it calls the others,
+// one a second, at the addresses that they last had.
+void listen_for_a_start(cluster::Roster& known, const std::string& host) try {
+  const size_t others = cluster::hosts_apart(known).size();
+  const std::string name = cluster::supervisor_name(host);
+  const Address last = known.node_status(name).address;
+  if (others == 0 || last.empty()) return;
+  const std::string listen = known.spec(name).value().host_config.listen;
+  OsLoop loop;
+  OsNetwork network(loop, known.directory().credentials(),
+                    listen.empty() ? last : listen + last.substr(last.rfind(':')), host);
+  cluster::RosterGossip gossip(loop, network, known);
+  gossip.listen();
+  loop.after(std::chrono::seconds(std::min<size_t>(others + 3, 20)), [&] { loop.stop(); });
+  loop.run();
+} catch (const UserError&) {
+  // Another program has that port.
+}
+
 }  // namespace
 
 HostStart prepare_start(const study::StudyDirectory& directory, const Request& request,
@@ -93,6 +113,12 @@ HostStart prepare_start(const study::StudyDirectory& directory, const Request& r
   cluster::LockWatch locks(known.lock_files());
   uint64_t others_mark = 0;
   Observation seen = observe(directory, known, request, locks, others_mark);
+  if (request.command == Request::Command::kBoot &&
+      seen.mode.kind == cluster::ServerMode::Kind::kDown &&
+      copy_refusal(seen.path, seen.origin).empty()) {
+    listen_for_a_start(known, seen.host);
+    if (known.mode() != seen.mode) seen = observe(directory, known, request, locks, others_mark);
+  }
   while (is_unsettled(seen) && std::chrono::steady_clock::now() < deadline) {
     std::this_thread::sleep_for(100ms);
     locks = cluster::LockWatch(known.lock_files());

@@ -238,8 +238,15 @@ std::string host_for_jobs(const study::Study& study, const study::StudyDirectory
   return run_elsewhere ? cluster::host_in_place_of_loopback(cluster::Roster(directory)) : "";
 }
 
+uint32_t ranks_to_begin(const HostStart& start) {
+  const study::StudyDirectory& directory = start.roster.directory();
+  const bool is_new =
+      start.others_mark == 0 && study::FileHighWaterMark(directory, "").heed_home().read() == 0;
+  return is_new ? directory.layout().home_ranks : 0;
+}
+
 Assignment assign_nodes(const study::Study& study, const HostOptions& host_options,
-                        Request::Command command, const HostStart& start) {
+                        Request::Command command, const HostStart& start, bool lowers_ranks) {
   const cluster::HostConfig& here = start.host_config;
   const study::StudyDirectory& directory = start.roster.directory();
   cluster::Roster roster = start.roster;
@@ -258,6 +265,10 @@ Assignment assign_nodes(const study::Study& study, const HostOptions& host_optio
       server.ranks = cluster::kHostsForQuorum;
     if (founding) server.ranks = host_options.ranks.value_or(server.ranks);
     deal(roster, server, recount, host_options, host_configs, start);
+    while (lowers_ranks &&
+           cluster::active(roster, cluster::Role::kRank).size() < ranks_to_begin(start))
+      cluster::add_node(roster, cluster::Role::kRank,
+                        cluster::least_busy(roster, cluster::Role::kRank, host_configs), false);
   }
   check_room(directory, roster, study, here, 0);
   // Hosts that are started together, and have no data folders, all write to the study's directory.

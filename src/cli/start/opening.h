@@ -44,7 +44,11 @@ struct Assignment {
 // has changed are applied, so that what `quorra server` and `quorra drain` did stands. A reader
 // only borrows what it needs.
 Assignment assign_nodes(const study::Study& study, const HostOptions& host_options,
-                        Request::Command command, const HostStart& start);
+                        Request::Command command, const HostStart& start, bool lowers_ranks);
+
+// How many ranks the ledger's founding needs; 0 once it has been founded. If an edit `lowers_ranks`
+// before that, nobody waits for the missing ones: they start here, and leave with its acceptance.
+uint32_t ranks_to_begin(const HostStart& start);
 
 // Refuses if the host, which is this machine, cannot hold its ranks and `more`. Warns if it has too
 // few descriptors for them.

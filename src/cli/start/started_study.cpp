@@ -141,13 +141,15 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
     if (!model_)  // only now, since the command may be that of another host's edit
       model_.emplace(study_, path, host_options.is_same_model, command == Request::Command::kRun);
   }
-  Assignment assignment = assign_nodes(study_, host_options, command, start);
+  Assignment assignment =
+      assign_nodes(study_, host_options, command, start, edit_ && edit_->lowers_ranks());
   if (reading_ ? is_first_start(start.roster) : edit_->sets_start_keys())
     assignment.roster.set(cluster::StartKeys::of(study_));
-  ranks_before_ = cluster::active(start.roster, cluster::Role::kRank);
   const bool stays_up = command == Request::Command::kUp;
   cluster::stop_processes(start.roster, {cluster::kLauncherName});
   if (reading_ ? !decision.was_up : !stays_up) take_run_lock(start.roster);
+  if (edit_ && edit_->has_heard_a_leader() && model_->is_a_change() && !is_same_model_)
+    model_->settle(*directory_);
 
   // Nothing has been changed so far, and nothing is refused from here on.
   WriteGuard::check();
@@ -162,7 +164,7 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
     roster.set_kept_hosts(ProcessId::own(), hosts);
   }
   if (decision.was_up && !new_host_) new_host_.emplace(*directory_, roster, host_config_.host);
-  if (edit_) edit_->store(roster, command == Request::Command::kRun);
+  if (edit_) edit_->store(roster, assignment.roster, command == Request::Command::kRun);
   roster.store(assignment.roster);
   may_borrow_ = !reading_ && (!decision.was_up || decision.running.empty()) &&
                 host_options.hosts.empty() && !awaits_others_;
@@ -253,29 +255,19 @@ bool StartedStudy::wait_until_ready(std::chrono::seconds timeout) {
   const bool launches = run_lock_ != nullptr;
   if (edit_->follow_missed_edits(*roster_, launches))
     model_.emplace(study_, directory_->path(), is_same_model_, launches);
-  settle_model();
   const bool is_edited = settle_edit(timeout);
   displaced_mode_.reset();  // not before, or a file that is refused would stop the study
   return !is_edited || supervisors_->wait_until_ready(timeout);  // for the copies that it asks for
 }
 
-// The ledger may need an edit's new ranks to serve, or to accept it. So they start first, and leave
-// again if it refuses.
+// After a refusal, it waits for the edit's new ranks to leave.
 bool StartedStudy::settle_edit(std::chrono::seconds timeout) try {
+  settle_model();
   return edit_->settle(*roster_, run_lock_ != nullptr);
 } catch (const std::runtime_error&) {
-  uint32_t ranks = study_.server.ranks;
   const auto deadline = std::chrono::steady_clock::now() + timeout;
-  for (cluster::NodeSpec rank : cluster::active(*roster_, cluster::Role::kRank)) {
-    if (ranks <= cluster::start_keys(*roster_).server.ranks ||
-        !cluster::uses_this_directory(*roster_, rank.host_config.host) ||
-        std::ranges::count(ranks_before_, rank.name, &cluster::NodeSpec::name) > 0)
-      continue;
-    rank.state = cluster::NodeSpec::State::kLeaving;
-    roster_->set(rank);
-    --ranks;
-  }
-  while (ranks < study_.server.ranks && !cluster::catch_stop_signals() &&
+  while (cluster::start_keys(*roster_).server.ranks < study_.server.ranks &&
+         !cluster::catch_stop_signals() &&
          std::ranges::count(roster_->specs(), cluster::NodeSpec::State::kLeaving,
                             &cluster::NodeSpec::state) > 0 &&
          std::chrono::steady_clock::now() < deadline) {
@@ -309,7 +301,7 @@ void StartedStudy::borrow_from_absent_hosts() try {
 }
 
 void StartedStudy::settle_model() try { model_->settle(*directory_); } catch (const UserError&) {
-  edit_->withdraw();  // or the rest of the edit would be applied later
+  edit_->withdraw(*roster_);  // or the rest of the edit would be applied later
   throw;
 }
 

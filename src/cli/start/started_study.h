@@ -61,7 +61,6 @@ class StartedStudy {
   std::optional<Supervisors> supervisors_;
   std::chrono::system_clock::time_point began_;
   std::set<std::string> hosts_at_first_;
-  std::vector<cluster::NodeSpec> ranks_before_;
   std::optional<cluster::ServerMode> own_mode_;  // with which this command started the servers
   // That of another host's `quorra run`, which may only be cut off from here.
   std::optional<cluster::ServerMode> displaced_mode_;

@@ -57,6 +57,7 @@ std::optional<Record<Proposal>> proposal_in(const fs::path& study_path) {
   if (decoder->rest().empty()) return record;
   decoder->get(record.contents.revision);
   decoder->get(record.contents.given);
+  if (!decoder->rest().empty()) decoder->get(record.contents.added_ranks);
   return record;
 }
 
@@ -152,9 +153,10 @@ void store_cache(const fs::path& study_path, const Cache& cache) {
 
 void store_proposal(const fs::path& study_path, const Proposal& proposal) {
   const Copies copies = renew_copies(study_path, proposal.definition, true);
-  replace_file(study_path / Entry::kProposal,
-               checksummed(proposal, copies, proposal.revision, proposal.given),
-               mode_within(study_path));
+  replace_file(
+      study_path / Entry::kProposal,
+      checksummed(proposal, copies, proposal.revision, proposal.given, proposal.added_ranks),
+      mode_within(study_path));
 }
 
 void withdraw_proposal(const fs::path& study_path, const Proposal& proposal) {

@@ -73,6 +73,7 @@ struct Proposal {
   uint32_t concurrency = 0;        // the default of the machine that will launch runs, if any
   uint32_t revision = 0;  // the latest that it may replace, since a text can come back; 0: any
   GivenFile given;
+  std::vector<std::string> added_ranks;  // which are to leave again if it is refused
   bool operator==(const Proposal&) const = default;
   QUORRA_FIELDS(definition, edits, concurrency)
 };
