@@ -15,7 +15,7 @@ from typing import Any, Iterable
 import numpy as np
 
 from quorra.errors import BadInput
-from quorra.feed.agreement import is_a_moment
+from quorra.feed.agreement import in_units_of, is_a_moment
 from quorra.feed.output import Step, When
 from quorra.feed.sharing import birth_of, is_since
 
@@ -64,13 +64,31 @@ class Frames:
 
     def __init__(self) -> None:
         self._digests: dict[tuple[float | None, str], list[int]] = {}
+        self._times: list[When] = []
         self._have_own_times = True
+
+    def _as_before(self, when: When) -> When:
+        """Each job's file may count from a date of its own, and so round a moment differently."""
+        ours = in_units_of(when, self._times[0]) if self._times else when
+        if ours is when or ours.time is None:
+            return when
+        for other in (one for one in reversed(self._times) if one.units == ours.units):
+            ahead = ours.time - (other.time or 0)
+            slack = (ours.round_off + other.round_off) / 2 + 1e-14 * abs(ours.time)
+            if abs(ahead) <= slack:
+                return other._replace(round_off=max(ours.round_off, other.round_off))
+            if ahead > 0:
+                break
+        return ours
 
     def is_repeat(self, when: When, arrays: Iterable[Step]) -> bool:
         """In time and in values. A solver whose clock begins afresh repeats only the times."""
         digests = [digest_of(one.values) for one in arrays]
+        when = self._as_before(when)
         earlier = self._digests.setdefault((when.time, when.units), digests)
         if earlier is digests:
+            if when.time is not None:
+                self._times.append(when)
             return False
         self._have_own_times &= earlier == digests and len(self._digests) > 1
         return self._have_own_times and is_a_moment(when._replace(is_beside=False))

@@ -1,0 +1,75 @@
+"""The feed of a run whose jobs all write in its restart folder."""
+
+from pathlib import Path
+from typing import Iterator
+
+import numpy as np
+import pytest
+
+from reported.files_rig import Study, write_netcdf
+
+
+@pytest.fixture
+def study(tmp_path: Path) -> Iterator[Study]:
+    yield (made := Study(tmp_path))
+    made.close()
+
+
+def write_job(study: Study, job: int, times: object, units: str, values: list[int]) -> None:
+    variables = {
+        "time": ("time", times, {"units": units}),
+        "h": ("time cell", np.c_[values, values].astype(float), {}),
+    }
+    write_netcdf(study.made(f"o{job}.nc"), variables)
+
+
+def run_two_jobs(study: Study, keys: str, *options: str, first: str = ":", last: str = ":") -> bool:
+    made = study.made("")
+    solver = f"cd {{restart_dir}}; if [ -e o0.nc ]; then cp {made}/o1.nc .; {last}; "
+    solver += f"else cp {made}/o0.nc .; {first}; exit 75; fi"
+    feed = ["quorra", "feed", "--field", "h={restart_dir}/o*.nc", *options]
+    text = f"cells = 2\nsteps = 5\ntime.step = 10\n{keys}"
+    return study.run(text, [*feed, "--", "sh", "-c", solver], runs="continue_codes = [75]")
+
+
+@pytest.mark.parametrize(
+    "ended, first, last, refusal",
+    [
+        ("log:END", "echo paused >log", "echo END >>log", ""),
+        ("log:END", "echo END >log", "echo END >>log", ""),
+        ("log:END", "echo 1 END >log", "echo 2 END >log", ""),
+        ("log", "touch log", "touch log", ""),
+        ("log:END", "echo END >log", "echo diverged >>log", "only where an earlier attempt did"),
+        ("log:END", "echo END >log", "touch log", "only where an earlier attempt did"),
+        ("log", "touch -d tomorrow log", ":", "from before this attempt"),
+    ],
+)
+def test_only_the_last_job_can_say_that_a_short_run_has_ended(
+    study: Study, ended: str, first: str, last: str, refusal: str
+) -> None:
+    write_job(study, 0, [0.0, 10], "s", [1, 2])
+    write_job(study, 1, [20.0, 30], "s", [3, 4])
+    option = f"--ended={{restart_dir}}/{ended}"
+    counted = run_two_jobs(study, "fields.h.after_end = 0", option, first=first, last=last)
+    assert counted == (not refusal), study.said
+    if refusal:
+        assert refusal in (study.home / "study/runs/0/2/solver.log").read_text()
+    else:
+        assert study.read("h_max")[:, 0].tolist() == [1, 2, 3, 4, 0]
+
+
+@pytest.mark.parametrize(
+    "unit, kind, at_seam", [("seconds", "f8", 3), ("hours", "f4", 3), ("seconds", "f8", 9)]
+)
+def test_a_frame_that_is_repeated_under_another_date_is_sent_once(
+    study: Study, unit: str, kind: str, at_seam: int
+) -> None:
+    times = (np.array([0, 10, 20]) / (3600 if unit == "hours" else 1)).astype(kind)
+    write_job(study, 0, times, f"{unit} since 2020-01-01 00:00:00", [1, 2, 3])
+    write_job(study, 1, times, f"{unit} since 2020-01-01 00:00:20", [at_seam, 4, 5])
+    counted = run_two_jobs(study, "[fields.h]")
+    assert counted == (at_seam == 3), study.said
+    if counted:
+        assert study.read("h_max")[:, 0].tolist() == [1, 2, 3, 4, 5]
+    else:
+        assert "more than the 5 steps" in (study.home / "study/runs/0/2/solver.log").read_text()
