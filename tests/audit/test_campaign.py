@@ -8,7 +8,7 @@ from typing import Any
 
 import pytest
 
-from audit.lab.campaign import STUDIES
+from audit.lab.campaign import STUDIES, UPGRADES, main
 from audit.lab.check import Checker, check
 from audit.lab.scenario import FAULTS, TOLERATED, play_apart
 from audit.rig.rig import why_not_isolated
@@ -18,6 +18,23 @@ def test_the_campaign_names_only_faults_that_exist():
     named = [*TOLERATED, *(word for text in STUDIES.values() for word in text.split()[2:])]
     parts = [part for word in named for part in word.split("+")]
     assert {part.partition(":")[0] for part in parts} <= {*FAULTS, "at_random"}
+
+
+def test_the_campaign_names_the_studies_that_it_leaves_out(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, capsys: pytest.CaptureFixture[str]
+) -> None:
+    monkeypatch.delenv("QUORRA_EARLIER_BUILD", raising=False)
+    monkeypatch.setattr("audit.lab.campaign.play", lambda *_: {"studies": 1})
+    monkeypatch.setattr("sys.argv", ["campaign", str(tmp_path)])
+    assert main() == 0
+    notice, totals = capsys.readouterr().out.splitlines()
+    assert notice.startswith(f"LEFT OUT {', '.join(UPGRADES)}: QUORRA_EARLIER_BUILD")
+    played = len(STUDIES) - len(UPGRADES)
+    assert json.loads(totals) == {"studies": played, "studies left out": len(UPGRADES)}
+
+    monkeypatch.setattr("sys.argv", ["campaign", str(tmp_path), "upgrade"])
+    with pytest.raises(SystemExit, match="2"):
+        main()
 
 
 def with_other_values(events, answers):

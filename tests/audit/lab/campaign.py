@@ -162,10 +162,7 @@ UPGRADES = {
     "upgrade-weights": """2,2,2 seconds=3,count=500,earlier=1,unanalysed=1 hurried upgraded:killed
         earlier_release_boots weights_added reweighted:2 export_in_a_storm""",
 }
-
-
-if "QUORRA_EARLIER_BUILD" in os.environ:
-    STUDIES |= UPGRADES
+STUDIES |= UPGRADES
 
 
 def play(folder: Path, name: str, text: str) -> dict[str, Any]:
@@ -194,13 +191,21 @@ def main() -> int:
     parser.add_argument(
         "studies",
         nargs="*",
-        default=list(STUDIES),
         help=f"some of {', '.join(STUDIES)}; or your own, like '2,2 shared=1 storm leaders_lost'",
     )
     parser.add_argument("--jobs", type=int, default=3, help="how many are played at once")
     options = parser.parse_args()
-    options.folder.mkdir(parents=True, exist_ok=True)
+    studies = options.studies or list(STUDIES)
     totals: Counter[str] = Counter()
+    upgrades = [study for study in studies if "earlier=1" in STUDIES.get(study, study)]
+    if upgrades and not os.environ.get("QUORRA_EARLIER_BUILD"):
+        why = f"{', '.join(upgrades)}: QUORRA_EARLIER_BUILD must name an earlier release's build"
+        if options.studies:
+            parser.error(f"cannot play {why}")
+        print(f"LEFT OUT {why}", flush=True)
+        totals["studies left out"] = len(upgrades)
+        studies = [study for study in studies if study not in upgrades]
+    options.folder.mkdir(parents=True, exist_ok=True)
     with ThreadPoolExecutor(options.jobs) as pool:
         playing = [
             pool.submit(
@@ -209,7 +214,7 @@ def main() -> int:
                 study if study in STUDIES else f"own-{number}",
                 STUDIES.get(study, study),
             )
-            for number, study in enumerate(options.studies)
+            for number, study in enumerate(studies)
         ]
     for each in playing:
         totals.update(each.result())
