@@ -540,7 +540,7 @@ A real solver that loses a late checkpoint could spend all its attempts so. That
 
 One export in a storm was refused with "in use by another `quorra run`", which misleads. [The cause](bugs/export-during-a-failover-is-refused.md) was found later.
 
-The recorder's `forgetful` solvers now spill, so only the lab has unbuffered runs.
+The recorder's `forgetful` solvers now spill, so only the lab has unbuffered runs. They were later renamed `spilling`, and their runs must count.
 
 ## The audit of 0.5.0
 

@@ -379,6 +379,10 @@ def honest_solver_is_refused(h: History) -> Event:
     }
 
 
+def spilled_run_is_refused(h: History) -> Event:
+    return {**honest_solver_is_refused(h), "plan": "spilling"}
+
+
 def run_is_left_waiting(h: History) -> None:
     h.final["runs"][0]["state"] = "waiting"
 
@@ -489,7 +493,7 @@ DOCTORS: dict[str, list[Callable[[History], object]]] = {
         tolerance_is_wrongly_called_met,
     ],
     "cancelled_runs_stay_out": [cancelled_run_counts, run_fails_uncancelled],
-    "no_run_lost_to_servers": [honest_solver_is_refused],
+    "no_run_lost_to_servers": [honest_solver_is_refused, spilled_run_is_refused],
     "study_goes_on": [run_is_left_waiting, solver_hangs, study_never_answers_again],
     "refuses_without_copies": [
         study_goes_on_without_copies,

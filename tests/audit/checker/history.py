@@ -92,10 +92,10 @@ class History:
 
     @functools.cached_property
     def lost(self) -> list[Event]:
-        """The outcomes of honest attempts that were not acknowledged."""
+        """The outcomes of attempts that had to be acknowledged, and were not."""
         cancelled = {event["run"] for event in self["cancelling"]}
-        honest = (e for e in self["outcome"] if e["plan"] == "honest" and e["run"] not in cancelled)
-        return [outcome for outcome in honest if outcome["status"] != "counted"]
+        owed = (e for e in self["outcome"] if e["plan"] in ("honest", "spilling"))
+        return [e for e in owed if e["run"] not in cancelled and e["status"] != "counted"]
 
     def first_map_asked_after(self, moment: float) -> Optional[float]:
         maps = (a for a in self["answer"] if "values" in a and a["pinned"] is None)

@@ -104,9 +104,9 @@ class Checker:
                 what,
             )
             due = {run for run, at in self.epochs.items() if at <= epoch}
-            self.need(
-                -1 in runs or due == self.epochs.keys() & runs, "D1 counted from its epoch", what
-            )
+            known = self.epochs.keys() & runs
+            on_time = known <= due and len(due - known) <= runs.count(-1)
+            self.need(on_time, "D1 counted from its epoch", what)
             if kind == "maps":
                 self.check_form(field, query, head, array, what)
             if self.weights:

@@ -36,7 +36,7 @@ SOUND = {
     "honest": "must count, whatever happens to the servers",
     "dies-finishing": "is killed while it waits for the acknowledgment",
     "raced": "is fenced at about the time that it finishes",
-    "forgetful": "has too little memory to keep its run, which a server fault may cost it",
+    "spilling": "keeps its run on disk, for want of memory, and must count like an honest one",
     "cancelled": "has its run cancelled, at any time",
     "twin": "is one of two processes with the same claim",
 }
@@ -112,7 +112,7 @@ class Attempt:
         self._log.write(kind, **self._who, **members)
 
     def _attach(self) -> int:
-        options = Options(ctypes.sizeof(Options), run=-1, memory_bytes=self._plan == "forgetful")
+        options = Options(ctypes.sizeof(Options), run=-1, memory_bytes=self._plan == "spilling")
 
         def attach(rank: int) -> int:
             ids = array("q", range(rank, self._cells, self._ranks.size))
