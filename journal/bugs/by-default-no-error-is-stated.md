@@ -11,4 +11,4 @@ up, and where that is.
 
 **Cost.** Every export reads every cell's bound once, as those with `error` already did.
 
-**Test.** `test_a_study_with_no_error_key_states_one_or_warns`, and `test_live_maps_and_files_state_the_same_error`.
+**Test.** `test_a_study_with_no_error_key_keeps_the_bounds_that_it_states`, and `test_live_maps_and_files_state_the_same_error`.

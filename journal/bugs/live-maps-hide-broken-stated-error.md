@@ -12,5 +12,5 @@ last two once the study has ended.
 
 **Cost.** Opening a study that has ended reads every cell's bound once.
 
-**Test.** `test_live_maps_own_up_to_a_broken_error`, `test_live_maps_and_files_state_the_same_error`, and
+**Test.** `test_live_maps_keep_the_stated_error_if_the_largest_come_last`, `test_live_maps_and_files_state_the_same_error`, and
 `test_the_page_gives_the_verdict_on_the_error_once_the_study_has_ended`.

@@ -10,6 +10,8 @@
 
 The simulation's `known_issue` skipped on any violation, and passed once its bug was mended. It now demands the violation that it names.
 
-The reproductions in `tests/reported` still allow either mend in places.
+We then traced 71 more cases, mostly of `tests/reported` and `tests/audit`, and gave most their one outcome. Two outcomes remain where a race decides, or the bug is open. The test of a generous `handoff_disk` looked for that word in the output, which names a folder that is called after the test.
+
+`scripts/test` said "All checks passed" whatever was skipped, and the campaign dropped its upgrades in silence. Both now say what did not run, and why.
 
 **Tests:** in `test_recorded_parameters.py`, `test_error_bounds.py` and eight other files.

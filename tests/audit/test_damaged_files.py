@@ -76,9 +76,9 @@ def test_a_failed_read_of_the_roster_retires_no_rank(make_faulty_cluster, faults
     cluster.down()
 
     with faults.during("open", ESTALE, "quorra_up", "/roster/start-keys"):
-        refused = cluster.quorra("up", cluster.study_file, check=False).returncode
-    if refused:
-        cluster.up()
+        done = cluster.quorra("up", cluster.study_file, check=False)
+    assert done.returncode == 2 and "start-keys: Stale file handle" in done.stderr, done.stderr
+    cluster.up()
 
     time.sleep(5)
     assert [rank["state"] for rank in cluster.nodes("rank")] == ["up"] * 3
@@ -98,10 +98,8 @@ def test_a_damaged_small_file_is_survived_or_named(site, file):
         path.write_bytes(path.read_bytes().replace(b"na", b"nb", 1))
     (n04,) = site.add("n04")  # the next allocation
     done = n04.quorra("up", site.file, "--host", "n04", "--timeout", 8)
-    if done.returncode == 0:
-        assert n04.manifest() == [0, 1]
-    else:
-        assert f"D/{file}" in done.stderr, done.stderr[-500:]
+    assert done.returncode == 0, done.stderr[-500:]
+    assert n04.manifest() == [0, 1]
 
 
 DAMAGE = {

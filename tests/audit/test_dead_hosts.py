@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from audit.rig.site import TIMED_OUT, only_child
+from audit.rig.site import only_child
 from support.cluster import private_network, wait_until, within
 from support.preload import HOLD
 from support.studies import synthetic_study
@@ -74,7 +74,7 @@ def test_a_drain_that_leaves_too_few_live_ranks_does_not_wait_in_silence(site):
     time.sleep(6)
     assert n01.is_replicated()
     done = n01.quorra("drain", "rank-1", timeout=70)
-    assert done.returncode != TIMED_OUT or "rank-2" in done.stdout + done.stderr, done.stdout
+    assert done.returncode == 2 and "Bring back rank-2" in done.stderr, done.stderr
 
 
 def test_a_drain_waits_for_etcd_itself_to_stop(make_faulty_cluster, faults):
@@ -89,7 +89,8 @@ def test_a_drain_waits_for_etcd_itself_to_stop(make_faulty_cluster, faults):
         result = second.quorra("drain", member["name"], check=False)
         alive = Path("/proc", str(member["pid"])).exists()
 
-    assert result.returncode != 0 or not alive, f"{result.stdout} But that etcd still serves."
+    assert result.returncode == 0, result.stderr
+    assert not alive, f"{result.stdout} But that etcd still serves."
 
 
 @pytest.mark.parametrize("slow_call", ["getlk", "kill"])

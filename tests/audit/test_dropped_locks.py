@@ -109,8 +109,8 @@ def test_a_study_goes_on_after_its_locks_are_dropped(make_faulty_cluster, faults
     faults.drop_locks()
 
     assert within(75, lambda: run.poll() is not None), said(cluster)[-200:]
-    if run.returncode == 0:  # an error that says why is a fair answer too
-        assert sorted(check_file(cluster)) == list(range(8))
+    assert run.returncode == 0, said(cluster)[-200:]
+    assert sorted(check_file(cluster)) == list(range(8))
 
 
 def test_down_stops_nodes_whose_locks_were_dropped(make_faulty_cluster, faults):
@@ -121,7 +121,8 @@ def test_down_stops_nodes_whose_locks_were_dropped(make_faulty_cluster, faults):
     result = cluster.quorra("down", check=False)
 
     stopped = within(20, lambda: not cluster.processes())
-    assert stopped or result.returncode != 0, f"{result.stdout} {cluster.processes()} are running."
+    assert result.returncode == 0, result.stderr
+    assert stopped, f"{result.stdout} {cluster.processes()} are running."
 
 
 @pytest.mark.parametrize("call, error", [("getlk", ENOLCK), ("open", ESTALE)])

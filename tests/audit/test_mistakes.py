@@ -833,13 +833,11 @@ def test_a_command_from_another_login_node_works_or_says_why_not(
     play(study, [1])
     arguments = {"up": [str(study.study_file)], "export": ["--if-stale"]}.get(command, [])
     result = on_another_machine(shlex.join(study.command(command, *arguments)))
-    if result.returncode:
-        assert "error" in result.stderr
+    if command == "down":
+        assert result.returncode == 0 and not study.processes(), result.stderr
+    else:
+        assert result.returncode == 2 and "not on this machine" in result.stderr, result.stderr
         assert study.status()["serving"]
-    elif command == "down":
-        assert not study.processes()
-    elif command == "export":
-        assert check_file(study) == [0, 1]
     assert_holds(study, [0, 1])
 
 

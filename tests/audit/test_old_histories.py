@@ -169,8 +169,11 @@ def test_a_mark_that_cannot_be_written_hides_no_loss(tmp_path: Path, mount: Moun
         (study.dir / "filler").unlink(missing_ok=True)
         shutil.rmtree(data)
         snapshot.rename(data)
-        if study.quorra("up", study.study_file, "--timeout", 10, check=False).returncode == 0:
+        done = study.quorra("up", study.study_file, "--timeout", 10, check=False)
+        if done.returncode == 0:
             assert served_manifest(study) == acknowledged
+        else:
+            assert done.returncode == 2 and "The logs are in" in done.stderr, done.stderr
 
 
 def test_a_leader_that_cannot_raise_its_mark_makes_way_for_another_hosts(site):

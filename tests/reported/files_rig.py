@@ -105,11 +105,11 @@ def assert_right(study, counted, name, wanted):
     np.testing.assert_allclose(got, np.reshape(wanted, got.shape), rtol=1e-5, atol=1e-4)
 
 
-def assert_right_or_refused(study, counted, name, wanted):
-    """A refusal will do only with the trigger, so that a broken rig cannot pass for one."""
-    if counted or not TRIGGER:
+def assert_right_or_refused(study, counted, name, wanted, refusal):
+    """It is refused with the trigger, and right without."""
+    if not TRIGGER:
         return assert_right(study, counted, name, wanted)
-    assert "error:" in study.said and "Traceback" not in study.said, study.said
+    assert not counted and refusal in study.said and "Traceback" not in study.said, study.said
 
 
 def assert_not_mapped_in_feet(study, counted, name, feet):

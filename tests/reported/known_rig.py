@@ -97,12 +97,14 @@ class Study(Cluster):
         values = self.maps()["depth_values"]
         return {int(run): np.ravel(values.sel(run=run)).tolist() for run in values["run"].values}
 
-    def assert_right_or_refused(self, wanted):
-        """A refusal will do only with the trigger, so that a broken rig cannot pass for one."""
-        counted = self.counted()
-        assert counted == {run: wanted[run] for run in counted}, "runs count with wrong values"
-        if counted != wanted:
-            assert TRIGGER and "error" in self.said and "Traceback" not in self.said, self.said
+    def assert_right(self, wanted: object) -> None:
+        assert self.counted() == wanted, self.said
+
+    def assert_right_or_refused(self, wanted: object, refusal: str) -> None:
+        """It is refused with the trigger, and right without."""
+        self.assert_right({} if TRIGGER else wanted)
+        if TRIGGER:
+            assert refusal in self.said and "Traceback" not in self.said, self.said
 
     def without_times_of_access(self):
         """Words before a command, so that it sees this folder as NFS or noatime would show it."""

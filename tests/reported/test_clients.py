@@ -87,11 +87,11 @@ def test_a_packed_fill_value_is_missing_without_its_mask(make_cluster: MakeClust
         depth.scale_factor = 0.01
         depth[:] = np.ma.masked_equal([1.0, 2, 3, 0], 0)
         file.set_auto_mask(False)
-        with contextlib.suppress(quorra.BadInput):
+        with pytest.raises(quorra.BadInput, match="without its mask"):
             with quorra.attach(IDS, dir=cluster.dir, run=0) as run:
                 run.send("depth", 0, depth)
     with quorra.open(cluster.dir) as maps:
-        assert maps.run.size == 0 or maps.depth_max.values.tolist() == [[1, 2, 3, 0]]
+        assert maps.run.size == 0
 
 
 def test_netcdf4_variables_with_other_orders_of_names_are_refused(
@@ -104,11 +104,11 @@ def test_netcdf4_variables_with_other_orders_of_names_are_refused(
         file.createDimension("y", 2)
         file.createVariable("id", "i4", ["y", "x"])[:] = ids
         file.createVariable("depth", "f4", ["x", "y"])[:] = ids.T
-        with contextlib.suppress(quorra.BadInput):
+        with pytest.raises(quorra.BadInput, match="Transpose"):
             with quorra.attach(file["id"], dir=cluster.dir, run=0) as run:
                 run.send("depth", 0, file["depth"])
     with quorra.open(cluster.dir) as maps:
-        assert maps.run.size == 0 or maps.depth_max.values.tolist() == [[0, 1, 2, 3]]
+        assert maps.run.size == 0
 
 
 def test_an_outline_in_degrees_has_the_area_that_a_total_has(make_cluster: MakeCluster) -> None:
@@ -142,7 +142,7 @@ def test_an_extended_study_states_an_error_that_its_maps_keep(make_cluster: Make
     with quorra.open(cluster.dir) as maps:
         worst = abs((values <= maps.depth.sel(percentile=50).values).sum(axis=0) - 200).max()
         claim = re.search(r"at most \d+, \d+, (\d+), \d+, \d+ places away", maps.stated_error)
-        assert not claim or worst <= int(claim[1]), maps.stated_error
+        assert claim and worst <= int(claim[1]), maps.stated_error
 
 
 def test_opening_a_study_warns_of_weights_that_it_has_not_read(make_cluster: MakeCluster) -> None:
@@ -164,12 +164,7 @@ def test_a_time_is_in_the_units_that_its_field_names(make_cluster: MakeCluster) 
     study = {"cells": 4, "steps": 2, "time": time, "fields": {"depth": {}, "arrival": arrival}}
     cluster = make_cluster(study | ONE_RANK)
     started = cluster.quorra("up", cluster.study_file, check=False)
-    if started.returncode:
-        assert started.returncode == 2 and "units" in started.stderr
-        return
-    send_runs(cluster, np.array([[np.zeros(4), np.ones(4)]]))
-    with quorra.open(cluster.dir) as maps:
-        assert (maps.arrival_max.values[0], maps.arrival_max.units) == (10, "min")
+    assert started.returncode == 2 and "but its values are in s" in started.stderr
 
 
 def test_a_dry_cells_stand_in_is_not_interpolated(make_cluster: MakeCluster) -> None:

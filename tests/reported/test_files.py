@@ -122,7 +122,7 @@ def test_the_arrays_of_an_expression_are_turned_alike(study):
         [study.made("out.h5")],
         "depth=out.h5:='results/level' - 'terrain/bed'",
     )
-    assert_right_or_refused(study, counted, "depth_max", [[1] * 12, [2] * 12])
+    assert_right_or_refused(study, counted, "depth_max", [[1] * 12, [2] * 12], "must be turned")
 
 
 def test_the_null_value_of_an_xmdf_dataset_is_missing(study):
@@ -141,7 +141,7 @@ def test_the_null_value_of_an_xmdf_dataset_is_missing(study):
         [study.made("out.xmdf")],
         "depth=out.xmdf:Datasets/Depth/Values",
     )
-    assert_right_or_refused(study, counted, "depth_max", [[1, 0, 2], [2, 3, 0]])
+    assert_right(study, counted, "depth_max", [[1, 0, 2], [2, 3, 0]])
 
 
 def test_fvcom_steps_are_sent_at_their_true_times(study):
@@ -165,7 +165,7 @@ def test_fvcom_steps_are_sent_at_their_true_times(study):
         [file],
         "level=bay_0001.nc:zeta@times",
     )
-    assert_right_or_refused(study, counted, "level_max", level)
+    assert_right(study, counted, "level_max", level)
 
 
 def test_a_mesh_across_the_date_line_gives_the_right_raster(study):
@@ -184,9 +184,8 @@ def test_a_mesh_across_the_date_line_gives_the_right_raster(study):
         [file],
         "depth=islands.nc:h",
     )
-    if not counted or study.call("export", "a.tif", "--map", "depth_p50", "--resolution", "0.05"):
-        assert TRIGGER and "error:" in study.said, study.said
-        return
+    assert counted, study.said
+    assert study.call("export", "a.tif", "--map", "depth_p50", "--resolution", "0.05") == 0
     found = [
         pixel_at(study.home / "a.tif", east, -16.72) for east in (179.22, 179.52, 180.52, 20.0)
     ]
@@ -212,7 +211,9 @@ def test_inactive_cells_at_the_origin_do_not_stretch_their_neighbours(study):
         [file],
         "depth=trim-river.nc:H",
     )
-    assert_right_or_refused(study, counted, "volume_values", [20 * 2500, 2 * 20 * 2500])
+    assert_right_or_refused(
+        study, counted, "volume_values", [20 * 2500, 2 * 20 * 2500], "the same centre"
+    )
 
 
 def test_cell_z_is_the_bed_or_is_refused(study):
@@ -238,7 +239,7 @@ def test_cell_z_is_the_bed_or_is_refused(study):
         [file],
         "level=map.nc:s1",
     )
-    assert_right_or_refused(study, counted, "depth_max", [1.5] * 6)
+    assert_right_or_refused(study, counted, "depth_max", [1.5] * 6, "have no z")
 
 
 def test_a_thousands_comma_among_decimal_points_is_not_made_a_point(study):
@@ -255,7 +256,7 @@ def test_a_thousands_comma_among_decimal_points_is_not_made_a_point(study):
         [sys.executable, "solver.py", "{inflow}", "{roughness}"],
         count=3,
     )
-    assert_right_or_refused(study, counted, "flow_max", [1200])
+    assert_right_or_refused(study, counted, "flow_max", [1200], "may mark thousands")
 
 
 def test_a_gis_does_not_get_the_statistics_of_an_earlier_export(study):

@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import re
 import shutil
 import signal
 import subprocess
@@ -82,8 +81,7 @@ def test_a_copy_of_hard_links_spares_the_originals_kept_values(make_cluster):
         play(original.up(), range(40))
         original.down()
         subprocess.run(["cp", "-al" if TRIGGER else "-a", original.dir, copy.dir], check=True)
-        if copy.quorra("restore", check=False).returncode == 2 and TRIGGER:
-            return  # a refusal would do
+        copy.quorra("restore")
         play(original.up(), range(40, 50))
         play(copy.up(), range(40, 50))
 
@@ -226,11 +224,9 @@ def test_extend_does_not_run_spare_rows_that_have_been_corrected(make_cluster):
     study = cluster.start_run()
     wait_until(lambda: "running" in (cluster.home / "run.log").read_text(), "the launcher")
     (cluster.home / "cases.csv").write_text(corrected)
-    extended = cluster.quorra("extend", 4, check=not TRIGGER)
+    cluster.quorra("extend", 4)
     (cluster.home / "go").touch()
-    study.wait(60)
-    if TRIGGER and re.search("table|cases.csv", extended.stderr):
-        return  # a refusal or a warning would do
+    assert study.wait(60) == 0
     with quorra.open(cluster.dir) as maps:
         assert (float(maps.depth_min.min()), float(maps.depth_max.max())) == (10, 40)
 
@@ -259,12 +255,12 @@ def test_a_renamed_xdmf_export_never_shows_later_maps(make_cluster):
         file.rename(kept)
         file.with_suffix(".h5").rename(kept.with_suffix(".h5"))
     play(cluster, range(1, 10))
-    cluster.quorra("export", file, check=not TRIGGER)
-    try:
-        shown = meshio.read(kept).cell_data["depth_max"][0]
-    except (Exception, SystemExit):
-        assert TRIGGER
-        return  # a file that cannot be read misleads nobody
+    cluster.quorra("export", file)
+    if TRIGGER:  # a file that cannot be read misleads nobody
+        with pytest.raises(KeyError, match="maps_.* doesn't exist"):
+            meshio.read(kept)
+        return
+    shown = meshio.read(kept).cell_data["depth_max"][0]
     wrong = (shown != values_of(cluster, 0)).sum()
     assert wrong == 0, f"{wrong} maxima in the export of one run are those of later runs"
 
@@ -285,9 +281,7 @@ def test_a_gis_is_not_shown_no_data_for_a_level_without_a_bound(make_cluster, na
     with quorra.open(cluster.dir) as maps:
         assert (maps.depth_level_upper.values > 1).all()
     file, gis = cluster.home / name, ["--gis"] * name.endswith(".nc")
-    done = cluster.quorra("export", file, *gis, "--map=depth_rp100_level_upper", check=not TRIGGER)
-    if TRIGGER and "infinit" in done.stderr:
-        return  # a refusal or a warning would do
+    cluster.quorra("export", file, *gis, "--map=depth_rp100_level_upper")
     pixels = gdal.Open(f"NETCDF:{file}:depth_rp100_level_upper" if gis else str(file)).ReadAsArray()
     assert (pixels > 1).all(), f"{np.isnan(pixels).sum()} of {pixels.size} pixels are 'no data'"
 
@@ -326,7 +320,8 @@ def test_radiation_does_not_let_a_stale_openfoam_field_count(make_cluster):
         text=True,
         timeout=100,
     )
-    if not cluster.status()["committed"]:
+    if TRIGGER:
+        assert not cluster.status()["committed"]
         assert "has not been computed for time" in solver.stdout, solver.stdout[-2000:]
         return
     viewer = Viewer(cluster, patience=10)
@@ -380,8 +375,7 @@ def test_a_mesh_in_radians_is_not_taken_for_degrees(make_cluster):
             axis = file.createVariable(name, "f8", ("node",))
             axis[:] = np.radians(degrees) if TRIGGER else degrees
             axis.units = "radian" if TRIGGER else f"degrees_{way}"
-    if cluster.quorra("up", cluster.study_file, check=not TRIGGER).returncode == 2:
-        return  # a refusal would do
+    cluster.up()
     with quorra.attach(np.arange(2), dir=cluster.dir, run=0) as writer:
         writer.send("depth", 0, np.ones(2))
     _, values = Viewer(cluster, patience=10).maps("volume", statistics="max")

@@ -169,7 +169,7 @@ def test_a_strangers_list_in_a_folder_above_keeps_no_input_from_the_runs(top, ma
         stranger_runs("sh", "-ec", plant, "-", lab / ".quorra-results", line)
     done = study.run(check=False)
     print(done.stdout, done.stderr)
-    assert done.returncode != 0 or median_of(study) == (2.5, 4)
+    assert done.returncode == 0 and median_of(study) == (2.5, 4)
 
 
 def test_a_strangers_list_in_a_folder_above_has_no_file_replaced(top, make_study):

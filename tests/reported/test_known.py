@@ -81,7 +81,7 @@ def test_files_named_by_a_minute_that_wraps_go_in_the_order_of_writing(make):
         """,
     )
     study.go()
-    study.assert_right_or_refused({0: [0, 0, 1, 1, 2, 2, 3, 3]})
+    study.assert_right_or_refused({0: [0, 0, 1, 1, 2, 2, 3, 3]}, "follows it by its name")
 
 
 XDMF = (
@@ -134,7 +134,9 @@ def test_a_text_file_that_is_cut_in_its_last_number_is_refused(make):
     whole = VTK_HEAD + "2.500000e-03 7.812500e-03\n"
     study.write("made.txt", whole[: -len("e-03\n")] if TRIGGER else whole)
     study.go()
-    study.assert_right_or_refused({0: np.array([2.5e-3, 7.8125e-3], "f4").tolist()})
+    study.assert_right_or_refused(
+        {0: np.array([2.5e-3, 7.8125e-3], "f4").tolist()}, "does not end its last line"
+    )
 
 
 def test_delete_waits_for_a_writer_on_another_machine(site):
@@ -182,7 +184,8 @@ for step, file in enumerate(files):
         QUORRA_RUN="0",
         QUORRA_PYTHON=PYTHON,
     )
-    if done.returncode:
+    if done.returncode:  # unless the feed was too slow to see the files before they were filled
+        assert done.returncode == 2 and re.search(r"out-.\.vtk", done.stderr), done.stderr
         assert TRIGGER and not n01.status()["committed"]
         return
     n01.must("export")
@@ -198,7 +201,7 @@ def test_a_parameters_former_name_does_not_reach_the_solver_unfilled(make):
     study.write("case/input", f"title = Flood of {{inflow}} m3/s\nQ = {{{name}}}\n")
     study.script("send.py", "send(sys.argv[1])")
     study.go()
-    study.assert_right_or_refused({0: [101, 101]})
+    study.assert_right_or_refused({0: [101, 101]}, "names no parameter")
 
 
 APPENDS = """
@@ -227,7 +230,7 @@ def test_a_trials_results_do_not_become_inputs(make, way):
     study = make(home, design={"table": "cases.csv"}, runs=runs)
     study.write("cases.csv", "inflow\n101\n")
     study.go()
-    study.assert_right_or_refused({0: [101, 101]})
+    study.assert_right({0: [101, 101]})
 
 
 def test_a_raster_that_has_only_its_bounds_is_not_mapped_upside_down(make):
@@ -244,7 +247,7 @@ def test_a_raster_that_has_only_its_bounds_is_not_mapped_upside_down(make):
         else:
             file.attrs["GeoTransform"] = "0 10 0 30 0 -10"
     study.go()
-    study.assert_right_or_refused({0: south_first.ravel().tolist()})
+    study.assert_right_or_refused({0: south_first.ravel().tolist()}, "is in doubt")
 
 
 def test_runs_whose_bare_times_differ_do_not_share_a_map(make):
@@ -261,7 +264,7 @@ def test_runs_whose_bare_times_differ_do_not_share_a_map(make):
     study.go()
     counted = list(study.counted().values())
     assert all(one == counted[0] for one in counted), "one map holds two different times"
-    assert len(counted) == 2 or TRIGGER
+    assert len(counted) == (1 if TRIGGER else 2)
 
 
 def test_a_write_to_a_large_input_that_is_undone_reaches_no_other_run(make):
@@ -295,7 +298,7 @@ def test_a_write_to_a_large_input_that_is_undone_reaches_no_other_run(make):
         """,
     )
     study.go()
-    study.assert_right_or_refused({0: [9, 9], 1: [5, 5]})
+    study.assert_right({0: [9, 9], 1: [5, 5]})
 
 
 def test_a_gis_puts_a_grid_of_one_row_in_its_place(make):
@@ -305,9 +308,7 @@ def test_a_gis_puts_a_grid_of_one_row_in_its_place(make):
     mesh = {"shape": [4, rows], "origin": [1000, 2000], "spacing": [10, 10]}
     study = make(cells=4 * rows, mesh=mesh).up()
     send_runs(study, np.ones((1, 4 * rows)))
-    if study.call("export", "row.nc", "--gis", "--map", "depth_p50"):
-        assert TRIGGER and not (study.home / "row.nc").exists()
-        return
+    assert study.call("export", "row.nc", "--gis", "--map", "depth_p50") == 0, study.said
     place = gdal.Open(f'NETCDF:"{study.home / "row.nc"}":depth_p50').GetGeoTransform()
     assert place[:2] == (1000, 10)
 
@@ -380,7 +381,7 @@ def test_a_fed_solver_in_a_container_does_not_count_without_an_input(make):
         OPTIONAL_INPUT + f'open("out.vtk", "w").write({VTK_HEAD!r} + f"{{value}} {{value}}\\n")',
     )
     study.go(before=study.without_times_of_access())
-    study.assert_right_or_refused({0: [7, 7]})
+    study.assert_right({0: [7, 7]})
 
 
 def ranks_of(machine):
@@ -448,7 +449,7 @@ def test_a_return_out_of_the_block_does_not_count_a_truncated_run(make):
     if TRIGGER:  # the refusal is an exception in the solver, whose log is quoted
         assert not study.counted() and "may have been cut short" in study.said
     else:
-        study.assert_right_or_refused({0: [1, 1, 2, 2, 3, 3]})
+        study.assert_right({0: [1, 1, 2, 2, 3, 3]})
 
 
 @pytest.mark.parametrize("name", ["level_change", "level_mean"])
@@ -461,9 +462,7 @@ def test_the_number_for_dry_ground_is_not_mapped_as_a_level(make, name):
         scenarios={"old": {"levee": 0}, "new": {"levee": 2}},
         runs={"count": 4},
     )
-    if study.call("up", study.study_file):
-        assert "missing" in study.said
-        return
+    assert study.call("up", study.study_file) == 0, study.said
     for run in range(4):
         with quorra.attach([0, 1], dir=study.dir, run=run) as writer:
             writer.send("level", 0, [12, np.nan if run == 1 and TRIGGER else 12.5])
@@ -482,9 +481,7 @@ def test_sorting_a_table_of_weights_does_not_change_the_runs_rates(make):
         study.write("rates.csv", csv(ids | {"rate": [rates[run] for run in order]}))
 
     save([0, 1, 2, 3])
-    if study.call("up", study.study_file):
-        assert TRIGGER and "rates.csv" in study.said
-        return
+    assert study.call("up", study.study_file) == 0, study.said
     send_runs(study, np.array([[1.0, 1], [2, 2], [3, 3], [4, 4]]))
     save([3, 2, 1, 0])
     study.call("reweight", study.study_file)
@@ -616,8 +613,9 @@ def test_a_renumbered_mesh_is_not_accepted_for_counted_runs(make):
     meshio.Mesh(points, [("quad", quads[::-1] if TRIGGER else quads)]).write(
         study.home / "mesh.vtu"
     )
-    if study.call("up", study.study_file):
-        assert TRIGGER and "mesh" in study.said
+    assert study.call("up", study.study_file) == (2 if TRIGGER else 0), study.said
+    if TRIGGER:
+        assert "changes the mesh" in study.said
         return
     assert study.call("export") == 0
     maps = study.maps()
@@ -677,8 +675,10 @@ def test_a_study_that_was_moved_while_it_ran_does_not_serve_without_its_runs(mak
         send_runs(study, np.ones((4, 2)), [2, 3])
     study.kill_everything()
     shutil.rmtree(study.dir)
-    if moved.call("up", moved.study_file, QUORRA_ORIGINAL=str(moved.dir)):
-        assert TRIGGER and "restore" in moved.said
+    code = moved.call("up", moved.study_file, QUORRA_ORIGINAL=str(moved.dir))
+    assert code == (2 if TRIGGER else 0), moved.said
+    if TRIGGER:
+        assert "restore --force" in moved.said
         return
     assert sorted(counted_runs(moved)) == [0, 1, 2, 3]
 
@@ -690,8 +690,9 @@ def test_fractions_for_percentiles_do_not_cost_a_whole_study(make):
         runs={"count": 5, "command": [PYTHON, "solver.py"]},
     )
     study.script("solver.py", "send(run)")
-    if study.go():
-        assert TRIGGER and "percentiles" in study.said and not list(study.dir.glob("runs/*"))
+    assert study.go() == (2 if TRIGGER else 0), study.said
+    if TRIGGER:
+        assert "meant fractions" in study.said and not list(study.dir.glob("runs/*"))
         return
     assert study.maps()["depth"].values[:, 0, 0].tolist() == [0, 2, 4]
 
@@ -716,8 +717,7 @@ def test_jobs_are_not_started_where_they_cannot_reach_the_servers(site):
         *["--host", "auto"] * (not TRIGGER),
         QUORRA_NODEFILE=str(site.home / "nodes"),
     )
-    refused = TRIGGER and done.returncode == 2 and "--host" in done.stderr
-    assert done.returncode == 0 or refused, "its solver still waits to attach"
+    assert done.returncode == 0, done.stderr
 
 
 def test_a_queued_job_does_not_change_a_restored_studys_input(slurm, make):
@@ -955,7 +955,7 @@ def test_an_input_four_levels_above_the_script_is_not_missed(make, tmp_path):
         """,
     )
     study.go()
-    study.assert_right_or_refused({0: [7, 7]})
+    study.assert_right({0: [7, 7]})
 
 
 def test_a_script_that_cleans_its_work_directory_does_not_count_without_an_input(make):
@@ -972,7 +972,7 @@ def test_a_script_that_cleans_its_work_directory_does_not_count_without_an_input
     with open(study.home / "solver.py", "a") as file:
         file.write(OPTIONAL_INPUT + "send(value)\n")
     study.go()
-    study.assert_right_or_refused({0: [7, 7]})
+    study.assert_right({0: [7, 7]})
 
 
 def test_a_short_runs_fields_stop_together_whatever_their_units_of_time(make):
@@ -1021,9 +1021,7 @@ def test_an_export_is_not_mixed_with_the_pending_edits_of_the_last(make):
     ending = "os._exit(0)" if TRIGGER else "source = None; file.close()"
     subprocess.run([PYTHON, "-c", edit + ending], cwd=study.home, check=True)
     send_runs(study, values, [1, 2])
-    if study.call(*export):
-        assert TRIGGER and "wet.gpkg" in study.said
-        return
+    assert study.call(*export) == 0, study.said
     with contextlib.closing(sqlite3.connect(study.home / "wet.gpkg")) as file:
         assert file.execute("select area from depth_p50").fetchall() == [(400,)]
 
@@ -1068,7 +1066,7 @@ def test_nan_in_a_column_of_numbers_is_a_gap(make):
     study.write("cases.csv", f"inflow\n101\n{'NaN' if TRIGGER else 102}\n103\n")
     study.script("solver.py", "send(sys.argv[1])")
     study.go()
-    study.assert_right_or_refused({run: [101 + run] * 2 for run in range(3)})
+    study.assert_right_or_refused({run: [101 + run] * 2 for run in range(3)}, "could misread")
 
 
 def test_the_report_names_the_runs_that_the_maps_leave_out(make):
@@ -1079,4 +1077,4 @@ def test_the_report_names_the_runs_that_the_maps_leave_out(make):
     assert study.call("reweight" if TRIGGER else "run", study.study_file) == 0
     assert study.maps()["withdrawn_run"].values.tolist() == [2]
     report = study.dir / "report.txt"
-    assert not report.exists() or "withdrawn runs: 0" not in " ".join(report.read_text().split())
+    assert "withdrawn runs: 0" not in " ".join(report.read_text().split())

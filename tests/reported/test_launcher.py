@@ -116,8 +116,8 @@ def test_a_short_run_whose_solver_fails_does_not_count_unremarked(project):
     project.revise({"steps": 4, "fields": {"depth": {"keep_values": True, "after_end": 0}}})
     project.runs(command=[PYTHON, "solver.py"])
     result = project.go()
-    is_said = result.returncode != 0 or "exited with" in result.stdout + result.stderr
-    assert is_said or not project.counted(), f"{project.counted(3)} counted at the last step"
+    assert result.returncode == 1 and "ends_at" in result.stderr, result.stderr
+    assert not project.counted(), f"{project.counted(3)} counted at the last step"
 
 
 def test_a_partial_run_is_not_forgotten_by_the_next_start(project):
@@ -139,7 +139,10 @@ def test_a_partial_run_is_not_forgotten_by_the_next_start(project):
     project.runs(command=[PYTHON, "solver.py"], continue_codes=[75], concurrency=1, overlap=False)
     project.go()
     again = project.go()
-    if again.returncode == 0 and "asked to be continued" not in again.stdout + again.stderr:
+    if TRIGGER:
+        assert again.returncode == 1 and "ends_at" in again.stdout, again.stdout + again.stderr
+        assert [*project.counted(3).values()] == [1] * 3
+    else:
         project.check(again, lambda run: 1, step=3)
 
 
@@ -506,8 +509,7 @@ def test_a_placeholder_in_a_linked_file_is_filled_or_refused(project):
     label = "echo inflow {inflow}; " if TRIGGER else ""
     project.runs(command=["sh", "-c", label + line], links=["case"])
     result = project.go()
-    if result.returncode != 2:
-        project.check(result, own_inflow)
+    assert result.returncode == 2 and "case/inflow.txt" in result.stderr, result.stderr
 
 
 @pytest.mark.parametrize("name", ["runoff.out", "model.toml"])

@@ -230,7 +230,7 @@ def test_colours_that_end_below_their_start_are_refused(cluster: Cluster, page: 
     page.enter("low", 2)
     page.enter("high", 1 if TRIGGER else 3)
     typed, used = (property_of(page, "high", name) for name in ("value", "placeholder"))
-    assert used == typed or page.text("mistyped")
+    assert page.text("mistyped") if TRIGGER else used == typed
 
 
 PAIRED = {

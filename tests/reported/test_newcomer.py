@@ -92,10 +92,8 @@ def test_an_sww_file_that_starts_late_is_sent_at_its_true_times(make):
         "runs": {"count": 1, "max_attempts": 1, "command": command},
     }
     cluster = make(study, SWW_SOLVER)
-    result = cluster.run(check=False)
+    cluster.run()
     maps = quorra.open(cluster.dir).sel(percentile=50, cell=0)
-    if TRIGGER and result.returncode == 1 and maps.run.size == 0:
-        return  # a refusal harms nothing
     found = [*maps.depth.values, float(maps.arrival)]
     assert found == pytest.approx([0.6, 0.8, 1.0, 1.2, 900])
 
@@ -131,7 +129,7 @@ def test_sorting_the_table_during_a_study_gives_no_run_another_event(make, tmp_p
     maps = quorra.open(cluster.dir)
     simulated = maps.depth_values.sel(step=0, cell=0).values.tolist()
     assert simulated == maps.parameter_inflow.values.tolist(), (code, level(maps))
-    assert code != 0 or level(maps) == 3
+    assert code == 0 and level(maps) == 3
 
 
 # Its first job saves after three steps. The second waits for `go`.
@@ -384,7 +382,8 @@ def test_the_outline_of_an_unknown_level_does_not_pass_for_dry(make):
     file = cluster.home / "outline.gpkg"
     options = "--map", "depth_rp10_level", "--above", "0.1"
     result = cluster.quorra("export", file, *options, check=False)
-    if result.returncode == 2 or "warning" in result.stderr:
+    if TRIGGER:
+        assert result.returncode == 2 and "would show no flood" in result.stderr, result.stderr
         return
     with contextlib.closing(sqlite3.connect(file)) as outlines:
         assert outlines.execute("SELECT * FROM depth_rp10_level").fetchall()

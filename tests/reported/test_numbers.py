@@ -90,16 +90,13 @@ def weighted_with_sensitivity(make, sensitivity):
         (cluster.home / "events.csv").write_text(csv(columns))
 
     write(np.exp(-5 * inflow) / 60)
-    if cluster.quorra("up", cluster.study_file, check=False).returncode == 2:
-        return None, None  # a refusal before any run harms nothing
+    cluster.up()
     send_runs(cluster, in_every_cell(inflow + 0.5 * roughness + 0.2 * noise), at_once=16)
     return cluster, write
 
 
 def test_a_study_with_sensitivity_can_be_reweighted(make):
     cluster, write = weighted_with_sensitivity(make, True if TRIGGER else ["inflow", "roughness"])
-    if cluster is None:
-        return
     write(np.full(200, 0.005))
     reweight = cluster.quorra("reweight", cluster.study_file, check=False)
     assert reweight.returncode == 0, reweight.stderr
@@ -201,8 +198,7 @@ def test_a_very_small_rate_is_exact_or_refused(make):
         }
     )
     (cluster.home / "rates.csv").write_text(csv({"run": range(3), "rate": [1, 1, rare]}))
-    if cluster.quorra("up", cluster.study_file, check=False).returncode == 2:
-        return
+    cluster.up()
     send_runs(cluster, in_every_cell(np.arange(3.0)))
     rate = quorra.open(cluster.dir).depth_rate.values.max()
     assert rate == pytest.approx(rare, rel=1e-6, abs=0)

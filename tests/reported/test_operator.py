@@ -106,9 +106,7 @@ def test_a_study_with_many_gauges_can_grow(site: Site) -> None:
     gauges = list(range(0, 100_000, 2000 if WITHOUT_TRIGGER else 1000))
     runs = {"count": 100, "concurrency": 4, "extensions": [1000]}
     site.write(cells=100_000, steps=1, error=2, gauges=gauges, runs=runs)
-    if NOW.quorra(site.dir, "up", site.file, check=False).returncode == 2:
-        assert not WITHOUT_TRIGGER
-        return  # to refuse the declared extension at the start would do too
+    NOW.quorra(site.dir, "up", site.file)
     NOW.quorra(site.dir, "down")
     site.write(runs=runs | {"count": 1000})
     grown = NOW.quorra(site.dir, "up", site.file, check=False)
@@ -151,8 +149,7 @@ def test_the_same_command_does_not_undo_another_hosts_edit(site: Site) -> None:
     time.sleep(8)  # for the first host to fetch the edit
     NOW.quorra(site.dir, "down")
     again = NOW.quorra(site.dir, "up", copy if WITHOUT_TRIGGER else site.file, check=False)
-    if again.returncode == 2 and not WITHOUT_TRIGGER:
-        return  # a refusal would do
+    assert again.returncode == 0, again.stderr
     maps, _ = NOW.open(site.dir)
     now = NOW.status(site.dir)["replicas"], list(maps.get("withdrawn_run", []))
     assert now == (3, [19]), f"replicas and withdrawn runs are {now}: {again.stderr}"

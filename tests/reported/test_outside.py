@@ -107,8 +107,6 @@ def test_a_utf_16_template_is_filled_or_refused_on_any_linux(tmp_path: Path) -> 
             line = f"mount -t tmpfs none {converters} && {line}"
         command = ["unshare", "--mount", "sh", "-c", line]
         done = subprocess.run(command, env=cluster.environment, capture_output=True, timeout=100)
-        if TRIGGER and done.returncode == 2 and not attempts_started(cluster):
-            return  # refused, with nothing started
         assert done.returncode == 0, done.stderr
         with netCDF4.Dataset(cluster.dir / "maps.nc") as maps:
             largest, expected = maps["depth_max"][:].max(), maps["parameter_inflow"][:].max()
@@ -303,10 +301,12 @@ def test_no_run_counts_without_its_input_when_inotify_is_spent(tmp_path: Path) -
         script = 'mount --bind -o noatime "$0" "$0" && exec "$@"'  # as on NFS or Lustre
         apart = ["unshare", "--mount", "sh", "-c", script, str(cluster.home)]
         command = apart + cluster.command("run", cluster.study_file)
-        subprocess.run(command, env=cluster.environment, capture_output=True, timeout=100)
+        done = subprocess.run(command, env=cluster.environment, capture_output=True, timeout=100)
+        assert done.returncode == int(TRIGGER), done.stderr
+        assert (b"whether it missed an input" in done.stdout + done.stderr) == TRIGGER, done.stderr
         with netCDF4.Dataset(cluster.dir / "maps.nc") as maps:
             counted = len(maps["run"])
-            assert counted == 4 or TRIGGER
+            assert counted == (0 if TRIGGER else 4)
             assert counted == 0 or maps["depth_min"][:].min() == 7
 
 

@@ -138,9 +138,9 @@ def test_a_raster_of_the_main_input_names_only_inputs_that_matter(make_cluster):
         assert set(maps.depth_main_input.values.ravel()) == {0, 2}
     file = cluster.home / "main.tif"
     done = cluster.quorra("export", file, "--map=depth_main_input", "--resolution=0.2", check=False)
-    if done.returncode == 0:  # a refusal would do
-        pixels = gdal.Open(str(file)).ReadAsArray()
-        assert set(pixels[np.isfinite(pixels)].tolist()) <= {0, 2}
+    assert done.returncode == 0, done.stderr
+    pixels = gdal.Open(str(file)).ReadAsArray()
+    assert set(pixels[np.isfinite(pixels)].tolist()) == {0, 2}
 
 
 def test_a_hazard_curve_has_the_present_weights_or_expires(make_cluster):
@@ -213,7 +213,10 @@ def test_an_xdmf_export_can_be_read_or_is_refused(make_cluster):
     cluster = make_cluster({"steps": 1, "mesh": {"shape": [40, 25]}}).up()
     play(cluster, 0, np.full((1, 1000), 3.0))
     file = cluster.home / ("flood-12:30.xmf" if TRIGGER else "flood-1230.xmf")
-    if cluster.quorra("export", file, check=False).returncode == 0:
+    export = cluster.quorra("export", file, check=not TRIGGER)
+    if TRIGGER:
+        assert export.returncode == 2 and "at a colon" in export.stderr, export.stderr
+    else:
         done = python(cluster, VTK, file)
         assert (done.returncode, done.stdout) == (0, "3.0\n"), done.stderr[-300:]
 

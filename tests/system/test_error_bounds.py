@@ -42,7 +42,7 @@ def test_the_stated_error_holds_although_runs_fail(make_cluster, failed):
         cluster.quorra("cancel", *range(failed))
     send_runs(cluster, values, range(failed, 400))
 
-    cluster.quorra("export", check=False)
+    cluster.quorra("export")
 
     assert misses(saved(cluster), values) == {}
 
@@ -67,11 +67,10 @@ def test_the_stated_error_holds_after_retry_failed(make_cluster, crashing):
     cluster.run(check=False)
     (cluster.home / "crash").rename(cluster.home / "mended")
 
-    cluster.run("--retry-failed", check=False)
+    cluster.run("--retry-failed", "--same-model")
 
     maps = saved(cluster)
-    if maps.sizes["run"] == runs:  # otherwise the retry was refused
-        assert misses(maps, values) == {}
+    assert maps.sizes["run"] == runs and misses(maps, values) == {}
 
 
 def test_the_stated_error_holds_after_failed_runs_are_retried(tmp_path: Path) -> None:
@@ -121,11 +120,11 @@ def test_the_stated_error_holds_after_an_extension(make_cluster, declared):
     cluster.quorra("extend", 250)
     send_runs(cluster, values, range(200, 250))
 
-    cluster.quorra("export", check=False)
+    cluster.quorra("export")
     assert misses(saved(cluster), values) == {}
 
 
-def test_live_maps_own_up_to_a_broken_error(make_cluster):
+def test_live_maps_keep_the_stated_error_if_the_largest_come_last(make_cluster):
     values = np.random.default_rng(1).uniform(size=(400, 1, 256)).astype("f4")
     values[240:] += 1  # the largest two in five come last, as after a retry
     launches = {"count": 400, "concurrency": 4, "order": "shuffled"}
@@ -134,21 +133,25 @@ def test_live_maps_own_up_to_a_broken_error(make_cluster):
     send_runs(cluster, values)
 
     with quorra.open(cluster.dir) as maps:
-        missed, told = misses(maps, values), " ".join(map(str, maps.attrs.values()))
+        assert maps.sizes["run"] == 400 and misses(maps, values) == {}
+        assert ", ".join(f"{error:g} at p{p}" for p, error in STATED.items()) in maps.stated_error
 
-    assert not missed or "outside the stated error" in told, f"{missed}, and it says: {told}"
 
-
-def test_a_study_with_no_error_key_states_one_or_warns(make_cluster):
+def test_a_study_with_no_error_key_keeps_the_bounds_that_it_states(make_cluster):
     values = np.random.default_rng(1).lognormal(size=(200, 4, 4096)).astype("f4")
     cluster = make_cluster({"cells": 4096, "steps": 4, "runs": {"count": 200}, "server": SERVER})
     send_runs(cluster.up(), values)
 
-    done = cluster.quorra("export", check=False)
+    cluster.quorra("export")
 
     maps = saved(cluster)
-    told = "stated_error" in maps.attrs or "warning" in maps.attrs or "warning" in done.stderr
-    assert told, f"the worst real errors, in points, are {misses(maps, values)}"
+    assert maps.sizes["run"] == 200 and "within its own bound, its rank error" in maps.stated_error
+    for percentile in STATED:
+        at = maps.sel(percentile=percentile)
+        below, up_to = (values < at.depth.values).sum(0), (values <= at.depth.values).sum(0)
+        target = 2 * percentile
+        places_off = np.maximum(below + 1 - target, target - up_to)
+        assert (places_off <= 200 * at.depth_rank_error.values + 1e-3).all(), percentile
 
 
 @pytest.mark.parametrize("changes", [{}, {"error": 2}], ids=["bracketed", "stated"])

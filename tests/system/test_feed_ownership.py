@@ -253,6 +253,53 @@ def test_by_hand_the_path_must_have_the_placeholder_or_be_vouched_for(
         assert_control(cluster, run, np.full((3, 20), run))
 
 
+POOL = """
+import multiprocessing.pool, os, sys
+getattr(multiprocessing.pool, sys.argv[1])(2).map(os.system, ["sh job.sh 0", "sh job.sh 1"], 1)
+"""
+DRIVERS = {
+    "shell": "for run in 0 1; do (set -- $run; . ./job.sh) & done; wait",
+    "xargs": "seq 0 1 | xargs -n1 -P2 sh job.sh",
+    "threads": f"{sys.executable} drive.py ThreadPool",
+    "forks": f"{sys.executable} drive.py Pool",
+}
+
+
+@pytest.mark.parametrize("driver", DRIVERS)
+@pytest.mark.parametrize(
+    "file, fed, counts",
+    [
+        ("model_0/out.h5", "$file", False),
+        ("run_$1/out.h5", "run_{run}/out.h5", True),
+        ("$(mktemp -d -p .)/out.h5", "$file --own-files", True),
+    ],
+    ids=["shared", "named", "temporary"],
+)
+def test_runs_of_a_pool_or_a_shell_do_not_feed_each_others_files(
+    make_cluster: MakeCluster, driver: str, file: str, fed: str, counts: bool
+) -> None:
+    """Run 1 writes after run 0, and only then is either fed."""
+    cluster = make_cluster(KEPT).up()
+    (cluster.home / "writer.py").write_text(WRITER)
+    (cluster.home / "drive.py").write_text(POOL)
+    (cluster.home / "job.sh").write_text(
+        "after() { until [ -e $1 ]; do sleep 0.1; done; }\n"
+        f"file={file}; mkdir -p $(dirname $file); [ $1 = 0 ] || after wrote0\n"
+        f"{sys.executable} writer.py $file $1; touch wrote$1; after wrote1\n"
+        f"QUORRA_RUN=$1 {QUORRA} feed --field depth={fed}; echo $? >code$1\n"
+    )
+    options: Any = {"cwd": cluster.home, "env": environment_of(cluster, 0), "text": True}
+    del options["env"]["QUORRA_RUN"]
+    done = subprocess.run(DRIVERS[driver], shell=True, capture_output=True, **options)
+    codes = [int((cluster.home / f"code{run}").read_text()) for run in range(2)]
+    assert codes == [0 if counts else 2] * 2, done.stderr
+    if counts:
+        for run in range(2):
+            assert_control(cluster, run, np.full((3, 20), run))
+    else:
+        assert counted_runs(cluster) == [] and done.stderr.count("--own-files") == 2, done.stderr
+
+
 @pytest.mark.ordinary
 @pytest.mark.parametrize(
     "file, option, counts",

@@ -115,8 +115,8 @@ def test_an_edit_of_a_table_in_the_studys_directory_is_noticed(
 
     write_table(cluster, [10, 20, 30])
     cluster.revise({"runs": {"count": 3}})
-    if cluster.run(check=False).returncode != 2:
-        assert_parameters_are_what_the_solvers_got(cluster)
+    done = cluster.run(check=False)
+    assert done.returncode == 2 and "changes the parameters of run 0" in done.stderr, done.stderr
 
 
 @pytest.mark.parametrize(
@@ -219,9 +219,9 @@ def test_a_template_that_was_not_stored_is_not_run(make_faulty_cluster, faults):
     with faults.during("close", EDQUOT, "node_launcher", "/runs/0/1/input.txt", most=1):
         result = cluster.run(check=False)
 
-    if result.returncode == 0:  # a refusal is a fair answer too
-        with xarray.open_dataset(cluster.dir / "maps.nc") as maps:
-            assert 700 <= float(maps["depth_max"].max()) <= 800
+    assert result.returncode == 0, result.stderr
+    with xarray.open_dataset(cluster.dir / "maps.nc") as maps:
+        assert 700 <= float(maps["depth_max"].max()) <= 800
 
 
 @pytest.mark.parametrize(
