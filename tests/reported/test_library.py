@@ -264,7 +264,8 @@ with quorra.attach([0, 1]) as run:
     fields = {"bed": {"steps": 1}, "depth": {"keep": False}, "peak": PEAK}
     runs = {"count": 1, "continue_codes": [75], "max_attempts": 3}
     cluster = make({"steps": 8, "time": {"step": 1}, "fields": fields, "runs": runs}, script)
-    if cluster.run(check=False).returncode == 0:
+    assert cluster.run(check=False).returncode == int(TRIGGER)
+    if not TRIGGER:
         assert final_maps(cluster)["peak_max"].values[0] == max(STORM)
     else:
         assert "resume" in logs_of(cluster)[1]
@@ -345,11 +346,12 @@ def test_a_time_that_openfoam_missed_is_not_filled_in(tmp_path):
         cluster.revise({"time": {"times": [0.05, 0.1, 0.12]}})  # the output comes every 0.05 s
         edit_controls(tmp_path / "case", r"endTime +1;", "endTime 0.14;")
         edit_controls(tmp_path / "case", r"speed +U mag;.*wallShearStress mag;", "")
-        if cluster.run(check=False).returncode == 0:
+        assert cluster.run(check=False).returncode == int(TRIGGER)
+        if not TRIGGER:
             volumes = final_maps(cluster)["water_max"].values.sum(axis=1)
             np.testing.assert_allclose(volumes, volumes[0], rtol=0.1)
         else:
-            assert "Quorra" in logs_of(cluster)[0]
+            assert "must be among the output times" in logs_of(cluster)[0]
     shutil.rmtree(tmp_path)
 
 
@@ -431,12 +433,9 @@ def test_python_refuses_an_array_that_would_arrive_changed(make, tmp_path, kind)
             values.scale_factor = 0.01
             values[:] = depth.ravel()
             values.set_auto_maskandscale(False)
-        try:
+        with pytest.raises(quorra.BadInput, match="Decode" if kind == "packed" else "Transpose"):
             with quorra.attach(ids, dir=cluster.dir, run=0) as run:
                 run.send("depth", 0, values)
-        except quorra.BadInput:
-            return
-    assert quorra.open(cluster.dir)["depth_max"].values.ravel().tolist() == [1, 2, 3, 4]
 
 
 def test_a_single_step_is_reached_by_a_clock_that_is_a_long_sum(make):
