@@ -424,7 +424,12 @@ contains
   subroutine abandon(self, reason)
     class(quorra_run), intent(in) :: self
     character(*), intent(in) :: reason
-    call c_abandon(self%handle, trim(reason)//c_null_char)
+    character(2001) :: text  ! not on the heap, since a signal handler may call this
+    integer :: last
+    text = reason
+    last = min(len_trim(reason) + 1, len(text))
+    text(last:last) = c_null_char
+    call c_abandon(self%handle, text)
   end subroutine
 
   subroutine detach(self)

@@ -183,7 +183,9 @@ QUORRA_API quorra_status quorra_finish(quorra_run* run);
  * If a signal handler or an exit calls this, or quorra_detach, while another call is under way, it
  * returns at once, and the handle is not freed. That call then fails, and stops waiting for the
  * study. A quorra_finish gives QUORRA_UNKNOWN, or QUORRA_OK if it hears first that the run counts.
- */
+ *
+ * In a signal handler, neither call frees anything or uses MPI. The other ranks then hear of it
+ * from the study, or at this rank's next call. */
 QUORRA_API void quorra_abandon(quorra_run* run, const char* reason);
 
 /* Frees the handle, which may be NULL, first abandoning the attempt unless it is over. */

@@ -104,7 +104,9 @@ class Run {
     return quorra_epoch(run_.get());
   }
   // Gives the attempt up, from any one rank, leaving no trace.
-  void abandon(const std::string& reason) { quorra_abandon(run_.get(), reason.c_str()); }
+  void abandon(const std::string& reason) { abandon(reason.c_str()); }
+  // The same. It allocates nothing, so a signal handler may call it.
+  void abandon(const char* reason) { quorra_abandon(run_.get(), reason); }
 
   // The run's id, from 0.
   int64_t id() const { return quorra_run_id(run_.get()); }

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "client/failure.h"
+#include "client/fork_gate.h"
 #include "client/outbox.h"
 #include "client/transport/attempt_link.h"
 #include "platform/os/descriptor.h"
@@ -55,10 +56,25 @@ struct AsyncTransport::Links {
 AsyncTransport::AsyncTransport(const study::StudyDirectory& directory)
     : io_thread_(IoThread::acquire()),
       links_(std::make_unique<Links>(io_thread_->loop(), directory)) {
-  post([this] { links_->network.emplace(links_->loop, links_->credentials); });
+  post([this] {
+    links_->network.emplace(links_->loop, links_->credentials);
+    links_->trouble_ticker.emplace(links_->loop, 500ms, [this] { look_for_trouble(); });
+  });
+}
+
+void AsyncTransport::look_for_trouble() {
+  if (const Token token = handlers_token_.exchange(0))
+    abandon_now({token, std::string("the solver gave it up: ") + handlers_reason_.data()});
+  if (!links_->attempt) return;
+  const std::string trouble = links_->attempt->trouble();
+  const bool study_gone = !trouble.empty() && links_->directory.is_gone();
+  const std::lock_guard lock(mutex_);
+  news_.trouble = trouble;
+  news_.study_gone = study_gone;
 }
 
 AsyncTransport::~AsyncTransport() {
+  room_to_close_ = Bytes();
   post([this] {
     links_.reset();
     update_news([this](News&) { closed_ = true; });
@@ -80,13 +96,6 @@ void AsyncTransport::attach(const wire::Attach& attempt) {
     if (links_->attempt) return;
     links_->attempt.emplace(links_->loop, links_->network.value(), links_->contacts, attempt,
                             handlers);
-    links_->trouble_ticker.emplace(links_->loop, 500ms, [this] {
-      const std::string trouble = links_->attempt->trouble();
-      const bool study_gone = !trouble.empty() && links_->directory.is_gone();
-      const std::lock_guard lock(mutex_);
-      news_.trouble = trouble;
-      news_.study_gone = study_gone;
-    });
   });
 }
 
@@ -165,6 +174,14 @@ void AsyncTransport::abandon(const wire::Abandon& abandon) {
   post([this, abandon] { abandon_now(abandon); });
 }
 
+void AsyncTransport::abandon_in_handler(Token token, std::string_view reason, Duration timeout) {
+  if (std::exchange(has_heard_a_handler_, true)) return;
+  reason.copy(handlers_reason_.data(), handlers_reason_.size() - 1);
+  handlers_token_ = token;
+  for (const Time end = Time::clock::now() + timeout; !is_over() && Time::clock::now() < end;)
+    std::this_thread::sleep_for(10ms);
+}
+
 void AsyncTransport::abandon_now(const wire::Abandon& abandon) {
   links_->sender.reset();
   if (links_->attempt)
@@ -174,6 +191,7 @@ void AsyncTransport::abandon_now(const wire::Abandon& abandon) {
 }
 
 bool AsyncTransport::wait(Duration timeout, const std::function<bool(const News&)>& wanted) {
+  const AtWork at_work(timeout == 0s);
   std::unique_lock lock(mutex_);
   // Even a wait of no time would cost a system call.
   if (wanted(news_)) return true;

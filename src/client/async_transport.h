@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <condition_variable>
 #include <mutex>
 
@@ -47,6 +48,8 @@ class AsyncTransport {
 
   // For any MPI rank. The leader's answer arrives as News::outcome.
   void abandon(const wire::Abandon& abandon);
+  // The same, but safe in a signal handler. It waits up to `timeout` for the answer.
+  void abandon_in_handler(Token token, std::string_view reason, Duration timeout);
 
   // There is an outcome, or the background thread has failed. It takes no lock.
   bool is_over() const { return has_outcome_ || io_thread_->faulted(); }
@@ -59,6 +62,7 @@ class AsyncTransport {
 
   void post(Task task) { io_thread_->loop().after({}, std::move(task)); }
   void update_news(const std::function<void(News&)>& change);
+  void look_for_trouble();
   void check_descriptors(Token token);
   void abandon_now(const wire::Abandon& abandon);
   void conclude(const wire::Outcome& outcome);
@@ -69,7 +73,10 @@ class AsyncTransport {
   std::condition_variable changed_;
   News news_;
   std::atomic<bool> has_outcome_ = false, has_directions_ = false;  // as news_ has
-  bool closed_ = false;
+  bool closed_ = false, has_heard_a_handler_ = false;
+  std::array<char, 256> handlers_reason_{};
+  std::atomic<Token> handlers_token_ = 0;  // set after that, and taken by the background thread
+  Bytes room_to_close_ = Bytes(4096);      // since the destructor allocates, and must not throw
 };
 
 }  // namespace quorra::client

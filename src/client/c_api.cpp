@@ -3,9 +3,11 @@
 #include <cmath>
 
 #include "client/centres.h"
+#include "client/fork_gate.h"
 #include "client/run_writer.h"
 #include "platform/os/files.h"
 #include "study/directory/names.h"
+#include "study/directory/origin.h"
 #include "study/directory/spare.h"
 #include "study/directory/trust.h"
 #include "study/step_times.h"
@@ -14,23 +16,29 @@ struct quorra_run : quorra::client::RunWriter {
   using RunWriter::RunWriter;
 };
 
-#include "platform/base/errors.h"
-#include "study/directory/origin.h"
-
 namespace {
+
+using quorra::client::AtWork;
 
 thread_local std::string last_message;
 thread_local const char* last_error = "";
 
 struct Free {
   void operator()(quorra_run* run) const {
+    const AtWork at_work(true);
     if (run && !run->inherited() && !run->in_call()) delete run;
   }
 };
 
+quorra_status out_of_memory() {
+  last_error = "the solver is out of memory.";
+  return QUORRA_FAILED;
+}
+
 // Nothing may be thrown past here, even while a failure is being explained.
 template <class Call>
 quorra_status answer(quorra_run* run, Call call) noexcept {
+  const AtWork at_work(true);
   try {
     if (!run) {
       last_error = "the handle is NULL. Check the status that quorra_attach returned.";
@@ -43,17 +51,16 @@ quorra_status answer(quorra_run* run, Call call) noexcept {
     last_error = last_message.c_str();
     return failure->status;
   } catch (const std::exception&) {
-    last_error = "the solver is out of memory.";
-    return QUORRA_FAILED;
+    return out_of_memory();
   }
 }
 
 template <class Call>
-quorra_status answer_about_directory(Call call) try {
-  call();
-  return QUORRA_OK;
-} catch (const std::exception& error) {
-  last_message = error.what();
+quorra_status answer_about_directory(Call call) noexcept {
+  const AtWork at_work(true);
+  std::optional failure = quorra::client::failure_of(call);
+  if (!failure) return QUORRA_OK;
+  last_message = std::move(failure->reason);
   last_error = last_message.c_str();
   return QUORRA_BAD_INPUT;
 }
@@ -96,6 +103,7 @@ quorra_status quorra_attach(const quorra_options* options, const quorra_group* g
                             const int64_t* cell_ids, size_t count, quorra_run** run) {
   std::unique_ptr<quorra_run, Free> made(new (std::nothrow) quorra_run(options, group));
   if (run) *run = nullptr;
+  if (!made) return out_of_memory();
   const quorra_status status =
       answer(run ? made.get() : nullptr, [&] { return made->attach(cell_ids, count); });
   if (status == QUORRA_OK) *run = made.release();
@@ -152,15 +160,14 @@ quorra_status quorra_finish(quorra_run* run) {
 
 void quorra_abandon(quorra_run* run, const char* reason) {
   if (!run) return;
-  answer(run, [&] {
-    run->abandon(reason ? reason : "no reason was given");
-    return quorra::client::RunWriter::Result();
-  });
+  if (!reason) reason = "no reason was given";
+  if (quorra::client::is_in_signal_handler()) return run->abandon_in_handler(reason);
+  answer(run, [&] { return run->abandon(reason); });
 }
 
 void quorra_detach(quorra_run* run) {
   quorra_abandon(run, "it detached before it had finished");
-  Free()(run);
+  if (!quorra::client::is_in_signal_handler()) Free()(run);
 }
 
 static auto hold_checked(const char* dir) {

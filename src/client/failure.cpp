@@ -4,7 +4,7 @@
 
 namespace quorra::client {
 
-Failure current_failure() {
+Failure current_failure() try {
   try {
     throw;
   } catch (const Failure& failure) {
@@ -16,6 +16,8 @@ Failure current_failure() {
   } catch (const std::exception& error) {
     return {QUORRA_FAILED, error.what()};
   }
+} catch (const std::bad_alloc&) {
+  return {QUORRA_FAILED, "out of memory"};  // so short that it needs none
 }
 
 std::string explain(const Failure& failure, int64_t run, bool counted) {

@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "client/failure.h"
+#include "client/fork_gate.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/signals_blocked.h"
 
@@ -65,6 +66,7 @@ class Threads {
   }
 
   void before_fork() {
+    AtWork::before_fork();
     mutex_.lock();
     for (size_t slot = 0; slot < kMostThreads; ++slot) {
       failure_of([&] {
@@ -76,6 +78,7 @@ class Threads {
   void in_parent() {
     pauses_ = {};
     mutex_.unlock();
+    AtWork::after_fork(false);
   }
 
   // The pauses are leaked, because to destroy an IoThread is to wait for its thread.
@@ -85,6 +88,7 @@ class Threads {
     }
     all_ = {};
     mutex_.unlock();
+    AtWork::after_fork(true);
   }
 
   std::mutex mutex_;
@@ -92,9 +96,11 @@ class Threads {
   std::array<std::unique_ptr<Pause>, kMostThreads> pauses_;  // during a fork
 };
 
+Threads& threads = Threads::instance();  // before any call that a fork could meet
+
 }  // namespace
 
-std::shared_ptr<IoThread> IoThread::acquire() { return Threads::instance().idlest(); }
+std::shared_ptr<IoThread> IoThread::acquire() { return threads.idlest(); }
 
 IoThread::IoThread() {
   const SignalsBlocked blocked;

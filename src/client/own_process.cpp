@@ -1,6 +1,7 @@
 #include "client/own_process.h"
 
 #include <sys/mman.h>
+#include <unwind.h>
 
 #include <new>
 
@@ -20,6 +21,16 @@ std::atomic<pid_t>* const kMark = [] {
 
 OwnProcess::OwnProcess() : mark_(kMark) {
   if (mark_) *mark_ = id_;
+}
+
+bool is_in_signal_handler() {
+  const auto look = [](_Unwind_Context* frame, void* found) {
+    _Unwind_GetIPInfo(frame, static_cast<int*>(found));
+    return *static_cast<int*>(found) ? _URC_END_OF_STACK : _URC_NO_REASON;
+  };
+  int was_interrupted = 0;
+  _Unwind_Backtrace(look, &was_interrupted);
+  return was_interrupted != 0;
 }
 
 }  // namespace quorra::client

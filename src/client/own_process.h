@@ -21,4 +21,7 @@ class OwnProcess {
   std::atomic<pid_t>* const mark_;
 };
 
+// Whether this thread is in a signal handler, which may have interrupted malloc or MPI.
+bool is_in_signal_handler();
+
 }  // namespace quorra::client

@@ -94,6 +94,7 @@ std::vector<Piece> Shuffle::exchange_pieces(const std::vector<Piece>& pieces,
   group_.exchange(piece_extents.data(), one_each, arriving.data(), one_each);
 
   std::vector<Piece> arrived(line_up(arriving));
+  group_.agree({});
   group_.exchange(pieces.data(), in_bytes(piece_extents, sizeof(Piece), self), arrived.data(),
                   in_bytes(arriving, sizeof(Piece), self));
   piece_extents = arriving;

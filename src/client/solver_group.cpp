@@ -5,10 +5,13 @@
 #include <array>
 #include <limits>
 
+#include "client/fork_gate.h"
+
 namespace quorra::client {
 namespace {
 
 constexpr int64_t kNobody = std::numeric_limits<int64_t>::max();
+constexpr int64_t kWithdrawer = -1;
 constexpr double kWithdrawalTimeoutSeconds = 5;
 constexpr double kNoTimeout = -1;
 
@@ -35,12 +38,14 @@ SolverGroup::SolverGroup(const quorra_group* callbacks)
     : callbacks_(callbacks ? *callbacks : quorra_group{.rank = 0, .size = 1}) {}
 
 SolverGroup::~SolverGroup() {
+  const AtWork at_work(false);
   if (callbacks_.release) callbacks_.release(callbacks_.context);
 }
 
-void SolverGroup::check() const {
+void SolverGroup::check() {
   const bool complete = callbacks_.minimum && callbacks_.broadcast && callbacks_.exchange;
   if (rank() >= 0 && rank() < size() && (size() == 1 || complete)) return;
+  is_broken_ = true;
   throw UserError(
       fmt::format("its group is not usable, as rank {} of {}. Give a rank below the size, and the "
                   "callbacks minimum, broadcast and exchange",
@@ -56,43 +61,58 @@ SolverGroup::Agreement SolverGroup::agree(const std::optional<Failure>& failure,
                       .no_news = !news};
   require(reduce(reduction, kNoTimeout), "reduction");
   if (reduction.withdrawn_rank != kNobody) {
-    throw SharedFailure{{QUORRA_ABANDONED, fmt::format("rank {} gave it up. See that rank's output",
-                                                       reduction.withdrawn_rank)}};
+    const bool has_failed = reduction.failed_rank == kWithdrawer;
+    throw SharedFailure{
+        {has_failed ? QUORRA_FAILED : QUORRA_ABANDONED,
+         fmt::format("rank {} gave it up. See that rank's output", reduction.withdrawn_rank)}};
   }
   if (reduction.failed_rank != kNobody) {
-    Failure first = failure.value_or(Failure{});
-    broadcast(first, static_cast<int>(reduction.failed_rank));
-    throw SharedFailure{first};
+    struct {
+      quorra_status status;
+      char reason[4092];  // not on the heap, which may be what has failed
+    } first = {failure ? failure->status : QUORRA_FAILED};
+    if (failure) failure->reason.copy(first.reason, sizeof first.reason - 1);
+    copy_from(static_cast<int>(reduction.failed_rank), &first, sizeof first);
+    throw SharedFailure{{first.status, first.reason}};
   }
   return {reduction.call, -reduction.negated_call, reduction.ready != 0, reduction.no_news == 0};
 }
 
-void SolverGroup::withdraw() {
-  Reduction reduction{.withdrawn_rank = rank()};
+void SolverGroup::withdraw(bool has_failed) {
+  Reduction reduction{.withdrawn_rank = rank(), .failed_rank = has_failed ? kWithdrawer : kNobody};
   reduce(reduction, kWithdrawalTimeoutSeconds);
 }
 
 bool SolverGroup::reduce(Reduction& reduction, double timeout_s) {
   if (size() == 1) return true;
+  if (is_broken_) return false;
+  const AtWork at_work(false);
   auto values = std::bit_cast<std::array<int64_t, sizeof reduction / sizeof(int64_t)>>(reduction);
   const int error = callbacks_.minimum(callbacks_.context, values.data(), values.size(), timeout_s);
   reduction = std::bit_cast<Reduction>(values);
+  is_broken_ = error != 0 || reduction.withdrawn_rank != kNobody;
   return error == 0;
 }
 
-void SolverGroup::broadcast_bytes(Bytes& bytes, int root) {
-  uint64_t length = bytes.size();
-  require(callbacks_.broadcast(callbacks_.context, &length, sizeof length, root) == 0, "broadcast");
-  bytes.resize(length);
-  require(callbacks_.broadcast(callbacks_.context, bytes.data(), length, root) == 0, "broadcast");
+void SolverGroup::broadcast_bytes(Bytes& bytes) {
+  bytes.resize(agree({}, std::ssize(bytes)).highest_call);
+  agree({});
+  copy_from(0, bytes.data(), bytes.size());
+}
+
+void SolverGroup::copy_from(int root, void* data, size_t size) {
+  const AtWork at_work(false);
+  is_broken_ = callbacks_.broadcast(callbacks_.context, data, size, root) != 0;
+  require(!is_broken_, "broadcast");
 }
 
 void SolverGroup::exchange(const void* out, std::span<const quorra_extent> out_extents, void* in,
                            std::span<const quorra_extent> in_extents) {
   if (size() == 1) return;
-  require(
-      callbacks_.exchange(callbacks_.context, out, out_extents.data(), in, in_extents.data()) == 0,
-      "exchange");
+  const AtWork at_work(false);
+  is_broken_ =
+      callbacks_.exchange(callbacks_.context, out, out_extents.data(), in, in_extents.data()) != 0;
+  require(!is_broken_, "exchange");
 }
 
 }  // namespace quorra::client

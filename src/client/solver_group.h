@@ -25,7 +25,7 @@ class SolverGroup {
   ~SolverGroup();
 
   // Throws UserError if the callbacks are incomplete.
-  void check() const;
+  void check();
   int rank() const { return callbacks_.rank; }
   int size() const { return callbacks_.size; }
 
@@ -35,16 +35,18 @@ class SolverGroup {
   Agreement agree(const std::optional<Failure>& failure, int64_t call = 0, bool ready = true,
                   bool news = false);
   // Makes the other ranks' next agree() throw. Gives up on them after a few seconds, because they
-  // may be waiting for this rank in a collective of the solver's. No other call may follow.
-  void withdraw();
+  // may be waiting for this rank in a collective of the solver's. It allocates nothing. An
+  // agreement must come between any large allocation and the next exchange, so that a rank which
+  // fails alone can say so here.
+  void withdraw(bool has_failed);
 
-  // Gives every rank the root's `value`.
+  // Gives every rank the first's `value`.
   template <class T>
-  void broadcast(T& value, int root = 0) {
+  void broadcast(T& value) {
     if (size() == 1) return;
-    Bytes bytes = rank() == root ? encode(value) : Bytes();
-    broadcast_bytes(bytes, root);
-    if (rank() != root) value = decode<T>(bytes);
+    Bytes bytes = rank() == 0 ? encode(value) : Bytes();
+    broadcast_bytes(bytes);
+    if (rank() != 0) value = decode<T>(bytes);
   }
 
   // Gives the first rank every rank's `value`, copied as bytes. The others get nothing.
@@ -65,9 +67,11 @@ class SolverGroup {
  private:
   struct Reduction;
   bool reduce(Reduction& reduction, double timeout_s);
-  void broadcast_bytes(Bytes& bytes, int root);
+  void broadcast_bytes(Bytes& bytes);
+  void copy_from(int root, void* data, size_t size);
 
   quorra_group callbacks_;
+  bool is_broken_ = false;  // some rank will join no more collectives
 };
 
 }  // namespace quorra::client

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdio>
 
+#include "client/fork_gate.h"
 #include "study/timeouts.h"
 
 namespace quorra::client {
@@ -24,6 +25,7 @@ void check_not_refused(AsyncTransport& transport) {
 }
 
 void check_not_given_up(bool given_up, const quorra_options& options) {
+  const AtWork at_work(false);
   if (given_up || (options.interrupted && options.interrupted(options.interrupted_context)))
     throw Failure{QUORRA_UNKNOWN, "it was interrupted while it waited for the study"};
 }

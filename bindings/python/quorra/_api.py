@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from quorra import _answers, _trust
 from quorra._command import find_program
 from quorra._folder import held
+from quorra._forks import delaying_forks
 from quorra._stopped import has_stopped
 from quorra.errors import Expired, QuorraError, Unavailable
 
@@ -217,6 +218,7 @@ class Api:
                 with contextlib.suppress(QuorraError, _Slow):
                     self._get_from(url, f"/v1/leader?missed={quote(leader, errors='replace')}", {})
 
+    @delaying_forks()
     def _get_from(self, url: str, target: str, leaders: dict[str, Any]) -> bytes:
         """If the coordinator answers at all, `leaders[url]` becomes the leader that it names."""
         headers = {"Authorization": f"Bearer {self._token}"}

@@ -7,6 +7,7 @@
 #include <cerrno>
 
 #include "platform/base/codec.h"
+#include "platform/os/openssl.h"
 
 namespace quorra::inline platform {
 
@@ -14,12 +15,12 @@ Digest keyed_digest(ByteView key, ByteView message) {
   // Every use of OpenSSL begins with a key from here. Its handler at exit would free what a
   // solver's background thread is still using.
   static const bool kReady = OPENSSL_init_crypto(OPENSSL_INIT_NO_ATEXIT, nullptr);
-  QUORRA_CHECK(kReady);
+  check_allocated(kReady);
   Digest digest;
   const void* key_data = key.empty() ? digest.data() : key.data();  // OpenSSL refuses null.
-  QUORRA_CHECK(HMAC(EVP_sha256(), key_data, key.size(),
-                    reinterpret_cast<const unsigned char*>(message.data()), message.size(),
-                    reinterpret_cast<unsigned char*>(digest.data()), nullptr));
+  check_allocated(HMAC(EVP_sha256(), key_data, key.size(),
+                       reinterpret_cast<const unsigned char*>(message.data()), message.size(),
+                       reinterpret_cast<unsigned char*>(digest.data()), nullptr));
   return digest;
 }
 
