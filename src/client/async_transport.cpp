@@ -185,7 +185,8 @@ void AsyncTransport::abandon_in_handler(Token token, std::string_view reason, Du
 void AsyncTransport::abandon_now(const wire::Abandon& abandon) {
   links_->sender.reset();
   if (links_->attempt)
-    return links_->attempt->abandon(abandon.reason, abandon.counts, abandon.bad_input);
+    return links_->attempt->abandon(abandon.reason, abandon.counts, abandon.bad_input,
+                                    abandon.doubtful);
   links_->abandon_request.emplace(links_->loop, links_->network.value(), links_->contacts, abandon,
                                   [this](const wire::Outcome& outcome) { conclude(outcome); });
 }

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "platform/os/files.h"
+
 namespace quorra::client {
 
 Failure current_failure() try {
@@ -9,6 +11,8 @@ Failure current_failure() try {
     throw;
   } catch (const Failure& failure) {
     return failure;
+  } catch (const FileError& error) {
+    return {QUORRA_BAD_INPUT, error.what(), true};
   } catch (const UserError& error) {
     return {QUORRA_BAD_INPUT, error.what()};
   } catch (const std::bad_alloc&) {

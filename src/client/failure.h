@@ -15,7 +15,7 @@ namespace quorra::client {
 struct Failure {
   quorra_status status = QUORRA_FAILED;
   std::string reason;  // the fact and the remedy, written to follow "run N was refused: "
-  QUORRA_FIELDS(status, reason)
+  bool is_of_a_file = false;
 };
 
 // A Failure that every rank of the run throws from the same collective.

@@ -4,9 +4,12 @@
 // See journal/continued-runs.md.
 #include <fmt/core.h>
 
+#include <cfloat>
+
 #include "client/convert.h"
 #include "client/run_writer.h"
 #include "platform/os/files.h"
+#include "study/step_times.h"
 
 namespace quorra::client {
 namespace {
@@ -102,14 +105,21 @@ void RunWriter::check_begins_as_before(Send send) {
   write_note(note_in(restart_dir(), study::kBeganNote), noted);
 }
 
-// With one send, there is no interval by which to excuse a later time.
+// With one send, there is no interval by which to excuse a later time. Only round-off can.
 void RunWriter::check_lone_times() {
   if (!first() || has_resumed_ || restart_dir().empty()) return;
   const auto noted = first_times_in(restart_dir(), layout().sources.size());
   for (uint32_t source = 0; source < noted.size(); ++source) {
     if (step_order_->sends_of(source) != 1 || noted[source].size() != 1) continue;
     const When only = step_order_->last_sent(source).value();
-    if (only.time > noted[source][0]) refuse_as_unresumed("began with", {source, only});
+    if (!only.time) continue;
+    const DefaultArithmetic arithmetic;
+    const double earlier = noted[source][0];
+    const uint32_t steps = layout().sources[source].steps;
+    const double slack = steps == 1
+                             ? std::abs(earlier) * FLT_EPSILON
+                             : study::round_off(workings_->times()[source].value(), steps, 0);
+    if (only.time > earlier + slack) refuse_as_unresumed("began with", {source, only});
   }
 }
 
@@ -120,17 +130,32 @@ void RunWriter::refuse_as_unresumed(std::string_view did, Send send) {
                   did, step_order_->describe(send), ask_for_fresh_start(restart_dir())));
 }
 
+uint64_t RunWriter::solvers_files() {
+  uint64_t digest = 0;
+  if (!restart_dir().empty())
+    failure_of([&] { digest = study::digest_of_solvers_files(restart_dir()); });
+  return digest;
+}
+
 // A solver that is killed between its own checkpoint and the save has a later one than resume's.
+// It has none if it wrote in its restart folder for that save, and has not done so since.
 void RunWriter::check_goes_on_as_before(Send send) {
   const std::optional<When>& last = step_order_->last_sent(send.source);
   if (!last) return;
-  const auto [save, was_left_to_us] = *std::exchange(fork_, std::nullopt);
+  const study::SaveName save = *std::exchange(fork_, std::nullopt);
   const fs::path note = note_in(saves_folder_, fmt::format("{}.next-{}", save.stem(), send.source));
   const DefaultArithmetic arithmetic;
   const double interval = *send.when.time - last->time.value();
   const std::optional<double> earlier = read_note<double>(note);
+  const fs::path files_note = note_in(saves_folder_, save.stem() + ".files");
+  if (solvers_files_ && save.attempt == attempt_) {
+    const uint64_t files = solvers_files();
+    if (std::exchange(solvers_files_, files) != files && files != 0) write_note(files_note, files);
+  }
   if (!earlier) return write_note(note, interval);
-  if (!was_left_to_us || interval < kLongestStretch * *earlier) return;
+  if (!solvers_files_ || save.attempt == attempt_ || interval < kLongestStretch * *earlier ||
+      read_note<uint64_t>(files_note) == solvers_files_)
+    return;
   throw UserError(fmt::format(
       "it went on from checkpoint {} with {}, where an earlier attempt sent time {}. Load the "
       "checkpoint that resume returns, or tell resume which was loaded{}",

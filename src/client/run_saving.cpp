@@ -61,14 +61,16 @@ void RunWriter::write_save(int64_t checkpoint) {
       false);
   agree_on_files([&] { first() ? saves_->commit() : void(); }, false);
   has_saved_ = true;
-  fork_ = {{attempt_, checkpoint}, false};
+  fork_ = {attempt_, checkpoint};
 }
 
 void RunWriter::read_save(int64_t& checkpoint) {
   const auto agree_on_reading = [this](const Task& read) { agree_on_files(read, true); };
   std::optional<Saves::Head> head;
   agree_on_reading([&] {
-    if (first()) head = saves_->find(checkpoint < 0 ? std::nullopt : std::optional(checkpoint));
+    if (!first()) return;
+    head = saves_->find(checkpoint < 0 ? std::nullopt : std::optional(checkpoint));
+    if (checkpoint < 0) solvers_files_ = solvers_files();
   });
   group_.broadcast(head);
   if (!head) return;
@@ -97,7 +99,7 @@ void RunWriter::read_save(int64_t& checkpoint) {
   agree_on_reading([&] { failure ? std::rethrow_exception(failure) : void(); });
   agree_on_reading([&] { first() ? saves_->drop_later() : void(); });
   has_resumed_ = true;
-  fork_ = {head->name(), checkpoint < 0};
+  fork_ = head->name();
   checkpoint = head->checkpoint;
 }
 
@@ -168,7 +170,8 @@ void RunWriter::agree_on_files(const Task& work, bool is_resuming) {
   const auto failure = [&](quorra_status status, const std::string& why) {
     return Failure{status,
                    fmt::format("it cannot be {} {}: {}", is_resuming ? "resumed from" : "saved in",
-                               saves_folder_, why)};
+                               saves_folder_, why),
+                   status == QUORRA_FAILED};
   };
   try {
     group_.agree(failure_of([&] {
@@ -193,12 +196,16 @@ void RunWriter::agree_on_files(const Task& work, bool is_resuming) {
   }
 }
 
-// Otherwise every later attempt would be refused in the same way.
+// Otherwise every later attempt would be refused in the same way. A kill at the wrong moment makes
+// a sound solver look like an unsound one, so a run's first fresh start is not charged.
 std::string RunWriter::ask_for_fresh_start(const std::string& folder) {
   if (folder.empty() || fs::path(folder) / "" != fs::path(restart_dir()) / "")
     return ". Empty that folder to begin the run afresh";
   failure_of([&] {
-    if (first()) replace_file(fs::path(folder) / study::kSavesFolder / study::kRefusedMark, "");
+    if (!first()) return;
+    const fs::path saves = fs::path(folder) / study::kSavesFolder;
+    is_first_fresh_start_ = !is_there_now(saves / study::kAfreshMark);
+    replace_file(saves / study::kRefusedMark, "");
   });
   return ". Quorra's launcher will begin the run afresh";
 }

@@ -69,11 +69,12 @@ SolverGroup::Agreement SolverGroup::agree(const std::optional<Failure>& failure,
   if (reduction.failed_rank != kNobody) {
     struct {
       quorra_status status;
-      char reason[4092];  // not on the heap, which may be what has failed
-    } first = {failure ? failure->status : QUORRA_FAILED};
+      bool is_of_a_file;
+      char reason[4091];  // not on the heap, which may be what has failed
+    } first = {failure ? failure->status : QUORRA_FAILED, failure && failure->is_of_a_file};
     if (failure) failure->reason.copy(first.reason, sizeof first.reason - 1);
     copy_from(static_cast<int>(reduction.failed_rank), &first, sizeof first);
-    throw SharedFailure{{first.status, first.reason}};
+    throw SharedFailure{{first.status, first.reason, first.is_of_a_file}};
   }
   return {reduction.call, -reduction.negated_call, reduction.ready != 0, reduction.no_news == 0};
 }

@@ -13,7 +13,7 @@ _LATER = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("time", [10, pytest.param(10.000001, marks=_LATER)])
+@pytest.mark.parametrize("time", [10, 10.000001, pytest.param(11, marks=_LATER)])
 def test_a_run_of_one_send_may_be_tried_again(
     make_cluster: MakeCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, time: float
 ) -> None:

@@ -177,7 +177,6 @@ def test_the_feed_takes_a_continued_runs_files_only_from_its_restart_folder(
         assert not list(cluster.dir.glob("runs/0/restart-*/*.vtu"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a solver cannot ask to be excused")
 def test_a_save_that_meets_a_disk_fault_costs_no_attempt(make_cluster: MakeCluster) -> None:
     fails = "#include <errno.h>\n" + "".join(
         f"int {call}(int fd) {{ errno = EIO; return -1; }}\n" for call in ("fsync", "fdatasync")

@@ -39,9 +39,9 @@ void AttemptLink::seal(std::vector<uint32_t> rounded_fields,
   report();
 }
 
-void AttemptLink::abandon(std::string reason, bool counts, bool bad_input) {
+void AttemptLink::abandon(std::string reason, bool counts, bool bad_input, bool doubtful) {
   if (abandon_) return;
-  abandon_ = {attach_.attempt.token, std::move(reason), counts, bad_input};
+  abandon_ = {attach_.attempt.token, std::move(reason), counts, bad_input, doubtful};
   if (leader_) leader_->send(*abandon_);
 }
 

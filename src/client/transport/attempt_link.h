@@ -29,7 +29,8 @@ class AttemptLink {
   void seal(std::vector<uint32_t> rounded_fields = {},
             std::vector<protocol::PlaceMesh> places = {});
   // Asks for the attempt to be fenced, even before admission. Only on_outcome tells whether it was.
-  void abandon(std::string reason, bool counts = true, bool bad_input = false);
+  void abandon(std::string reason, bool counts = true, bool bad_input = false,
+               bool doubtful = false);
 
   // Why no leader is answering; empty while one is.
   std::string trouble() const { return leader_ ? leader_->trouble() : std::string(); }

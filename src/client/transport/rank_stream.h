@@ -18,9 +18,9 @@ class RankStream {
     std::function<void(const wire::Routes&)> on_routes = [](const auto&) {};
     // The slabs of `shard` below `sequence` have left this process.
     std::function<void(ShardId shard, uint32_t sequence)> on_flushed = [](auto, auto) {};
-    // The rank wants values that are no longer kept, or cannot be read. The latter `counts`
-    // against the run, as any fault of its machine does.
-    std::function<void(const std::string& reason, bool counts)> on_lost = [](const auto&, bool) {};
+    // The rank wants values that are no longer kept, or cannot be read. The latter is `doubtful`.
+    std::function<void(const std::string& reason, bool doubtful)> on_lost = [](const auto&, bool) {
+    };
     Task on_closed = [] {};
   };
 

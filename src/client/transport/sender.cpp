@@ -202,9 +202,10 @@ void Sender::drop_surplus() {
   }
 }
 
-void Sender::give_up(const std::string& reason, bool counts) {
+void Sender::give_up(const std::string& reason, bool doubtful) {
   if (std::exchange(gave_up_, true)) return;
-  const wire::Abandon abandon{.token = options_.token, .reason = reason, .counts = counts};
+  const wire::Abandon abandon{
+      .token = options_.token, .reason = reason, .counts = false, .doubtful = doubtful};
   abandon_request_.emplace(loop_, network_, contacts_, abandon,
                            [this](const wire::Outcome&) { abandon_request_.reset(); });
 }

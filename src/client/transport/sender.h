@@ -53,7 +53,7 @@ class Sender {
   void send_scout(const wire::Routes& routes);
   void note_flushed(ShardId shard, uint32_t sequence);
   void drop_surplus();
-  void give_up(const std::string& reason, bool counts);
+  void give_up(const std::string& reason, bool doubtful);
 
   Loop& loop_;
   Network& network_;

@@ -3,6 +3,7 @@
 
 #include <cinttypes>
 #include <cstdio>
+#include <filesystem>
 #include <optional>
 #include <string>
 
@@ -16,10 +17,16 @@ constexpr char kModelVariable[] = "QUORRA_MODEL";
 constexpr char kSavesFolder[] = ".quorra-saves";
 // In that: a resume was refused, so the launcher is to give the next attempt an empty folder.
 constexpr char kRefusedMark[] = "refused";
+// The launcher has done so.
+constexpr char kAfreshMark[] = "afresh";
 // The first time that the run sent. It outlasts a refusal, as a checkpoint kept elsewhere would.
 constexpr char kBeganNote[] = "began";
 // The attempt saved, and then finished before its end, which is taken as asking to be continued.
 inline std::string pause_mark_of(uint32_t attempt) { return std::to_string(attempt) + ".paused"; }
+
+// Changes whenever the solver's own files in its restart folder do. It is 0 if there are none.
+// Throws FileError or filesystem_error.
+uint64_t digest_of_solvers_files(const std::filesystem::path& folder);
 
 // The name of the file that is written last of a save, and says that it is whole.
 struct SaveName {
