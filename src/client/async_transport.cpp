@@ -104,8 +104,11 @@ void AsyncTransport::seal(std::vector<uint32_t> rounded_fields,
   post([this, rounded_fields, places] { links_->attempt.value().seal(rounded_fields, places); });
 }
 
-void AsyncTransport::note_unkept_send() {
-  post([this] { links_->attempt.value().advance(++links_->sends); });
+void AsyncTransport::note_unkept_send(std::optional<float> share) {
+  post([this, share] {
+    links_->attempt.value().advance(++links_->sends);
+    if (share) links_->attempt->set_share(*share);
+  });
 }
 
 std::optional<Directions> AsyncTransport::take_directions() {

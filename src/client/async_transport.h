@@ -31,8 +31,8 @@ class AsyncTransport {
   // For the run's first MPI rank. Attaching again does nothing.
   void attach(const wire::Attach& attempt);
   void seal(std::vector<uint32_t> rounded_fields, std::vector<protocol::PlaceMesh> places);
-  // The run has made progress, although no slab shows it.
-  void note_unkept_send();
+  // The run has made progress, although no slab shows it. `share` is as in wire::Progress.
+  void note_unkept_send(std::optional<float> share);
   // What the leader has said since the last call, which every sender must be told to follow.
   std::optional<Directions> take_directions();
   bool has_directions() const { return has_directions_; }

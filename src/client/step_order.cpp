@@ -84,6 +84,25 @@ void StepOrder::note_sent(Send send) {
   follower_[std::exchange(last_, send.source)] = send.source;
 }
 
+float StepOrder::share_sent(const TimesOfSources& times) const {
+  const DefaultArithmetic arithmetic;
+  double steps_sent = 0, all_steps = 0;
+  for (size_t index = 0; index < sent_.size() && layout_.sources[index].is_sent(); ++index) {
+    const Sent& sent = sent_[index];
+    const uint32_t steps = layout_.sources[index].steps;
+    all_steps += steps;
+    if (sent.first.time && times[index]) {
+      const double start = std::min(*sent.first.time, times[index]->at(0));
+      const double part = sent.last.value().number() - start;
+      const double whole = sent.end.value_or(times[index]->at(steps - 1)) - start;
+      steps_sent += part < whole ? steps * part / whole : steps;
+    } else {
+      steps_sent += sent.count;
+    }
+  }
+  return static_cast<float>(steps_sent / all_steps);
+}
+
 // After its loop, a solver would name the place where it had stopped, whatever had stopped it.
 void StepOrder::expect_end(std::string_view field, double last) {
   const DefaultArithmetic arithmetic;

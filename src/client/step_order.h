@@ -39,6 +39,8 @@ class StepOrder {
   void note_sent(Send send);
   const std::optional<When>& last_sent(uint32_t source) const { return sent_[source].last; }
   uint64_t sends_of(uint32_t source) const { return sent_[source].count; }
+  // From 0 to 1: the mean, over the fields, of the share of their steps or time.
+  float share_sent(const TimesOfSources& times) const;
   // Whether every step has been sent, as a step. Throws UserError if the run cannot have ended.
   bool check_complete() const;
   // If it returned false: the sends that stand for the time after the run's end, field by field in

@@ -96,7 +96,7 @@ struct Health {
   std::vector<RankHealth> ranks;
   std::vector<MissingVote> missing_votes;
   std::vector<LateShards> late_shards;
-  std::map<RunId, uint32_t> slabs_sent;  // of each live attempt
+  std::map<RunId, double> progress;  // of each live attempt, from 0 to 1
   // Those that are far slower than their peers, with how many times the usual each has taken.
   std::map<RunId, double> slow_runs;
   std::set<RunId> kept_waiting;  // their solvers wait for the servers: to attach, or to be counted

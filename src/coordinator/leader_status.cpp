@@ -244,7 +244,7 @@ void Leader::describe(Health& health) const {
   for (const auto& [name, rank] : sessions_.views()) health.ranks.push_back(health_of(name, rank));
   if (!health.waiting_for.empty()) health.missing_votes = missing_votes(context_, sessions_);
   health.late_shards = stragglers_.late_shards();
-  health.slabs_sent = attempts_.slabs_sent();
+  health.progress = attempts_.progress();
   health.slow_runs = attempts_.slow_runs();
   health.kept_waiting = attempts_.kept_waiting();
   health.sealed = static_cast<uint32_t>(attempts_.sealed().size());

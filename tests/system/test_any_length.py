@@ -123,7 +123,6 @@ def test_a_short_run_counts_only_if_it_stops_where_it_said_it_would(
     assert counted_runs(cluster) == [*range(len(ended))]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="progress is a count of sends")
 def test_progress_by_time_is_the_share_of_the_time(make_cluster: MakeCluster) -> None:
     cluster = make_cluster(SMALL | {"fields": SMALL["fields"] | {"depth": {"keep": False}}}).up()
     run = quorra.attach([0, 1], dir=cluster.dir, run=0)

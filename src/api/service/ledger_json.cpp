@@ -9,8 +9,7 @@ Json settings_json(const protocol::Settings& settings) {
           {"paused", settings.paused}};
 }
 
-Json attempt_json(const protocol::Attempt& attempt, const coordinator::Health& health,
-                  uint32_t slabs) {
+Json attempt_json(const protocol::Attempt& attempt, const coordinator::Health& health) {
   constexpr const char* kStates[] = {"claimed", "live", "committed", "fenced"};
   Json json = {{"run", attempt.run},
                {"attempt", attempt.number},
@@ -18,9 +17,7 @@ Json attempt_json(const protocol::Attempt& attempt, const coordinator::Health& h
                {"owner", attempt.owner}};
   if (attempt.open() && health.kept_waiting.contains(attempt.run)) json["kept_waiting"] = true;
   if (attempt.state == protocol::Attempt::State::kLive) {
-    const auto sent = health.slabs_sent.find(attempt.run);
-    json["progress"] =
-        sent == health.slabs_sent.end() ? 0.0 : std::min(1.0, 1.0 * sent->second / slabs);
+    json["progress"] = health.progress.contains(attempt.run) ? health.progress.at(attempt.run) : 0;
     if (health.slow_runs.contains(attempt.run)) json["slowness"] = health.slow_runs.at(attempt.run);
   } else if (attempt.state == protocol::Attempt::State::kCommitted) {
     json["epoch"] = attempt.epoch;

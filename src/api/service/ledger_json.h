@@ -10,9 +10,8 @@ namespace quorra::api {
 inline const std::vector<std::string> kRunStates = {"waiting", "running", "committed", "failed"};
 
 Json settings_json(const protocol::Settings& settings);
-// `health` and `slabs` give a live attempt's progress.
-Json attempt_json(const protocol::Attempt& attempt, const coordinator::Health& health,
-                  uint32_t slabs);
+// `health` gives a live attempt's progress.
+Json attempt_json(const protocol::Attempt& attempt, const coordinator::Health& health);
 
 // Counts runs by state. It looks only at new attempts and at runs that have lost one, so a count
 // stays cheap in a large study.

@@ -30,7 +30,7 @@ Json run_json(const RunRecord& record, const StudyInfo& study_info, const Call& 
               const study::ParameterTable& parameters) {
   Json attempts = Json::array();
   for (const protocol::Attempt& attempt : record.attempts) {
-    attempts.push_back(attempt_json(attempt, call.health, study_info.layout.sends()));
+    attempts.push_back(attempt_json(attempt, call.health));
   }
   return {{"run", record.run},
           {"state", kRunStates[static_cast<size_t>(record.state)]},
@@ -177,16 +177,15 @@ void show_attempts(RouteContext& context, const CallPtr& call, const protocol::L
                {"runs", context.count_runs(ledger)},
                {"settings", settings_json(ledger.settings())},
                {"open", Json::array()}};
-  const uint32_t slabs = context.study_info.layout.sends();
-  context.offload(call, [call, slabs, page, ended, open, renewed_s_ago, &context,
+  context.offload(call, [call, page, ended, open, renewed_s_ago, &context,
                          runs = ledger.settings().run_count]() mutable {
     page.update(context.study_info.name_definition(runs));
     for (const protocol::Attempt& one : open) {
-      Json& attempt = page["open"].emplace_back(attempt_json(one, call->health, slabs));
+      Json& attempt = page["open"].emplace_back(attempt_json(one, call->health));
       if (renewed_s_ago.contains(one.run)) attempt["renewed_s_ago"] = renewed_s_ago.at(one.run);
     }
     call->reply(with_list(page, "ended", *ended, [&](const Ended& one) {
-      Json attempt = attempt_json(one.first, call->health, slabs);
+      Json attempt = attempt_json(one.first, call->health);
       attempt["run_state"] = kRunStates[static_cast<size_t>(one.second)];
       return attempt;
     }));

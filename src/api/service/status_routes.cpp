@@ -48,12 +48,10 @@ Json node_json(const protocol::NodeCard& card, const std::string& role, const st
           {"host", card.host}, {"dir", card.dir}, {"state", state}};
 }
 
-Json slow_runs_json(const coordinator::Health& health, uint32_t slabs) {
+Json slow_runs_json(const coordinator::Health& health) {
   Json runs = Json::array();
   for (const auto& [run, slowness] : health.slow_runs) {
-    runs.push_back({{"run", run},
-                    {"slowness", slowness},
-                    {"progress", std::min(1.0, 1.0 * health.slabs_sent.at(run) / slabs)}});
+    runs.push_back({{"run", run}, {"slowness", slowness}, {"progress", health.progress.at(run)}});
   }
   return runs;
 }
@@ -219,7 +217,7 @@ Json status_without_ledger(const StudyInfo& study_info, const coordinator::Healt
           {"missing_votes", missing_votes_json(health)},
           {"late_shards", late_shards_json(health)},
           {"commit_capacity", health.commit_capacity},
-          {"slow_runs", slow_runs_json(health, study_info.layout.sends())},
+          {"slow_runs", slow_runs_json(health)},
           {"nodes", nodes_json(health)}};
 }
 

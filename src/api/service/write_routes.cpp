@@ -68,8 +68,7 @@ void submit_claims(RouteContext& context, const CallPtr& call,
           const auto attempt = ledger.attempt(claim.run, claim.attempt);
           if (attempt && attempt->open() && attempt->owner == claim.owner) {
             context.claim_renewals[claim.run] = call->arrived;
-            answer["granted"].push_back(
-                attempt_json(*attempt, call->health, study_info.layout.sends()));
+            answer["granted"].push_back(attempt_json(*attempt, call->health));
             answer["granted"].back()["claim"] =
                 study::claim_for(context.credentials, claim.run, claim.attempt);
           } else {
@@ -174,7 +173,7 @@ void post_fences(RouteContext& context, const CallPtr& call) {
         throw http::Error(404, fmt::format("run {} has had no attempt {}. The others were ended.",
                                            fence.run, fence.attempt));
       }
-      attempts.push_back(attempt_json(*attempt, call->health, context.study_info.layout.sends()));
+      attempts.push_back(attempt_json(*attempt, call->health));
       attempts.back()["run_state"] = kRunStates[static_cast<size_t>(ledger.state_of(fence.run))];
     }
     call->reply(Json{{"attempts", attempts}});

@@ -25,6 +25,7 @@ class AttemptLink {
 
   // Every rank of the run has handed over this many slabs.
   void advance(uint32_t slabs_sent);
+  void set_share(float share) { progress_.share = share; }
   // Every rank has handed over every slab: the attempt may be committed.
   void seal(std::vector<uint32_t> rounded_fields = {},
             std::vector<protocol::PlaceMesh> places = {});

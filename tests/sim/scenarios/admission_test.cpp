@@ -27,7 +27,7 @@ class AmongLongRuns : public testing::Test {
 TEST_F(AmongLongRuns, AnAdmissionIsRecordedThoughNothingIsCommitted) {
   admit(kNew);
   study.world.run_for(3s);
-  EXPECT_TRUE(study.status().slabs_sent.contains(kNew));
+  EXPECT_TRUE(study.status().progress.contains(kNew));
 }
 
 TEST_F(AmongLongRuns, AReaderSeesWhoeverHasBeenAdmitted) {

@@ -73,7 +73,8 @@ class RestingRuns : public testing::TestWithParam<Outage> {
     uint32_t stalest = 0;
     for (int look = 0; look < 12; ++look) {
       study.world.run_for(500ms);
-      for (const auto& [run, slabs] : study.leader()->health().slabs_sent) {
+      for (const auto& [run, share] : study.leader()->health().progress) {
+        const auto slabs = static_cast<uint32_t>(std::lround(share * study.shape.steps));
         stalest = std::max(stalest, study.solvers[run].steps_sent() - slabs);
       }
     }
