@@ -5,6 +5,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -35,6 +36,8 @@ struct LauncherConfig {
   Post predecessor;
   std::optional<LauncherClock::time_point> end;  // of its allocation
   std::filesystem::path dir;                     // the study's: see BadEndings
+  std::function<void()> confer = [] {
+  };  // writes its post(), and then has it hear() the others' afresh
 };
 
 class Launcher {

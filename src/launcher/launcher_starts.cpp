@@ -141,8 +141,11 @@ void Launcher::start_runs() {
 // Two allocations may claim different runs for one place. So each reads the ledger after its claims
 // are in it, and gives back what does not fit. The later to read sees the claims of both. Nor
 // may a claim fit that got no answer, and took effect only after its place had been filled.
+// A job is posted before it starts, so if the ledger no longer has it, a post that is read later
+// does.
 std::vector<protocol::Attempt> Launcher::keep_to_places(std::vector<protocol::Attempt> granted) {
   if (granted.empty()) return granted;
+  if (needs_all_jobs()) config_.confer();
   std::vector<protocol::Fence> fences;
   for (const size_t places = free_places(); granted.size() > places; granted.pop_back()) {
     fences.push_back(excused({granted.back().run, granted.back().number},

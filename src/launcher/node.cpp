@@ -159,7 +159,7 @@ class Shift {
     QUORRA_CHECK(false);
   }
 
-  LauncherConfig make_config(const study::Study& study, const Allocation& allocation) const {
+  LauncherConfig make_config(const study::Study& study, const Allocation& allocation) {
     LauncherConfig config = {
         .runs = study.runs,
         .seed = study.design.seed,
@@ -169,7 +169,12 @@ class Shift {
         .notify = doorbell_.target(),
         .owner = peers_.owner(),
         .predecessor = peers_.own(),
-        .dir = directory_.path()};
+        .dir = directory_.path(),
+        .confer = [this] {
+          post(false);
+          if (auto news = peers_.read_now(LauncherClock::now(), true))
+            launcher_.hear(std::move(*news));
+        }};
     if (allocation.end) {
       config.end = LauncherClock::now() + (*allocation.end - std::chrono::system_clock::now());
     }

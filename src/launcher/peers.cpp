@@ -77,8 +77,7 @@ void Peers::post(Post post, TimePoint now) {
   write(name_, own_);
 }
 
-std::optional<PeerNews> Peers::read(TimePoint now, bool all_jobs) try {
-  if (now < next_read_) return std::nullopt;
+std::optional<PeerNews> Peers::read_now(TimePoint now, bool all_jobs) try {
   next_read_ = now + kInterval;
   if (name_ == kFirstName || all_jobs) {
     for (const auto& [name, text] : read_folder(folder_)) {

@@ -67,7 +67,10 @@ class Peers {
   void post(Post post, TimePoint now);
   // Nothing if it was read lately. A further launcher reads only the first's post, unless it needs
   // `all_jobs`.
-  std::optional<PeerNews> read(TimePoint now, bool all_jobs = false);
+  std::optional<PeerNews> read(TimePoint now, bool all_jobs = false) {
+    return now < next_read_ ? std::nullopt : read_now(now, all_jobs);
+  }
+  std::optional<PeerNews> read_now(TimePoint now, bool all_jobs);
 
   // For a further launcher, as of the last read().
   bool first_has_left() const;

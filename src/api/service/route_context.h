@@ -68,6 +68,8 @@ class RouteContext {
   std::vector<std::weak_ptr<const Call>> waiting_viewers;  // for news of attempts
   std::map<uint64_t, protocol::Piece> pieces;  // that were sent for a proposal, by checksum
   std::weak_ptr<const void> defining;          // while one is on its way into the ledger
+  // Each lasts until the ledger has answered it.
+  std::vector<std::weak_ptr<const std::vector<protocol::Claim>>> claims_under_way;
   std::map<RunId, Time> claim_renewals;  // when the owner of each run's last claim last called
 
  private:

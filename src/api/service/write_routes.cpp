@@ -53,6 +53,9 @@ std::string why_refused(const protocol::Claim& claim, const protocol::LedgerStat
 
 void submit_claims(RouteContext& context, const CallPtr& call,
                    const std::vector<protocol::Claim>& claims) {
+  const auto under_way = std::make_shared<const std::vector<protocol::Claim>>(claims);
+  std::erase_if(context.claims_under_way, [](const auto& some) { return some.expired(); });
+  context.claims_under_way.push_back(under_way);
   context.submit(
       call, {claims.begin(), claims.end()}, [=, &context](const protocol::LedgerState& ledger) {
         if (context.claim_renewals.size() > 2 * ledger.running().size()) {
@@ -64,7 +67,7 @@ void submit_claims(RouteContext& context, const CallPtr& call,
                        {"bookmark", context.bookmark(ledger)},
                        {"granted", Json::array()},
                        {"refused", Json::array()}};
-        for (const protocol::Claim& claim : claims) {
+        for (const protocol::Claim& claim : *under_way) {
           const auto attempt = ledger.attempt(claim.run, claim.attempt);
           if (attempt && attempt->open() && attempt->owner == claim.owner) {
             context.claim_renewals[claim.run] = call->arrived;
@@ -89,17 +92,21 @@ void submit_claims(RouteContext& context, const CallPtr& call,
 }
 
 std::vector<protocol::Claim> choose_claims(const protocol::LedgerState& ledger,
-                                           const StudyInfo& study_info, size_t count,
+                                           const RouteContext& context, size_t count,
                                            const std::string& owner) {
   const protocol::Settings& settings = ledger.settings();
-  const size_t room =
-      settings.concurrency - std::min<size_t>(settings.concurrency, ledger.running().size());
+  std::set<RunId> taken = ledger.running();
+  for (const auto& some : context.claims_under_way) {
+    if (const auto claims = some.lock())
+      for (const protocol::Claim& claim : *claims) taken.insert(claim.run);
+  }
+  const size_t room = settings.concurrency - std::min<size_t>(settings.concurrency, taken.size());
   const size_t wanted = settings.paused ? 0 : std::min({count, room, kMostOperations});
   std::vector<protocol::Claim> claims;
   if (wanted == 0) return claims;
-  const auto order = study_info.order(settings.run_count);
+  const auto order = context.study_info.order(settings.run_count);
   for (const RunId run : *order) {
-    if (ledger.state_of(run) != protocol::RunState::kWaiting) continue;
+    if (taken.contains(run) || ledger.state_of(run) != protocol::RunState::kWaiting) continue;
     claims.push_back({run, static_cast<uint32_t>(ledger.attempts_at(run).size() + 1), owner});
     if (claims.size() == wanted) break;
   }
@@ -137,7 +144,7 @@ void post_claims(RouteContext& context, const CallPtr& call) {
       for (const RunId run : ledger.running()) {
         if (ledger.open_attempt(run).owner == owner) context.claim_renewals[run] = call->arrived;
       }
-      submit_claims(context, call, choose_claims(ledger, context.study_info, count, owner));
+      submit_claims(context, call, choose_claims(ledger, context, count, owner));
     };
     return context.read(call, choose);
   }
