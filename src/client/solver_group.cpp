@@ -66,6 +66,7 @@ SolverGroup::Agreement SolverGroup::agree(const std::optional<Failure>& failure,
         {has_failed ? QUORRA_FAILED : QUORRA_ABANDONED,
          fmt::format("rank {} gave it up. See that rank's output", reduction.withdrawn_rank)}};
   }
+  if (failure && size() == 1) throw SharedFailure{*failure};
   if (reduction.failed_rank != kNobody) {
     struct {
       quorra_status status;
