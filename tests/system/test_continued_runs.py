@@ -1,5 +1,6 @@
 """docs/guide/long-runs.md: runs that outlast a job."""
 
+import os
 import sys
 from pathlib import Path
 from typing import Any
@@ -185,3 +186,40 @@ def test_a_save_that_meets_a_disk_fault_costs_no_attempt(make_cluster: MakeClust
     cluster = study_of(make_cluster, "sh", "-c", at_first, "sh", *PYTHON, "save", count=1)
     preload(fails, cluster.home / "eio.so")
     cluster.run()
+
+
+@pytest.mark.parametrize("place", ["restart", "elsewhere"])
+@pytest.mark.parametrize("has_a_later_checkpoint", [False, True])
+def test_a_longer_step_is_allowed_only_if_no_later_checkpoint_can_have_been_loaded(
+    make_cluster: MakeCluster,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    place: str,
+    has_a_later_checkpoint: bool,
+) -> None:
+    cluster = make_cluster(STUDY | {"runs": {}}).up()
+    for folder in "restart", "elsewhere":
+        (tmp_path / folder).mkdir()
+    (tmp_path / "restart" / "settings").write_text("which never change")
+    monkeypatch.setenv("QUORRA_RESTART_DIR", str(tmp_path / "restart"))
+    checkpoint, values = tmp_path / place / "checkpoint", np.ones(1000)
+    run = quorra.attach(np.arange(1000), dir=cluster.dir, run=0)
+    run.resume()
+    run.send_at("depth", 0, values)
+    checkpoint.write_text("0.0")
+    run.save(1)
+    run.send_at("depth", 0.5, values)
+    if has_a_later_checkpoint:
+        written = checkpoint.stat().st_mtime_ns
+        checkpoint.write_text("0.5")
+        os.utime(checkpoint, ns=(written, written))  # as with a coarse clock
+    run.abandon("it was killed")
+
+    run = quorra.attach(np.arange(1000), dir=cluster.dir, run=0)
+    assert run.resume() == 1
+    if has_a_later_checkpoint or place == "elsewhere":
+        with pytest.raises(quorra.BadInput, match="went on from checkpoint 1"):
+            run.send_at("depth", 1, values)
+    else:
+        run.send_at("depth", 1, values)
+        run.abandon("it has been seen")

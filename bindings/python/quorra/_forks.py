@@ -31,4 +31,6 @@ def _before_fork() -> None:
         time.sleep(0.001)
 
 
-os.register_at_fork(before=_before_fork, after_in_parent=_gate.release, after_in_child=_gate.release)
+os.register_at_fork(
+    before=_before_fork, after_in_parent=_gate.release, after_in_child=_gate.release
+)

@@ -26,8 +26,7 @@ RunRecord record_of(RunId run, const protocol::LedgerState& ledger) {
   return {run, ledger.state_of(run), ledger.attempts_at(run).all()};
 }
 
-Json run_json(const RunRecord& record, const StudyInfo& study_info, const Call& call,
-              const study::ParameterTable& parameters) {
+Json run_json(const RunRecord& record, const Call& call, const study::ParameterTable& parameters) {
   Json attempts = Json::array();
   for (const protocol::Attempt& attempt : record.attempts) {
     attempts.push_back(attempt_json(attempt, call.health));
@@ -82,7 +81,7 @@ void show_run(RouteContext& context, const CallPtr& call, const protocol::Ledger
   if (run >= count) throw http::Error(404, fmt::format("the study has only {} runs.", count));
   context.offload(call,
                   [&study_info = context.study_info, call, count, one = record_of(run, ledger)] {
-                    Json answer = run_json(one, study_info, *call, *study_info.parameters(count));
+                    Json answer = run_json(one, *call, *study_info.parameters(count));
                     answer["only_weights"] = study::columns_of_weights_alone(*study_info.latest());
                     call->reply(answer);
                   });
@@ -140,7 +139,7 @@ void show_runs(RouteContext& context, const CallPtr& call, const protocol::Ledge
   context.offload(call, [&study_info = context.study_info, call, count, records, page] {
     const auto parameters = study_info.parameters(count);
     call->reply(with_list(page, "runs", *records, [&](const RunRecord& record) {
-      return run_json(record, study_info, *call, *parameters);
+      return run_json(record, *call, *parameters);
     }));
   });
 }
