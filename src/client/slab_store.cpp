@@ -41,6 +41,7 @@ uint64_t SlabStore::most_spilled() const {
 // page is cheaper than half as much in small ones, and a whole number of them is also aligned.
 Buffer SlabStore::take(size_t size) {
   taken_ += size;
+  ++slabs_;
   if (keep_bytes_ || size == 0) return Buffer::allocate(size);
   if (run_.empty())
     run_ =

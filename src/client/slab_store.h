@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "platform/base/bytes.h"
+#include "client/transport/kept_slab.h"
 #include "study/layout.h"
 
 namespace quorra::client {
@@ -16,7 +16,8 @@ class SlabStore {
   // What the Sender may keep, so that one more slab stays within the budget.
   std::optional<uint64_t> keep_bytes() const { return keep_bytes_; }
   bool has_room(uint64_t dropped_bytes, bool spills = false) const {
-    return taken_ - dropped_bytes <= (spills ? kept_beside_spill() : *keep_bytes_);
+    return spills ? taken_ + slabs_ * kRecordBytes - dropped_bytes <= kept_beside_spill()
+                  : taken_ - dropped_bytes <= *keep_bytes_;
   }
 
   // The rest of keep_bytes() is for what is read back from a spill, until that has been sent.
@@ -32,7 +33,7 @@ class SlabStore {
   Buffer take(size_t size);
 
  private:
-  uint64_t taken_ = 0;
+  uint64_t taken_ = 0, slabs_ = 0;
   uint64_t largest_ = 0;  // slab
   std::optional<uint64_t> keep_bytes_;
   Buffer run_;                         // that all slabs share, unless there is a budget

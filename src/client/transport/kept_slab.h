@@ -32,6 +32,8 @@ struct KeptSlab {
 // Appends them to `file`, which they then refer to. Blocks. If it throws, they are of no more use.
 void move_to_file(std::span<KeptSlab> slabs, const std::shared_ptr<File>& file);
 
+// About what a slab takes besides its values, until it is spilled.
+constexpr uint64_t kRecordBytes = 256;
 // About as much as one write should have.
 constexpr size_t kBytesPerWrite = 8 << 20;
 

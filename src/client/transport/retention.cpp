@@ -16,6 +16,10 @@ constexpr size_t kGatheredBytes = 128 << 10;
 // A run's slabs lie one after another, and another core wrote them.
 constexpr size_t kSlabsAhead = 8;
 
+ptrdiff_t parts_with_cells(const KeptSlab& kept) {
+  return static_cast<ptrdiff_t>((kept.dense_bytes + kept.part_bytes - 1) / kept.part_bytes);
+}
+
 template <class Iterator>
 Buffer gather(Iterator first, Iterator end, size_t first_part, size_t end_part, size_t size) {
   Buffer payload = Buffer::allocate(size);
@@ -54,12 +58,34 @@ void Retention::add(SlabValues slab) {
     }
   }
   bytes_ += slab.values.size();
-  kept_.push_back({.slab = slab.slab,
-                   .parts = block_.end - block_.first,
-                   .dense_bytes = slab.values.size(),
-                   .part_bytes = layout_.place_of(field).shard_cells * width,
-                   .starts = std::move(starts),
-                   .values = std::move(slab.values)});
+  KeptSlab& kept = kept_.emplace_back(without_values(slab.slab));
+  QUORRA_CHECK(kept.dense_bytes == slab.values.size());
+  kept.starts = std::move(starts);
+  kept.values = std::move(slab.values);
+}
+
+KeptSlab Retention::without_values(SlabIndex slab) const {
+  const uint32_t field = layout_.field_of(slab);
+  const size_t width = estimator::value_bytes(layout_.fields[field].precision);
+  return {.slab = slab,
+          .parts = block_.end - block_.first,
+          .dense_bytes = layout_.place_of(field).cells_in(block_) * width,
+          .part_bytes = layout_.place_of(field).shard_cells * width};
+}
+
+KeptSlab Retention::operator[](uint32_t sequence) const {
+  if (sequence >= first_in_memory()) return kept_[sequence - first_in_memory()];
+  const auto spilled = spilled_.begin() + (sequence - first_);
+  KeptSlab kept = without_values(spilled->slab);
+  const auto words = words_.begin() + spilled->first_word;
+  kept.checksums.assign(words, words + parts_with_cells(kept));
+  kept.checksums.resize(kept.parts, checksum({}));
+  kept.starts.assign(words + parts_with_cells(kept), spilled + 1 == spilled_.end()
+                                                         ? words_.end()
+                                                         : words_.begin() + spilled[1].first_word);
+  kept.offset = spilled->offset;
+  kept.file = file_;
+  return kept;
 }
 
 size_t Retention::drop_oldest() {
@@ -73,9 +99,14 @@ size_t Retention::drop_oldest() {
 size_t Retention::replace_oldest(std::vector<KeptSlab> spilled) {
   const uint64_t before = bytes_;
   for (KeptSlab& slab : spilled) {
-    QUORRA_CHECK(slab.file && slab.slab == kept_.at(spilled_).slab);
+    QUORRA_CHECK(slab.file && slab.slab == kept_.at(0).slab && words_.size() <= UINT32_MAX);
     bytes_ -= slab.dense_bytes;
-    kept_[spilled_++] = std::move(slab);
+    kept_.pop_front();
+    spilled_.push_back({slab.slab, static_cast<uint32_t>(words_.size()), slab.offset});
+    words_.insert(words_.end(), slab.checksums.begin(),
+                  slab.checksums.begin() + parts_with_cells(slab));
+    words_.insert(words_.end(), slab.starts.begin(), slab.starts.end());
+    file_ = std::move(slab.file);
   }
   return before - bytes_;
 }
@@ -83,24 +114,27 @@ size_t Retention::replace_oldest(std::vector<KeptSlab> spilled) {
 Retention::Frame Retention::frame(uint32_t sequence, study::ShardRange shards) const {
   wire::Values head{shards, sequence};
   const size_t first_part = shards.first - block_.first, end_part = shards.end - block_.first;
-  const auto first = kept_.begin() + (sequence - first_);
-  auto end = first;
+  std::vector<KeptSlab> to_read;  // all of them, if the first is spilled
   size_t filled = 0;
-  for (; end != kept_.end() && filled + head.sizes.size() * sizeof(uint32_t) < kGatheredBytes;) {
-    const size_t size = end->start_of(end_part) - end->start_of(first_part);
-    if (size >= kOwnFrameFrom && end != first) break;
-    head.slabs.push_back(end->slab);
+  for (uint32_t next = sequence;
+       next != end() && filled + head.sizes.size() * sizeof(uint32_t) < kGatheredBytes; ++next) {
+    const size_t size = bytes_of(next, shards);
+    if (size >= kOwnFrameFrom && next != sequence) break;
+    const KeptSlab& kept = sequence < first_in_memory() ? to_read.emplace_back((*this)[next])
+                                                        : kept_[next - first_in_memory()];
+    head.slabs.push_back(kept.slab);
     for (size_t part = first_part; part < end_part; ++part)
-      head.sizes.push_back(static_cast<uint32_t>(end->start_of(part + 1) - end->start_of(part)));
+      head.sizes.push_back(static_cast<uint32_t>(kept.start_of(part + 1) - kept.start_of(part)));
     filled = wire::Values::start_after(filled) + size;
-    ++end;
     if (size >= kOwnFrameFrom) break;
   }
-  if (first->file) {
-    return {std::move(head), {}, [=, slabs = std::vector(first, end)] {
+  if (!to_read.empty()) {
+    return {std::move(head), {}, [=, slabs = std::move(to_read)] {
               return gather(slabs.begin(), slabs.end(), first_part, end_part, filled);
             }};
   }
+  const auto first = kept_.begin() + (sequence - first_in_memory()),
+             end = first + std::ssize(head.slabs);
   return {std::move(head), first + 1 == end
                                ? first->values.slice(first->start_of(first_part), filled)
                                : gather(first, end, first_part, end_part, filled)};

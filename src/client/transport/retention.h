@@ -38,30 +38,40 @@ class Retention {
   study::ShardRange block() const { return block_; }
   // Sequence numbers from first() up to end() are kept.
   uint32_t first() const { return first_; }
-  uint32_t first_in_memory() const { return first_ + spilled_; }
-  uint32_t end() const { return first_ + static_cast<uint32_t>(kept_.size()); }
-  const KeptSlab& operator[](uint32_t sequence) const { return kept_[sequence - first_]; }
+  uint32_t first_in_memory() const { return first_ + spilled_.size(); }
+  uint32_t end() const { return first_in_memory() + kept_.size(); }
+  KeptSlab operator[](uint32_t sequence) const;
   // In memory.
   uint64_t bytes() const { return bytes_; }
 
   // The size of one slab's parts.
   size_t bytes_of(uint32_t sequence, study::ShardRange shards) const {
-    const KeptSlab& kept = (*this)[sequence];
-    return start_of(kept, shards.end) - start_of(kept, shards.first);
+    return sequence < first_in_memory() ? bytes_of((*this)[sequence], shards)
+                                        : bytes_of(kept_[sequence - first_in_memory()], shards);
   }
   // The slab `sequence`, and if it is small, the small ones that follow it.
   Frame frame(uint32_t sequence, study::ShardRange shards) const;
 
  private:
-  size_t start_of(const KeptSlab& kept, ShardId shard) const {
-    return kept.start_of(shard - block_.first);
+  // A whole KeptSlab would take more memory than a small slab's values did.
+  struct Spilled {
+    SlabIndex slab;
+    uint32_t first_word;  // its checksums, and then any starts
+    uint64_t offset;
+  };
+
+  KeptSlab without_values(SlabIndex slab) const;
+  size_t bytes_of(const KeptSlab& kept, study::ShardRange shards) const {
+    return kept.start_of(shards.end - block_.first) - kept.start_of(shards.first - block_.first);
   }
 
   const study::Layout& layout_;
   const study::ShardRange block_;
-  std::deque<KeptSlab> kept_;
+  std::deque<Spilled> spilled_;
+  std::deque<uint64_t> words_;
+  std::shared_ptr<File> file_;
+  std::deque<KeptSlab> kept_;  // in memory
   uint32_t first_ = 0;
-  uint32_t spilled_ = 0;
   uint64_t bytes_ = 0;
 };
 

@@ -3,16 +3,19 @@
 namespace quorra::client {
 
 void Spiller::pump() {
-  if (retention_.bytes() <= options_.above || !std::exchange(may_write_, false)) return;
+  const uint64_t held =
+      retention_.bytes() + kRecordBytes * (retention_.end() - retention_.first_in_memory());
+  if (held <= options_.above || !std::exchange(may_write_, false)) return;
   const auto slabs = std::make_shared<std::vector<KeptSlab>>();
-  const uint64_t enough = std::min<uint64_t>(retention_.bytes() - options_.above, kBytesPerWrite);
-  for (uint64_t bytes = 0; bytes < enough; bytes += slabs->back().dense_bytes)
+  const uint64_t enough = std::min<uint64_t>(held - options_.above, kBytesPerWrite);
+  for (uint64_t bytes = 0; bytes < enough; bytes += slabs->back().dense_bytes + kRecordBytes)
     slabs->push_back(retention_[retention_.first_in_memory() + slabs->size()]);
   offload_disk_work(
       loop_, [slabs, file = options_.file] { move_to_file(*slabs, file); },
       lifetime_.guard([this, slabs](const std::optional<std::string>& failure) {
         if (failure) return options_.on_failed(*failure);
-        options_.on_freed(retention_.replace_oldest(std::move(*slabs)));
+        const uint64_t records = slabs->size() * kRecordBytes;
+        options_.on_freed(records + retention_.replace_oldest(std::move(*slabs)));
         may_write_ = true;
         pump();
       }));

@@ -11,7 +11,7 @@ class Spiller {
  public:
   struct Options {
     std::shared_ptr<File> file;
-    uint64_t above = 0;  // it writes while more than this is in memory
+    uint64_t above = 0;  // it writes while more is in memory; here, bytes include kRecordBytes
     // Neither may destroy the spiller.
     std::function<void(size_t bytes)> on_freed = [](size_t) {};
     std::function<void(const std::string& why)> on_failed = [](const std::string&) {};
