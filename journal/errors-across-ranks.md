@@ -51,7 +51,6 @@ each move. With one host of four cut off for 40 s, a run of 12 ranks then waited
 The audit had missed this twice over: its solvers had one rank, and any one acknowledgment ended a fault. With 12 ranks it still
 caught the old code only once in two tries, so that fault now waits for such a run to attach.
 
-## What is not covered
+## A rank that fails alone
 
-A rank that runs out of memory between two collectives of `attach` fails alone, with `QUORRA_FAILED`.
-It does tell the leader, so the launcher ends the job.
+One that runs out of memory between two collectives withdraws, as one that abandons does. See [the bug](bugs/short-memory-aborts-or-hangs-attach.md).

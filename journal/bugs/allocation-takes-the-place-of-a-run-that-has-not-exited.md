@@ -8,7 +8,7 @@
 
 **Fix.** With `overlap = false`, each launcher reads all the others' posts, and counts the jobs that they list.
 
-**Cost.** Each such launcher reads every post once a second, so a place passes to another allocation up to a second late. A run that starts and is counted between two readings is missed until the next.
+**Cost.** Each such launcher reads every post once a second, so a place passes to another allocation up to a second late. A run that started and was counted between two readings [was missed](concurrency-is-exceeded.md).
 
 **Test.** `Packing.WithoutOverlapAnotherAllocationsRunKeepsItsPlaceUntilItsProcessHasGone`.
 

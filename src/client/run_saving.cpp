@@ -203,9 +203,12 @@ std::string RunWriter::ask_for_fresh_start(const std::string& folder) {
     return ". Empty that folder to begin the run afresh";
   failure_of([&] {
     if (!first()) return;
-    const fs::path saves = fs::path(folder) / study::kSavesFolder;
-    is_first_fresh_start_ = !is_there_now(saves / study::kAfreshMark);
-    replace_file(saves / study::kRefusedMark, "");
+    replace_file(fs::path(folder) / study::kSavesFolder / study::kRefusedMark, "");
+    const fs::path aside = restart_dir() + study::kSetAside;
+    is_first_fresh_start_ =
+        std::ranges::none_of(list_folder(aside.parent_path()), [&](const fs::path& other) {
+          return other.filename().native().starts_with(aside.filename().native());
+        });
   });
   return ". Quorra's launcher will begin the run afresh";
 }

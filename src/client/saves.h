@@ -10,7 +10,7 @@
 // earlier jobs sent: see
 //   client/run_course.cpp and feed/beginning.py.
 // - `refused`, `A.paused`: Nothing. They ask the launcher for a fresh folder, and for a
-//   continuation. It leaves `afresh` in a fresh folder.
+//   continuation.
 //
 // A seal is three 64-bit words: a checksum, the version, 1, and the first record's size. The
 // checksum is XXH3 of the rest, seeded with that of the record, which is seeded with the version.

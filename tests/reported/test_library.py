@@ -393,7 +393,11 @@ print(f"child {{number}} hung in attach" if hung else "none hung")
     assert said == "none hung\n"
 
 
-def test_a_run_of_many_steps_stays_within_its_memory(make):
+_INDEX = pytest.mark.xfail(TRIGGER, strict=True, raises=AssertionError, reason="the spill's index")
+
+
+@pytest.mark.parametrize("budgets", [3, pytest.param(1.25, marks=_INDEX)])
+def test_a_run_of_many_steps_stays_within_its_memory(make, budgets):
     script = """
 def mebibytes():
     return int(open("/proc/self/statm").read().split()[1]) * os.sysconf("SC_PAGESIZE") / 2**20
@@ -415,7 +419,7 @@ run.abandon("it has been measured")
     environment = cluster.environment | {"QUORRA_DIR": str(cluster.dir)}
     command = [sys.executable, cluster.home / "solver.py", str(cells)]
     growth = float(subprocess.check_output(command, env=environment, timeout=100))
-    assert growth < 3 * 8, "MiB, with a budget of 8"
+    assert growth < budgets * 8, "MiB, with a budget of 8"
 
 
 @pytest.mark.parametrize("kind", ["transposed", "packed"])

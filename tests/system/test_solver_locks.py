@@ -56,8 +56,8 @@ def test_a_signal_handler_gives_its_reason_without_the_heap(
         }
     """
     assert ending_of(cluster, 0, [compiled(cluster.home, source), call], 60) == 7
-    ended = wait_until(lambda: Viewer(cluster).json("/v1/attempts")["ended"], "the attempt's end")
-    assert call in ended[0]["reason"]
+    wait_until(lambda: not Viewer(cluster).json("/v1/attempts")["open"], "the attempt to end")
+    assert call in Viewer(cluster).json("/v1/attempts")["ended"][0]["reason"]
 
 
 def test_a_child_may_attach_at_any_point_of_another_threads_attach(

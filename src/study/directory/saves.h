@@ -17,8 +17,8 @@ constexpr char kModelVariable[] = "QUORRA_MODEL";
 constexpr char kSavesFolder[] = ".quorra-saves";
 // In that: a resume was refused, so the launcher is to give the next attempt an empty folder.
 constexpr char kRefusedMark[] = "refused";
-// The launcher has done so.
-constexpr char kAfreshMark[] = "afresh";
+// It adds this and the attempt to the name of the old one.
+constexpr char kSetAside[] = ".refused-";
 // The first time that the run sent. It outlasts a refusal, as a checkpoint kept elsewhere would.
 constexpr char kBeganNote[] = "began";
 // The attempt saved, and then finished before its end, which is taken as asking to be continued.
