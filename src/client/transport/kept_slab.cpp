@@ -8,12 +8,21 @@ namespace quorra::client {
 void KeptSlab::copy(size_t first, size_t end, std::byte* out) const {
   const size_t size = start_of(end) - start_of(first);
   if (!file) return void(std::copy_n(values.data() + start_of(first), size, out));
-  file->read(offset + start_of(first), {out, size});
-  for (size_t part = first; part < end; ++part) {
-    const ByteView bytes(out + (start_of(part) - start_of(first)),
-                         start_of(part + 1) - start_of(part));
-    if (checksum(bytes) != checksums[part]) throw CorruptData("some values fail their checksum");
+  if (checksums.empty() && end - first < parts) {
+    Bytes all(start_of(parts));
+    copy(0, parts, all.data());
+    return void(std::copy_n(all.data() + start_of(first), size, out));
   }
+  file->read(offset + start_of(first), {out, size});
+  std::vector<uint64_t> found;
+  for (size_t part = first; part < end; ++part) {
+    found.push_back(checksum(
+        ByteView(out + (start_of(part) - start_of(first)), start_of(part + 1) - start_of(part))));
+  }
+  const bool is_sound = checksums.empty()
+                            ? checksum(encode(found)) == of_checksums
+                            : std::equal(found.begin(), found.end(), checksums.data() + first);
+  if (!is_sound) throw CorruptData("some values fail their checksum");
 }
 
 void move_to_file(std::span<KeptSlab> slabs, const std::shared_ptr<File>& file) {

@@ -20,6 +20,7 @@ struct KeptSlab {
   QUORRA_FIELDS(slab, parts, dense_bytes, part_bytes, starts, offset, checksums)
   Buffer values;  // empty if there is a `file`
   std::shared_ptr<File> file;
+  uint64_t of_checksums = 0;  // their own checksum, in their place, for a small slab of a spill
 
   size_t start_of(size_t part) const {
     return starts.empty() ? std::min(part * part_bytes, dense_bytes) : starts[part];

@@ -16,10 +16,6 @@ constexpr size_t kGatheredBytes = 128 << 10;
 // A run's slabs lie one after another, and another core wrote them.
 constexpr size_t kSlabsAhead = 8;
 
-ptrdiff_t parts_with_cells(const KeptSlab& kept) {
-  return static_cast<ptrdiff_t>((kept.dense_bytes + kept.part_bytes - 1) / kept.part_bytes);
-}
-
 template <class Iterator>
 Buffer gather(Iterator first, Iterator end, size_t first_part, size_t end_part, size_t size) {
   Buffer payload = Buffer::allocate(size);
@@ -78,11 +74,11 @@ KeptSlab Retention::operator[](uint32_t sequence) const {
   const auto spilled = spilled_.begin() + (sequence - first_);
   KeptSlab kept = without_values(spilled->slab);
   const auto words = words_.begin() + spilled->first_word;
-  kept.checksums.assign(words, words + parts_with_cells(kept));
-  kept.checksums.resize(kept.parts, checksum({}));
-  kept.starts.assign(words + parts_with_cells(kept), spilled + 1 == spilled_.end()
-                                                         ? words_.end()
-                                                         : words_.begin() + spilled[1].first_word);
+  const bool is_small = kept.dense_bytes < kOwnFrameFrom;
+  const auto starts = words + (is_small ? 1 : kept.parts);
+  is_small ? void(kept.of_checksums = *words) : kept.checksums.assign(words, starts);
+  const bool is_last = spilled + 1 == spilled_.end();
+  kept.starts.assign(starts, is_last ? words_.end() : words_.begin() + spilled[1].first_word);
   kept.offset = spilled->offset;
   kept.file = file_;
   return kept;
@@ -103,8 +99,8 @@ size_t Retention::replace_oldest(std::vector<KeptSlab> spilled) {
     bytes_ -= slab.dense_bytes;
     kept_.pop_front();
     spilled_.push_back({slab.slab, static_cast<uint32_t>(words_.size()), slab.offset});
-    words_.insert(words_.end(), slab.checksums.begin(),
-                  slab.checksums.begin() + parts_with_cells(slab));
+    if (slab.dense_bytes < kOwnFrameFrom) slab.checksums = {checksum(encode(slab.checksums))};
+    words_.insert(words_.end(), slab.checksums.begin(), slab.checksums.end());
     words_.insert(words_.end(), slab.starts.begin(), slab.starts.end());
     file_ = std::move(slab.file);
   }
