@@ -34,7 +34,7 @@ struct KeptSlab {
 void move_to_file(std::span<KeptSlab> slabs, const std::shared_ptr<File>& file);
 
 // About what a slab takes besides its values, until it is spilled.
-constexpr uint64_t kRecordBytes = 256;
+constexpr uint64_t kRecordBytes = 512;
 // About as much as one write should have.
 constexpr size_t kBytesPerWrite = 8 << 20;
 
