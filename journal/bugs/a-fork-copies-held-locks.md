@@ -7,6 +7,7 @@
 **Cause.** A fork paused only the background threads. Another thread could hold one of OpenSSL's locks, or that of the held folders, and the child got a copy that nobody would release.
 
 **Fix.** A fork waits until no other thread is at work in the library (`client/fork_gate.h`). A call is at work except while it waits for the study, or is in a callback. We did not guard each lock, since the guards of static variables are locks too.
+Our own test then still hung in 3 tries of 8: OpenSSL also takes a lock as a thread ends, outside any call. So a thread's end is work too.
 Python has its own OpenSSL, so there a fork waits for the requests under way, until each is 2 s old.
 
 **Cost.** Each call changes a shared counter twice, which we did not time. A fork waits for another thread's `save`.

@@ -60,7 +60,6 @@ def test_a_signal_handler_gives_its_reason_without_the_heap(
     assert call in Viewer(cluster).json("/v1/attempts")["ended"][0]["reason"]
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="a child can still fail")
 def test_a_child_may_attach_at_any_point_of_another_threads_attach(
     make_cluster: MakeCluster,
 ) -> None:
