@@ -172,10 +172,7 @@ def test_a_generous_handoff_disk_does_not_cost_the_pins(make_cluster, tmp_path):
     free = shutil.disk_usage(tmp_path).free
     assert free > 5e9
     cluster = make_cluster(20_000, 2, **({"handoff_disk": 2 * free} if TRIGGER else {}))
-    start = cluster.quorra("up", cluster.study_file, check=False)
-    if "handoff_disk" in start.stdout + start.stderr:
-        return  # it refuses the figure, or warns of it
-    assert start.returncode == 0, start.stderr
+    cluster.up()
     play(cluster, range(5))
     viewer = Viewer(cluster, patience=20)
     epoch = viewer.json("/v1/snapshot")["epoch"]
