@@ -443,4 +443,4 @@ def test_a_viewers_short_lists_stay_within_the_budget_for_answers(top, make_stud
         within(25, lambda: peak_mib() - before > 2048)
         grown = peak_mib() - before
         study.kill_everything()
-    assert grown <= 1536 + 256, f"the leader grew by {grown} MiB"
+    assert grown <= 256 + 256, f"the leader grew by {grown} MiB"
