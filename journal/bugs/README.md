@@ -5,15 +5,58 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 [What the mends cost](what-the-mends-cost.md) is gathered in one place.
 
 - ["Fully replicated" did not look at etcd](fully-replicated-does-not-look-at-etcd.md)
+- [`--any-mesh` changed where the values went](any-mesh-changes-where-values-go.md)
+- [`--delete` removed old files that the solver had only linked](feed-deletes-old-files-behind-a-new-link.md)
+- [`--ended` was ignored with `@last` and `@times`](ended-was-ignored-for-the-last-step.md)
+- [`--hosts` took ranks away from hosts that have their own directories](listed-host-with-own-directory-loses-its-ranks.md)
+- [`--same-model` discards the saves, if no run has counted](same-model-discards-saves.md)
+- [`-postProcess` made a steady OpenFOAM run that had crashed count](post-processing-counts-run-that-crashed.md)
+- [`@last` took an early step from a solver in the background](last-step-is-taken-from-solver-in-background.md)
+- [`@times` sent FVCOM's steps at rounded times](feed-sends-steps-at-rounded-times.md)
+- [`abandon` in a signal handler crashed Python](abandon-in-signal-handler-crashes-python.md)
+- [`abandon` in a signal handler hung](abandon-in-a-signal-handler-hangs.md)
+- [`cell_z` was silently 0 on a mesh without z](cell-z-is-silently-zero.md)
+- [`finish` spun for ever after `MPI.Finalize()`](finish-spins-after-mpi-finalize.md)
+- [`finish` waited in silence for descriptors](finish-waits-in-silence-for-descriptors.md)
+- [`hypot` of small values is zero](hypot-of-small-values-is-zero.md)
+- [`mesh.file` refused VTK files that the feed reads](mesh-file-refuses-vtk-files-that-the-feed-reads.md)
+- [`mustConverge` took any early stop for convergence](mustconverge-takes-any-stop-for-convergence.md)
+- [`quorra cancel` of over 1,000 runs cancelled none](cancel-takes-only-a-thousand-runs.md)
+- [`quorra down` did not say that a host's boot line would start it again](down-succeeds-though-host-would-boot.md)
+- [`quorra down` on another host left solvers running](stop-on-another-host-leaves-solvers.md)
+- [`quorra down` overlooked a host that had just joined only to run solvers](down-overlooks-a-host-that-has-just-joined.md)
+- [`quorra down` overlooked a run on a drained host](down-overlooks-a-run-on-a-drained-host.md)
+- [`quorra down` said that a host did not answer, though it did](down-blames-host-that-has-just-joined.md)
+- [`quorra down` succeeded though it had told nobody, and the study ran on](down-succeeds-though-no-host-was-told.md)
+- [`quorra down` succeeded while nodes went on running](down-succeeds-while-nodes-go-on.md)
+- [`quorra down` took a frozen host for one that is off](down-takes-frozen-host-for-one-that-is-off.md)
+- [`quorra drain` passed over a dead host's nodes if another had borrowed them](drain-passes-over-borrowed-nodes.md)
+- [`quorra drain` returned while the drained etcd still served](drain-returns-while-etcd-still-serves.md)
+- [`quorra extend` does not check the disks](extend-does-not-check-disks.md)
+- [`quorra extend` passed over corrected spare rows](extend-passes-over-corrected-rows.md)
+- [`quorra feed --delete` deleted a file that the solver had opened again](feed-deletes-a-file-that-is-open-again.md)
+- [`quorra feed --delete` deleted a file's unsent steps if another field took all of its own](feed-delete-deletes-a-file-that-one-field-took-whole.md)
+- [`quorra feed --delete` deleted steps that it had left out](feed-delete-deletes-steps-that-were-left-out.md)
+- [`quorra feed --delete` deleted the solver's inputs](feed-delete-deletes-solvers-inputs.md)
+- [`quorra feed --delete` hid that another machine was still writing](feed-deletes-what-another-machine-is-writing.md)
+- [`quorra feed --delete` removed an initial state](feed-by-hand-deletes-an-initial-state.md)
+- [`quorra restore` deleted the invitation that it was given](restore-deletes-its-invitation.md)
+- [`quorra restore` did not help after the data's disk was rolled back](restore-does-not-help-after-rollback.md)
+- [`quorra reweight` failed just as `quorra run` ended](reweight-as-a-run-ends.md)
+- [`quorra run` could not resume on a host that had been drained](a-run-on-a-drained-host-waits-for-ever.md)
+- [`quorra run` exited with 0 though runs were missing](run-exits-with-0-after-late-extension.md)
+- [`quorra run` starts a host again that `quorra down --host` has stopped](run-starts-a-stopped-host-again.md)
+- [`quorra run` was refused for an edit that its host had missed](a-run-is-refused-for-an-edit-that-its-host-missed.md)
+- [`quorra server` hung after `quorra run` was killed](server-hangs-after-quorra-run-was-killed.md)
+- [`quorra up` on a host that had missed the stop let nobody boot](up-after-missed-stop-lets-nobody-boot.md)
+- [`quorra up` on an empty disk begins a second study](up-on-an-empty-disk-begins-a-second-study.md)
+- [`quorra up`, and even a read, took the other hosts' nodes away](up-takes-other-hosts-nodes-away.md)
+- [`quorra view` blamed a `quorra down` that nobody had given](a-view-blames-a-stop-that-nobody-gave.md)
+- [`quorra_abandon` in a signal handler crashed a solver in C](abandon-in-signal-handler-crashes-c.md)
+- [`restore --gathered` took the original's data through links](gathered-copy-takes-linked-data.md)
+- [`reweight` and `extend` edited by rules of their own](reweight-and-extend-edit-by-other-rules.md)
 - [A 95% confidence interval missed every time](default-design-breaks-confidence-intervals.md)
 - [A 95% interval of a return level held in 52% of cells](weighted-intervals-are-too-narrow.md)
-- [A C++ solver stopped reading at a column of weights](a-stream-stops-at-a-column-of-weights.md)
-- [A Fortran array's row was sent with its neighbours' values](fortran-row-is-sent-with-its-neighbours.md)
-- [A Fortran solver's cell ids were read with their neighbours](fortran-ids-are-read-with-their-neighbours.md)
-- [A GeoTIFF showed an earlier export when zoomed out](old-pyramids-show-earlier-export.md)
-- [A NetCDF grid was fed upside down, and not checked](netcdf-grid-is-fed-upside-down.md)
-- [A SELAFIN frame that was written again counted with its old values](rewritten-selafin-frame-keeps-its-old-values.md)
-- [A Slurm study that could not start waited in silence](slurm-study-that-cannot-start-is-silent.md)
 - [A `--data-dir` that was not UTF-8 was altered](data-dir-that-is-not-utf-8.md)
 - [A `missing_value` of 1e20 counted as data](rounded-missing-value-counts-as-data.md)
 - [A `return` or an exception makes a short run](a-return-or-an-exception-makes-a-short-run.md)
@@ -24,6 +67,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A batch job that was suspended stopped the study](suspended-batch-job-stops-study.md)
 - [A bit that flipped on the network entered the maps](values-on-network-have-no-checksum.md)
 - [A bound of 0 was given where runs had been rounded together](rounded-ties-are-called-exact.md)
+- [A C++ solver stopped reading at a column of weights](a-stream-stops-at-a-column-of-weights.md)
 - [A cell on the date line lay at Greenwich](longitudes-across-a-seam.md)
 - [A check that cannot work passes for a sound attempt](failed-check-passes-for-no-input.md)
 - [A checkpoint's range was not checked](checkpoints-range-is-not-checked.md)
@@ -62,11 +106,12 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A drain that left too few live ranks waited for ever](drain-counts-dead-ranks.md)
 - [A drained coordinator was made up for at the next start](drained-coordinator-returns-at-next-start.md)
 - [A dry cell's stand-in is interpolated](a-dry-cells-stand-in-is-interpolated.md)
-- [A fault of the solver's disk costs an attempt](a-solvers-disk-fault-costs-an-attempt.md)
+- [A fault of the solver's disk cost an attempt](a-solvers-disk-fault-costs-an-attempt.md)
 - [A fed solver that hung before its first file was never ended](fed-solver-that-hangs-early-is-never-ended.md)
 - [A feed without a command sent another run's file](feed-afterwards-sends-another-runs-file.md)
 - [A field that was never sent is filled in](an-unsent-field-is-filled-in.md)
 - [A field with `compare_with` and `sensitivity` left its study without `maps.nc`](change-and-sensitivity-cannot-be-exported.md)
+- [A field's unread units took any array](a-fields-unread-units-took-any-array.md)
 - [A file in the command reaches the solver under another name](an-argument-is-rewritten.md)
 - [A file of one step did not say which](a-file-of-one-step-does-not-say-which.md)
 - [A file that had been brought up to date undid a later edit](a-copied-revision-undoes-a-later-edit.md)
@@ -75,10 +120,18 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A finished study on local disks could not be opened](finished-study-on-local-disks-cannot-be-opened.md)
 - [A first send hides a missing `resume`](a-first-send-hides-a-missing-resume.md)
 - [A flag is lost if it is made while the launcher restarts](a-flag-is-lost-as-the-launcher-restarts.md)
+- [A flag that is made while the launcher restarts is lost](a-flag-is-lost-in-a-restart.md)
 - [A float at the level is above it](a-float-at-the-level-is-above-it.md)
+- [A forced restore refused the newer data](a-forced-restore-refuses-newer-data.md)
+- [A forked child hung in `attach`, or in a read](a-fork-copies-held-locks.md)
+- [A Fortran array's row was sent with its neighbours' values](fortran-row-is-sent-with-its-neighbours.md)
+- [A Fortran solver's cell ids were read with their neighbours](fortran-ids-are-read-with-their-neighbours.md)
+- [A freeboard inherited its level's low mark](a-freeboard-inherited-a-low-mark.md)
 - [A frozen etcd could write in its successor's files](frozen-etcd-writes-in-successors-files.md)
 - [A full disk is blamed on etcd](full-disk-is-blamed-on-etcd.md)
 - [A gauge in the bend of a poly-line landed on the line](a-gauge-in-a-bend-lands-on-the-line.md)
+- [A generous `handoff_disk` ended every pin](generous-handoff-disk-ends-every-pin.md)
+- [A GeoTIFF showed an earlier export when zoomed out](old-pyramids-show-earlier-export.md)
 - [A grid's pieces with halos were refused](grids-pieces-with-halos-are-refused.md)
 - [A host from before the study grew took the whole study back](host-from-before-study-grew-takes-it-back.md)
 - [A host signed in a stranger's folder](host-signs-in-a-strangers-folder.md)
@@ -93,15 +146,18 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A host was drained while it had the only copies of a replaced rank](drain-succeeds-while-shards-are-missing.md)
 - [A host without ranks retired the ranks of a restored study](host-without-ranks-ruins-restore.md)
 - [A hung disk stopped every acknowledgment, and the status said that all was well](hung-disk-stops-runs-in-silence.md)
+- [A job beyond a limit was submitted for ever](a-limit-at-submission-was-retried-for-ever.md)
 - [A job of one send need not resume](a-job-of-one-send-need-not-resume.md)
 - [A job that dies unseen has its cut files collected](a-job-that-dies-unseen-is-collected.md)
 - [A job that was killed in its drain returned with fewer ranks](job-killed-in-its-drain-returns-with-fewer-ranks.md)
 - [A job that was pre-empted while no launcher ran was blamed](job-struck-while-no-launcher-ran-is-blamed.md)
 - [A job went on draining into hosts that had left](job-drains-into-hosts-that-have-left.md)
+- [A job with `--export=NONE` never began its study](a-jobs-export-none-reached-the-steps.md)
 - [A join left an empty folder in the study's directory](join-leaves-an-empty-folder.md)
 - [A join that was killed came back without its rank](killed-join-comes-back-without-its-rank.md)
 - [A killed `quorra run` left its solvers running if its lock had been deleted](jobs-outlive-run-whose-lock-was-deleted.md)
 - [A killed export left its draft for ever](killed-export-leaves-its-draft.md)
+- [A large table filled etcd's quota for good](large-table-fills-etcds-quota.md)
 - [A late shard could not leave holders that were wholly full](late-shard-cannot-leave-full-holders.md)
 - [A late shard never asked its keeper again](late-shard-never-asks-its-keeper-again.md)
 - [A launcher of your own got altered parameters](outside-launcher-gets-altered-parameters.md)
@@ -127,12 +183,15 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A mesh in radians was taken for degrees](radians-are-taken-for-degrees.md)
 - [A moved study delivers results to its old folder](moved-study-delivers-to-its-old-folder.md)
 - [A namesake far above joins the model](a-namesake-far-above-joins-the-model.md)
+- [A NetCDF grid was fed upside down, and not checked](netcdf-grid-is-fed-upside-down.md)
 - [A netCDF4 variable arrives changed](a-netcdf4-variable-arrives-changed.md)
+- [A new leader ended a long export](a-new-leader-ends-a-long-export.md)
 - [A new leader showed no map if most ranks could not write](new-leader-shows-no-map-if-ranks-cannot-write.md)
 - [A new study deleted the user's files](new-study-deletes-users-files.md)
 - [A node whose lock had a bad sector was never restarted](bad-sector-in-lock-stops-restart.md)
 - [A node wrote its lock's note into any file of the owner's](node-locks-a-strangers-file.md)
 - [A packed integer was taken for the field's fill value](packed-integer-is-taken-for-the-fill-value.md)
+- [A packed run hangs after its job is suspended and resumed](a-step-sleeps-after-a-suspension.md)
 - [A parameter that was a number became a path](number-becomes-a-path.md)
 - [A partial run is forgotten by the next launcher](a-partial-run-is-forgotten-by-the-next-launcher.md)
 - [A path that all the runs shared passed for one run's own](shared-path-passes-for-a-runs-own.md)
@@ -170,6 +229,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A refused edit drained a rank, or overwrote the user's table](refused-edit-has-effects.md)
 - [A refused extension at a count of `stop_at` restarted the launcher for ever](refused-extension-restarts-the-launcher.md)
 - [A relay passed for a host that was down](relay-passes-for-host-that-is-down.md)
+- [A repeated frame was not recognised if each job's file had its own date](feed-misses-a-frame-repeated-under-another-date.md)
 - [A request for no cells in JSON escaped the limit on memory](empty-selection-escapes-memory-limit.md)
 - [A restart of all busy ranks stalled the study](restart-of-all-ranks-stalls-the-study.md)
 - [A restore that was killed at its last step could not be repeated](killed-restore-cannot-be-repeated.md)
@@ -188,9 +248,10 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A run could be kept only by a host that was leaving](run-is-kept-only-by-a-host-that-is-leaving.md)
 - [A run counted with the arrays of one that came and went](a-quick-run-supplies-anothers-arrays.md)
 - [A run counts before its watcher has recorded what it did](a-run-counts-before-its-watcher-wakes.md)
+- [A run of many steps took ten times its `client_memory`](many-steps-exceed-client-memory.md)
 - [A run that finishes, and then asks to be continued, counts](a-run-that-finishes-and-asks-to-be-continued-counts.md)
 - [A run that killed its node was retried for ever](run-that-kills-its-node-is-retried-for-ever.md)
-- [A run that sends by time shows 100% too soon](progress-by-time-is-full-too-soon.md)
+- [A run that sends by time showed 100% too soon](progress-by-time-is-full-too-soon.md)
 - [A run that was fed `@times` could begin at any time](a-run-fed-by-time-may-begin-anywhere.md)
 - [A run's copy of its case was the original](copy-of-a-linked-case-is-the-original.md)
 - [A run's parameter is text in some rows](a-runs-parameter-is-text-in-some-rows.md)
@@ -202,6 +263,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A search of the work directory finds the script's neighbours](a-search-finds-the-scripts-neighbours.md)
 - [A search path leads to the originals](a-search-path-leads-to-the-originals.md)
 - [A second `quorra run` on another host made healthy runs fail](second-quorra-run-fails-healthy-runs.md)
+- [A SELAFIN frame that was written again counted with its old values](rewritten-selafin-frame-keeps-its-old-values.md)
 - [A shard stayed out of reach if all its holders were shed at once](shard-whose-holders-are-all-shed-stays-put.md)
 - [A shared primary group was taken for a private one](shared-primary-group-is-taken-for-private.md)
 - [A signal before `attach` makes a short run](a-signal-before-attach-makes-a-short-run.md)
@@ -212,6 +274,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A slab of over 4 GiB aborted its rank at every checkpoint](slab-of-over-4-gib-aborts-its-rank.md)
 - [A slab with no cells repeated its first thinning](slab-without-cells-repeats-first-thinning.md)
 - [A slow export replaced the final maps](slow-export-replaces-final-maps.md)
+- [A Slurm study that could not start waited in silence](slurm-study-that-cannot-start-is-silent.md)
 - [A small place with many steps took many times the plan](small-place-with-many-steps-outgrows-plan.md)
 - [A snapshot was lost when its shards moved twice and nobody read](snapshot-is-lost-when-shards-move-twice-unread.md)
 - [A snapshot whose copies were all damaged gave 503 without end](a-damaged-snapshot-never-expires.md)
@@ -286,6 +349,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A worktree among the inputs leads the runs to the user's repository](a-worktree-leads-to-the-users-repository.md)
 - [A write after `finish` reaches the original](a-write-after-finish-reaches-the-original.md)
 - [A write to a large input that is undone at once reaches another run](an-undone-write-reaches-another-run.md)
+- [Added ranks did not relieve a spent `kept_disk`](added-ranks-leave-kept-disk-spent.md)
 - [After a drain of its host, `quorra run` had its solvers killed every 2 s](drain-of-the-runs-host-kills-its-solvers-for-ever.md)
 - [After a power cut, an epoch that was gone gave 503 without end](torn-log-keeps-a-gone-epoch-waiting.md)
 - [After a restore or a drain, an untouched file undid an edit](restore-or-drain-forgets-what-was-given.md)
@@ -293,11 +357,8 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [After an upgrade, a repeated command undid another host's edit](a-repeated-command-undoes-an-edit-after-an-upgrade.md)
 - [After its locks were dropped, a study never ended, and `quorra down` did not stop it](study-with-dropped-locks-never-ends.md)
 - [After one job was suspended, no later job started a run](no-run-starts-after-a-suspension.md)
+- [All outlines were held in memory](outlines-are-held-in-memory.md)
 - [Allocations together started one run too many](allocations-start-one-run-too-many.md)
-- [An HDF5 virtual dataset counted with zeros](virtual-dataset-is-read-as-zeros.md)
-- [An OpenFOAM field that was made from a stale one passed as fresh](openfoam-field-made-from-a-stale-one-passes.md)
-- [An XDMF export moved a folder of its name away](xdmf-export-moves-a-folder.md)
-- [An XDMF export with a colon in its name could not be read](xdmf-with-a-colon-cannot-be-read.md)
 - [An adopted job's daemon passes for its solver](an-adopted-jobs-daemon-passes-for-its-solver.md)
 - [An allocation that outlived a killed `quorra run` launched the old study](further-allocation-launches-the-old-study.md)
 - [An archive that could not be read was repaired into itself](unreadable-archive-is-repaired-into-itself.md)
@@ -310,6 +371,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An edit of `[time]` mixed two times in one map](edited-times-mix-two-times-in-a-map.md)
 - [An edit of `server.etcd` stopped a running study, or elected two leaders](edit-of-etcd-elects-two-leaders.md)
 - [An edit of a file that no script names mixes two models](an-edit-that-no-script-names-mixes-two-models.md)
+- [An edit of a package that is used in place mixes two models](an-edit-of-a-package-mixes-two-models.md)
 - [An edit of the mesh turned the later rasters over](edit-of-the-mesh-turns-later-rasters-over.md)
 - [An edit of the times or the mesh moved runs that had counted](edit-moves-counted-runs.md)
 - [An edit of the times relabelled runs that were fed, or were in flight](edited-times-relabel-fed-and-first-runs.md)
@@ -325,6 +387,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An export of one field replaces the study's maps](one-field-replaces-the-maps.md)
 - [An export on another host passed for a `quorra run`](an-export-elsewhere-passes-for-a-run.md)
 - [An export to `a.xdmf` changed the maps of `a.xmf`](xmf-and-xdmf-share-their-arrays.md)
+- [An export waited a minute for data that had gone](an-export-waits-for-data-that-has-gone.md)
 - [An export waited for servers that had been stopped](export-waits-for-servers-that-have-stopped.md)
 - [An export was read with parts of the one before, or destroyed it](export-is-mixed-with-the-one-before.md)
 - [An expression with a peak loses a short run's last map](an-expression-with-a-peak-loses-a-short-runs-last-map.md)
@@ -333,6 +396,8 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An extension counted a shared disk once for each host](extend-counts-shared-disk-for-each-host.md)
 - [An extension needed the file of weights](an-extension-needs-the-file-of-weights.md)
 - [An extension that was not declared broke the stated error](undeclared-extension-breaks-stated-error.md)
+- [An HDF5 virtual dataset counted with zeros](virtual-dataset-is-read-as-zeros.md)
+- [An idle dataset brought back a study that was being deleted](an-idle-dataset-brings-back-a-deleted-study.md)
 - [An inherited access list showed the secret](inherited-access-lists-are-kept.md)
 - [An input is left out, and nothing notices](input-is-left-out-unnoticed.md)
 - [An input that was never used got 44% of the variance](default-design-gives-unused-input-share.md)
@@ -341,6 +406,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An open dataset kept `kept_disk` spent](a-pin-keeps-kept-disk-spent.md)
 - [An open dataset outlives an edit](open-dataset-outlives-an-edit.md)
 - [An open dataset read another threshold's map](open-dataset-reads-another-threshold.md)
+- [An OpenFOAM field that was made from a stale one passed as fresh](openfoam-field-made-from-a-stale-one-passes.md)
 - [An unbuffered run was blamed if its job's time ran out in an outage](unbuffered-run-is-blamed-for-outage.md)
 - [An unconverged steady run counts](an-unconverged-steady-run-counts.md)
 - [An unreadable handoff stayed for as long as no more runs came](unreadable-handoff-is-freed-late.md)
@@ -348,6 +414,8 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An untouched file brought back an edit that another host had undone](an-untouched-file-brings-back-a-missed-edit.md)
 - [An upgrade discards every save](an-upgrade-discards-every-save.md)
 - [An upgrade lost the last edit, if its hosts were off](an-upgrade-loses-the-edit-of-a-host-that-is-off.md)
+- [An XDMF export moved a folder of its name away](xdmf-export-moves-a-folder.md)
+- [An XDMF export with a colon in its name could not be read](xdmf-with-a-colon-cannot-be-read.md)
 - [Another study is given a run's deck, and no run the user's new input](another-study-is-given-a-runs-deck.md)
 - [Another user reaches an attempt's files](strangers-reach-an-attempts-files.md)
 - [Bad sectors in both copies of a small file kept a host from booting](bad-sectors-in-both-copies-stop-boot.md)
@@ -364,11 +432,15 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Drains that had left no etcd member put new ones on every host](drains-put-etcd-on-solvers-hosts.md)
 - [Drawn parameters followed a table's pattern](drawn-parameters-follow-tables-pattern.md)
 - [Dropped locks started each rank twice](dropped-locks-start-each-rank-twice.md)
+- [Dry ground fell in the worst hazard class](dry-ground-fell-in-the-last-class.md)
 - [Dummy centres made volumes a thousand times too large](dummy-centres-stretch-a-mesh.md)
 - [Earlier jobs' results are carried into the wrong jobs](results-are-carried-into-the-wrong-jobs.md)
 - [Earlier results become inputs](earlier-results-become-inputs.md)
+- [etcd could not make its folder again on a full disk](etcd-cannot-remake-its-folder.md)
+- [etcd's members were put on hosts that were long dead](etcds-members-are-put-on-dead-hosts.md)
 - [Exact moments of subnormal values had a margin of 0](subnormal-moments-have-no-margin.md)
 - [Executable data passes for a program](executable-data-passes-for-a-program.md)
+- [Feet over metres passed for a pure number](feet-over-metres-was-a-pure-number.md)
 - [Feet were mapped as metres](feet-are-mapped-as-metres.md)
 - [Fields in other units need not stop together](fields-in-other-units-need-not-stop-together.md)
 - [Files for a GIS misstated bounds, indices, areas and places](gis-files-misstate-their-maps.md)
@@ -382,6 +454,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Hosts that brought only ranks left etcd on one host](hosts-with-only-ranks-leave-etcd-on-one.md)
 - [If SIGCHLD was ignored, a fed solver that crashed counted](crash-goes-unseen-if-sigchld-is-ignored.md)
 - [Jobs are started that cannot reach the servers](jobs-cannot-reach-the-servers.md)
+- [Kept values filled a shared disk](kept-values-fill-a-shared-disk.md)
 - [Kept values of late shards could not be read while the disks were short](kept-values-of-late-shards-cannot-be-read.md)
 - [Kept values were overlooked, and a live dataset lacked its model](labels-that-ignore-kept-values.md)
 - [Late shards cannot be read on short disks](late-shards-cannot-be-read-on-short-disks.md)
@@ -397,18 +470,19 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Mode 2750 was taken for consent](mode-2750-is-taken-for-opened-to-group.md)
 - [New ranks do not relieve short disks](new-ranks-do-not-relieve-short-disks.md)
 - [No bundle could be made while a library was preloaded](bundle-fails-under-a-preloaded-library.md)
+- [No leader was elected after an etcd with a password was restored](restored-etcd-holds-an-old-token.md)
 - [No map was served on a disk without a free block](no-map-on-disk-without-free-block.md)
 - [No study finished under Slurm 23.02 or later](no-study-finishes-under-current-slurm.md)
 - [Old files in a run's own scratch folder counted](old-files-in-scratch-complete-a-run.md)
 - [Old maps pass for current after an edit on another host](maps-compared-with-a-cache.md)
-- [One Fortran exponent shifted the cells of a VTK file in text](fortran-exponent-shifts-cells-of-text-vtk.md)
-- [One TLS handshake from a stranger crashed etcd](one-tls-handshake-crashes-etcd.md)
+- [One array's NaN hid another's infinity](one-arrays-nan-hid-anothers-infinity.md)
 - [One connection without a credential filled a coordinator's memory](endless-headers-fill-coordinators-memory.md)
 - [One damaged bit in one host's roster spread to every host](damaged-roster-spreads-to-every-host.md)
 - [One failed look at a lock ended every running simulation](one-failed-look-at-lock-kills-every-job.md)
 - [One failed read of `witness/` hid a rollback](unreadable-mark-hides-rollback.md)
 - [One failed work directory ended the study](one-failed-work-directory-ends-study.md)
 - [One file that could not be opened or synced ended its rank at every start](file-that-cannot-be-opened-ends-rank.md)
+- [One Fortran exponent shifted the cells of a VTK file in text](fortran-exponent-shifts-cells-of-text-vtk.md)
 - [One host on an old disk lost acknowledged runs](one-host-on-old-disk-outvotes-rest.md)
 - [One host that missed a restore undid it, or ruined it](host-that-missed-restore-ruins-it.md)
 - [One host whose backup was not put back ruined a restore](forgotten-host-ruins-restore.md)
@@ -418,6 +492,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [One odd value in a table kept the maps from opening](odd-value-in-table-breaks-quorra-open.md)
 - [One sick node failed half of a study](one-sick-node-fails-many-runs.md)
 - [One small file was the only key to the whole study](identity-file-has-no-second-copy.md)
+- [One TLS handshake from a stranger crashed etcd](one-tls-handshake-crashes-etcd.md)
 - [One unreadable block kept a rank out for ever](unreadable-block-is-never-repaired.md)
 - [One viewer could shut all other viewers out](one-viewer-shuts-out-the-others.md)
 - [One zeroed sector in a sole etcd member's log stopped the study](etcd-with-cut-log-takes-no-write.md)
@@ -427,6 +502,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [OpenFOAM's steps were labelled with times that they did not have](openfoams-steps-get-times-that-they-lack.md)
 - [Opening a study does not warn of edited weights](unread-weights-in-silence.md)
 - [Other people's folders in /tmp stopped some studies, and slowed all](strangers-folders-stop-and-slow-a-study.md)
+- [Packed numbers were half unpacked](packed-numbers-were-half-unpacked.md)
 - [Packed runs were given GPUs that their job did not have](packed-runs-get-gpus-that-their-job-lacks.md)
 - [Pieces of an earlier attempt were fed as this one's](earlier-attempts-pieces-are-fed.md)
 - [Python could not read a gauge with the largest double](gauge-with-the-largest-double.md)
@@ -459,7 +535,10 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Runs were blamed for waiting on the servers](runs-are-blamed-for-waiting-on-servers.md)
 - [Runs whose times had no units, and differed by a factor, shared a map](runs-with-other-bare-times-share-a-map.md)
 - [Seeds of wider simulated shapes failed](wider-simulated-shapes-failed.md)
+- [Several launchers exceeded `concurrency`](concurrency-is-exceeded.md)
 - [Shards went to and fro between ranks whose disks were tight](shards-go-to-and-fro-on-tight-disks.md)
+- [Short lists of a wide table outgrew the budget for answers](short-lists-of-a-wide-table.md)
+- [Short of memory, `attach` aborted, or left the other ranks waiting](short-memory-aborts-or-hangs-attach.md)
 - [Short reads made both holders delete sound checkpoints](short-reads-delete-sound-checkpoints.md)
 - [Silent connections shut etcd's client port for good](silent-connections-shut-etcds-port.md)
 - [Slow extreme runs spent the overflow budget](slow-extreme-runs-spend-overflow-budget.md)
@@ -470,13 +549,14 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Tests passed if a command failed](tests-pass-if-a-command-fails.md)
 - [The 100-year arrival time was the latest arrival](return-level-of-an-arrival-is-the-latest.md)
 - [The 257th pin ended the first](pins-beyond-256-are-dropped.md)
-- [The Python library replaced compiled code's signal handlers](python-library-replaces-signal-handlers.md)
 - [The built program loaded libraries from the current folder](libraries-are-loaded-from-current-folder.md)
 - [The cluster's faults counted against Slurm jobs](faults-of-cluster-count-against-slurm-runs.md)
 - [The drain of a rank that had yet to join failed other requests](early-drain-fails-the-status.md)
+- [The feed computed with a dry mark](the-feed-computed-with-a-dry-mark.md)
 - [The feed did not follow coordinates that lay beside an array](coordinates-beside-an-array-are-not-followed.md)
 - [The feed passed over meshes and times that it did not know](feed-passes-over-meshes-that-it-does-not-know.md)
 - [The feed read a stranger's piece, and a stranger's settings](feed-reads-a-strangers-piece.md)
+- [The feed refused `--ended` in the run's own restart folder](feed-refuses-a-listing-in-the-restart-folder.md)
 - [The feed refused a run's own temporary folder, and a loop with a pipe](feed-refuses-a-runs-own-temporary-folder.md)
 - [The feed refused a shell's jobs that each used `mktemp`, and a pool with one task](feed-refuses-jobs-that-each-use-mktemp.md)
 - [The feed refused three sound scripts, and forgot a refusal](feed-refuses-sound-scripts-and-forgets-a-refusal.md)
@@ -488,6 +568,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The feed waited for ever after its solver had exited](feed-waits-for-ever-after-its-solver.md)
 - [The feed's check of the times was silently off](feeds-check-of-times-is-silently-off.md)
 - [The feed's own look at a folder passed for the solver's](feeds-own-look-passes-for-the-solvers.md)
+- [The feed's wildcard passes over a folder that has an unnamed file](a-wildcard-passes-over-a-watched-folder.md)
 - [The final maps miss an edit](final-maps-miss-an-edit.md)
 - [The guide's restore set back every study on the same disk](guides-restore-sets-back-other-studies.md)
 - [The high-water mark could trail the growth of a study](trailing-mark-hides-that-study-grew.md)
@@ -505,11 +586,13 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The page's *Change* said "never" where the water now arrives](change-says-never-where-water-now-arrives.md)
 - [The page's manifest, captions and bounds were not its map's](page-tells-of-other-scenarios.md)
 - [The plan left out the links of an exchange of shards](plan-leaves-out-links-of-an-exchange.md)
+- [The plan left out the tables](plan-leaves-out-the-tables.md)
 - [The plan of memory allowed too little for the ledger](plan-leaves-out-copies-of-ledger.md)
 - [The plan of memory left out a long ledger, and the links' encryption](plan-leaves-out-ledger-and-tls.md)
 - [The plan took every solver's link for a busy one](plan-takes-idle-links-for-busy.md)
 - [The plan's disk left out overflow](plan-leaves-overflow-off-the-disk.md)
 - [The plan's least memory was too little](plans-least-memory-is-too-little.md)
+- [The Python library replaced compiled code's signal handlers](python-library-replaces-signal-handlers.md)
 - [The ranks of a packed script had their login's umask](a-scripts-ranks-have-their-logins-umask.md)
 - [The repair of a file that was cut short did not survive a restart](repair-inside-a-cut-segment.md)
 - [The report names the wrong withdrawn runs](report-names-former-withdrawals.md)
@@ -526,6 +609,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The study file's settings were taken for applied when they were not](settings-of-the-study-file-are-not-applied.md)
 - [The study stopped if a host left just as another returned](absent-host-loses-its-votes-too-soon.md)
 - [The submit folder is taken for the study file's](submit-folder-is-taken-for-the-study-files.md)
+- [The supervisor of a host without servers stayed dead](a-solver-hosts-supervisor-stays-dead.md)
 - [The tests filled the disk, and then failed](tests-fill-the-disk.md)
 - [The time of a HEC-RAS peak counted as its level](the-time-of-a-peak-counts-as-its-level.md)
 - [The viewer's token, the maps and results are open to other users](the-token-and-the-maps-reach-other-users.md)
@@ -541,6 +625,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Two read errors that passed made a rank drop a sound log](two-read-errors-drop-a-sound-log.md)
 - [Two restores of one backup shared their terms](two-restores-of-one-backup-share-their-terms.md)
 - [Two stops at one step fail a run](two-stops-at-one-step-fail-a-run.md)
+- [Undecoded unsigned bytes were sent as signed](unsigned-bytes-were-sent-as-signed.md)
 - [Under a default access list, others can write where results are set aside](replaced-results-are-open-to-others.md)
 - [Users' options and scripts defeated the way that ranks are started](options-and-scripts-defeat-a-ranks-wrapper.md)
 - [VTK files with a blanked cell, or with NaN in legacy text, were refused](vtk-files-with-dry-cells-are-refused.md)
@@ -555,6 +640,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [With `--dir .`, edits reached the study unchecked](edits-in-studys-directory-go-unchecked.md)
 - [With `--hosts`, the disk is not checked](with-hosts-disk-is-not-checked.md)
 - [With `--ids`, a stale halo replaced its owner's value](stale-halo-replaces-its-owners-value.md)
+- [With `--quiet`, jobs were submitted without end](a-quiet-sbatch-named-no-job.md)
 - [With `overlap = false`, another allocation took the place of a run that had not exited](allocation-takes-the-place-of-a-run-that-has-not-exited.md)
 - [With a heavy-tailed inflow, the shares' margins held half of the time](margins-leave-out-heavy-tails.md)
 - [With a tolerance, the logs had far more files than planned](tolerance-needs-more-descriptors-than-planned.md)
@@ -565,52 +651,3 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Without its lock files, a study could not resume on other hosts](purged-locks-hide-which-hosts-share.md)
 - [Without the right table, whole maps could not be exported](lost-table-keeps-maps-from-being-exported.md)
 - [XMDF's null value counted as a depth](a-null-value-counts-as-a-depth.md)
-- [`--any-mesh` changed where the values went](any-mesh-changes-where-values-go.md)
-- [`--delete` removed old files that the solver had only linked](feed-deletes-old-files-behind-a-new-link.md)
-- [`--hosts` took ranks away from hosts that have their own directories](listed-host-with-own-directory-loses-its-ranks.md)
-- [`--same-model` discards the saves, if no run has counted](same-model-discards-saves.md)
-- [`-postProcess` made a steady OpenFOAM run that had crashed count](post-processing-counts-run-that-crashed.md)
-- [`@last` took an early step from a solver in the background](last-step-is-taken-from-solver-in-background.md)
-- [`@times` sent FVCOM's steps at rounded times](feed-sends-steps-at-rounded-times.md)
-- [`abandon` in a signal handler crashed Python](abandon-in-signal-handler-crashes-python.md)
-- [`cell_z` was silently 0 on a mesh without z](cell-z-is-silently-zero.md)
-- [`finish` spun for ever after `MPI.Finalize()`](finish-spins-after-mpi-finalize.md)
-- [`finish` waited in silence for descriptors](finish-waits-in-silence-for-descriptors.md)
-- [`hypot` of small values is zero](hypot-of-small-values-is-zero.md)
-- [`mesh.file` refused VTK files that the feed reads](mesh-file-refuses-vtk-files-that-the-feed-reads.md)
-- [`mustConverge` took any early stop for convergence](mustconverge-takes-any-stop-for-convergence.md)
-- [`quorra cancel` of over 1,000 runs cancelled none](cancel-takes-only-a-thousand-runs.md)
-- [`quorra down` did not say that a host's boot line would start it again](down-succeeds-though-host-would-boot.md)
-- [`quorra down` on another host left solvers running](stop-on-another-host-leaves-solvers.md)
-- [`quorra down` overlooked a host that had just joined only to run solvers](down-overlooks-a-host-that-has-just-joined.md)
-- [`quorra down` overlooked a run on a drained host](down-overlooks-a-run-on-a-drained-host.md)
-- [`quorra down` said that a host did not answer, though it did](down-blames-host-that-has-just-joined.md)
-- [`quorra down` succeeded though it had told nobody, and the study ran on](down-succeeds-though-no-host-was-told.md)
-- [`quorra down` succeeded while nodes went on running](down-succeeds-while-nodes-go-on.md)
-- [`quorra down` took a frozen host for one that is off](down-takes-frozen-host-for-one-that-is-off.md)
-- [`quorra drain` passed over a dead host's nodes if another had borrowed them](drain-passes-over-borrowed-nodes.md)
-- [`quorra drain` returned while the drained etcd still served](drain-returns-while-etcd-still-serves.md)
-- [`quorra extend` does not check the disks](extend-does-not-check-disks.md)
-- [`quorra extend` passed over corrected spare rows](extend-passes-over-corrected-rows.md)
-- [`quorra feed --delete` deleted a file that the solver had opened again](feed-deletes-a-file-that-is-open-again.md)
-- [`quorra feed --delete` deleted a file's unsent steps if another field took all of its own](feed-delete-deletes-a-file-that-one-field-took-whole.md)
-- [`quorra feed --delete` deleted steps that it had left out](feed-delete-deletes-steps-that-were-left-out.md)
-- [`quorra feed --delete` deleted the solver's inputs](feed-delete-deletes-solvers-inputs.md)
-- [`quorra feed --delete` hid that another machine was still writing](feed-deletes-what-another-machine-is-writing.md)
-- [`quorra feed --delete` removed an initial state](feed-by-hand-deletes-an-initial-state.md)
-- [`quorra restore` deleted the invitation that it was given](restore-deletes-its-invitation.md)
-- [`quorra restore` did not help after the data's disk was rolled back](restore-does-not-help-after-rollback.md)
-- [`quorra reweight` failed just as `quorra run` ended](reweight-as-a-run-ends.md)
-- [`quorra run` could not resume on a host that had been drained](a-run-on-a-drained-host-waits-for-ever.md)
-- [`quorra run` exited with 0 though runs were missing](run-exits-with-0-after-late-extension.md)
-- [`quorra run` starts a host again that `quorra down --host` has stopped](run-starts-a-stopped-host-again.md)
-- [`quorra run` was refused for an edit that its host had missed](a-run-is-refused-for-an-edit-that-its-host-missed.md)
-- [`quorra server` hung after `quorra run` was killed](server-hangs-after-quorra-run-was-killed.md)
-- [`quorra up` on a host that had missed the stop let nobody boot](up-after-missed-stop-lets-nobody-boot.md)
-- [`quorra up` on an empty disk begins a second study](up-on-an-empty-disk-begins-a-second-study.md)
-- [`quorra up`, and even a read, took the other hosts' nodes away](up-takes-other-hosts-nodes-away.md)
-- [`quorra_abandon` in a signal handler crashed a solver in C](abandon-in-signal-handler-crashes-c.md)
-- [`restore --gathered` took the original's data through links](gathered-copy-takes-linked-data.md)
-- [`reweight` and `extend` edited by rules of their own](reweight-and-extend-edit-by-other-rules.md)
-- [etcd could not make its folder again on a full disk](etcd-cannot-remake-its-folder.md)
-- [etcd's members were put on hosts that were long dead](etcds-members-are-put-on-dead-hosts.md)
