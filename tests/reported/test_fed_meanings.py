@@ -39,7 +39,8 @@ def solve(study: Study, fields: str, sends: str) -> None:
 
 @pytest.mark.parametrize(
     "has, wants",
-    [("Pa", "MPa"), ("m3/s", "MGD"), ("ft", "m a. s. l."), ("m/s", "kph"), ("radians", "degrees")],
+    [("Pa", "MPa"), ("m3/s", "MGD"), ("ft", "m a. s. l."), ("m/s", "kph"), ("radians", "degrees")]
+    + [("t/m3", "t/m2"), ("gal", "gal/min")],
 )
 def test_a_fields_unread_units_take_no_others(has: str, wants: str, tmp_path: Path) -> None:
     field, h = f'units = "{wants}"', ([1.0, 2], {"units": has})
@@ -50,7 +51,9 @@ def test_a_fields_unread_units_take_no_others(has: str, wants: str, tmp_path: Pa
 @pytest.mark.parametrize(
     "has, wants",
     [("MPa", "MPa"), ("m", "m ü. M."), ("m", "m a. s. l."), ("deg", "Degrees"), ("", "MPa")]
-    + [("%", "percent"), ("1e-3", "psu"), ("m", "-"), ("ug L-1", "µg/l"), ("degree", "°")],
+    + [("%", "percent"), ("1e-3", "psu"), ("m", "-"), ("ug L-1", "µg/l"), ("degree", "°")]
+    + [("W m-2", "W/m²"), ("degree_true", "degrees"), ("degree", "°N"), ("m", "mWC")]
+    + [("Wm-2", "W/m2")],
 )
 def test_they_take_their_own_in_other_spellings(has: str, wants: str, tmp_path: Path) -> None:
     assert not complaint(tmp_path, f'units = "{wants}"', "h", h=([1.0, 2], {"units": has}))
@@ -130,3 +133,35 @@ def test_undecoded_unsigned_bytes_are_sent_as_unsigned(study: Study) -> None:
     sends += "f['a'].attrs.update(_Unsigned='true', _FillValue=-1); run.send('h', 0, f['a'])"
     solve(study, "h.missing = 0", sends)
     assert study.read("h_max").ravel().tolist() == [200, 0]
+
+
+@pytest.mark.parametrize("mark, source, wanted", [(-1, "a - b", 3), (-9999, "max(a, b)", 2)])
+def test_an_array_that_has_the_mark_dries_no_wet_cell(
+    mark: int, source: str, wanted: int, study: Study
+) -> None:
+    arrays: Any = {"a": ("time cell", [[2.0, 2]], {}), "b": ("time cell", [[0.0, mark]], {})}
+    file = write_netcdf(study.made("out.nc"), arrays)
+    text = f"{SMALL}[fields.q]\nmissing = {mark}\n"
+    assert study.feed(text, [file], f"q=out.nc:={source}"), study.said
+    assert study.read("q_max").ravel().tolist() == [2, wanted]
+
+
+def test_dry_ground_is_not_supercritical(study: Study) -> None:
+    fields = 'h.missing = -9999\nv.missing = 0\nfroude.expression = "v / sqrt(9.81 * h)"'
+    solve(study, fields, "for name in 'hv': run.send(name, 0, [1, np.nan])")
+    assert study.read("froude_max").ravel()[1] == -9999
+
+
+def test_a_field_of_one_step_does_not_show_a_good_end(study: Study) -> None:
+    arrays: Any = {"h": ("time cell", np.ones((3, 2)), {}), "bed": ("cell", [1.0, 2], {})}
+    file = write_netcdf(study.made("out.nc"), arrays)
+    text, sources = f"{SMALL}[fields.h]\n[fields.bed]\n", ("h=out.nc@last", "bed=out.nc")
+    assert not study.feed(text, [file], *sources, options=("--ended", "listing.txt"))
+    assert "may have crashed" in study.said
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its mark, 1, is among its values")
+def test_a_small_mark_stays_outside_the_values_of_a_field_that_inherits_it(study: Study) -> None:
+    solve(study, 'h.missing = -1\nroom.expression = "3 - h"', "run.send('h', 0, [0.5, np.nan])")
+    wet, dry = study.read("room_max").ravel()
+    assert dry > wet

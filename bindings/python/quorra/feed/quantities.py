@@ -18,11 +18,12 @@ _LENGTH, _TIME = (1, 0, 0, 0), (0, 1, 0, 0)
 _UNITS = {
     "m|m[eè]t(er|re|ro)s?": (1, _LENGTH),
     "m(ü?nh?n|a?odn?|ah?d|asl|nap|cd|taw|ngf|navd|a?msl|rl|lat|snm)": (1, _LENGTH),
+    "m(üm|slm|oh|pd|ign|dvr|bgl|wc|ws|ce|ca)": (1, _LENGTH),
     "km|kilomet(er|re)s?": (1e3, _LENGTH),
     "dm|decimet(er|re)s?": (1e-1, _LENGTH),
     "cm|centimet(er|re)s?": (1e-2, _LENGTH),
     "mm|millimet(er|re)s?": (1e-3, _LENGTH),
-    "(us)?(ft|feet|foot)(us|navd|ngvd|msl)?": (0.3048, _LENGTH),
+    "(us)?(ft|feet|foot)(us|navd|ngvd|msl|mllw)?": (0.3048, _LENGTH),
     "in|inch|inches": (0.0254, _LENGTH),
     "mps": (1, (1, -1, 0, 0)),
     "fps": (0.3048, (1, -1, 0, 0)),
@@ -61,7 +62,7 @@ _SYSTEMS = [
     for system in itertools.product(lengths, (1, 60, 3600, 86400, 31556926), pressures)
 ]
 _SPELLINGS = {
-    r"^in +| since .*": "",
+    r"^in +| since .*|^° ?n$": "",
     r"\b((us|u\.s\.|international|survey)[ -]+)+(?=f)": "",
     r"\b(ft|feet|foot)[ -]+us\b": r"\1",
     r"\b(cubic|cu) +([a-z]+)": r"\g<2>3",
@@ -147,10 +148,22 @@ def is_pure(units: str) -> bool:
 
 
 def are_spelt_alike(units: str, others: str) -> bool:
-    """Whether the words of one begin those of the other, as with "deg" and "degrees north"."""
-    texts = (it.lower().translate(_SIGNS_AS_WORDS).replace(" per ", "/") for it in (units, others))
-    short, long = sorted((re.sub(r"\de|[\W\d_]", "", text) for text in texts), key=len)
-    return short in ("", long) or (len(short) > 2 and long.startswith(short))
+    """Whether their words agree, or begin each other, as with "deg" and "degrees north"."""
+    these, those = _words_of(units), _words_of(others)
+    pairs = (sorted(two, key=len) for two in itertools.zip_longest(these, those, fillvalue=""))
+    if not (these and those) or "".join(these) == "".join(those):
+        return True
+    return all(
+        short == long or (len(short) > 2 and long.startswith(short)) for short, long in pairs
+    )
+
+
+def _words_of(units: str) -> list[str]:
+    """With their powers, but without a leading number, or what an angle is measured from."""
+    text = units.lower().translate(_PLAIN_SIGNS).translate(_SIGNS_AS_WORDS).replace(" per ", "/")
+    if not measure(units) and re.fullmatch(r"deg[^/\d]*", text):
+        return ["deg"]
+    return re.findall(r"[^\W\d_]+|[2-9]", re.sub(r"^(\de|[\W\d])+", "", text))
 
 
 def is_length(units: str) -> bool:

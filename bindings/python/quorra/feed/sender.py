@@ -145,7 +145,7 @@ class Sender:
                 if doubt := ending.doubt():
                     raise BadInput(f"{fact}\n  {doubt}")
             source.check_times()
-        if ending.is_named and all(one.only_last or one.by_time for one in sources):
+        if ending.is_named and all(one.by_time or one.steps == 1 for one in sources):
             if doubt := ending.doubt():  # no count of steps shows that the run is whole
                 raise BadInput(doubt)
         check_made_fields(self._job["made_fields"], {one.field: one.terms for one in sources})

@@ -88,7 +88,9 @@ class Source:
         self._findings = {"times": "not checked, by --any-times"} if self._any_times else {}
         self._checked: object = None  # the function that last gave centres
         self._last_mesh: tuple[Any, Any] = None, None  # its centres and corners
-        self._marks = field.get("fill_value"), field.get("dry_mark")
+        # `missing` is outside the results, but an array may really have it, as a bed at -1 does.
+        mark = field.get("dry_mark", 0)
+        self._mark = None if -999 < mark < 9999 else mark
         self._newest: list[Any] = []
         self._seen = 0
         self._starts: set[float] = set()  # from which its files' times have counted
@@ -246,12 +248,14 @@ class Source:
         values = arrays[0].values
         if self._norm or self._formula:
             parts = np.ma.vstack([one.values.reshape(self.cells, -1).T for one in arrays])
-            missing = np.ma.getmaskarray(parts) | holds(parts.data, self._marks)
+            missing = np.ma.getmaskarray(parts) | holds(parts.data, [self._wanted[0].fill_value])
             known = np.where(missing, 0, parts.data)
             if self._formula:
                 values = formula.evaluate(self._formula, known)
             else:
                 values = np.sqrt(sum(np.square(known, dtype=float)))
+            marked = holds(known, [self._mark])  # unless the result is another array, as max's is
+            missing |= marked & ~((known == values) & np.logical_not(marked)).any(axis=0)
             diverged = np.isinf(known).any(axis=0)  # whatever the other arrays have there
             values = np.where(diverged, np.inf, values)
             values = np.ma.array(values, mask=missing.any(axis=0) & ~diverged)
