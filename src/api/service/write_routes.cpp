@@ -172,7 +172,7 @@ void post_fences(RouteContext& context, const CallPtr& call) {
     if (!fence.counts)
       operations.push_back(protocol::ResetFailures{fence.run, fence.attempt, fence.doubtful});
   }
-  context.submit(call, operations, [=, &context](const protocol::LedgerState& ledger) {
+  context.submit(call, operations, [=](const protocol::LedgerState& ledger) {
     Json attempts = Json::array();
     for (const protocol::Fence& fence : fences) {
       const auto attempt = ledger.attempt(fence.run, fence.attempt);
