@@ -64,6 +64,21 @@ void end_reading(const study::StudyDirectory& directory, const cluster::ServerMo
   give_back(directory);
 }
 
+uint64_t version_of_mode(const cluster::Roster& roster) {
+  const auto item = roster.map().items().find(cluster::Roster::kModeKey);
+  return item == roster.map().items().end() ? 0 : item->second.version;
+}
+
+// The end of a start that nobody has heard of must not override another host's start.
+void take_back_start(const study::StudyDirectory& directory, uint64_t last_stop) {
+  const cluster::Roster roster(directory);
+  if (roster.mode().kind != cluster::ServerMode::Kind::kDown || version_of_mode(roster) == 0)
+    return;
+  const std::string key = cluster::Roster::kModeKey, stop = roster.map().items().at(key).text;
+  cluster::Roster::forget(directory, [&](const std::string& each) { return each == key; });
+  cluster::Roster(directory).map().merge({{key, last_stop, stop}});
+}
+
 // A drained host has no supervisor to pass on that its `quorra run` has ended.
 void sign_off_if_drained(const study::StudyDirectory& directory, cluster::Roster& roster,
                          const std::string& host) try {
@@ -77,8 +92,12 @@ void sign_off_if_drained(const study::StudyDirectory& directory, cluster::Roster
 }  // namespace
 
 bool is_running(const study::StudyDirectory& directory) try {
-  api::ApiClient(api::api_access(directory), 0ms).get("/v1/leader");
-  return true;
+  api::ApiClient api(api::api_access(directory), 0ms);
+  api.get("/v1/leader");
+  // Otherwise it may be the lone coordinator of a host that has missed the stop.
+  const cluster::Roster roster(directory, cluster::Roster::Changes::kInMemory);
+  return roster.mode().kind != cluster::ServerMode::Kind::kDown ||
+         api.get("/v1/status").at("serving") == true;
 } catch (const api::ApiError&) {
   return false;
 }
@@ -171,6 +190,7 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   if (!decision.was_up) {
     using Kind = cluster::ServerMode::Kind;
     const cluster::ServerMode before = roster.mode();
+    if (before.kind == Kind::kDown) last_stop_ = version_of_mode(roster);
     if (decision.are_anothers) displaced_mode_ = before;
     found_host_running_ = decision.running.contains(host_config_.host);
     own_mode_ = {stays_up ? Kind::kUp : Kind::kRun, host_config_.host, reading_,
@@ -220,11 +240,21 @@ StartedStudy::~StartedStudy() {
 void StartedStudy::stop_own_servers() {
   using Kind = cluster::ServerMode::Kind;
   cluster::Roster known(*directory_, cluster::Roster::Changes::kInMemory);
-  if (!cluster::hosts_apart(known).empty()) cluster::gossip_once(*directory_, known);
+  const auto is_apart = [&](const auto& host) {
+    return !cluster::uses_this_directory(known, host);
+  };
+  const bool has_others = !cluster::hosts_apart(known).empty();
+  const bool others_run =
+      has_others &&
+      std::ranges::any_of(cluster::gossip_once(*directory_, known).answering, is_apart);
   if (known.mode().supersedes(*own_mode_)) return roster_->store(known);
   // A host whose disk has gone back in time learns of the others only when they call it.
   if (!std::ranges::includes(hosts_at_first_, known.hosts_recorded_before(began_)))
     displaced_mode_ = {Kind::kUp};
+  // Until it has seen the study serve, this host may have been cut off from another start.
+  const bool may_have_missed_one =
+      has_others && !has_served_ && !reading_ && !displaced_mode_ && last_stop_ > 0;
+  if (may_have_missed_one && others_run) displaced_mode_ = {Kind::kUp};
   if (displaced_mode_ && known.mode().kind != Kind::kDown) {
     roster_->set(*displaced_mode_);
     cluster::gossip_once(*directory_, *roster_, cluster::Tell::kMode);
@@ -233,6 +263,7 @@ void StartedStudy::stop_own_servers() {
     end_reading(*directory_, *own_mode_);
   } else {
     bring_down(*directory_, Jobs::kEnded, own_mode_);
+    if (may_have_missed_one && known.mode() == *own_mode_) take_back_start(*directory_, last_stop_);
   }
 }
 

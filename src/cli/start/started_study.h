@@ -65,6 +65,7 @@ class StartedStudy {
   // That of another host's `quorra run`, which may only be cut off from here.
   std::optional<cluster::ServerMode> displaced_mode_;
   std::optional<Edit> edit_;  // unless the study is only read
+  uint64_t last_stop_ = 0;    // the version of the stop that this start follows, if any
   bool found_host_running_ = false;
   bool has_served_ = false;
   bool has_given_way_ = false;
@@ -75,7 +76,7 @@ class StartedStudy {
 // Whether `quorra run` or `up` is waiting for a reader to stop the servers that it started.
 bool reader_should_give_way(const cluster::Roster& roster);
 
-// Whether some coordinator answers.
+// Whether some coordinator answers; and, if the directory has the study as stopped, serves.
 bool is_running(const study::StudyDirectory& directory);
 
 // Starts the study's servers, and returns once they are ready. They stop when the result is
