@@ -132,6 +132,8 @@ static_assert(kBusyExcuse + kUrgentPollPeriod < kVoteAfter,
 
 // The default of server.rank_timeout: a rank that is silent for this long loses its shards.
 constexpr Duration kDefaultRankTimeout = 3s;
+// A shorter one is raised to this, since a healthy rank can seem silent for nearly as long.
+constexpr Duration kLeastRankTimeout = 2s;
 // A rank that has reported within this time is taken to be alive.
 constexpr Duration kRecentReport = 3 * kReportPeriod;
 // A rank whose connection has closed is awaited for this long. One that was killed is often back by
@@ -142,7 +144,9 @@ constexpr Duration kLatenessWindow = 5s;
 
 // The longest that a new leader awaits a rank's first word. At least half of the rank's time is
 // taken to have passed in the election, or under earlier leaders.
-constexpr Duration first_word_within(Duration rank_timeout) { return rank_timeout / 2; }
+constexpr Duration first_word_within(Duration rank_timeout) {
+  return std::max(rank_timeout, kDefaultRankTimeout) / 2;
+}
 // But it waits on for as long as other ranks keep arriving, with no longer gap than this. The time
 // that they have taken `so_far` shows how short of processors they are.
 constexpr Duration gap_in_arrivals(Duration rank_timeout, Duration so_far) {
@@ -158,12 +162,12 @@ constexpr Duration kHostAwaited = 30s;
 static_assert(kRecentReport < kLatenessWindow / 2,
               "The last report of a rank that is cut off must not be enough to shed another.");
 static_assert(
-    kLeaderPausedAfter + kReportPeriod < kDefaultRankTimeout,
+    kLeaderPausedAfter + kReportPeriod < kLeastRankTimeout,
     "A pause of the leader that is too short to be noticed must not cost a rank its shards.");
 static_assert(
-    kRankRestartGrace < kDefaultRankTimeout,
+    kRankRestartGrace < kLeastRankTimeout,
     "A closed connection is better evidence than silence, so it must be acted on sooner.");
-static_assert(kLeaderSearchAfter < first_word_within(kDefaultRankTimeout),
+static_assert(kLeaderSearchAfter < first_word_within(kLeastRankTimeout),
               "A rank that heard the old leader to the last must have begun to search before the "
               "new one gives it up.");
 static_assert(kLeaderSilence + kLongestLeaderRedialPause < kIsolationTimeout,
@@ -172,7 +176,7 @@ static_assert(kLeaderSilence + kLongestLeaderRedialPause < kIsolationTimeout,
 // The shortest hedge: how long a finished run waits for one rank, before its values are handed off.
 constexpr Duration kLeastHedge = 1s;
 
-static_assert(kLeastHedge < kDefaultRankTimeout,
+static_assert(kLeastHedge < kLeastRankTimeout,
               "Runs must stop waiting for a silent rank well before it is given up.");
 
 // How senders, readers and other ranks judge a rank.

@@ -43,6 +43,11 @@ TEST(StudyFile, DefaultsAreTheDocumentedOnes) {
   EXPECT_EQ(Text{.server = "ranks = 1"}.parse().server.replicas, 1);
 }
 
+TEST(StudyFile, RankTimeoutIsNeverShorterThanAHealthyRanksSilence) {
+  EXPECT_EQ(Text{.server = "rank_timeout = 0.3"}.parse().server.rank_timeout, 2s);
+  EXPECT_EQ(Text{.server = "rank_timeout = 2.5"}.parse().server.rank_timeout, 2500ms);
+}
+
 TEST(StudyFile, RunsThatWereGivenEmptyRowsOrUnitsKeepTheirRows) {
   const ScratchDirectory scratch;
   const std::filesystem::path file = scratch.path / "dam.toml", stored = scratch.path / "study";
