@@ -48,7 +48,7 @@ struct RankContext {
   }
   // If so, it checkpoints early and honours no pins: a reader whose pin is lost can ask again.
   bool short_of_disk() const {
-    const double unused = double(config.handoff_bytes) - double(stats.handoff_bytes);
+    const double unused = double(space.handoff_budget()) - double(stats.handoff_bytes);
     return !space.can_spare(std::min(unused, double(config.free_for_handoffs)));
   }
   // Whether it is worth beginning to write, or to fetch, checkpoints of so many bytes.

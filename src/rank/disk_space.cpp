@@ -20,7 +20,10 @@ void DiskSpace::measure() {
   const auto written = double(volume_.bytes_written);
   const auto free_bytes = double(volume_.disk.free_bytes());
   full_at_ = written + free_bytes;
-  if (config_.reserve_for) reserve_ = std::max<double>(reserve_, config_.reserve_for(free_bytes));
+  if (!config_.divide_disk) return;
+  const study::RankDisk shares = config_.divide_disk(free_bytes);
+  reserve_ = std::max<double>(reserve_, double(shares.reserve));
+  handoff_budget_ = std::max<uint64_t>(handoff_budget_, shares.handoffs);
 }
 
 std::shared_ptr<File> DiskSpace::take_spare(const std::string& name) {

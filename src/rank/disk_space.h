@@ -39,6 +39,7 @@ class DiskSpace {
   // How much it could write, and still be well clear of that. It may be negative.
   double room() const { return refused_ ? -1 : free() - 2 * reserve_; }
   bool can_spare(double bytes) const { return !refused_ && bytes <= room(); }
+  uint64_t handoff_budget() const { return handoff_budget_; }
   // As far as the file system tells, and including the reserve.
   double free() const { return full_at_ - double(volume_.bytes_written); }
 
@@ -48,6 +49,7 @@ class DiskSpace {
   Volume& volume_;
   const RankConfig& config_;
   std::atomic<double> reserve_;
+  std::atomic<uint64_t> handoff_budget_ = config_.handoff_bytes;
   std::atomic<double> full_at_ = 0;  // in terms of the volume's bytes_written
   std::atomic<bool> refused_ = false;
   std::atomic<uint64_t> ledger_bytes_ = 0;

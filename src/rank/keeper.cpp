@@ -228,7 +228,7 @@ uint64_t Keeper::most_bytes(ShardId shard) const {
 
 // A handoff goes only once its shard's copies are current, so it must not take the room for those.
 bool Keeper::has_disk_for(uint64_t bytes) const {
-  return file_bytes_ + arriving_bytes_ + bytes <= context_.config.handoff_bytes &&
+  return file_bytes_ + arriving_bytes_ + bytes <= context_.space.handoff_budget() &&
          context_.space.can_spare(double(arriving_bytes_ + bytes + room_for_copies_)) &&
          kept_.size() + arrivals_.size() < kMostHandoffs;
 }

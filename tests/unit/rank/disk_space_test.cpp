@@ -24,5 +24,19 @@ TEST(DiskSpace, ASpareFileThatCouldNotBeRenewedIsRenewedTheNextTime) {
   }
 }
 
+TEST(DiskSpace, TheBudgetForHandoffsOfAStartOnAFullDiskGrowsOnceThereIsRoom) {
+  simulated::World world{1};
+  simulated::SimulatedDisk disk{world};
+  Volume volume{disk, 42, 1};
+  study::RankDisk shares;
+  const RankConfig config{.handoff_bytes = 10, .divide_disk = [&](double) { return shares; }};
+  DiskSpace space(volume, config);
+  for (const auto& [share, budget] : {std::pair(0, 10), {500, 500}, {200, 500}}) {
+    shares.handoffs = share;
+    space.measure();
+    EXPECT_EQ(space.handoff_budget(), budget);
+  }
+}
+
 }  // namespace
 }  // namespace quorra::rank
