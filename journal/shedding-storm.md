@@ -39,9 +39,42 @@ S gains nothing there. It is for ranks that miss each other: a scenario of 96 ra
 These failed. Ending H with the loads gave 0 to 149, since the backlog arrives at once. Leaving earlier orders for handoffs standing gave 120 to 163.
 With four ranks killed, a recovery from a quarter of the shards gave 34 to 174, and no handoffs while 32 runs wait gave 61 to 117.
 
+## One rule for any number of ranks
+
+A restart of one or four of those ranks began no recovery. A batch of 200 runs, which takes 49 s, was then unfinished after 90 s, with one and four healthy ranks shed. There were three causes.
+
+1. Runs were handed off to ranks with no time to spare. They kept about 270 runs' worth of values, and epochs took 15 s.
+2. The killed ranks were back after 3 or 4 s, but lost their shards after 1 s. So shards were loaded by an heir, and then again at home.
+3. Shards moved back every 2 s, and each new primary has to begin the epoch afresh. One epoch was given up seven times in 40 s.
+
+What matters is whether the other ranks have slack, so a recovery now also begins in a saturated study. Each figure is one trial, on 32 cores with a load of 30 to 95.
+
+| Rule | One killed | Four killed |
+|---|---|---|
+| A recovery if saturated, until the others have been idle for 5 s | 68 s | over 90 s, with 63 moves |
+| And restarting ranks keep their shards, while loads advance every 5 s | 76 s | 76 s |
+| The same, with 200 more runs to load | over 116 s, and ranks shed | over 118 s, and a rank shed |
+| The same, if loads advance every 15 s | 73 s | 78 s |
+| **The same, until a load is found stuck or a minute has passed** | 73 s | 74 s |
+
+**Wrong guess: that a load's progress can be seen.** A rank that had just started finished its first shard only after 12 s. That left 15 s too little margin.
+
+With four killed before the runs had piled up, the shards do move. Only 17 runs then counted in 83 s. Letting a commit come between any two rounds of moves finished the batch in 89 s. Also never giving up a proposal left it unfinished after 133 s.
+
+These are the delays in `tests/reported/restarts.py`, each beside the time of a restart with no load. Three times as much is allowed. The machine's load was 25 to 70, and nobody was shed.
+
+| Killed | Trial 1 | Trial 2 | Trial 3 |
+|---|---|---|---|
+| One | 24 s for 22 s | 28 s for 22 s | 22 s for 23 s |
+| Four | 25 s for 22 s | 29 s for 23 s | 28 s for 23 s |
+| All eight | 25 s for 22 s | 27 s for 22 s | 25 s for 23 s |
+
+**The cost** is paid only by a saturated study. It acknowledges nothing while a restarted rank loads, for up to a minute, or 30 s if the load hangs. A rank that stays dead loses its shards after 3 s, and not 1 s. `scripts/bench faults` was not run.
+
 ## Open
 
-- A restart of four of those ranks begins no recovery, and gave 93, 133 and 127. One epoch was given up eight times while shards moved.
+- A load of over a minute is given up, and the handoffs that follow may stall a saturated study as before.
+- In one such stall, a proposal was given up and made again up to 14 times a second, because "another run need not" wait. That was not traced.
 - Patience has been tried on this storm only in simulation, and nobody but its author has tried to break it.
 - A simulated load reports no progress, which may be why ranks are shed for lateness here.
 - The ranks that were said to lack disk held 11 to 20 of 25.6 GB. `room_for_copies` is what is left after the copies that a

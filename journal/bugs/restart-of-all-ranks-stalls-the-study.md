@@ -6,6 +6,6 @@
 
 **Cause.** Runs were handed off to ranks that were themselves loading. The first rank back inherited all that it held. The lateness that followed shed ranks, which added loads.
 
-**Fix.** [A recovery](../shedding-storm.md#a-recovery): while most ranks load, nothing is handed off and nobody is shed, and ranks that went together are awaited together. A restart of half of the ranks can still stall a saturated study.
+**Fix.** [A recovery](../shedding-storm.md#a-recovery): while most ranks load, nothing is handed off and nobody is shed, and ranks that went together are awaited together. [Smaller restarts](restart-of-some-ranks-stalls-a-saturated-study.md) were mended later.
 
 **Tests:** `Restart.*` in `tests/sim/scenarios/stalls_test.cpp`; and on real processes, `tests/reported/restarts.py`.

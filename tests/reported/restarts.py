@@ -77,11 +77,8 @@ def time_a_restart(study: Study) -> float:
     return last_late - began
 
 
-NO_RECOVERY = pytest.mark.xfail(strict=True, reason="only a restart of most ranks is a recovery")
-
-
 @pytest.mark.timeout(600)
-@pytest.mark.parametrize("killed", [RANKS, pytest.param(RANKS // 2, marks=NO_RECOVERY)])
+@pytest.mark.parametrize("killed", [1, RANKS // 2, RANKS])
 def test_a_restart_under_load_costs_at_most_three_without(study: Study, killed: int) -> None:
     began, solvers = play_batch(study, WARM_UP)
     assert solvers.wait(150) == 0

@@ -136,6 +136,10 @@ void Lateness::close_accounts(const CommitRule& rule, std::span<const Run> runs)
   hedge_ = std::max(least_hedge_, sorted[(sorted.size() - 1) / 2]);
 }
 
+bool Lateness::waits_for_most() const {
+  return std::ranges::any_of(accounts_, [](const auto& run) { return run.second.in_a_crowd; });
+}
+
 bool Lateness::was_passed_over(const RankName& rank) const {
   return last_passed_over_.contains(rank) && now_ - last_closed_ < 2 * hedge_;
 }

@@ -45,6 +45,8 @@ class Lateness {
   bool was_late(const RankName& rank) const { return remembered_until_.contains(rank); }
   // No rank that is up has a late copy, or has lately been late.
   bool is_calm() const { return late_copies_.empty() && remembered_until_.empty(); }
+  // Some run is waiting for too many ranks for any to be blamed.
+  bool waits_for_most() const;
   // The last runs went without the rank, a moment ago. It may still catch up quickly from their
   // handoffs, as it does if only the solvers cannot reach it.
   bool was_passed_over(const RankName& rank) const;
