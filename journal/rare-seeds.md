@@ -134,8 +134,9 @@ At `c64ae66`, 100,000 fresh seeds from 1270105000 passed, with 8,000 that keep v
 ## A run that waited for two ranks
 
 Seed 3700046799 says that a run waited for one rank, longer than a hedge and 2 s. It waited for two. One holder of a shard was cut off 0.4 s after the other's disk had been
-freed, and a rank tries a full disk again only every 5 s. The run counted 3.1 s after the cut, within the 10 s of a failover. The check does not know of this case, and was left as it is.
+freed, and a rank tries a full disk again only every 5 s. The run counted 3.1 s after the cut, within the 10 s of a failover. The check now counts a rank whose disk refused a write in the last 5 s as a second absent rank.
+`RankMayFailJustAfterAnothersQuotaIsLifted` strikes the case, and 9 of its 20 seeds failed the old check. We did not shorten the 5 s, since each try takes whatever room the ledger has.
 
 That was the only failure of 100,000 fresh seeds from 3700000000, at `62650c5`, after the last change to the protocol's code. All 200 variations of every scenario passed before that day's mends.
-After them, one of the first 80 failed: 63, of `ThreeCopiesLeaveAFullThirdHostAndReturnWhenItHasRoom`. A rank kept 15,489 bytes at rest, where the check allows 15,360. That study is so short that the
-check counts its states as empty, and allows only for headers. It was not traced further, and the check was left as it is.
+After them, one of the first 80 failed: 63, of `ThreeCopiesLeaveAFullThirdHostAndReturnWhenItHasRoom`. A rank kept 15,489 bytes at rest, where the check allows 15,360. That was the scenario's fault.
+The check allows room only for runs that a reader has been shown, and the scenario read nothing, so ten runs had to fit in the room for none. It now reads its maps first. The check is unchanged.

@@ -43,20 +43,19 @@ class SimulatedDisk::Handle final : public File {
     inode_->data.insert(inode_->data.end(), joined.begin(), middle);
     disk_.count_change();
     inode_->data.insert(inode_->data.end(), middle, end);
-    if (end != joined.end()) throw DiskFull("no space left on device");
+    if (end != joined.end()) refuse();
   }
 
   void reserve(uint64_t bytes) override {
     if (!disk_.can_reserve) return;
-    if (bytes > room()) throw DiskFull("no space left on device");
+    if (bytes > room()) refuse();
     inode_->reserved = std::max(inode_->reserved, size() + bytes);
   }
 
   void overwrite(uint64_t offset, ByteView bytes) override {
     QUORRA_CHECK(offset + bytes.size() <= size());
     if (offset < inode_->synced) {
-      if (disk_.copies_on_write && bytes.size() > disk_.room())
-        throw DiskFull("no space left on device");
+      if (disk_.copies_on_write && bytes.size() > disk_.room()) refuse();
       const auto first = inode_->data.begin() + offset;
       inode_->unsynced_changes.emplace_back(offset, Bytes(first, first + std::ssize(bytes)));
     }
@@ -74,13 +73,18 @@ class SimulatedDisk::Handle final : public File {
     if (failed_) inode_->never_stored.emplace_back(inode_->synced, size());
     if (failed_) std::ranges::copy(changes, std::back_inserter(inode_->lost_changes));
     inode_->synced = size();
-    if (refused_) throw DiskFull("no space left on device");
+    if (refused_) refuse();
     if (failed_) throw DiskFault("input/output error");
   }
 
   void drop_cache() override { inode_->drop_cache(); }
 
  private:
+  [[noreturn]] void refuse() {
+    disk_.refused_at = disk_.world_.now();
+    throw DiskFull("no space left on device");
+  }
+
   uint64_t room() const {
     const uint64_t own = inode_->reserved - std::min(inode_->reserved, size());
     return own + std::min(disk_.room(), UINT64_MAX - own);

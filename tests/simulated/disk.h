@@ -36,7 +36,8 @@ class SimulatedDisk final : public Disk {
 
   // Appends beyond this write what fits and throw.
   uint64_t capacity = UINT64_MAX;
-  uint64_t quota = UINT64_MAX;  // like the capacity, but free_bytes() does not show it
+  uint64_t quota = UINT64_MAX;    // like the capacity, but free_bytes() does not show it
+  Time refused_at = Time::min();  // the last write that had no room
   // While set, syncs throw. What they should have stored stays readable until drop_cache() or a
   // power cut, even if a later sync through another handle succeeds.
   bool failing_syncs = false;

@@ -3,6 +3,7 @@
 
 #include "rank/store/ledger_file.h"
 #include "sim/known_issue.h"
+#include "sim/last_fault.h"
 #include "sim/simulated_study.h"
 
 namespace quorra::simulated {
@@ -69,7 +70,23 @@ TEST(ShortDisks, ThreeCopiesLeaveAFullThirdHostAndReturnWhenItHasRoom) {
   free_disks(study);
   study.await("them to return", [&] { return shards_on_third_host() == study.layout.shards(); });
   study.complete_runs(8, 10);
+  EXPECT_THAT(study.query().manifest, SizeIs(10));
   study.await_rest();
+}
+
+TEST(ShortDisks, RankMayFailJustAfterAnothersQuotaIsLifted) {
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    SimulatedStudy study(
+        {.seed = seed, .ranks = uint32_t(3 + seed % 2), .coordinators = 1, .runs = 4});
+    study.complete_runs(0, 3);
+    SimulatedDisk& disk = study.ranks[0].disk();
+    disk.quota = disk.used_bytes();
+    study.complete_runs(3, 4);
+    const Time refused = disk.refused_at;
+    study.await("another try", [&] { return disk.refused_at > refused; });
+    disk.quota = UINT64_MAX;
+    EXPECT_NO_THROW(fail_one_node_for_good(study)) << "seed " << seed;
+  }
 }
 
 TEST(ShortDisks, RanksStartWithoutAByteToSpareAndAreNamed) {
