@@ -59,6 +59,8 @@ What matters is whether the other ranks have slack, so a recovery now also begin
 
 **Wrong guess: that a load's progress can be seen.** A rank that had just started finished its first shard only after 12 s. That left 15 s too little margin.
 
+**Another: that runs which wait for most ranks show those to be busy.** With five of eight ranks cut off from the solvers, a simulated recovery put off their shedding for two minutes. So a wait counts only while values arrive or an epoch is proposed. Nor does it otherwise lengthen the hedge, which had put off the next shedding for minutes. Both were added after the trials below.
+
 With four killed before the runs had piled up, the shards do move. Only 17 runs then counted in 83 s. Letting a commit come between any two rounds of moves finished the batch in 89 s. Also never giving up a proposal left it unfinished after 133 s.
 
 These are the delays in `tests/reported/restarts.py`, each beside the time of a restart with no load. Three times as much is allowed. The machine's load was 25 to 70, and nobody was shed.

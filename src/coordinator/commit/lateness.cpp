@@ -123,7 +123,8 @@ void Lateness::close_accounts(const CommitRule& rule, std::span<const Run> runs)
       if (debt.late && !(debt.arrived && is_current(rule, name))) passed_over.insert(name);
     }
     // Waits that a fault has caused must not count, or each hedge would lengthen the next.
-    if (is_calm()) recent_hedges_.push_back(std::max(2 * account.crowded, account.queued / 2));
+    if (is_calm() && account.opened_at - account.queued > stalled_at_)
+      recent_hedges_.push_back(std::max(2 * account.crowded, account.queued / 2));
     if (recent_hedges_.size() > kRunsRemembered) recent_hedges_.pop_front();
     return true;
   });

@@ -32,6 +32,9 @@ class Lateness {
   void step(Time now, const CommitRule& rule, const protocol::Commit* proposal,
             std::span<const Run> runs);
 
+  // No values are arriving, so the runs that now wait say nothing of how busy the ranks are.
+  void note_stall() { stalled_at_ = now_; }
+
   Duration hedge() const { return hedge_; }
   bool is_late(const CommitRule::Copy& copy) const {
     return !copy.rank->up() || copy.epoch < overdue_epoch_;
@@ -98,6 +101,7 @@ class Lateness {
   const Duration least_hedge_;
   Duration hedge_ = least_hedge_;
   Time now_;
+  Time stalled_at_ = Time::min();
   std::deque<std::pair<Time, Epoch>> recent_epochs_;
   Epoch overdue_epoch_ = 0;
   std::map<std::pair<ShardId, RankName>, Progress> late_copies_;  // of ranks that are up
