@@ -65,6 +65,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A bad sector in a lock's file kept a study from starting](bad-sector-in-lock-stops-start.md)
 - [A batch job that was killed stopped the study](killed-batch-job-stops-study.md)
 - [A batch job that was suspended stopped the study](suspended-batch-job-stops-study.md)
+- [A bed vouched for a crashed run](a-bed-vouched-for-a-crashed-run.md)
 - [A bit that flipped on the network entered the maps](values-on-network-have-no-checksum.md)
 - [A bound of 0 was given where runs had been rounded together](rounded-ties-are-called-exact.md)
 - [A C++ solver stopped reading at a column of weights](a-stream-stops-at-a-column-of-weights.md)
@@ -137,6 +138,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A host signed in a stranger's folder](host-signs-in-a-strangers-folder.md)
 - [A host that could not look was taken to lack the data](host-that-could-not-look-is-taken-to-lack-data.md)
 - [A host that had missed a drain told one rank too many to leave](stale-host-tells-too-many-ranks-to-leave.md)
+- [A host that had missed a start or a stop harmed the others](a-missed-order-harms-other-hosts.md)
 - [A host that had missed an edit put the old table back, and relabelled counted runs](host-that-missed-an-edit-relabels-counted-runs.md)
 - [A host that had missed new ranks made them again, empty](host-that-missed-more-ranks-makes-them-again.md)
 - [A host that joined by invitation refused every run that needed `cell_area`](invited-host-lacks-cell-measures.md)
@@ -226,12 +228,14 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A reader after a power cut kept the hosts from booting](reader-after-power-cut-keeps-hosts-from-booting.md)
 - [A reader on the login node made the next job fail](reader-makes-next-job-fail.md)
 - [A reader stops the servers under another](a-reader-stops-the-servers-under-another.md)
+- [A real bed was taken for a dry mark](a-real-bed-was-taken-for-a-dry-mark.md)
 - [A refused edit drained a rank, or overwrote the user's table](refused-edit-has-effects.md)
 - [A refused extension at a count of `stop_at` restarted the launcher for ever](refused-extension-restarts-the-launcher.md)
 - [A relay passed for a host that was down](relay-passes-for-host-that-is-down.md)
 - [A repeated frame was not recognised if each job's file had its own date](feed-misses-a-frame-repeated-under-another-date.md)
 - [A request for no cells in JSON escaped the limit on memory](empty-selection-escapes-memory-limit.md)
 - [A restart of all busy ranks stalled the study](restart-of-all-ranks-stalls-the-study.md)
+- [A restart of some ranks stalled a saturated study](restart-of-some-ranks-stalls-a-saturated-study.md)
 - [A restore that was killed at its last step could not be repeated](killed-restore-cannot-be-repeated.md)
 - [A restore with `--data-dir` could not be repeated beside its original](killed-restore-takes-its-data-for-the-originals.md)
 - [A restore with an old invitation took the original's ranks](restore-with-an-old-invitation-takes-the-originals-ranks.md)
@@ -266,6 +270,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A SELAFIN frame that was written again counted with its old values](rewritten-selafin-frame-keeps-its-old-values.md)
 - [A shard stayed out of reach if all its holders were shed at once](shard-whose-holders-are-all-shed-stays-put.md)
 - [A shared primary group was taken for a private one](shared-primary-group-is-taken-for-private.md)
+- [A short `rank_timeout` unseated healthy ranks](short-rank-timeout-unseats-healthy-ranks.md)
 - [A signal before `attach` makes a short run](a-signal-before-attach-makes-a-short-run.md)
 - [A signal handler could write to a closed descriptor](signal-handler-writes-to-a-closed-descriptor.md)
 - [A signal handler on a later MPI rank could not abandon during finish](abandon-on-a-later-rank-during-finish.md)
@@ -291,6 +296,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A stale OpenFOAM field passes for a constant](a-stale-openfoam-field-passes-for-a-constant.md)
 - [A stalled link waited for a minute on kernels before Linux 6.15](stalled-link-waits-a-minute-on-older-kernels.md)
 - [A start gave up on a rank that was reading its disk](start-gives-up-on-rank-that-reads-slowly.md)
+- [A start on a full disk left no budget for handoffs](start-on-a-full-disk-leaves-no-handoff-budget.md)
 - [A start on a host that had missed an edit brought the old settings back](stale-start-brings-old-settings-back.md)
 - [A start that misread the ledger wrote over it](a-misread-ledger-is-written-over.md)
 - [A start that was killed as it took over a host's nodes never resumed](killed-takeover-never-resumes.md)
@@ -426,6 +432,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Cancellations and interruptions were charged to runs](cancellations-are-charged-to-runs.md)
 - [Cancelling ten runs stopped the study](cancelling-ten-runs-stops-study.md)
 - [Choosing runs of a stopped study raised IndexError for text](choosing-runs-with-text-raises.md)
+- [Commits wait for checkpoints that queue behind other work](commits-wait-for-queued-checkpoints.md)
 - [Confidence intervals left out late failures, and took in those of other scenarios](intervals-allow-for-the-wrong-failures.md)
 - [Correlated inputs got wrong shares with tight margins, and no warning](margins-leave-out-correlated-inputs.md)
 - [Dead hosts could not be drained while the study waited for etcd](dead-hosts-cannot-be-drained-without-etcd.md)
@@ -433,6 +440,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Drawn parameters followed a table's pattern](drawn-parameters-follow-tables-pattern.md)
 - [Dropped locks started each rank twice](dropped-locks-start-each-rank-twice.md)
 - [Dry ground fell in the worst hazard class](dry-ground-fell-in-the-last-class.md)
+- [Dry ground was supercritical](dry-ground-was-supercritical.md)
 - [Dummy centres made volumes a thousand times too large](dummy-centres-stretch-a-mesh.md)
 - [Earlier jobs' results are carried into the wrong jobs](results-are-carried-into-the-wrong-jobs.md)
 - [Earlier results become inputs](earlier-results-become-inputs.md)
@@ -448,6 +456,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Files named like `dam2d-0001.vtu` were fed in reverse](numbered-files-are-fed-in-reverse.md)
 - [Fill values and packed integers in HDF5 counted as data](hdf5-fill-values-and-packing-are-ignored.md)
 - [Finished runs were blamed for waiting for disk room](runs-are-blamed-for-waiting-for-disk-room.md)
+- [Four waits that were never explained](unexplained-waits.md)
 - [Fractions for percentiles cost a whole study](fractions-are-taken-for-percentiles.md)
 - [Further allocations left a study that was resuming](allocations-leave-study-that-is-resuming.md)
 - [Gauges decided the tolerance](gauges-decide-tolerance.md)
@@ -627,6 +636,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Two stops at one step fail a run](two-stops-at-one-step-fail-a-run.md)
 - [Undecoded unsigned bytes were sent as signed](unsigned-bytes-were-sent-as-signed.md)
 - [Under a default access list, others can write where results are set aside](replaced-results-are-open-to-others.md)
+- [Unread units were compared as one word](unread-units-were-compared-as-one-word.md)
 - [Users' options and scripts defeated the way that ranks are started](options-and-scripts-defeat-a-ranks-wrapper.md)
 - [VTK files with a blanked cell, or with NaN in legacy text, were refused](vtk-files-with-dry-cells-are-refused.md)
 - [VTK's pieces were not held to their parallel file](vtk-pieces-are-not-held-to-their-parallel-file.md)

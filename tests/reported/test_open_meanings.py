@@ -1,0 +1,27 @@
+"""Units and dry marks that are still misjudged."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from reported.files_rig import Study
+from reported.test_fed_meanings import complaint, solve
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the feed knows few kinds of units")
+@pytest.mark.parametrize("has, wants, alike", [("%", "1", False), ("psu", "ppt", True)])
+def test_only_unlike_units_are_refused(has: str, wants: str, alike: bool, tmp_path: Path) -> None:
+    h = [1.0, 2], {"units": has}
+    assert bool(complaint(tmp_path, f'units = "{wants}"', "h", h=h)) != alike
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mark ranks as deep water")
+def test_water_never_arrives_on_ground_with_a_high_mark(tmp_path: Path) -> None:
+    fields = 'h.missing = 9999\na = {derive = "arrival_time", from = "h", above = 0.1}'
+    study = Study(tmp_path)
+    try:
+        solve(study, fields, "run.send('h', 0, [1, np.nan])")
+        assert study.read("a_max").ravel().tolist() == [0, np.inf]
+    finally:
+        study.close()
