@@ -10,6 +10,6 @@
 and the text must be in what is new. Its date alone would not do: a job that adds to an earlier job's "END" and then crashes renews the date.
 
 **Cost.** The file is read once more, and held in memory. A job that rewrites it with the very same bytes is refused, since `touch` looks the same.
-A script that cuts the start off an old listing, and keeps its end text, is not noticed.
+For listings that a script has edited, see [a trimmed listing](a-trimmed-listing-ends-a-later-job.md).
 
 **Test.** `test_only_the_last_job_can_say_that_a_short_run_has_ended`, in `tests/reported/test_continued_feeds.py`.

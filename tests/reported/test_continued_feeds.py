@@ -8,6 +8,8 @@ import pytest
 
 from reported.files_rig import Study, write_netcdf
 
+ENDS = "seq 3 >log; echo NORMAL END >>log"
+
 
 @pytest.fixture
 def study(tmp_path: Path) -> Iterator[Study]:
@@ -41,6 +43,11 @@ def run_two_jobs(study: Study, keys: str, *options: str, first: str = ":", last:
         ("log", "touch log", "touch log", ""),
         ("log:END", "echo END >log", "echo diverged >>log", "only where an earlier attempt did"),
         ("log:END", "echo END >log", "touch log", "only where an earlier attempt did"),
+        ("log:END", ENDS, "sed -i 1d log; echo END >>log", ""),
+        ("log:END", ENDS, "sed -i 1d log; echo diverged >>log", "only where an earlier"),
+        ("log:END", ENDS, "sed -i 1cagain log", "only where an earlier"),
+        ("log:END", ENDS, "tail -c 6 log >cut; mv cut log", "only where an earlier"),
+        ("log:END", ENDS, "sed -i s/^/old:/ log", "only where an earlier"),
         ("log", "touch -d tomorrow log", ":", "from before this attempt"),
     ],
 )
