@@ -103,6 +103,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A drain ended while its rank had a run that an absent holder lacked](drain-ends-before-an-absent-holder-has-caught-up.md)
 - [A drain from a cut-off host retired the others' servers](drain-from-cut-off-host-retires-others-servers.md)
 - [A drain gave up a host that was only rebooting](drain-gives-up-a-host-that-is-rebooting.md)
+- [A drain succeeds if no leader answers](a-drain-without-a-leader-succeeds.md)
 - [A drain that had been given up took effect afterwards](drain-that-was-given-up-takes-effect.md)
 - [A drain that left too few live ranks waited for ever](drain-counts-dead-ranks.md)
 - [A drained coordinator was made up for at the next start](drained-coordinator-returns-at-next-start.md)
@@ -372,6 +373,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An attempt's copy has another shape than the user's folder](copy-has-another-shape.md)
 - [An earlier commit's ledger was taken for a damaged one](earlier-ledger-is-taken-for-damaged.md)
 - [An earlier edit of the study file undid `quorra concurrency`](earlier-edit-undoes-quorra-concurrency.md)
+- [An earlier job's end text counted once its listing was trimmed](a-trimmed-listing-ends-a-later-job.md)
 - [An earlier release's maps pass for current](maps-of-an-earlier-release.md)
 - [An early field made the feed's healthy run time out](an-early-field-starts-the-step-timeout.md)
 - [An edit of `[time]` mixed two times in one map](edited-times-mix-two-times-in-a-map.md)
@@ -381,6 +383,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [An edit of the mesh turned the later rasters over](edit-of-the-mesh-turns-later-rasters-over.md)
 - [An edit of the times or the mesh moved runs that had counted](edit-moves-counted-runs.md)
 - [An edit of the times relabelled runs that were fed, or were in flight](edited-times-relabel-fed-and-first-runs.md)
+- [An edit replaced a report that the user wrote](an-edit-replaces-the-users-report.md)
 - [An edit that a host confirmed on its old disk was dropped in silence](edit-on-an-old-disk-is-dropped-in-silence.md)
 - [An edited script, input or table mixes two models](edited-script-mixes-two-models.md)
 - [An empty value shifted the rows of a table](empty-value-shifts-the-rows-of-a-table.md)

@@ -6,11 +6,11 @@ Release 0.4.0 keeps every mend, whatever it cost. This page gathers the larger c
 
 **The launcher now starts at most about 84 runs a second, where it started 569.** [Each attempt's private tree](../work-directories.md) is the likely cause, but we did not profile that trial. The servers' mends cost no processor time that we could measure. Each commit ran alternately with `5863fa19`, on an idle AMD EPYC of 32 cores. Each figure is the median and range of three runs.
 
-| Trial | Figure | `5863fa19` | `8ee07fa5`, or for the last row `ce31b40d` |
+| Trial | Figure | `5863fa19` | `285db244`; for the last two rows, `8ee07fa5` and `ce31b40d` |
 |---|---|---|---|
-| `scripts/bench throughput --runs 2000` | Million values a server CPU-second | 101 (94-104) | 103 (102-104) |
-| | Million values a CPU-second of the solvers' library | 183 (142-189) | 189 (186-190) |
-| | The wait for an acknowledgment, p99, s | 2.48 (2.48-2.81) | 2.70 (2.62-2.80) |
+| `scripts/bench throughput --runs 2000` | Million values a server CPU-second | 97 (93-100) | 98 (96-99) |
+| | Million values a CPU-second of the solvers' library | 181 (143-184) | 185 (179-191) |
+| | The wait for an acknowledgment, p99, s | 2.88 (2.60-3.04) | 2.95 (2.68-2.99) |
 | `quorra run` of 500 synthetic runs of 1,000 cells and 4 steps, 8 at once, with no input files | s | 6.94 (6.80-7.05) | 7.09 (7.08-7.21) |
 | `scripts/bench short-runs --launcher --runs 2000` | Runs a second | 569 (558-636) | 84 (80-86) |
 

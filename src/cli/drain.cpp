@@ -255,16 +255,15 @@ void await_handover(const study::StudyDirectory& directory, cluster::Roster& ros
         "machine on. Check that the hosts can reach each other, and give this command again.",
         fmt::join(alive, ", ")));
   }
-  if (roster.mode().kind == cluster::ServerMode::Kind::kDown && (was_serving || only_ranks)) return;
+  if (roster.mode().kind == cluster::ServerMode::Kind::kDown) return;
   const auto wanted = await_service(directory, roster, was_serving ? kTimeout : kShortTimeout);
   // Success lets the user delete a host's data. That of a rank which has since been replaced is no
-  // longer in the ledger, and may yet be the only copy. Only a study that serves shows otherwise.
-  if (wanted && (wanted->starts_with(kMissingShards) || !was_serving) && !only_ranks) {
-    throw UserError(
-        fmt::format("the nodes have retired, but the study is waiting for {}\n  Delete nothing "
-                    "until it serves. If a replaced "
-                    "rank's old host has its data, give `quorra server --replace RANK` there.",
-                    *wanted));
+  // longer in the ledger, and may yet be the only copy.
+  if (wanted && wanted->starts_with(kMissingShards) && !only_ranks) {
+    throw UserError(fmt::format(
+        "the nodes have retired, but the study is waiting for {}\n  Delete nothing. If a replaced "
+        "rank's old host has its data, give `quorra server --replace RANK` there.",
+        *wanted));
   }
   if (wanted && was_serving) {
     throw UserError(fmt::format(

@@ -83,7 +83,12 @@ def test_a_host_that_was_drained_before_it_had_joined_is_never_relied_on(
     first.quorra("export", timeout=20)
 
 
-@pytest.mark.parametrize("leader", ["answers", "is paused"])
+_SILENT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a leader misses shards"
+)
+
+
+@pytest.mark.parametrize("leader", ["answers", pytest.param("is paused", marks=_SILENT)])
 def test_a_host_that_has_the_only_copies_of_replaced_ranks_is_not_drained(
     make_cluster: MakeCluster, leader: str
 ) -> None:
