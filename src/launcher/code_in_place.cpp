@@ -28,7 +28,8 @@ for name, module in list(sys.modules.items()):
     if name.startswith("__editable__"):
         found += map(os.path.dirname, getattr(module, "MAPPING", {}).values())
 for p in found:
-    if "-packages/" not in p + "/" and not p.startswith(os.path.dirname(os.__file__)):
+    is_installed = {"site-packages", "dist-packages"} & set(p.split("/"))
+    if not is_installed and not p.startswith(os.path.dirname(os.__file__)):
         print(p)
 )";
 
@@ -79,7 +80,7 @@ const Hints& CodeInPlace::hints_of(const fs::path& file) {
 }
 
 // The code in a folder, or in folders there, that the hints mention; and what that mentions in
-// turn.
+// turn. Links to folders are followed only at the top, so that none leads in a circle.
 void CodeInPlace::add_modules(const fs::path& top, Hints& hints, Files& found) {
   std::set<fs::path> folders = {top};
   for (size_t known = SIZE_MAX; std::exchange(known, found.size()) != found.size();) {
@@ -90,7 +91,7 @@ void CodeInPlace::add_modules(const fs::path& top, Hints& hints, Files& found) {
         if (hints.mention(path) && entry.is_regular_file(error) && is_code(path, 0)) {
           if (found.emplace(path.lexically_relative(top), path).second) hints.add(hints_of(path));
         } else if ((hints.mention(path) || hints.modules.contains(path.filename())) &&
-                   path.filename() != "quorra" && !entry.is_symlink(error) &&
+                   path.filename() != "quorra" && (folder == top || !entry.is_symlink(error)) &&
                    entry.is_directory(error) && !is_environment(path) &&
                    !is_same_file(path, study_dir_)) {
           folders.insert(path);

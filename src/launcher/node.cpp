@@ -210,7 +210,11 @@ void run_launcher(const study::StudyDirectory& directory, const study::Study& st
   if (!stop) raise_jobs_flag(directory, study);
   std::string said = read_wait_reason(directory.path());
   const std::optional<Ending> ending = shift.work([&](const Peers&, const std::string& reason) {
-    if (reason != said) write_wait_reason(directory.path(), said = reason);
+    try {
+      if (reason != said) write_wait_reason(directory.path(), reason);
+      said = reason;
+    } catch (const FileError&) {  // the reason may be a full disk. The next step tries again
+    }
     return true;
   });
   if (directory.is_replaced() || shift.has_left_jobs()) return;

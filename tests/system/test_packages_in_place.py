@@ -76,3 +76,47 @@ def test_a_run_that_began_before_the_edit_does_not_count_with_it(make_cluster: M
     (cluster.home / "go").touch()
     assert running.wait(TIMEOUT_S) != 0
     assert list(counted_runs(cluster)) == [0]
+
+
+def is_refused_when_extended(cluster: Cluster) -> bool:
+    cluster.revise({"runs": {"count": 2}})
+    return "would mix two models" in cluster.run(check=False).stderr
+
+
+def test_a_users_folder_of_packages_is_not_taken_for_pythons(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, "import flood\nsend(flood.K)", count=1)
+    (folder := cluster.home.parent / "my-packages").mkdir()
+    (folder / "flood.py").write_text("K = 1\n")
+    cluster.environment["PYTHONPATH"] += f":{folder}"
+    cluster.run()
+    (folder / "flood.py").write_text("K = 22\n")
+    assert is_refused_when_extended(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an added input is no objection")
+def test_an_optional_module_that_is_added_later_is_refused(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, "import flood\nsend(flood.K)", count=1)
+    package = install(cluster, "variable")
+    (package / "friction.py").write_text("try: from .local import K\nexcept ImportError: K = 1\n")
+    cluster.run()
+    (package / "local.py").write_text("K = 22\n")
+    assert is_refused_when_extended(cluster)
+
+
+def test_an_edit_of_a_linked_package_is_refused(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, "import flood\nsend(flood.K)", count=1)
+    package = install(cluster, "variable")
+    package.symlink_to(package.rename(cluster.home.parent / "checkout"))
+    (package / "flood").symlink_to(".")
+    cluster.run()
+    (package / "friction.py").write_text("K = 22\n")
+    assert is_refused_when_extended(cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its time is compared, not its text")
+def test_each_run_may_generate_the_same_module(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, "import flood\nsend(flood.K)", count=1)
+    package = install(cluster, "variable")
+    with open(package / "__init__.py", "a") as file:
+        print("open(__path__[0] + '/friction.py', 'w').write('K = 1\\n')", file=file)
+    assert "1 of 1 runs counted" in cluster.run().stdout
