@@ -8,9 +8,6 @@
 
 **Fix.** No drain of a host succeeds while the study waits for a shard's only copy. It says how to bring that back.
 
-At first the drain had to hear that from a leader, so it still exited with 0 if none answered within 10 s. Now it succeeds only if it has seen the study serve.
-The cost is an exit code of 2 for a host that had no data, if the study is stopped or waits for something else. Its nodes are retired all the same.
-
 We did not refuse to replace a rank that is up, since one whose machine has just died looks the same.
 
 **Test:** `test_a_host_that_has_the_only_copies_of_replaced_ranks_is_not_drained`, in `tests/reported/test_operations.py`.
