@@ -451,6 +451,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [etcd's members were put on hosts that were long dead](etcds-members-are-put-on-dead-hosts.md)
 - [Exact moments of subnormal values had a margin of 0](subnormal-moments-have-no-margin.md)
 - [Executable data passes for a program](executable-data-passes-for-a-program.md)
+- [Failed attempts fill the disk, and the launcher dies of it](failed-attempts-fill-the-disk.md)
 - [Feet over metres passed for a pure number](feet-over-metres-was-a-pure-number.md)
 - [Feet were mapped as metres](feet-are-mapped-as-metres.md)
 - [Fields in other units need not stop together](fields-in-other-units-need-not-stop-together.md)
