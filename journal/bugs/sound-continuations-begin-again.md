@@ -6,13 +6,15 @@
 |---|---|---|---|
 | An attempt was refused for not repeating an earlier one. | The digest of a send covered ghost cells, which it had never set. | They are left out. That costs a copy of sends 1, 2, 4 and so on. | `test_a_ghosts_value_does_not_decide_whether_a_run_is_refused` |
 | Of the last three saves, one was gone. | A job kept only its own, and the one that it had resumed. | It keeps those before that too. | `test_the_last_three_saves_are_kept_across_attempts` |
-| A solver saved at time 10, sent 10.5 and was killed. It let `resume` choose, sent 11, and was refused. | One that has loaded a checkpoint of 10.5 makes the same calls. | If its files in the restart folder changed for that save, and not since, it has no later checkpoint. That costs a look at those files after each save. | `test_a_kill_costs_only_the_steps_since_the_checkpoint`, `test_a_longer_step_is_allowed_only_if_no_later_checkpoint_can_have_been_loaded` |
 | A solver that does not repeat to the bit was stopped in its first checkpoint, and lost an attempt. | One that has loaded that file, and begun its clock anew, makes the same calls. | It still begins afresh, but a run's first fresh start is not charged. An unsound solver gets one more try. | `test_a_stop_in_the_first_checkpoint_costs_no_attempt` |
 | A solver that sends once, by time, was refused for 10.000001 after 10. | Lone times were compared exactly. | They may differ by round-off. | `test_a_run_of_one_send_may_be_tried_again` |
 
 **Still open.** In both cases, an unsound solver leaves the very same evidence. To let the sound one go on would let that one count.
 
-- A solver keeps its checkpoints outside the restart folder, lets `resume` choose, and takes a step twice as long as the killed attempt did. Telling `resume` which was loaded avoids it.
+- A solver saves at time 10, sends 10.5 and is killed. It lets `resume` choose, and sends 11. So does one that has loaded a checkpoint of 10.5, whose peak is then lost.
+  Telling `resume` which was loaded avoids it, and the first fresh start costs no attempt. See `test_a_kill_costs_only_the_steps_since_the_checkpoint`.
+  We let it go on if its files in the restart folder had changed for that save, and not since, and took that out again. A review of the change showed that a log, written once in each job,
+  passes for a checkpoint that is kept elsewhere. A run then counted with a peak of 1 for 9. See `test_a_log_in_the_restart_folder_does_not_excuse_a_gap`.
 - A solver's only send is later than an earlier attempt's by more than round-off. So is that of a job which sends once and has not resumed.
 
 After a restore, long runs begin at step 0, since a save and its folder's name have the timeline. We let the library accept an earlier timeline's save, which was not enough, and took it out again.

@@ -130,32 +130,17 @@ void RunWriter::refuse_as_unresumed(std::string_view did, Send send) {
                   did, step_order_->describe(send), ask_for_fresh_start(restart_dir())));
 }
 
-uint64_t RunWriter::solvers_files() {
-  uint64_t digest = 0;
-  if (!restart_dir().empty())
-    failure_of([&] { digest = study::digest_of_solvers_files(restart_dir()); });
-  return digest;
-}
-
 // A solver that is killed between its own checkpoint and the save has a later one than resume's.
-// It has none if it wrote in its restart folder for that save, and has not done so since.
 void RunWriter::check_goes_on_as_before(Send send) {
   const std::optional<When>& last = step_order_->last_sent(send.source);
   if (!last) return;
-  const study::SaveName save = *std::exchange(fork_, std::nullopt);
+  const auto [save, was_left_to_us] = *std::exchange(fork_, std::nullopt);
   const fs::path note = note_in(saves_folder_, fmt::format("{}.next-{}", save.stem(), send.source));
   const DefaultArithmetic arithmetic;
   const double interval = *send.when.time - last->time.value();
   const std::optional<double> earlier = read_note<double>(note);
-  const fs::path files_note = note_in(saves_folder_, save.stem() + ".files");
-  if (solvers_files_ && save.attempt == attempt_) {
-    const uint64_t files = solvers_files();
-    if (std::exchange(solvers_files_, files) != files && files != 0) write_note(files_note, files);
-  }
   if (!earlier) return write_note(note, interval);
-  if (!solvers_files_ || save.attempt == attempt_ || interval < kLongestStretch * *earlier ||
-      read_note<uint64_t>(files_note) == solvers_files_)
-    return;
+  if (!was_left_to_us || interval < kLongestStretch * *earlier) return;
   throw UserError(fmt::format(
       "it went on from checkpoint {} with {}, where an earlier attempt sent time {}. Load the "
       "checkpoint that resume returns, or tell resume which was loaded{}",

@@ -61,16 +61,14 @@ void RunWriter::write_save(int64_t checkpoint) {
       false);
   agree_on_files([&] { first() ? saves_->commit() : void(); }, false);
   has_saved_ = true;
-  fork_ = {attempt_, checkpoint};
+  fork_ = {{attempt_, checkpoint}, false};
 }
 
 void RunWriter::read_save(int64_t& checkpoint) {
   const auto agree_on_reading = [this](const Task& read) { agree_on_files(read, true); };
   std::optional<Saves::Head> head;
   agree_on_reading([&] {
-    if (!first()) return;
-    head = saves_->find(checkpoint < 0 ? std::nullopt : std::optional(checkpoint));
-    if (checkpoint < 0) solvers_files_ = solvers_files();
+    if (first()) head = saves_->find(checkpoint < 0 ? std::nullopt : std::optional(checkpoint));
   });
   group_.broadcast(head);
   if (!head) return;
@@ -99,7 +97,7 @@ void RunWriter::read_save(int64_t& checkpoint) {
   agree_on_reading([&] { failure ? std::rethrow_exception(failure) : void(); });
   agree_on_reading([&] { first() ? saves_->drop_later() : void(); });
   has_resumed_ = true;
-  fork_ = head->name();
+  fork_ = {head->name(), checkpoint < 0};
   checkpoint = head->checkpoint;
 }
 

@@ -6,8 +6,7 @@
 // - `A-state-SERIAL.R`: A seal; `Head`, the rank and `Values`; and then `RunWriter::Saved`.
 // - `A-CHECKPOINT.save`: A seal and `Head`. It gets this name when every rank has synced the other
 //   two.
-// - `began`, `trace`, `A-CHECKPOINT.next-SOURCE`, `A-CHECKPOINT.files`, `fed-FIELD`: Notes of what
-// earlier jobs sent: see
+// - `began`, `trace`, `A-CHECKPOINT.next-SOURCE`, `fed-FIELD`: Notes of what earlier jobs sent: see
 //   client/run_course.cpp and feed/beginning.py.
 // - `refused`, `A.paused`: Nothing. They ask the launcher for a fresh folder, and for a
 //   continuation.

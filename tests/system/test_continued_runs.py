@@ -190,7 +190,7 @@ def test_a_save_that_meets_a_disk_fault_costs_no_attempt(make_cluster: MakeClust
 
 @pytest.mark.parametrize("place", ["restart", "elsewhere"])
 @pytest.mark.parametrize("has_a_later_checkpoint", [False, True])
-def test_a_longer_step_is_allowed_only_if_no_later_checkpoint_can_have_been_loaded(
+def test_a_longer_step_is_refused_whatever_the_restart_folder_holds(
     make_cluster: MakeCluster,
     tmp_path: Path,
     monkeypatch: pytest.MonkeyPatch,
@@ -217,9 +217,35 @@ def test_a_longer_step_is_allowed_only_if_no_later_checkpoint_can_have_been_load
 
     run = quorra.attach(np.arange(1000), dir=cluster.dir, run=0)
     assert run.resume() == 1
-    if has_a_later_checkpoint or place == "elsewhere":
-        with pytest.raises(quorra.BadInput, match="went on from checkpoint 1"):
-            run.send_at("depth", 1, values)
-    else:
+    with pytest.raises(quorra.BadInput, match="went on from checkpoint 1"):
         run.send_at("depth", 1, values)
-        run.abandon("it has been seen")
+
+
+LOADS_ITS_NEWEST = """
+import os, pathlib, signal, quorra
+folder = pathlib.Path(os.environ["QUORRA_RESTART_DIR"])
+checkpoint = pathlib.Path(os.environ["CHECKPOINT"][1:])
+with quorra.attach([0, 1]) as run:
+    is_first = not checkpoint.exists()
+    first = 0 if run.resume() is None else int(checkpoint.read_text()) + 1
+    (folder / "log").write_text(f"it begins at {first}")
+    for now in range(first, 12):
+        run.send_at("depth", now, [9.0 if now == 6 else 1.0] * 2)
+        if now in (4, 8):
+            checkpoint.write_text(str(now))
+            if now == 8 and is_first:
+                os.kill(os.getpid(), signal.SIGKILL)
+            run.save(now)
+"""
+
+
+def test_a_log_in_the_restart_folder_does_not_excuse_a_gap(make_cluster: MakeCluster) -> None:
+    cluster = make_cluster(STUDY | {"cells": 2})
+    solver = cluster.home / "solver.py"
+    solver.write_text(LOADS_ITS_NEWEST)
+    cluster.environment["CHECKPOINT"] = f"@{cluster.home.parent}/checkpoint"
+    command = [sys.executable, str(solver)]
+    cluster.revise({"runs": {"command": command, "count": 1, "max_attempts": 3}})
+    cluster.run()
+    with xarray.open_dataset(cluster.dir / "maps.nc") as maps:
+        assert maps.peak_max.values.ravel().tolist() == [9, 9]
