@@ -6,12 +6,13 @@
 
 **Cause.** Without a command, every file that the pattern named was taken for output.
 
-**Fix.** The solver may have begun in the series' first pause of over 2 s. So the files before that stay, and are named, unless the launcher knows that the attempt wrote them.
-Comparing the first interval with the later ones would not do: a state that is prepared just before a slow solver starts has the very times of its first output.
+**Fix.** The first file of a series always stays, and is named, unless the launcher knows that the attempt wrote it. So do all before the first pause of over 2 s,
+or before one of ten times the usual interval, as when a run goes on from an earlier run's files.
 
-**What is left.** A series whose times all follow within 2 s is deleted whole. It was copied or unpacked, or one script wrote its initial state and at once ran a quick solver.
-And of the files that an earlier, slow run left for this one to go on from, only the first stays: they were sent as this run's steps, and look just like its output.
+**A wrong guess.** At first a series whose times all followed within 2 s was taken for a copy, and deleted whole. But a script that writes an initial state, and at once runs a quick solver, leaves the same times.
 
-**Cost.** By hand, a slow solver's first file stays too.
+**Limit.** A second input in the series, written at just the pace of the output, is one of this run's steps by every sign that a file has. Only a feed that starts the solver, or runs under the launcher, can know better.
+
+**Cost.** By hand, the first file stays even if it is output.
 
 **Test.** `test_by_hand_an_initial_state_stays`, in `tests/system/test_feed_deletion.py`.

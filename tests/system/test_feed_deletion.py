@@ -82,16 +82,18 @@ def test_by_hand_a_bed_that_is_a_field_of_its_own_stays(make_cluster: MakeCluste
 
 
 @pytest.mark.parametrize(
-    "ages, left", [([3e7, 0, 0], 1), ([1200, 600, 0], 1), ([3e7, 3e7, 0], 2), ([1, 0, 0], 0)]
+    "ages, left",
+    [([3e7, 0, 0], 1), ([1200, 600, 0], 1), ([3e7, 3e7, 0], 2), ([1, 0, 0], 1), ([0, 0, 0], 1)]
+    + [([9e4 + 600, 9e4, 1200, 600, 0], 2)],
 )
 def test_by_hand_an_initial_state_stays(
     make_cluster: MakeCluster, ages: list[float], left: int
 ) -> None:
-    cluster = make_cluster(GRID | {"fields": {"depth": {}}}).up()
+    cluster = make_cluster(GRID | {"steps": len(ages), "fields": {"depth": {}}}).up()
     for step, age in enumerate(ages):
         with h5py.File(path := folder_of(cluster, 0) / f"out-{step}.h5", "w") as file:
-            file["depth"] = TRUE[step]
+            file["depth"] = TRUE[0] + step
         os.utime(path, (1.7e9 - age,) * 2)
     done = feed(cluster, 0, "--field=depth=out-*.h5", "--delete")
-    assert done.returncode == 0 and ("out-0.h5 may be one of" in done.stderr) == bool(left)
+    assert done.returncode == 0 and "out-0.h5 may be one of" in done.stderr
     assert sorted(os.listdir(folder_of(cluster, 0))) == [f"out-{step}.h5" for step in range(left)]

@@ -8,6 +8,7 @@ import os
 import re
 import secrets
 import stat
+import statistics
 from pathlib import Path
 from typing import Collection
 
@@ -44,12 +45,17 @@ def companions(step: Path, parts: Collection[Part], nearby: Collection[Part]) ->
     return {one.file for one in parts if one.is_piece or is_output(one)}
 
 
-def before_first_pause(written: dict[Path, int]) -> list[Path]:
-    """Those of a series, by their times, that may be its initial state: the solver may have begun
-    in that pause. If there is none, whatever wrote the later files wrote the first too.
+def initial_states(written: dict[Path, int]) -> list[Path]:
+    """Those of a series, by their times, from which the solver may have begun: the first of
+    several, whenever it was written, and all before its first pause or an unusually long one.
     """
-    gaps = (abs(later - one) for one, later in itertools.pairwise(written.values()))
-    return [*written][: next((at for at, gap in enumerate(gaps, 1) if gap > _AT_ONCE_NS), 0)]
+    gaps = [abs(later - one) for one, later in itertools.pairwise(written.values())]
+    if not gaps:
+        return []
+    pauses = [at for at, gap in enumerate(gaps, 1) if gap > _AT_ONCE_NS]
+    longest_usual = 10 * statistics.median_low(gaps)
+    unusual = [at for at in pauses if gaps[at - 1] > longest_usual]
+    return [*written][: max([1, *pauses[:1], *unusual])]
 
 
 class Stubs:

@@ -188,7 +188,7 @@ class Series:
 
     def spare_inputs(self, is_constant: bool) -> None:
         """Keeps an initial state, or all of a constant such as a bed, unless the run wrote it."""
-        first = (self._sent_from[path] for path in deletion.before_first_pause(self._done))
+        first = (self._sent_from[path] for path in deletion.initial_states(self._done))
         doubtful = self._spent if is_constant else self._spent & set().union(*first)
         self._may_be_inputs |= {one for one in doubtful if not self._ownership.is_new(one)}
         self._spent -= self._may_be_inputs
