@@ -9,7 +9,7 @@
 **Fix.** The constant supplies the dimension that is lacking, in one system of units: the field's, or an array's. One of those must give the field's unit.
 Where a file only names its system, the array may be of any kind, and one kind must fit.
 
-**Cost.** A constant that also converts, as the 3.6 of the rational formula does, may be refused until the conversion is written as a number of its own.
+**Cost.** A constant that also converts, [unless its size shows that](the-feed-knew-too-few-kinds-of-units.md), is refused until the conversion is written as a number of its own.
 The constant's value is not checked: 19.62 in a field of feet is the user's own formula.
 
 **Tests.** `test_units_follow_the_values`, in `tests/system/test_feed_every_way.py`, and `test_a_constant_does_not_hide_a_files_system`, in `test_feed_labels.py`.

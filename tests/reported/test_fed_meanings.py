@@ -38,14 +38,17 @@ def solve(study: Study, fields: str, sends: str) -> None:
 
 
 @pytest.mark.parametrize(
-    "has, wants",
-    [("Pa", "MPa"), ("m3/s", "MGD"), ("ft", "m a. s. l."), ("m/s", "kph"), ("radians", "degrees")]
-    + [("t/m3", "t/m2"), ("gal", "gal/min")],
+    "has, wants, factor",
+    [("Pa", "MPa", 1e-6), ("m3/s", "MGD", 22.8), ("ft", "m a. s. l.", 0.3048), ("m/s", "kph", 3.6)]
+    + [("radians", "degrees", 57.3), ("t/m3", "t/m2", 0.3), ("gal", "gal/min", 0.3)]
+    + [("%", "1", 0.01), ("1", "%", 100), ("°", "rad", 0.01745)],
 )
-def test_a_fields_unread_units_take_no_others(has: str, wants: str, tmp_path: Path) -> None:
+def test_a_fields_unread_units_take_no_others(
+    has: str, wants: str, factor: float, tmp_path: Path
+) -> None:
     field, h = f'units = "{wants}"', ([1.0, 2], {"units": has})
     assert f"is in {has}" in complaint(tmp_path, field, "h", h=h)
-    assert not complaint(tmp_path, field, "=h * 0.3048", h=h)
+    assert not complaint(tmp_path, field, f"=h * {factor}", h=h)
 
 
 @pytest.mark.parametrize(

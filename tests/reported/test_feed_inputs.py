@@ -5,7 +5,6 @@ from pathlib import Path
 
 import h5py
 import numpy as np
-import pytest
 
 from support.cluster import QUORRA, MakeCluster
 from support.studies import check_file, synthetic_study
@@ -13,7 +12,6 @@ from system.test_feed_every_way import STUDY
 from system.test_feed_preview import preview
 
 
-@pytest.mark.xfail(strict=True, reason="a constant is taken to convert nothing")
 def test_a_weirs_coefficient_may_give_litres(tmp_path: Path) -> None:
     with h5py.File(tmp_path / "out.h5", "w") as file:
         file["h"] = np.ones((3, 6))

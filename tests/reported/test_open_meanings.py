@@ -1,4 +1,4 @@
-"""Units and dry marks that are still misjudged."""
+"""Dry marks that are still misjudged."""
 
 from pathlib import Path
 
@@ -6,14 +6,7 @@ import numpy as np
 import pytest
 
 from reported.files_rig import Study
-from reported.test_fed_meanings import complaint, solve
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the feed knows few kinds of units")
-@pytest.mark.parametrize("has, wants, alike", [("%", "1", False), ("psu", "ppt", True)])
-def test_only_unlike_units_are_refused(has: str, wants: str, alike: bool, tmp_path: Path) -> None:
-    h = [1.0, 2], {"units": has}
-    assert bool(complaint(tmp_path, f'units = "{wants}"', "h", h=h)) != alike
+from reported.test_fed_meanings import solve
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mark ranks as deep water")

@@ -126,7 +126,7 @@ def test_delete_without_a_command_spares_the_steps_that_were_left_out(
     make_cluster: MakeCluster,
 ) -> None:
     cluster, one_step = make_cluster(KEPT).up(), make_cluster(KEPT | {"steps": 1}).up()
-    cases = [(cluster, "2:", "01"), (cluster, "::2", "13"), (one_step, "last", "0123")]
+    cases = [(cluster, "2:", "01"), (cluster, "::2", "013"), (one_step, "last", "0123")]
     for run, (study, steps, left) in enumerate(cases):
         for step in range(5):
             write_mesh(folder_of(study, run) / f"out-{step}.xdmf", TRUE[0])

@@ -44,19 +44,30 @@ class Term(NamedTuple):
     number: float | None = None
     systems: frozenset[tuple[float, ...]] = frozenset()  # of its arrays' units
     is_hint: bool = False  # one of several readings that a file's labels allow
+    unit: float = 1  # the size of its arrays' units, taken together
+    factor: float = 1  # its numbers, taken together
 
 
 Terms = frozenset[Term]
 _UNKNOWN = frozenset([Term()])
 
 
+def _term_in(units: str) -> Term | None:
+    if not (known := quantities.measure(units)):
+        return None
+    size, powers = known
+    sizes = frozenset([size, 1.0] if quantities.is_salinity(units) else [size])
+    systems = quantities.systems_of(size, powers) if any(powers) else frozenset()
+    return Term(sizes, powers, is_open=False, units=units, systems=systems, unit=size)
+
+
 def terms_of(what: str, step: Step) -> Terms:
     """Of the array that is called `what` in messages."""
     told = (f"{what} is in {step.units}",) * bool(step.units)
-    own = Term(told=told, units=step.units, classes=what * step.is_classes)
-    if known := quantities.measure(step.units):
-        own = own._replace(sizes=frozenset(known[:1]), systems=quantities.systems_of(*known))
-        return frozenset([own._replace(powers=known[1], is_open=False)])
+    own = _term_in(step.units) or Term(units=step.units)
+    own = own._replace(told=told, classes=what * step.is_classes)
+    if not own.is_open:
+        return frozenset([own])
     own = own._replace(is_unread=quantities.are_stated(step.units))
     hinted: dict[Any, Term] = {}
     for hint in () if step.units else step.hints:
@@ -74,7 +85,8 @@ def _are_apart(sizes: Iterable[float], others: Iterable[float]) -> bool:
 
 
 def _differ_in_size(one: Term, other: Term) -> bool:
-    return one.powers == other.powers and any(one.powers) and _are_apart(one.sizes, other.sizes)
+    are_known = any(one.powers) or not (one.is_open or other.is_open)
+    return one.powers == other.powers and are_known and _are_apart(one.sizes, other.sizes)
 
 
 def sum_of(parts: Iterable[Terms]) -> Terms:
@@ -97,7 +109,9 @@ def _power(term: Term, exponent: float | None) -> Term:
     sizes = frozenset(float(np.power(size, exponent)) for size in term.sizes)
     powers = tuple(round(power * exponent, 6) for power in term.powers)
     number = None if term.number is None else float(np.power(term.number, exponent))
-    return term._replace(sizes=sizes, powers=powers, units="", classes="", number=number)
+    unit, factor = np.power([term.unit, term.factor], exponent).tolist()
+    term = term._replace(sizes=sizes, powers=powers, number=number, unit=unit, factor=factor)
+    return term._replace(units="", classes="")
 
 
 def _product(one: Term, other: Term) -> Term:
@@ -116,11 +130,14 @@ def _product(one: Term, other: Term) -> Term:
         number=math.prod(numbers) if len(numbers) == 2 else None,
         systems=one.systems | other.systems,
         is_hint=one.is_hint or other.is_hint,
+        unit=one.unit * other.unit,
+        factor=one.factor * other.factor,
     )
 
 
 def _number(value: float) -> Terms:
-    return frozenset([Term(frozenset([1.0, 1 / abs(value or 1)]), number=value)])
+    factor = abs(value or 1)
+    return frozenset([Term(frozenset([1.0, 1 / factor]), number=value, factor=factor)])
 
 
 def _result(operation: str, operands: list[Terms]) -> Terms:
@@ -154,6 +171,16 @@ def through(formula: dict[str, Any], inputs: list[Terms]) -> Terms:
     return stack[0]
 
 
+def _coefficient_converts(one: Term, size: float) -> bool:
+    """Whether its size shows that, as with the 1380 that gives a weir's flow in l/s.
+
+    Only a large conversion shows, by leaving a coefficient that is much nearer to 1.
+    """
+    with np.errstate(all="ignore"):
+        given, needed = np.log10([one.factor, one.unit / size])
+    return bool(not one.is_hint and abs(needed) > 1.9 and abs(given) - abs(given - needed) >= 1)
+
+
 def _beyond_constants(terms: Terms, size: float, powers: tuple[int, ...]) -> set[Term]:
     """Those that no constant brings to that unit, if it is in the field's system or the arrays'.
 
@@ -164,9 +191,12 @@ def _beyond_constants(terms: Terms, size: float, powers: tuple[int, ...]) -> set
     def misfits(one: Term) -> bool:
         if (one.powers[0], one.powers[2]) == (-1, 1):  # a kg/m2 may be a mm of water
             depths = frozenset(it / 1000 for it in one.sizes)
-            if not misfits(Term(depths, tuple(np.subtract(one.powers, _DENSITY)))):
-                return False
+            water = Term(depths, tuple(np.subtract(one.powers, _DENSITY)))
+            if water.powers == powers or not misfits(water):
+                return misfits(water)
         lacking = np.subtract(powers, one.powers)
+        if lacking.any() and _coefficient_converts(one, size):
+            return False
         factors = {quantities.size_in(system, lacking) for system in ours | one.systems}
         return _are_apart((own * factor for own in one.sizes for factor in factors), [size])
 
@@ -175,27 +205,47 @@ def _beyond_constants(terms: Terms, size: float, powers: tuple[int, ...]) -> set
     return wrong if hints <= wrong else wrong - hints
 
 
-def _is_unlike(one: Term, terms: Terms, size: float, powers: tuple[int, ...]) -> bool:
-    """Whether that one of the terms is plainly not in such a unit."""
+def _as_water(one: Term, powers: tuple[float, ...]) -> Term:
+    """With those powers, if water's density gives them: a kg/m2 is a mm, and a ppm is a mg/l."""
+    for way in (1, -1) * (not one.is_open):
+        if tuple(np.add(one.powers, np.multiply(_DENSITY, way))) == powers:
+            return one._replace(
+                sizes=frozenset(it * 1000**way for it in one.sizes), powers=powers
+            )
+    return one
+
+
+def _is_other_kind(one: Term, field: Term) -> bool:
+    """A formula may leave out a coefficient of 1, such as water's density in t/m3."""
+    if one.is_open or field.is_open or _as_water(one, field.powers).powers == field.powers:
+        return False
+    is_whole = all(float(power).is_integer() for power in one.powers)
+    return bool(one.units) or (is_whole and field.powers in quantities.KINDS)
+
+
+def _is_unlike(one: Term, terms: Terms, field: Term) -> bool:
+    """Whether that one of the terms is plainly not in the field's units."""
     # A hazard such as max(h, h * v) has terms of several kinds.
-    is_other_kind = all(
-        not it.is_open and quantities.are_other_kinds(it.powers, powers)
-        for it in (terms if any(it.told and not it.units for it in terms) else [one])
+    rivals = terms if any(it.told and not it.units for it in terms) else [one]
+    # Many files say "1" of whatever they have no units for, but none of a percentage.
+    is_fraction = one.units == "1" and (field.unit, field.powers) == quantities.measure("%")
+    return (
+        all(_is_other_kind(it, field) for it in rivals)
+        or _differ_in_size(_as_water(one, field.powers), field)
+        or (one.is_unread and not quantities.is_pure(field.units))
+        or is_fraction
     )
-    is_other_size = _differ_in_size(one, Term(frozenset([size]), powers))
-    if one.units:  # rain is often given by its mass, and a kg/m2 of water is a mm
-        by_mass = Term(frozenset([1000 * size]), tuple(np.add(powers, _DENSITY)))
-        is_other_size |= _differ_in_size(one, by_mass)
-    return is_other_kind or is_other_size or one.is_unread
 
 
 def check(terms: Terms, field: str, units: str) -> None:
     """Raises BadInput unless the field may show them as being in `units`."""
-    known = quantities.measure(units)
+    known, ours = quantities.measure(units), _term_in(units)
     misfits = _beyond_constants(terms, *known) if known and known[1] in quantities.KINDS else set()
     if quantities.is_pure(units):
-        misfits = _beyond_constants(terms, 1, (0, 0, 0, 0))
-        misfits |= {it for it in terms if not any(it.powers) and _are_apart(it.sizes, [1])}
+        ours = Term(is_open="-" in units, units=units)  # a dash may only mean that none are given
+        misfits = _beyond_constants(terms, 1, quantities.RATIO)
+        ratios = (it for it in terms if not any(it.powers) and (it.systems or not it.is_open))
+        misfits |= {it for it in ratios if _are_apart(it.sizes, [1])}
     elif not known and quantities.are_stated(units) and "class" not in units.lower():
         if not any(quantities.are_spelt_alike(it.units, units) for it in terms):
             misfits = set(terms)
@@ -206,7 +256,7 @@ def check(terms: Terms, field: str, units: str) -> None:
                 f"mapped as {units or one.units}.\n  Send an array of the values "
                 'themselves. To map the numbers, give the field units = "class".'
             )
-        if one in misfits or (known and _is_unlike(one, terms, *known)):
+        if one in misfits or (ours and _is_unlike(one, terms, ours)):
             raise BadInput(
                 f"{', and '.join(one.told)}, and the maps would show it as {units}.\n  Give "
                 + (f"'{field}' units = \"{one.units}\"" if one.units else f"'{field}' those units")

@@ -6,6 +6,7 @@ import functools
 import itertools
 import math
 import re
+import unicodedata
 from typing import Any
 
 import numpy as np
@@ -14,20 +15,20 @@ from quorra.feed import clock, names
 from quorra.feed.decoding import Variable
 
 # Each with its size, and its powers of length, time, pressure and temperature.
-_LENGTH, _TIME = (1, 0, 0, 0), (0, 1, 0, 0)
+_LENGTH, _TIME, RATIO = (1, 0, 0, 0), (0, 1, 0, 0), (0, 0, 0, 0)
 _UNITS = {
-    "m|m[eè]t(er|re|ro)s?": (1, _LENGTH),
-    "m(ü?nh?n|a?odn?|ah?d|asl|nap|cd|taw|ngf|navd|a?msl|rl|lat|snm)": (1, _LENGTH),
-    "m(üm|slm|oh|pd|ign|dvr|bgl|wc|ws|ce|ca)": (1, _LENGTH),
+    "m|m[eè]t(er|re|ro|ri|r)s?|м|米": (1, _LENGTH),
     "km|kilomet(er|re)s?": (1e3, _LENGTH),
     "dm|decimet(er|re)s?": (1e-1, _LENGTH),
     "cm|centimet(er|re)s?": (1e-2, _LENGTH),
     "mm|millimet(er|re)s?": (1e-3, _LENGTH),
-    "(us)?(ft|feet|foot)(us|navd|ngvd|msl|mllw)?": (0.3048, _LENGTH),
+    "um|microns?|micromet(er|re)s?": (1e-6, _LENGTH),
+    "(us)?(ft|feet|foot)(us)?": (0.3048, _LENGTH),
     "in|inch|inches": (0.0254, _LENGTH),
     "mps": (1, (1, -1, 0, 0)),
     "fps": (0.3048, (1, -1, 0, 0)),
-    "kt|knots?": (1852 / 3600, (1, -1, 0, 0)),
+    "kph|kmh": (1 / 3.6, (1, -1, 0, 0)),
+    "kts?|knots?": (1852 / 3600, (1, -1, 0, 0)),
     "mph": (0.44704, (1, -1, 0, 0)),
     "acres?": (4046.8564224, (2, 0, 0, 0)),
     "ha|hectares?": (1e4, (2, 0, 0, 0)),
@@ -35,22 +36,33 @@ _UNITS = {
     "cms|cumecs?": (1, (3, -1, 0, 0)),
     "cfs|cusecs?": (0.3048**3, (3, -1, 0, 0)),
     "pa|pascals?": (1, (0, 0, 1, 0)),
-    "hpa|mbar": (100, (0, 0, 1, 0)),
-    "kpa": (1e3, (0, 0, 1, 0)),
+    "hpa|hectopascals?|mb|mbar|millibars?": (100, (0, 0, 1, 0)),
+    "kpa|kilopascals?": (1e3, (0, 0, 1, 0)),
+    "megapascals?": (1e6, (0, 0, 1, 0)),
     "bar": (1e5, (0, 0, 1, 0)),
     "n|newtons?": (1, (2, 0, 1, 0)),
-    "kn": (1e3, (2, 0, 1, 0)),
+    "kn|kilonewtons?": (1e3, (2, 0, 1, 0)),
+    "j|joules?": (1, (3, 0, 1, 0)),
+    "w|watts?": (1, (3, -1, 1, 0)),
+    "kw|kilowatts?": (1e3, (3, -1, 1, 0)),
+    "t|tonnes?": (1e3, (1, 2, 1, 0)),
     "kg|kilograms?": (1, (1, 2, 1, 0)),
     "g|grams?": (1e-3, (1, 2, 1, 0)),
     "mg|milligrams?": (1e-6, (1, 2, 1, 0)),
+    "ug|micrograms?": (1e-9, (1, 2, 1, 0)),
     "psf": (47.880259, (0, 0, 1, 0)),
     "psi": (6894.7573, (0, 0, 1, 0)),
+    "fraction|ratio": (1, RATIO),
+    "percent(age)?|pct": (1e-2, RATIO),
+    "permill?e?|ppth?|psu": (1e-3, RATIO),
+    "ppm": (1e-6, RATIO),
+    "ppb": (1e-9, RATIO),
     # These sizes only tell the scales apart.
     "k|degk|kelvins?": (1, (0, 0, 0, 1)),
     "degc|celsius": (2, (0, 0, 0, 1)),
     "degf|fahrenheit": (3, (0, 0, 0, 1)),
 }
-# Other powers are likelier to be of words that were misread.
+# What fields usually measure. In a label that may be anything, other powers are of misread words.
 KINDS = {_TIME, (0, 0, 1, 0), (0, 0, 0, 1)} | {(n, t, 0, 0) for n in (1, 2, 3) for t in (0, -1, -2)}
 # Each is a choice of the units of length, time and pressure that go together.
 _SYSTEMS = [
@@ -61,18 +73,36 @@ _SYSTEMS = [
     ]
     for system in itertools.product(lengths, (1, 60, 3600, 86400, 31556926), pressures)
 ]
+# What a level is measured from, or a head is of. It may come before the unit, or be joined to it.
+_DATUMS = (
+    "(?:el|elev|elevation|level|rl|tp|op|dl|ü?nh?n|a?odn?|ah?d|asl|nap|cd|taw|ngf|navd|ngvd|a?msl"
+    "|mllw|lat|snm|üm|slm|oh|pd|ign|dvr|bgl|wc|ws|ce|ca)"
+)
 _SPELLINGS = {
-    r"^in +| since .*|^° ?n$": "",
+    r"^in +| since .*": "",
+    r"(°|deg(ree?s?)?)[ .]*([cfk])(elsius|elcius|entigrade|ahrenheit|elvins?)?\b": r"deg\3",
+    r"^(°|(deg([nt]|r[eé]e?s?)?|grad(|i|os))\b)[^/]*$": "deg",  # whatever it is measured from
+    r"\bper (cent|mill?e?)\b": r"per\1",
+    r"^(vol|wt)\W*(?=percent)": "",
+    r"^(pss\W?(78)?|practical salinity.*|parts per thousand|0/00)$": "psu",
+    r"^parts per ([mb])illion": r"pp\1",
+    " per ": "/",
+    r"^(1 ?/|per )": "/",
+    r"(?<=[a-z]) (?=-\d$)": "",
+    r"^([a-z])\.([a-z])\b": r"\1\2",  # as in "T.P. m"
+    rf"^{_DATUMS}[ .+\d]*(?=(m|cm|ft|feet|met(er|re)s?)\b)": "",
+    rf"^(m|ft|feet|foot){_DATUMS}\d*\b": r"\1",
     r"\b((us|u\.s\.|international|survey)[ -]+)+(?=f)": "",
     r"\b(ft|feet|foot)[ -]+us\b": r"\1",
     r"\b(cubic|cu) +([a-z]+)": r"\g<2>3",
     r"\b(square|sq) +([a-z]+)": r"\g<2>2",
-    r"\b([cm]?m(?=[sh]-1)|(n|k?g)(?=m-[23]))": r"\1 ",
+    r"\b([cm]?m(?=[sh]-1)|([njw]|k?g)(?=m-[23]))": r"\1 ",
     r"\b([mk]?g) ?(n|p|c|o2)\b": r"\1",  # of that substance
     r"\blb[fs]?(/ft2| ft-2)": "psf",
     "^kn$": "knots",
     r"(?<=[a-z])[ .]([a-zü]\. ?)+[a-z]\b.*| ?h2o$": "",  # as in "m a.s.l."
     r"(?<=[a-z]) (above|below|from|relative|wrt|in|as) .*|,? positive .*": "",
+    r"(?<=[a-z]) (counter|anti)?-?clockwise.*|(?<=[ms]) [nw]$": "",
     "^o?([cf])$": r"deg\1",
 }
 _NO_UNITS = re.compile(
@@ -96,21 +126,32 @@ _US_UNITS = (
 _METRIC_SYSTEM = re.compile(r"\b(si|metric|met(er|re)s?)\b|^k?m$")
 _METRIC_LENGTHS = "km", "m", "dm", "cm", "mm"
 _OF_PLACES = re.compile("(?i)grid|xy|coord|horizontal|crs|projection")  # in an attribute's name
-_SIGNS_AS_WORDS = str.maketrans({"%": "percent", "°": "deg", "µ": "u", "μ": "u"})
-_PLAIN_SIGNS = str.maketrans("¹²³⁻−º", "123--°", "^()[]{}") | str.maketrans({"℃": "°c"})
+_PLAIN_SIGNS = str.maketrans("−–μ_", "--u ", "^()[]{}") | str.maketrans(
+    {"%": " percent ", "‰": " permille "}
+)
+
+
+def _usual_spelling(units: str) -> str:
+    text = unicodedata.normalize("NFKC", units.replace("º", "°")).replace("MPa", "megapascal")
+    text = re.sub(
+        r"(?<=/) ?\(([^()/]+)\)", lambda it: re.sub("[ *.·]+(?=[a-z])", "/", it[1]), text.lower()
+    )
+    text = text.translate(_PLAIN_SIGNS).replace("**", "").strip()
+    for spelt, usual in _SPELLINGS.items():
+        text = re.sub(spelt, usual, text)
+    return text
 
 
 @functools.cache
 def measure(units: str, whole: bool = False) -> tuple[float, tuple[int, ...]] | None:
     """Their size and powers. Unless they must be `whole`, words may follow, as in "ft NAVD88"."""
-    text = re.sub(
-        r"(?<=/) ?\(([^()/]+)\)", lambda it: re.sub("[ *.·]+(?=[a-z])", "/", it[1]), units.lower()
-    )
-    text = text.translate(_PLAIN_SIGNS).replace("_", " ").replace(" per ", "/")
-    text = re.sub(r"(°|deg(ree?s?)?)[ .]*([cfk])[a-z]*", r"deg\3", text.replace("**", ""))
-    for spelt, usual in _SPELLINGS.items():
-        text = re.sub(spelt, usual, text)
-    size, powers, has_ended = 1.0, np.zeros(4, int), False
+    twice = re.fullmatch(r"(.+?) *[\[(](.+)[\])]", units)  # as in "metres (m)"
+    if twice and measure(twice[1], True) and measure(twice[1], True) == measure(twice[2], True):
+        return measure(twice[1])
+    text = _usual_spelling(units)
+    if re.fullmatch(r"1(\.0*)?e-\d\d?|0\.0*1", text):
+        return float(text), RATIO
+    size, powers, has_begun, has_ended = 1.0, np.zeros(4, int), False, False
     if factor := re.match(r"(\d+(\.\d+)?(e-?\d+)?) ", text):  # as in "0.01 m"
         size, text = float(factor[1]), text[factor.end() :]
     for mark, word, digits in re.findall(r"(/?)\s*([^\W\d]+|\d+)(-?\d+)?", text):
@@ -121,9 +162,9 @@ def measure(units: str, whole: bool = False) -> tuple[float, tuple[int, ...]] | 
             return None
         has_ended = not known
         if known:
-            power = int(digits or 1) * (-1 if mark else 1)
+            has_begun, power = True, int(digits or 1) * (-1 if mark else 1)
             size, powers = size * known[0] ** power, powers + np.multiply(known[1], power)
-    return (size, tuple(powers.tolist())) if powers.any() else None
+    return (size, tuple(powers.tolist())) if has_begun else None
 
 
 def size_in(system: tuple[float, ...], powers: Any) -> float:
@@ -139,7 +180,7 @@ def systems_of(size: float, powers: tuple[int, ...]) -> frozenset[tuple[float, .
 
 def are_stated(units: str) -> bool:
     """Unlike "-", or "ft or m"."""
-    return not (" or " in units or _NO_UNITS.fullmatch(units.lower()))
+    return not (" or " in units or _NO_UNITS.fullmatch(re.sub("[%‰°º]", "sign", units.lower())))
 
 
 def is_pure(units: str) -> bool:
@@ -147,11 +188,16 @@ def is_pure(units: str) -> bool:
     return bool(re.fullmatch(r"\W*[-1]\W*|\w+less", units.lower()))
 
 
+def is_salinity(units: str) -> bool:
+    """On the practical scale, whose numbers are labelled both as pure and as thousandths."""
+    return _usual_spelling(units) == "psu"
+
+
 def are_spelt_alike(units: str, others: str) -> bool:
-    """Whether their words agree, or begin each other, as with "deg" and "degrees north"."""
+    """Whether their words agree, or begin each other, as with "rad" and "radians"."""
     these, those = _words_of(units), _words_of(others)
     pairs = (sorted(two, key=len) for two in itertools.zip_longest(these, those, fillvalue=""))
-    if not (these and those) or "".join(these) == "".join(those):
+    if not (are_stated(units) and are_stated(others)) or "".join(these) == "".join(those):
         return True
     return all(
         short == long or (len(short) > 2 and long.startswith(short)) for short, long in pairs
@@ -159,11 +205,8 @@ def are_spelt_alike(units: str, others: str) -> bool:
 
 
 def _words_of(units: str) -> list[str]:
-    """With their powers, but without a leading number, or what an angle is measured from."""
-    text = units.lower().translate(_PLAIN_SIGNS).translate(_SIGNS_AS_WORDS).replace(" per ", "/")
-    if not measure(units) and re.fullmatch(r"deg[^/\d]*", text):
-        return ["deg"]
-    return re.findall(r"[^\W\d_]+|[2-9]", re.sub(r"^(\de|[\W\d])+", "", text))
+    """With their powers, but without a leading number."""
+    return re.findall(r"[^\W\d_]+|[2-9]", re.sub(r"^(\de|[\W\d])+", "", _usual_spelling(units)))
 
 
 def is_length(units: str) -> bool:
@@ -174,16 +217,12 @@ def is_time(units: str) -> bool:
     return bool(clock.seconds_in(clock.split_units(units)[0]))
 
 
-def are_other_kinds(powers: tuple[float, ...], others: tuple[float, ...]) -> bool:
-    return powers != others and {powers, others} <= KINDS
-
-
 def are_unlike(units: str, others: str) -> bool:
     """Whether they are known, and differ in their size or in what they measure."""
     if not ((one := measure(units)) and (other := measure(others))):
         return False
     if one[1] != other[1]:
-        return are_other_kinds(one[1], other[1])
+        return {one[1], other[1]} <= KINDS
     return not math.isclose(one[0], other[0])
 
 
@@ -234,7 +273,8 @@ def units_of(array: Variable, groups: Variable) -> tuple[str, tuple[str, ...]]:
     systems = (groups.text(name).lower() for name in groups.attributes if _is_for_all(name))
     kinds = {known[1] for known in map(measure, hints) if known}  # its own labels come first
     allowed = (one for system in systems for one in _units_in(system))
-    return "", (*hints, *(one for one in allowed if (measure(one) or (0, ()))[1] not in kinds))
+    hints += (one for one in allowed if (measure(one) or (0, ()))[1] not in kinds)
+    return named * (named == "1" and not hints), tuple(hints)
 
 
 def _units_in(system: str) -> tuple[str, ...]:
