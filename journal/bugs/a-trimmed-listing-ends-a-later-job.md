@@ -8,8 +8,10 @@
 
 **Fix.** The text must be there more often than before, or after other words on its line. Words that are the old ones with their start cut off, or with a prefix, are not other words.
 
-**Weighed.** Comparing the lines above the text would accept more. But a new heading above an old listing's tail has the same bytes as a new listing with the same last lines.
+**A regression.** That refused a last job which simply replaces the listing, as `solver > log` does. Its bytes cannot settle it: a new heading above an old listing's tail is the same as a new listing with the same last line.
+But to copy the old line, a job must read it. So the feed watches the old file with inotify. If nothing read it before it was replaced, and most of the new lines come before the text, that is the job's own.
 
-**Cost and limits.** If an earlier job wrote the text, and the last replaces the listing with one that has the same line, a short run is refused, and told to append or to use the work directory. A script that repeats the old line, or rewords it before the text, has written the text itself, and is believed.
+**Limits.** A new listing without one new line is refused, since a copy of a second old file is just the same. So is one that is replaced while someone reads it, or where no watch can be had.
+A script that appends the old line, rewords it, or fetches it from a second file to put below new lines, has written the text itself, and is believed.
 
 **Test.** `test_only_the_last_job_can_say_that_a_short_run_has_ended`, in `tests/reported/test_continued_feeds.py`.

@@ -100,7 +100,8 @@ void RunWriter::check_begins_as_before(Send send) {
     jumps = time > earlier.back() && time - earlier[0] >= kLongestStretch * usual;
   }
   if (is_late || jumps) refuse_as_unresumed(jumps ? "went straight to" : "began with", send);
-  if (index < earlier.size()) return;
+  const bool is_whole_run = index == 0 && step_order_->is_final(send, workings_->times());
+  if (index < earlier.size() || is_whole_run) return;
   earlier.push_back(time);
   write_note(note_in(restart_dir(), study::kBeganNote), noted);
 }

@@ -142,6 +142,11 @@ void StepOrder::restore(ByteView saved) {
   sent_ = std::move(sent);
 }
 
+bool StepOrder::is_final(Send send, const TimesOfSources& times) const {
+  return times[send.source] && send.when.time >= sent_[send.source].end.value_or(INFINITY) &&
+         send.when.time >= times[send.source]->at(layout_.sources[send.source].steps - 1);
+}
+
 void StepOrder::check_is_at_its_end(const TimesOfSources& times) const {
   const DefaultArithmetic arithmetic;
   // These see what is sent after the last step, too.

@@ -49,6 +49,8 @@ class StepOrder {
 
   // As quorra_ends_at. Throws UserError.
   void expect_end(std::string_view field, double last);
+  // Of a send by time: whether it reaches both the last step and an end that the solver has given.
+  bool is_final(Send send, const TimesOfSources& times) const;
   // Throws UserError unless the run has stopped where it said it would. A short one must have said.
   void check_is_at_its_end(const TimesOfSources& times) const;
 

@@ -9,6 +9,7 @@ import pytest
 from reported.files_rig import Study, write_netcdf
 
 ENDS = "seq 3 >log; echo NORMAL END >>log"
+LIKE_A_COPY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be an old copy")
 
 
 @pytest.fixture
@@ -48,6 +49,12 @@ def run_two_jobs(study: Study, keys: str, *options: str, first: str = ":", last:
         ("log:END", ENDS, "sed -i 1cagain log", "only where an earlier"),
         ("log:END", ENDS, "tail -c 6 log >cut; mv cut log", "only where an earlier"),
         ("log:END", ENDS, "sed -i s/^/old:/ log", "only where an earlier"),
+        ("log:END", ENDS, "(seq 4 6; echo NORMAL END) >log", ""),
+        ("log:END", ENDS, "(seq 4 6; echo NORMAL END) >log; grep END log", ""),
+        ("log:END", ENDS, "(seq 4 6; tail -1 log) >new; mv new log", "only where an earlier"),
+        ("log:END", ENDS, "(seq 4 6; tail -1 log) >new; cat new >log", "only where an earlier"),
+        ("log:END", f"{ENDS}; cp log old", "cp old log", "only where an earlier"),
+        pytest.param("log:END", ENDS, ENDS, "", marks=LIKE_A_COPY),
         ("log", "touch -d tomorrow log", ":", "from before this attempt"),
     ],
 )

@@ -13,9 +13,16 @@ _LATER = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize("time", [10, 10.000001, pytest.param(11, marks=_LATER)])
+@pytest.mark.parametrize(
+    "time, gave_its_end",
+    [(10, False), (10.000001, False), (11, True), pytest.param(11, False, marks=_LATER)],
+)
 def test_a_run_of_one_send_may_be_tried_again(
-    make_cluster: MakeCluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, time: float
+    make_cluster: MakeCluster,
+    tmp_path: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    time: float,
+    gave_its_end: bool,
 ) -> None:
     fields = {"depth": {"keep": False}, "peak": {"derive": "peak", "from": "depth"}}
     study = {"cells": 1, "steps": 1, "time": {"times": [10]}, "fields": fields}
@@ -23,6 +30,8 @@ def test_a_run_of_one_send_may_be_tried_again(
     (tmp_path / "restart").mkdir()
     monkeypatch.setenv("QUORRA_RESTART_DIR", str(tmp_path / "restart"))
     first = quorra.attach([0], dir=cluster.dir, run=0)
+    if gave_its_end:
+        first.ends_at("depth", 10)
     first.send_at("depth", 10, [1])
     first.abandon("its node was lost")
 
