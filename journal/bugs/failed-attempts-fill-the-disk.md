@@ -8,6 +8,8 @@
 
 **Fix.** The launcher goes on without the file, and tries to write it at each step. Its log gives the reason, and the study goes on once there is room.
 
-**Still open.** The trees stay, so the study waits until the user makes room. They cannot simply be deleted: they hold the failed attempts' logs and files, and a continued run takes files from the last one. Removing only their empty folders would leave the copies of unused files. Neither was tried.
+When an attempt has failed, its unchanged copies and empty folders are deleted. Its log, its templates and whatever it wrote stay where they are, so a continued run finds them. What the study file names is replaced by a link to the original, as after a counted attempt.
 
-**Test.** `tests/audit/test_failed_trees.py`, where the open part is an expected failure.
+**Cost.** A failed attempt's directory no longer shows the version of an input that the user has edited since.
+
+**Test.** `tests/audit/test_failed_trees.py`.

@@ -3,15 +3,13 @@
 import shlex
 from typing import Any
 
-import pytest
-
 from support.cluster import TIMEOUT_S, wait_until
 from support.studies import solver
 
 FULL = "No space left on device"
 
 
-def start_on_a_small_disk(site: Any, node: Any) -> Any:
+def start_on_a_small_disk(site: Any, node: Any, before_failing: str = "true") -> Any:
     """Each run fails once, and its script lies beside folders that it does not use."""
     node.shell(f"mount -t tmpfs -o size=200M,nr_inodes=3000,mode=755 none {site.local}")
     site.dir = site.local / "D"
@@ -20,7 +18,8 @@ def start_on_a_small_disk(site: Any, node: Any) -> Any:
         (site.home / f"unrelated/{n}/note.txt").write_text("x")
     script = site.home / "solve.sh"
     script.write_text(
-        f'#!/bin/sh\n[ "$QUORRA_ATTEMPT" = 1 ] && exit 3\nexec {shlex.join(solver())}\n'
+        f'#!/bin/sh\n[ "$QUORRA_ATTEMPT" = 1 ] && {before_failing} && exit 3\n'
+        f"exec {shlex.join(solver())}\n"
     )
     script.chmod(0o755)
     runs = {"count": 8, "concurrency": 1, "stop_early": False, "remove_work_dirs": True}
@@ -36,14 +35,13 @@ def launchers_log(site: Any, node: Any) -> str:
 
 def test_the_launcher_outlasts_a_full_disk(site: Any) -> None:
     (node,) = site.add("n01")
-    running = start_on_a_small_disk(site, node)
+    running = start_on_a_small_disk(site, node, "touch $(seq 400)")
     wait_until(lambda: launchers_log(site, node).count(FULL) >= 2, "a second refusal")
     node.shell(f"mount -o remount,nr_inodes=100000 {site.local}")
     assert running.wait(TIMEOUT_S) == 0
     assert launchers_log(site, node).count("launcher starts") == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="failed attempts keep their trees")
 def test_folders_that_no_run_uses_do_not_fill_the_disk(site: Any) -> None:
     (node,) = site.add("n01")
     running = start_on_a_small_disk(site, node)
