@@ -9,6 +9,8 @@
 **Fix.** If runs may end early, each job has a watcher, which marks a signal to stop. The feed then refuses a short run. A whole one counts, and the library still watches no signal.
 
 **What is left.** A job that Quorra did not start, and a solver that a stop file, its own clock or a signal to it alone has stopped. Their files and exit code are those of a true short run.
+A solver that stops when its clock runs out, and one that stops when the flood has drained, differ only in their own memory. So no rule outside the solver can refuse just the first.
+See `test_a_run_that_a_stop_file_has_cut_is_refused`, which is expected to fail.
 
 **Cost.** Two small processes for each such job. A true short run whose job was warned of its time limit is run again.
 

@@ -11,6 +11,9 @@ since a solver may write each step a little late. Times that fit no unit, and ar
 The same factor shows whether a short run begins with the study, which was checked only for times with units.
 
 **Cost.** Sound runs with few, late steps in no usual unit may round differently, and are then refused until the study is given their own times.
-One factor in every run's times cannot be noticed, since that is just what another unit looks like.
+
+**Still open.** One factor in every run's times cannot be noticed. A study has a step of 600 s, and its files say 0, 1200 and 2400. They are wrong if those are seconds, and right if they count
+time steps of 0.5 s. The study and the files are the same in both cases, so to refuse one refuses the other, and 0.4.0 promised that such times "need only be in proportion".
+See `test_bare_times_of_twice_the_interval_are_refused`, which is expected to fail.
 
 **Test.** `test_times_without_units_are_held_to_other_runs` and the two after it, in `tests/system/test_feed_every_way.py`.

@@ -1,6 +1,7 @@
 """Fields with places and steps of their own, and fields that are derived over a run."""
 
 import signal
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -199,7 +200,11 @@ def test_a_fortran_array_is_sent_as_it_is_however_it_lies_in_memory(
         assert maps.depth_max.values.tolist() == [[1, 2, 3, 4, 5, 6]] * 14
 
 
-IN_THE_CALLER = pytest.mark.xfail(reason="gfortran 12 follows the absent argument in the caller")
+IN_THE_CALLER = pytest.mark.xfail(
+    strict=True,
+    raises=subprocess.CalledProcessError,
+    reason="gfortran 12 follows the absent argument in the caller",
+)
 
 
 @pytest.mark.parametrize("words", [[], pytest.param(["absent"], marks=IN_THE_CALLER)])
