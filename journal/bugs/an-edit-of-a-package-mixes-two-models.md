@@ -10,12 +10,14 @@
 
 **Weighed.** Reading `.pth` files ourselves would guess at each Python's layout. Taking a package whole would stop a study at an edit of its plots.
 
-**Cost and limits.** Each start runs Python a few times. Saving such a module, even unchanged, starts the running attempts again, uncharged. Still unnoticed: a package's data files, a module with a computed name, and a Python or a `PYTHONPATH` that only the job knows, as after `conda activate` or `module load` in its script. A study whose record has no inputs yet records its packages when it resumes. One whose record has other inputs does so only at `--same-model`.
+**Cost and limits.** Each start runs Python a few times. Saving such a module, even unchanged, starts the running attempts again, uncharged. Still unnoticed: data that the code spells neither by name nor by suffix, data that is added, a lone module that is added outside any package, a module with a computed name, and a Python or a `PYTHONPATH` that only the job knows, as after `conda activate` or `module load` in its script. A study whose record has no inputs yet records its packages when it resumes. One whose record has other inputs does so only at `--same-model`.
 
-**What a model-run test of the fix found.** Edits went unnoticed in a folder with a name such as `my-packages`, which was taken for Python's own, and in a package that is a link to its checkout. Both are mended. These are open, and the first two have expected failures:
+**What a model-run test of the fix found.** Edits went unnoticed in a folder with a name such as `my-packages`, which was taken for Python's own, and in a package that is a link to its checkout. Both are mended. So are these:
 
-- An optional module that is added in mid-study goes unnoticed. An added input is left for a dead end to catch, and a package that is used in place has none.
-- A module that every run generates again stops the study, even if its text stays the same.
-- Any word after "from" counts as an import, even in a comment. So an edit of an unused module can be refused, until `--same-model`.
+- A data file in a package is part of the model if the code spells its name or its suffix. All of a package's modules are, if the code lists them with `pkgutil`. The cost is that runs may not rewrite such a file.
+- A module that is added to a recorded package is refused at once if the code would use it, since no dead end can show its use.
+- Any word after "from" counted as an import, even in a docstring. Now that line must go on to `import`.
 
-**Test.** `tests/system/test_packages_in_place.py`.
+**Still open.** A module that every run generates again stops the study, even if its text stays the same. Comparing texts at `finish` was weighed, and not built: a run could then count after importing an edit that was undone, or the empty file of another run's rewrite.
+
+**Test.** `tests/system/test_packages_in_place.py` and `tests/reported/test_open_edits.py`.

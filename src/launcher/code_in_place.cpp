@@ -63,6 +63,18 @@ std::set<fs::path> pythons_among(std::vector<std::string> words, const fs::path&
   return pythons;
 }
 
+// Within a Python package, code may also find its data by a wildcard, or list its modules.
+bool is_used(const fs::path& file, const fs::path& top, const Hints& hints) {
+  if (hints.mention(file) && is_code(file, 0)) return true;
+  const auto has = [&](const std::string& word) { return hints.words.contains(word); };
+  const bool is_found = file.extension() == ".py"
+                            ? hints.modules.contains("pkgutil")
+                            : (has(file.filename()) || has(file.extension())) &&
+                                  !may_be_a_log(file, false) && !is_document(file.filename()) &&
+                                  !is_litter(file.filename());
+  return is_found && is_there(top / *file.lexically_relative(top).begin() / "__init__.py");
+}
+
 }  // namespace
 
 std::vector<std::string> CodeInPlace::command_words() const {
@@ -88,8 +100,9 @@ void CodeInPlace::add_modules(const fs::path& top, Hints& hints, Files& found) {
       std::error_code error;
       for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
         const fs::path& path = entry.path();
-        if (hints.mention(path) && entry.is_regular_file(error) && is_code(path, 0)) {
-          if (found.emplace(path.lexically_relative(top), path).second) hints.add(hints_of(path));
+        if (entry.is_regular_file(error) && is_used(path, top, hints)) {
+          if (found.emplace(path.lexically_relative(top), path).second && is_code(path, 0))
+            hints.add(hints_of(path));
         } else if ((hints.mention(path) || hints.modules.contains(path.filename())) &&
                    path.filename() != "quorra" && (folder == top || !entry.is_symlink(error)) &&
                    entry.is_directory(error) && !is_environment(path) &&

@@ -50,8 +50,13 @@ Hints Hints::of(std::string_view text, bool is_code) {
   add_after("../", "/ \t\r\n\"'`;:,&|<>()", "_.+-", hints.places);
   for (std::string up = "../"; text.find(up) != text.npos; up += "../") ++hints.levels;
   if (!is_code) return hints;
-  for (const char* start : {"import ", "from ", "import_module(", "-m "})
+  for (const char* start : {"import ", "import_module(", "-m "})
     add_after(start, "\n#;", "_", hints.modules);
+  for (size_t at = 0; (at = text.find("from ", at)) != text.npos; ++at) {
+    const std::string_view rest = text.substr(at, 1000), line = rest.substr(0, rest.find('\n'));
+    if (const size_t end = std::min(line.find(" import"), line.find('\\')); end != line.npos)
+      add_words(line.substr(0, end), "_", hints.modules);
+  }
   for (const char* start : {" > ", " >", "&> ", "2> ", "2>", "tee "})
     add_after(start, "/> \t\n;&|)", "_.+-", hints.overwritten);
   add_after("import (", ")", "_", hints.modules);

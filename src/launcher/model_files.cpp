@@ -98,6 +98,7 @@ ModelFiles::Inputs ModelFiles::look() {
     packages_.push_back({path, "", *state});
     if (!copied.contains(fs::canonical(reach(path)))) found.emplace(name, read(path, *state));
   }
+  in_packages_ = std::move(packages);
   return found;
 }
 
@@ -128,6 +129,12 @@ Changes ModelFiles::changes_in(const TreePlan& plan) {
                node.need == TreePlan::Need::kTried) {  // or else it is this run's own
       if (const auto state = study::FileState::of(path)) digests[name] = read(path, *state).digest;
     }
+  }
+  for (const auto& [name, path] : in_packages_) {
+    const std::string package = *fs::path(name).begin() / "__init__.py";
+    if (name.ends_with(".py") && api::has_part(recorded_, part_for(package)) &&
+        api::has_part(now, part_for(name)) && !api::has_part(recorded_, part_for(name)))
+      changes[path] = Change::kAddedInPlace;
   }
   const std::set<std::string> changed = first_versions_.changed_among(digests);
   for (const auto& [path, name] : names) {

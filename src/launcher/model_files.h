@@ -66,6 +66,7 @@ class ModelFiles {
   TreeMemory memory_;
   std::optional<CodeInPlace> in_place_{std::in_place, study_, study_dir_};
   std::vector<study::SharedInput> packages_;
+  CodeInPlace::Files in_packages_;
   std::optional<Inputs> inputs_;
   Inputs read_;  // by their paths
   std::set<std::string> given_;

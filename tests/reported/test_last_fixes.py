@@ -7,15 +7,15 @@ from system.test_edits import ONLY_SOLVERS
 from system.test_work_dirs import study_of
 
 WRITES_AFTER_FINISH = 'send(run)\npathlib.Path(f"../GAUGES/peak-{run}".lower()).write_text("1")'
-ONE_LINK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="finish opens no series")
 
 
-@pytest.mark.parametrize("others", [5, 40, pytest.param(300, marks=ONE_LINK)])
+@pytest.mark.parametrize("others", [5, 40, 300])
+@pytest.mark.parametrize("mode", [0o1777, 0o755])
 def test_a_folder_in_a_common_place_takes_results_after_finish(
-    make_cluster: MakeCluster, others: int
+    make_cluster: MakeCluster, others: int, mode: int
 ) -> None:
     cluster = study_of(make_cluster, WRITES_AFTER_FINISH, count=1)
-    (common := cluster.home.parent).chmod(0o1777)
+    (common := cluster.home.parent).chmod(mode)
     for name in ["gauges", *(f"other-{number}" for number in range(others))]:
         (common / name).mkdir()
     cluster.run()

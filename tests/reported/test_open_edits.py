@@ -29,7 +29,6 @@ send(sum(getattr(importlib.import_module(name), "K", 0) for name in names))
 """
 
 
-@is_open("only the modules that the code mentions are part of the model")
 @pytest.mark.parametrize(
     "lines, file, text",
     [(SUMS_DATA, "friction.dat", "22"), (SUMS_PLUGINS, "weir.py", "K = 22")],
@@ -59,7 +58,6 @@ send(run)
 """
 
 
-@is_open("a new launcher does not know which flags the last one gave")
 def test_a_flag_that_is_removed_while_no_launcher_runs_leaves_a_run(
     make_cluster: MakeCluster,
 ) -> None:

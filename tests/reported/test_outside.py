@@ -311,7 +311,12 @@ def test_no_run_counts_without_its_input_when_inotify_is_spent(tmp_path: Path) -
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can mount")
-@pytest.mark.xfail(TRIGGER, strict=True, reason="each job needs an inotify instance of its own")
+@pytest.mark.xfail(
+    TRIGGER,
+    strict=True,
+    raises=AssertionError,
+    reason="each job needs an inotify instance of its own",
+)
 def test_a_sound_run_counts_when_inotify_is_spent(tmp_path: Path) -> None:
     runs = {"count": 1, "max_attempts": 1, "command": [sys.executable, "solver.py"]}
     with Cluster(tmp_path / "home", {"runs": runs}) as cluster:

@@ -93,7 +93,6 @@ def test_a_users_folder_of_packages_is_not_taken_for_pythons(make_cluster: MakeC
     assert is_refused_when_extended(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an added input is no objection")
 def test_an_optional_module_that_is_added_later_is_refused(make_cluster: MakeCluster) -> None:
     cluster = study_of(make_cluster, "import flood\nsend(flood.K)", count=1)
     package = install(cluster, "variable")
@@ -101,6 +100,17 @@ def test_an_optional_module_that_is_added_later_is_refused(make_cluster: MakeClu
     cluster.run()
     (package / "local.py").write_text("K = 22\n")
     assert is_refused_when_extended(cluster)
+    assert "2 of 2 runs counted" in cluster.run("--same-model").stdout
+
+
+def test_a_from_in_a_docstring_imports_nothing(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, "import flood\nsend(flood.K)", count=1)
+    package = install(cluster, "variable")
+    (package / "friction.py").write_text('"""Read from the plots."""\nK = 1\n')
+    cluster.run()
+    (package / "plots.py").write_text("COLOUR = 22\n")
+    cluster.revise({"runs": {"count": 2}})
+    assert "2 of 2 runs counted" in cluster.run().stdout
 
 
 def test_an_edit_of_a_linked_package_is_refused(make_cluster: MakeCluster) -> None:
