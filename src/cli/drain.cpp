@@ -244,10 +244,11 @@ void drain_ranks(const study::StudyDirectory& directory, cluster::Roster& roster
   ask();
 }
 
-// `nodes` may include some that are still wanted.
+// `nodes` may include some that are still wanted. The drain of a host `frees_data` for deletion.
+// A replaced rank's may be the only copy, and only a study that serves shows that it is not.
 void await_handover(const study::StudyDirectory& directory, cluster::Roster& roster,
                     const std::vector<cluster::NodeSpec>& nodes,
-                    const std::set<std::string>& hosts_up, bool was_serving, bool only_ranks) {
+                    const std::set<std::string>& hosts_up, bool was_serving, bool frees_data) {
   if (const auto alive = await_departure(directory, roster, nodes, hosts_up, kTimeout);
       !alive.empty()) {
     throw UserError(fmt::format(
@@ -255,20 +256,15 @@ void await_handover(const study::StudyDirectory& directory, cluster::Roster& ros
         "machine on. Check that the hosts can reach each other, and give this command again.",
         fmt::join(alive, ", ")));
   }
-  if (roster.mode().kind == cluster::ServerMode::Kind::kDown) return;
-  const auto wanted = await_service(directory, roster, was_serving ? kTimeout : kShortTimeout);
-  // Success lets the user delete a host's data. That of a rank which has since been replaced is no
-  // longer in the ledger, and may yet be the only copy.
-  if (wanted && wanted->starts_with(kMissingShards) && !only_ranks) {
-    throw UserError(fmt::format(
-        "the nodes have retired, but the study is waiting for {}\n  Delete nothing. If a replaced "
-        "rank's old host has its data, give `quorra server --replace RANK` there.",
-        *wanted));
-  }
-  if (wanted && was_serving) {
+  const bool is_stopped = roster.mode().kind == cluster::ServerMode::Kind::kDown;
+  if (is_stopped && (was_serving || !frees_data)) return;
+  const auto wanted = is_stopped ? "`quorra up`"
+                                 : await_service(directory, roster, was_serving ? kTimeout : kShortTimeout);
+  if (wanted && (was_serving || frees_data)) {
     throw UserError(fmt::format(
         "the nodes have retired, but the study does not serve without them yet.\n  It is waiting "
-        "for {}\n  Watch it with `quorra status`.",
+        "for {}\n  Delete nothing until `quorra status` shows that it serves. If a replaced "
+        "rank's old host has its data, give `quorra server --replace RANK` there.",
         *wanted));
   }
   if (wanted) fmt::print(stderr, "warning: the study is still waiting for {}\n", *wanted);
@@ -373,7 +369,9 @@ int drain(const std::string& path, const std::vector<std::string>& names, Decide
   const cluster::Replies told = cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
   make_up_for_other_drains(directory, roster, server, told.answering);
   cluster::stop_nodes(roster, leaving);
-  await_handover(directory, roster, watched, hosts_up, was_serving, are_all_ranks(named));
+  const auto hosts = std::ranges::count(named, cluster::Role::kSupervisor, &cluster::NodeSpec::role);
+  const bool frees_data = hosts > 0 && hosts < std::ssize(named);  // unless they only ran solvers
+  await_handover(directory, roster, watched, hosts_up, was_serving, frees_data);
 
   for (const cluster::NodeSpec& spec : leaving) {
     if (spec.role != cluster::Role::kSupervisor) fmt::print("Retired {}\n", spec.name);

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from audit.rig.stranger import NOBODY, stranger_runs
-from support.cluster import QUORRA, TIMEOUT_S, wait_until
+from support.cluster import QUORRA, TIMEOUT_S, MakeCluster, wait_until
 from support.preload import HOLD, FailingCalls
 from support.studies import check_file, synthetic_study
 
@@ -233,6 +233,30 @@ def test_a_strangers_link_leads_no_launcher_into_another_folder(make_cluster, ta
     refusal = study.run(check=False).stderr
     assert list(private.rglob("*")) == [private / "runs"]
     assert "belongs to another user" in refusal
+
+
+@pytest.mark.parametrize("plant", ["mv other mine", "ln -s other mine"])
+def test_nor_does_a_colleague_who_exchanges_a_folder_above_the_links_target(
+    make_cluster: MakeCluster, plant: str
+) -> None:
+    study = make_cluster(synthetic_study(1))
+    lab, _ = with_linked_runs(study, "mine/runs")
+    os.chown(lab, 0, NOBODY)
+    lab.chmod(0o2775)
+    (lab / "mine/runs").mkdir(0o700, parents=True)
+    (lab / "other/runs/precious").mkdir(0o700, parents=True)
+    study.run()
+    stranger_runs("sh", "-ec", f"cd {lab}; mv mine aside; {plant}")
+    study.revise({"runs": {"count": 2}})
+    refusal = study.run(check=False).stderr
+    assert os.listdir(lab / "mine/runs") == ["precious"]
+    assert "no longer leads to the folder" in refusal
+
+    # Scratch has been cleaned, and the owner makes the folder anew.
+    (lab / "mine").rename(lab / "gone")
+    (lab / "mine/runs").mkdir(0o700, parents=True)
+    study.run()
+    assert sorted(check_file(study)) == [0, 1]
 
 
 def test_a_strangers_link_in_the_middle_of_a_path_leads_no_command_to_another_study(make_cluster):

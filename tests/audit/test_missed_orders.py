@@ -3,8 +3,6 @@
 import subprocess
 from typing import Any
 
-import pytest
-
 from support.cluster import wait_until
 
 
@@ -57,7 +55,6 @@ def test_a_stopped_study_is_exported_though_a_host_missed_the_stop(site: Any) ->
     assert export.wait(120) == 0, export.stderr.read()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its order replaces the missed one")
 def test_an_interrupted_run_leaves_the_servers_that_another_started(site: Any) -> None:
     site.revise(runs={"count": 20, "command": ["sleep", "600"]})
     others, n04 = start_without_a_fourth_host(site)

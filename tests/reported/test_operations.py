@@ -1,7 +1,10 @@
 """Drains, moves and steering cost a study nothing that it had."""
 
+import contextlib
+import select
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -14,8 +17,10 @@ from support.cluster import MakeCluster, private_network, send_signal, wait_unti
 from support.given_values import ONE_RANK, one_run, play_ids, send_runs
 from support.launched import release, script_solver, wait_until_holding
 from support.mounts import Mount
+from support.preload import HOLD, FailingCalls
 from support.studies import solver
 from support.viewer import Viewer
+from system.test_edits import ONLY_SOLVERS
 
 # It saves after each step, and waits before the last for as long as the file `wait` is there.
 CONTINUED = """
@@ -83,12 +88,7 @@ def test_a_host_that_was_drained_before_it_had_joined_is_never_relied_on(
     first.quorra("export", timeout=20)
 
 
-_SILENT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only a leader misses shards"
-)
-
-
-@pytest.mark.parametrize("leader", ["answers", pytest.param("is paused", marks=_SILENT)])
+@pytest.mark.parametrize("leader", ["answers", "is paused", "is stopped"])
 def test_a_host_that_has_the_only_copies_of_replaced_ranks_is_not_drained(
     make_cluster: MakeCluster, leader: str
 ) -> None:
@@ -107,10 +107,14 @@ def test_a_host_that_has_the_only_copies_of_replaced_ranks_is_not_drained(
     servers = [*first.processes("rank"), *first.processes("coordinator")]
     paused = servers + second.processes("coordinator") if leader == "is paused" else []
     signal_all(paused, signal.SIGSTOP)
+    if leader == "is stopped":  # so the drained host does not answer either
+        first.down()
     drained = first.quorra("drain", net + "2", check=False)
     signal_all(paused, signal.SIGCONT)
     assert drained.returncode == 2 and "Delete nothing" in drained.stderr
 
+    if leader == "is stopped":
+        first.up("--host", net + "1", "--no-wait")
     second.quorra("server", "--host", net + "2", "--replace", rank)
     assert one_run(first, 3, 60), first.status()["waiting_for"]
 
@@ -194,3 +198,45 @@ def test_counted_runs_of_an_extension_need_no_more_disk(
     cluster.down()
     cluster.revise({"runs": {"count": 400}})
     cluster.up()
+
+
+def test_a_stop_leaves_no_draft_of_the_maps_that_an_edit_renews(
+    make_cluster: MakeCluster, tmp_path: Path
+) -> None:
+    fields = {"depth": {"keep_values": True}}
+    cluster = make_cluster({"cells": 2, "steps": 1, "fields": fields, "runs": {"count": 2}})
+    faults = FailingCalls(tmp_path)
+    cluster.environment |= faults.environment
+    send_runs(cluster.up(), np.array([[1.0, 1.0], [9.0, 9.0]]))
+    cluster.quorra("export")
+    cluster.down()
+    cluster.revise({"weights": {"withdrawn": [1]}})
+    faults.begin("sync", HOLD, "renew-results", ".partial")
+    cluster.up("--no-wait")
+    wait_until(faults.struck, "the draft")
+    with subprocess.Popen(cluster.command("down"), env=cluster.environment) as down:
+        wait_until(lambda: not cluster.processes("rank"), "the ranks to stop")
+        faults.end()
+    assert down.returncode == 0 and not list(cluster.dir.glob("*.partial"))
+
+
+def test_a_start_calls_many_hosts_in_the_time_for_which_a_boot_listens(
+    make_cluster: MakeCluster,
+) -> None:
+    """They cannot call it if it has other ports. None boots here, or it would call the rest."""
+    net = private_network()
+    first = make_cluster(ONE_RANK).up("--host", net + "1")
+    first.quorra("invite", invitation := first.home / "invitation")
+    hosts = [net + str(number) for number in range(2, 26)]
+    options = "--invitation", invitation, "--base-port", 10500, "--no-wait", *ONLY_SOLVERS
+    for host in hosts:
+        make_cluster(ONE_RANK).quorra("server", "--host", host, *options)
+    first.down()
+    first.up("--host", net + "1", "--base-port", 10600)
+
+    with contextlib.ExitStack() as stack:
+        waiting = {stack.enter_context(socket.create_server((host, 10500))) for host in hosts}
+        deadline = time.monotonic() + 11
+        while waiting and (left := deadline - time.monotonic()) > 0:
+            waiting -= set(select.select(waiting, [], [], left)[0])
+    assert not waiting

@@ -3,12 +3,9 @@
 import re
 import shutil
 
-import pytest
-
 from support.cluster import MakeCluster, private_network, wait_until
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each host counts on all of it")
 def test_hosts_divide_the_disk_that_they_share(make_cluster: MakeCluster) -> None:
     net = private_network()
     cluster = make_cluster({"server": {"ranks": 3}})

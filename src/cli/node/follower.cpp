@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <condition_variable>
+#include <csignal>
 
 #include "cli/operate/definition.h"
 #include "cli/operate/results.h"
@@ -45,6 +46,10 @@ void Follower::work(const std::stop_token& stop) {
       pause = kLongPause;
     }
   }
+  // It is killed with this thread, and would leave its draft.
+  if (renewal_ && renewal_->running()) ::kill(renewal_->pid(), SIGTERM);
+  for (Duration left = kLongPause; renewal_ && renewal_->running() && left > 0s; left -= kPeriod)
+    std::this_thread::sleep_for(kPeriod);
 }
 
 Duration Follower::follow(const std::stop_token& stop) {

@@ -13,6 +13,7 @@
 #include "platform/os/files.h"
 #include "study/config/revision.h"
 #include "study/config/study_file.h"
+#include "study/directory/names.h"
 #include "study/mesh/measuring.h"
 
 namespace quorra::cli {
@@ -178,6 +179,7 @@ void settle_pending(api::ApiClient& api, cluster::Roster& roster,
 }
 
 study::Study study_to_launch(const study::StudyDirectory& directory) try {
+  study::check_linked_runs(directory);
   api::ApiClient api(api::api_access(directory), 0ms);
   return api::published_study(api, directory);
 } catch (const api::ApiError&) {

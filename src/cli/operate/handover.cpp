@@ -18,6 +18,8 @@ using Clock = std::chrono::steady_clock;
 
 constexpr auto kPoll = 100ms;
 constexpr Duration kTimeToAnswer = 2s;
+// How the status's `waiting_for` begins while some shard has no copy on a rank that is up.
+constexpr std::string_view kMissingShards = "a current copy of shards";
 
 // A coordinator answers WhoLeads, and a member manager tells its status to whoever calls.
 std::vector<std::string> answering(const study::StudyDirectory& directory,

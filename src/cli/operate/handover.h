@@ -32,9 +32,6 @@ std::vector<std::string> await_departure(const study::StudyDirectory& directory,
                                          const std::set<std::string>& hosts_up,
                                          std::chrono::seconds timeout);
 
-// How the status's `waiting_for` begins while some shard has no copy on a rank that is up.
-constexpr std::string_view kMissingShards = "a current copy of shards";
-
 // Waits until a coordinator that the roster wants leads, has proved it to etcd and the ranks, and
 // has found every shard. It serves once most ranks have called, which may be too few for that.
 // Returns what the study is still waiting for; or nothing, if it serves.

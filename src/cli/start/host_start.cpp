@@ -84,8 +84,8 @@ std::vector<cluster::NodeSpec> nodes_of(const cluster::Roster& roster, const std
   return specs;
 }
 
-// A host that has resumed the study at another address cannot be called. But it calls the others,
-// one a second, at the addresses that they last had.
+// A host that has resumed the study at another address cannot be called. But it calls the others
+// in turn, at the addresses that they last had.
 void listen_for_a_start(cluster::Roster& known, const std::string& host) try {
   const size_t others = cluster::hosts_apart(known).size();
   const std::string name = cluster::supervisor_name(host);
@@ -97,7 +97,7 @@ void listen_for_a_start(cluster::Roster& known, const std::string& host) try {
                     listen.empty() ? last : listen + last.substr(last.rfind(':')), host);
   cluster::RosterGossip gossip(loop, network, known);
   gossip.listen();
-  loop.after(std::chrono::seconds(std::min<size_t>(others + 3, 20)), [&] { loop.stop(); });
+  loop.after(std::chrono::seconds(std::min(others, cluster::kSecondsToAskRound) + 3), [&] { loop.stop(); });
   loop.run();
 } catch (const UserError&) {
   // Another program has that port.

@@ -294,12 +294,14 @@ void check_room(const study::StudyDirectory& directory, const cluster::Roster& r
                 const study::Study& study, const cluster::HostConfig& host_config, uint32_t more) {
   const uint32_t here =
       cluster::active(roster, cluster::Role::kRank, host_config.host).size() + more;
-  const uint32_t all = cluster::active(roster, cluster::Role::kRank).size() + more;
+  const uint32_t all = std::max<uint32_t>(
+      cluster::active(roster, cluster::Role::kRank).size() + more, study.server.ranks);
+  const auto stored = more == 0 ? cluster::cached_definition(roster) : std::nullopt;
   study::MemoryPlan(study, directory.layout(), study.runs.count)
-      .check(study::this_machine(directory.path()), {here, std::max(all, study.server.ranks)});
+      .check(study::this_machine(directory.path()), {here, all}, stored ? stored->definition.table.size() : 0);
   study::check_room_for_kept_values(study, directory.layout(), 0,
                                     machine_of_ranks(directory, host_config),
-                                    {more, std::max(all, study.server.ranks)});
+                                    {more, all});
   study::check_descriptor_limit(descriptor_limit());
   if (here == 0) return;
   const size_t needed = study::descriptors_needed(study, directory.layout(),

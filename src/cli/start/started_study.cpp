@@ -15,6 +15,7 @@
 #include "platform/os/files.h"
 #include "study/config/resumed_study.h"
 #include "study/config/study_file.h"
+#include "study/directory/names.h"
 
 namespace quorra::cli {
 namespace {
@@ -64,17 +65,13 @@ void end_reading(const study::StudyDirectory& directory, const cluster::ServerMo
   give_back(directory);
 }
 
-uint64_t version_of_mode(const cluster::Roster& roster) {
-  const auto item = roster.map().items().find(cluster::Roster::kModeKey);
-  return item == roster.map().items().end() ? 0 : item->second.version;
-}
-
 // The end of a start that nobody has heard of must not override another host's start.
 void take_back_start(const study::StudyDirectory& directory, uint64_t last_stop) {
   const cluster::Roster roster(directory);
-  if (roster.mode().kind != cluster::ServerMode::Kind::kDown || version_of_mode(roster) == 0)
+  const std::string key = cluster::Roster::kModeKey;
+  if (roster.mode().kind != cluster::ServerMode::Kind::kDown || roster.map().version_of(key) == 0)
     return;
-  const std::string key = cluster::Roster::kModeKey, stop = roster.map().items().at(key).text;
+  const std::string stop = roster.map().items().at(key).text;
   cluster::Roster::forget(directory, [&](const std::string& each) { return each == key; });
   cluster::Roster(directory).map().merge({{key, last_stop, stop}});
 }
@@ -145,6 +142,7 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   began_ = std::chrono::system_clock::now();
   directory_ = open_or_create(path, study_, host_options);
   reading_ = command == Request::Command::kRead;
+  if (command == Request::Command::kRun) study::check_linked_runs(*directory_);
   if (!reading_) await_reader(*directory_);
   cluster::HostConfig asked = asked_host_config(study_, host_options);
   if (asked.host.empty() && !reading_) asked.host = host_for_jobs(study_, *directory_);
@@ -190,7 +188,7 @@ void StartedStudy::start_in_turn(const fs::path& path, const HostOptions& host_o
   if (!decision.was_up) {
     using Kind = cluster::ServerMode::Kind;
     const cluster::ServerMode before = roster.mode();
-    if (before.kind == Kind::kDown) last_stop_ = version_of_mode(roster);
+    if (before.kind == Kind::kDown) last_stop_ = roster.map().version_of(cluster::Roster::kModeKey);
     if (decision.are_anothers) displaced_mode_ = before;
     found_host_running_ = decision.running.contains(host_config_.host);
     own_mode_ = {stays_up ? Kind::kUp : Kind::kRun, host_config_.host, reading_,

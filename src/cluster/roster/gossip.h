@@ -11,6 +11,8 @@
 
 namespace quorra::cluster {
 
+constexpr size_t kSecondsToAskRound = 8;  // for a supervisor that must call every host
+
 // Merges this host's roster with those of the other hosts' supervisors, so that hosts need no
 // shared file system. The two sides compare digests, and send only the items that may differ.
 class RosterGossip {
@@ -23,6 +25,7 @@ class RosterGossip {
   void listen();
   // Calls up to `most` of the other hosts, which take turns.
   void call(const std::string& own_host, size_t most);
+  size_t hosts() const { return hosts_.size(); }
   // Calls that host, out of its turn.
   void call_host(const std::string& host);
   // Calls whoever listens there. No host is judged by whether it answers.

@@ -135,6 +135,10 @@ std::vector<MapItem> ReplicatedMap::list() const {
   return {items.begin(), items.end()};
 }
 
+uint64_t ReplicatedMap::version_of(const std::string& key) const {
+  return items_.contains(key) ? items_.at(key).version : 0;
+}
+
 void ReplicatedMap::post(const std::string& key, const std::string& text, uint64_t least_version) {
   refresh();
   const auto known = items_.find(key);
@@ -144,16 +148,12 @@ void ReplicatedMap::post(const std::string& key, const std::string& text, uint64
 void ReplicatedMap::post_anew(const std::string& key, const std::string& text,
                               uint64_t least_version) {
   refresh();
-  uint64_t version = std::max(microseconds_now(), least_version);
-  if (const auto known = items_.find(key); known != items_.end())
-    version = std::max(version, known->second.version + 1);
-  store({key, version, text});
+  store({key, std::max({microseconds_now(), least_version, version_of(key) + 1}), text});
 }
 
 void ReplicatedMap::post_successor(const std::string& key, const std::string& text) {
   refresh();
-  const auto known = items_.find(key);
-  store({key, known == items_.end() ? 1 : known->second.version + 1, text});
+  store({key, version_of(key) + 1, text});
 }
 
 void ReplicatedMap::merge(const std::vector<MapItem>& items) {

@@ -41,6 +41,7 @@ class ReplicatedMap {
   void refresh(const std::string& key);
   const std::map<std::string, MapItem>& items() const { return items_; }
   std::vector<MapItem> list() const;
+  uint64_t version_of(const std::string& key) const;  // 0 if there is no such item
   // Grows whenever items() changes.
   uint64_t changes() const { return changes_; }
 

@@ -68,7 +68,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StartKeys, server, runs, scheduler, silence_t
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Home, host_config, port, starts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, url, dir, pid, problem, recovering,
                                    bytes_read)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServerMode, kind, host, reading, was_up, ends_jobs)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServerMode, kind, host, reading, was_up, ends_jobs, follows)
 
 // Not by the macro, because on disk the host config is called "site".
 void to_json(nlohmann::json& json, const NodeSpec& spec) {
@@ -279,8 +279,7 @@ void Roster::set(const NodeSpec& spec) {
     return map_.merge({{key, known + weight_of_change(*before, spec), to_text(spec)}});
   }
   // So a host that joins is recorded after the start that it joins, however slow its clock.
-  const auto mode = map_.items().find(kModeKey);
-  map_.post(key, to_text(spec), mode == map_.items().end() ? 0 : mode->second.version);
+  map_.post(key, to_text(spec), map_.version_of(kModeKey));
 }
 
 void Roster::set_anew(const NodeSpec& spec) {
@@ -316,21 +315,19 @@ ServerMode Roster::mode() const { return read<ServerMode>(kModeKey).value_or(Ser
 
 // A stop overrides only the starts that are known here. Nobody may be left to hear of it, so if it
 // went by a clock that is ahead, it would also override the next start on another host.
-void Roster::set(const ServerMode& mode) {
+void Roster::set(ServerMode mode) {
   if (mode.kind == ServerMode::Kind::kDown) return map_.post_successor(kModeKey, to_text(mode));
   // Whatever the clocks say, it is later than any repeats of the stop that it follows.
   constexpr uint64_t kRepeats = 1000;
   map_.refresh(kModeKey);
-  const auto known = map_.items().find(kModeKey);
-  const uint64_t last = known == map_.items().end() ? 0 : known->second.version;
+  const uint64_t last = mode.follows = map_.version_of(kModeKey);
   // A reader, like a stop, gives way to any start that it had not heard of.
   if (mode.reading) return map_.merge({{kModeKey, last + kRepeats / 2, to_text(mode)}});
   map_.post_anew(kModeKey, to_text(mode), last + kRepeats);
 }
 
 uint64_t Roster::version_of_supervisors_status(const std::string& host) const {
-  const auto item = map_.items().find(supervisor_name(host) + kNodeStatusSuffix);
-  return item == map_.items().end() ? 0 : item->second.version;
+  return map_.version_of(supervisor_name(host) + kNodeStatusSuffix);
 }
 
 bool Roster::was_told_to_stop(const std::string& host) const {

@@ -83,10 +83,12 @@ struct ServerMode {
       false;            // for kRun: it is `view` or `export`, for which a stopped study was started
   bool was_up = false;  // for `reading`: the study was not stopped, but had lost its hosts' power
   bool ends_jobs = false;  // for kDown: each host is to end those that a killed launcher has left
+  uint64_t follows = 0;    // the version of the last order that its author knew; set() fills it in
 
   // Whether another command has the servers, for one that started them with `own`.
   bool supersedes(const ServerMode& own) const { return kind != Kind::kDown && *this != own; }
-  bool operator==(const ServerMode&) const = default;
+  auto order() const { return std::tie(kind, host, reading, was_up, ends_jobs); }
+  bool operator==(const ServerMode& other) const { return order() == other.order(); }
 };
 
 // The keys of a study's file that its servers need in order to start, and so before they can have
@@ -143,7 +145,7 @@ class Roster {
   Absence absence(const std::string& host) const;
   void set(const std::string& host, Absence absence);
   ServerMode mode() const;
-  void set(const ServerMode& mode);
+  void set(ServerMode mode);
   // Whether the host has been told to stop, and its supervisor has not been heard of since.
   bool was_told_to_stop(const std::string& host) const;
   void set_told_to_stop(const std::string& host, bool told);

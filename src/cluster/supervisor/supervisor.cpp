@@ -23,7 +23,6 @@ constexpr Duration kCalmTick = 500ms;
 constexpr Duration kCalmAfter = 10s;
 constexpr Duration kHostSilence = 30s;
 constexpr Duration kSuspectAfter = 500ms;
-constexpr size_t kSecondsToAskRound = 8;
 // A host that is alone may only have gone back to when it was, so it first listens for the others.
 constexpr Duration kWarningPeriod = 500ms;
 constexpr Duration kTimeToBeWarned = 4 * kWarningPeriod;
@@ -59,7 +58,9 @@ Supervisor::Supervisor(Loop& loop, Network& network, study::StudyDirectory direc
                        if (stopping_) return;
                        log_failure([this] { demote_silent_hosts(); });
                        log_failure([this] { drain_dead_lenders(); });
-                       gossip_.call(host_, 1);
+                       // While most are silent, one that boots may hear of the start from no other.
+                       const bool are_silent = gossip_.unanswered().size() > gossip_.last_answered().size();
+                       gossip_.call(host_, 1 + (are_silent ? gossip_.hosts() / kSecondsToAskRound : 0));
                      }),
       warning_ticker_(loop, kWarningPeriod,
                       [this] {
@@ -120,6 +121,12 @@ void Supervisor::note_other_hosts() {
 
 void Supervisor::follow_roster() {
   server_ = roster_.start_keys().value_or(StartKeys{server_}).server;
+  // A `quorra run` stops only servers that it has started, even if it had not heard of their start.
+  if (const ServerMode mode = roster_.mode(); mode.kind == ServerMode::Kind::kUp) {
+    up_by_ = roster_.map().version_of(Roster::kModeKey);
+  } else if (mode.kind == ServerMode::Kind::kRun && mode.follows < up_by_) {
+    roster_.set(ServerMode{ServerMode::Kind::kUp});
+  }
   give_back_nodes(roster_, host_);
   // A host that is back on an old disk may only now have heard of the one that it used meanwhile.
   log_failure([this] {

@@ -4,6 +4,7 @@
 
 #include "platform/os/files.h"
 #include "study/directory/origin.h"
+#include "study/directory/spare.h"
 #include "study/directory/trust.h"
 #include "study/directory/whereabouts.h"
 
@@ -51,6 +52,24 @@ void check_name(const fs::path& name) {
       "or linked it there.\n  It was not used. `namei -l {0}` shows who could. If it is the study "
       "that you mean, delete {1}",
       name.string(), note_of(name).string()));
+}
+
+void check_linked_runs(const StudyDirectory& directory) try {
+  const fs::path runs = directory.path() / Entry::kRuns;
+  const fs::path note = spare_of(directory.path(), Entry::kRuns);
+  std::error_code error;
+  const std::string target = fs::read_symlink(reach_name(runs), error).string() + "\n";
+  if (error || !is_exposed(runs) || !is_there(runs)) return;
+  const std::string found = target + std::to_string(Folder::at(runs).inode);
+  const std::string noted = try_read_file(note).value_or("");
+  if (noted == found) return;
+  if (!noted.starts_with(target) || fs::is_empty(reach(runs))) return replace_file(note, found);
+  throw UserError(fmt::format(
+      "{0} no longer leads to the folder that the study has used, and other users could have "
+      "exchanged that.\n  It was not used. `namei -l {0}` shows who could. If it is the folder "
+      "that you mean, delete {1}",
+      runs.string(), note.string()));
+} catch (const FileError&) {  // a study must be able to start on a full disk
 }
 
 }  // namespace quorra::study

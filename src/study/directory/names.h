@@ -14,4 +14,7 @@ void note_name(const std::filesystem::path& name, const StudyDirectory& director
 // Throws UserError if another study has been moved or linked to that name since.
 void check_name(const std::filesystem::path& name);
 
+// Likewise, if a linked `runs` leads to another folder than at the last call, and not an empty one.
+void check_linked_runs(const StudyDirectory& directory);
+
 }  // namespace quorra::study

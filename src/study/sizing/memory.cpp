@@ -173,13 +173,15 @@ std::optional<uint32_t> MemoryPlan::states_in_memory(const Load& load, uint32_t 
   return std::nullopt;
 }
 
-// A study from before format 9 was sized by a smaller plan, which had no exact maps. It goes on
-// with that memory, by leaving states on disk.
+double MemoryPlan::from_disk(uint32_t primaries, unsigned threads) const {
+  const uint32_t states = std::min(being_rebuilt(threads), primaries);
+  return most(with_states_of(states, largest(primaries)), 0, threads);
+}
+
+// A study from before format 9 was sized by a smaller plan, which had no exact maps.
 double MemoryPlan::to_start(uint32_t primaries) const {
   if (layout_.bundling.cells > 0) return least(primaries);
-  const uint32_t states = std::min(being_rebuilt(fewest_threads()), primaries);
-  return most(with_states_of(states, largest(primaries)), 0, fewest_threads()) -
-         exact_maps(fewest_threads());
+  return from_disk(primaries, fewest_threads()) - exact_maps(fewest_threads());
 }
 
 double MemoryPlan::exact_maps(unsigned threads) const {
@@ -314,8 +316,10 @@ double MemoryPlan::staging_within(double memory, const Load& load, double wanted
 }
 
 MemoryBudget MemoryPlan::divide(double memory, unsigned threads, const MemoryDemand& demand) const {
-  if (const uint32_t own = demand.primaries.size(); own > 0 && memory >= to_start(own))
-    memory = std::max(memory, std::min(least(own), std::ceil(to_start(own) + exact_maps(threads))));
+  // A study goes on with the memory that an earlier plan asked for, by leaving states on disk.
+  const uint32_t own = demand.primaries.size();
+  if (own > 0 && memory + tables_ >= std::min(to_start(own), from_disk(own, threads)))
+    memory = std::max(memory, std::min(least(own), std::ceil(from_disk(own, threads))));
   const uint32_t most_loaded = std::max(most_primaries(memory, threads), 1u);
   Load load;
   for (const ShardId shard : demand.primaries) add(load, {shard, shard + 1});
@@ -374,9 +378,10 @@ MemoryBudget MemoryPlan::divide(double memory, unsigned threads, const MemoryDem
           .plans_each_shard = load.dry == 0};
 }
 
-void MemoryPlan::check(const Machine& machine, Share share) const {
+void MemoryPlan::check(const Machine& machine, Share share, size_t stored_tables) const {
   const uint32_t primaries = primaries_among(share.all);
-  const double needed = to_start(primaries);
+  const double stored = std::min((stored_tables + 1.0) / (study_.table_text.size() + 1.0), 1.0);
+  const double needed = to_start(primaries) - stored * tables_;
   if (needed * share.here > machine.memory) {
     const std::string spread =
         needed > machine.memory

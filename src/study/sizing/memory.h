@@ -45,8 +45,9 @@ class MemoryPlan {
   unsigned threads(const Machine& machine, Share share) const;
   MemoryBudget divide(double memory, unsigned threads, const MemoryDemand& demand) const;
 
-  // Throws a UserError that names the settings to change.
-  void check(const Machine& machine, Share share) const;
+  // Throws a UserError that names the settings to change. Earlier plans left out the tables, so it
+  // never does for the `stored_tables`, in bytes of text, that these ranks have had already.
+  void check(const Machine& machine, Share share, size_t stored_tables = 0) const;
 
  private:
   struct OfCell {  // over all of a field's steps
@@ -76,6 +77,7 @@ class MemoryPlan {
   // How many of the shards of `load` can be in memory while the rest are rebuilt from disk.
   std::optional<uint32_t> states_in_memory(const Load& load, uint32_t most_loaded, double memory,
                                            unsigned threads) const;
+  double from_disk(uint32_t primaries, unsigned threads) const;  // with no state kept in memory
   // What a rank must have to be started with so many shards.
   double to_start(uint32_t primaries) const;
   double exact_maps(unsigned threads) const;
