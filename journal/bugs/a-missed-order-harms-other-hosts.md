@@ -12,6 +12,6 @@ A study that the directory has as stopped counts as running only if it serves.
 
 **Cost.** Hosts that boot during a start that then fails stay up, until `quorra down`.
 
-**Still open.** A `quorra run` on such a host takes the servers for its own once it has seen them serve, and stops them at its end. Its order has replaced the one that it missed.
+**With `quorra run`.** Its order replaced the one that it had missed, so it stopped the others' servers at its end. Each order now names the one that it follows, and a supervisor that has followed a later order to stay up gives that again.
 
 **Test.** `tests/audit/test_missed_orders.py`.

@@ -11,3 +11,6 @@
 **Test.** `tests/system/test_memory_of_tables.py`.
 
 **Cost.** Such a study is planned larger, and stages less in the same memory. A machine that the figure does not fit now refuses it.
+
+**Stored studies.** That also refused a study on the machine where the earlier plan had accepted it, as a model's reading of the change found. A start now asks memory only for tables that are new to the study, or for added ranks.
+Ranks make room for the others by leaving states on disk, which is slower. So a stored study that is moved to a machine too small for its tables is not refused, as before. The test is `test_only_tables_that_are_new_to_a_study_must_fit`.

@@ -23,7 +23,9 @@ A start by a name that strangers can change now notes, in the user's home, which
 One that was begun or restored there passes, as does a study that has been renamed to a fresh name.
 It costs an owner who moves or links one study to another's name, below such a folder, one refusal, which says what to delete.
 
-**Still open.** There is no note for a spelling by which the study was never started, if no start could write in the home, or for the target of a linked `runs`.
+**The target of a linked `runs`.** If strangers can change the way to it, a launcher notes its inode in `spare/runs`. The next refuses another folder, unless that is empty, or the link has been changed. An owner who replaces that folder by a copy is refused once.
+
+**Still open.** There is no note for a spelling by which the study was never started, if no start could write in the home, or for a linked `runs` before its first launch.
 A folder of the stranger's is still refused there, and jobs are guarded. Commands other than a start check the name a moment before they open it.
 
 **Test.** `test_a_strangers_link_leads_no_launcher_into_another_folder` and the next four, in `tests/audit/test_exchanged_folders.py`.

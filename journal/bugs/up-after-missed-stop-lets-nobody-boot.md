@@ -14,7 +14,7 @@ order.
 **Test.** `test_up_on_a_host_that_missed_the_stop_lets_the_others_boot`, and the next.
 
 **With other ports.** The boot lines said the same if a stopped study was started with another `--base-port`, since `quorra boot` called only the addresses in its own roster.
-But the running host calls the others, one a second. So before it believes a stop, `quorra boot` now listens at its last address, for a second for each host and three more.
+But the running host calls the others, and all within 8 s while most are silent. So before it believes a stop, `quorra boot` now listens at its last address, for a second for each host and three more.
 Refusing the new ports would have stranded whoever has lost the old ones, and listening on both would have kept a port that its user wanted free.
-It costs a boot line of a stopped study that long, and 20 s at most, if hosts have their own directories. With over 20 such hosts, an early boot can still miss its call, and must be repeated.
+It costs a boot line of a stopped study that long, and 11 s at most, if hosts have their own directories. At first it called only one a second, so among over 20 hosts a boot could miss its call: see `test_a_start_calls_many_hosts_in_the_time_for_which_a_boot_listens`.
 The test is `test_the_others_boot_after_the_first_host_has_been_given_other_ports`.

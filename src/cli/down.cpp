@@ -82,8 +82,7 @@ std::string drained_host_with_a_run(const cluster::Roster& roster) {
   if (!launcher || roster.mode().kind == cluster::ServerMode::Kind::kDown) return {};
   const std::string& host = launcher->host_config.host;
   const bool is_beyond_reach = cluster::active(roster, cluster::Role::kSupervisor, host).empty() &&
-                               !cluster::uses_this_directory(roster, host) &&
-                               !cluster::is_this_machine(host);
+                               !roster.is_shared_with(host) && !cluster::is_this_machine(host);
   return is_beyond_reach && roster.runner(host) ? host : "";
 }
 

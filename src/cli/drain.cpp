@@ -28,9 +28,8 @@ constexpr auto kShortTimeout = 10s;
 // host has borrowed.
 std::vector<cluster::NodeSpec> named_nodes(const cluster::Roster& roster,
                                            const std::vector<std::string>& names) {
-  std::vector<cluster::NodeSpec> nodes = roster.specs();
-  std::erase_if(
-      nodes, [](const cluster::NodeSpec& spec) { return spec.role == cluster::Role::kLauncher; });
+  std::vector<cluster::NodeSpec> nodes =
+      roster.specs([](const auto& spec) { return spec.role != cluster::Role::kLauncher; });
   const auto is_called = [](const cluster::NodeSpec& spec, const std::string& name) {
     return spec.host_config.host == name || (spec.home && spec.home->host_config.host == name) ||
            (spec.name == name && spec.role != cluster::Role::kSupervisor);
@@ -57,10 +56,9 @@ void check_enough_remain(const cluster::Roster& roster, const study::ServerSpec&
                                                  {cluster::Role::kCoordinator, 1},
                                                  {cluster::Role::kEtcd, server.etcd.empty()}};
   for (const auto& [role, needed] : least) {
-    const size_t left =
-        std::ranges::count_if(cluster::active(roster, role), [&](const cluster::NodeSpec& spec) {
-          return std::ranges::count(leaving, spec.name, &cluster::NodeSpec::name) == 0;
-        });
+    const size_t left = std::ranges::count_if(
+        cluster::active(roster, role),
+        [&](const cluster::NodeSpec& spec) { return !is_among(spec.name, leaving); });
     if (left >= needed) continue;
     throw UserError(
         fmt::format("that would leave the study {} {} nodes, and it needs {}.\n  {} "
@@ -96,8 +94,7 @@ void check_some_answer(const cluster::Roster& roster, const std::set<std::string
     bool one_leaves = false, one_stays = false;
     for (const cluster::NodeSpec& spec : cluster::active(roster, role)) {
       if (silent.contains(spec.host_config.host)) continue;
-      (std::ranges::count(leaving, spec.name, &cluster::NodeSpec::name) ? one_leaves : one_stays) =
-          true;
+      (is_among(spec.name, leaving) ? one_leaves : one_stays) = true;
     }
     if (!one_leaves || one_stays) continue;
     throw UserError(fmt::format(
@@ -122,7 +119,7 @@ void await_live_ranks(const study::StudyDirectory& directory,
     for (const nlohmann::json& node : status.at("nodes")) {
       if (node.at("role") != cluster::name_of(cluster::Role::kRank)) continue;
       const std::string name = node.at("name"), state = node.at("state");
-      if (std::ranges::count(leaving, name, &cluster::NodeSpec::name)) {
+      if (is_among(name, leaving)) {
         any_to_move |= node.at("primaries") != 0 || node.at("backups") != 0;
         any_alive |= state != "down" && node.at("primaries") != 0;
       } else if (state == "down") {
@@ -160,9 +157,8 @@ bool are_all_ranks(const std::vector<cluster::NodeSpec>& nodes) {
 // Never back, since a rank that has been drained retires by itself.
 void advance(cluster::Roster& roster, const std::string& name, cluster::NodeSpec::State state) {
   roster.refresh();
-  cluster::NodeSpec spec = roster.spec(name).value();
-  spec.state = std::max(spec.state, state);
-  roster.set(spec);
+  const cluster::NodeSpec spec = roster.spec(name).value();
+  roster.set(spec, std::max(spec.state, state));
 }
 
 struct Remaining {
@@ -197,8 +193,7 @@ void void_locks_of_the_suspended(const cluster::Roster& roster, const cluster::R
                                  const std::vector<cluster::NodeSpec>& leaving) {
   for (const std::string& host : cluster::suspended_hosts(roster, roll)) {
     const cluster::NodeSpec supervisor = roster.spec(cluster::supervisor_name(host)).value();
-    if (!supervisor.lent && !std::ranges::count(leaving, supervisor.name, &cluster::NodeSpec::name))
-      continue;
+    if (!supervisor.lent && !is_among(supervisor.name, leaving)) continue;
     cluster::void_locks_of(roster, host);
     fmt::print("{} is suspended, so its locks no longer count\n", host);
   }
@@ -258,8 +253,9 @@ void await_handover(const study::StudyDirectory& directory, cluster::Roster& ros
   }
   const bool is_stopped = roster.mode().kind == cluster::ServerMode::Kind::kDown;
   if (is_stopped && (was_serving || !frees_data)) return;
-  const auto wanted = is_stopped ? "`quorra up`"
-                                 : await_service(directory, roster, was_serving ? kTimeout : kShortTimeout);
+  const auto wanted =
+      is_stopped ? "`quorra up`"
+                 : await_service(directory, roster, was_serving ? kTimeout : kShortTimeout);
   if (wanted && (was_serving || frees_data)) {
     throw UserError(fmt::format(
         "the nodes have retired, but the study does not serve without them yet.\n  It is waiting "
@@ -277,8 +273,7 @@ void warn_of_launcher(const cluster::Roster& roster, const std::vector<cluster::
                          roster.is_running(cluster::Roster::kRunLock) ||
                          (launcher && roster.runner(launcher->host_config.host));
   if (!launcher || !launching ||
-      !std::ranges::count(named, cluster::supervisor_name(launcher->host_config.host),
-                          &cluster::NodeSpec::name)) {
+      !is_among(cluster::supervisor_name(launcher->host_config.host), named)) {
     return;
   }
   fmt::print(stderr,
@@ -349,8 +344,7 @@ int drain(const std::string& path, const std::vector<std::string>& names, Decide
   take_turn(directory.path(), [&] {
     roster.refresh();  // another drain may have counted on these nodes meanwhile
     const auto is_new = [&](const cluster::NodeSpec& spec) {
-      return spec.state == cluster::NodeSpec::State::kActive &&
-             std::ranges::count(named, spec.name, &cluster::NodeSpec::name) == 0;
+      return spec.state == cluster::NodeSpec::State::kActive && !is_among(spec.name, named);
     };
     if (std::ranges::any_of(named_nodes(roster, names), is_new)) {
       throw UserError(
@@ -369,7 +363,8 @@ int drain(const std::string& path, const std::vector<std::string>& names, Decide
   const cluster::Replies told = cluster::gossip_once(directory, roster, cluster::Tell::kNodeSpecs);
   make_up_for_other_drains(directory, roster, server, told.answering);
   cluster::stop_nodes(roster, leaving);
-  const auto hosts = std::ranges::count(named, cluster::Role::kSupervisor, &cluster::NodeSpec::role);
+  const auto hosts =
+      std::ranges::count(named, cluster::Role::kSupervisor, &cluster::NodeSpec::role);
   const bool frees_data = hosts > 0 && hosts < std::ssize(named);  // unless they only ran solvers
   await_handover(directory, roster, watched, hosts_up, was_serving, frees_data);
 

@@ -16,7 +16,7 @@ namespace {
 std::vector<cluster::NodeSpec> hosts_of(const cluster::Roster& roster, bool this_directory) {
   std::vector<cluster::NodeSpec> hosts = cluster::active(roster, cluster::Role::kSupervisor);
   std::erase_if(hosts, [&](const cluster::NodeSpec& spec) {
-    return cluster::uses_this_directory(roster, spec.host_config.host) != this_directory;
+    return roster.is_shared_with(spec.host_config.host) != this_directory;
   });
   return hosts;
 }
@@ -65,7 +65,7 @@ void check_ranks_are_awaited(const study::StudyDirectory& backup, const std::str
   const std::vector<cluster::MapItem> invited = newest_roster_of(invitation, backup.path());
   for (const cluster::NodeSpec& rank : own.specs()) {
     if (rank.role != cluster::Role::kRank || rank.state == cluster::NodeSpec::State::kRetired ||
-        !cluster::uses_this_directory(own, rank.host_config.host))
+        !own.is_shared_with(rank.host_config.host))
       continue;
     const Address address = cluster::Roster::status_in(invited, rank.name).address;
     if (address.empty() || address.starts_with(name + ":")) continue;

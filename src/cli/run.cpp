@@ -52,7 +52,7 @@ void stand_in_for_supervisor(StartedStudy& started) try {
   cluster::Roster& roster = started.roster();
   const auto hosts = cluster::active(roster, cluster::Role::kSupervisor);
   const auto shares = [&](const cluster::NodeSpec& spec) {
-    return cluster::uses_this_directory(roster, spec.host_config.host);
+    return roster.is_shared_with(spec.host_config.host);
   };
   if (!cluster::active(roster, cluster::Role::kSupervisor, started.host_config().host).empty() ||
       std::ranges::any_of(hosts, shares)) {

@@ -234,9 +234,10 @@ def test_a_start_calls_many_hosts_in_the_time_for_which_a_boot_listens(
     first.down()
     first.up("--host", net + "1", "--base-port", 10600)
 
-    with contextlib.ExitStack() as stack:
-        waiting = {stack.enter_context(socket.create_server((host, 10500))) for host in hosts}
-        deadline = time.monotonic() + 11
-        while waiting and (left := deadline - time.monotonic()) > 0:
-            waiting -= set(select.select(waiting, [], [], left)[0])
-    assert not waiting
+    for _ in "as it starts", "later":
+        with contextlib.ExitStack() as stack:
+            waiting = {stack.enter_context(socket.create_server((host, 10500))) for host in hosts}
+            deadline = time.monotonic() + 11
+            while waiting and (left := deadline - time.monotonic()) > 0:
+                waiting -= set(select.select(waiting, [], [], left)[0])
+        assert not waiting

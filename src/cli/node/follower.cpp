@@ -97,8 +97,8 @@ bool Follower::acts_for_the_directory() const {
     if (spec.role != cluster::Role::kCoordinator) continue;
     const std::string& host = spec.host_config.host;
     if (host == host_) return true;
-    another_does |= cluster::uses_this_directory(roster_, host) &&
-                    roster_.is_running(cluster::supervisor_name(host));
+    another_does |=
+        roster_.is_shared_with(host) && roster_.is_running(cluster::supervisor_name(host));
   }
   return !another_does;
 }

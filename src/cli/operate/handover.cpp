@@ -68,7 +68,7 @@ std::optional<std::string> why_not_serving(const study::StudyDirectory& director
     const std::string wanted = status.at("waiting_for");
     if (status.at("serving") != true || wanted.starts_with(kMissingShards)) return wanted;
     const std::string leader = status.at("leader").is_string() ? status.at("leader") : "";
-    if (std::ranges::count(wanted_nodes, leader, &cluster::NodeSpec::name)) return std::nullopt;
+    if (is_among(leader, wanted_nodes)) return std::nullopt;
     return "one of the remaining coordinators to lead";
   } catch (const api::ApiError& error) {
     if (!error.temporary()) throw;

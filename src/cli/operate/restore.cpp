@@ -54,7 +54,7 @@ void check_stopped(const study::StudyDirectory& backup, const RestoreOptions& op
   }
   if (options.gathered || !options.invitation.empty()) return;
   for (const std::string& host : cluster::gossip_once(backup, roster).answering) {
-    if (cluster::uses_this_directory(roster, host)) continue;
+    if (roster.is_shared_with(host)) continue;
     throw UserError(fmt::format(
         "the study is running on {}, and a restore would leave its newer runs behind.\n  Nothing "
         "was changed. To bring this host back into it, use `quorra boot --dir {}`. To set the "
@@ -85,8 +85,7 @@ std::optional<fs::path> find_original(const study::StudyDirectory& backup,
                                       const cluster::Roster& roster) {
   if (auto original = study::original_of(backup.path())) return original;
   for (const cluster::NodeSpec& spec : roster.specs()) {
-    if (spec.role != cluster::Role::kRank ||
-        !cluster::uses_this_directory(roster, spec.host_config.host) ||
+    if (spec.role != cluster::Role::kRank || !roster.is_shared_with(spec.host_config.host) ||
         !may_read_data(backup, spec.host_config.data_dir))
       continue;
     const fs::path data = roster.data_dir(spec);
@@ -136,7 +135,7 @@ std::vector<cluster::NodeSpec> restored_specs(const cluster::Roster& roster,
   std::vector<cluster::NodeSpec> specs;
   for (cluster::NodeSpec spec : roster.specs()) {
     if (spec.state == cluster::NodeSpec::State::kRetired ||
-        !(options.gathered || cluster::uses_this_directory(roster, spec.host_config.host))) {
+        !(options.gathered || roster.is_shared_with(spec.host_config.host))) {
       continue;
     }
     spec.host_config.data_dir = data_folder_now(spec, options);
@@ -238,8 +237,7 @@ void check_hosts_are_of_one_stop(const study::StudyDirectory& backup,
   for (cluster::NodeSpec rank : own.specs()) {  // it may have been drained since, too
     const uint64_t starts = own.starts(rank.name);
     const uint64_t known = cluster::Roster::starts_in(invited, rank.name);
-    if (rank.role != cluster::Role::kRank ||
-        !cluster::uses_this_directory(own, rank.host_config.host) ||
+    if (rank.role != cluster::Role::kRank || !own.is_shared_with(rank.host_config.host) ||
         starts == cluster::Roster::kAnyStarts || known == cluster::Roster::kAnyStarts)
       continue;
     rank.host_config.data_dir = data_folder_now(rank, options);

@@ -30,11 +30,9 @@ constexpr auto kWaitForOtherHosts = 30s;
 std::vector<cluster::NodeSpec> running_here(const cluster::Roster& roster,
                                             const std::string& host) {
   const std::set<std::string> running = cluster::local_nodes(roster);
-  std::vector<cluster::NodeSpec> specs = roster.specs();
-  std::erase_if(specs, [&](const cluster::NodeSpec& spec) {
-    return (!host.empty() && spec.host_config.host != host) || !running.contains(spec.name);
+  return roster.specs([&](const cluster::NodeSpec& spec) {
+    return (host.empty() || spec.host_config.host == host) && running.contains(spec.name);
   });
-  return specs;
 }
 
 // A backup then has a file for every coordinator. If it is later written over the study, no newer
@@ -43,8 +41,7 @@ void level_high_water_marks(const study::StudyDirectory& directory,
                             const cluster::Roster& roster) try {
   for (const cluster::NodeSpec& spec : cluster::active(roster, cluster::Role::kCoordinator)) {
     study::FileHighWaterMark mark(directory, spec.name);
-    if (!roster.is_running(spec.name) &&
-        cluster::uses_this_directory(roster, spec.host_config.host))
+    if (!roster.is_running(spec.name) && roster.is_shared_with(spec.host_config.host))
       mark.raise(mark.read().value_or(0));
   }
 } catch (const UserError&) {
@@ -106,7 +103,7 @@ Survey survey(const study::StudyDirectory& directory, cluster::Roster& roster, c
     const std::string& host = spec.host_config.host;
     if (replies.answering.contains(host) || locks.is_held(roster.lock_file(spec.name))) {
       found.running.insert(host);
-    } else if (!cluster::uses_this_directory(roster, host)) {
+    } else if (!roster.is_shared_with(host)) {
       (replies.silent.contains(host) ? found.silent : unsupervised).insert(host);
     } else if (may_be_frozen(host, roster.lock_file(spec.name), locks, replies)) {
       found.silent.insert(host);
@@ -207,7 +204,7 @@ Unstopped bring_down(const study::StudyDirectory& directory, Jobs jobs,
     if (started && roster.mode().supersedes(*started)) return {};
     // A host that is slow to answer may know of a start that the order did not override.
     const auto is_late = [&](const std::string& host) {
-      return !heard.contains(host) && !cluster::uses_this_directory(roster, host);
+      return !heard.contains(host) && !roster.is_shared_with(host);
     };
     if (roster.mode().kind != down.kind && std::ranges::any_of(now.running, is_late))
       roster.set(down);

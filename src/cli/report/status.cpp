@@ -43,7 +43,7 @@ StatusReader::StatusReader(const study::StudyDirectory& directory)
 
 void StatusReader::call_other_hosts() {
   const auto elsewhere = [&](const cluster::NodeSpec& spec) {
-    return !cluster::uses_this_directory(roster_, spec.host_config.host);
+    return !roster_.is_shared_with(spec.host_config.host);
   };
   if (std::ranges::any_of(cluster::active(roster_, cluster::Role::kSupervisor), elsewhere)) {
     answering_ = cluster::gossip_once(directory_, roster_).answering;
@@ -111,9 +111,8 @@ json StatusReader::describe(const cluster::NodeSpec& spec, const json* reported)
   node.emplace("problem", "");  // a leader reports those of ranks only
   // A leader lists a rank as down until that has read its disk.
   const bool recovering = node_status.recovering && node["state"] == "down";
-  const bool running = cluster::uses_this_directory(roster_, spec.host_config.host)
-                           ? roster_.is_running(spec.name)
-                       : reported && !recovering ? node["state"] != "down"
+  const bool running = roster_.is_shared_with(spec.host_config.host) ? roster_.is_running(spec.name)
+                       : reported && !recovering                     ? node["state"] != "down"
                                                  : answering_.contains(spec.host_config.host);
   const int pid = pid_here && spec.role != cluster::Role::kEtcd ? *pid_here : node_status.pid;
   node.update({{"name", spec.name},

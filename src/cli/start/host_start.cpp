@@ -55,7 +55,7 @@ Observation observe(const study::StudyDirectory& directory, cluster::Roster& ros
     host.launches |= spec.role == cluster::Role::kLauncher && roster.runner(name);
     if (spec.role == cluster::Role::kSupervisor) {
       host.drained = retired;
-      host.uses_this_directory = cluster::uses_this_directory(roster, name);
+      host.uses_this_directory = roster.is_shared_with(name);
       if (locked || answering.contains(name))
         host.supervisor = here ? HostState::Supervisor::kHere : HostState::Supervisor::kElsewhere;
     } else if (spec.role == cluster::Role::kRank && retired) {
@@ -77,11 +77,9 @@ bool is_unsettled(const Observation& seen) {
 }
 
 std::vector<cluster::NodeSpec> nodes_of(const cluster::Roster& roster, const std::string& host) {
-  std::vector<cluster::NodeSpec> specs = roster.specs();
-  std::erase_if(specs, [&](const cluster::NodeSpec& spec) {
-    return spec.host_config.host != host || spec.state == cluster::NodeSpec::State::kRetired;
+  return roster.specs([&](const cluster::NodeSpec& spec) {
+    return spec.host_config.host == host && spec.state != cluster::NodeSpec::State::kRetired;
   });
-  return specs;
 }
 
 // A host that has resumed the study at another address cannot be called. But it calls the others
@@ -97,7 +95,8 @@ void listen_for_a_start(cluster::Roster& known, const std::string& host) try {
                     listen.empty() ? last : listen + last.substr(last.rfind(':')), host);
   cluster::RosterGossip gossip(loop, network, known);
   gossip.listen();
-  loop.after(std::chrono::seconds(std::min(others, cluster::kSecondsToAskRound) + 3), [&] { loop.stop(); });
+  loop.after(std::chrono::seconds(std::min(others, cluster::kSecondsToAskRound) + 3),
+             [&] { loop.stop(); });
   loop.run();
 } catch (const UserError&) {
   // Another program has that port.
@@ -181,10 +180,8 @@ NewHostGuard::~NewHostGuard() {
     stop_here(directory_, host_);
     if (may_be_needed()) return;  // a server began just then
     cluster::Roster roster(directory_);
-    for (cluster::NodeSpec spec : nodes_of(roster, host_)) {
-      spec.state = cluster::NodeSpec::State::kRetired;
-      roster.set(spec);
-    }
+    for (const cluster::NodeSpec& spec : nodes_of(roster, host_))
+      roster.set(spec, cluster::NodeSpec::State::kRetired);
     cluster::gossip_once(directory_, roster, cluster::Tell::kNodeSpecs);
   } catch (const std::exception& error) {
     fmt::print(stderr, "warning: {} is left in the study: {}\n", host_, error.what());
@@ -195,8 +192,7 @@ bool NewHostGuard::may_be_needed() const {
   const cluster::Roster roster(directory_);
   return std::ranges::any_of(nodes_of(roster, host_), [&](const cluster::NodeSpec& spec) {
     return spec.role != cluster::Role::kSupervisor &&
-           (std::ranges::count(before_, spec.name, &cluster::NodeSpec::name) > 0 ||
-            !roster.node_status(spec.name).address.empty());
+           (is_among(spec.name, before_) || !roster.node_status(spec.name).address.empty());
   });
 }
 

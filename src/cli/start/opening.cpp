@@ -123,14 +123,14 @@ void check_options(const fs::path& path, const study::Study& study,
 bool is_yet_to_begin(const cluster::Roster& roster) {
   return study::FileHighWaterMark(roster.directory(), "").read() == 0 &&
          std::ranges::all_of(roster.specs(), [&](const cluster::NodeSpec& spec) {
-           return cluster::uses_this_directory(roster, spec.host_config.host);
+           return roster.is_shared_with(spec.host_config.host);
          });
 }
 
 // Or its ranks would be dealt out like those whose folders are here, and would start empty.
 void check_may_be_listed(const cluster::Roster& roster, const std::string& host) {
   if (cluster::active(roster, cluster::Role::kSupervisor, host).empty() ||
-      cluster::uses_this_directory(roster, host)) {
+      roster.is_shared_with(host)) {
     return;
   }
   throw UserError(
@@ -298,10 +298,10 @@ void check_room(const study::StudyDirectory& directory, const cluster::Roster& r
       cluster::active(roster, cluster::Role::kRank).size() + more, study.server.ranks);
   const auto stored = more == 0 ? cluster::cached_definition(roster) : std::nullopt;
   study::MemoryPlan(study, directory.layout(), study.runs.count)
-      .check(study::this_machine(directory.path()), {here, all}, stored ? stored->definition.table.size() : 0);
+      .check(study::this_machine(directory.path()), {here, all},
+             stored ? stored->definition.table.size() : 0);
   study::check_room_for_kept_values(study, directory.layout(), 0,
-                                    machine_of_ranks(directory, host_config),
-                                    {more, all});
+                                    machine_of_ranks(directory, host_config), {more, all});
   study::check_descriptor_limit(descriptor_limit());
   if (here == 0) return;
   const size_t needed = study::descriptors_needed(study, directory.layout(),

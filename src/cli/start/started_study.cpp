@@ -238,9 +238,7 @@ StartedStudy::~StartedStudy() {
 void StartedStudy::stop_own_servers() {
   using Kind = cluster::ServerMode::Kind;
   cluster::Roster known(*directory_, cluster::Roster::Changes::kInMemory);
-  const auto is_apart = [&](const auto& host) {
-    return !cluster::uses_this_directory(known, host);
-  };
+  const auto is_apart = [&](const auto& host) { return !known.is_shared_with(host); };
   const bool has_others = !cluster::hosts_apart(known).empty();
   const bool others_run =
       has_others &&

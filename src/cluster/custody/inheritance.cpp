@@ -16,16 +16,12 @@ namespace {
 
 constexpr Duration kTimeForAHeartbeat = 2s;
 
-bool is_among(const NodeSpec& spec, const std::vector<NodeSpec>& specs) {
-  return std::ranges::count(specs, spec.name, &NodeSpec::name) > 0;
-}
-
 // A host that is up and keeps a rank. This machine comes first, since what it can see is known.
 std::optional<HostConfig> choose_heir(const Roster& roster, const std::set<std::string>& up,
                                       const std::vector<NodeSpec>& leaving) {
   std::optional<HostConfig> heir;
   for (const NodeSpec& rank : active(roster, Role::kRank)) {
-    if (!up.contains(rank.host_config.host) || is_among(rank, leaving)) continue;
+    if (!up.contains(rank.host_config.host) || is_among(rank.name, leaving)) continue;
     const std::string supervisor = supervisor_name(rank.host_config.host);
     heir = roster.spec(supervisor).value().host_config;
     if (local_pid(roster, supervisor)) break;
@@ -35,7 +31,7 @@ std::optional<HostConfig> choose_heir(const Roster& roster, const std::set<std::
 
 // For a rank whose host has stopped.
 bool finds_data(const Roster& roster, const std::string& heir, const NodeSpec& rank) {
-  return uses_this_directory(roster, rank.host_config.host) && uses_this_directory(roster, heir) &&
+  return roster.is_shared_with(rank.host_config.host) && roster.is_shared_with(heir) &&
          sees_its_data(roster, rank) &&
          (roster.outer_folder(rank).empty() || local_pid(roster, supervisor_name(heir)));
 }
@@ -44,15 +40,14 @@ bool finds_data(const Roster& roster, const std::string& heir, const NodeSpec& r
 void retire_servers_that_are_cut_off(Roster& roster, const std::set<std::string>& up,
                                      const std::vector<NodeSpec>& leaving) {
   for (const NodeSpec& named : leaving) {
-    NodeSpec spec = roster.spec(named.name).value();
+    const NodeSpec spec = roster.spec(named.name).value();
     const std::string& host = spec.host_config.host;
     if ((spec.role != Role::kCoordinator && spec.role != Role::kEtcd) ||
         spec.state == NodeSpec::State::kRetired || up.contains(host) ||
         !roster.is_running(supervisor_name(host))) {
       continue;
     }
-    spec.state = NodeSpec::State::kRetired;
-    roster.set(spec);
+    roster.set(spec, NodeSpec::State::kRetired);
     fmt::print("Retired {} first, since {} does not answer\n", spec.name, host);
   }
 }
@@ -105,18 +100,19 @@ void supply_votes(Roster& roster, std::vector<MissingVote> missing, const HostCo
     const std::string host = rank.host_config.host;
     if (!up.contains(host) && !roster.is_running(supervisor_name(host)) &&
         finds_data(roster, heir.host, rank)) {
-      if (is_among(rank, leaving)) rank.state = NodeSpec::State::kLeaving;
+      if (is_among(rank.name, leaving)) rank.state = NodeSpec::State::kLeaving;
       borrow_node(roster, rank, heir);
       fmt::print("Started {} on {}, since its vote is needed\n", rank.name, heir.host);
       rank = roster.spec(rank.name).value();
     }
-    if (host == heir.host && vote.may_replace && is_among(rank, leaving))
+    if (host == heir.host && vote.may_replace && is_among(rank.name, leaving))
       set_aside_if_suspended(roster, rank);
-    one_is_starting |= rank.host_config.host == heir.host && (rank.home || is_among(rank, leaving));
+    one_is_starting |=
+        rank.host_config.host == heir.host && (rank.home || is_among(rank.name, leaving));
   }
   std::optional<std::string> lost;  // one host's at most, or it would be more than a lost disk
   for (auto& [rank, may_replace] : missing) {
-    if (one_is_starting || !may_replace || !is_among(rank, leaving)) continue;
+    if (one_is_starting || !may_replace || !is_among(rank.name, leaving)) continue;
     if (lost.value_or(rank.host_config.host) != rank.host_config.host) continue;
     lost = rank.host_config.host;
     if (start_keys(roster).server.replicas > 1)

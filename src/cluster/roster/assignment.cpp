@@ -63,7 +63,7 @@ std::set<std::string> stopped_hosts(const Roster& roster, const std::set<std::st
   for (const NodeSpec& spec : roster.specs()) {
     const std::string& host = spec.host_config.host;
     if (spec.role == Role::kSupervisor && !answering.contains(host) &&
-        uses_this_directory(roster, host) && !roster.is_running(spec.name)) {
+        roster.is_shared_with(host) && !roster.is_running(spec.name)) {
       hosts.insert(host);
     }
   }
@@ -72,12 +72,10 @@ std::set<std::string> stopped_hosts(const Roster& roster, const std::set<std::st
 
 // Less their supervisors.
 std::vector<NodeSpec> nodes_on(const Roster& roster, const std::set<std::string>& hosts) {
-  std::vector<NodeSpec> specs = roster.specs();
-  std::erase_if(specs, [&](const NodeSpec& spec) {
-    return !hosts.contains(spec.host_config.host) || spec.role == Role::kSupervisor ||
-           spec.state == NodeSpec::State::kRetired;
+  return roster.specs([&](const NodeSpec& spec) {
+    return hosts.contains(spec.host_config.host) && spec.role != Role::kSupervisor &&
+           spec.state != NodeSpec::State::kRetired;
   });
-  return specs;
 }
 
 // For a node whose host has stopped. Only a rank needs its data.
@@ -140,10 +138,6 @@ bool sees_its_data(const Roster& roster, const NodeSpec& rank) {
          study::Stamp::folder_of(stamp->starts) >= study::Stamp::folder_of(starts);
 }
 
-bool uses_this_directory(const Roster& roster, const std::string& host) {
-  return roster.is_shared_with(host);
-}
-
 void configure_host(Roster& roster, const HostConfig& host_config) {
   const std::string name = supervisor_name(host_config.host);
   if (active(roster, Role::kSupervisor, host_config.host).empty()) {
@@ -169,10 +163,7 @@ void lend(Roster& roster, const std::string& host) {
 }
 
 std::string add_node(Roster& roster, Role role, const HostConfig& host_config, bool joining) {
-  const auto shares = [&](const NodeSpec& spec) {
-    return uses_this_directory(roster, spec.host_config.host);
-  };
-  const bool knows_all = !joining && std::ranges::all_of(active(roster, Role::kSupervisor), shares);
+  const bool knows_all = !joining && hosts_apart(roster).empty();
   const std::string name = unused_name(roster, role, knows_all ? "" : host_config.host);
   add_spec(roster, {name, role, host_config});
   return name;
@@ -206,19 +197,17 @@ void keep_only_ranks(Roster& roster, size_t count) {
   while (ranks.size() > count) {
     const auto next = std::ranges::max_element(ranks, {}, crowding);
     --load[next->host_config.host];
-    next->state = NodeSpec::State::kLeaving;
-    roster.set(*next);
+    roster.set(*next, NodeSpec::State::kLeaving);
     ranks.erase(next);
   }
 }
 
 void keep_enough_ranks(Roster& roster, const std::string& host, size_t least) {
-  for (NodeSpec spec : roster.specs()) {
+  for (const NodeSpec& spec : roster.specs()) {
     if (spec.role != Role::kRank || spec.state != NodeSpec::State::kLeaving ||
         spec.host_config.host != host || active(roster, Role::kRank).size() >= least)
       continue;
-    spec.state = NodeSpec::State::kActive;
-    roster.set(spec);
+    roster.set(spec, NodeSpec::State::kActive);
   }
 }
 
@@ -258,10 +247,9 @@ void adopt_abandoned_nodes(Roster& roster, const std::vector<HostConfig>& host_c
       move_to(roster, spec, least_busy(roster, spec.role, takers));
     }
   }
-  for (NodeSpec supervisor : active(roster, Role::kSupervisor)) {
-    if (!emptied.contains(supervisor.host_config.host)) continue;
-    supervisor.state = NodeSpec::State::kRetired;
-    roster.set(supervisor);
+  for (const NodeSpec& supervisor : active(roster, Role::kSupervisor)) {
+    if (emptied.contains(supervisor.host_config.host))
+      roster.set(supervisor, NodeSpec::State::kRetired);
   }
 }
 
@@ -293,8 +281,7 @@ void spread_nodes(Roster& roster, const std::vector<HostConfig>& host_configs,
     };
     while (auto move = evening_move(roster, role, host_configs, may_replace)) {
       add_node(roster, role, move->taker, false);
-      move->spec.state = NodeSpec::State::kLeaving;
-      roster.set(move->spec);
+      roster.set(move->spec, NodeSpec::State::kLeaving);
     }
   }
 }
@@ -396,7 +383,7 @@ const HostConfig& least_busy(const Roster& roster, Role role,
 std::set<std::string> hosts_apart(const Roster& roster) {
   std::set<std::string> hosts;
   for (const NodeSpec& spec : active(roster, Role::kSupervisor)) {
-    if (!uses_this_directory(roster, spec.host_config.host)) hosts.insert(spec.host_config.host);
+    if (!roster.is_shared_with(spec.host_config.host)) hosts.insert(spec.host_config.host);
   }
   return hosts;
 }

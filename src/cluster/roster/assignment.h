@@ -14,9 +14,6 @@ namespace quorra::cluster {
 // only those on `host`, if it is given.
 std::vector<NodeSpec> active(const Roster& roster, Role role, const std::string& host = {});
 
-// Whether the host uses this very directory, and not one of its own that `quorra server` made.
-bool uses_this_directory(const Roster& roster, const std::string& host);
-
 // Gives the host a supervisor, if it has none, and applies the config to its present nodes.
 void configure_host(Roster& roster, const HostConfig& host_config);
 // Notes that the host is only a batch job's, until it is configured again.

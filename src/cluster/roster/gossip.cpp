@@ -32,7 +32,7 @@ void call_drained_hosts(RosterGossip& gossip, const Roster& roster) {
   for (const NodeSpec& spec : roster.specs()) {
     if (spec.role != Role::kSupervisor || spec.state != NodeSpec::State::kRetired) continue;
     const Address address = roster.node_status(spec.name).address;
-    if (!address.empty() && !uses_this_directory(roster, spec.host_config.host))
+    if (!address.empty() && !roster.is_shared_with(spec.host_config.host))
       gossip.call_address(address);
   }
 }

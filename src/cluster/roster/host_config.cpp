@@ -51,7 +51,7 @@ std::string usual_host(const Roster& roster) {
   std::string fallback = kLoopback;
   for (const NodeSpec& spec : active(roster, Role::kSupervisor)) {
     const std::string& host = spec.host_config.host;
-    if (uses_this_directory(roster, host) && is_this_machine(host)) return host;
+    if (roster.is_shared_with(host) && is_this_machine(host)) return host;
     if (!is_loopback(host)) fallback = kAutomaticHost;
   }
   return fallback;

@@ -68,7 +68,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(StartKeys, server, runs, scheduler, silence_t
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Home, host_config, port, starts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(NodeStatus, address, url, dir, pid, problem, recovering,
                                    bytes_read)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServerMode, kind, host, reading, was_up, ends_jobs, follows)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ServerMode, kind, host, reading, was_up, ends_jobs,
+                                                follows)
 
 // Not by the macro, because on disk the host config is called "site".
 void to_json(nlohmann::json& json, const NodeSpec& spec) {
@@ -173,6 +174,10 @@ const char* name_of(Role role) {
   return kNames[static_cast<size_t>(role)];
 }
 
+bool is_among(const std::string& name, const std::vector<NodeSpec>& specs) {
+  return std::ranges::count(specs, name, &NodeSpec::name) > 0;
+}
+
 std::string supervisor_name(const std::string& host) { return "supervisor-" + host; }
 
 uint32_t replicas_now(const Roster& roster, const study::ServerSpec& server) {
@@ -252,13 +257,13 @@ std::optional<T> Roster::read(const std::string& key) const {
   }
 }
 
-std::vector<NodeSpec> Roster::specs() const {
+std::vector<NodeSpec> Roster::specs(const std::function<bool(const NodeSpec&)>& chosen) const {
   std::vector<NodeSpec> specs;
   for (const auto& [key, item] : map_.items()) {
     if (!key.ends_with(kSpecSuffix)) continue;
     auto& [text, spec] = parsed_specs_[key];
     if (text != item.text) std::tie(text, spec) = std::pair(item.text, read<NodeSpec>(key));
-    if (spec) specs.push_back(*spec);
+    if (spec && (!chosen || chosen(*spec))) specs.push_back(*spec);
   }
   std::ranges::stable_sort(specs, {}, &NodeSpec::queue);
   return specs;
@@ -463,9 +468,8 @@ void Roster::heed_mark(const std::vector<MapItem>& theirs, uint64_t their_mark) 
 
 std::vector<NodeSpec> Roster::wanted_nodes(const study::ServerSpec& server,
                                            const std::string& also_absent) const {
-  std::vector<NodeSpec> serving = specs();
-  std::erase_if(serving,
-                [](const NodeSpec& spec) { return spec.state == NodeSpec::State::kRetired; });
+  std::vector<NodeSpec> serving =
+      specs([](const NodeSpec& spec) { return spec.state != NodeSpec::State::kRetired; });
   std::vector<NodeSpec> chosen;
   std::ranges::copy_if(serving, std::back_inserter(chosen), [](const NodeSpec& spec) {
     return spec.role != Role::kCoordinator && spec.role != Role::kEtcd;

@@ -54,6 +54,8 @@ struct NodeSpec {
   bool lent = false;
 };
 
+bool is_among(const std::string& name, const std::vector<NodeSpec>& specs);
+
 // Why a host is given no coordinator or etcd member to run.
 enum class Absence : uint8_t {
   kNone,
@@ -134,9 +136,10 @@ class Roster {
   void refresh() { map_.refresh(); }
 
   // Retired ones too, so that no name is used twice. In queue order.
-  std::vector<NodeSpec> specs() const;
+  std::vector<NodeSpec> specs(const std::function<bool(const NodeSpec&)>& chosen = {}) const;
   std::optional<NodeSpec> spec(const std::string& name) const;
   void set(const NodeSpec& spec);
+  void set(NodeSpec spec, NodeSpec::State state) { spec.state = state, set(spec); }
   // For a node that the user has given other data. It wins over what any host has done before.
   void set_anew(const NodeSpec& spec);
   NodeStatus node_status(const std::string& name) const;

@@ -230,7 +230,7 @@ void Restarter::keep(const NodeSpec& spec, const std::vector<std::string>& remot
 
 void Restarter::disown_all_but(const std::vector<NodeSpec>& specs) {
   for (auto& [name, child] : children_) {
-    if (!std::ranges::count(specs, name, &NodeSpec::name)) child.keepsake = Descriptor();
+    if (!is_among(name, specs)) child.keepsake = Descriptor();
   }
 }
 

@@ -53,15 +53,16 @@ Supervisor::Supervisor(Loop& loop, Network& network, study::StudyDirectory direc
       roster_(directory_),
       restarter_(directory_, roster_),
       gossip_(loop, network, roster_),
-      gossip_ticker_(loop, 1s,
-                     [this] {
-                       if (stopping_) return;
-                       log_failure([this] { demote_silent_hosts(); });
-                       log_failure([this] { drain_dead_lenders(); });
-                       // While most are silent, one that boots may hear of the start from no other.
-                       const bool are_silent = gossip_.unanswered().size() > gossip_.last_answered().size();
-                       gossip_.call(host_, 1 + (are_silent ? gossip_.hosts() / kSecondsToAskRound : 0));
-                     }),
+      gossip_ticker_(
+          loop, 1s,
+          [this] {
+            if (stopping_) return;
+            log_failure([this] { demote_silent_hosts(); });
+            log_failure([this] { drain_dead_lenders(); });
+            // While most are silent, one that boots may hear of the start from no other.
+            const bool are_silent = gossip_.unanswered().size() > gossip_.last_answered().size();
+            gossip_.call(host_, 1 + (are_silent ? gossip_.hosts() / kSecondsToAskRound : 0));
+          }),
       warning_ticker_(loop, kWarningPeriod,
                       [this] {
                         if (stopping_) return;
@@ -114,8 +115,7 @@ void Supervisor::make_a_pass() {
 void Supervisor::note_other_hosts() {
   const std::set<std::string> hosts = hosts_serving_apart(roster_);
   // A directory that is being deleted loses its marks, and then seems to be no host's.
-  if (hosts == hosts_noted_ || directory_.is_replaced() || !uses_this_directory(roster_, host_))
-    return;
+  if (hosts == hosts_noted_ || directory_.is_replaced() || !roster_.is_shared_with(host_)) return;
   study::note_whereabouts(directory_.path(), hosts_noted_ = hosts);
 }
 
@@ -144,7 +144,7 @@ void Supervisor::follow_roster() {
   for (const NodeSpec& spec : roster_.specs()) {
     const bool mine = spec.host_config.host == host_ && spec.role != Role::kSupervisor;
     if (!mine || spec.role == Role::kLauncher) continue;  // the launcher is `quorra run`'s
-    if (std::ranges::count(wanted_nodes, spec.name, &NodeSpec::name)) {
+    if (is_among(spec.name, wanted_nodes)) {
       to_run_.push_back(spec);
     } else {
       to_stop_.push_back(spec.name);
@@ -168,7 +168,7 @@ void Supervisor::follow_hosts_that_were_alone() {
     if (spec.role != Role::kSupervisor || host == host_ || earlier_callers >= kHostsToldOfNews)
       continue;
     const std::vector<Address> addresses = roster_.addresses_when_alone(host);
-    if (!addresses.empty() && !uses_this_directory(roster_, host))
+    if (!addresses.empty() && !roster_.is_shared_with(host))
       to_warn_.insert(to_warn_.end(), addresses.begin(), addresses.end());
   }
   // No other machine can have joined one on loopback.
@@ -249,7 +249,7 @@ void Supervisor::drain_dead_lenders() {
     // side might be draining this one. The directory settles which wins, and otherwise only a
     // majority can.
     const Duration silence = now - unanswered.at(host);
-    const bool shares = uses_this_directory(roster_, host);
+    const bool shares = roster_.is_shared_with(host);
     if ((shares && silence >= kHostSilence / 3 && !roster_.is_running(spec.name)) ||
         (silence >= kHostSilence && ((shares && only_lenders_are_silent) || hears_a_majority()))) {
       dead.push_back(host);
@@ -298,7 +298,7 @@ std::future<void> Supervisor::stop_host(Task on_stopped) {
     if (spec.role == Role::kLauncher && spares_launcher) return true;
     // A node that runs here for a host with another directory has been replaced there.
     const std::string& host = spec.host_config.host;
-    return spec.role == Role::kSupervisor || (host != host_ && uses_this_directory(roster_, host));
+    return spec.role == Role::kSupervisor || (host != host_ && roster_.is_shared_with(host));
   });
   specs.push_back(keeper_of(host_));
   return std::async(std::launch::async, [roster = roster_, specs, on_stopped] {

@@ -49,7 +49,7 @@ class Supervisor {
   Restarter restarter_;
   RosterGossip gossip_;
   uint64_t changes_followed_ = 0;
-  uint64_t up_by_ = 0;  // the version of the last order to stay up
+  uint64_t up_by_ = 0;                 // the version of the last order to stay up
   std::set<std::string> hosts_noted_;  // see whereabouts.h
   std::set<std::string> present_;      // the hosts that are neither drained nor absent
   std::vector<Address> to_warn_;  // where a host would be if it had gone back to when it was alone

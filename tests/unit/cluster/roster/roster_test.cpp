@@ -222,10 +222,10 @@ TEST_F(RosterTest, ADraftLeavesNoTraceUntilItIsStored) {
   Roster draft(roster_.directory(), Roster::Changes::kInMemory);
   configure_host(draft, {"a"});
   EXPECT_TRUE(Roster(roster_.directory()).specs().empty());
-  EXPECT_FALSE(uses_this_directory(roster_, "a"));
+  EXPECT_FALSE(roster_.is_shared_with("a"));
   roster_.store(draft);
   EXPECT_EQ(Roster(roster_.directory()).specs().size(), 1);
-  EXPECT_TRUE(uses_this_directory(Roster(roster_.directory()), "a"));
+  EXPECT_TRUE(Roster(roster_.directory()).is_shared_with("a"));
 }
 
 ReplicatedMap map_in(const std::filesystem::path& folder) {
