@@ -184,3 +184,16 @@ A look from outside has the opposite fault. `ls -lL` in a running attempt's dire
 
 `{home}/`, installed programs, absolute paths in scripts and variables, and new files below a pasted path that is not copied. The launcher sees none of those. A run that writes a large file through `mmap`, and puts back both its contents and
 its time between two of the launcher's looks, is not noticed.
+
+## What is left open
+
+These were weighed by argument. No mend of them was built.
+
+| Fault | Why it stays |
+|---|---|
+| A trial's empty marker reaches running attempts | It is the same file as that of `touch STOP`. To pass on neither would leave a script that awaits a flag waiting for ever. |
+| One run's result is an input to another study | A spin-up's result looks the same, and must be given. |
+| `remove_work_dirs` deletes a large result beside a script | The script's folder is the work directory, so a result and a scratch file have the same path. To spare both undoes the setting. |
+| A solver uses a rate from `design.table` | Its reading of the file does not show which columns it used. |
+| `ls -l` repeats a run | Neither times of access nor inotify say who looked. |
+| Jobs beyond the limit of inotify fail | Without it, a listing of a folder would go unseen, and the run could count without its input. |
