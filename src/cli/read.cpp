@@ -1,5 +1,4 @@
 // For the Python package, which cannot speak to ranks itself.
-#include <fmt/core.h>
 
 #include "api/reader/map_reader.h"
 #include "cli/command.h"

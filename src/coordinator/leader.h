@@ -50,7 +50,6 @@ class Leader {
   void send_heartbeats();
   void yield_if_isolated();
   void yield_if_without_quorum();
-  std::vector<RankName> ranks_that(const std::function<bool(const RankView&)>& condition) const;
 
   // These, and describe(), are in leader_status.cpp.
   // The ranks whose hung disks hold up the takeover, or every entry.

@@ -27,7 +27,7 @@ std::vector<protocol::NodeCard> Leader::awaited_disks() const {
 }
 
 std::string Leader::waiting_for() const {
-  if (const auto full = ranks_that(std::mem_fn(&RankView::cannot_write_ledger));
+  if (const auto full = sessions_.views().such_that(std::mem_fn(&RankView::cannot_write_ledger));
       !full.empty() && (!context_.serving() || published_index() < context_.ledger.head().index)) {
     return fmt::format(
         "room on the disks of {}, which cannot write the ledger. Make some, or raise the quota",
@@ -89,7 +89,7 @@ std::string Leader::waiting_for() const {
     return rank.up() && (rank.report.disk_exhausted ||
                          (placement_.cramped() && rank.report.room_for_copies == 0));
   };
-  if (const auto full = ranks_that(is_full); !full.empty() && epochs_.held_up()) {
+  if (const auto full = sessions_.views().such_that(is_full); !full.empty() && epochs_.held_up()) {
     return fmt::format(
         "room on the disks of {}, before more runs are acknowledged. Make some, or add a rank on "
         "the same host or a new one{}",

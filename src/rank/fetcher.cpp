@@ -1,7 +1,5 @@
 #include "rank/fetcher.h"
 
-#include <spdlog/spdlog.h>
-
 #include <algorithm>
 
 #include "study/timeouts.h"

@@ -1,7 +1,6 @@
 #include "study/study.h"
 
 #include <array>
-#include <charconv>
 
 #include "study/decimal_scale.h"
 
