@@ -1,4 +1,4 @@
-"""Plays the studies behind docs/evidence/promises.md, and adds up what their records show.
+"""Plays the studies behind promises.md, and adds up what their records show.
 
 It needs root. The log of every study is kept, and the record of each that broke a promise.
 """

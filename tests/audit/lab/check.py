@@ -1,6 +1,6 @@
 """Holds a lab's record against the promises. It shares no code with Quorra or its other tests.
 
-Each violation begins with its row in docs/evidence/promises.md.
+Each violation begins with its row in promises.md.
 """
 
 import collections
