@@ -134,3 +134,55 @@ def test_a_result_may_have_the_name_of_quorras_log(make_cluster: MakeCluster) ->
     (cluster.home / "solver.py").write_text(HAS_AN_OPTION.replace("hydrograph.txt", "solver.log"))
     cluster.run()
     assert (cluster.home / "results/solver.log").read_text().split() == list("0123")
+
+
+ALTERS_ITS_CASE = """
+case = pathlib.Path(sys.argv[1])
+if {condition}:
+    {alteration}
+    (case / "prepared").write_text("yes")
+with quorra.attach(np.arange(4)) as run:
+    for step in range(run.resume() or 0, 4):
+        inflow = sum(int(file.read_text()) for file in case.glob("inflows/*"))
+        run.send("depth", step, np.full(4, inflow))
+        with open("results/hydrograph.txt", "a") as file:
+            print(step, file=file)
+        if step == 1:
+            run.save(2)
+            sys.exit(75)
+"""
+ONCE = "not (case / 'prepared').exists()"
+SCALES = "(case / 'inflows/a').write_text((case / 'inflows/a').read_text() + '0')"
+
+
+@pytest.mark.parametrize(
+    "folder, condition, alteration, inflow",
+    [
+        pytest.param("case", ONCE, SCALES, 12, id="changed once"),
+        pytest.param("../case", ONCE, SCALES, 12, id="outside the project"),
+        pytest.param("case", ONCE, "(case / 'inflows/a').unlink()", 2, id="removed once"),
+        pytest.param("case", "True", SCALES, 12, id="changed by each job"),
+        pytest.param(
+            "case",
+            "not os.listdir('results')",
+            SCALES,
+            12,
+            id="marked elsewhere",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="inputs are fresh"),
+        ),
+    ],
+)
+def test_a_folder_with_an_altered_input_begins_afresh(
+    make_cluster: MakeCluster, folder: str, condition: str, alteration: str, inflow: int
+) -> None:
+    runs = {"count": 1, "continue_codes": [75], "command": [sys.executable, "solver.py", folder]}
+    cluster = make_cluster({"cells": 4, "runs": runs} | ONE_RANK)
+    (cluster.home / "results").mkdir()
+    (inflows := cluster.home / folder / "inflows").mkdir(parents=True)
+    (inflows / "a").write_text("1")
+    (inflows / "b").write_text("2")
+    script = ALTERS_ITS_CASE.format(condition=condition, alteration=alteration)
+    (cluster.home / "solver.py").write_text(PRELUDE + script)
+    cluster.run()
+    assert saved(cluster)["depth_max"].values[:, 0].tolist() == [inflow] * 4
+    assert (cluster.home / "results/hydrograph.txt").read_text().split() == list("0123")
