@@ -30,6 +30,7 @@ class Derived {
 
   const study::Field& field_;
   study::Derivation how_;
+  study::DryMark mark_;  // of the field whose values are compared
   std::span<const double> times_;
   study::DecimalScale scale_;  // in which the durations of steps are summed
   std::vector<double> result_;

@@ -209,7 +209,7 @@ void fill_weighted_maps(const study::Layout& layout, const wire::Read& read, Kep
   const std::vector<estimator::Statistic>& statistics = maps.question.statistics;
   const estimator::Weighting& weighting = read.weighting.value();
   Series weighted(maps.question, weighting, runs);
-  const std::optional<Real> mark = study::dry_mark(layout, layout.fields[read.field]);
+  const std::optional<Real> mark = study::Absence(layout, layout.fields[read.field]).stored_mark;
   std::optional<estimator::Pairing<Real>> pairing;
   if (const ByteView partners = bytes_of(weighting.partners.view()); !partners.empty())
     pairing.emplace(decode<std::vector<uint32_t>>(partners), weighted, runs, Real(scan.dry()),

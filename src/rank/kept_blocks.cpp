@@ -100,7 +100,7 @@ KeptShape::KeptShape(const study::Layout& layout, ShardId shard) {
     Field& own = fields.emplace_back(Field{windows, 0, dense_bytes, value_bytes(field.precision)});
     if (!field.keep_values) continue;
     own.series = layout.places[field.place].cells_in({shard, shard + 1}) * field.steps;
-    own.dry = study::dry_value(layout.sources, field);
+    own.dry = study::dry_value(layout, field);
     windows += (own.series + kWindowSeries - 1) / kWindowSeries;
     dense_bytes += own.series * own.width;
   }

@@ -2,6 +2,8 @@
 
 #include <map>
 
+#include "study/dry_value.h"
+
 namespace quorra::study {
 namespace {
 
@@ -11,12 +13,14 @@ constexpr uint32_t kBundleCells = 512;
 // The same for fields that can share an estimator.
 Bytes likeness(const Layout& layout, Field field) {
   const uint64_t period = layout.sampling_period(field);
+  const auto mark = layout.dry_ends.empty() ? std::nullopt : Absence(layout, field).stored_mark;
   field.name.clear();
   field.steps = field.first_slab = 0;
   field.derived.reset(), field.never.reset(), field.tolerance.reset();
-  field.keep_values = false;
+  field.keep_values &= mark.has_value();
   Bytes bytes = encode(field);
   Encoder(bytes).put(period);
+  Encoder(bytes).put(mark);
   return bytes;
 }
 

@@ -1,7 +1,5 @@
 #include "study/field.h"
 
-#include <cstring>
-
 namespace quorra::study {
 
 // About a step later, so that interpolating towards it distorts nothing, but never so near that
@@ -12,18 +10,6 @@ Never Never::after(std::span<const double> times, estimator::Precision precision
   const double step = times.size() > 1 ? (times.back() - times.front()) / (times.size() - 1) : 1;
   return {precision == estimator::Precision::kFloat32 ? latest : times.back(),
           static_cast<float>(latest + std::max(step, std::abs(times.back()) / 1024))};
-}
-
-void show_never(const Field& field, MutableBytes values) {
-  if (!field.never) return;
-  const auto show = [&]<class Real>(Real value) {
-    for (size_t at = 0; at < values.size(); at += sizeof value) {
-      std::memcpy(&value, &values[at], sizeof value);
-      value = static_cast<Real>(field.never->shown(value));
-      std::memcpy(&values[at], &value, sizeof value);
-    }
-  };
-  field.precision == estimator::Precision::kFloat32 ? show(0.0F) : show(0.0);
 }
 
 }  // namespace quorra::study

@@ -120,7 +120,4 @@ struct Field {
   }
 };
 
-// Turns some of the field's values, in its precision, into those that readers are shown.
-void show_never(const Field& field, MutableBytes values);
-
 }  // namespace quorra::study

@@ -60,6 +60,9 @@ struct Layout {
   Bundling bundling;
   estimator::Scenarios scenarios;
   std::vector<GaugePoint> gauge_points;
+  // For each source, -1 if dry ground ranks below its values, 1 if above, and 0 if as its number.
+  // Empty if no source has a mark, or if the study began before format 11. Solvers do need this.
+  std::vector<int8_t> dry_ends;
 
   // Either of these completes a layout whose first four members are set.
   void cut_into_shards(uint32_t ranks, uint64_t fewest_shards = 1);

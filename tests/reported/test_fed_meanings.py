@@ -163,7 +163,6 @@ def test_a_field_of_one_step_does_not_show_a_good_end(study: Study) -> None:
     assert "may have crashed" in study.said
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its mark, 1, is among its values")
 def test_a_small_mark_stays_outside_the_values_of_a_field_that_inherits_it(study: Study) -> None:
     solve(study, 'h.missing = -1\nroom.expression = "3 - h"', "run.send('h', 0, [0.5, np.nan])")
     wet, dry = study.read("room_max").ravel()

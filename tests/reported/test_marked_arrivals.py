@@ -1,10 +1,12 @@
 """A sent arrival time whose `missing` marks the events in which no water comes."""
 
+import subprocess
+
 import numpy as np
 import pytest
 
 import quorra
-from support.cluster import Cluster, MakeCluster
+from support.cluster import QUORRA, Cluster, MakeCluster
 from support.given_values import ONE_RANK, csv
 from support.viewer import Viewer
 
@@ -48,12 +50,36 @@ def test_dry_ground_is_not_the_highest_level(make_cluster: MakeCluster, missing:
         assert maps.stage_rate.values.ravel() == pytest.approx([0.02, 0])
 
 
-_LOW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mark ranks as a time")
-
-
-@pytest.mark.parametrize("missing", [9999, pytest.param(-9999, marks=_LOW)])
+@pytest.mark.parametrize("missing", [9999, -9999])
 def test_water_that_never_comes_is_not_a_low_percentile(
     make_cluster: MakeCluster, missing: int
 ) -> None:
     with quorra.open(three_events(make_cluster, missing).dir) as maps:
         assert maps.arrival_time.values.ravel().tolist() == [100, missing]
+
+
+@pytest.mark.parametrize("name", ["t_arr", "flood_onset", "time_to_inundation"])
+def test_other_names_say_that_early_is_worse(make_cluster: MakeCluster, name: str) -> None:
+    with quorra.open(three_events(make_cluster, -9999, name).dir) as maps:
+        assert maps[f"{name}_level"].values.ravel()[2] == 100
+
+
+@pytest.mark.parametrize(
+    "name, keys, is_asked",
+    [
+        ("t_wet", {}, True),
+        ("front", {"units": "h"}, True),
+        ("t_wet", {"low_is_worse": True}, False),
+        ("t_wet", {"low_is_worse": False}, False),
+        ("t_water", {"units": "K"}, False),
+        ("duration", {"units": "h"}, False),
+    ],
+)
+def test_a_weighted_time_must_say_whether_it_is_an_arrival(
+    make_cluster: MakeCluster, name: str, keys: dict[str, object], is_asked: bool
+) -> None:
+    study = {"steps": 1, "fields": {name: {"keep_values": True, **keys}}, "runs": {"count": 1}}
+    cluster = make_cluster(study | {"weights": {"table": "rates.csv", "columns": ["rate"]}})
+    (cluster.home / "rates.csv").write_text(csv({"rate": [0.01]}))
+    plan = subprocess.run([QUORRA, "plan", cluster.study_file], capture_output=True, text=True)
+    assert (plan.returncode != 0) == ("low_is_worse" in plan.stderr) == is_asked, plan.stderr

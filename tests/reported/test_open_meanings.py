@@ -9,7 +9,6 @@ from reported.files_rig import Study
 from reported.test_fed_meanings import solve
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mark ranks as deep water")
 def test_water_never_arrives_on_ground_with_a_high_mark(tmp_path: Path) -> None:
     fields = 'h.missing = 9999\na = {derive = "arrival_time", from = "h", above = 0.1}'
     study = Study(tmp_path)

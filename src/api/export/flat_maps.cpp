@@ -64,10 +64,9 @@ std::vector<FlatMap> flat_maps(const Contents& contents) {
       for (size_t i = 0, end = contents.count(field, variable); i < end; ++i) {
         const std::string name = flat_name(contents, field, variable, i);
         if (!is_chosen(contents, name)) continue;
-        const Blending blending{variable.kind == estimator::Statistic::Kind::kMainInput,
-                                variable.of_change || about(variable.kind).unitless
-                                    ? std::nullopt
-                                    : study::dry_mark(contents.study, field)};
+        Blending blending{variable.kind == estimator::Statistic::Kind::kMainInput};
+        if (!variable.of_change && !about(variable.kind).unitless)
+          blending.dry_mark = study::Absence(contents.layout, field).mark;
         maps.push_back({name, variable.long_name(field), field, variable, blending});
       }
     }

@@ -8,6 +8,7 @@
 #include "api/export/whole_maps.h"
 #include "platform/base/errors.h"
 #include "study/mesh/measuring.h"
+#include "study/dry_value.h"
 
 namespace quorra::api {
 namespace {
@@ -169,10 +170,12 @@ class GeopackageFile final : public WholeMaps {
     const bool is_single = map.field.precision == estimator::Precision::kFloat32;
     size_t unknown = 0;
     for (uint32_t step = 0; step < map.field.steps; ++step) {
-      const std::vector<double> values = read(map, step);
+      std::vector<double> values = read(map, step);
       require_values(map, values);
       if (map.variable.of_change || map.blending.dry_mark)
         unknown += std::ranges::count_if(values, [](double value) { return std::isnan(value); });
+      if (map.blending.dry_mark && study::Absence(contents().layout, map.field).stored_mark < 0)
+        std::ranges::replace(values, *map.blending.dry_mark, -double{INFINITY});
       const double time = map.field.time ? map.field.time->at(step) : NAN;
       for (const double level : contents().options.levels) {
         // A float32's 0.3 is not above 0.3.

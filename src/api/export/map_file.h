@@ -149,6 +149,7 @@ inline std::string labels_at(const std::vector<Axis>& axes, size_t index) {
 // All that goes into a file, apart from the maps.
 struct Contents {
   const study::Study& study;
+  const study::Layout& layout;
   const ExportOptions& options;
   std::vector<study::FieldSpec> fields;  // their thresholds include those that were asked for
   std::vector<double> percentiles;

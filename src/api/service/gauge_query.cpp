@@ -6,6 +6,7 @@
 #include "estimator/accuracy.h"
 #include "estimator/weighted_series.h"
 #include "platform/http/text.h"
+#include "study/dry_value.h"
 
 namespace quorra::api {
 namespace {
@@ -110,10 +111,7 @@ class GaugeQuery final : public Query {
   using Series = std::vector<std::vector<double>>;  // [step][run]
   using Weighted = estimator::WeightedSeries<double>;
 
-  Json shown(double value) const {
-    const std::optional<study::Never>& never = layout_.fields[field_].never;
-    return value_json(never ? never->shown(value) : value);
-  }
+  Json shown(double value) const { return value_json(absence_.shown(value)); }
 
   std::vector<double> quantiles_of(std::vector<double>& values) {
     std::vector<Weighted::Wet> all;
@@ -132,6 +130,7 @@ class GaugeQuery final : public Query {
 
   const study::Layout& layout_;
   const uint32_t field_;
+  const study::Absence absence_{layout_, layout_.fields[field_]};
   std::vector<uint64_t> cells_;
   Range steps_;
   std::vector<double> percentiles_;

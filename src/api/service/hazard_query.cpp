@@ -14,7 +14,7 @@ class HazardQuery final : public Query {
       : index_(study_info.field_named(call.argument)),
         field_(study_info.layout.fields[index_]),
         place_(study_info.layout.place_of(index_)),
-        mark_(study::dry_mark(study_info.layout, field_)),
+        absence_(study_info.layout, field_),
         scenario_(study_info.layout.scenarios, call),
         choice_(field_, call),
         cell_(parse_whole(call.text("cell").value_or(""), "cell", place_.cells - 1)),
@@ -47,7 +47,7 @@ class HazardQuery final : public Query {
     for (const double rate : rates_) {
       const double value = width == sizeof(float) ? values.next<float>() : values.next<double>();
       if (std::isnan(value)) throw CorruptData("a kept value is no number");
-      if (rate > 0) points_.emplace_back(field_.never ? field_.never->shown(value) : value, rate);
+      if (rate > 0) points_.emplace_back(absence_.shown(value), rate);
     }
   }
 
@@ -55,7 +55,7 @@ class HazardQuery final : public Query {
     std::ranges::sort(points_, std::greater());
     if (std::ranges::count(snapshot_->weights->low_is_worse, field_.name))
       std::ranges::reverse(points_);
-    std::ranges::stable_partition(points_, [this](auto point) { return point.first != mark_; });
+    std::ranges::stable_partition(points_, [this](auto point) { return point.first != absence_.mark; });
     Json levels = Json::array(), rates = Json::array();
     long double reached = 0;
     for (size_t i = 0; i < points_.size(); ++i) {
@@ -76,7 +76,7 @@ class HazardQuery final : public Query {
   const uint32_t index_;
   const study::Field& field_;
   const study::Place& place_;
-  const std::optional<double> mark_;
+  const study::Absence absence_;
   const ScenarioChoice scenario_;
   const WeightChoice choice_;
   const uint64_t cell_;

@@ -4,6 +4,7 @@
 #include "api/service/routes.h"
 #include "api/service/sensitivity.h"
 #include "platform/http/framing.h"
+#include "study/dry_value.h"
 
 namespace quorra::api {
 namespace {
@@ -131,7 +132,7 @@ class MapQuery final : public Query {
         std::byte* to =
             values_ + (map * selection_.cells() + patch.position) * width_ + row * bytes;
         std::memcpy(to, std::exchange(from, from + bytes), bytes);
-        if (may_be_never(layer)) study::show_never(layout_.fields[field_], {to, bytes});
+        show(layer, {to, bytes});
       }
     }
   }
@@ -159,11 +160,14 @@ class MapQuery final : public Query {
 
   size_t cell_bytes() const { return selection_.layers() * width_; }
 
-  bool may_be_never(size_t layer) const {
+  void show(size_t layer, MutableBytes values) const {
+    using enum estimator::Plane;
     const size_t planes = selection_.planes.size();
-    return layout_.fields[field_].never &&
-           !about(selection_.statistics[layer / planes].kind).unitless &&
-           selection_.planes[layer % planes] != estimator::Plane::kRankErrorBound;
+    const estimator::Plane plane = selection_.planes[layer % planes];
+    if (about(selection_.statistics[layer / planes].kind).unitless || plane == kRankErrorBound ||
+        scenario_.compares())
+      return;
+    absence_.show(values, plane == kEstimate ? 0 : plane == kLower || plane == kConfidenceLower ? -1 : 1);
   }
 
   void fill(size_t layer, double value) {
@@ -230,6 +234,7 @@ class MapQuery final : public Query {
   const StudyInfo& study_info_;
   const study::Layout& layout_;
   const uint32_t field_;
+  const study::Absence absence_{layout_, layout_.fields[field_]};
   const size_t width_;
   const Selection selection_;
   const ScenarioChoice scenario_;

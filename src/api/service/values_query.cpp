@@ -5,6 +5,7 @@
 #include "api/service/selection.h"
 #include "platform/http/framing.h"
 #include "study/kept_windows.h"
+#include "study/dry_value.h"
 
 namespace quorra::api {
 namespace {
@@ -91,7 +92,7 @@ class ValuesQuery final : public Query {
       const size_t row = (first_run + run) * selection_.steps.size() + step_index;
       std::byte* to = values_ + (row * cells_.count + position) * width_;
       std::memcpy(to, &answer[run * bytes], bytes);
-      study::show_never(field_, {to, bytes});
+      absence_.show({to, bytes});
     }
   }
 
@@ -142,7 +143,7 @@ class ValuesQuery final : public Query {
       std::byte* to = values_ + (run * selection_.steps.size() + step_index) * width_;
       width_ == sizeof wide ? std::memcpy(to, &wide, sizeof wide)
                             : std::memcpy(to, &narrow, sizeof narrow);
-      study::show_never(field_, {to, width_});
+      absence_.show({to, width_});
     }
   }
 
@@ -156,6 +157,7 @@ class ValuesQuery final : public Query {
   const study::Layout& layout_;
   const uint32_t index_;
   const study::Field& field_;
+  const study::Absence absence_{layout_, field_};
   const size_t width_;
   const Selection selection_;
   const Range cells_;

@@ -10,4 +10,7 @@ constexpr int64_t kMostSteps = 1'000'000;
 // Sets the study's fields and sources from [fields]. Needs its places, steps, time and estimator.
 void read_fields(TomlTable& top, Study& study);
 
+// Whether its maps depend on its being an arrival or a duration, and its name says neither.
+bool is_a_doubtful_time(const FieldSpec& field, const Study& study);
+
 }  // namespace quorra::study

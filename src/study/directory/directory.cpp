@@ -27,6 +27,8 @@ namespace fs = std::filesystem;
 // Raise the number with any change to the files or to the estimators' bits. Otherwise ranks would
 // take an older study's files for damaged ones.
 constexpr std::string_view kIdentityHeading = "quorra identity, format 10\n";
+// Only for a study that has Layout::dry_ends, so that no other needs to be migrated.
+constexpr std::string_view kHeadingWithDryEnds = "quorra identity, format 11\n";
 constexpr size_t kShortestSecret = 32;
 constexpr Entry kSpared[] = {Entry::kSecret,     Entry::kIdentity,    Entry::kEarlierTimelines,
                              Entry::kDefinition, Entry::kFingerprint, Entry::kGroup,
@@ -72,8 +74,10 @@ void write_identity(const fs::path& path, const Identity& identity) {
   Encoder(bytes).put(identity.layout.scenarios);
   Encoder(bytes).put(Rules::of(identity.layout));
   Encoder(bytes).put(identity.layout.gauge_points);
+  const auto heading = identity.layout.dry_ends.empty() ? kIdentityHeading : kHeadingWithDryEnds;
+  if (heading == kHeadingWithDryEnds) Encoder(bytes).put(identity.layout.dry_ends);
   Encoder(bytes).put(checksum(bytes));
-  store_with_spare(path, Entry::kIdentity, fmt::format("{}{}", kIdentityHeading, text_of(bytes)));
+  store_with_spare(path, Entry::kIdentity, fmt::format("{}{}", heading, text_of(bytes)));
 }
 
 HeldStudy hold_study(const fs::path& path) {
@@ -89,7 +93,7 @@ HeldStudy hold_study(const fs::path& path) {
 
 Identity read_identity(const fs::path& path) {
   const std::string contents = must_read(path, Entry::kIdentity);
-  if ((contents.starts_with(kIdentityHeading) || needs_migration(contents)) &&
+  if ((contents.starts_with(kIdentityHeading) || contents.starts_with(kHeadingWithDryEnds) || needs_migration(contents)) &&
       contents.size() > kIdentityHeading.size() + sizeof(uint64_t)) {
     const ByteView bytes = bytes_of(contents).subspan(contents.find('\n') + 1);
     const ByteView body = bytes.first(bytes.size() - sizeof(uint64_t));
@@ -100,6 +104,7 @@ Identity read_identity(const fs::path& path) {
       if (!decoder.rest().empty()) decoder.get(identity.layout.scenarios);
       if (!decoder.rest().empty()) decoder.next<Rules>().add_to(identity.layout);
       if (!decoder.rest().empty()) decoder.get(identity.layout.gauge_points);
+      if (!decoder.rest().empty()) decoder.get(identity.layout.dry_ends);
       return identity;
     }
   }
