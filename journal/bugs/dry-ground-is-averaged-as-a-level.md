@@ -25,13 +25,14 @@ percentiles lay between the mark and the levels.
 
 **Cost.** A field with a mark reads each tile twice for its percentiles, and its expressions take a scalar pass for each operation. Neither was timed. A
 result that happens to equal an inherited mark is taken for dry. `abs(u) > 1` is false on dry ground, so `where(abs(u) > 9000, 0, u)` gives the mark
-where it gave 0. A stored study that goes on mixes the old results with the new.
+where it gave 0.
 
-**Across an upgrade.** No change can put such a study right. The solver's library works an expression out, and sends only its result, which the ranks fold into sums and markers.
-A stored -32,805 cannot be told from a real one, nor taken out again. Going on by the old rule would make every run wrong in place of some. Refusing to go on would also strand
-the studies, such as those of `max(level - bed, 0)`, for which both rules agree, and whether they do depends on values that are gone. The changelog says to repeat the study.
+**Across an upgrade,** a study mixed old results with new. A stored -32,805 cannot be told from a real one, nor taken out again. Refusing to go on would strand
+the studies, such as those of `max(level - bed, 0)`, for which both rules agree. So a study from before format 11 goes on as it began, and as its release's manual said:
+its expressions compute with the mark's number. Only a new study is free of that. Unreleased builds that had the new rule also wrote format 10, so their studies would mix.
+See `test_a_stored_study_goes_on_by_the_rules_that_it_began_with`.
 
-**Still wrong.** The compact estimator's percentiles can lie in the gap. Its counts prove nothing of any value but the extremes, so the rule above would
+**The compact estimator's** percentiles could still lie in the gap. Its counts prove nothing of any value but the extremes, so the rule above would
 give every shore cell its maximum. A fix needs another word of state, and so another format.
 
 A second attempt tried rules that need no state on a real study's answers: 300 runs, 1,000 cells and three percentiles, of which 1,493 were wet. The
@@ -43,3 +44,6 @@ estimator always told wet from dry. Its strays lay within 100 of the levels, wit
 | The maximum, if the estimate is nearer to the mark | 107 | 2.5 |
 | The maximum, if the estimate is over 1% of the way to the mark | 107 | 2.5 |
 | The maximum, in every shore cell | 0 | 22.8 |
+
+So in format 11 a marked field of a compact study is bracketed, unless it keeps its values. It takes 128 bytes a series for 40, which the plan counts. Of 30,000
+percentiles, none then lay in the gap. A further word in the compact state would cost less, but needs new codes in every kernel, and was not tried. Older studies keep their strays.

@@ -20,5 +20,4 @@ travels with the weights, so `quorra reweight` corrects a stored study.
 the earliest: the level was -9999, and their rates were added to every threshold's. A mark of 1e20 did the same to a water level. For levels, rates and
 curves, a mark is now the mildest outcome, whatever its number. That costs a second pass over such a field's values. See `tests/reported/test_marked_arrivals.py`.
 
-**Still wrong.** In percentiles and chances the mark keeps the place of its number. An estimator's markers are placed for the ranks that were asked for,
-so shifting the rank by the count of marks would lose the stated error. Storing another number for the mark would mix two in a stored study.
+Percentiles and chances, and names such as `t_wet`, were [mended later](a-dry-mark-ranked-as-its-number.md).

@@ -1,11 +1,14 @@
 """Dry ground has less water than any, and it arrives later than any, whatever number marks it."""
 
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
+import xarray
+from numpy.typing import NDArray
 from osgeo import ogr
 
 import quorra
@@ -67,11 +70,15 @@ def test_water_that_never_comes_is_later_than_any(
     study = {"cells": cells, "steps": 1, "fields": fields, "runs": {"count": runs}, "gauges": [35]}
     study |= {"percentiles": percentiles.tolist()}
     cluster = make_cluster(study | keys | ONE_RANK).up()
-    for number, row in enumerate(times):
+
+    def send(number: int, row: NDArray[np.float32]) -> None:
         with quorra.attach(np.arange(cells), dir=cluster.dir, run=number) as run:
             run.send("a", 0, np.zeros(cells))
             run.send("arrival", 0, np.where(np.isinf(row), np.nan, row))
-    with quorra.open(cluster.dir, exceed=[12000]) as opened:
+
+    with ThreadPoolExecutor(10) as pool:
+        list(pool.map(send, range(runs), times))
+    with xarray.open_dataset(export(cluster, "a.nc", "--exceed=12000")) as opened:
         maps = opened.sel(step=0).load()
     estimates, lower, upper = (
         np.where(maps[name] == -9999, np.inf, maps[name])
@@ -84,7 +91,8 @@ def test_water_that_never_comes_is_later_than_any(
     allowed = 0.02 * runs if "error" in keys else maps.arrival_rank_error.values * runs
     assert ((times[:, None] <= estimates).sum(0) >= ranks[:, None] - allowed).all()
     assert ((times[:, None] < estimates).sum(0) < ranks[:, None] + allowed).all()
-    np.testing.assert_allclose(maps.arrival_exceedance[0], (times > 12000).mean(0), atol=0.05)
+    chance = (times > 12000).mean(0)
+    assert ((maps.arrival_exceedance_lower <= chance) & (maps.arrival_exceedance_upper >= chance)).all()
     (gauge,) = Viewer(cluster).json("/v1/gauges/arrival")["gauges"]
     assert gauge["quantiles"] == [[exact[0, 35]], [-9999], [-9999]]
 
