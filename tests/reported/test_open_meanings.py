@@ -3,7 +3,6 @@
 from pathlib import Path
 
 import numpy as np
-import pytest
 
 from reported.files_rig import Study
 from reported.test_fed_meanings import solve

@@ -92,7 +92,9 @@ def test_water_that_never_comes_is_later_than_any(
     assert ((times[:, None] <= estimates).sum(0) >= ranks[:, None] - allowed).all()
     assert ((times[:, None] < estimates).sum(0) < ranks[:, None] + allowed).all()
     chance = (times > 12000).mean(0)
-    assert ((maps.arrival_exceedance_lower <= chance) & (maps.arrival_exceedance_upper >= chance)).all()
+    assert (
+        (maps.arrival_exceedance_lower <= chance) & (maps.arrival_exceedance_upper >= chance)
+    ).all()
     (gauge,) = Viewer(cluster).json("/v1/gauges/arrival")["gauges"]
     assert gauge["quantiles"] == [[exact[0, 35]], [-9999], [-9999]]
 

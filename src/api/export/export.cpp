@@ -196,7 +196,7 @@ std::string meaning_of(const study::Study& study) {
 Contents plan_contents(const study::StudyDirectory& directory, const study::Study& study,
                        const ExportOptions& options, const Format& format) {
   Contents contents = {.study = study,
-.layout = directory.layout(),
+                       .layout = directory.layout(),
                        .options = options,
                        .fields = choose_fields(study, options.fields),
                        .percentiles = options.percentiles.empty() ? study.estimator.percentiles

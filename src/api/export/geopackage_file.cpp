@@ -7,8 +7,8 @@
 #include "api/export/outlines.h"
 #include "api/export/whole_maps.h"
 #include "platform/base/errors.h"
-#include "study/mesh/measuring.h"
 #include "study/dry_value.h"
+#include "study/mesh/measuring.h"
 
 namespace quorra::api {
 namespace {

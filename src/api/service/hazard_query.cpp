@@ -55,7 +55,8 @@ class HazardQuery final : public Query {
     std::ranges::sort(points_, std::greater());
     if (std::ranges::count(snapshot_->weights->low_is_worse, field_.name))
       std::ranges::reverse(points_);
-    std::ranges::stable_partition(points_, [this](auto point) { return point.first != absence_.mark; });
+    std::ranges::stable_partition(points_,
+                                  [this](auto point) { return point.first != absence_.mark; });
     Json levels = Json::array(), rates = Json::array();
     long double reached = 0;
     for (size_t i = 0; i < points_.size(); ++i) {

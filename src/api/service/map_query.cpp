@@ -167,7 +167,9 @@ class MapQuery final : public Query {
     if (about(selection_.statistics[layer / planes].kind).unitless || plane == kRankErrorBound ||
         scenario_.compares())
       return;
-    absence_.show(values, plane == kEstimate ? 0 : plane == kLower || plane == kConfidenceLower ? -1 : 1);
+    absence_.show(values, plane == kEstimate                             ? 0
+                          : plane == kLower || plane == kConfidenceLower ? -1
+                                                                         : 1);
   }
 
   void fill(size_t layer, double value) {

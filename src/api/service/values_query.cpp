@@ -4,8 +4,8 @@
 #include "api/service/scenarios.h"
 #include "api/service/selection.h"
 #include "platform/http/framing.h"
-#include "study/kept_windows.h"
 #include "study/dry_value.h"
+#include "study/kept_windows.h"
 
 namespace quorra::api {
 namespace {

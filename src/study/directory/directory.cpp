@@ -93,7 +93,8 @@ HeldStudy hold_study(const fs::path& path) {
 
 Identity read_identity(const fs::path& path) {
   const std::string contents = must_read(path, Entry::kIdentity);
-  if ((contents.starts_with(kIdentityHeading) || contents.starts_with(kHeadingWithDryEnds) || needs_migration(contents)) &&
+  if ((contents.starts_with(kIdentityHeading) || contents.starts_with(kHeadingWithDryEnds) ||
+       needs_migration(contents)) &&
       contents.size() > kIdentityHeading.size() + sizeof(uint64_t)) {
     const ByteView bytes = bytes_of(contents).subspan(contents.find('\n') + 1);
     const ByteView body = bytes.first(bytes.size() - sizeof(uint64_t));

@@ -69,7 +69,8 @@ Needs needs_of(const Study& study, const Layout& layout) {
   for (const Field& field : layout.fields) {
     const double series = double(layout.places[field.place].cells) * field.steps;
     for (const uint32_t own : layout.scenarios.shares(runs))
-      needs.log += series * log_of(layout.spec_of_scenario(field), value_bytes(field.precision), own);
+      needs.log +=
+          series * log_of(layout.spec_of_scenario(field), value_bytes(field.precision), own);
     if (!field.moments) continue;
     needs.moments_state +=
         series * layout.scenarios.count() *
