@@ -78,6 +78,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A command that was suspended in its turn kept all others waiting](suspended-command-keeps-the-setup-lock.md)
 - [A command was given the original of a template from another folder](command-gets-the-original-of-a-template.md)
 - [A constant with units let feet pass for metres](a-constant-with-units-hides-feet.md)
+- [A continued job got new files beside the originals of changed ones](a-continued-job-got-half-of-a-folder.md)
 - [A coordinator accepted the study's secret over plain HTTP](secret-is-accepted-over-plain-http.md)
 - [A coordinator answered from what it knew in an earlier term](coordinator-answers-from-an-earlier-term.md)
 - [A copy of a study that was opened to one group was open to another](copy-of-opened-study-is-open-to-another-group.md)
@@ -108,6 +109,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A drain that left too few live ranks waited for ever](drain-counts-dead-ranks.md)
 - [A drained coordinator was made up for at the next start](drained-coordinator-returns-at-next-start.md)
 - [A dry cell's stand-in is interpolated](a-dry-cells-stand-in-is-interpolated.md)
+- [A dry mark ranked as its number](a-dry-mark-ranked-as-its-number.md)
 - [A fault of the solver's disk cost an attempt](a-solvers-disk-fault-costs-an-attempt.md)
 - [A fed solver that hung before its first file was never ended](fed-solver-that-hangs-early-is-never-ended.md)
 - [A feed without a command sent another run's file](feed-afterwards-sends-another-runs-file.md)
@@ -123,7 +125,9 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A first send hides a missing `resume`](a-first-send-hides-a-missing-resume.md)
 - [A flag is lost if it is made while the launcher restarts](a-flag-is-lost-as-the-launcher-restarts.md)
 - [A flag that is made while the launcher restarts is lost](a-flag-is-lost-in-a-restart.md)
+- [A flag that is removed while the launcher restarts stays with running attempts](a-removed-flag-outlasts-a-restart.md)
 - [A float at the level is above it](a-float-at-the-level-is-above-it.md)
+- [A folder in a crowded one takes no results after `finish`](a-crowded-folder-takes-no-results-after-finish.md)
 - [A forced restore refused the newer data](a-forced-restore-refuses-newer-data.md)
 - [A forked child hung in `attach`, or in a read](a-fork-copies-held-locks.md)
 - [A Fortran array's row was sent with its neighbours' values](fortran-row-is-sent-with-its-neighbours.md)
@@ -142,6 +146,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [A host that had missed a start or a stop harmed the others](a-missed-order-harms-other-hosts.md)
 - [A host that had missed an edit put the old table back, and relabelled counted runs](host-that-missed-an-edit-relabels-counted-runs.md)
 - [A host that had missed new ranks made them again, empty](host-that-missed-more-ranks-makes-them-again.md)
+- [A host that is off during an edit keeps its old maps](a-host-that-is-off-keeps-old-maps.md)
 - [A host that joined by invitation refused every run that needed `cell_area`](invited-host-lacks-cell-measures.md)
 - [A host that solvers could not reach stalled every run](host-that-solvers-cannot-reach-stalls-runs.md)
 - [A host that was replaced while only cut off gave stale answers](replaced-host-gives-stale-answers.md)
@@ -465,6 +470,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Further allocations left a study that was resuming](allocations-leave-study-that-is-resuming.md)
 - [Gauges decided the tolerance](gauges-decide-tolerance.md)
 - [Hosts that brought only ranks left etcd on one host](hosts-with-only-ranks-leave-etcd-on-one.md)
+- [Hosts that shared a disk each planned for all of it](hosts-each-plan-for-a-shared-disk.md)
 - [If SIGCHLD was ignored, a fed solver that crashed counted](crash-goes-unseen-if-sigchld-is-ignored.md)
 - [Jobs are started that cannot reach the servers](jobs-cannot-reach-the-servers.md)
 - [Kept values filled a shared disk](kept-values-fill-a-shared-disk.md)
@@ -555,6 +561,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [Short reads made both holders delete sound checkpoints](short-reads-delete-sound-checkpoints.md)
 - [Silent connections shut etcd's client port for good](silent-connections-shut-etcds-port.md)
 - [Slow extreme runs spent the overflow budget](slow-extreme-runs-spend-overflow-budget.md)
+- [Small fields shared one dry mark](small-fields-shared-a-dry-mark.md)
 - [Solvers that lost full packets, or two hosts, stalled every run](solvers-cut-from-several-hosts-or-by-mtu.md)
 - [Sound continuations begin again](sound-continuations-begin-again.md)
 - [Staging went to runs that delivered nothing, and was taken from one that did](staging-goes-to-runs-that-deliver-nothing.md)
@@ -578,6 +585,7 @@ Those that are still open are in [the known issues](../../README.md#known-issues
 - [The feed took `0p5` to come before `0p25`](feed-reads-0p25-as-two-counts.md)
 - [The feed took an infinity for a dry cell, or for a time](feed-mishandles-infinities.md)
 - [The feed took other labels for units, and missed some units](feed-misreads-the-labels-of-units.md)
+- [The feed took percentages for fractions, and refused equal units](the-feed-knew-too-few-kinds-of-units.md)
 - [The feed waited for ever after its solver had exited](feed-waits-for-ever-after-its-solver.md)
 - [The feed's check of the times was silently off](feeds-check-of-times-is-silently-off.md)
 - [The feed's own look at a folder passed for the solver's](feeds-own-look-passes-for-the-solvers.md)
