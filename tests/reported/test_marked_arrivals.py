@@ -1,6 +1,7 @@
 """A sent arrival time whose `missing` marks the events in which no water comes."""
 
 import subprocess
+from typing import Any
 
 import numpy as np
 import pytest
@@ -76,7 +77,7 @@ def test_other_names_say_that_early_is_worse(make_cluster: MakeCluster, name: st
     ],
 )
 def test_a_weighted_time_must_say_whether_it_is_an_arrival(
-    make_cluster: MakeCluster, name: str, keys: dict[str, object], is_asked: bool
+    make_cluster: MakeCluster, name: str, keys: dict[str, Any], is_asked: bool
 ) -> None:
     study = {"steps": 1, "fields": {name: {"keep_values": True, **keys}}, "runs": {"count": 1}}
     cluster = make_cluster(study | {"weights": {"table": "rates.csv", "columns": ["rate"]}})
