@@ -47,7 +47,12 @@ def test_what_is_made_from_a_field_does_not_depend_on_its_mark(
         for step, z in enumerate([np.nan, 2, np.nan]):
             run.send("z", step, [z, np.nan])
             run.send("speed", step, [3 * z, np.nan])
-    wanted: dict[str, Any] = {"peak": [2, mark], "ebb": [mark, mark], "then": [6, 0], "stays": [1, 0]}
+    wanted: dict[str, Any] = {
+        "peak": [2, mark],
+        "ebb": [mark, mark],
+        "then": [6, 0],
+        "stays": [1, 0],
+    }
     wanted |= {"comes": [1, np.inf], "crests": [1, np.inf], "extent": [1], "excess": [1, 0]}
     with quorra.open(cluster.dir) as maps:
         for name, values in (wanted | {"guarded": [2, 7], "sized": [2, 7]}).items():
