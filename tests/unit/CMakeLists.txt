@@ -13,9 +13,11 @@ foreach(folder IN LISTS folders)
   endif()
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_compile_definitions(${name}_test PRIVATE QUORRA_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
   target_link_libraries(${name}_test PRIVATE ${library} GTest::gmock_main
                         $<TARGET_NAME_IF_EXISTS:quorra_simulated>)
   add_test(NAME unit.${name} COMMAND ${name}_test)
 endforeach()
 target_link_libraries(client_test PRIVATE quorra_scenario)  # for its ranks that are threads
+# Only this file gets an absolute path, which keeps the compiler's cache from serving other checkouts.
+set_source_files_properties(estimator/forged_checkpoint_test.cpp PROPERTIES
+                            COMPILE_DEFINITIONS QUORRA_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
