@@ -24,7 +24,7 @@ The first design, below, guessed from a script's text what to copy, and split th
 | An absolute path in the command | A folder of the user's with up to 2,000 entries, or a script in the study file's folder, is copied. Other files that were there are watched, and a write refuses the attempts in flight. | An empty or missing one is where the runs put their output. That is judged once for each study. |
 | `du`, or a backup | The tree's top has a folder and a link that only an outsider uses. If it may have hidden a use, the attempt is repeated, with tripwires, and nothing is learnt. | The prototype turned its check off, and a run counted without its input. |
 | Does a killed launcher lose results? | The next does the collection again, from `launcher/mirrors/RUN-ATTEMPT`. | Each step can be repeated, and none follows a link. |
-| `touch STOP` beside a script | An empty file that appears in the study file's folder is passed on to running attempts, unless the runs make one of that name. | It works by hand. One that was there at the start may be a trial's marker. |
+| `touch STOP` beside a script | It reaches no attempt. The script is given `{home}/STOP`. | To pass such files on [gave runs a trial's marker](bugs/a-trials-marker-reaches-running-attempts.md). |
 
 The cost is one edit for a study whose script reads its neighbours, or lists its folder with `ls -l`. Full paths are also longer than by hand, which a tool may mind: `sed -i --follow-symlinks` 4.9 failed on one of 209 bytes, and its script went on. The launcher also grew, since the model and pasted paths are new work.
 
@@ -191,7 +191,6 @@ These were weighed by argument. No mend of them was built.
 
 | Fault | Why it stays |
 |---|---|
-| A trial's empty marker reaches running attempts | It is the same file as that of `touch STOP`. To pass on neither would leave a script that awaits a flag waiting for ever. |
 | One run's result is an input to another study | A spin-up's result looks the same, and must be given. |
 | `remove_work_dirs` deletes a large result beside a script | The script's folder is the work directory, so a result and a scratch file have the same path. To spare both undoes the setting. |
 | A solver uses a rate from `design.table` | Its reading of the file does not show which columns it used. |

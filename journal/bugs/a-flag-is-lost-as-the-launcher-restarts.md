@@ -9,3 +9,5 @@
 **Still open.** A fix to try: a file that is newer than an adopted attempt is a flag. That test is about an edit, so its own flag now lies outside the project.
 
 **Test:** `test_a_flag_that_is_made_while_no_launcher_runs_reaches_a_run`, in `tests/system/test_private_copies.py`, which is expected to fail.
+
+**Since then,** [flags have been deleted](a-trials-marker-reaches-running-attempts.md), with the tests that asked for them.

@@ -11,3 +11,5 @@
 **Cost and limits.** A flag that is removed while no launcher runs stays in the running attempts' directories.
 
 **Test.** `test_a_flag_that_is_made_while_no_launcher_runs_reaches_a_run`, in `tests/system/test_private_copies.py`.
+
+**Since then,** [flags have been deleted](a-trials-marker-reaches-running-attempts.md), with the tests that asked for them.

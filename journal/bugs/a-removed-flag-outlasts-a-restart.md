@@ -9,3 +9,5 @@
 **Fix.** The launcher notes them in `launcher/flags` whenever they change, and the next one starts from that.
 
 **Test.** `test_a_flag_that_is_removed_while_no_launcher_runs_leaves_a_run`, in `tests/reported/test_open_edits.py`.
+
+**Since then,** [flags have been deleted](a-trials-marker-reaches-running-attempts.md), with the tests that asked for them.

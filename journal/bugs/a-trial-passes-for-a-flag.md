@@ -9,3 +9,5 @@
 **Mend.** Only a file with the flag's own time is removed, and only if the flag has gone. A log's name ends with its number. A trial's empty marker has [a page of its own](a-trials-marker-is-given-to-runs.md).
 
 **Test.** `test_a_trial_by_hand_takes_no_file_from_the_runs` and `test_a_tile_is_no_jobs_log`.
+
+**Since then,** [flags have been deleted](a-trials-marker-reaches-running-attempts.md), with the tests that asked for them.

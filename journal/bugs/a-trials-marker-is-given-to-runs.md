@@ -11,3 +11,5 @@
 **Test.** In `tests/system/test_private_copies.py`: `test_a_trials_empty_marker_is_given_to_no_run`, and the two after it.
 
 **Cost and limits.** A marker that appears before any run has made its own is still passed on. The launcher sees the same for it as for `touch STOP`, so one of the two must be wrong. That is an expected failure. With `remove_work_dirs`, only running attempts can show that a name is theirs.
+
+**Since then,** [flags have been deleted](a-trials-marker-reaches-running-attempts.md), with the tests that asked for them.

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 import xarray
 
-from support.cluster import MakeCluster, private_network, wait_until
+from support.cluster import MakeCluster, private_network
 from support.given_values import counted_runs, send_runs
 from system.test_packages_in_place import install
 from system.test_work_dirs import study_of
@@ -48,36 +48,6 @@ def test_a_change_of_a_package_does_not_mix_two_models(
         if maps.depth_max.max() > 1:
             raise Missed("the maps hold both models")
     assert file in done.stderr
-
-
-WAITS_FOR_THE_TEST = """
-(home / "started").write_text("yes")
-while not (home / "go").exists():
-    time.sleep(0.05)
-send(run)
-"""
-
-
-def test_a_flag_that_is_removed_while_no_launcher_runs_leaves_a_run(
-    make_cluster: MakeCluster,
-) -> None:
-    cluster = study_of(make_cluster, WAITS_FOR_THE_TEST, count=1)
-    running, work_dir = cluster.up().start_run(), cluster.dir / "runs/0/1"
-    wait_until((cluster.home / "started").exists, "the run to start")
-
-    def give(flag: str) -> None:
-        (cluster.home / flag).touch()
-        wait_until((work_dir / flag).exists, f"{flag} to reach the run")
-
-    give("PAUSE")
-    with cluster.held_down("launcher"):
-        (cluster.home / "PAUSE").unlink()
-    give("LATER")  # so the new launcher has looked
-    stays = (work_dir / "PAUSE").exists()
-    (cluster.home / "go").write_text("yes")
-    assert running.wait(120) == 0 and list(counted_runs(cluster)) == [0]
-    if stays:
-        raise Missed("the run still had PAUSE")
 
 
 @is_open("nothing runs on that host to hear of the edit")

@@ -3,10 +3,11 @@
 import py_compile
 import subprocess
 import sys
+import time
 
 import pytest
 
-from support.cluster import Cluster, MakeCluster, wait_until
+from support.cluster import Cluster, MakeCluster
 from support.launched import attempts_started, manifest_of, said
 from system.test_work_dirs import WAITS, assert_each_run_sent_its_number, study_of, wait_for_all
 
@@ -294,9 +295,9 @@ def test_a_trial_by_hand_takes_no_file_from_the_runs(make_cluster: MakeCluster) 
     lines = f'out = open("balance.txt", "w")\n{WAITS}\nout.write("kept")\nout.close()\nsend(run)'
     running = (cluster := study_of(make_cluster, lines)).start_run()
     wait_for_all(cluster, "ready")
-    for change, flags in ("touch", 2), ("rm", 0):  # a trial's output is empty until it is flushed
-        subprocess.run([change, "balance.txt", "stop"], cwd=cluster.home, check=True)
-        wait_until(lambda: len(list(cluster.dir.glob("runs/*/1/stop"))) == flags, "the flag")
+    for change in "touch", "rm":  # a trial's output is empty until it is flushed
+        subprocess.run([change, "balance.txt"], cwd=cluster.home, check=True)
+        time.sleep(1)  # the launcher looks at its inputs four times a second
     (cluster.home / "go").touch()
     assert running.wait(120) == 0
     assert [file.read_text() for file in cluster.dir.glob("runs/*/1/balance.txt")] == ["kept"] * 2

@@ -1,6 +1,7 @@
 """No way leads a run to the user's originals, and no trial or earlier run leaves it an input."""
 
 import sys
+import time
 
 import pytest
 
@@ -147,9 +148,8 @@ def test_a_trials_empty_marker_is_given_to_no_run(make_cluster: MakeCluster) -> 
 def run_beside_a_trial(cluster: Cluster) -> None:
     running = cluster.start_run()
     wait_for_all(cluster, "ready")
-    for name in "prepared", "stop":
-        (cluster.home / name).touch()
-    wait_until(lambda: len(list(cluster.dir.glob("runs/*/1/stop"))) == 2, "the flag")
+    (cluster.home / "prepared").touch()
+    time.sleep(1)  # the launcher looks at its inputs four times a second
     (cluster.home / "go").touch()
     running.wait(120)
 
@@ -160,7 +160,6 @@ def test_nor_is_one_that_appears_while_they_run(make_cluster: MakeCluster) -> No
     assert_each_run_sent_its_number(cluster)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`touch STOP` looks the same")
 def test_even_if_no_run_has_made_its_own_yet(make_cluster: MakeCluster) -> None:
     lines = WAITS + 'send(7 if os.path.exists("prepared") else run)'
     run_beside_a_trial(cluster := study_of(make_cluster, lines))
@@ -199,20 +198,20 @@ def test_a_collected_folder_that_is_now_closed_stops_no_study(make_cluster: Make
     assert "3 of 3 runs counted" in cluster.run().stdout
 
 
-AWAITS_A_FLAG = """
+AWAITS_A_FILE = """
 (home / "started").write_text("yes")
-while not os.path.exists("STOP"):
+while not os.path.exists(sys.argv[2]):
     time.sleep(0.05)
 send(run)
 """
 
 
-def test_a_flag_that_is_made_while_no_launcher_runs_reaches_a_run(
+def test_a_run_sees_a_file_appear_that_the_command_names_from_home(
     make_cluster: MakeCluster,
 ) -> None:
-    cluster = study_of(make_cluster, AWAITS_A_FLAG, count=1)
+    cluster = study_of(make_cluster, AWAITS_A_FILE, count=1, command=[*SOLVER, "{home}/STOP"])
     running = cluster.start_run()
     wait_until((cluster.home / "started").exists, "the run to start")
     with cluster.held_down("launcher"):
         (cluster.home / "STOP").touch()
-    assert running.wait(15) == 0
+    assert running.wait(120) == 0
