@@ -4,192 +4,19 @@
 
 #include <any>
 #include <cstdint>
-#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
 #include <vector>
 
-#include "estimator/confidence.h"
-#include "estimator/moments/regression.h"
-#include "estimator/scenarios.h"
+#include "estimator/questions.h"
+#include "estimator/slab.h"
 #include "estimator/slab_state.h"
-#include "estimator/statistic.h"
+#include "estimator/spec.h"
 #include "platform/base/bytes.h"
-#include "platform/base/codec.h"
 #include "platform/base/errors.h"
 
 namespace quorra::estimator {
-
-enum class Precision : uint8_t { kFloat32, kFloat64 };
-constexpr size_t value_bytes(Precision precision) {
-  return precision == Precision::kFloat64 ? 8 : 4;
-}
-constexpr const char* name_of(Precision precision) {
-  return precision == Precision::kFloat64 ? "float64" : "float32";
-}
-
-enum class EstimatorKind : uint8_t {
-  kBracketed,  // 128 bytes a series in float32, with a guaranteed interval
-  kCompact,    // 40 bytes, one iterate for each percentile, no guarantee
-  kStated,     // keeps to a StatedError, in as many bytes as that takes
-};
-constexpr const char* name_of(EstimatorKind kind) {
-  constexpr const char* kNames[] = {"bracketed", "compact", "stated"};
-  return kNames[static_cast<size_t>(kind)];
-}
-
-// What every series is to keep to. stated/promise.h works out what follows from it.
-struct StatedError {
-  std::vector<double> errors;        // in percentile points, one for each percentile
-  std::vector<uint32_t> run_counts;  // ascending: those that are planned. It holds at any other.
-  uint32_t slots = 0;  // for tests: so few markers are planned, and rounds come that much sooner
-  QUORRA_FIELDS(errors, run_counts, slots)
-};
-
-using QuantileOfRun = std::function<Quantile(uint32_t run_id)>;
-
-// All that shapes a field's state, apart from its precision. Fixed for the life of a study.
-struct EstimatorSpec {
-  // kStated, which `error` turns on, fixes every cell's error in advance; without it Lockgate's
-  // worst bound was 25 points, in 0.1.0. Off because a float32 series takes up to 290 bytes for
-  // 128, with error = 2 and 4,000 runs. Turn it on if a bound is needed beforehand, and `quorra
-  // plan` shows that it fits. See journal/stated-error.md. kCompact takes 40 bytes for 128. Off
-  // because it guarantees nothing, and its mean error was up to 2.8 points, against 0.19. Choose it
-  // only if nothing else fits. See journal/step-size.md.
-  EstimatorKind kind = EstimatorKind::kBracketed;
-  std::vector<double> percentiles = {1, 5, 50, 95, 99};  // ascending, each in (0, 100)
-  uint32_t planned_runs = 0;                             // of a scenario, when the study began
-  uint64_t seed = 0;                                     // picks the sample that keeps its values
-  // Gauges have exact percentiles; there is no other gain to measure. None by default, since each
-  // keeps every run's values in memory. List the few cells that matter most. No journal entry is
-  // about them.
-  std::vector<uint64_t> gauges;  // ascending cells that keep their values
-  StatedError stated;            // only for kStated, as is the next
-  // An exceedance is then exact, and not an interval; the gain was not measured. None by default,
-  // since they need `error`, and must be known before the study. List heights such as a wall's. No
-  // journal entry is about them.
-  std::vector<double> thresholds;  // ascending; their exceedance is counted exactly
-  QUORRA_FIELDS(kind, percentiles, planned_runs, seed, gauges, stated, thresholds)
-  // These are a field's alone, and are not encoded. Sensitivity to any inputs needs moments.
-  bool moments = false;
-  std::vector<QuantileOfRun> inputs;
-  std::optional<double> dry_mark;        // see study/dry_value.h
-  Scenarios scenarios;                   // the study's, which are encoded apart
-  uint64_t longest_period = UINT64_MAX;  // the sample has at least one series in so many
-  // Makes a stated error behave as format 8 did, so that tests have studies to convert. It gains
-  // nothing, and no study should have it. See journal/converting-to-packed.md.
-  bool stays_slotted = false;
-
-  bool packs() const { return kind == EstimatorKind::kStated && !stays_slotted; }
-};
-
-constexpr uint32_t kTileCells = 16;
-
-// Consecutive cells of one field at one step. Each cell is one series of values, one for each run.
-// `first_cell` is a multiple of kTileCells. No answer depends on how a mesh is cut into slabs.
-//
-// A bundle is given as one slab, in which the same cells lie once for each of its layers. Each
-// layer begins a tile, and any cells between two layers have the value 0.
-struct Slab {
-  uint64_t first_cell = 0;
-  uint32_t cells = 0;
-  uint32_t step = 0;                      // which decides its rounds
-  std::span<const uint32_t> layer_steps;  // empty, unless it is a bundle
-
-  // So many of this one as there are `steps`, which must outlive the result.
-  Slab layered(std::span<const uint32_t> steps) const {
-    return {first_cell, start_of(steps.size() - 1) + cells, step, steps};
-  }
-  uint32_t layers() const { return layer_steps.empty() ? 1 : layer_steps.size(); }
-  // Counted from the slab's first cell.
-  uint32_t start_of(uint32_t layer) const {
-    return layer == 0 ? 0 : (cells + kTileCells - 1) / kTileCells / layers() * kTileCells * layer;
-  }
-  // As it would be by itself.
-  Slab layer(uint32_t index) const {
-    if (layer_steps.empty()) return *this;
-    return {first_cell, cells - start_of(layers() - 1), layer_steps[index]};
-  }
-};
-
-// The four figures that can be read for any statistic: its estimate, the interval that holds the
-// exact value, and a bound on the rank error, or for moments and sensitivity the margin. An
-// estimator cannot be asked for the last two, the interval for the true value: readers derive them,
-// with confidence.h.
-enum class Plane : uint8_t {
-  kEstimate,
-  kLower,
-  kUpper,
-  kRankErrorBound,
-  kConfidenceLower,
-  kConfidenceUpper,
-};
-constexpr bool is_confidence(Plane plane) { return plane >= Plane::kConfidenceLower; }
-
-// Answered with values in the field's precision, laid out as [statistic][plane][cell], for the
-// slab's cells in [first_cell, end_cell) that are a multiple of `stride` from first_cell.
-struct MapQuestion {
-  std::vector<Statistic> statistics;
-  std::vector<Plane> planes;
-  uint64_t first_cell = 0;
-  uint64_t end_cell = 0;
-  uint32_t stride = 1;
-  bool rounded = false;   // narrow() has changed some of the field's values
-  Regression regression;  // of the state's runs, if a statistic needs sensitivity
-  QUORRA_FIELDS(statistics, planes, first_cell, end_cell, stride, rounded, regression)
-  uint32_t layer = 0;  // every kind of question is about one layer of a bundle
-};
-
-// Those of one slab. The stride is not 0.
-struct CellsAsked {
-  size_t first = 0;  // from the slab's own first
-  size_t count = 0;
-};
-CellsAsked cells_asked(const MapQuestion& question, const Slab& slab);
-
-// Answered with an encoded AccuracySummary: bounds from every `stride`-th tile, and the real error
-// of the series that keep their values.
-struct AccuracyQuestion {
-  uint32_t stride = 1;
-  bool rounded = false;  // as in MapQuestion
-  QUORRA_FIELDS(stride, rounded)
-  uint32_t layer = 0;
-};
-
-// Answered with an encoded std::vector<KeptSeries>, of those in [first_cell, end_cell).
-struct KeptQuestion {
-  uint64_t first_cell = 0;
-  uint64_t end_cell = 0;
-  QUORRA_FIELDS(first_cell, end_cell)
-  uint32_t layer = 0;
-};
-struct KeptSeries {
-  uint64_t cell = 0;
-  std::vector<double> values;  // in manifest order
-  QUORRA_FIELDS(cell, values)
-
-  void leave_out(std::span<const uint32_t> ascending_places);
-};
-
-// Answered with an encoded std::vector<Confidence>, as [series][percentile of the study], for the
-// series of the random sample that vary.
-struct ConfidenceQuestion {
-  std::vector<ConfidenceRanks> ranks;  // for each percentile
-  bool rounded = false;                // as in MapQuestion
-  // For a kept field, whose maps are exact: the places of the runs that they leave out, ascending.
-  std::optional<std::vector<uint32_t>> left_out;
-  QUORRA_FIELDS(ranks, rounded, left_out)
-  uint32_t layer = 0;
-};
-struct Confidence {
-  double lower = 0;     // the value of that rank, or infinite
-  double estimate = 0;  // as in the map
-  double upper = 0;
-  QUORRA_FIELDS(lower, estimate, upper)
-};
-
-using Question = std::variant<MapQuestion, AccuracyQuestion, KeptQuestion, ConfidenceQuestion>;
 
 // The runs of one fold(), in manifest order, and after them any that are likely to follow.
 class RunSource {

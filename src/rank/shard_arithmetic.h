@@ -5,6 +5,7 @@
 #include <span>
 #include <vector>
 
+#include "estimator/estimator.h"
 #include "rank/staged_run.h"
 #include "rank/store/shard_store.h"
 #include "study/bundles.h"

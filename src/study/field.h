@@ -8,7 +8,8 @@
 #include <string>
 #include <vector>
 
-#include "estimator/estimator.h"
+#include "estimator/spec.h"
+#include "estimator/statistic.h"
 #include "platform/base/codec.h"
 #include "study/formula.h"
 #include "study/ids.h"

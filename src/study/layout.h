@@ -5,7 +5,8 @@
 #include <string>
 #include <vector>
 
-#include "estimator/estimator.h"
+#include "estimator/slab.h"
+#include "estimator/spec.h"
 #include "platform/base/codec.h"
 #include "study/field.h"
 #include "study/gauge.h"

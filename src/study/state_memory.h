@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <memory>
 
+#include "estimator/estimator.h"
 #include "study/layout.h"
 
 namespace quorra::study {

@@ -1,4 +1,5 @@
 #include "sim/census.h"
+#include "estimator/estimator.h"
 
 #include <fmt/core.h>
 

@@ -3,6 +3,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "estimator/estimator.h"
 #include "estimator/moments/moments.h"
 #include "estimator/reference.h"
 

@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "api/export/export.h"
+#include "estimator/questions.h"
 #include "estimator/weighting.h"
 #include "study/mesh/mesh.h"
 #include "study/sampling/table.h"

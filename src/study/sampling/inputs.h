@@ -1,8 +1,8 @@
 // The parameters of which a field maps the sensitivity, and each run's quantile of them.
 #pragma once
 
-#include "estimator/estimator.h"
 #include "estimator/moments/regressor.h"
+#include "estimator/spec.h"
 #include "study/sampling/design.h"
 
 namespace quorra::study {

@@ -4,6 +4,7 @@
 #include <cstring>
 #include <random>
 
+#include "estimator/estimator.h"
 #include "study/state_memory.h"
 
 namespace quorra::study {

@@ -6,6 +6,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "estimator/estimator.h"
 #include "estimator/packed/wire.h"
 #include "platform/base/readable.h"
 #include "study/descriptors.h"

@@ -6,6 +6,7 @@
 
 #include <cmath>
 
+#include "estimator/estimator.h"
 #include "estimator/kept_series.h"
 #include "estimator/moments/moments.h"
 #include "estimator/stated/promise.h"

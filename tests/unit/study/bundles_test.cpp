@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "estimator/estimator.h"
 #include "estimator/stated/promise.h"
 
 namespace quorra::study {
