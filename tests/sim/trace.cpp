@@ -30,7 +30,7 @@ struct Printer {
   void print(const wire::RankStats&) {}
   void print(const protocol::NodeCard& card) { print(card.address); }
   void print(const Tied auto& value) {
-    enclose("()", [&] { std::apply([&](auto&... each) { (print(each), ...); }, value.tied()); });
+    enclose("()", [&] { value.with_fields([&](auto&... each) { (print(each), ...); }); });
   }
   template <class T>
   void print(const std::vector<T>& items) {

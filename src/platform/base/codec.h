@@ -16,9 +16,11 @@
 #include "platform/base/bytes.h"
 #include "platform/base/errors.h"
 
-#define QUORRA_FIELDS(...)                      \
-  auto tied() { return std::tie(__VA_ARGS__); } \
-  auto tied() const { return std::tie(__VA_ARGS__); }
+// These are templates, so that a file which only includes a struct compiles nothing for them
+// (journal/build-time.md). A struct inside a function therefore cannot have them.
+#define QUORRA_FIELDS(...)                         \
+  void with_fields(auto use) { use(__VA_ARGS__); } \
+  void with_fields(auto use) const { use(__VA_ARGS__); }
 
 namespace quorra::inline platform {
 
@@ -26,9 +28,12 @@ static_assert(std::endian::native == std::endian::little);
 
 template <class T>
 concept Scalar = std::is_arithmetic_v<T> || std::is_enum_v<T>;
+struct IgnoreFields {
+  void operator()(const auto&...) const {}
+};
 template <class T>
 concept Tied = requires(T value) {
-  value.tied();
+  value.with_fields(IgnoreFields{});
 };
 
 // A string that is cheap to copy, and is encoded like any other.
@@ -49,7 +54,7 @@ class Encoder {
 
   void put(Scalar auto value) { put_raw(&value, sizeof value); }
   void put(const Tied auto& value) {
-    std::apply([&](const auto&... members) { (put(members), ...); }, value.tied());
+    value.with_fields([&](const auto&... members) { (put(members), ...); });
   }
   void put(const std::string& text) { put_text(text); }
   void put(const SharedText& text) { put_text(text.view()); }
@@ -97,7 +102,7 @@ class Decoder {
   void get(bool& value) { value = take(1)[0] != std::byte{0}; }
   void get(Scalar auto& value) { std::memcpy(&value, take(sizeof value).data(), sizeof value); }
   void get(Tied auto& value) {
-    std::apply([&](auto&... members) { (get(members), ...); }, value.tied());
+    value.with_fields([&](auto&... members) { (get(members), ...); });
   }
   void get(std::string& text) { text = text_of(take(next<uint32_t>())); }
   void get(SharedText& text) { text = SharedText(next<std::string>()); }

@@ -28,7 +28,7 @@ class SnapshotWriter {
     } else if constexpr (Scalar<T> || std::is_same_v<T, std::string>) {
       Encoder(bytes_).put(value);
     } else if constexpr (Tied<T>) {
-      std::apply([this](const auto&... members) { (this->put(members), ...); }, value.tied());
+      value.with_fields([this](const auto&... members) { (this->put(members), ...); });
     } else if constexpr (requires { value.second; }) {
       put(value.first);
       put(value.second);
@@ -73,7 +73,7 @@ class SnapshotReader {
     } else if constexpr (Scalar<T> || std::is_same_v<T, std::string>) {
       decoder_.get(value);
     } else if constexpr (Tied<T>) {
-      std::apply([this](auto&... members) { (this->get(members), ...); }, value.tied());
+      value.with_fields([this](auto&... members) { (this->get(members), ...); });
     } else {
       value.clear();
       for (auto left = next<uint32_t>(); left > 0; --left) {
