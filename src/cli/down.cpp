@@ -138,14 +138,15 @@ int down(const std::string& path, const std::string& host) {
   return 0;
 }
 
-Command::Action define(CLI::App& app) {
+Command::Action define_down(CLI::App& app) {
   const auto path = add_directory_option(app);
   const auto host = std::make_shared<std::string>();
   app.add_option("--host", *host, "Stop only this host, which must be this machine");
   return [=] { return down(*path, *host); };
 }
 
-const Command kDown("down", "Stop the study's servers, on every host; nothing is lost", define);
+const Command kDown("down", "Stop the study's servers, on every host; nothing is lost",
+                    define_down);
 
 }  // namespace
 }  // namespace quorra::cli

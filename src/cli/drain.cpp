@@ -375,7 +375,7 @@ int drain(const std::string& path, const std::vector<std::string>& names, Decide
   return 0;
 }
 
-Command::Action define(CLI::App& app) {
+Command::Action define_drain(CLI::App& app) {
   const auto names = std::make_shared<std::vector<std::string>>();
   app.add_option("names", *names, "Nodes, or whole hosts; they need not be alive")->required();
   const auto path = add_directory_option(app);
@@ -390,7 +390,7 @@ Command::Action define(CLI::App& app) {
 }
 
 const Command kDrain("drain", "Retire nodes or hosts for good, once the study can do without them",
-                     define);
+                     define_drain);
 
 }  // namespace
 }  // namespace quorra::cli

@@ -116,7 +116,7 @@ void export_if_stale(const std::string& path) {
   }
 }
 
-Command::Action define(CLI::App& app) {
+Command::Action define_export(CLI::App& app) {
   const auto directory = add_directory_option(app);
   const auto options = std::make_shared<api::ExportOptions>();
   const auto if_stale = std::make_shared<bool>();
@@ -181,7 +181,8 @@ Command::Action define(CLI::App& app) {
   };
 }
 
-const Command kExport("export", "Write the newest maps to a file, during or after a study", define);
+const Command kExport("export", "Write the newest maps to a file, during or after a study",
+                      define_export);
 
 // For the Python package, which cannot read the ledger itself.
 const Command kBasis("basis", "", [](CLI::App& app) -> Command::Action {

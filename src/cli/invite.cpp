@@ -7,7 +7,7 @@
 namespace quorra::cli {
 namespace {
 
-Command::Action define(CLI::App& app) {
+Command::Action define_invite(CLI::App& app) {
   const auto file = std::make_shared<std::string>();
   app.add_option("file", *file, "The invitation to write")->required();
   const auto path = add_directory_option(app);
@@ -21,7 +21,8 @@ Command::Action define(CLI::App& app) {
   };
 }
 
-const Command kInvite("invite", "Write what a host needs to join without a shared disk", define);
+const Command kInvite("invite", "Write what a host needs to join without a shared disk",
+                      define_invite);
 
 }  // namespace
 }  // namespace quorra::cli

@@ -147,7 +147,7 @@ int keep_a_launcher(const Options& options) {
   return Command::kInterrupted;
 }
 
-Command::Action define(CLI::App& app) {
+Command::Action define_launch(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->directory = add_directory_option(app);
   app.add_option("--host", options->host,
@@ -160,7 +160,8 @@ Command::Action define(CLI::App& app) {
   return [=] { return options->as_child ? launch(*options) : keep_a_launcher(*options); };
 }
 
-const Command kLaunch("launch", "Give this batch job's cores to a study that is running", define);
+const Command kLaunch("launch", "Give this batch job's cores to a study that is running",
+                      define_launch);
 
 }  // namespace
 }  // namespace quorra::cli

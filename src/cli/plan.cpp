@@ -216,7 +216,7 @@ void print_plan(const study::Study& study, const Options& options, const json& p
   fmt::print("{}", study::descriptor_warning(plan["descriptors"], descriptor_limit()));
 }
 
-Command::Action define(CLI::App& app) {
+Command::Action define_plan(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   app.add_option("study", options->study_file, "The study file")->required();
   app.add_option("--solver-ranks", options->solver_ranks,
@@ -236,7 +236,7 @@ Command::Action define(CLI::App& app) {
 }
 
 const Command kPlan("plan", "Work out a study's memory, disk, traffic and error beforehand",
-                    define);
+                    define_plan);
 
 }  // namespace
 }  // namespace quorra::cli

@@ -116,7 +116,7 @@ int restore_study(const std::string& path, const RestoreOptions& options, const 
   return 0;
 }
 
-Command::Action define(CLI::App& app) {
+Command::Action define_restore(CLI::App& app) {
   const auto path = add_directory_option(app);
   const auto options = std::make_shared<RestoreOptions>();
   const auto host = std::make_shared<std::string>();
@@ -140,7 +140,8 @@ Command::Action define(CLI::App& app) {
   return [=] { return restore_study(*path, *options, *host); };
 }
 
-const Command kRestore("restore", "Make a backup, which is now in --dir, the study", define);
+const Command kRestore("restore", "Make a backup, which is now in --dir, the study",
+                       define_restore);
 
 }  // namespace
 }  // namespace quorra::cli

@@ -19,7 +19,7 @@ int list_runs(const std::string& path, const std::vector<std::string>& states, b
   return 0;
 }
 
-Command::Action define(CLI::App& app) {
+Command::Action define_runs(CLI::App& app) {
   const auto path = add_directory_option(app);
   const auto states = std::make_shared<std::vector<std::string>>();
   app.add_option("--state", *states, "Only runs in these states")
@@ -30,7 +30,8 @@ Command::Action define(CLI::App& app) {
   return [=] { return list_runs(*path, *states, *as_json); };
 }
 
-const Command kRuns("runs", "List the runs, their parameters, and why attempts were lost", define);
+const Command kRuns("runs", "List the runs, their parameters, and why attempts were lost",
+                    define_runs);
 
 }  // namespace
 }  // namespace quorra::cli

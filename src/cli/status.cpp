@@ -50,7 +50,7 @@ int show_status(const std::string& path, bool as_json, bool with_accuracy) {
   return 0;
 }
 
-Command::Action define(CLI::App& app) {
+Command::Action define_status(CLI::App& app) {
   const auto path = add_directory_option(app);
   const auto as_json = std::make_shared<bool>();
   app.add_flag("--json", *as_json, "Print one JSON object");
@@ -59,7 +59,8 @@ Command::Action define(CLI::App& app) {
   return [=] { return show_status(*path, *as_json, *with_accuracy); };
 }
 
-const Command kStatus("status", "Show the study's progress and the health of its nodes", define);
+const Command kStatus("status", "Show the study's progress and the health of its nodes",
+                      define_status);
 
 }  // namespace
 }  // namespace quorra::cli

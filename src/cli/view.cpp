@@ -30,11 +30,11 @@ int view(const study::StudyDirectory& directory) {
   return 0;
 }
 
-Command::Action define(CLI::App& app) {
+Command::Action define_view(CLI::App& app) {
   return [directory = add_directory_option(app)] { return view(open_original(*directory)); };
 }
 
-const Command kView("view", "Show a study's page, even if it has finished", define);
+const Command kView("view", "Show a study's page, even if it has finished", define_view);
 
 }  // namespace
 }  // namespace quorra::cli

@@ -1,1 +1,1 @@
-quorra_module(quorra_platform_curl quorra_platform_http quorra_study_directory)
+quorra_module(quorra_platform_curl quorra_platform_http quorra_study_config quorra_study_directory)
