@@ -25,7 +25,7 @@ include(CMakeDependentOption)
 # then no `quorra` program. Turn it on where a solver's system is too old for the bundle's library.
 # No journal entry is about this option; journal/installing.md is about that library's dependencies.
 option(QUORRA_LIBRARY_ONLY "Build only the solver's library, which has few dependencies" OFF)
-cmake_dependent_option(QUORRA_TESTS "Build the tests, benchmarks and experiments" ON
+cmake_dependent_option(QUORRA_TESTS "Build the tests and benchmarks" ON
                        "NOT QUORRA_LIBRARY_ONLY" OFF)
 # Finds memory errors and races. Off because a simulated seed took 0.8 s for 60 ms, before 0.4.0.
 # Turn it on, by the presets asan and tsan, after changing threads or ownership. See
@@ -60,6 +60,7 @@ if(QUORRA_TESTS)
   enable_testing()
   quorra_add_subdirectories(tests)
   quorra_add_subdirectories(tools)
-  quorra_add_subdirectories(experiments)
+  # Only `scripts/build experiments` builds these, and scripts/test, so that they keep compiling.
+  add_subdirectory(experiments EXCLUDE_FROM_ALL)
 endif()
 include(cmake/Batches.cmake)

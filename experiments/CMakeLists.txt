@@ -1,0 +1,10 @@
+quorra_add_subdirectories(.)
+
+add_custom_target(experiments)
+get_directory_property(folders SUBDIRECTORIES)
+foreach(folder IN LISTS folders)
+  get_directory_property(programs DIRECTORY ${folder} BUILDSYSTEM_TARGETS)
+  foreach(program IN LISTS programs)
+    add_dependencies(experiments ${program})
+  endforeach()
+endforeach()
