@@ -275,6 +275,10 @@ QUORRA_API quorra_status quorra_declare_order(quorra_run* run, const char* what,
 /* In place of quorra_ends_at, for a program that sends another's results, and has proof only after
  * its last send that they were not cut short, as `quorra feed --ended` has. Collective. */
 QUORRA_API quorra_status quorra_declare_ended(quorra_run* run);
+/* For the binding of an interpreted language: this rank has loaded the user's code in `file`, an
+ * absolute path. quorra_save and quorra_finish then refuse a run of Quorra's launcher if that file
+ * has been edited since the study began. Not collective. */
+QUORRA_API quorra_status quorra_declare_module(quorra_run* run, const char* file);
 
 #ifdef __cplusplus
 }

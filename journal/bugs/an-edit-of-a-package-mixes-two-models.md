@@ -10,7 +10,7 @@
 
 **Weighed.** Reading `.pth` files ourselves would guess at each Python's layout. Taking a package whole would stop a study at an edit of its plots.
 
-**Cost and limits.** Each start runs Python a few times. Saving such a module, even unchanged, starts the running attempts again, uncharged. Still unnoticed: data that the code spells neither by name nor by suffix, data that is added, a lone module that is added outside any package, a module with a computed name, and a Python or a `PYTHONPATH` that only the job knows, as after `conda activate` or `module load` in its script. A study whose record has no inputs yet records its packages when it resumes. One whose record has other inputs does so only at `--same-model`.
+**Cost and limits.** Each start runs Python a few times. Saving such a module, even unchanged, starts the running attempts again, uncharged. What this left unnoticed was [mended later](a-computed-name-in-a-package-mixes-two-models.md). A study whose record has no inputs yet records its packages when it resumes. One whose record has other inputs does so only at `--same-model`.
 
 **What a model-run test of the fix found.** Edits went unnoticed in a folder with a name such as `my-packages`, which was taken for Python's own, and in a package that is a link to its checkout. Both are mended. So are these:
 

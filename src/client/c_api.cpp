@@ -293,6 +293,10 @@ quorra_status quorra_declare_ended(quorra_run* run) {
   return answer(run, [&] { return run->declare_ended(); });
 }
 
+quorra_status quorra_declare_module(quorra_run* run, const char* file) {
+  return answer(run, [&] { return run->declare_module(file ? file : ""); });
+}
+
 quorra_status quorra_declare_order(quorra_run* run, const char* what, const char* order) {
   return answer(run, [&] { return run->declare_order(what ? what : "", order ? order : ""); });
 }

@@ -4,6 +4,7 @@
 #include "client/run_writer.h"
 #include "client/shared_folder.h"
 #include "platform/os/files.h"
+#include "study/directory/code_record.h"
 #include "study/directory/shared_inputs.h"
 #include "study/rules.h"
 
@@ -42,6 +43,9 @@ void RunWriter::write_save(int64_t checkpoint) {
     }
     keep_to_saved_meshes();
     // What is saved will count under an attempt whose own inputs may be sound.
+    if (config_.attempt.claim != 0)
+      study::check_code_was_recorded(config_.dir, work_dir(), config_.claim_token, modules_,
+                                     first());
     if (config_.attempt.claim != 0)
       study::check_inputs_were_own(work_dir(), config_.claim_token, first());
   }));

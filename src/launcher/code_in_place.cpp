@@ -149,6 +149,14 @@ const std::vector<fs::path>& CodeInPlace::python_folders(const TreePlan& plan) {
   return python_folders_.emplace(std::move(folders));
 }
 
+bool CodeInPlace::computes_names(const Files& modules) {
+  return std::ranges::any_of(modules, [&](const auto& one) {
+    if (one.second.extension() != ".py") return false;
+    const std::set<std::string>& words = hints_of(one.second).words;
+    return words.contains("importlib") || words.contains("__import__");
+  });
+}
+
 CodeInPlace::Files CodeInPlace::packages(const TreePlan& plan) {
   Hints hints = plan.hints();
   for (const auto& [name, path] : programs()) hints.add(hints_of(path));

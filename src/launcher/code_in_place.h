@@ -20,6 +20,8 @@ class CodeInPlace {
   Files programs();
   // What these, or the plan's scripts, import through PYTHONPATH or `pip install -e`.
   Files packages(const TreePlan& plan);
+  // Whether one of those modules computes the name of another.
+  bool computes_names(const Files& modules);
 
  private:
   std::vector<std::string> command_words() const;

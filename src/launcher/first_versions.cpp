@@ -39,6 +39,13 @@ std::set<std::string> FirstVersions::changed_among(const std::map<std::string, u
   return changed;
 }
 
+std::set<std::string> FirstVersions::names() {
+  changed_among({});
+  std::set<std::string> names;
+  for (const auto& [name, digests] : digests_) names.insert(name);
+  return names;
+}
+
 void FirstVersions::forget() const {
   for (const std::filesystem::path& log : list_folder(folder_)) remove_file(log);
 }

@@ -1,5 +1,7 @@
 #include "launcher/model_files.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "api/client/model.h"
@@ -32,6 +34,16 @@ std::string part_for(const std::string& name) {
          (name.starts_with("../") ? "../" + fs::path(name).filename().native() : name);
 }
 
+// A namesake in another folder, such as archive/solver.py, is not what a script means by solver.py.
+bool is_named(const fs::path& file, const TreePlan& plan) {
+  const Hints& hints = plan.hints();
+  const fs::path folder = file.parent_path();
+  return hints.mention(file) &&
+         (is_within(plan.home(), folder) ||
+          plan.nodes().at(file).need >= TreePlan::Need::kOffered ||
+          hints.words.contains(folder.filename()) || hints.modules.contains(folder.filename()));
+}
+
 }  // namespace
 
 ModelFiles::ModelFiles(const study::Study& study, const fs::path& study_dir, bool is_a_launchers)
@@ -48,6 +60,14 @@ const ModelFiles::Input& ModelFiles::read(const fs::path& file, study::FileState
   const std::string bytes = start_of(file, state.size);
   const bool is_none = is_study_file(file, bytes) || is_our_output(bytes);
   return read_[file] = {state, is_none ? 0 : digest_of_text(bytes)};
+}
+
+uint64_t ModelFiles::digest_of_data(const fs::path& file, study::FileState state) {
+  if (!read_.contains(file)) {
+    const fs::path real = fs::weakly_canonical(reach(file));
+    if (not_data_.contains(real)) return 0;
+  }
+  return read(file, state).digest;
 }
 
 std::map<std::string, std::string> ModelFiles::names_in(const TreePlan& plan) const {
@@ -71,6 +91,7 @@ ModelFiles::Inputs ModelFiles::look() {
   Inputs found;
   CodeInPlace::Files packages;
   std::set<fs::path> copied;
+  bool is_fed = false;
   for (size_t row = 0; row < std::max<size_t>(1, settings.rows.size()); ++row) {
     study::Placeholders values = {{"home", study_.home}};
     for (size_t column = 0; column < settings.names.size(); ++column)
@@ -82,24 +103,87 @@ ModelFiles::Inputs ModelFiles::look() {
       const TreePlan::Node& node = plan.nodes().at(path);
       if (!node.is_used) continue;
       const bool was_unsure = !found.contains(name) || found[name].is_unsure;
+      const bool might_go = !found.contains(name) || found[name].may_go;
+      const bool is_listed = node.need >= TreePlan::Need::kNamed;
       found[name] = read(path, node.state);
-      found[name].is_unsure =
-          was_unsure && node.need < TreePlan::Need::kNamed && !plan.hints().mention(path);
-      if (!found[name].is_unsure) copied.insert(path);
+      found[name].is_unsure = was_unsure && !is_listed && !is_named(path, plan);
+      found[name].may_go =
+          might_go && !node.is_listed && !is_named(path, plan) && is_within(path, home);
+      if (is_listed || plan.hints().mention(path)) copied.insert(path);
     }
+    is_fed |= plan.hints().words.contains("feed");
   }
+  uncopied_ = {.hides_modules = is_fed && in_place_->computes_names(packages)};
+  guard_.read_record();
+  not_data_ = tables_of(study_);
+  not_data_.merge(meant_to_be_shared(study_));
   for (const auto& [name, path] : in_place_->programs()) {
+    uncopied_.programs.insert(path);
     if (const auto state = study::FileState::of(path)) found.emplace(name, read(path, *state));
   }
   packages_.clear();
   for (const auto& [name, path] : packages) {
     const auto state = study::FileState::of(path);
     if (!state) continue;
-    packages_.push_back({path, "", *state});
-    if (!copied.contains(fs::canonical(reach(path)))) found.emplace(name, read(path, *state));
+    const bool is_cached =
+        std::ranges::any_of(fs::path(name).parent_path(), study::is_never_data) &&
+        !is_code(path, 0) && !api::has_part(recorded_, part_for(name));
+    if (!is_cached) packages_.push_back({path, "", *state});
+    if (copied.contains(fs::canonical(reach(path)))) continue;
+    uncopied_.modules.emplace(name, path);
+    found.emplace(name, guard_.is_output(path) && !is_code(path, 0) ? Input() : read(path, *state));
   }
   in_packages_ = std::move(packages);
   return found;
+}
+
+std::vector<study::SharedInput> ModelFiles::packages() {
+  if (!check_) return {};
+  PackageGuard::Verdict verdict = guard_.check(uncopied_, has_counted_runs_);
+  if (!verdict.objection.empty()) throw UserError(verdict.objection);
+  // An output with a fixed name is watched, since one run may read what another wrote there.
+  const auto is_shared = [&](const study::SharedInput& file) {
+    return !guard_.is_output(file.original) || !study::is_numbered(file.original);
+  };
+  std::ranges::copy_if(packages_, std::back_inserter(verdict.watched), is_shared);
+  return std::move(verdict.watched);
+}
+
+void ModelFiles::after_a_counted_job() try {
+  if (!check_ || !guard_.is_learning()) return;
+  if (!inputs_) inputs_ = look();
+  guard_.check(uncopied_, true, true);
+} catch (const std::runtime_error& error) {
+  spdlog::debug("cannot look at the runs' packages: {}", error.what());
+}
+
+void ModelFiles::after_the_last_job() try {
+  if (check_ && inputs_) guard_.check(uncopied_, true);
+} catch (const std::runtime_error& error) {
+  spdlog::debug("cannot look at the runs' packages: {}", error.what());
+}
+
+// What attempts were given, but is not in the model now. A recorded input is among them only if it
+// may go, since no other has its first version noted.
+std::set<std::string> ModelFiles::removed_inputs() {
+  if (!inputs_) inputs_ = look();
+  std::set<std::string> names = first_versions_.names();
+  std::erase_if(names, [&](const std::string& name) {
+    if (inputs_->contains(name) || name.starts_with("../")) return true;
+    // A link or an empty file in its place is a change that no use would show.
+    const fs::path file = reach_name(study_.home / name);
+    std::error_code error;
+    const fs::file_status status = fs::symlink_status(file, error);
+    return fs::exists(status) && (!fs::is_regular_file(status) || fs::is_empty(file, error));
+  });
+  return names;
+}
+
+void ModelFiles::mark_removed(TreePlan& plan) {
+  if (!check_) return;
+  for (const std::string& name : removed_inputs()) {
+    if (api::has_part(recorded_, part_for(name))) plan.add_removed(plan.home() / name);
+  }
 }
 
 void ModelFiles::confirm() {
@@ -125,6 +209,8 @@ Changes ModelFiles::changes_in(const TreePlan& plan) {
       const auto part = std::ranges::find(now, part_for(name), &protocol::ModelPart::name);
       if (part != now.end() && !std::ranges::binary_search(recorded_, *part))
         changes[path] = api::has_part(recorded_, part->name) ? Change::kEdited : Change::kAdded;
+      if (inputs_->at(name).may_go && !changes.contains(path))
+        digests[name] = inputs_->at(name).digest;
     } else if (!node.is_used ||
                node.need == TreePlan::Need::kTried) {  // or else it is this run's own
       if (const auto state = study::FileState::of(path)) digests[name] = read(path, *state).digest;
@@ -138,8 +224,9 @@ Changes ModelFiles::changes_in(const TreePlan& plan) {
   }
   const std::set<std::string> changed = first_versions_.changed_among(digests);
   for (const auto& [path, name] : names) {
-    if (changed.contains(name)) changes[path] = Change::kEdited;
+    if (changed.contains(name) && !inputs_->contains(name)) changes[path] = Change::kEdited;
   }
+  for (const std::string& path : plan.removed()) changes[path] = Change::kRemoved;
   return changes;
 }
 
@@ -181,6 +268,7 @@ std::set<std::string> ModelFiles::unsure_parts() {
   for (const auto& [name, input] : *inputs_) {
     if (!input.is_unsure && input.digest != 0) parts.erase(part_for(name));
   }
+  for (const std::string& name : removed_inputs()) parts.insert(part_for(name));
   return parts;
 }
 

@@ -5,6 +5,7 @@
 
 #include "launcher/code_in_place.h"
 #include "launcher/first_versions.h"
+#include "launcher/package_guard.h"
 #include "launcher/pasted_paths.h"
 #include "launcher/tree_plan.h"
 #include "protocol/ledger/model.h"
@@ -25,10 +26,14 @@ class ModelFiles {
   protocol::Model without_inputs() const;
   // With those of the scripts, programs and other inputs, as of the last look.
   protocol::Model model();
-  // Those of its parts that only lie in a folder that runs use, so that their use must decide.
+  // Those of its parts that only lie in a folder that runs use, or lay there, so that their use
+  // must decide.
   std::set<std::string> unsure_parts();
-  // The modules that runs import from where they lie, as of the last look.
-  const std::vector<study::SharedInput>& packages() const { return packages_; }
+  // The modules and data that runs use where they lie. Throws UserError if they have changed.
+  std::vector<study::SharedInput> packages();
+  // Takes note of what the runs have written in those packages. It throws nothing.
+  void after_a_counted_job();
+  void after_the_last_job();
 
   // Call it before an attempt's files are copied. It may throw, and returns a name for the model
   // which stays the same through any change that the user has declared harmless.
@@ -39,7 +44,12 @@ class ModelFiles {
     check_ = std::move(check);
   }
   // What the ledger has. It lacks any input that has been added since runs began.
-  void hold_to(protocol::Model recorded) { recorded_ = std::move(recorded); }
+  void hold_to(protocol::Model recorded, bool has_counted_runs) {
+    recorded_ = std::move(recorded);
+    has_counted_runs_ = has_counted_runs;
+  }
+  // Puts a dead end in the place of each recorded input that has gone, to show whether runs use it.
+  void mark_removed(TreePlan& plan);
   // The plan's files that earlier attempts had in another version, or not at all. Such a change is
   // one of the model only if a run uses the file.
   Changes changes_in(const TreePlan& plan);
@@ -51,12 +61,15 @@ class ModelFiles {
     study::FileState state;
     uint64_t digest = 0;  // or zero, if its text shows that it is no input
     bool is_unsure = false;
+    bool may_go = false;  // no text names it, so it may be removed unless a run misses it
     bool operator==(const Input&) const = default;
   };
   using Inputs = std::map<std::string, Input>;
   Inputs look();
+  std::set<std::string> removed_inputs();
   // Its name in the model, for each of the plan's files that is neither a table nor a result.
   std::map<std::string, std::string> names_in(const TreePlan& plan) const;
+  uint64_t digest_of_data(const std::filesystem::path& file, study::FileState state);
   const Input& read(const std::filesystem::path& file, study::FileState state);
 
   study::Study study_;
@@ -67,6 +80,12 @@ class ModelFiles {
   std::optional<CodeInPlace> in_place_{std::in_place, study_, study_dir_};
   std::vector<study::SharedInput> packages_;
   CodeInPlace::Files in_packages_;
+  PackageGuard::Found uncopied_;
+  PackageGuard guard_{study_.home, study_dir_, [this](const auto& file, study::FileState state) {
+                        return digest_of_data(file, state);
+                      }};
+  std::set<std::filesystem::path> not_data_;  // the study's tables, and what the runs are to share
+  bool has_counted_runs_ = false;
   std::optional<Inputs> inputs_;
   Inputs read_;  // by their paths
   std::set<std::string> given_;

@@ -35,29 +35,6 @@ def test_a_solver_may_examine_the_mesh_file(make_cluster: MakeCluster) -> None:
     assert 'links = ["mesh.vtk"]' not in cluster.run(check=False).stderr
 
 
-@is_open("nothing records which files the counted runs have read")
-def test_an_unused_file_may_be_removed(make_cluster: MakeCluster) -> None:
-    cluster = study_of(make_cluster, "send(run)", count=1)
-    (unused := cluster.home / "case/unused.dat").write_text("1")
-    cluster.run()
-    unused.unlink()
-    cluster.revise({"runs": {"count": 2}})
-    assert "was removed" not in cluster.run(check=False).stderr
-
-
-@is_open("only the job knows where its Python imports from")
-def test_an_edit_of_a_package_that_a_script_finds_is_refused(make_cluster: MakeCluster) -> None:
-    lines = 'sys.path.append(os.environ["FLOOD"])\nimport flood\nsend(flood.K)'
-    cluster = study_of(make_cluster, lines, count=1)
-    (folder := cluster.home.parent / "elsewhere").mkdir()
-    cluster.environment["FLOOD"] = str(folder)
-    (folder / "flood.py").write_text("K = 1\n")
-    cluster.run()
-    (folder / "flood.py").write_text("K = 22\n")
-    cluster.revise({"runs": {"count": 2}})
-    assert "flood.py was changed" in cluster.run(check=False).stderr
-
-
 @is_open("nothing prunes the lists")
 def test_repeating_a_study_does_not_lengthen_its_lists(make_cluster: MakeCluster) -> None:
     cluster = study_of(make_cluster, 'pathlib.Path("case/peak").write_text("1")\nsend(1)', count=1)

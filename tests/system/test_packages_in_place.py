@@ -1,10 +1,13 @@
 """A package that runs import from where it lies is part of the model."""
 
+import shutil
 import subprocess
 import sys
 from pathlib import Path
+from typing import Any
 
 import pytest
+import xarray
 
 from support.cluster import TIMEOUT_S, Cluster, MakeCluster, wait_until
 from support.given_values import counted_runs
@@ -130,3 +133,192 @@ def test_each_run_may_generate_the_same_module(make_cluster: MakeCluster) -> Non
     with open(package / "__init__.py", "a") as file:
         print("open(__path__[0] + '/friction.py', 'w').write('K = 1\\n')", file=file)
     assert "1 of 1 runs counted" in cluster.run().stdout
+
+
+START = """
+import importlib, os, pathlib
+HERE, LAW, NAME = pathlib.Path(__file__).parent, os.environ["LAW"], os.environ["NAME"]
+RUN = os.environ["QUORRA_RUN"]
+"""
+READS = "K = float((HERE / NAME).read_text())\n"
+LISTS = "K = max(float(one.read_text()) for one in HERE.glob('*.dat'))\n"
+IMPORTS = "K = importlib.import_module('flood.' + LAW).K\n"
+OPTIONAL = "K = importlib.import_module('flood.' + LAW).K\n"
+OPTIONAL += "try: K = importlib.import_module('flood.' + LAW + '2').K\nexcept ImportError: pass\n"
+FINDS_IT = 'sys.path.append(os.environ["FLOOD"])\n'
+CHANGES = {
+    "data with a computed name": (READS, "manning.dat", "22"),
+    "added data": (LISTS, "weir.dat", "22"),
+    "a module with a computed name": (IMPORTS, "manning.py", "K = 22"),
+    "an added module with a computed name": (OPTIONAL, "manning2.py", "K = 22"),
+    "its first module": ("K = 1\n", "__init__.py", "K = 22"),
+}
+each_finder = pytest.mark.parametrize("finder", ["launcher", "job"])
+
+
+def study_with_package(
+    make_cluster: MakeCluster, finder: str, code: str, lines: str, **runs: Any
+) -> tuple[Cluster, Path]:
+    cluster = study_of(make_cluster, (FINDS_IT if finder == "job" else "") + lines, **runs)
+    (package := cluster.home.parent / "checkout/flood").mkdir(parents=True)
+    (package / "__init__.py").write_text(START + code)
+    (package / "manning.dat").write_text("1")
+    (package / "manning.py").write_text("K = 1")
+    (package / "plots.py").write_text("COLOUR = 1")
+    cluster.environment |= {"LAW": "manning", "NAME": "manning.dat", "FLOOD": str(package.parent)}
+    cluster.environment["PYTHONDONTWRITEBYTECODE"] = ""
+    if finder == "launcher":
+        cluster.environment["PYTHONPATH"] += f":{package.parent}"
+    return cluster, package
+
+
+def extend(cluster: Cluster, count: int, *options: str) -> subprocess.CompletedProcess[str]:
+    cluster.revise({"runs": {"count": count}})
+    return cluster.run(*options, check=False)
+
+
+@each_finder
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_change_between_starts_is_refused_until_it_is_undone_or_declared(
+    make_cluster: MakeCluster, finder: str, change: str
+) -> None:
+    code, name, text = CHANGES[change]
+    cluster, package = study_with_package(
+        make_cluster, finder, code, "import flood\nsend(flood.K)", count=1
+    )
+    cluster.run()
+    file = package / name
+    before = file.read_text() if file.exists() else None
+    file.write_text(text)
+    refused = extend(cluster, 2)
+    assert f"{name} was " in refused.stderr and "--same-model" in refused.stderr
+    assert "1 of 2 runs counted" in refused.stdout or not refused.stdout
+    file.unlink() if before is None else file.write_text(before)
+    (package / "plots.py").write_text("COLOUR = 22")
+    assert "2 of 2 runs counted" in extend(cluster, 2).stdout
+    with xarray.open_dataset(cluster.dir / "maps.nc") as maps:
+        assert maps.depth_max.max() == 1
+    file.write_text(text)
+    assert "3 of 3 runs counted" in extend(cluster, 3, "--same-model").stdout
+
+
+@each_finder
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_run_does_not_count_with_a_change_that_is_made_while_it_runs(
+    make_cluster: MakeCluster, finder: str, change: str
+) -> None:
+    code, name, text = CHANGES[change]
+    cluster, package = study_with_package(
+        make_cluster, finder, code, IMPORTS_LATE, concurrency=1, overlap=False
+    )
+    running = cluster.up().start_run()
+    wait_until((cluster.home / "began-1").exists, "the second run")
+    (package / name).write_text(text)
+    (cluster.home / "go").touch()
+    assert running.wait(TIMEOUT_S) != 0
+    assert list(counted_runs(cluster)) == [0]
+
+
+@each_finder
+def test_data_that_is_removed_is_refused(make_cluster: MakeCluster, finder: str) -> None:
+    lines = "import flood\nsend(flood.K)"
+    code = "K = len(list((HERE / LAW).iterdir()))"
+    cluster, package = study_with_package(make_cluster, finder, code, lines, count=1)
+    (package / "manning").mkdir()
+    (package / "manning/grass").write_text("1")
+    cluster.run()
+    (package / "manning/grass").unlink()
+    assert "grass was removed" in extend(cluster, 2).stderr
+
+
+WRITES = """
+import hashlib, tempfile, sys
+def write(path, text):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text(text)
+write(HERE / f"peak-{RUN}.dat", RUN)
+write(HERE / f"results/{RUN}/peak.csv", RUN)
+write(HERE / "store" / hashlib.sha1(RUN.encode()).hexdigest() / "output.pkl", RUN)
+write(HERE / "__pycache__/solve-12.py311.nbi", RUN)
+write(HERE / ".cache/table", RUN)
+write(HERE / "flood.log", RUN)
+write(HERE.parent / "last.txt", RUN)
+if not (HERE / "table.npy").exists():
+    write(HERE / "table.npy", "1")
+for folder in pathlib.Path(tempfile.mkdtemp(dir=HERE.parent)), HERE.parent / "jit-cache":
+    write(folder / f"made_{len(sys.path)}_{RUN}.py", f"K = {RUN}")
+    sys.path.append(str(folder))
+    importlib.invalidate_caches()
+    importlib.import_module(f"made_{len(sys.path) - 1}_{RUN}")
+K = 1
+"""
+
+
+@each_finder
+def test_a_package_may_write_caches_logs_and_results_in_its_checkout(
+    make_cluster: MakeCluster, finder: str
+) -> None:
+    lines = "import flood\nsend(flood.K)"
+    cluster, package = study_with_package(
+        make_cluster, finder, WRITES, lines, count=4, concurrency=2
+    )
+    assert "4 of 4 runs counted" in cluster.run().stdout
+    (package / "peak-0.dat").unlink()
+    assert "6 of 6 runs counted" in extend(cluster, 6).stdout
+    (package / "manning.dat").write_text("22")
+    assert "manning.dat was changed" in extend(cluster, 7).stderr
+
+
+def test_an_installed_package_may_be_upgraded(make_cluster: MakeCluster) -> None:
+    cluster = study_of(make_cluster, FINDS_IT + "import flood\nsend(flood.K)", count=1)
+    (site := cluster.home.parent / "venv/lib/site-packages").mkdir(parents=True)
+    cluster.environment["FLOOD"] = str(site)
+    (site / "flood.py").write_text("K = 1\n")
+    cluster.run()
+    (site / "flood.py").write_text("K = 1  # the next release\n")
+    assert "2 of 2 runs counted" in extend(cluster, 2).stdout
+
+
+def test_a_module_that_seems_newer_than_the_study_costs_only_an_attempt(
+    make_cluster: MakeCluster,
+) -> None:
+    """So it seems if its file server's clock is ahead of the study's."""
+    touches = 'if not (home / "touched").exists():\n    (home / "touched").write_text("1")\n'
+    touches += '    os.utime(os.environ["FLOOD"] + "/flood/manning.py", (4e9, 4e9))\n'
+    lines = touches + "import flood\nsend(flood.K)"
+    cluster, package = study_with_package(make_cluster, "job", IMPORTS, lines, count=1)
+    assert "1 of 1 runs counted" in cluster.run().stdout
+    assert "2 of 2 runs counted" in extend(cluster, 2).stdout
+    (package / "manning.py").write_text("K = 22")
+    assert "manning.py was changed" in extend(cluster, 3).stderr
+
+
+@each_finder
+def test_a_study_that_has_no_record_of_its_packages_gains_one(
+    make_cluster: MakeCluster, finder: str
+) -> None:
+    lines = "import flood\nsend(flood.K)"
+    cluster, package = study_with_package(make_cluster, finder, READS, lines, count=1)
+    cluster.run()
+    (cluster.dir / "launcher/code").unlink()
+    shutil.rmtree(cluster.dir / "launcher/imports", ignore_errors=True)
+    assert "2 of 2 runs counted" in extend(cluster, 2).stdout
+    (package / "manning.dat").write_text("22")
+    assert "manning.dat was changed" in extend(cluster, 3).stderr
+
+
+@each_finder
+def test_an_edit_of_a_lone_module_or_of_its_data_is_refused(
+    make_cluster: MakeCluster, finder: str
+) -> None:
+    lines = "import flood\nsend(flood.K)"
+    cluster, package = study_with_package(make_cluster, finder, READS, lines, count=1)
+    module = (package / "__init__.py").rename(package.parent / "flood.py")
+    data = (package / "manning.dat").rename(package.parent / "manning.dat")
+    shutil.rmtree(package)
+    cluster.run()
+    data.write_text("22")
+    assert "manning.dat was changed" in extend(cluster, 2).stderr
+    data.write_text("1")
+    module.write_text("K = 22\n")
+    assert "flood.py was changed" in extend(cluster, 2).stderr

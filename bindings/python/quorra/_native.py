@@ -80,6 +80,7 @@ _SIGNATURES: dict[str, tuple[type | None, list]] = {
     "resume": (c_int, [c_void_p, c_int64, c_char_p, POINTER(c_int64)]),
     "ends_at": (c_int, [c_void_p, c_char_p, c_double]),
     "declare_ended": (c_int, [c_void_p]),
+    "declare_module": (c_int, [c_void_p, c_char_p]),
     "finish": (c_int, [c_void_p]),
     "abandon": (None, [c_void_p, c_char_p]),
     "detach": (None, [c_void_p]),

@@ -5,9 +5,10 @@ import functools
 import itertools
 import operator
 import os
+import sys
 import weakref
 from pathlib import Path
-from types import TracebackType
+from types import ModuleType, TracebackType
 from typing import Any, Callable
 
 import numpy as np
@@ -26,6 +27,25 @@ _SENDS = {
 }
 # A number comes as text if JSON would alter the way in which it is written.
 _PARAMETER_TYPES = {"whole": int, "real": float, "text": str}
+_INSTALLED = (
+    *(os.path.join(os.path.dirname(file), "") for file in (os.__file__, __file__)),
+    *("/usr/bin/", "/usr/lib/", "/usr/lib64/", "/usr/share/", os.path.join(sys.prefix, "bin/")),
+)
+
+
+def _users_modules() -> set[str]:
+    """The files that this process has imported, less those that are installed."""
+    modules = (it for it in sys.modules.copy().values() if issubclass(type(it), ModuleType))
+    # To ask a lazy module for an attribute in the usual way would load it.
+    files = (object.__getattribute__(it, "__dict__").get("__file__") for it in modules)
+    return {
+        file
+        for file in files
+        if isinstance(file, str)
+        and not file.startswith(_INSTALLED)
+        and "/site-packages/" not in file
+        and "/dist-packages/" not in file
+    }
 
 
 class _Source:
@@ -66,6 +86,7 @@ class Run:
         self._relay = relay = Relay()
         self._deferred_reason: str | None = None
         self._finishing = False
+        self._modules: set[str] = set()
         options.interrupted = _native.Interrupted(relay.interrupted)
         callbacks = None
         if comm is not None:
@@ -129,6 +150,12 @@ class Run:
 
     def _declare_ended(self) -> None:
         self._call(self._library.quorra_declare_ended, self._live_handle())
+
+    def _declare_modules(self) -> None:
+        for file in _users_modules() - self._modules:
+            arguments = self._live_handle(), os.fsencode(file)
+            self._call(self._library.quorra_declare_module, *arguments, calls_back=False)
+            self._modules.add(file)
 
     def steps_of(self, field: str) -> int:
         """How many steps of one of `fields` a run must send."""
@@ -210,6 +237,7 @@ class Run:
         `folder` is this run's alone; by default $QUORRA_RESTART_DIR. See docs/guide/long-runs.md.
         """
         number = _within(checkpoint, 2**63, "checkpoint")
+        self._declare_modules()
         self._call(self._library.quorra_save, self._live_handle(), number, os.fsencode(folder))
 
     def resume(
@@ -228,6 +256,7 @@ class Run:
     def finish(self) -> int:
         """Waits for the acknowledgment, and returns the epoch from which the run counts."""
         if self.epoch is None:
+            self._declare_modules()
             self._finishing = True
             try:
                 self._call(self._library.quorra_finish, self._live_handle())

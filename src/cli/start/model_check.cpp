@@ -5,6 +5,7 @@
 #include "launcher/model_guard.h"
 #include "platform/os/files.h"
 #include "study/config/study_file.h"
+#include "study/directory/code_record.h"
 #include "study/directory/entries.h"
 
 namespace quorra::cli {
@@ -61,7 +62,10 @@ void ModelCheck::settle(const study::StudyDirectory& directory) const {
   launcher::note_model(directory.path(), answer);
   const std::string objection = api::objection_to(*model_, answer, unsure_);
   if (!objection.empty()) throw UserError(objection + ".");
-  if (is_same_ || answer.at("runs") == 0) launcher::FirstVersions(directory.path()).forget();
+  if (is_same_ || answer.at("runs") == 0) {
+    launcher::FirstVersions(directory.path()).forget();
+    if (study::CodeRecord::read(directory.path())) study::CodeRecord::begin(directory.path());
+  }
   if (launches_ && answer.at("parts") != recorded.at("parts"))
     launcher::note_unnamed(directory.path(), {});
 }

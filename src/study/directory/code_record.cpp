@@ -1,0 +1,227 @@
+#include "study/directory/code_record.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <fnmatch.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <set>
+
+#include "platform/os/files.h"
+#include "platform/os/held_folder.h"
+#include "study/directory/entries.h"
+#include "study/directory/shared_inputs.h"
+
+namespace quorra::study {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path record_in(const fs::path& study_dir) { return study_dir / Entry::kLauncher / "code"; }
+
+std::string series_of(const fs::path& file) {
+  std::string name = file.filename();
+  std::erase_if(name, [](unsigned char letter) { return std::isdigit(letter); });
+  return file.parent_path() / name;
+}
+
+std::string wildcard_for(const fs::path& file) {
+  return file.parent_path() / ('*' + file.extension().native());
+}
+
+// `which` is STATX_CTIME or STATX_BTIME. Many file systems do not keep the second.
+std::optional<int64_t> time_of(const fs::path& path, unsigned which, int flags = 0) {
+  struct statx status {};
+  const bool found = look([&] {
+    return ::statx(AT_FDCWD, reach(path).c_str(), AT_STATX_FORCE_SYNC | flags, which, &status) == 0;
+  });
+  if (!found && may_pass(errno)) throw FileError("examine", path, errno);
+  if (!found || !(status.stx_mask & which)) return std::nullopt;
+  const statx_timestamp time = which == STATX_BTIME ? status.stx_btime : status.stx_ctime;
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
+// The user's file that a module came from, which may be a zip archive. Nothing if it is the
+// attempt's own copy, or was generated in a cache or in a folder that is no older than the attempt.
+std::optional<fs::path> source_of(fs::path module, const std::array<fs::path, 2>& workspaces,
+                                  int64_t began_ns) {
+  std::error_code error;
+  while (module.has_relative_path() && !fs::exists(module, error)) module = module.parent_path();
+  const fs::path real = fs::canonical(module, error);
+  const auto is_own = [&](const fs::path& path) {
+    return std::ranges::any_of(workspaces, [&](const fs::path& folder) {
+      return path.native().starts_with(folder.native());
+    });
+  };
+  const auto is_cache = [](const fs::path& name) { return name.native().ends_with("cache"); };
+  if (error || !fs::is_regular_file(real, error) || is_own(real) ||
+      std::ranges::any_of(real, is_cache) || time_of(real.parent_path(), STATX_BTIME) >= began_ns)
+    return std::nullopt;
+  // The user may turn a link to another version. But a link in the attempt's tree will be removed.
+  return is_own(fs::weakly_canonical(module.parent_path(), error) / "") || is_own(module) ? real
+                                                                                          : module;
+}
+
+// Returns whether it had been reported when the attempt began, so that the launcher has judged it.
+bool report(const fs::path& study_dir, const ImportReport& news, int64_t began_ns) {
+  const Bytes bytes = encode(news);
+  const int64_t changed_ns = news.is_late ? time_of_change(news.path).value_or(0) : 0;
+  const fs::path file =
+      import_reports_in(study_dir) / fmt::format("{:016x}", checksum(bytes, changed_ns));
+  if (const auto state = FileState::of(file)) return state->written_ns <= began_ns;
+  try {
+    replace_hint(file, text_of(bytes));
+  } catch (const FileError&) {
+    // A later edit is still refused, by the solver that meets it.
+  }
+  return false;
+}
+
+// Reports each module that the record lacks. Returns one that may have been edited since it began.
+std::optional<fs::path> changed_module(const CodeRecord& record, const fs::path& study_dir,
+                                       const fs::path& work_dir, uint32_t claim,
+                                       const std::vector<std::string>& modules) {
+  const auto linked_ns =
+      modules.empty() ? std::nullopt : time_of(work_dir, STATX_CTIME, AT_SYMLINK_NOFOLLOW);
+  if (!linked_ns) return std::nullopt;
+  const int64_t began_ns = std::min(*linked_ns, time_of(work_dir, STATX_BTIME).value_or(INT64_MAX));
+  std::set<fs::path> watched;  // whose sizes and times check_inputs_were_own() compares
+  for (const SharedInput& input : uncopied_inputs_of(work_dir, claim).shared)
+    watched.insert(input.original);
+  const std::array workspaces = {fs::weakly_canonical(reach(study_dir / Entry::kRuns)) / "",
+                                 fs::weakly_canonical(reach(study_dir / Entry::kLauncher)) / ""};
+  std::optional<fs::path> changed;
+  for (const std::string& module : modules) {
+    const auto file = source_of(module, workspaces, began_ns);
+    if (!file || watched.contains(*file)) continue;
+    const auto is_late = [&] { return time_of_change(*file) > record.since_ns; };
+    if (record.find(*file) && !is_late()) continue;
+    // The digest comes first, so it is of the text that was imported unless the time is late.
+    const ImportReport news = {*file, digest_of_module(*file), record.since_ns, is_late()};
+    if (!report(study_dir, news, began_ns) && news.is_late) changed = file;
+  }
+  return changed;
+}
+
+// A file that has appeared beside a package's data, where a wildcard may have taken it.
+std::optional<fs::path> added_data(const CodeRecord& record) {
+  std::set<fs::path> folders;
+  for (const CodeRecord::File& file : record.files) {
+    if (!file.package.empty()) folders.insert(fs::path(file.path).parent_path());
+  }
+  for (const fs::path& folder : folders) {
+    std::error_code error;  // as in a container that lacks the folder
+    for (const fs::directory_entry& entry : fs::directory_iterator(folder, error)) {
+      const fs::path& path = entry.path();
+      if (!record.find(path) && !is_never_data(path) && !record.is_output(path) &&
+          !(record.is_learning && is_numbered(path)) && entry.is_regular_file(error) &&
+          record.has_data_like(path))
+        return path;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<CodeRecord> CodeRecord::read(const fs::path& study_dir) try {
+  const std::optional<std::string> bytes = read_file(record_in(study_dir));
+  return bytes ? std::optional(decode<CodeRecord>(bytes_of(*bytes))) : std::nullopt;
+} catch (const CorruptData&) {
+  return std::nullopt;
+}
+
+CodeRecord CodeRecord::begin(const fs::path& study_dir) {
+  CodeRecord record = {.outputs = read(study_dir).value_or(CodeRecord()).outputs};
+  replace_file(record_in(study_dir), [&](int draft) {
+    struct stat status {};
+    if (::fstat(draft, &status) != 0) throw FileError("examine", record_in(study_dir), errno);
+    record.since_ns = status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec;
+    return std::string(text_of(encode(record)));
+  });
+  return record;
+}
+
+void CodeRecord::write(const fs::path& study_dir) const {
+  replace_file(record_in(study_dir), text_of(encode(*this)));
+}
+
+const CodeRecord::File* CodeRecord::find(const std::string& path) const {
+  const auto found = std::ranges::lower_bound(files, path, {}, &File::path);
+  return found != files.end() && found->path == path ? &*found : nullptr;
+}
+
+void CodeRecord::add(File file) {
+  const auto place = std::ranges::lower_bound(files, file.path, {}, &File::path);
+  files.insert(place, std::move(file));
+}
+
+bool CodeRecord::has_data_like(const fs::path& file) const {
+  const std::string folder = file.parent_path() / "", wildcard = wildcard_for(file);
+  for (auto next = std::ranges::lower_bound(files, folder, {}, &File::path);
+       next != files.end() && next->path.starts_with(folder); ++next) {
+    if (!next->package.empty() && wildcard_for(next->path) == wildcard) return true;
+  }
+  return false;
+}
+
+bool CodeRecord::is_output(const fs::path& file) const {
+  const auto has = [&](const std::string& kind) { return std::ranges::count(outputs, kind) > 0; };
+  if (outputs.empty() || find(file)) return false;
+  for (fs::path up = file.parent_path(); up.has_relative_path(); up = up.parent_path()) {
+    if (has(series_of(up) + '/')) return true;
+  }
+  return has(wildcard_for(file)) || has(series_of(file));
+}
+
+void CodeRecord::learn_output(const fs::path& file, const fs::path& package) {
+  fs::path folder = package;
+  for (const fs::path& name : file.parent_path().lexically_relative(package)) {
+    if (name == ".") break;
+    const std::string start = (folder /= name) / "";
+    const auto next = std::ranges::lower_bound(files, start, {}, &File::path);
+    // A folder with an __init__.py is code, though the record may have none of its modules.
+    if ((next == files.end() || !next->path.starts_with(start)) &&
+        !is_there(folder / "__init__.py"))
+      return outputs.push_back(series_of(folder) + '/');
+  }
+  outputs.push_back(has_data_like(file) ? series_of(file) : wildcard_for(file));
+}
+
+void CodeRecord::learn_series(const fs::path& file) { outputs.push_back(series_of(file)); }
+
+bool is_numbered(const fs::path& file) {
+  return file.stem().native().find_first_of("0123456789") != std::string::npos;
+}
+
+bool is_never_data(const fs::path& path) {
+  constexpr std::array kPatterns = {".*",   "*cache*", "*.log", "*.log.*", "log.*",   "log",
+                                    "logs", "*.lock",  "*.tmp", "readme*", "license*"};
+  return std::ranges::any_of(kPatterns, [name = path.filename()](const char* pattern) {
+    return ::fnmatch(pattern, name.c_str(), FNM_CASEFOLD) == 0;
+  });
+}
+
+fs::path import_reports_in(const fs::path& study_dir) {
+  return study_dir / Entry::kLauncher / "imports";
+}
+
+uint64_t digest_of_module(const fs::path& file) {
+  return checksum(bytes_of(read_file(file).value_or("")));
+}
+
+std::optional<int64_t> time_of_change(const fs::path& file) { return time_of(file, STATX_CTIME); }
+
+void check_code_was_recorded(const fs::path& study_dir, const fs::path& work_dir, uint32_t claim,
+                             const std::vector<std::string>& modules, bool is_first_rank) {
+  if (modules.empty() && !is_first_rank) return;
+  const std::optional<CodeRecord> record = CodeRecord::read(study_dir);
+  if (!record) return;
+  std::optional<fs::path> changed = changed_module(*record, study_dir, work_dir, claim, modules);
+  if (!changed && is_first_rank) changed = added_data(*record);
+  if (changed) throw UserError(note_changed_code(work_dir, *changed));
+}
+
+}  // namespace quorra::study
