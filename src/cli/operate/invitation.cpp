@@ -7,6 +7,7 @@
 
 #include "cli/operate/definition.h"
 #include "cli/operate/turn.h"
+#include "cluster/roster/assignment.h"
 #include "cluster/roster/gossip.h"
 #include "platform/os/files.h"
 #include "platform/os/held_folder.h"
@@ -88,9 +89,9 @@ bool a_host_answers(const Invitation& invitation, const fs::path& path) {
   return call_hosts(invitation, path).has_value();
 }
 
-void check_a_host_answers(const Invitation& invitation, const fs::path& file,
-                          const fs::path& path) {
-  if (a_host_answers(invitation, path)) return;
+std::vector<cluster::MapItem> roster_of_a_live_host(const Invitation& invitation,
+                                                    const fs::path& file, const fs::path& path) {
+  if (auto items = call_hosts(invitation, path)) return std::move(*items);
   throw UserError(fmt::format(
       "no host of the study answers at the addresses in the invitation {}.\n  Nothing was started. "
       "The study is stopped, gone or out of this machine's reach, or has moved. Start it, and make "
@@ -120,6 +121,22 @@ void drop_files_that_have_no_readable_copy(const Invitation& invitation, const f
   }
 }
 
+// The start keys are stored last, so a directory that has them has the whole roster.
+bool awaits_its_roster(const study::StudyDirectory& directory) {
+  return cluster::is_first_start(cluster::Roster(directory, cluster::Roster::Changes::kInMemory)) &&
+         !is_there(directory.path() / study::Entry::kNodes);
+}
+
+void store_first_roster(const study::StudyDirectory& directory,
+                        const std::vector<cluster::MapItem>& items) {
+  take_turn(directory.path(), [&] {
+    if (!awaits_its_roster(directory)) return;  // another command was faster
+    cluster::Roster draft(directory, cluster::Roster::Changes::kInMemory);
+    draft.map().merge(items);
+    cluster::Roster(directory).store(draft);
+  });
+}
+
 }  // namespace
 
 void write_invitation(const study::StudyDirectory& directory, const fs::path& file) {
@@ -141,9 +158,10 @@ void withdraw_invitation(const fs::path& file) {
 std::vector<cluster::MapItem> accept_invitation(const fs::path& file, const fs::path& path) {
   const Invitation invitation = read_invitation(file, study::Trust(path));
   const study::HeldStudy held = study::take_directory(path);
+  std::optional<std::vector<cluster::MapItem>> news;
   if (!study::StudyDirectory::holds_study(path)) {
     study::StudyDirectory::check_vacant(path);
-    check_a_host_answers(invitation, file, path);
+    news = roster_of_a_live_host(invitation, file, path);
     take_turn(path, [&] {
       if (study::StudyDirectory::holds_study(path)) return;  // another command was faster
       study::StudyDirectory::check_vacant(path);
@@ -168,6 +186,9 @@ std::vector<cluster::MapItem> accept_invitation(const fs::path& file, const fs::
   }
   drop_files_that_have_no_readable_copy(invitation, path);
   if (!study::read_cache(path)) store_with_measures(directory, {invitation.definition});
+  // Now, since this command may start nothing, and the next may come without the invitation.
+  if (awaits_its_roster(directory))
+    store_first_roster(directory, news ? *news : roster_of_a_live_host(invitation, file, path));
   return invitation.items;
 }
 

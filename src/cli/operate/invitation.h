@@ -14,7 +14,8 @@ void write_invitation(const study::StudyDirectory& directory, const std::filesys
 void withdraw_invitation(const std::filesystem::path& file);
 
 // Makes `path` a directory of the study, unless it is one. A new one is refused unless some host
-// of the study answers. Returns the invitation's roster.
+// of the study answers, and is given that host's roster. A call that was cut short is finished by
+// the next. Returns the invitation's roster.
 std::vector<cluster::MapItem> accept_invitation(const std::filesystem::path& file,
                                                 const std::filesystem::path& path);
 

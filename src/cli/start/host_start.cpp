@@ -102,6 +102,23 @@ void listen_for_a_start(cluster::Roster& known, const std::string& host) try {
   // Another program has that port.
 }
 
+// A start that finds no roster deals out the nodes from their first names on. That is right for a
+// study which has not begun, and for the directory that has the first rank's data. In a directory
+// that no host has used, the names would pass to empty folders while other hosts have the data.
+void check_knows_the_nodes(const cluster::Roster& roster, const cluster::HostConfig& here) {
+  const study::StudyDirectory& directory = roster.directory();
+  if (!cluster::is_first_start(roster) || study::FileHighWaterMark(directory, "").read() == 0 ||
+      cluster::has_been_used(roster) ||
+      !is_absent(roster.data_dir({.name = "rank-0", .host_config = here})))
+    return;
+  throw UserError(fmt::format(
+      "{0} does not list the study's nodes, which may be running on other hosts.\n  Nothing was "
+      "started. Bring this host back with `quorra boot --dir {0} --invitation FILE`, or join with "
+      "`quorra server --invitation FILE`. If the study has no other host, put the folder roster/ "
+      "back from a backup.",
+      directory.path().string()));
+}
+
 }  // namespace
 
 HostStart prepare_start(const study::StudyDirectory& directory, const Request& request,
@@ -124,8 +141,9 @@ HostStart prepare_start(const study::StudyDirectory& directory, const Request& r
     seen = observe(directory, known, request, locks, others_mark);
   }
 
-  HostStart start{cluster::local_host_config(known, request.host_config), decide(request, seen),
-                  known, seen.origin, others_mark};
+  const cluster::HostConfig here = cluster::local_host_config(known, request.host_config);
+  check_knows_the_nodes(known, here);
+  HostStart start{here, decide(request, seen), known, seen.origin, others_mark};
   if (!start.decision.why_idle.empty()) return start;
   const auto holds_a_lock = [](const auto& host) { return host.second.holds_a_lock; };
   if (std::ranges::any_of(seen.hosts, holds_a_lock) && directory.is_of_an_earlier_format()) {

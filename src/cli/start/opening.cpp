@@ -194,10 +194,6 @@ void borrow_to_read(cluster::Roster& roster, const HostStart& start) {
 
 }  // namespace
 
-bool is_first_start(const cluster::Roster& roster) {
-  return !roster.start_keys() && !roster.definition_of_format_7();
-}
-
 study::StudyDirectory open_or_create(const fs::path& path, const study::Study& study,
                                      const HostOptions& host_options) {
   if (study::StudyDirectory::holds_study(path)) {

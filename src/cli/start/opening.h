@@ -21,9 +21,6 @@ struct HostOptions {
   bool is_same_model = false;     // although the command or the templates have changed
 };
 
-// Whether no command has yet dealt out the nodes.
-bool is_first_start(const cluster::Roster& roster);
-
 // Creates the study, unless it cannot fit; or checks that the directory holds this very study.
 // Call it within take_turn().
 study::StudyDirectory open_or_create(const std::filesystem::path& path, const study::Study& study,

@@ -115,6 +115,16 @@ std::optional<Move> evening_move(
 
 }  // namespace
 
+bool is_first_start(const Roster& roster) {
+  return !roster.start_keys() && !roster.definition_of_format_7();
+}
+
+bool has_been_used(const Roster& roster) {
+  return std::ranges::any_of(roster.specs(), [&](const NodeSpec& spec) {
+    return spec.role == Role::kSupervisor && roster.is_shared_with(spec.host_config.host);
+  });
+}
+
 std::vector<NodeSpec> active(const Roster& roster, Role role, const std::string& host) {
   std::vector<NodeSpec> specs = roster.specs();
   std::set<std::string> drained;

@@ -10,6 +10,12 @@
 
 namespace quorra::cluster {
 
+// Whether no command has yet dealt out the nodes, as far as this roster knows.
+bool is_first_start(const Roster& roster);
+// Whether any of the study's hosts, even a drained one, uses the roster's directory. None does if
+// that has just been made from an invitation.
+bool has_been_used(const Roster& roster);
+
 // The nodes of this role that are neither leaving nor retired, nor on a host that has been drained;
 // only those on `host`, if it is given.
 std::vector<NodeSpec> active(const Roster& roster, Role role, const std::string& host = {});

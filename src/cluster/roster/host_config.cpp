@@ -49,9 +49,11 @@ std::string reachable_name() {
 
 std::string usual_host(const Roster& roster) {
   std::string fallback = kLoopback;
+  const bool is_unused = !has_been_used(roster);  // it may have replaced a lost directory
   for (const NodeSpec& spec : active(roster, Role::kSupervisor)) {
     const std::string& host = spec.host_config.host;
-    if (roster.is_shared_with(host) && is_this_machine(host)) return host;
+    const bool may_be_ours = is_unused ? !is_loopback(host) : roster.is_shared_with(host);
+    if (may_be_ours && is_this_machine(host)) return host;
     if (!is_loopback(host)) fallback = kAutomaticHost;
   }
   return fallback;
