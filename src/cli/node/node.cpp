@@ -178,9 +178,9 @@ protocol::NodeCard Node::card(const OsNetwork& network) const {
           .pid = static_cast<uint32_t>(::getpid())};
 }
 
-void Node::announce(const protocol::NodeCard& card) {
+void Node::announce(const protocol::NodeCard& card, const std::string& problem) {
   const std::lock_guard lock(mutex_);
-  node_status_ = {card.address, card.url, card.dir, static_cast<int>(card.pid)};
+  node_status_ = {card.address, card.url, card.dir, static_cast<int>(card.pid), problem};
   disturbed_ = Time::clock::now();
   disturbance_.notify_one();
 }

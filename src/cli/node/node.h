@@ -44,7 +44,7 @@ class Node {
   protocol::NodeCard card(const OsNetwork& network) const;
 
   // These may be called from any thread, and do not block.
-  void announce(const protocol::NodeCard& card);
+  void announce(const protocol::NodeCard& card, const std::string& problem = {});
   // Until that, so that whoever waits for this rank on any host knows that it is at work.
   void announce_recovery();
   std::map<std::string, cluster::NodeStatus> etcd_members() const;

@@ -205,7 +205,13 @@ std::string readable_status(const json& status, const std::string& page) {
         "up: quorra cancel {0}\n",
         shown(run["run"]), run["slowness"].get<double>(), percent(run["progress"]));
   }
-  if (status["stopped"] == true) return text;
+  if (status["stopped"] == true) {
+    for (const json& node : status["nodes"]) {
+      if (const std::string problem = node.value("problem", ""); !problem.empty())
+        text += fmt::format("  failed  {}: {}\n", shown(node["name"]), first_line(problem));
+    }
+    return text;
+  }
 
   Table table = {
       {"NODE", "STATE", "PID", "ADDRESS", "SHARDS", "STAGED", "ON DISK", "HANDOFFS", ""}};

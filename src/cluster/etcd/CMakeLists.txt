@@ -1,1 +1,1 @@
-quorra_module(quorra_platform_etcd)
+quorra_module(quorra_platform_etcd quorra_cluster_supervisor)

@@ -5,8 +5,12 @@
 #include <netdb.h>
 #include <spdlog/spdlog.h>
 
-#include <algorithm>
+#include <sys/resource.h>
 
+#include <algorithm>
+#include <bit>
+
+#include "cluster/supervisor/last_words.h"
 #include "platform/etcd/client.h"
 #include "platform/os/certificates.h"
 #include "platform/os/descriptor_limit.h"
@@ -31,6 +35,20 @@ constexpr char kClientSocket[] = "client:0";
 constexpr char kPeerSocket[] = "peer:0";
 // Members send each other heartbeats more often. etcd has this limit itself, but only for TCP.
 constexpr Duration kPeerSilence = 5s;
+
+// The most that etcd advises. It has several copies of a table for a while after an edit.
+constexpr uint64_t kFullQuota = uint64_t{8} << 30;
+constexpr uint64_t kGosAddressSpace = uint64_t{1} << 30;
+constexpr uint64_t kLeastMapping = 16 << 20;
+
+// etcd maps its whole quota and a tenth more at once, and twice while it takes in a snapshot. It
+// rounds that up to a power of two, or to whole GiB. It must all fit within `ulimit -v`.
+uint64_t quota() {
+  rlimit limit{RLIM_INFINITY};
+  ::getrlimit(RLIMIT_AS, &limit);
+  const uint64_t room = limit.rlim_cur - std::min<uint64_t>(limit.rlim_cur, kGosAddressSpace);
+  return std::min(kFullQuota, std::bit_floor(std::max(room / 2, kLeastMapping)) / 11 * 10);
+}
 
 // In the gate's certificate, so that a relay cannot make one member pass for another.
 std::string name_of(const Address& gate) {
@@ -95,14 +113,16 @@ void MemberProcess::start(const JoinTicket& ticket, bool alone) {
   const std::string data = memory_ ? MemberData::kName : data_.open();
   if (!memory_) disk_->sync_names();  // which throws if a successor may have missed that link
   const Descriptor log = open_log(path(kLog), 0600);
+  log_start_ = end_of_log(path(kLog));
   const std::filesystem::path home = memory_ ? memory_->path_through_descriptor() : directory_;
   const Descriptor folder(open_file(home.c_str(), O_PATH | O_DIRECTORY));
   if (!folder)
     throw DiskError(fmt::format("cannot open {}: {}", data_folder().string(), error_text()));
   process_.emplace(
       ProcessSpec{.command = command(ticket, alone, data),
-                  // With more, Go spends a third as much again on waking its threads.
-                  .environment = {{"GOMAXPROCS", "1"}, {"GOGC", "300"}},
+                  // With more, Go spends a third as much again on waking its threads. Each
+                  // further arena would take 64 MB of address space.
+                  .environment = {{"GOMAXPROCS", "1"}, {"GOGC", "300"}, {"MALLOC_ARENA_MAX", "1"}},
                   .output = log.get(),
                   .work_dir = sockets_.path_through_descriptor(),
                   .lent_folder = folder.get(),
@@ -112,6 +132,10 @@ void MemberProcess::start(const JoinTicket& ticket, bool alone) {
                   // Whenever Go has work, a thread of its own wakes every 20 microseconds.
                   // With this much slack, etcd's many timers also fall due together.
                   .timer_slack = 50ms});
+}
+
+std::string MemberProcess::why_it_ended() const {
+  return explain_ending(program_.string() + " has exited", complaints_in(path(kLog), log_start_));
 }
 
 // Only a write shows a spent quota.
@@ -234,9 +258,8 @@ std::vector<std::string> MemberProcess::command(const JoinTicket& ticket, bool a
           alone ? "--election-timeout=500" : "--election-timeout=1000",
           // It is etcd's log that makes a write durable, so its database can follow at leisure.
           "--backend-batch-interval=10s", "--auto-compaction-retention=30s",
-          // The most that etcd advises. It has several copies of a table for a while after an edit.
-          "--quota-backend-bytes=8589934592", "--snapshot-count=5000", "--max-snapshots=2",
-          "--max-wals=2", "--logger=zap", "--log-level=error"};
+          fmt::format("--quota-backend-bytes={}", quota()), "--snapshot-count=5000",
+          "--max-snapshots=2", "--max-wals=2", "--logger=zap", "--log-level=error"};
 }
 
 }  // namespace quorra::cluster

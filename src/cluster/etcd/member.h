@@ -29,6 +29,8 @@ class MemberProcess {
   const Address& peer_gate() const { return peer_port_.address; }
   bool running() { return process_ && process_->running(); }
   pid_t pid() const { return process_ ? process_->pid() : 0; }
+  // From its log, once it is not running.
+  std::string why_it_ended() const;
 
   // Starts or restarts it. With data, etcd ignores the ticket. `alone`: it is the only member.
   void start(const JoinTicket& ticket, bool alone);
@@ -85,6 +87,7 @@ class MemberProcess {
   Port peer_port_;
   std::map<std::string, Port> ways_out_;  // by member
   std::optional<ChildProcess> process_;
+  uintmax_t log_start_ = 0;  // of that process
 };
 
 }  // namespace quorra::cluster

@@ -55,9 +55,9 @@ class MemberManager::Impl {
     read_peers();
     // A DiskError ends the process: a member manager that stayed would be waited for as a founder.
     if (!peers_.empty() && loop_.now() >= rest_until_) act(elapsed);
-    if (std::exchange(pid_, member_.pid()) != member_.pid() && options_.on_new_pid) {
-      options_.on_new_pid(pid_);
-    }
+    const std::pair now(member_.pid(), problem_);
+    if (std::exchange(told_, now) != now && options_.on_change)
+      options_.on_change(now.first, now.second);
     const Duration next = status_.serving ? kCalmTick : kBusyTick;
     loop_.after(next, lifetime_.guard([this, next] { tick(next); }));
   }
@@ -105,6 +105,7 @@ class MemberManager::Impl {
 
   void watch_member(const ManagerView& view) {
     const bool exited = !member_.running();
+    if (exited && !has_served_ && ++failed_starts_ == kTries) problem_ = member_.why_it_ended();
     if (unproven_ && waited_ - led_after_.value_or(waited_) >= kFirstWriteWithin)
       return wipe("it takes no writes, so its data must be damaged");
     if (exited || view.should_give_up(waited_)) {
@@ -169,7 +170,8 @@ class MemberManager::Impl {
         member_.note_served();
         spdlog::info("etcd serves at {}", member_.client_url());
       }
-      failures_ = 0;
+      failures_ = failed_starts_ = 0;
+      problem_.clear();
       status_.alone = member_.was_alone();
       if (raft->leader_id != raft->member_id || member_.was_alone()) return;
       ask("cluster/member/list", Json::object(), members_in, [this, raft](auto members) {
@@ -233,7 +235,9 @@ class MemberManager::Impl {
   EtcdPeers peers_;
   ManagerStatus status_;
   JoinTicket taken_;
-  pid_t pid_ = 0;
+  int failed_starts_ = 0;  // since it last served, on any data
+  std::string problem_;
+  std::pair<pid_t, std::string> told_;
   bool clean_ = false;                 // whether the member is known to have no data
   bool unproven_ = false;              // it was started on old data, and has yet to take a write
   std::optional<Duration> led_after_;  // `waited_`, when such a member first had a leader

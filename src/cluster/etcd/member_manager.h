@@ -23,10 +23,12 @@ struct ManagerOptions {
   // throw. Changing its result is all that it takes to add, move, replace or remove a member. An
   // empty result is ignored. A manager that is not in the list stops its member.
   std::function<EtcdPeers()> peers;
-  std::string program = "etcd";           // beside this program, or else in PATH
-  std::string listen;                     // the address to bind, if that is not `host`
-  uint16_t first_port = 0;                // etcd takes it and the next; 0: the kernel chooses
-  std::function<void(pid_t)> on_new_pid;  // of the member; 0 when there is none
+  std::string program = "etcd";  // beside this program, or else in PATH
+  std::string listen;            // the address to bind, if that is not `host`
+  uint16_t first_port = 0;       // etcd takes it and the next; 0: the kernel chooses
+  // Gets the member's pid, which is 0 when there is none; and why it keeps failing to start, which
+  // is empty once it has served.
+  std::function<void(pid_t, const std::string& problem)> on_change;
 };
 
 // Keeps one etcd member running, as a child process that dies with the member manager, and agrees

@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "cluster/roster/node_lock.h"
+#include "cluster/supervisor/last_words.h"
 #include "platform/os/descriptor.h"
 #include "platform/os/descriptor_limit.h"
 #include "platform/os/files.h"
@@ -28,6 +29,7 @@ using namespace std::literals;
 constexpr auto kFirstPause = 100ms;
 constexpr auto kLongestPause = 5s;
 constexpr auto kSoundLife = 3s;  // a node that lived this long is restarted at once
+constexpr int kFailuresToReport = 2;
 // A launcher must end its jobs, and `quorra run` and a supervisor wait for it.
 constexpr auto kGraceOfServers = 5s;
 constexpr auto kGraceOfLauncher = 20s;
@@ -112,6 +114,14 @@ std::chrono::seconds grace_of(const Roster& roster, const std::string& name) {
   }
   if (const auto spec = roster.spec(name); spec && spec->role == Role::kRank) return kGraceOfRanks;
   return name == kLauncherName ? kGraceOfLauncher : kGraceOfServers;
+}
+
+// Unless another process has become that node.
+void post_problem(Roster& roster, const std::string& name, const std::string& problem) {
+  if (!roster.spec(name) || roster.is_running(name)) return;
+  NodeStatus node_status = roster.node_status(name);
+  node_status.problem = problem;
+  roster.set(name, node_status);
 }
 
 }  // namespace
@@ -225,7 +235,38 @@ void Restarter::keep(const NodeSpec& spec, const std::vector<std::string>& remot
   }
   child.started = Clock::now();
   child.next_start = child.started + kLongestPause;  // stands only if it cannot be started
-  child.pid = start_detached(words, directory_.log_file(spec.name), child.keepsake);
+  child.log_start = end_of_log(directory_.log_file(spec.name));
+  child.status_version = roster_.map().version_of(spec.name + Roster::kNodeStatusSuffix);
+  try {
+    child.pid = start_detached(words, directory_.log_file(spec.name), child.keepsake);
+  } catch (const UserError& error) {
+    Roster roster(directory_);
+    post_problem(roster, spec.name, error.what());
+    throw;
+  }
+}
+
+// It has a roster of its own, since the caller's may be out of date, or another thread's.
+void Restarter::note_failure(const std::string& name, Child& child, int wait_status) try {
+  Roster roster(directory_);
+  const NodeStatus last = roster.node_status(name);
+  const bool had_started =
+      Clock::now() - child.started > kSoundLife && !last.recovering &&
+      roster.map().version_of(name + Roster::kNodeStatusSuffix) != child.status_version;
+  child.failures = had_started ? 0 : child.failures + 1;
+  if (child.failures < kFailuresToReport) return child.ending.clear();
+  const std::string complaints = complaints_in(directory_.log_file(name), child.log_start);
+  // With an exit code, and nothing else in its log, it has given the reason itself.
+  if (WIFEXITED(wait_status) && !last.problem.empty() && last.problem != child.problem &&
+      (complaints.empty() || complaints.find(last.problem) != std::string::npos))
+    return;
+  // The words stay the same, since a start that waits takes new ones for progress.
+  const std::string ending = "it " + describe_exit(wait_status);
+  if (std::exchange(child.ending, ending) != ending)
+    child.problem = explain_ending(ending, complaints);
+  post_problem(roster, name, child.problem);
+} catch (const UserError&) {
+  // The disk is full or failing, which the status says.
 }
 
 void Restarter::disown_all_but(const std::vector<NodeSpec>& specs) {
@@ -251,6 +292,11 @@ std::vector<std::string> Restarter::reap() {
     int status = 0;
     if (child.pid == 0 || ::waitpid(child.pid, &status, WNOHANG) == 0) continue;
     endings.push_back(name + " " + describe_exit(status));
+    if (status == 0) {
+      child.failures = 0;
+    } else {
+      note_failure(name, child, status);
+    }
     const auto now = Clock::now();
     child.pid = 0;
     child.pause = now - child.started > kSoundLife

@@ -54,6 +54,8 @@ void stop_nodes(const Roster& roster, const std::vector<NodeSpec>& specs);
 // Keeps nodes running, with a growing pause before it restarts one that keeps failing. Each gets a
 // session of its own and writes to its log. They outlive the Restarter. The processes of one rank
 // share a keepsake, for as long as no other process can have stood in for that rank.
+//
+// If a node fails to start twice in a row, and has not put the reason in the roster, this does.
 class Restarter {
  public:
   Restarter(const study::StudyDirectory& directory, const Roster& roster);
@@ -77,7 +79,14 @@ class Restarter {
     Clock::duration pause{};
     Clock::time_point next_start;
     Descriptor keepsake;
+    uintmax_t log_start = 0;
+    uint64_t status_version = 0;  // in the roster, when it was started
+    int failures = 0;             // to start, in a row
+    std::string ending;           // the last of those, and what was said of the first such
+    std::string problem;
   };
+
+  void note_failure(const std::string& name, Child& child, int wait_status);
 
   const study::StudyDirectory& directory_;
   const Roster& roster_;
