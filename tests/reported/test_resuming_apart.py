@@ -4,6 +4,7 @@ import os
 import signal
 from pathlib import Path
 
+from audit.lab.lab import sh
 from reported.audit_site import Host, Site, apart, child_of, until
 from reported.test_audit import acknowledges, resumed_by_run
 from reported.trigger import TRIGGER
@@ -43,3 +44,19 @@ def resumed_beside_a_reader(site: Site) -> bool:
 
 def test_an_export_elsewhere_neither_keeps_a_run_out_nor_stops_it(tmp_path: Path) -> None:
     assert apart(resumed_beside_a_reader, tmp_path)
+
+
+def restored_while_another_host_boots(site: Site) -> str:
+    a, b, _ = site.three()
+    a.quorra("down")
+    assert until(lambda: not b.pids(), 30)
+    if TRIGGER:
+        # It listens for five seconds, in case another host calls to say that the study is up.
+        boot = site.start(b, "boot", *b.options)
+        listening = [*b.prefix, "ss", "-Hltn"]
+        assert until(lambda: sh(*listening).stdout or boot.poll() is not None, 30)
+    return a.quorra("restore", "--host", a.ip, check=False).stderr
+
+
+def test_a_host_that_only_listens_for_a_start_does_not_hinder_a_restore(tmp_path: Path) -> None:
+    assert "error" not in apart(restored_while_another_host_boots, tmp_path)

@@ -94,7 +94,7 @@ void listen_for_a_start(cluster::Roster& known, const std::string& host) try {
   OsNetwork network(loop, known.directory().credentials(),
                     listen.empty() ? last : listen + last.substr(last.rfind(':')), host);
   cluster::RosterGossip gossip(loop, network, known);
-  gossip.listen();
+  gossip.listen_while_stopped();
   loop.after(std::chrono::seconds(std::min(others, cluster::kSecondsToAskRound) + 3),
              [&] { loop.stop(); });
   loop.run();

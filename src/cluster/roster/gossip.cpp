@@ -40,6 +40,7 @@ void call_drained_hosts(RosterGossip& gossip, const Roster& roster) {
 }  // namespace
 
 // The caller opens with its digests. Each answer has the sender's items in the buckets that differ.
+// An answer without digests says that the host is not running.
 struct RosterGossip::Offer {
   std::vector<uint64_t> digests;
   std::vector<MapItem> items;
@@ -106,9 +107,13 @@ void RosterGossip::begin(std::unique_ptr<Link> link, bool calling, const std::st
               exchange->lifetime.guard([=, this] { exchanges_.erase(exchange); }));
   const auto on_frame = [=, this](ByteView head, Buffer) {
     try {
-      if (!hear(*exchange, calling, decode<Offer>(head))) return;
-      if (!called.empty()) last_answered_[called] = loop_.now();
-      unanswered_.erase(called);
+      const auto theirs = decode<Offer>(head);
+      if (is_stopped_ && theirs.wants_mark) return exchange->link->send(encode(Offer()), {});
+      if (!theirs.digests.empty()) {
+        if (!hear(*exchange, calling, theirs)) return;
+        if (!called.empty()) last_answered_[called] = loop_.now();
+        unanswered_.erase(called);
+      }
       silent_.erase(called);
     } catch (const std::runtime_error&) {
       // Nonsense from a port that some other node has taken, or a full disk. Exchanges repeat.

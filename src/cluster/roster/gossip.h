@@ -23,6 +23,8 @@ class RosterGossip {
   void tell_only(std::vector<std::string_view> endings) { endings_ = std::move(endings); }
   // Also answers those who call.
   void listen();
+  // Likewise, for a host that is not running. A command that only asks is told just that.
+  void listen_while_stopped() { is_stopped_ = true, listen(); }
   // Calls up to `most` of the other hosts, which take turns.
   void call(const std::string& own_host, size_t most);
   size_t hosts() const { return hosts_.size(); }
@@ -66,6 +68,7 @@ class RosterGossip {
   std::set<std::string> silent_;
   std::vector<std::string_view> endings_ = {""};
   bool asks_for_marks_ = false;
+  bool is_stopped_ = false;
   uint64_t highest_mark_ = 0;
   uint64_t turn_;
   uint64_t changes_followed_ = UINT64_MAX;  // by the next three
