@@ -8,6 +8,7 @@ ended or that died before its `main`, or of a remote shell that failed.
 
 **Fix.** The quota now follows from the limit. Go is allowed 1 GiB, and half of the rest is rounded down to a power of two, since etcd rounds its mapping up
 and has two while it takes in a snapshot. An idle etcd 3.4.23 with one malloc arena and a quota of 15 MB peaked at 774 MiB of address space. Under 600 MB, Go itself could not start.
+Quorra's own nodes keep malloc's arenas to an eighth of the limit, since each thread would otherwise reserve 64 MiB.
 
 Whoever restarts a process now reports for it. After two failed starts of a node, or three of etcd, the roster gets how it ended and the
 first complaint in its log. A start has failed if the process lived under 3 s, never announced itself, or was still reading its disk. The words are kept

@@ -40,7 +40,9 @@ def check_status_tells(cluster: Cluster, role: str, *words: str) -> None:
 def test_a_study_finishes_within_a_limit_on_address_space(
     make_cluster: MakeCluster, gigabytes: int
 ) -> None:
-    cluster = make_cluster(SMALL)
+    # As on a machine with 32 cores.
+    cluster = make_cluster(SMALL | {"server": {"threads": 32}})
+    cluster.environment["MALLOC_ARENA_MAX"] = "256"
     done = limited(cluster, gigabytes * 10**9, "run", cluster.study_file)
     assert done.returncode == 0, done.stderr
     assert (cluster.dir / "maps.nc").exists()
