@@ -31,7 +31,8 @@ def test_the_page_tells_of_the_chosen_scenario_alone(
     send_runs(cluster.up(), np.full((24, 4), DEPTH), np.delete(np.arange(24), 2))
     page.open(page_link(cluster) + "#scenario=old&cell=1")
     page.wait_for_caption("1 run withdrawn")
-    page.wait_for_text("manifest-runs", "0, 4, 6, 8")
+    page.wait_for_text("manifest-runs", "20, 22. Withdrawn and left out: 0")
+    assert page.text("manifest-runs").startswith("4, 6, 8") and "10 runs of" in page.caption
 
     page.select("scenario", "new")
     page.wait_for_text("manifest-runs", "1, 3, 5, 7")

@@ -51,6 +51,7 @@ export function firstChoice(study, surfaces) {
   const { sets, return_periods: periods } = study.weighting;
   const field = fieldNamed(study, given.get("field")) ?? rated ?? plain ?? study.fields[0];
   const view = firstView(field, surfaces);
+  const held = number("held", null, below(Infinity));
   return {
     field: field.name,
     quantity: among("quantity", quantitiesOf(study, field)),
@@ -78,7 +79,9 @@ export function firstChoice(study, surfaces) {
     // Where the camera begins: see map/camera.js.
     view: { zoom: number("zoom", 1), across: number("across", 0), up: number("up", 0) },
     reference: number("reference", null, below(Infinity)), // the epoch to compare with
-    held: number("held", null, below(Infinity)), // the epoch to stay on
+    held, // the epoch to stay on
+    // The digest of the weights at the time of holding, since an epoch is read with the present ones.
+    heldWeights: held === null ? null : (given.get("heldWeights") ?? study.weighting.digest),
   };
 }
 

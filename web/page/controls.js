@@ -65,9 +65,11 @@ export function connectControls(page) {
   on("axis", "change", ({ value }) => ({ axis: Number(value) }));
   on("depth", "input", (input) => ({ depth: Number(input.valueAsNumber.toFixed(4)) }));
   on("lines", "change", ({ checked }) => ({ lines: checked }));
-  on("hold", "click", () => ({
-    held: page.choice.held === null ? (page.frame?.epoch ?? null) : null,
-  }));
+  on("hold", "click", () =>
+    page.choice.held === null && page.frame
+      ? { held: page.frame.epoch, heldWeights: study.weighting.digest }
+      : { held: null, heldWeights: null },
+  );
   connectNumbers(page);
   connectPlayer(page);
 }
@@ -137,7 +139,9 @@ export function showControls(page) {
   );
   if (frame && choice.reference !== null && document.activeElement !== byId("reference")) {
     const whose = study.scenarios.length > 1 ? " in all scenarios" : "";
-    const label = (epoch) => `epoch ${epoch}, ${counted(history.runsAt(epoch), "run")}${whose}`;
+    const all = frame.leftOut.size > 0 ? " counted" : "";
+    const label = (epoch) =>
+      `epoch ${epoch}, ${counted(history.runsAt(epoch), "run")}${all}${whose}`;
     const epochs = history.offered(frame.epoch, choice.reference);
     offer(byId("reference"), named(epochs, label), choice.reference);
   }
@@ -162,7 +166,9 @@ export function showControls(page) {
     byId("gauges"),
     ...field.gauges.map((value, i) => html("option", { value }, field.gauge_names[i] ?? "gauge")),
   );
-  byId("cutoff").placeholder = exactly(usualCutoff(field));
+  byId("cutoff").placeholder = Number.isNaN(usualCutoff(field))
+    ? "none"
+    : exactly(usualCutoff(field));
   byId("hold").ariaPressed = choice.held !== null;
   for (const id of NUMBERS) {
     const typing = byId(id).type === "text" && byId(id).matches(":focus");

@@ -197,7 +197,7 @@ class Page {
       this.choose({ reference: this.history.lose(reference, newest) });
       this.notice = "The ranks no longer keep that epoch, so the change is since a later one.";
     } else if (held !== null) {
-      this.choose({ held: null });
+      this.choose({ held: null, heldWeights: null });
       this.notice = `The ranks no longer keep epoch ${held}, so the page is live again.`;
     } else {
       throw error;

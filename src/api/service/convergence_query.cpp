@@ -4,6 +4,7 @@
 #include "api/service/scenarios.h"
 #include "api/service/weights.h"
 #include "estimator/accuracy.h"
+#include "study/dry_value.h"
 
 namespace quorra::api {
 namespace {
@@ -106,6 +107,10 @@ class ConvergenceQuery final : public Query {
       series.leave_out(withdrawn_);
       if (series.values.size() != runs_) throw CorruptData("a kept series lacks runs");
     }
+    // Dry ground is no distance from a level.
+    std::erase_if(kept_[part], [this](const estimator::KeptSeries& series) {
+      return dry_mark_ && std::ranges::count(series.values, *dry_mark_) > 0;
+    });
   }
 
   Buffer finish() override {
@@ -149,6 +154,8 @@ class ConvergenceQuery final : public Query {
 
   const study::Layout& layout_;
   const uint32_t field_;
+  const std::optional<double> dry_mark_ =
+      study::Absence(layout_, layout_.fields[field_]).stored_mark;
   const ScenarioChoice scenario_;
   const uint64_t series_bytes_;
   const uint64_t period_;  // about one cell in so many keeps its values

@@ -9,9 +9,19 @@ export const isDepth = ({ name, derived }) =>
     ? ["peak", "lowest"].includes(derived.kind) && DEPTH_LIKE.test(derived.from)
     : DEPTH_LIKE.test(name);
 
-// Cells up to the cutoff are drawn apart from the colour bar, under this name.
-export const zeroName = (field) => (isDepth(field) ? "dry" : "zero");
-export const usualCutoff = (field) => (isDepth(field) ? TRACE_OF_WATER : 0);
+export const hasDryMark = (field) => field.dry_mark !== undefined;
+
+// Whether a percentile or a bound stands for dry ground. Where that ranks beyond every level, so
+// does a bound with no limit on that side. A bound on doubles that were rounded is one float wider.
+export const isDry = ({ dry_mark: mark, dry_ranks_as: place, precision }, value) =>
+  Math.abs(value - mark) <= (precision === "float32" ? 2 ** -23 * Math.abs(mark) : 0) ||
+  (place !== mark && value === place * Infinity);
+
+// Cells up to the cutoff are drawn apart from the colour bar, under this name. A level of 0 is not
+// dry, so a level whose dry ground has a mark has no usual cutoff.
+export const zeroName = (field) => (isDepth(field) || hasDryMark(field) ? "dry" : "zero");
+export const usualCutoff = (field) =>
+  isDepth(field) ? TRACE_OF_WATER : hasDryMark(field) ? NaN : 0;
 
 // What its values belong to: a "cell" or a "node".
 export const nounOf = (field, study) =>

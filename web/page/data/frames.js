@@ -3,10 +3,11 @@
 import { paint } from "../map/paint.js";
 import { levelsAt } from "../panels/hazard.js";
 import { momentsAt } from "../panels/sensitivity.js";
+import { evaluate } from "./cell_values.js";
 import { EpochReader } from "./epoch_reader.js";
-import { fieldNamed, nounOf, usualCutoff } from "./fields.js";
+import { fieldNamed, hasDryMark, nounOf, usualCutoff } from "./fields.js";
 import { Manifests } from "./manifests.js";
-import { QUANTITIES, evaluate } from "./quantities.js";
+import { QUANTITIES } from "./quantities.js";
 import { describeWeights, runsChosen, runsIn } from "./weights.js";
 
 const SAMPLED_CELLS = 8192;
@@ -64,17 +65,16 @@ export class Frames {
     const runs = runsIn(now[0]);
     const scenario = this.#study.scenarios.indexOf(choice.scenario);
     const counted = await this.#manifests.of(now[0], scenario, signal);
-    const unpaired = new Set(now[0].compare_with ? now[0].runs_without_weight : []);
-    const manifest = unpaired.size > 0 ? counted.filter((run) => !unpaired.has(run)) : counted;
+    const leftOut = new Set(now[0].runs_without_weight);
+    const manifest = leftOut.size > 0 ? counted.filter((run) => !leftOut.has(run)) : counted;
+    const context = { field, choice, answer: now[0], cutoff: choice.cutoff ?? usualCutoff(field) };
     const readings = maps.map((_, i) => {
       const layers = [now, also, earlier].flatMap((answers) => answers[i]?.layers ?? []);
       const positions = patches[i]?.positions;
       return evaluate(
         quantity,
-        choice.cutoff ?? usualCutoff(field),
         positions ? layers.map((one) => pick(one, positions)) : layers,
-        runs,
-        field.dry_mark,
+        context,
       );
     });
     if (rescaling) {
@@ -94,12 +94,16 @@ export class Frames {
       palette: quantity.palette(field),
       units: quantity.units ?? units,
       infinity: quantity.infinity?.(field),
+      kinds: (hasDryMark(field) && quantity.kinds) || {},
     };
     const title = quantity.title(choice, units, earlier[0], field);
     const pictures = patches.map((patch, i) => paint(patch, readings[i], scale, choice.lines));
     const exact = isGauge ? await this.#exactAt(choice, epoch, { epoch }, signal) : null;
+    const weights = now[0].weights_digest ?? this.#study.weighting.digest;
+    const reweighted = held !== null && field.keep_values && choice.heldWeights !== weights;
     const caveat = [
       describeWeights(now[0], field, counted),
+      reweighted && "reweighted since it was held",
       quantity.caveat?.(pictures.at(-1).layers, now[0]),
     ]
       .filter(Boolean)
@@ -115,7 +119,9 @@ export class Frames {
       caveat,
       hazard,
       failed,
-      unpaired,
+      leftOut,
+      withdrawn: new Set(now[0].withdrawn),
+      reweighted,
       baseline: now[0].compare_with,
     };
     const warnings = now[0].sensitivity_warnings;

@@ -7,7 +7,12 @@
 //   apart     optionally, whether a cell is left out when the colour bar's range is chosen
 //   infinity  what an infinite value means in a field, unless it is "never"
 //   minusInfinity  optionally, what that value means
-//   unitless  how many of its first layers are not in the field's units
+//   inUnits   which of its layers are values of the field, if not all are
+//   isLevel   whether it is a return level, for which dry ground is the mildest outcome
+//   countsRuns  whether it has a value even where some runs are dry
+//   kinds     optionally, which of cell_values.js's kinds it can have beside dry ground, and what
+//             each means, given the frame
+//   kind      optionally, a cell's kind, given its layers, the usual one and evaluate()'s context
 //   option    optionally, what the field must have in the study file
 //   remark    optionally, what to say beside a cell's value
 //   margin, unexplained  for sensitivity: which layers those are
@@ -26,7 +31,8 @@ import {
   upperBound,
   withUnits,
 } from "../numbers.js";
-import { isDepth } from "./fields.js";
+import { KIND } from "./cell_values.js";
+import { hasDryMark, isDepth, isDry } from "./fields.js";
 import { runsIn, worstOf } from "./weights.js";
 
 export function statisticName(statistic) {
@@ -35,8 +41,8 @@ export function statisticName(statistic) {
   return named ?? `${statistic.slice(1)}${suffix || "th"} percentile`;
 }
 
-// The number that marks dry ground is no distance from a level.
-const difference = (a, b, mark) => ((a === mark) === (b === mark) ? a - b : NaN);
+const DRY_IN_SOME_RUNS = { partlyDry: () => "dry in some runs, so it has none" };
+const MAY_BE_DRY = { partlyDry: () => "the interval reaches from dry ground to a level" };
 
 const fromZero = (_, high) => roundRange(0, high);
 
@@ -61,7 +67,8 @@ const moment = (statistic, name) => ({
   option: "moments",
   needs: [],
   ask: () => ({ statistics: `${statistic},min,max`, planes: "estimate,rank_error" }),
-  unitless: 2,
+  inUnits: [2, 4],
+  kinds: DRY_IN_SOME_RUNS,
   value: (i, [estimate]) => estimate[i],
   remark: (i, [estimate, margin]) =>
     margin[i] < Infinity ? `margin ${marginOf(estimate[i], margin[i])}` : "",
@@ -71,6 +78,7 @@ const moment = (statistic, name) => ({
 const SHARE = {
   legend: "share of variance",
   option: "sensitivity",
+  kinds: DRY_IN_SOME_RUNS,
   value: (i, [share]) => 100 * share[i],
   units: "%",
   palette: () => "ember",
@@ -79,6 +87,7 @@ const SHARE = {
 
 const level = (planeOf, meaningOf) => ({
   option: "rates",
+  isLevel: true,
   needs: ["period"],
   ask: ({ period }, field) => ({ statistics: `level:${period}`, planes: planeOf(field) }),
   value: (i, [value]) => value[i],
@@ -89,11 +98,43 @@ const level = (planeOf, meaningOf) => ({
   range: roundRange,
 });
 
+// What the rounding of weights and rates may cost.
+const SLACK = 1e-6;
+
+// Where one run of a pair is dry, the change is NaN. `isRise` says whether it is above 0, given the
+// second layer; or gives null if the map has no value anywhere.
+const pairedKind =
+  (isRise) =>
+  (i, [change, beyondZero, least, greatest], usual, context) => {
+    const { field, cutoff } = context;
+    if (!Number.isNaN(change[i])) {
+      const isNone = change[i] === 0 || Math.abs(change[i]) <= cutoff;
+      return isNone && usual === KIND.zero ? KIND.zero : KIND.ordinary;
+    }
+    const rises =
+      hasDryMark(field) && runsIn(context.answer) > 0 ? isRise(beyondZero[i], context) : null;
+    if (rises === null) return KIND.ordinary;
+    const levels = [least[i], greatest[i]].filter((value) => !isDry(field, value));
+    const aboveDry = levels.map((value) => value > field.dry_ranks_as);
+    if (aboveDry[0] !== aboveDry.at(-1)) return KIND.partlyDry;
+    return aboveDry[0] === rises ? KIND.newlyWet : KIND.newlyDry;
+  };
+
 // Of each run's change from the baseline's run of the same draw.
-const paired = (statisticOf, nameOf) => ({
+const paired = (statisticOf, nameOf, beyondZero, isRise) => ({
   legend: "change",
-  ask: (choice, field) => ({ statistics: statisticOf(choice), compare_with: field.compare_with }),
+  ask: (choice, field) => ({
+    statistics: `${statisticOf(choice)},${beyondZero}`,
+    compare_with: field.compare_with,
+  }),
   askAlso: { statistics: "min,max", compare_with: undefined },
+  inUnits: [2, 3],
+  kind: pairedKind(isRise),
+  kinds: {
+    newlyWet: ({ choice, baseline }) => `wet in ${choice.scenario}, and dry in ${baseline}`,
+    newlyDry: ({ choice, baseline }) => `dry in ${choice.scenario}, and wet in ${baseline}`,
+    partlyDry: () => "wet in only one of the two scenarios",
+  },
   value: (i, [change]) => change[i],
   title: (choice, _units, _earlier, field) =>
     `${field.name}, ${nameOf(choice)} of its change from ${field.compare_with}`,
@@ -125,7 +166,8 @@ export const QUANTITIES = {
     option: "rates",
     needs: ["threshold"],
     ask: ({ threshold }) => ({ statistics: `rate:${threshold},min,max` }),
-    unitless: 1,
+    inUnits: [1, 2],
+    countsRuns: true,
     value: (i, [rate]) => rate[i],
     remark: (i, [rate]) => (rate[i] > 0 ? `once in ${figure(1 / rate[i], 3)} years` : ""),
     title: ({ threshold }, units, _earlier, field) =>
@@ -147,6 +189,8 @@ export const QUANTITIES = {
     ...paired(
       ({ statistic }) => statistic,
       ({ statistic }) => statisticName(statistic),
+      "exceed:0",
+      (share, { choice }) => share > 1 - choice.statistic.slice(1) / 100 + SLACK,
     ),
     label: "Change from the baseline",
     option: "paired",
@@ -156,6 +200,11 @@ export const QUANTITIES = {
     ...paired(
       ({ period }) => `level:${period}`,
       ({ period }) => `1-in-${period}-year level`,
+      "rate:0",
+      (rate, { choice, field, answer }) => {
+        const reaches = (one) => one * choice.period >= 1 - SLACK;
+        return reaches(answer.counted_rate) ? reaches(rate) !== field.low_is_worse : null;
+      },
     ),
     label: "Return level of that change",
     option: "pairedRates",
@@ -166,7 +215,8 @@ export const QUANTITIES = {
     legend: "spread",
     needs: [],
     ask: () => ({ statistics: "p5,p95" }),
-    value: (i, [p5, p95], mark) => difference(p95[i], p5[i], mark),
+    value: (i, [p5, p95]) => p95[i] - p5[i],
+    kinds: { partlyDry: () => "one of the two percentiles is dry ground" },
     title: ({ field }) => `${field}, spread between the 5th and 95th percentiles`,
     palette: () => "ember",
     range: fromZero,
@@ -177,7 +227,8 @@ export const QUANTITIES = {
     needs: ["threshold"],
     ask: ({ threshold }) => ({ statistics: `exceed:${threshold}`, planes: "estimate,lower,upper" }),
     askAlso: { statistics: "min,max", planes: "estimate" },
-    unitless: 3,
+    inUnits: [3, 4],
+    countsRuns: true,
     value: (i, [chance]) => 100 * chance[i],
     remark: (i, [, lower, upper]) =>
       `guaranteed ${lowerBound(100 * lower[i], 3)} to ${upperBound(100 * upper[i], 3)} %`,
@@ -195,6 +246,7 @@ export const QUANTITIES = {
     needs: ["statistic"],
     guaranteed: true,
     ask: ({ statistic }) => ({ statistics: statistic, planes: "estimate,lower,upper" }),
+    kinds: MAY_BE_DRY,
     value: (i, [estimate, lower, upper]) =>
       Math.max(upper[i] - estimate[i], estimate[i] - lower[i]),
     title: ({ field, statistic }) =>
@@ -210,7 +262,8 @@ export const QUANTITIES = {
     guaranteed: true,
     ask: ({ statistic }) => ({ statistics: statistic, planes: "rank_error,estimate,lower,upper" }),
     value: (i, [bound]) => (atResolution(i, [bound]) ? 0 : 100 * bound[i]),
-    unitless: 1,
+    inUnits: [1, 2, 3],
+    countsRuns: true,
     apart: atResolution,
     title: ({ field, statistic }) =>
       `${field}, guaranteed bound on the rank error of the ${statisticName(statistic)}`,
@@ -229,6 +282,7 @@ export const QUANTITIES = {
     }),
     value: (i, [estimate, lower, upper]) =>
       Math.max(upper[i] - estimate[i], estimate[i] - lower[i]),
+    kinds: MAY_BE_DRY,
     infinity: () => "no limit",
     caveat: (_, answer) => (answer.confidence_warning ? "approximate" : ""),
     title: ({ field, statistic }) =>
@@ -242,7 +296,10 @@ export const QUANTITIES = {
     needs: ["statistic", "reference"],
     compares: true,
     ask: ({ statistic }) => ({ statistics: statistic }),
-    value: (i, [now, then], mark) => difference(now[i], then[i], mark),
+    value: (i, [now, then]) => now[i] - then[i],
+    kind: (i, [now], usual, { field }) =>
+      usual !== KIND.partlyDry ? usual : isDry(field, now[i]) ? KIND.newlyDry : KIND.newlyWet,
+    kinds: { newlyWet: () => "wet now, and dry then", newlyDry: () => "dry now, and wet then" },
     minusInfinity: "comes now, and did not then",
     title: ({ field, statistic }, _, earlier) =>
       `${field}, change in the ${statisticName(statistic)} ` +
@@ -276,7 +333,7 @@ export const QUANTITIES = {
       statistics: `sensitivity:${input},unexplained,min,max`,
       planes: "estimate,rank_error",
     }),
-    unitless: 4,
+    inUnits: [4, 6],
     margin: 1,
     unexplained: 2,
     remark: (i, [, margin, unexplained]) =>
@@ -288,7 +345,8 @@ export const QUANTITIES = {
     option: "sensitivity",
     needs: [],
     ask: () => ({ statistics: "main_input,unexplained,min,max" }),
-    unitless: 2,
+    inUnits: [2, 3],
+    kinds: DRY_IN_SOME_RUNS,
     unexplained: 1,
     value: (i, [input]) => input[i],
     names: (field) => field.sensitivity,
@@ -302,25 +360,8 @@ export const QUANTITIES = {
     label: "Unexplained share",
     needs: [],
     ask: () => ({ statistics: "unexplained,min,max" }),
-    unitless: 1,
+    inUnits: [1, 2],
     unexplained: 0,
     title: ({ field }) => `${field}, share of its variance that no input explains alone`,
   },
 };
-
-// Each cell's value, whether the field is within `cutoff` of zero there, and whether it is counted
-// apart. The value is Infinity if it rests on a time that never comes.
-export function evaluate(quantity, cutoff, layers, runs, dryMark) {
-  const values = new layers[0].constructor(layers[0].length);
-  const zero = new Uint8Array(values.length).fill(1);
-  for (let i = 0; i < values.length; ++i) values[i] = quantity.value(i, layers, dryMark);
-  for (const layer of layers.slice(quantity.unitless ?? 0)) {
-    for (let i = 0; i < values.length; ++i) {
-      if (!(Math.abs(layer[i]) <= cutoff)) zero[i] = 0;
-      if (layer[i] === Infinity && Number.isNaN(values[i])) values[i] = Infinity;
-    }
-  }
-  const apart = new Uint8Array(values.length);
-  if (quantity.apart) apart.forEach((_, i) => (apart[i] = quantity.apart(i, layers, runs)));
-  return { values, zero, apart, layers };
-}

@@ -18,10 +18,10 @@ export const runsChosen = (field, { scenario, weights }) => ({
 export const worstOf = (field) =>
   field.low_is_worse ? { plane: "lower", name: "least" } : { plane: "upper", name: "most" };
 
-// How many runs a map reflects. Its `runs` are those of all the scenarios.
+// How many runs a map reflects. Its `runs` are those of all the scenarios, and include any that are
+// withdrawn, weigh nothing or lack a partner.
 export const runsIn = (answer) =>
-  (answer.scenario_runs ?? answer.runs) -
-  (answer.compare_with ? answer.runs_without_weight.length : 0);
+  (answer.scenario_runs ?? answer.runs) - (answer.runs_without_weight?.length ?? 0);
 
 // For the caption of the map that is in this answer, whose scenario has these `runs`.
 export function describeWeights(answer, field, runs) {
@@ -31,7 +31,7 @@ export function describeWeights(answer, field, runs) {
   const withdrawn = runs.filter((run) => ofStudy.has(run));
   const lacking =
     field.periods.length > 0 ? `a rate of ${figure(missing, 3)} a year` : "some weight";
-  const fate = field.keep_values ? "withdrawn" : "withdrawn, but still in this map";
+  const fate = field.keep_values ? "withdrawn and left out" : "withdrawn, but still in this map";
   return [
     weights ? `weighted by ${weights}` : "unweighted",
     missing > 0 && `${lacking} is missing`,

@@ -1,4 +1,5 @@
 // Draws a frame as a figure that stands by itself: title, map, axes, colour bar and provenance.
+import { KIND } from "../data/cell_values.js";
 import { zeroName } from "../data/fields.js";
 import {
   axisLabel,
@@ -11,7 +12,7 @@ import {
   withUnits,
 } from "../numbers.js";
 import { isNarrow } from "./camera.js";
-import { NEVER_COLOUR, PALETTES, ZERO_COLOUR } from "./palettes.js";
+import { KIND_COLOURS, NEVER_COLOUR, PALETTES } from "./palettes.js";
 
 const INK = "#1c2733";
 const QUIET = "#5d6b7a";
@@ -19,6 +20,10 @@ const FONT = getComputedStyle(document.documentElement).fontFamily;
 const BAR = { gap: 18, width: 14, tip: 9, swatchPitch: 20, shortest: 200 };
 const MOST_INDENT = 120;
 const ruler = new OffscreenCanvas(1, 1).getContext("2d");
+
+export const kindName = (kind, field) =>
+  ({ partlyDry: "partly dry", newlyWet: "newly wet", newlyDry: "newly dry" })[kind] ??
+  zeroName(field);
 
 export function captionOf(frame, study) {
   const { plane, choice, field } = frame;
@@ -83,7 +88,8 @@ export function drawFigure(context, frame, camera, study) {
   context.restore();
 
   if (frame.runs === 0) {
-    const text = "No run has been acknowledged yet.";
+    const text =
+      frame.leftOut.size > 0 ? "Every run is left out." : "No run has been acknowledged yet.";
     write(context, text, left + width / 2, top + height / 2, { align: "center", colour: QUIET });
   }
   drawAxes(context, frame.plane.axes, camera);
@@ -193,13 +199,21 @@ function placeBar(box, narrow, swatches) {
   return { length, at, after: [left, top + length + BAR.swatchPitch] };
 }
 
+// [name, colour, whether the map has any] for each kind of cell that it may have.
+const swatchesOfKinds = ({ scale, pictures, field }) =>
+  ["zero", ...Object.keys(scale.kinds)].map((kind) => [
+    kindName(kind, field),
+    KIND_COLOURS[kind],
+    pictures.some(({ present }) => present[KIND[kind]]),
+  ]);
+
 // An end is pointed if the map has values beyond it.
-function drawColourBar(context, { scale, pictures, field }, box, narrow) {
+function drawColourBar(context, frame, box, narrow) {
+  const { scale, pictures, field } = frame;
   const has = (what) => pictures.some((picture) => picture[what]);
-  const swatches = [
-    ["zeros", zeroName(field), ZERO_COLOUR],
-    ["nevers", scale.infinity ?? "never", NEVER_COLOUR],
-  ].slice(0, field.never || scale.infinity ? 2 : 1);
+  const swatches = swatchesOfKinds(frame);
+  if (field.never || scale.infinity)
+    swatches.push([scale.infinity ?? "never", NEVER_COLOUR, has("nevers")]);
   const { length, at, after } = placeBar(box, narrow, swatches.length);
   const shades = PALETTES[scale.palette];
   const gradient = context.createLinearGradient(...at(0, 0), ...at(1, 0));
@@ -222,13 +236,14 @@ function drawColourBar(context, { scale, pictures, field }, box, narrow) {
   const style = { align: "center", turn: narrow ? 0 : -Math.PI / 2, room: length + 60 };
   write(context, axisLabel(scale.name, scale.units), ...at(0.5, BAR.width + gap), style);
 
-  const shown = swatches.filter(([what]) => has(what)).map((swatch) => swatch.slice(1));
-  drawSwatches(context, shown, after, narrow ? 2 : 1);
+  const shown = swatches.filter(([, , isPresent]) => isPresent);
+  drawSwatches(context, shown, after, narrow ? Math.max(swatches.length, 2) : 1);
 }
 
-function drawNames(context, { scale, field }, box, narrow) {
+function drawNames(context, frame, box, narrow) {
+  const { scale } = frame;
   const swatches = scale.names.map((name, i) => [name, PALETTES[scale.palette][i]]);
-  swatches.push(["none", [255, 255, 255]], [zeroName(field), ZERO_COLOUR]);
+  swatches.push(["none", [255, 255, 255]], ...swatchesOfKinds(frame));
   const corner = narrow
     ? [4, box.top + box.height + 48]
     : [box.left + box.width + BAR.gap, box.top];

@@ -1,11 +1,11 @@
 // The map on the page: it shows a frame, and follows the pointer. Panning and zooming
 // move the pictures that it has at once; finer ones are asked for when the hand rests.
-import { zeroName } from "../data/fields.js";
+import { hasDryMark } from "../data/fields.js";
 import { QUANTITIES } from "../data/quantities.js";
 import { byId, download, fileStem, sharpContext } from "../dom.js";
 import { figure, lowerBound, upperBound, withUnits } from "../numbers.js";
 import { Camera } from "./camera.js";
-import { captionOf, drawFigure, headingOf } from "./figure.js";
+import { captionOf, drawFigure, headingOf, kindName } from "./figure.js";
 import { readAt } from "./paint.js";
 
 const REST_MS = 90;
@@ -125,20 +125,8 @@ export class MapView {
     const reading = this.#underPointer();
     readout.hidden = !reading;
     if (!reading) return;
-    const { scale, choice, field } = this.#frame;
-    const quantity = QUANTITIES[choice.quantity];
-    const bound = quantity.option === "rates" && field.low_is_worse ? lowerBound : upperBound;
-    const isNever = field.never && reading.layers.every((one) => one[reading.pixel] === Infinity);
-    const value = scale.names
-      ? (scale.names[reading.value] ?? "none")
-      : (reading.value === Infinity && !isNever && scale.infinity) ||
-        (reading.value === -Infinity && quantity.minusInfinity) ||
-        withUnits((quantity.isBound ? bound : figure)(reading.value, 5), scale.units);
-    const more = !reading.zero && quantity.remark?.(reading.pixel, reading.layers);
-    const remark = reading.zero ? ` (${zeroName(this.#frame.field)})` : "";
     const step = "step" in reading ? `, step ${reading.step}` : "";
-    const apart = reading.apart ? "\nknown to float32's seven digits, but not its rank" : "";
-    readout.textContent = `${value}${remark}${apart}${more ? `\n${more}` : ""}\n${this.#frame.noun} ${reading.cell}${step}`;
+    readout.textContent = `${describe(reading, this.#frame)}\n${this.#frame.noun} ${reading.cell}${step}`;
     [readout.style.left, readout.style.top] = this.#pointer.map((pixels) => `${pixels}px`);
   }
 
@@ -153,4 +141,28 @@ export class MapView {
     const name = `${fileStem(this.#study, choice)}-${choice.field}-${shows}-step${choice.step}-epoch${epoch}.png`;
     canvas.toBlob((blob) => download(name, blob));
   }
+}
+
+// What the readout says of a cell's value.
+function describe(reading, frame) {
+  const { scale, choice, field } = frame;
+  const name = reading.kind !== "ordinary" && kindName(reading.kind, field);
+  const meaning = scale.kinds[reading.kind]?.(frame);
+  if (meaning) return `${name}\n${meaning}`;
+  if (name && hasDryMark(field) && Number.isNaN(reading.value)) return name;
+  const quantity = QUANTITIES[choice.quantity];
+  const bound = quantity.option === "rates" && field.low_is_worse ? lowerBound : upperBound;
+  const isNever = field.never && reading.layers.every((one) => one[reading.pixel] === Infinity);
+  const value = scale.names
+    ? (scale.names[reading.value] ?? "none")
+    : (reading.value === Infinity && !isNever && scale.infinity) ||
+      (reading.value === -Infinity && quantity.minusInfinity) ||
+      withUnits((quantity.isBound ? bound : figure)(reading.value, 5), scale.units);
+  return [
+    name ? `${value} (${name})` : value,
+    reading.apart && "known to float32's seven digits, but not its rank",
+    !name && quantity.remark?.(reading.pixel, reading.layers),
+  ]
+    .filter(Boolean)
+    .join("\n");
 }

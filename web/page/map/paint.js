@@ -1,5 +1,6 @@
 // Turns a patch's values into a picture. The work grows with the screen, and not with the mesh.
-import { NEVER_COLOUR, PALETTES, SHADES, ZERO_COLOUR } from "./palettes.js";
+import { KIND } from "../data/cell_values.js";
+import { KIND_COLOURS, NEVER_COLOUR, PALETTES, SHADES } from "./palettes.js";
 
 const EDGE_OPACITY = 215;
 
@@ -8,22 +9,25 @@ const packed = (rgb) => new Uint32Array(Uint8Array.of(...rgb, 255).buffer)[0];
 // `patch` is described in surfaces/surface.js, and has a value for each pixel.
 export function paint(
   patch,
-  { values, zero, apart, layers },
+  { values, kinds, apart, layers },
   { range: [low, high], palette },
   lines,
 ) {
   const { width, height, outlines } = patch;
   const colours = Uint32Array.from(PALETTES[palette], packed);
-  const [zeroColour, neverColour] = [ZERO_COLOUR, NEVER_COLOUR].map(packed);
+  const neverColour = packed(NEVER_COLOUR);
+  const kindColours = [];
+  for (const [kind, rgb] of Object.entries(KIND_COLOURS)) kindColours[KIND[kind]] = packed(rgb);
+  const present = []; // whether each kind is
   const shadesPerUnit = SHADES / (high - low);
   const image = new ImageData(width, height);
   const pixels = new Uint32Array(image.data.buffer);
-  let [below, above, zeros, nevers] = [false, false, false, false];
+  let [below, above, nevers] = [false, false, false];
   for (let pixel = 0; pixel < pixels.length; ++pixel) {
     const value = values[pixel];
-    if (zero[pixel]) {
-      pixels[pixel] = zeroColour;
-      zeros = true;
+    if (kinds[pixel] !== KIND.ordinary) {
+      pixels[pixel] = kindColours[kinds[pixel]];
+      present[kinds[pixel]] = true;
     } else if (value === Infinity) {
       pixels[pixel] = neverColour;
       nevers = true;
@@ -38,7 +42,7 @@ export function paint(
 
   const canvas = new OffscreenCanvas(width, height);
   canvas.getContext("2d").putImageData(image, 0, 0);
-  return { patch, values, zero, apart, layers, canvas, below, above, zeros, nevers };
+  return { patch, values, kinds, apart, layers, canvas, below, above, present, nevers };
 }
 
 function outlineCells({ data, width }, positions) {
@@ -51,7 +55,7 @@ function outlineCells({ data, width }, positions) {
 
 // The cell that the finest picture shows at `place`, and its value; or null.
 export function readAt(pictures, place) {
-  for (const { patch, values, zero, apart, layers } of pictures.toReversed()) {
+  for (const { patch, values, kinds, apart, layers } of pictures.toReversed()) {
     const [column, row] = [patch.width, patch.height].map((size, axis) => {
       const [low, high] = patch.extent[axis];
       return Math.floor(((place[axis] - low) / (high - low)) * size);
@@ -60,7 +64,7 @@ export function readAt(pictures, place) {
     const pixel = row * patch.width + column;
     const at = patch.positions ? patch.positions[pixel] : pixel;
     if (at < 0) return null;
-    const flags = { zero: zero[pixel] === 1, apart: apart[pixel] === 1 };
+    const flags = { kind: Object.keys(KIND)[kinds[pixel]], apart: apart[pixel] === 1 };
     return { ...patch.identify(at), value: values[pixel], pixel, layers, ...flags };
   }
   return null;

@@ -2,7 +2,13 @@
 // colour space, cut into pieces of equal length.
 
 export const SHADES = 256;
-export const ZERO_COLOUR = [226, 219, 205];
+// For the kinds of cell_values.js. The scales that they appear beside have nothing like them.
+export const KIND_COLOURS = {
+  zero: [226, 219, 205],
+  partlyDry: [158, 142, 108],
+  newlyWet: [214, 40, 200],
+  newlyDry: [0, 150, 90],
+};
 export const NEVER_COLOUR = [200, 204, 209];
 
 const PATHS = {

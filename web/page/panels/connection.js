@@ -4,6 +4,9 @@ import { count, counted } from "../numbers.js";
 
 const SLOW_LOAD_MS = 1500;
 const STUCK_LOAD_MS = 6000;
+const REWEIGHTED =
+  "The weights or the withdrawn runs have been edited since this view was held, so its map may " +
+  "have changed. It shows the same epoch, with the present weights.";
 
 const finished = ({ runs }) => runs.waiting + runs.running === 0;
 
@@ -43,7 +46,8 @@ function judge({ monitor, loader, frame, notice, study }) {
   if (frame && loader.busyMs > STUCK_LOAD_MS)
     return ["Stale", "warn", `The next map is slow to come.${shown}`];
   if (!frame || loader.busyMs > SLOW_LOAD_MS) return ["Loading", "", notice];
-  if (frame.choice.held !== null) return [`Held at epoch ${frame.epoch}`, "warn", notice];
+  if (frame.choice.held !== null)
+    return [`Held at epoch ${frame.epoch}`, "warn", frame.reweighted ? REWEIGHTED : notice];
   if (finished(served) && frame.epoch >= served.epoch) return ending(served.runs, notice);
   if (served.settings.paused) return ["Paused", "good", notice];
   if (finished(served) || !monitor.isIdle(study)) return ["Live", "good", notice];

@@ -1,6 +1,7 @@
 // How well the chosen percentile is known, against the number of runs. Each point depends only on
 // the start of the manifest, so a curve from an earlier epoch is part of the one on screen. A curve
 // from a later epoch waits until the map has caught up.
+import { hasDryMark } from "../data/fields.js";
 import { byId, fill, html, note } from "../dom.js";
 import { axisLabel, count, counted, figure, upperBound, withUnits } from "../numbers.js";
 import { Chart } from "./chart.js";
@@ -22,7 +23,8 @@ export class ConvergencePanel {
     this.#frame = frame;
     const answer = this.#answers.find((one) => this.#suits(one) && one.epoch <= frame.epoch);
     const known = answer?.runs.length > 1 && answer.spread > 0;
-    fill(byId("convergence-basis"), known ? `mean of ${count(answer.series)} exact series` : "");
+    const series = hasDryMark(frame.field) ? "exact series that are never dry" : "exact series";
+    fill(byId("convergence-basis"), known ? `mean of ${count(answer.series)} ${series}` : "");
     fill(
       byId("convergence-body"),
       ...(known ? describe(answer, frame) : [note(excuse(answer, frame.field))]),
@@ -61,7 +63,8 @@ function excuse(answer, field) {
   if (field.sets.length > 0) return "With weights, see the map of the sampling error.";
   if (!answer) return "Loading…";
   if (answer.runs.length > 1) return "The sampled series do not vary from run to run.";
-  return "This needs a few runs, and some series that keep their values.";
+  const wet = hasDryMark(field) ? " and are never dry" : "";
+  return `This needs a few runs, and some series that keep their values${wet}.`;
 }
 
 function describe(answer, { choice, units }) {

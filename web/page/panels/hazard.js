@@ -48,13 +48,14 @@ function chartOf({ levels, rates, missing_rate: missing }, field) {
 
 function tableOf({ planes, layers }, field) {
   const isOpen = (value) => value === -Infinity || (value === Infinity && !field.never);
+  const written = (value, round) => (value === field.dry_mark ? "dry" : round(value, 5));
   const limit = (value, plane) =>
-    isOpen(value) ? "no limit" : (plane.endsWith("lower") ? lowerBound : upperBound)(value, 5);
+    isOpen(value) ? "no limit" : written(value, plane.endsWith("lower") ? lowerBound : upperBound);
   const rows = field.periods.map((period, i) => {
     const [level, most, ...ends] = planes.map((_, k) => layers[i * planes.length + k][0]);
     const interval =
       ends.length > 0 ? [ends.map((end, k) => limit(end, planes[k + 2])).join(" to ")] : [];
-    return [figure(period, 15), figure(level, 5), limit(most, planes[1]), ...interval];
+    return [figure(period, 15), written(level, figure), limit(most, planes[1]), ...interval];
   });
   const headings = [
     "Years",

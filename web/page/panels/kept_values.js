@@ -29,7 +29,9 @@ export function offerKeptValues({ field, choice, epoch, runs }, study, api) {
       run,
       ...study.parameters.map((name) => quoted(parameters.get(run)[name])),
       ...(weighed ? [weighed.run_weight[i]] : []),
-      ...values.subarray(i * steps.length, (i + 1) * steps.length),
+      ...Array.from(values.subarray(i * steps.length, (i + 1) * steps.length), (value) =>
+        value === field.dry_mark ? "dry" : value,
+      ),
     ]);
     const lines = [["run", ...study.parameters, ...columns].map(quoted), ...rows].map(
       (row) => `${row}\n`,

@@ -4,25 +4,31 @@ import { counted } from "../numbers.js";
 
 let shown = "";
 
-export function showManifest({ epoch, manifest, unpaired, baseline, choice }, study, total) {
+export function showManifest(frame, study, total) {
+  const { epoch, manifest, leftOut, withdrawn, baseline, choice, field } = frame;
   const canvas = byId("manifest-chart");
   const wanted = String([
     epoch,
     choice.scenario,
     baseline,
-    [...unpaired],
+    [...leftOut],
+    field.keep_values,
     total,
     canvas.clientWidth,
   ]);
   if (wanted === shown) return;
   shown = wanted;
-  const { withdrawn, statement } = study.weighting;
+  const { statement } = study.weighting;
   fill(byId("manifest-size"), `${counted(manifest.length, "run")}, epoch ${epoch}`);
-  const leftOut =
-    unpaired.size > 0 &&
-    `Left out, with no partner in ${baseline} or no weight: ${asRanges(unpaired)}`;
-  fill(byId("manifest-runs"), [asRanges(manifest), leftOut, statement].filter(Boolean).join(". "));
-  drawSquares(canvas, new Set(manifest), new Set(withdrawn), total);
+  const lacking = baseline ? `no partner in ${baseline} or no weight` : "no weight";
+  const exceptions = Object.entries({
+    "Withdrawn, but still in this map": manifest.filter((run) => withdrawn.has(run)),
+    "Withdrawn and left out": [...leftOut].filter((run) => withdrawn.has(run)),
+    [`Left out, with ${lacking}`]: [...leftOut].filter((run) => !withdrawn.has(run)),
+  }).map(([fate, runs]) => runs.length > 0 && `${fate}: ${asRanges(runs)}`);
+  const sentences = [asRanges(manifest), ...exceptions, statement];
+  fill(byId("manifest-runs"), sentences.filter(Boolean).join(". "));
+  drawSquares(canvas, new Set(manifest), withdrawn, total);
   byId("manifest-save").onclick = () => {
     const weighting = statement ? study.weighting : undefined;
     const whose = { scenario: choice.scenario ?? undefined, compare_with: baseline };
@@ -31,6 +37,7 @@ export function showManifest({ epoch, manifest, unpaired, baseline, choice }, st
       ...whose,
       epoch,
       manifest: [...manifest],
+      left_out: leftOut.size > 0 ? [...leftOut] : undefined,
       weighting,
     });
     download(`${fileStem(study, choice)}-epoch${epoch}-manifest.json`, new Blob([text]));
@@ -56,7 +63,7 @@ function drawSquares(canvas, included, withdrawn, total) {
   const pitch = width / columns;
   const side = pitch > 4 ? pitch - 1 : pitch;
   for (let run = 0; run < total; ++run) {
-    context.fillStyle = withdrawn.has(run) ? "#c5572f" : included.has(run) ? "#2f83c5" : "#e3e8ed";
+    context.fillStyle = included.has(run) ? "#2f83c5" : withdrawn.has(run) ? "#c5572f" : "#e3e8ed";
     context.fillRect((run % columns) * pitch, Math.floor(run / columns) * pitch, side, side);
   }
 }

@@ -1,4 +1,6 @@
 // What a sensitivity map must not be read without, and the chosen cell's moments and shares.
+import { KIND } from "../data/cell_values.js";
+import { hasDryMark } from "../data/fields.js";
 import { byId, fill, html, note, table } from "../dom.js";
 import { axisLabel, figure, marginOf, percent, percentMargin } from "../numbers.js";
 
@@ -17,8 +19,11 @@ export function momentsAt({ name, moments, sensitivity }, { cell, step }) {
   return { field: name, cells: cell, steps: step, statistics: statistics.join(), planes };
 }
 
-export function momentsTables({ layers }, { sensitivity, units }) {
+export function momentsTables({ layers }, field) {
+  const { sensitivity, units } = field;
   const [estimate, margin] = [0, 1].map((plane) => (i) => layers[2 * i + plane][0]);
+  if (hasDryMark(field) && Number.isNaN(estimate(0)))
+    return [note("Some runs are dry here, so there is no mean, and no other moment.")];
   const moments = Object.values(MOMENTS).map((name, i) => [
     i < 2 ? axisLabel(name, units) : name,
     figure(estimate(i), 5),
@@ -35,8 +40,10 @@ export function momentsTables({ layers }, { sensitivity, units }) {
 }
 
 // Of the cells on screen that vary.
-function median({ layers, zero }, layer) {
-  const sorted = layers[layer].filter((value, i) => !zero[i] && !Number.isNaN(value)).sort();
+function median({ layers, kinds }, layer) {
+  const sorted = layers[layer]
+    .filter((value, i) => kinds[i] === KIND.ordinary && !Number.isNaN(value))
+    .sort();
   return sorted[sorted.length >> 1] ?? NaN;
 }
 
