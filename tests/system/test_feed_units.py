@@ -91,3 +91,25 @@ def test_a_formula_may_have_coefficients(
         study = f'{STUDY}fields.q.units = "{units}"'
         done = preview(tmp_path, f"--field=q=out.h5:={formula}", study=study)
         assert done.returncode == code and (" is in " in done.stderr) == bool(code), done.stderr
+
+
+@pytest.mark.parametrize(
+    "one, same, others",
+    [
+        ("Grad Celsius", "degC|gradi centigradi|degrés Celsius", "Grad Fahrenheit|Grad|grados F"),
+        ("degrees", "Grad|°", "degrees C|degrees Rankine|degree days"),
+        ("mil", "mils", "miles|milli"),
+        ("ML", "ML", "ml|mL"),
+        ("MW", "MW", "mW"),
+        ("mM", "mM", "mm|uM"),
+        ("mmol m-3", "mmol/m3|mmoles metre-3|MMOL/M3", "mmol m3|mmol m-2|Mmol m-3|mmol"),
+        ("mmolN/m3", "mmol N m-3", "mmol P m-3"),
+        ("cells/l", "cell per litre", "cells l|1e6 cells/l|cells/100l"),
+    ],
+)
+def test_units_that_only_resemble_each_other_are_told_apart(
+    one: str, same: str, others: str
+) -> None:
+    names = f"{same}|{others}".split("|")
+    assert [it for it in names if takes(one, it)] == same.split("|")
+    assert [it for it in names if takes(it, one)] == same.split("|")

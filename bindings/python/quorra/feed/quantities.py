@@ -78,10 +78,14 @@ _DATUMS = (
     "(?:el|elev|elevation|level|rl|tp|op|dl|ü?nh?n|a?odn?|ah?d|asl|nap|cd|taw|ngf|navd|ngvd|a?msl"
     "|mllw|lat|snm|üm|slm|oh|pd|ign|dvr|bgl|wc|ws|ce|ca)"
 )
+_DEGREES = "deg(?:r[eé]e?s?)?|grad(?:i|os|en|er)?|graus"
 _SPELLINGS = {
     r"^in +| since .*": "",
-    r"(°|deg(ree?s?)?)[ .]*([cfk])(elsius|elcius|entigrade|ahrenheit|elvins?)?\b": r"deg\3",
-    r"^(°|(deg([nt]|r[eé]e?s?)?|grad(|i|os))\b)[^/]*$": "deg",  # whatever it is measured from
+    rf"(?:°|{_DEGREES})[ .]*([cfk])(el[sc]ius|ent[ií]grad\w*|ahrenheit|elvins?)?\b": r"deg\1",
+    # An angle, whatever it is measured from.
+    rf"^(°|(deg[nt]|{_DEGREES})\b)(?![ .-]*(r|rankine|r[eé]aumur|days?|hours?)\b)[^/]*$": "deg",
+    r"\bradians?\b": "rad",
+    r"moles?\b": "mol",
     r"\bper (cent|mill?e?)\b": r"per\1",
     r"^(vol|wt)\W*(?=percent)": "",
     r"^(pss\W?(78)?|practical salinity.*|parts per thousand|0/00)$": "psu",
@@ -133,6 +137,7 @@ _PLAIN_SIGNS = str.maketrans("−–μ_", "--u ", "^()[]{}") | str.maketrans(
 
 def _usual_spelling(units: str) -> str:
     text = unicodedata.normalize("NFKC", units.replace("º", "°")).replace("MPa", "megapascal")
+    text = re.sub(r"\b([mμun])M\b", r"\1molar", text)
     text = re.sub(
         r"(?<=/) ?\(([^()/]+)\)", lambda it: re.sub("[ *.·]+(?=[a-z])", "/", it[1]), text.lower()
     )
@@ -140,6 +145,12 @@ def _usual_spelling(units: str) -> str:
     for spelt, usual in _SPELLINGS.items():
         text = re.sub(spelt, usual, text)
     return text
+
+
+def _unit_called(word: str) -> tuple[float, tuple[int, ...]] | None:
+    if seconds := clock.seconds_in(word):
+        return seconds, _TIME
+    return next((it for spelt, it in _UNITS.items() if re.fullmatch(spelt, word)), None)
 
 
 @functools.cache
@@ -155,9 +166,7 @@ def measure(units: str, whole: bool = False) -> tuple[float, tuple[int, ...]] | 
     if factor := re.match(r"(\d+(\.\d+)?(e-?\d+)?) ", text):  # as in "0.01 m"
         size, text = float(factor[1]), text[factor.end() :]
     for mark, word, digits in re.findall(r"(/?)\s*([^\W\d]+|\d+)(-?\d+)?", text):
-        known = next((it for spelt, it in _UNITS.items() if re.fullmatch(spelt, word)), None)
-        if not known and (seconds := clock.seconds_in(word)):
-            known = seconds, _TIME
+        known = _unit_called(word)
         if (known and (has_ended or len(digits) > 2)) or ((mark or whole) and not known):
             return None
         has_ended = not known
@@ -194,19 +203,44 @@ def is_salinity(units: str) -> bool:
 
 
 def are_spelt_alike(units: str, others: str) -> bool:
-    """Whether their words agree, or begin each other, as with "rad" and "radians"."""
-    these, those = _words_of(units), _words_of(others)
-    pairs = (sorted(two, key=len) for two in itertools.zip_longest(these, those, fillvalue=""))
-    if not (are_stated(units) and are_stated(others)) or "".join(these) == "".join(those):
+    """Whether they have the same words and powers, as "mmol/m3" and "mmols metre-3" have."""
+    if not (are_stated(units) and are_stated(others)):
         return True
-    return all(
-        short == long or (len(short) > 2 and long.startswith(short)) for short, long in pairs
-    )
+    if _megas(units) & _millis(others) or _millis(units) & _megas(others):
+        return False
+    these, those = _factors_of(units), _factors_of(others)
+    return _unspaced(these) == _unspaced(those) or _meanings(these) == _meanings(those)
 
 
-def _words_of(units: str) -> list[str]:
-    """With their powers, but without a leading number."""
-    return re.findall(r"[^\W\d_]+|[2-9]", re.sub(r"^(\de|[\W\d])+", "", _usual_spelling(units)))
+def _factors_of(units: str) -> list[tuple[str, int]]:
+    """Each word with its power. A leading number, as in "1e6 cells", counts as a word."""
+    number, text = re.findall(r"(?s)^([\d.]+(?:e?[-+]?\d+)?)?(.*)", _usual_spelling(units))[0]
+    factors = [(number, 1)] * (number not in ("", "1"))
+    for mark, word, digits in re.findall(r"(/?)\s*(\d*[^\W\d]+)([-+]?\d+)?", text):
+        factors.append((word, int(digits or 1) * (-1 if mark else 1)))
+    return factors
+
+
+def _unspaced(factors: list[tuple[str, int]]) -> str:
+    return "".join(word + str(power) * (power != 1) for word, power in factors)
+
+
+def _meanings(factors: list[tuple[str, int]]) -> list[tuple[str, int]]:
+    """In any order, under any name of a known unit, and in the singular."""
+    singular = functools.partial(re.sub, r"(?<=\w{3})s$", "")
+    return sorted((str(_unit_called(word) or singular(word)), power) for word, power in factors)
+
+
+def _megas(units: str) -> set[str]:
+    """What follows each M that may mean a million. A long word in capitals does not show that."""
+    rests = re.findall(r"\bM([A-Za-z]+)", units)
+    return {it.lower() for it in rests if not (len(it) > 2 and it.isupper())}
+
+
+def _millis(units: str) -> set[str]:
+    """The same for each m, unless it begins a known unit, such as "metre"."""
+    rests = (it.lower() for it in re.findall(r"\bm([A-Za-z]{1,3})(?![A-Za-z])", units))
+    return {it for it in rests if not _unit_called(f"m{it}") and it not in ("ol", "ole", "ile")}
 
 
 def is_length(units: str) -> bool:
