@@ -36,6 +36,7 @@ struct FeedOptions {
   bool preview = false;
   bool remove = false;
   bool any_mesh = false;
+  bool moving_mesh = false;
   bool any_times = false;
   bool own_files = false;
   bool by_name = false;
@@ -54,6 +55,7 @@ nlohmann::json describe_source(size_t index, const study::Study& study,
   const study::Source& source = study.sources[index];
   const study::PlaceSpec& place = study.places[source.place];
   nlohmann::json field = {{"cells", place.cells}, {"steps", source.steps}, {"place", place.name}};
+  field["moving_mesh"] = options.moving_mesh;
   field["any_times"] = options.any_times;
   const auto kept = std::ranges::find(study.fields, source.name, &study::FieldSpec::name);
   field["units"] = study.source_units[index];
@@ -250,6 +252,11 @@ Command::Action define(CLI::App& app) {
   // know to be in the study's order. See
   // journal/bugs/only-one-fields-files-are-checked-for-mesh.md.
   app.add_flag("--any-mesh", options->any_mesh, "Do not check the files' mesh against the study's");
+  // Lifts a refusal, and has no gain to measure. Off because the maps show each cell where it
+  // began. Turn it on if a map of each cell is what you want, as on a structure that bends. See
+  // journal/bugs/a-mesh-that-moves-was-mapped-where-it-began.md.
+  app.add_flag("--moving-mesh", options->moving_mesh,
+               "The mesh may move. The maps show each cell's values where that cell began");
   // Lifts a refusal, and has no gain to measure. Off because steps could count at the wrong times.
   // Turn it on if the files' times are wrong or unreadable, and you know that their steps are the
   // study's. See journal/feed.md.

@@ -91,17 +91,20 @@ def test_a_mesh_that_moves_however_far_may_not_be_renumbered(kind: str, speed: f
 
     for step in range(3):
         write(step)
-    assert_reads(f"?.{kind}:H", grid=[])
+    for steps in "", "@last":
+        with pytest.raises(BadInput, match="the mesh moves"):
+            read(f"?.{kind}:H{steps}", grid=[])
+    assert_reads(f"?.{kind}:H", grid=[], moving_mesh=True)
     write(2, BACKWARDS)
     with pytest.raises(BadInput, match="in another order"):
-        read(f"?.{kind}:H", grid=[])
+        read(f"?.{kind}:H", grid=[], moving_mesh=True)
 
 
 @BOTH
 def test_particles_may_pass_each_other(file: str) -> None:
     x = np.outer([1, 0.1, -1.1], np.arange(20.0) - 9.5)
     write_netcdf("time n", TRUE, x=("time n", x), y=("time n", x / 2))
-    assert_reads(file, grid=[])
+    assert_reads(file, grid=[], moving_mesh=True)
 
 
 @pytest.mark.parametrize(

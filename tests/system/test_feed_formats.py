@@ -691,11 +691,11 @@ def test_a_mesh_that_moves_may_not_be_renumbered_too(suffix: str) -> None:
 
     for step in range(3):
         write(step)
-    assert_reads(f"*.{suffix}")
+    assert_reads(f"*.{suffix}", moving_mesh=True)
     write(2, slice(None, None, -1))
     with pytest.raises(BadInput, match="in another order"):
-        read(f"*.{suffix}")
-    assert_reads(f"*.{suffix}", series={"ids": "id"})
+        read(f"*.{suffix}", moving_mesh=True)
+    assert_reads(f"*.{suffix}", series={"ids": "id"}, moving_mesh=True)
 
 
 def write_text(path: str, words: list[str], cells: Any = slice(None)) -> None:

@@ -209,7 +209,7 @@ def test_anugas_points_count_from_its_corner() -> None:
 def test_coordinates_that_move_may_not_be_renumbered(file: str) -> None:
     x, y = (np.tile(one.ravel(), (3, 1)) for one in (XX, YY))
     write_netcdf("time n", TRUE, x=("time n", x + [[0], [0.1], [0.2]]), y=("time n", y))
-    assert_reads(file, placed=True)
+    assert_reads(file, placed=True, moving_mesh=True)
     x[2], y[2] = x[2, ::-1], y[2, ::-1]
     write_netcdf("time n", TRUE, x=("time n", x), y=("time n", y))
     with pytest.raises(BadInput, match="in another order"):

@@ -14,6 +14,7 @@ from quorra.feed.output import When
 # Of an interval. A solver that chooses its own time steps writes at the first after each time.
 _MOST_LATENESS = 0.5
 _MOST_ROUND_OFF = 0.02  # of an interval, in a time that is sent as it is
+_MOST_DRIFT = 0.01  # of a cell's width, in a mesh that is said to stand still
 _BARE_UNITS = 1, 60, 3600, 86400, 1e-3  # in seconds
 _READABLE = 'Give them as numbers, with an attribute such as units = "s".'
 _DIVERGED = "Did the solver diverge?"
@@ -50,6 +51,27 @@ def are_apart(one: Any, other: Any) -> bool:
         return False
     apart, _, extent = _distances(one[:, :2], other[:, :2])
     return bool(apart > 1e-6 * extent.max() + np.spacing(np.float32(np.abs(one).max())))
+
+
+def distance_moved(first: Any, later: Any) -> float:
+    """The furthest that any cell has gone, or 0 if none is beyond round-off.
+
+    Both have a row of coordinates for each cell, with NaN where one is not known.
+    """
+    axes = min(first.shape[1], later.shape[1])
+    if np.array_equal(first := first[:, :axes], later := later[:, :axes]):
+        return 0
+    is_known = np.isfinite(first + later).all(1)
+    if not is_known.any():
+        return 0
+    first, later = first[is_known], later[is_known]
+    extent = np.ptp(first, axis=0)
+    width = extent.max() / len(first) ** (1 / max(np.count_nonzero(extent), 2))
+    is_single = any((one == one.astype("f4")).all() for one in (first, later))
+    round_off = np.spacing(np.abs(first).max(0).astype("f4" if is_single else "f8"))
+    apart = np.abs(later - first)
+    has_moved = (apart > _MOST_DRIFT * width + 2 * round_off).any()
+    return float(np.linalg.norm(apart, axis=1).max()) if has_moved else 0
 
 
 def in_units_of(one: When, other: When) -> When:

@@ -14,7 +14,7 @@ from quorra.errors import BadInput
 from quorra.feed import array_meshes, classic_netcdf, names, quantities
 from quorra.feed.beside import Places, cells_before_ghosts
 from quorra.feed.decoding import Surroundings, Variable, group_attributes_of_hdf5, is_fill
-from quorra.feed.grid import Dimension, Grid
+from quorra.feed.grid import Coordinate, Dimension, Grid, are_indices
 from quorra.feed.hdf5_sources import is_hdf5
 from quorra.feed.meshes import Mesh, Sought, mesh_of_grid
 from quorra.feed.output import Output, Step, Wanted, When, from_here
@@ -37,6 +37,16 @@ def _may_matter(path: str) -> bool:
 
 def _first_centres(grid: Grid, cells: int) -> Any:
     return None if (centres := grid.centres()) is None else centres[:cells]
+
+
+def _landmarks(places: Places, marks: list[Coordinate], grid: Grid, cells: int) -> dict[str, Any]:
+    """Those that are not among the grid's centres."""
+    if all(one.is_own and are_indices(one.values.ravel()) for one in marks):
+        return places.origin()
+    columns: dict[str, list[Any]] = {}  # a table's x and y have one name
+    for one in (it for it in marks if not grid.is_centre(it)):
+        columns.setdefault(f"'{one.name}'", []).append(grid.column(one)[:cells])
+    return {name: np.hstack(some) for name, some in columns.items()}
 
 
 def reader_by_content(path: Path) -> type[Hdf5 | Netcdf] | None:
@@ -92,12 +102,14 @@ class _ArrayFile(Output):
         for step, when in enumerate(times):
             if moves:
                 places = Places(around, sizes, time, step, wanted)
-                moves = any(one.moves for one in places.found.values())
+                marks = places.landmarks()
+                moves = any(one.moves for one in marks)
                 grid = self._grid(sizes, places, wanted)
                 centres = functools.cache(functools.partial(_first_centres, grid, cells))
                 placed_by = ", ".join(dict.fromkeys(one.name for one in places.found.values()))
                 facts: Any = {"directions": grid.directions(), "placed_by": placed_by}
                 facts |= {"is_turned": not grid.is_in_order(), "hints": hints}
+                facts["landmarks"] = functools.partial(_landmarks, places, marks, grid, cells)
                 blank = Step(np.empty(0), centres, corners=places.corners, **facts)
             index = ... if axis is None else (*[slice(None)] * axis, step)
             values = grid.turn(array.read(index, wanted.fill_value))[:cells]

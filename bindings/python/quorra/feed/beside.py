@@ -115,6 +115,30 @@ class Places:
             tables.append(np.ravel(one.stored[index]))
         return np.concatenate(tables)
 
+    def landmarks(self) -> list[Coordinate]:
+        """Every x and y of its cells, since only one kind may show that they move.
+
+        A nest that follows a storm may keep its x and y, and change its longitudes.
+        """
+        found = [*self.found.values()]
+        read, named = {one.name for one in found}, {one.name for one in self._named}
+        axes = {one.name for one in self._places}
+        others = [
+            one
+            for one in (*self._named, *self._around.near)
+            if one.name not in read and axes & {*one.axes} - {""}
+        ]
+        for one in (it for role in "xy" for it in self._lists(others, role)):
+            if (one.name in named or one.in_degrees) and (along := self._axes_of(one)):
+                found.append(self._coordinate(one, along))
+        return found
+
+    def origin(self) -> dict[str, Any]:
+        """The attributes that say where a raster is, for one that has no coordinates."""
+        given = (one for holder in self._around.holders() for one in holder.attributes.items())
+        origins = {name: np.ravel(it) for name, it in given if names.is_origin(name)}
+        return {name: it[None] for name, it in origins.items() if it.dtype.kind in "iuf"}
+
     def _tables(self) -> list[Variable]:
         return [one for one in self._around.closest_first() if names.lists_corners(one.name)]
 

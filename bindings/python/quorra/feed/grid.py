@@ -78,6 +78,14 @@ class Grid:
         columns = [np.broadcast_to(self._found[role].values, self._shape) for role in roles]
         return self._turned(np.stack(columns, axis=-1))
 
+    def is_centre(self, one: Coordinate) -> bool:
+        """Whether centres() has it."""
+        return self._is_comparable and any(one is self._found.get(role) for role in "xy")
+
+    def column(self, one: Coordinate) -> Any:
+        """Its value for each cell, in a row of its own."""
+        return self._turned(np.broadcast_to(one.values, self._shape)[..., None])
+
     def shape(self) -> list[int]:
         """Once it is turned."""
         return [self._shape[axis] for axis in self._axes]

@@ -83,6 +83,12 @@ def is_stack(dimension: str) -> bool:
     return bool(re.search(stacks, dimension.lower()))
 
 
+def is_origin(name: str) -> bool:
+    """Of an attribute that places a whole grid, as WRF's CEN_LON does."""
+    origins = "[xy]?origin[xy]?|[xy]ll(corner|center)|cen(lon|lat)|[ij]parentstart"
+    return bool(re.fullmatch(origins, plain(name)))
+
+
 def is_start(name: str) -> bool:
     return plain(name) in ("starttime", "timestart", "tstart", "timeoffset", "timeorigin")
 

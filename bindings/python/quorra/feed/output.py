@@ -54,6 +54,7 @@ class Step(NamedTuple):
     centres: Callable[[], NDArray[Any] | None] = lambda: None
     when: When = When()
     corners: Callable[[], Any] = lambda: None  # of all the cells, in any form
+    landmarks: Callable[[], dict[str, Any]] = dict  # other coordinates that show where it is
     directions: dict[str, str] = {}  # in which the axes of a raster run
     placed_by: str = "the file's mesh"  # what the centres or the directions come from
     is_turned: bool = False  # from the order in which the file has it

@@ -12,7 +12,7 @@ import numpy as np
 from quorra._arrays import holds
 from quorra.errors import BadInput
 from quorra.feed import continued, formula, meaning, patterns, quantities
-from quorra.feed.agreement import Times, are_apart, are_ordered_unlike, is_renumbered
+from quorra.feed.agreement import Times, are_apart, are_ordered_unlike, distance_moved, is_renumbered
 from quorra.feed.names import is_time
 from quorra.feed.order import check_none_is_missing
 from quorra.feed.output import Output, Step, Wanted, When
@@ -86,6 +86,8 @@ class Source:
         self._units: str = field.get("units", "")
         self._rows: dict[str, str] = {}  # that it has given, by array
         self._findings = {"times": "not checked, by --any-times"} if self._any_times else {}
+        self._may_move: bool = field.get("moving_mesh", False)
+        self._first_places: dict[str, Any] = {}  # by what gives them
         self._checked: object = None  # the function that last gave centres
         self._last_mesh: tuple[Any, Any] = None, None  # its centres and corners
         # `missing` is outside the results, but an array may really have it, as a bed at -1 does.
@@ -162,6 +164,7 @@ class Source:
         if self.centres is None:
             return f"checked only for their directions, by {step.placed_by}{ways}"
         others = "other runs" if self._wanted[0].in_degrees is None else "the study's mesh"
+        others += " at the first step only, by --moving-mesh" * self._may_move
         return f"placed by {step.placed_by}{ways}; compared with {others}"
 
     def _from_runs_start(self, step: Step) -> Step:
@@ -227,8 +230,22 @@ class Source:
         if self._wanted[0].any_mesh or step.centres is self._checked:
             return
         self._checked, centres = step.centres, step.centres()
-        if centres is None:
-            return
+        if centres is not None:
+            self._check_order(output, step, centres)
+        if not self._may_move:
+            self._check_is_still(output, step.landmarks() | {"the cells' centres": centres})
+
+    def _check_is_still(self, output: Output, places: dict[str, Any]) -> None:
+        for name, now in (one for one in places.items() if one[1] is not None):
+            if distance := distance_moved(self._first_places.setdefault(name, now), now):
+                raise BadInput(
+                    f"the mesh moves: in {output.path}, {name} changed by up to {distance:.3g} "
+                    f"since the first step of '{self.field}'.\n  The maps would show each value "
+                    "where its cell began. Interpolate the output to a fixed mesh. If the maps are "
+                    "meant to follow each cell wherever it goes, add --moving-mesh."
+                )
+
+    def _check_order(self, output: Output, step: Step, centres: Any) -> None:
         if self.centres is None:
             self.centres, self._last_mesh = centres, (centres, step.corners())
             return
