@@ -144,7 +144,8 @@ class Times:
             raise BadInput(
                 f"'{self._field}' is sent @times, and has none.\n  Give it a [time] table."
             )
-        ours = when if any_times else self._converted(self._like_first(when))
+        first = next(iter(self._found.values()), when)
+        ours = when if any_times else self._converted(in_units_of(when, first))
         if ours.time is None:
             raise BadInput(
                 f"the times of '{self._field}' in {self._files} cannot be had in {self._units}.\n  "
@@ -214,7 +215,13 @@ class Times:
         return f"{found}; {self._check_intervals(first, times, round_off)}"
 
     def _like_first(self, when: When) -> When:
-        return in_units_of(when, next(iter(self._found.values()), when))
+        first = next(iter(self._found.values()), when)
+        when = in_units_of(when, first)
+        size = clock.seconds_in(clock.split_units(when.units)[0], when.calendar)
+        if size and when.time is not None and when.lead is not None and first.lead is not None:
+            if when.time == first.time and when.lead != first.lead:  # so it is a forecast's start
+                return when._replace(time=when.time + (when.lead - first.lead) / size, lead=None)
+        return when
 
     def _converted(self, when: When) -> When:
         (word, moment), (ours, our_moment) = map(clock.split_units, (when.units, self._units))

@@ -218,10 +218,18 @@ class _ArrayFile(Output):
         named = [axis for axis, one in enumerate(dimensions) if one.role == "time"]
         may_be_first = dimensions and not (dimensions[0].role or names.is_stack(dimensions[0].name))
         choices: list[int | None] = [0, None] if may_be_first else [None]
-        timed = {one.axes for one in around.near if names.is_time(one.name)}
-        choices[:0] = [at for at, one in enumerate(dimensions) if one.name and (one.name,) in timed]
-        if named:
+        singles = {one.name for one in dimensions if one.size == 1}
+        timed = {
+            tuple(name for name in one.axes if len(one.axes) == 1 or name not in singles)
+            for one in around.near
+            if names.is_time(one.name)
+            or (one.name == "step" and quantities.is_time(one.units()))  # a forecast's, by cfgrib
+        }
+        along = [at for at, one in enumerate(dimensions) if one.name and (one.name,) in timed]
+        choices[:0] = along
+        if named:  # an axis with one time may be a forecast's start, and its steps on another
             choices = [max(named, key=lambda axis: dimensions[axis].size)]
+            choices += along * (max(dimensions[axis].size for axis in named) == 1)
         for axis in choices:
             if holds_step(axis):
                 return axis

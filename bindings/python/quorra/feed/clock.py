@@ -63,6 +63,15 @@ def seconds_at(moment: str, calendar: str = "") -> float | None:
     return days * _DAY + hour * 3600 + (minute - ahead) * 60 + second
 
 
+def moment_at(seconds: float, calendar: str = "") -> str:
+    """The inverse of seconds_at(), to the second."""
+    import cftime
+
+    days, rest = divmod(round(seconds), _DAY)
+    day = cftime.datetime.fromordinal(days, calendar=calendar.lower() or "standard")
+    return f"{day.strftime('%Y-%m-%d')} {rest // 3600:02}:{rest // 60 % 60:02}:{rest % 60:02}"
+
+
 def round_off(time: float, kind: Any) -> float:
     """How far apart a file's numbers of that type are, there."""
     return float(np.spacing(abs(kind.type(time)))) if kind.kind == "f" and np.isfinite(time) else 0

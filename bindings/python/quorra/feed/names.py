@@ -39,6 +39,8 @@ def plain(name: str) -> str:
 
 def role_of(name: str, variable: Variable | None = None) -> str | None:
     """Of a dimension or a variable: x, y, z, time or layer."""
+    if variable and is_lead(variable):
+        return "time"
     clues = "standard_name", "axis", "_CoordinateAxisType", "units"
     for clue in [*(map(variable.text, clues) if variable else ()), name]:
         for role, spellings in _BY_CF.items():
@@ -91,6 +93,23 @@ def is_origin(name: str) -> bool:
 
 def is_start(name: str) -> bool:
     return plain(name) in ("starttime", "timestart", "tstart", "timeoffset", "timeorigin")
+
+
+def is_reference_time(one: Variable) -> bool:
+    """Whether it says when a forecast began, which is not when its values are for."""
+    starts = "(forecast)?(ref|reference|init|initial|initiali[sz]ation|analysis|base|run)(time|date)"
+    labels = one.name, *map(one.text, ("standard_name", "long_name", "_CoordinateAxisType"))
+    return any(re.fullmatch(rf"{starts}(offorecast)?\d*", plain(label)) for label in labels)
+
+
+def is_lead(one: Variable) -> bool:
+    """Whether it says how long after a forecast's start its values are."""
+    leads = "lead(time)?s?|(forecast|fcst)(period|time|hour|offset)|fhr|predictiontimedelta"
+    is_named = any(
+        re.fullmatch(rf"({leads})\d*", plain(label))
+        for label in (one.name, one.text("standard_name"))
+    )
+    return is_named and one.is_numeric and " since " not in one.units()
 
 
 def is_time(name: str) -> bool:

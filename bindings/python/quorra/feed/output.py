@@ -44,6 +44,7 @@ class When(NamedTuple):
     doubt: str = ""  # why the times that the file has cannot be read
     is_beside: bool = False  # and not along an axis, so it may be the run's start or length
     start: float = 0  # the part of `time` that the file gives apart
+    lead: float | None = None  # in seconds, if `time` may be only when its forecast began
     stated_start: float = 0  # from which `time` counts if the run's earlier files do
 
 

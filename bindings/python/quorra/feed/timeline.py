@@ -27,7 +27,15 @@ def times_of(around: Surroundings, axis: Dimension) -> list[When]:
         others = (one for one in around.closest_first() if names.is_time(one.name))
         variables = [one for one in others if axis.size > 1 and _is_along(one, axis)]
     variables += [axis.variable] if axis.variable else []
-    readings = [_read(one, around) for one in variables] + [*_in_attributes(around, axis)]
+    starts, leads = _forecast_starts(around, axis), _leads(around, axis)
+    parts = {one.name for one in starts} | {one.name for one in leads[:1]}
+    readings = [_read(one, around) for one in variables if one.name not in parts]
+    if leads:
+        readings = [_with_leads(one, leads) for one in readings]
+        readings.append(_after(_read(starts[0], around), leads) if starts else leads)
+    readings += _in_attributes(around, axis)
+    if not readings:  # as in a series of analyses, each of which is the start of a forecast
+        readings = [_read(one, around) for one in variables]
     readings = [one for one in readings if not (one[0].doubt and _may_be_a_label(one))]
     if not readings:
         return [When(doubt=_other_times(around, axis))] * axis.size
@@ -41,6 +49,65 @@ def times_of(around: Surroundings, axis: Dimension) -> list[When]:
     best = min(readings, key=rank)
     finer = (_refined(best, other) for other in readings if other is not best)
     return _from_start(next(filter(None, finer), best), around)
+
+
+def _forecast_starts(around: Surroundings, axis: Dimension) -> list[Variable]:
+    """Those that say so, and a `time` that has a `valid_time` beside it, which must differ."""
+    fitting = [one for one in around.near if _is_along(one, axis) or one.size and not _shape(one)]
+    has_valid = any(names.plain(it.name) == "validtime" and _is_dated(it) for it in fitting)
+    return [
+        one
+        for one in fitting
+        if (names.is_reference_time(one) and (_is_dated(one) or _is_called_time(one)))
+        or (has_valid and one.name == "time" and _is_dated(one) and not one.text("standard_name"))
+    ]
+
+
+def _is_dated(one: Variable) -> bool:
+    return bool(clock.split_units(one.units())[1])
+
+
+def _leads(around: Surroundings, axis: Dimension) -> list[When]:
+    """How long after the start of a forecast each step is, if the file says."""
+    coordinates = {*around.array.axes, *(one.name for one in around.named)}
+    attributes = around.attributes | around.array.attributes
+    stated = [  # as NCL has them
+        Variable(name, np.ravel(value), {"units": attributes.get(f"{name}_units", "")}, axes=("",))
+        for name, value in attributes.items()
+        if names.plain(name) in ("forecasttime", "forecasthour", "leadtime")
+    ]
+    has_starts_along = any(_is_along(one, axis) for one in _forecast_starts(around, axis))
+    for one in *around.near, *stated:
+        is_lead = names.is_lead(one) or (one.name == "step" and "step" in coordinates)
+        if is_lead and (_is_along(one, axis) or (has_starts_along and one.size == 1)):
+            leads = _read(one, around)
+            if clock.seconds_in(leads[0].units.lower()):
+                return leads * (axis.size // len(leads))
+    return []
+
+
+def _with_leads(times: list[When], leads: list[When]) -> list[When]:
+    size = clock.seconds_in(leads[0].units.lower()) or 1
+    return [one._replace(lead=(lead.time or 0) * size) for one, lead in zip(times, leads)]
+
+
+def _after(starts: list[When], leads: list[When]) -> list[When]:
+    """The leads, as times that count from the starts."""
+    word, moment = clock.split_units(starts[0].units)
+    calendar, size = starts[0].calendar, clock.seconds_in(word, starts[0].calendar)
+    seconds = np.array([one.time for one in starts], float) * (size or np.nan)
+    if not np.isfinite(seconds).all():
+        return leads
+    units = leads[0].units
+    if (origin := clock.seconds_at(moment, calendar)) is not None:
+        units += f" since {clock.moment_at(origin + seconds[0], calendar)}"
+        seconds -= seconds[0]
+    later = np.broadcast_to(seconds / (clock.seconds_in(leads[0].units.lower()) or 1), len(leads))
+    name = f"{starts[0].name} + {leads[0].name}"
+    return [
+        one._replace(time=one.time + more, units=units, calendar=calendar, name=name)
+        for one, more in zip(leads, later)
+    ]
 
 
 def _refined(rough: list[When], others: list[When]) -> list[When]:
