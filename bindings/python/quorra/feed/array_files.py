@@ -130,7 +130,8 @@ class _ArrayFile(Output):
         declared: Any = [
             (self._find(name, one), one)
             for one in every
-            if (name := one.text("face_node_connectivity"))
+            for place in ("face", "volume")
+            if (name := one.text(f"{place}_node_connectivity"))
         ]
         tables: Any = declared or [
             (one, None) for one in every if array_meshes.may_list_corners(one)

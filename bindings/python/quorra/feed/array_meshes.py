@@ -8,7 +8,7 @@ from typing import Any, Iterator
 
 import numpy as np
 
-from quorra.feed import names
+from quorra.feed import names, solids
 from quorra.feed.beside import Places, cells_before_ghosts, first_index
 from quorra.feed.decoding import Surroundings, Variable
 from quorra.feed.grid import Coordinate, is_monotonic
@@ -38,15 +38,32 @@ def may_list_corners(table: Variable) -> bool:
     return is_fit and names.lists_corners(table.name)
 
 
+def _heights(name: str, variables: list[Variable], count: int, are_listed: bool) -> list[Any]:
+    """The z of the points whose x is called `name`. UGRID lists it after the x and the y."""
+    own = next(one for one in variables if one.name == name and one.size % count == 0)
+    if own.size > count:  # a table of points
+        table = own.numbers().squeeze()
+        return [table[:, 2] if table.shape[1] == 3 else table[2]] if table.size == 3 * count else []
+    twins = {name[: it.start()] + "z" + name[it.end() :] for it in re.finditer("(?i)x", name)}
+    twins = {one.lower() for one in twins}
+    for one in variables:
+        is_z = one.name.lower() in twins or names.role_of(one.name, one) == "z"
+        is_third = are_listed and len(variables) == 3 and one is variables[2]
+        if (is_z or is_third) and one.is_numeric and one.size == count and one.group == own.group:
+            return [one.numbers().ravel()]
+    return []
+
+
 def by_table(around: Surroundings, topology: Variable | None, sought: Sought) -> Iterator[Mesh]:
     """`around` is that of a table of corners, which UGRID's `topology` may declare."""
     table = around.array
+    is_solid = topology and topology.text("volume_node_connectivity") == table.name
     corners = np.nan_to_num(table.numbers(), nan=-1).astype(int)
     if topology:
-        is_turned = table.axes[1] == (topology.text("face_dimension") or None)
+        is_turned = table.axes[1] == (topology.text(f"{'volume' if is_solid else 'face'}_dimension") or None)
         variables = [*filter(None, map(around.find, topology.text("node_coordinates").split()))]
     else:
-        is_turned = 2 < len(corners) <= 4 < corners.shape[1]
+        is_turned = 2 < len(corners) <= 4 < corners.shape[1] and not solids.states_kind(table)
         variables = around.closest_first()
     corners = corners.T if is_turned else corners
     pairs = Places(around, [], None, 0, Wanted("", 0)).pairs_in(variables, bool(topology))
@@ -56,11 +73,13 @@ def by_table(around: Surroundings, topology: Variable | None, sought: Sought) ->
             continue
         if (first := first_index(table, corners, len(x.values), bool(topology))) is None:
             continue
-        points = np.stack([x.values, y.values], -1)
+        heights = _heights(x.name, variables, len(x.values), bool(topology))
+        every = np.stack([x.values, y.values, *heights], -1)
         name, units = name_beside(table, table.name), units_of(around, x.name, x.in_degrees)
         real = cells_before_ghosts(around, len(corners))
         for cells in sorted({real, real if sought.at_nodes else len(corners)}):
-            yield mesh_of(points, Block(corners[:cells] - first))._replace(name=name, units=units)
+            points, block = solids.cells_of(table, corners[:cells] - first, every, is_solid)
+            yield mesh_of(points, block)._replace(name=name, units=units)
         return
 
 
@@ -81,7 +100,9 @@ def by_bounds(around: Surroundings) -> Iterator[Mesh]:
         is_given = np.isfinite(points).all(-1)
         corners = np.where(is_given, is_given.cumsum().reshape(is_given.shape) - 1, -1)
         units = units_of(around, x.name, "lon" in x.name or "degree" in x.units())
-        mesh = mesh_of(points[is_given], Block(corners))
+        heights = _heights(x.name, [x, *around.near], x.size, False)
+        every = np.column_stack([points.reshape(-1, 2), *heights])[is_given.ravel()]
+        mesh = mesh_of(*solids.cells_of(x, corners, every))
         yield mesh._replace(name=name_beside(x, x.name), units=units)
 
 

@@ -66,7 +66,9 @@ def first_index(table: Variable, corners: Any, points: int, is_declared: bool) -
     Unless it is declared, it must reach the last point, which shows how it counts.
     """
     first = corners.max() + 1 - points
-    if is_declared or "start_index" in table.attributes:
+    if "elem_type" in table.attributes:  # Exodus, where each block has only some of the points
+        first = int(corners.min() > 0)
+    elif is_declared or "start_index" in table.attributes:
         first = int(float(table.text("start_index") or 0)) if first <= 1 else first
     return first if first in (0, 1) and corners.max() - first < points else None
 
@@ -210,8 +212,8 @@ class Places:
 
     def pairs_in(self, variables: list[Variable], is_declared: bool) -> list[tuple[_List, _List]]:
         """Each x and y. If two are declared to be coordinates, they need not be called so."""
-        if is_declared and len(variables) == 2:
-            if not any(names.role_of(one.name, one) for one in variables):
+        if is_declared and len(variables) in (2, 3):
+            if not any(names.role_of(one.name, one) for one in variables[:2]):
                 return [(self._list(variables[0]), self._list(variables[1]))]
         return [*self._pairs_among(variables)]
 

@@ -40,7 +40,7 @@ class Block(NamedTuple):
     """`corners` has a row for each cell, which is padded with negative numbers."""
 
     corners: Any
-    is_solid: bool = False
+    is_solid: Any = False  # or that of each cell
 
 
 def mesh_of(points: Any, *blocks: Block) -> Mesh:
@@ -89,9 +89,14 @@ def mesh_of_grid(places: Any, at_nodes: bool) -> Mesh:
     return mesh_of(places.reshape(-1, places.shape[2]), Block(quads_of(*places.shape[:2])))
 
 
-def _types(counts: Any, is_solid: bool) -> Any:
-    known = _SOLID if is_solid else _FLAT
-    return np.array([known.get(count, _POLYGON) for count in range(counts.max() + 1)])[counts]
+def _types(counts: Any, is_solid: Any) -> Any:
+    flat, solid = (
+        np.array([known.get(count, _POLYGON) for count in range(counts.max() + 1)])[counts]
+        for known in (_FLAT, _SOLID)
+    )
+    if (unknown := counts[is_solid & (solid == _POLYGON)]).size:
+        raise BadInput(f"it has a solid with {unknown[0]} nodes, which is no linear cell")
+    return np.where(is_solid, solid, flat)
 
 
 def _vtu(points: Any, blocks: tuple[Block, ...]) -> bytes:

@@ -20,6 +20,7 @@ from quorra.feed.meshes import Block, Mesh, Sought, mesh_of
 from quorra.feed.output import Output, Step, Wanted, When
 
 _BYTE_ORDERS = {(80).to_bytes(4, "big"): ">", (80).to_bytes(4, "little"): "<"}  # the title's length
+_ELEVATIONS = "ELEVATION Z", "COTE Z", "ELEVATION", "Z"  # of each node of TELEMAC-3D
 _MARKERS = 8  # a record's length comes before it, and after
 
 
@@ -78,6 +79,7 @@ class Selafin(Output):
         self._names = [name[:16].decode("latin-1").strip(" \0") for name in names]
         self._units = [name[16:].decode("latin-1").strip(" \0") for name in names]
         parameters = self._integers()
+        self._planes = parameters[6]
         self._origin = parameters[2:4]
         self._time_units = "s"
         if parameters[9] == 1:
@@ -126,12 +128,15 @@ class Selafin(Output):
             return self._integers()
 
     def meshes(self, sought: Sought) -> Iterator[Mesh]:
-        points, has_prisms = self._centres(), self._corners_each == 6
-        if has_prisms:  # TELEMAC-3D's first variable is the elevation
-            points = np.c_[points, self._reals_at(self._start + self._time_bytes)]
-        yield mesh_of(
-            points, Block(self._corners().reshape(-1, self._corners_each) - 1, has_prisms)
-        )
+        points = self._centres()
+        is_solid = self._corners_each == 6 or (self._corners_each == 4 and self._planes > 1)
+        if is_solid:
+            heights = (at for at, name in enumerate(self._names) if name in _ELEVATIONS)
+            if (at := next(heights, None)) is None or not self.end:
+                raise BadInput("its cells are solids, and it has no step with ELEVATION Z")
+            offset = self._start + self._time_bytes + at * self._array_bytes
+            points = np.c_[points, self._reals_at(offset)]
+        yield mesh_of(points, Block(self._corners().reshape(-1, self._corners_each) - 1, is_solid))
 
     def steps(self, wanted: Wanted) -> Iterator[Step]:
         if wanted.name not in self._names:

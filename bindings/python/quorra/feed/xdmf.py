@@ -25,7 +25,7 @@ SUFFIXES = (".xmf", ".xdmf")
 _KINDS = {"Float": "f", "Int": "i", "UInt": "u", "Char": "i", "UChar": "u"}
 _BYTE_ORDERS = {"Native": "=", "Big": ">", "Little": "<"}
 _INCLUDED_MESH = re.compile(r"xpointer\(/(?:Xdmf)?(.*)/(?:\*|Geometry)[^/]*\)")
-_CORNERS = {"triangle": 3, "quadrilateral": 4, "tetrahedron": 4, "wedge": 6, "hexahedron": 8}
+_CORNERS = {"triangle": 3, "quadrilateral": 4, "tetrahedron": 4, "pyramid": 5, "wedge": 6, "hexahedron": 8}
 _SOLIDS = "tet", "pyramid", "wedge", "hex"
 _OPERATORS = {
     ast.Add: np.ma.add,
@@ -220,7 +220,8 @@ class Xdmf(Output):
             np.pad(corners, [(0, 0), (0, widest - corners.shape[1])], constant_values=-1)
             for corners, _ in blocks
         ]
-        return points, [Block(np.concatenate(padded)[rows], any(one.is_solid for one in blocks))]
+        is_solid = np.concatenate([np.full(len(one.corners), one.is_solid) for one in blocks])
+        return points, [Block(np.concatenate(padded)[rows], is_solid[rows])]
 
     def _centres(self, grid: Element, at_cells: bool) -> Any:
         points, blocks = self._points_and_cells(grid, at_cells)
